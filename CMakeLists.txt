@@ -1,0 +1,33 @@
+cmake_minimum_required(VERSION 3.22)
+project(gridcast VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_CXX_VISIBILITY_PRESET hidden)
+set(CMAKE_VISIBILITY_INLINES_HIDDEN ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
+endif()
+
+set(GRIDCAST_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
+option(GRIDCAST_TESTS "Build the tests" ON)
+
+include(cmake/Libraries.cmake)
+include(cmake/Layers.cmake)
+
+# Lowest first: a folder may use only those before it.
+foreach(folder grid plan fabric membership engine client runtime sim)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
+    add_subdirectory(src/${folder})
+  endif()
+endforeach()
+
+if(GRIDCAST_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

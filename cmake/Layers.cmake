@@ -1,0 +1,35 @@
+# Same bits on every machine: a fused multiply-add would round differently.
+add_compile_options($<$<COMPILE_LANGUAGE:C,CXX>:-ffp-contract=off>
+                    "$<$<COMPILE_LANGUAGE:CXX>:-Wall;-Wextra;-Wno-missing-field-initializers>")
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+
+if(GRIDCAST_SANITIZE)
+  add_compile_options(-fsanitize=${GRIDCAST_SANITIZE} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${GRIDCAST_SANITIZE})
+endif()
+
+# gridcast_layer(NAME [USES targets...]) makes the target gridcast_NAME from every source below the
+# current folder. Its headers are "NAME/file.hpp", and only targets that use it can include them.
+function(gridcast_layer name)
+  cmake_parse_arguments(PARSE_ARGV 1 layer "" "" USES)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  set(window ${PROJECT_BINARY_DIR}/layers/${name})
+  file(MAKE_DIRECTORY ${window})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${window}/${name} SYMBOLIC)
+  add_library(gridcast_${name} STATIC ${sources})
+  target_include_directories(gridcast_${name} PUBLIC ${window} ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(gridcast_${name} PUBLIC ${layer_USES})
+endfunction()
+
+# gridcast_tests(NAME [USES targets...]) makes one GoogleTest program of the folder's *_test.cpp.
+function(gridcast_tests name)
+  cmake_parse_arguments(PARSE_ARGV 1 tests "" "" USES)
+  file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
+  add_executable(${name}_tests ${sources})
+  set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_link_libraries(${name}_tests PRIVATE ${tests_USES} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                       PROPERTIES TIMEOUT 900)
+endfunction()

@@ -1,0 +1,282 @@
+// Gridcast: collectives for clusters wired as a mesh or torus. docs/api.md is the guide.
+//
+//   gridcast::Communicator world = gridcast::join();
+//   gridcast::Outcome sum = world.allreduce(std::span(mine), std::span(total), gridcast::Op::sum);
+//   if (!sum) std::cerr << sum << '\n';  // Every live rank is here, with the same failure.
+//
+// A fault is a value: an Outcome. A call that is wrong by itself, such as one with a short buffer,
+// throws std::invalid_argument before it takes a sequence number.
+#pragma once
+
+#include <iosfwd>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <type_traits>
+
+#include "gridcast/types.hpp"
+
+namespace gridcast {
+
+namespace client {
+struct Access;
+struct Handle;
+struct Pending;
+struct Report;
+}  // namespace client
+
+// How a collective ended. It is the same on every live rank.
+class GRIDCAST_API Outcome {
+ public:
+  explicit operator bool() const { return error() == Error::none; }
+  Error error() const;
+  Sequence sequence() const;
+  Collective collective() const;
+  // The ranks that took part, ascending. After membership_changed, those that will from now on.
+  const std::vector<Rank>& members() const;
+  // For membership_changed. A rank that was restarted is in both.
+  const std::vector<Rank>& left() const;
+  const std::vector<Rank>& came() const;
+  // For mismatch and deadline_missed.
+  const std::vector<Rank>& culprits() const;
+  // The schedule that carried a success, such as "fences".
+  const std::string& algorithm() const;
+  // "collective 812 (allreduce) failed: rank 530 at (16,18) left"
+  std::string message() const;
+
+ private:
+  friend struct client::Access;
+  std::shared_ptr<const client::Report> report_;
+};
+
+GRIDCAST_API std::ostream& operator<<(std::ostream& out, const Outcome& outcome);
+GRIDCAST_API std::string_view name(Error error);
+GRIDCAST_API std::string_view name(Collective collective);
+
+// A collective in flight. Its buffers belong to the library until wait() or test() gives an outcome
+// other than `isolated`. Destroying an open request waits for it, and gives up if isolated.
+class GRIDCAST_API Request {
+ public:
+  Request(Request&&) noexcept;
+  Request& operator=(Request&&) noexcept;
+  ~Request();
+
+  Outcome wait();
+  std::optional<Outcome> test();
+  Sequence sequence() const;
+
+ private:
+  friend struct client::Access;
+  Request();
+  std::shared_ptr<client::Pending> pending_;
+};
+
+// Any collective, spelled out. Communicator's typed methods fill one in.
+//
+// A rank's block in a whole vector follows those of all lower ranks, absent ones included.
+// `input` and `output` may overlap in any way, at the cost of one copy of the input.
+//
+//   collective      input                     output
+//   broadcast       the vector (root)         the vector (not the root)
+//   scatter         all blocks (root)         this rank's block
+//   gather          this rank's block         all blocks (root)
+//   allgather       this rank's block         all blocks
+//   reduce          the vector                the vector (root)
+//   allreduce       the vector                the vector
+//   reduce_scatter  all blocks                this rank's block
+//   halo            four sides, by Direction  four sides: what came from each Direction
+struct Call {
+  Collective collective = Collective::barrier;
+  std::span<const std::byte> input;
+  std::span<std::byte> output;
+  Type type = Type::byte;
+  std::size_t element_size = 0;  // Only for Type::byte, where 0 means 1.
+  Op op = Op::sum;
+  Combine combine;  // For Op::custom.
+  Rank root = 0;
+  std::span<const std::size_t> counts;  // Elements in each rank's block, on all ranks. Empty: even.
+};
+
+// An operation for reductions: one of Op, or a function of the user's own.
+struct Reduction {
+  Reduction(Op built_in) : op(built_in) {}  // NOLINT(google-explicit-constructor)
+  explicit Reduction(Combine own) : op(Op::custom), combine(std::move(own)) {}
+  Op op;
+  Combine combine;
+};
+
+// Makes a Reduction of `T operation(T, T)`, which must be associative and commutative.
+template <class T, class Operation>
+Reduction custom(Operation operation) {
+  return Reduction([operation](void* into, const void* from, std::size_t count) {
+    for (std::size_t at = 0; at < count * sizeof(T); at += sizeof(T)) {
+      T left;
+      T right;
+      __builtin_memcpy(&left, static_cast<std::byte*>(into) + at, sizeof(T));
+      __builtin_memcpy(&right, static_cast<const std::byte*>(from) + at, sizeof(T));
+      const T result = operation(left, right);
+      __builtin_memcpy(static_cast<std::byte*>(into) + at, &result, sizeof(T));
+    }
+  });
+}
+
+template <class T>
+constexpr Type type_of() {
+  using Plain = std::remove_cv_t<T>;
+  static_assert(std::is_trivially_copyable_v<Plain>, "elements travel as their bytes");
+  if constexpr (std::is_same_v<Plain, double>) return Type::f64;
+  if constexpr (std::is_same_v<Plain, float>) return Type::f32;
+  if constexpr (std::is_integral_v<Plain> && sizeof(Plain) == 4) {
+    return std::is_signed_v<Plain> ? Type::i32 : Type::u32;
+  }
+  if constexpr (std::is_integral_v<Plain> && sizeof(Plain) == 8) {
+    return std::is_signed_v<Plain> ? Type::i64 : Type::u64;
+  }
+  return Type::byte;
+}
+
+struct Grid {
+  int rows = 1;
+  int columns = 1;
+  bool wrap = true;
+  int ranks_per_node = 1;
+};
+
+struct Position {
+  int row = 0;
+  int column = 0;
+};
+
+struct Split;
+using Counts = std::span<const std::size_t>;
+
+// A group of ranks that make the same collectives in the same order. Copies are one communicator.
+// Different communicators may be used from different threads.
+class GRIDCAST_API Communicator {
+ public:
+  Rank rank() const;
+  int size() const;                   // Absent ranks included.
+  std::vector<Rank> members() const;  // As of the last outcome returned, or of admission.
+  const std::string& name() const;    // "world", "world/rows", ...
+  Grid grid() const;
+  Position position(Rank rank) const;
+  Rank world_rank(Rank rank) const;
+
+  template <class T, std::size_t N>
+  Outcome broadcast(std::span<T, N> data, Rank root) {
+    return run(typed(Collective::broadcast, data, data, root));
+  }
+  template <class In, std::size_t N, class T, std::size_t M>
+  Outcome scatter(std::span<In, N> blocks, std::span<T, M> mine, Rank root, Counts counts = {}) {
+    return run(typed(Collective::scatter, blocks, mine, root, counts));
+  }
+  template <class In, std::size_t N, class T, std::size_t M>
+  Outcome gather(std::span<In, N> mine, std::span<T, M> blocks, Rank root, Counts counts = {}) {
+    return run(typed(Collective::gather, mine, blocks, root, counts));
+  }
+  template <class In, std::size_t N, class T, std::size_t M>
+  Outcome allgather(std::span<In, N> mine, std::span<T, M> blocks, Counts counts = {}) {
+    return run(typed(Collective::allgather, mine, blocks, 0, counts));
+  }
+  template <class In, std::size_t N, class T, std::size_t M>
+  Outcome reduce(std::span<In, N> mine, std::span<T, M> total, const Reduction& op, Rank root) {
+    return run(typed(Collective::reduce, mine, total, root, {}, op));
+  }
+  template <class In, std::size_t N, class T, std::size_t M>
+  Outcome allreduce(std::span<In, N> mine, std::span<T, M> total, const Reduction& op) {
+    return run(typed(Collective::allreduce, mine, total, 0, {}, op));
+  }
+  template <class In, std::size_t N, class T, std::size_t M>
+  Outcome reduce_scatter(std::span<In, N> blocks, std::span<T, M> mine, const Reduction& op,
+                         Counts counts = {}) {
+    return run(typed(Collective::reduce_scatter, blocks, mine, 0, counts, op));
+  }
+  // Each rank trades a side with the rank in the same place on each neighbouring node. A side with
+  // no live member behind it is left untouched. The communicator must hold whole nodes.
+  template <class In, std::size_t N, class T, std::size_t M>
+  Outcome halo(std::span<In, N> to_sides, std::span<T, M> from_sides) {
+    return run(typed(Collective::halo, to_sides, from_sides));
+  }
+  Outcome barrier() { return run(Call{}); }
+
+  // Any collective, blocking or not. `typed` spells a Call as the methods above do.
+  Outcome run(const Call& call);
+  Request start(const Call& call);
+  template <class In, std::size_t N, class T, std::size_t M>
+  static Call typed(Collective collective, std::span<In, N> input, std::span<T, M> output,
+                    Rank root = 0, Counts counts = {}, const Reduction& op = Op::sum) {
+    static_assert(std::is_same_v<std::remove_const_t<In>, T>,
+                  "one element type, and a real output");
+    return {collective,
+            std::as_bytes(input),
+            std::as_writable_bytes(output),
+            type_of<T>(),
+            sizeof(T),
+            op.op,
+            op.combine,
+            root,
+            counts};
+  }
+
+  // These are collectives too. `name` is the same on all ranks, and finds the result again after a
+  // restart. Ranks of one colour are numbered by key, then by rank. A negative colour joins none.
+  // Rows and columns keep places for absent ranks.
+  Split split(std::string_view name, int colour, int key = 0);
+  Split split_rows(std::string_view name = "rows");
+  Split split_columns(std::string_view name = "columns");
+  Split duplicate(std::string_view name);
+
+  // Later calls from this rank propose `deadline_missed` if still open after this long.
+  void set_deadline(std::optional<std::chrono::nanoseconds> deadline);
+
+  // After a blocking call reported `isolated`: go on waiting for that call, or end this
+  // incarnation, which returns the buffers of all this node's open calls with `evicted`.
+  Outcome wait_again();
+  void give_up();
+
+  // After `evicted`: returns the world, once every rank of this node has asked and a map has
+  // admitted it. Older Communicators stay evicted. Throws JoinError like join().
+  Communicator rejoin();
+  // Whether this rank came into a job that was already running.
+  bool rejoined() const;
+  // The latest communicator that was split from this one under `name`, if the others still hold it.
+  std::optional<Communicator> reopen(std::string_view name);
+  // Where this communicator stands: the number of this rank's next call, and how many collectives
+  // have succeeded. A program that repeats failed calls catches up by skipping successes() calls.
+  Sequence next_sequence() const;
+  std::uint64_t successes() const;
+
+  Statistics statistics() const;
+
+ private:
+  friend struct client::Access;
+  Communicator() = default;
+  std::shared_ptr<client::Handle> handle_;
+};
+
+struct Split {
+  Outcome outcome;
+  std::optional<Communicator> communicator;
+};
+
+struct GRIDCAST_API JoinError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+struct JoinOptions {
+  // By the names in docs/settings.md. These outrank GRIDCAST_* variables and the settings file.
+  std::map<std::string, std::string> settings;
+  // For a job with another launcher's channel: gives every rank's string, in rank order. Gridcast
+  // then needs no addresses and no key file.
+  std::function<std::vector<std::string>(const std::string& mine)> exchange;
+};
+
+// Joins the job that the environment describes, and returns once a map holds this node. The rank
+// leaves when its last Communicator and Request are destroyed. Throws JoinError.
+GRIDCAST_API Communicator join(const JoinOptions& options = {});
+
+}  // namespace gridcast

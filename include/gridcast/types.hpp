@@ -1,0 +1,81 @@
+// The words that Gridcast's API is written in.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#define GRIDCAST_API __attribute__((visibility("default")))
+
+namespace gridcast {
+
+// A process's number in one communicator. It never changes, whoever leaves or comes.
+using Rank = int;
+
+// A collective's number in its communicator, from 0. Failures keep their numbers.
+using Sequence = std::uint64_t;
+
+// Counts the agreed maps of the grid. The first is 1.
+enum class Epoch : std::uint32_t {};
+
+enum class Collective : std::uint8_t {
+  broadcast,
+  scatter,
+  gather,
+  allgather,
+  reduce,
+  allreduce,
+  reduce_scatter,
+  barrier,
+  halo,
+  split,  // Also a duplicate.
+  leave,
+};
+
+enum class Type : std::uint8_t { byte, i32, i64, u32, u64, f32, f64 };
+
+// Integer sums and products wrap. For floats, min and max return a NaN if any input is one.
+enum class Op : std::uint8_t { sum, prod, min, max, custom };
+
+// Sets into[i] = into[i] (op) from[i] for `count` elements. It must be associative and commutative,
+// and must not throw. It runs on the library's thread, and the data need not be aligned.
+using Combine = std::function<void(void* into, const void* from, std::size_t count)>;
+
+// Columns count eastward and rows southward.
+enum class Direction : std::uint8_t { east, south, west, north };
+inline constexpr std::array kDirections = {Direction::east, Direction::south, Direction::west,
+                                           Direction::north};
+
+enum class Error : std::uint8_t {
+  none,
+  membership_changed,  // See Outcome::left() and came(). Later calls run over the new members.
+  root_gone,
+  mismatch,         // The calls disagreed. Outcome::culprits() differ from the most common call.
+  deadline_missed,  // Outcome::culprits() had not called yet.
+  evicted,          // A map left this node out. What became of the call is unknown here.
+  isolated,         // No outcome yet: no majority is in reach, and the call is still open.
+};
+
+// What one node has counted since its process began.
+struct Statistics {
+  struct Link {
+    std::uint64_t data_bytes = 0;
+    std::uint64_t conflicts = 0;
+    std::uint32_t max_flows = 0;
+    std::chrono::nanoseconds busy{};  // Spent transmitting data_bytes.
+  };
+  struct NewMap {
+    Epoch epoch{};
+    std::chrono::steady_clock::time_point installed;
+  };
+
+  std::array<Link, 4> links;  // Outgoing, by Direction.
+  std::uint64_t relayed_bytes = 0;
+  std::vector<NewMap> maps;                   // The latest few, oldest first.
+  std::vector<std::array<int, 2>> cut_links;  // Of the latest map, as pairs of nodes.
+};
+
+}  // namespace gridcast

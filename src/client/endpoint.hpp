@@ -1,0 +1,33 @@
+// A rank's line to its node. Each driver provides one, and the public API is built on it.
+#pragma once
+
+#include <cstring>
+#include <memory>
+
+#include "engine/commands.hpp"
+#include "gridcast/gridcast.hpp"
+
+namespace gridcast::client {
+
+class Endpoint {
+ public:
+  virtual ~Endpoint() = default;
+
+  // Never blocks for long. It may be called while another thread is in receive().
+  virtual void post(engine::Command command) = 0;
+  // Notices come in order, to one thread at a time. With `wait`, one is always returned.
+  virtual std::optional<engine::Notice> receive(bool wait) = 0;
+
+  // Clears the output of a call that failed.
+  virtual void zero(std::span<std::byte> bytes) {
+    if (!bytes.empty()) std::memset(bytes.data(), 0, bytes.size());
+  }
+  // True once the rank's process counts as dead, so that its destructors must not wait for
+  // anything.
+  virtual bool abandoned() const { return false; }
+};
+
+// Waits for admission and returns the world. Throws JoinError.
+Communicator open_world(std::unique_ptr<Endpoint> endpoint);
+
+}  // namespace gridcast::client

@@ -1,0 +1,157 @@
+// What a rank and its node say to each other. All of it can be encoded, since a node's further
+// ranks are other processes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "fabric/codec.hpp"
+#include "grid/shape.hpp"
+
+namespace gridcast::engine {
+
+// A rank's place on its node, from 0.
+using Slot = std::uint32_t;
+// In the memory of the rank that made the call.
+using Address = std::uintptr_t;
+
+enum class CommunicatorId : std::uint64_t { world };
+
+enum class SplitBy : std::uint8_t { colour, rows, columns, nothing };
+
+// One rank's call, already checked. The input and the output never overlap.
+struct Issue {
+  CommunicatorId communicator{};
+  Sequence sequence = 0;
+  Collective collective = Collective::barrier;
+  Type type = Type::byte;
+  std::size_t element = 1;
+  Op op = Op::sum;
+  Address combine = 0;  // Of a gridcast::Combine, for Op::custom.
+  Rank root = 0;
+  std::size_t count = 0;  // Elements in the vector, in an even block, or in a halo's side.
+  std::vector<std::size_t> counts;  // Elements in each rank's block, if they are uneven.
+  Address input = 0;
+  Address output = 0;
+  std::optional<Duration> deadline;
+  std::string name;  // Of a split, which gathers a colour and a key from each rank.
+  SplitBy split_by = SplitBy::colour;
+
+  auto fields() {
+    return std::tie(communicator, sequence, collective, type, element, op, combine, root, count,
+                    counts, input, output, deadline, name, split_by);
+  }
+};
+
+struct Close {
+  CommunicatorId communicator{};
+  auto fields() { return std::tie(communicator); }
+};
+
+// Ask::leave is answered by Left, Ask::rejoin by Admitted or Refused, and Ask::statistics by
+// Counted.
+enum class Ask : std::uint8_t { statistics, give_up, rejoin, leave };
+
+using Command = std::variant<Issue, Close, Ask>;
+
+// Ranks as runs of equal steps, which is short for the sets that occur.
+class RankList {
+ public:
+  RankList() = default;
+  explicit RankList(const std::vector<Rank>& ranks);
+  std::vector<Rank> expand() const;
+  bool empty() const { return runs_.empty(); }
+  bool operator==(const RankList&) const = default;
+  auto fields() { return std::tie(runs_); }
+
+ private:
+  struct Run {
+    Rank first = 0;
+    int step = 0;
+    int count = 0;
+    bool operator==(const Run&) const = default;
+    auto fields() { return std::tie(first, step, count); }
+  };
+  std::vector<Run> runs_;
+};
+
+// A communicator, as one of its ranks starts out with it.
+struct Opened {
+  CommunicatorId id{};
+  CommunicatorId parent{};
+  std::string name;  // The last part of it.
+  RankList roster;   // World ranks, in rank order.
+  RankList members;
+  Rank rank = 0;
+  Sequence next = 0;
+  std::uint64_t successes = 0;
+
+  auto fields() { return std::tie(id, parent, name, roster, members, rank, next, successes); }
+};
+
+// The first thing that a rank hears. The world comes first, and the rest oldest first.
+struct Admitted {
+  int rows = 1;
+  int columns = 1;
+  bool wrap = true;
+  int ranks_per_node = 1;
+  bool job_was_running = false;
+  std::vector<Opened> communicators;
+
+  auto fields() {
+    return std::tie(rows, columns, wrap, ranks_per_node, job_was_running, communicators);
+  }
+};
+
+// No map admitted the node in time.
+struct Refused {
+  std::string reason;
+  auto fields() { return std::tie(reason); }
+};
+
+// The node will not touch the call's buffers again.
+struct Finished {
+  CommunicatorId communicator{};
+  Sequence sequence = 0;
+  Error error = Error::none;
+  RankList left;
+  RankList came;
+  RankList culprits;
+  std::string algorithm;
+  std::optional<Opened> created;
+
+  auto fields() {
+    return std::tie(communicator, sequence, error, left, came, culprits, algorithm, created);
+  }
+};
+
+// The call has waited a whole isolation timeout for a majority, and is still open.
+struct Isolated {
+  CommunicatorId communicator{};
+  Sequence sequence = 0;
+  auto fields() { return std::tie(communicator, sequence); }
+};
+
+struct Counted {
+  struct LinkCount : Statistics::Link {
+    auto fields() { return std::tie(data_bytes, conflicts, max_flows, busy); }
+  };
+
+  std::vector<LinkCount> links;
+  std::uint64_t relayed_bytes = 0;
+  std::vector<std::pair<Epoch, Time>> maps;
+  std::vector<std::pair<NodeId, NodeId>> cuts;
+
+  auto fields() { return std::tie(links, relayed_bytes, maps, cuts); }
+};
+
+// The node is done, and all its ranks may exit.
+struct Left {
+  auto fields() { return std::tie(); }
+};
+
+using Notice = std::variant<Admitted, Refused, Finished, Isolated, Counted, Left>;
+
+}  // namespace gridcast::engine

@@ -1,0 +1,70 @@
+// The core: one whole node, with no socket, clock or thread in it. A driver feeds it events, then
+// calls advance(), and carries out what it asks through Host. Host never calls back into the node.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "engine/memory.hpp"
+#include "engine/status.hpp"
+#include "fabric/packet.hpp"
+#include "grid/map.hpp"
+#include "membership/event.hpp"
+#include "membership/timeouts.hpp"
+
+namespace gridcast::engine {
+
+class Sites;
+
+// A cache of plans and trees. Nodes in one process and thread may share one.
+std::shared_ptr<Sites> make_sites();
+
+struct NodeConfig {
+  Map first_map;  // The grid, less the nodes and links that were declared dead and cut.
+  NodeId node{};
+  Slot ranks_per_node = 1;
+  bool emulated = true;
+  LinkSpeed speed;
+  membership::Timeouts timeouts;
+  std::map<Collective, std::string> algorithms;
+  std::uint64_t nonce = 0;  // Random, and new for every process.
+  std::shared_ptr<Sites> sites = make_sites();
+};
+
+class Host : public fabric::Wire, public membership::Witness {
+ public:
+  virtual void notify(Slot slot, Notice notice) = 0;
+  virtual Memory& memory() = 0;
+};
+
+// A driver makes the node once all its ranks are attached, and ends it if any of them dies.
+class Node {
+ public:
+  Node(NodeConfig config, Host& host, Time now);
+  ~Node();
+
+  // A new connection to a neighbour that holds the job's key, or the end of one for any reason.
+  void connected(Direction direction);
+  void disconnected(Direction direction);
+  // The neighbour's process is known to be gone: its address refuses connections.
+  void gone(Direction direction);
+  // A packet whose checksum and lengths were right. `direction` is where the neighbour lies.
+  void receive(Direction direction, fabric::Packet packet);
+  void command(Slot slot, Command command);
+
+  // Does a bounded amount of what is due, and returns when to call again if nothing happens first.
+  // That may be `now`. The driver must first have passed on all packets that have come.
+  Time advance(Time now);
+
+  // True after Left or Refused went to every rank. The driver sends what it holds, and closes.
+  bool finished() const;
+  Status status() const;
+  // Makes an emulated outgoing link slower than the rest, as a faulty one would be.
+  void set_link_share(Direction direction, double share_of_bandwidth);
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace gridcast::engine

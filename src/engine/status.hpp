@@ -1,0 +1,52 @@
+// What a node can say about itself at any moment, even while the job is stuck.
+#pragma once
+
+#include "engine/commands.hpp"
+
+namespace gridcast::engine {
+
+struct Status {
+  struct Neighbour {
+    NodeId node{};
+    bool up = false;
+    Duration silent_for{};
+    Counted::LinkCount sent;
+    auto fields() { return std::tie(node, up, silent_for, sent); }
+  };
+
+  // A communicator's first undecided collective.
+  struct Open {
+    CommunicatorId id{};
+    std::string name;
+    Sequence sequence = 0;
+    std::optional<Collective> collective;  // Once any of this node's ranks has called.
+    std::vector<Rank> not_called;          // This node's, as world ranks.
+    std::string algorithm;
+    Duration running_for{};
+    bool matched = false;
+    bool delivered = false;
+    auto fields() {
+      return std::tie(id, name, sequence, collective, not_called, algorithm, running_for, matched,
+                      delivered);
+    }
+  };
+
+  NodeId node{};
+  Epoch epoch{};
+  bool member = false;
+  bool recovering = false;
+  std::vector<NodeId> dead;
+  std::vector<std::pair<NodeId, NodeId>> cuts;
+  std::vector<Neighbour> neighbours;
+  std::vector<Open> communicators;
+  std::uint64_t successes = 0;
+  std::uint64_t failures = 0;
+  std::uint64_t relayed_bytes = 0;
+
+  auto fields() {
+    return std::tie(node, epoch, member, recovering, dead, cuts, neighbours, communicators,
+                    successes, failures, relayed_bytes);
+  }
+};
+
+}  // namespace gridcast::engine

@@ -1,0 +1,1 @@
+gridcast_layer(fabric USES gridcast_grid xxhash)

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+
+#include "fabric/payload.hpp"
+#include "grid/route.hpp"
+
+namespace gridcast::fabric {
+
+enum class Kind : std::uint8_t {
+  hello,      // Between neighbours, even over a link that is down.
+  agreement,  // Between neighbours, whatever the map.
+  control,    // Routed over one epoch's map. These three share the control lane.
+  data,       // Routed over one epoch's map, from port to port.
+  relayed,    // Data that takes the port of every node on its way.
+};
+
+// The sender's own words. The fabric reads only `owner`, to lend a node's links to one of them.
+struct Label {
+  std::uint64_t owner = 0;
+  std::uint64_t check = 0;
+  std::uint32_t sequence = 0;
+  std::uint32_t tag = 0;
+  std::uint32_t amount = 0;
+  std::uint32_t verb = 0;
+};
+
+// A packet's bytes cross to the next process as its transmission is scheduled, with the times at
+// which they count as arriving. The next node acts on them no sooner.
+struct Packet {
+  Kind kind = Kind::hello;
+  std::uint32_t number = 0;  // Counts a link's packets, so that a loss shows as a gap.
+  Epoch epoch{};
+  NodeId source{};
+  NodeId port{};  // Whose port sent it last: the source, unless it was relayed.
+  // When its first and last bits reach the far end of the link. A driver whose neighbour has
+  // another clock sends both as distances from its own present.
+  Time head;
+  Time tail;
+  Label label;
+  Route route;  // The hops after this link.
+  Payload payload;
+};
+
+// What a packet pays in bandwidth besides its route and its payload.
+inline constexpr std::size_t kHeaderBytes = 64;
+inline constexpr std::size_t kMaxRouteBytes = 1 << 16;
+inline constexpr std::size_t kMaxPayloadBytes = 16 << 20;
+
+inline std::size_t wire_size(const Packet& packet) {
+  return kHeaderBytes + packet.route.bytes().size() + packet.payload.size;
+}
+
+// What the fabric asks of a driver.
+class Wire {
+ public:
+  virtual ~Wire() = default;
+
+  // Carries the packet to the neighbour in order, or loses it. It never blocks and never refuses:
+  // credits bound what can pile up. The neighbour has no use for the packet before `needed_by`, so
+  // a driver need not wake it sooner.
+  virtual void transmit(Direction direction, Packet packet, Time needed_by) = 0;
+};
+
+}  // namespace gridcast::fabric

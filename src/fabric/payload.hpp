@@ -1,0 +1,36 @@
+// Bytes in flight. Copying or slicing a Payload copies no bytes.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+
+namespace gridcast::fabric {
+
+// Keeps a payload's bytes alive. A driver derives from it to lend out its own memory.
+struct Block {
+  virtual ~Block() = default;
+};
+
+struct Payload {
+  // Null for a view of a caller's buffer, which lasts only as long as its call is running. A driver
+  // that keeps a payload beyond Wire::transmit must keep owned().
+  std::shared_ptr<const Block> block;
+  // Null in a simulation that carries provenance, which is then in `block`.
+  const std::byte* base = nullptr;
+  std::size_t offset = 0;
+  std::size_t size = 0;
+
+  static Payload view(std::span<const std::byte> bytes);
+  static Payload copy(std::span<const std::byte> bytes);
+  // New bytes, for the caller to fill through `writable` before anyone reads them.
+  static Payload allocate(std::size_t size, std::span<std::byte>& writable);
+
+  std::span<const std::byte> bytes() const { return {base + offset, size}; }
+  Payload slice(std::size_t from, std::size_t count) const {
+    return {block, base, offset + from, count};
+  }
+  Payload owned() const { return block || size == 0 ? *this : copy(bytes()); }
+};
+
+}  // namespace gridcast::fabric

@@ -1,0 +1,74 @@
+#include "grid/map.hpp"
+
+#include <algorithm>
+
+#include "grid/invariant.hpp"
+#include "grid/paths.hpp"
+
+namespace gridcast {
+
+Map::Map(Shape shape) : shape_(shape), state_(shape.size()) {}
+
+std::vector<NodeId> Map::live_nodes() const {
+  std::vector<NodeId> nodes;
+  for (std::size_t i = 0; i < state_.size(); ++i) {
+    if (live(node_id(i))) nodes.push_back(node_id(i));
+  }
+  return nodes;
+}
+
+std::size_t Map::live_count() const {
+  return std::ranges::count_if(state_, [](std::uint8_t state) { return (state & kDead) == 0; });
+}
+
+std::optional<NodeId> Map::across(NodeId node, Direction direction) const {
+  if (!live(node) || is_cut(node, direction)) return std::nullopt;
+  const auto neighbour = shape_.neighbour(node, direction);
+  return neighbour && live(*neighbour) ? neighbour : std::nullopt;
+}
+
+bool Map::is_cut(NodeId node, Direction direction) const {
+  return (state_[index(node)] & (1U << index(direction))) != 0;
+}
+
+std::vector<Link> Map::cuts() const {
+  std::vector<Link> links;
+  for (std::size_t i = 0; i < state_.size(); ++i) {
+    for (const Direction direction : {Direction::east, Direction::south}) {
+      const NodeId node = node_id(i);
+      if (is_cut(node, direction)) links.emplace_back(node, *shape_.neighbour(node, direction));
+    }
+  }
+  return links;
+}
+
+void Map::set_live(NodeId node, bool live) {
+  std::uint8_t& state = state_[index(node)];
+  state = live ? state & ~kDead : state | kDead;
+}
+
+void Map::cut(NodeId node, Direction direction) {
+  const auto neighbour = shape_.neighbour(node, direction);
+  GRIDCAST_ASSERT(neighbour);
+  state_[index(node)] |= 1U << index(direction);
+  state_[index(*neighbour)] |= 1U << index(opposite(direction));
+}
+
+void Map::cut(Link link) {
+  const auto direction = shape_.direction(link.first, link.second);
+  GRIDCAST_ASSERT(direction);
+  cut(link.first, *direction);
+}
+
+Map Map::without_cuts() const {
+  Map whole = *this;
+  for (std::uint8_t& state : whole.state_) state &= kDead;
+  return whole;
+}
+
+bool Map::connected() const {
+  const std::vector<NodeId> nodes = live_nodes();
+  return !nodes.empty() && Paths(*this, nodes.front()).order().size() == nodes.size();
+}
+
+}  // namespace gridcast

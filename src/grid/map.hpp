@@ -1,0 +1,43 @@
+// What is alive: a shape, less its dead nodes and cut links.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "grid/shape.hpp"
+
+namespace gridcast {
+
+using Link = std::pair<NodeId, NodeId>;
+
+class Map {
+ public:
+  explicit Map(Shape shape = {});
+
+  const Shape& shape() const { return shape_; }
+  bool live(NodeId node) const { return (state_[index(node)] & kDead) == 0; }
+  std::vector<NodeId> live_nodes() const;
+  std::size_t live_count() const;
+
+  // The neighbour, if both ends are live and the link between them works.
+  std::optional<NodeId> across(NodeId node, Direction direction) const;
+  bool is_cut(NodeId node, Direction direction) const;
+  std::vector<Link> cuts() const;
+
+  void set_live(NodeId node, bool live);
+  // A map never holds half a link: this cuts both directions.
+  void cut(NodeId node, Direction direction);
+  void cut(Link link);
+  Map without_cuts() const;
+
+  bool connected() const;
+  bool operator==(const Map&) const = default;
+
+ private:
+  static constexpr std::uint8_t kDead = 1U << 4U;  // The bits below are cuts, by Direction.
+
+  Shape shape_;
+  std::vector<std::uint8_t> state_;
+};
+
+}  // namespace gridcast

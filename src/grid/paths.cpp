@@ -1,0 +1,31 @@
+#include "grid/paths.hpp"
+
+#include "grid/invariant.hpp"
+
+namespace gridcast {
+
+Paths::Paths(const Map& map, NodeId source) : entries_(map.shape().size()), order_{source} {
+  entries_[index(source)] = {0, source};
+  for (std::size_t next = 0; next < order_.size(); ++next) {
+    const NodeId node = order_[next];
+    for (const Direction hop :
+         {Direction::south, Direction::north, Direction::east, Direction::west}) {
+      const auto neighbour = map.across(node, hop);
+      if (!neighbour || reaches(*neighbour)) continue;
+      entries_[index(*neighbour)] = {distance(node) + 1, node, hop};
+      order_.push_back(*neighbour);
+    }
+  }
+}
+
+Route Paths::route(NodeId from, NodeId to) const {
+  GRIDCAST_ASSERT(reaches(to));
+  Route back;
+  for (NodeId node = to; node != from; node = parent(node)) {
+    GRIDCAST_ASSERT(node != source());
+    back.append(opposite(last_hop(node)));
+  }
+  return back.reversed();
+}
+
+}  // namespace gridcast

@@ -1,0 +1,75 @@
+#include "grid/route.hpp"
+
+#include "grid/invariant.hpp"
+
+namespace gridcast {
+namespace {
+
+constexpr std::size_t kLongestRun = 64;
+
+Direction direction_of(char run) { return kDirections[static_cast<unsigned char>(run) & 3U]; }
+std::size_t hops_of(char run) { return (static_cast<unsigned char>(run) >> 2U) + 1U; }
+char run_of(Direction direction, std::size_t hops) {
+  return static_cast<char>((hops - 1) << 2U | index(direction));
+}
+
+}  // namespace
+
+Route Route::from_bytes(std::string runs) {
+  Route route;
+  route.runs_ = std::move(runs);
+  return route;
+}
+
+std::size_t Route::hops() const {
+  std::size_t total = 0;
+  for (const char run : runs_) total += hops_of(run);
+  return total;
+}
+
+Direction Route::front() const {
+  GRIDCAST_ASSERT(!empty());
+  return direction_of(runs_.front());
+}
+
+std::vector<Direction> Route::directions() const {
+  std::vector<Direction> all;
+  for (const char run : runs_) all.insert(all.end(), hops_of(run), direction_of(run));
+  return all;
+}
+
+Route Route::reversed() const {
+  Route back;
+  for (auto run = runs_.rbegin(); run != runs_.rend(); ++run) {
+    back.append(opposite(direction_of(*run)), hops_of(*run));
+  }
+  return back;
+}
+
+void Route::append(Direction direction, std::size_t hops) {
+  if (!empty() && direction_of(runs_.back()) == direction) {
+    hops += hops_of(runs_.back());
+    runs_.pop_back();
+  }
+  while (hops > 0) {
+    const std::size_t run = std::min(hops, kLongestRun);
+    runs_.push_back(run_of(direction, run));
+    hops -= run;
+  }
+}
+
+void Route::append(const Route& more) {
+  for (const char run : more.runs_) append(direction_of(run), hops_of(run));
+}
+
+void Route::pop_front() {
+  const Direction direction = front();
+  const std::size_t hops = hops_of(runs_.front());
+  if (hops == 1) {
+    runs_.erase(0, 1);
+  } else {
+    runs_.front() = run_of(direction, hops - 1);
+  }
+}
+
+}  // namespace gridcast

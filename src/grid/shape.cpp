@@ -1,0 +1,70 @@
+#include "grid/shape.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <cmath>
+
+namespace gridcast {
+namespace {
+
+std::optional<int> parse_dimension(std::string_view text) {
+  int value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end() || value < 1) return std::nullopt;
+  return value;
+}
+
+std::optional<int> step(int from, int by, int size, bool ring) {
+  const int to = from + by;
+  if (to >= 0 && to < size) return to;
+  if (!ring) return std::nullopt;
+  return to < 0 ? size - 1 : 0;
+}
+
+}  // namespace
+
+std::string_view name(Direction direction) {
+  constexpr std::array<std::string_view, 4> kNames = {"east", "south", "west", "north"};
+  return kNames[index(direction)];
+}
+
+Duration LinkSpeed::transmission(std::size_t bytes) const {
+  return Duration(std::llround(std::ceil(static_cast<double>(bytes) * 1e9 / bytes_per_second)));
+}
+
+std::optional<Shape> Shape::parse(std::string_view text, bool wrap) {
+  const std::size_t cross = text.find('x');
+  if (cross == std::string_view::npos) return std::nullopt;
+  const auto rows = parse_dimension(text.substr(0, cross));
+  const auto columns = parse_dimension(text.substr(cross + 1));
+  if (!rows || !columns || *rows > kMaxNodes / *columns) return std::nullopt;
+  return Shape{*rows, *columns, wrap};
+}
+
+std::optional<NodeId> Shape::neighbour(NodeId from, Direction direction) const {
+  const int by = direction == Direction::east || direction == Direction::south ? 1 : -1;
+  if (direction == Direction::east || direction == Direction::west) {
+    const auto to = step(column(from), by, columns, rows_are_rings());
+    return to ? std::optional(node(row(from), *to)) : std::nullopt;
+  }
+  const auto to = step(row(from), by, rows, columns_are_rings());
+  return to ? std::optional(node(*to, column(from))) : std::nullopt;
+}
+
+std::optional<Direction> Shape::direction(NodeId from, NodeId to) const {
+  for (const Direction direction : kDirections) {
+    if (neighbour(from, direction) == to) return direction;
+  }
+  return std::nullopt;
+}
+
+std::string Shape::describe() const {
+  return fmt::format("{}x{} {}", rows, columns, wrap ? "torus" : "mesh");
+}
+
+std::string Shape::describe(NodeId node) const {
+  return fmt::format("node {} at ({},{})", index(node), row(node), column(node));
+}
+
+}  // namespace gridcast

@@ -1,0 +1,63 @@
+// The wiring: which nodes there are, and which of them are neighbours.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "gridcast/types.hpp"
+
+namespace gridcast {
+
+// Nodes are numbered row by row from 0.
+enum class NodeId : std::uint32_t {};
+
+constexpr std::size_t index(NodeId node) { return static_cast<std::size_t>(node); }
+constexpr std::size_t index(Direction direction) { return static_cast<std::size_t>(direction); }
+constexpr NodeId node_id(std::size_t number) { return static_cast<NodeId>(number); }
+constexpr Direction opposite(Direction direction) { return kDirections[index(direction) ^ 2U]; }
+std::string_view name(Direction direction);
+
+// The core is told the time, and never reads a clock.
+using Duration = std::chrono::nanoseconds;
+using Time = std::chrono::steady_clock::time_point;
+inline constexpr Time kNever = Time::max();
+
+// Of each direction of a link, and of a node's port.
+struct LinkSpeed {
+  double bytes_per_second = 125e6;
+  Duration latency = std::chrono::microseconds(20);
+
+  Duration transmission(std::size_t bytes) const;
+  bool operator==(const LinkSpeed&) const = default;
+};
+
+struct Shape {
+  static constexpr int kMaxNodes = 1 << 16;
+
+  int rows = 1;
+  int columns = 1;
+  bool wrap = true;  // A dimension of 1 or 2 has no wrap link even so.
+
+  // Reads "ROWSxCOLUMNS".
+  static std::optional<Shape> parse(std::string_view text, bool wrap);
+
+  std::size_t size() const { return static_cast<std::size_t>(rows) * columns; }
+  NodeId node(int row, int column) const { return static_cast<NodeId>(row * columns + column); }
+  int row(NodeId node) const { return static_cast<int>(node) / columns; }
+  int column(NodeId node) const { return static_cast<int>(node) % columns; }
+  bool rows_are_rings() const { return wrap && columns > 2; }
+  bool columns_are_rings() const { return wrap && rows > 2; }
+
+  std::optional<NodeId> neighbour(NodeId node, Direction direction) const;
+  std::optional<Direction> direction(NodeId from, NodeId to) const;
+
+  std::string describe() const;             // "32x32 torus"
+  std::string describe(NodeId node) const;  // "node 530 at (16,18)"
+
+  bool operator==(const Shape&) const = default;
+};
+
+}  // namespace gridcast

@@ -1,0 +1,57 @@
+// The named points of the protocols. A flight recorder keeps them, and tests strike at them.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "grid/shape.hpp"
+
+namespace gridcast::membership {
+
+// Each is announced after the node's state has changed and before it has told anyone.
+enum class Point : std::uint8_t {
+  // Of a collective. `subject` is the communicator, and `number` the sequence.
+  started,    // All the node's ranks have called. `detail` is the Collective.
+  matched,    // It knows that all members made the same call.
+  borrowed,   // It has cleared its links of other communicators' data.
+  delivered,  // Its share of the plan is done.
+  prepared,
+  committed,
+  failed,  // `detail` is the Error.
+  // Of a link. `subject` is the neighbour.
+  link_up,
+  link_down,
+  // Of a recovery. `subject` is the leader, and `number` the ballot's round.
+  frozen,
+  reported,
+  proposed,
+  accepted,
+  decided,    // By the leader.
+  installed,  // `number` is the new map's count of live nodes.
+  // Of the node.
+  admitted,
+  evicted,
+  isolated,
+  leaving,
+};
+
+inline constexpr std::array<std::string_view, 19> kPointNames = {
+    "started",   "matched",   "borrowed", "delivered", "prepared", "committed", "failed",
+    "link_up",   "link_down", "frozen",   "reported",  "proposed", "accepted",  "decided",
+    "installed", "admitted",  "evicted",  "isolated",  "leaving"};
+
+struct Event {
+  Point point{};
+  Epoch epoch{};
+  std::uint64_t subject = 0;
+  std::uint64_t number = 0;
+  std::uint32_t detail = 0;
+};
+
+class Witness {
+ public:
+  virtual ~Witness() = default;
+  virtual void observe(const Event& event) = 0;
+};
+
+}  // namespace gridcast::membership

@@ -1,0 +1,1 @@
+gridcast_layer(plan USES gridcast_grid)

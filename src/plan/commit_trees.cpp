@@ -1,0 +1,73 @@
+#include "plan/commit_trees.hpp"
+
+#include <algorithm>
+
+namespace gridcast::plan {
+namespace {
+
+NodeId farthest(const Paths& paths, const std::vector<NodeId>& members) {
+  return std::ranges::max(members, {}, [&](NodeId node) { return paths.distance(node); });
+}
+
+// Hops from the moment that the call root sends its word until all members know of the commit.
+int hops_to_commit(const Paths& calls, const Paths& commits, const std::vector<NodeId>& members) {
+  int counted = 0;
+  for (const NodeId node : members) {
+    counted = std::max(counted, calls.distance(node) + commits.distance(node));
+  }
+  return counted + commits.distance(farthest(commits, members));
+}
+
+}  // namespace
+
+// The member nearest to the middle of the members' bounding box. Cuts play no part in the choice,
+// since a reduction's order may follow from it.
+NodeId CommitTrees::call_root(const Map& map, const std::vector<NodeId>& members) {
+  const Shape& shape = map.shape();
+  const auto column = [&](NodeId node) { return shape.column(node); };
+  const auto [west, east] = std::ranges::minmax(members, {}, column);
+  const int twice_row = shape.row(members.front()) + shape.row(members.back());
+  const int twice_column = column(west) + column(east);
+  return std::ranges::min(members, {}, [&](NodeId node) {
+    return std::abs(2 * shape.row(node) - twice_row) + std::abs(2 * column(node) - twice_column);
+  });
+}
+
+CommitTrees::CommitTrees(const Map& map, const std::vector<NodeId>& members)
+    : calls_(map, members, call_root(map, members)), commits_(commit_tree(map, members, calls_)) {}
+
+CommitTrees::Tree CommitTrees::commit_tree(const Map& map, const std::vector<NodeId>& members,
+                                           const Tree& calls) {
+  Tree far(map, members, farthest(calls.paths(), members));
+  if (hops_to_commit(calls.paths(), far.paths(), members) <
+      hops_to_commit(calls.paths(), calls.paths(), members)) {
+    return far;
+  }
+  return calls;
+}
+
+CommitTrees::Tree::Tree(const Map& map, const std::vector<NodeId>& members, NodeId root)
+    : paths_(map, root), above_(map.shape().size(), root) {
+  std::vector<bool> is_member(map.shape().size());
+  for (const NodeId node : members) is_member[index(node)] = true;
+  for (const NodeId node : paths_.order()) {
+    if (node == root) continue;
+    const NodeId parent = paths_.parent(node);
+    above_[index(node)] = is_member[index(parent)] ? parent : above_[index(parent)];
+    if (is_member[index(node)]) edges_.emplace_back(above_[index(node)], node);
+  }
+  std::ranges::sort(edges_);
+}
+
+Branch CommitTrees::Tree::branch(NodeId member) const {
+  Branch branch;
+  if (member != paths_.source()) {
+    branch.parent = paths_.route(above_[index(member)], member).reversed();
+  }
+  for (const auto& edge : std::ranges::equal_range(edges_, member, {}, &Link::first)) {
+    branch.children.push_back(paths_.route(member, edge.second));
+  }
+  return branch;
+}
+
+}  // namespace gridcast::plan

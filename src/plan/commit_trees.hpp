@@ -1,0 +1,51 @@
+// The two spanning trees that a communicator's control messages follow. They depend on the map and
+// the members, and never on a call's arguments.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "grid/paths.hpp"
+
+namespace gridcast::plan {
+
+// A member's place in a tree of members.
+struct Branch {
+  std::optional<Route> parent;
+  std::vector<Route> children;
+};
+
+// Calls are counted toward `call_root`, and word that they match spreads back. Who is prepared is
+// counted toward `commit_root`. On a torus that is the far side, so the count travels along with
+// the word, and four waves take the time of three.
+class CommitTrees {
+ public:
+  CommitTrees(const Map& map, const std::vector<NodeId>& members);
+
+  // A short reduction is quickest, and wakes the fewest nodes, if it follows Paths from here.
+  static NodeId call_root(const Map& map, const std::vector<NodeId>& members);
+
+  Branch calls(NodeId member) const { return calls_.branch(member); }
+  Branch commits(NodeId member) const { return commits_.branch(member); }
+
+ private:
+  // Shortest paths, with the nodes that are not members skipped.
+  class Tree {
+   public:
+    Tree(const Map& map, const std::vector<NodeId>& members, NodeId root);
+    Branch branch(NodeId member) const;
+    const Paths& paths() const { return paths_; }
+
+   private:
+    Paths paths_;
+    std::vector<std::pair<NodeId, NodeId>> edges_;  // Parent and child, sorted.
+    std::vector<NodeId> above_;                     // The nearest member toward the root.
+  };
+
+  static Tree commit_tree(const Map& map, const std::vector<NodeId>& members, const Tree& calls);
+
+  Tree calls_;
+  Tree commits_;
+};
+
+}  // namespace gridcast::plan

@@ -1,0 +1,62 @@
+// What a plan must do, in terms of nodes. The engine hides a node's ranks behind one input and one
+// output, and has combined their inputs before a plan reads them.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "grid/map.hpp"
+
+namespace gridcast::plan {
+
+// Bytes of the collective's vector.
+struct Range {
+  std::size_t offset = 0;
+  std::size_t size = 0;
+
+  std::size_t end() const { return offset + size; }
+  bool operator==(const Range&) const = default;
+};
+
+// Where a communicator's collectives run.
+struct Site {
+  Map map;
+  std::vector<NodeId> members;  // Ascending, and all live. Other live nodes only forward.
+  LinkSpeed speed;
+  bool emulated = true;  // Otherwise a node that forwards spends its own port.
+  // Algorithms that the user asked for. One that cannot run here gives way to the cheapest.
+  std::map<Collective, std::string> algorithms;
+
+  // A link belongs to the node at its tail, so plans that send only to neighbours, or relay, can
+  // never meet. A plan may borrow other nodes' links only if its members are the whole map: the
+  // engine then keeps all other communicators' data off the grid while it runs.
+  bool may_borrow() const { return emulated && members.size() == map.live_count(); }
+  bool operator==(const Site&) const = default;
+};
+
+// Every collective works on one vector of `bytes`:
+//
+//   collective      a node's input holds       its output must hold
+//   broadcast       all of it (root)           all of it (the root too: it may have other ranks)
+//   scatter         all of it (root)           its block
+//   gather          its block                  all of it (root)
+//   allgather       its block                  all of it
+//   reduce          all of it                  all of it, combined (root)
+//   allreduce       all of it                  all of it, combined
+//   reduce_scatter  all of it                  its block, combined
+//   halo            quarter d: what it sends   quarter d: what the neighbour opposite Direction d
+//                   toward Direction d         sent. Skipped where that neighbour is no member.
+//
+// The engine runs no plan for a barrier, or when `bytes` is 0.
+struct Problem {
+  Collective collective = Collective::broadcast;
+  std::size_t bytes = 0;
+  std::size_t element = 1;  // Every offset, size and stride in a plan is a multiple of this.
+  NodeId root{};
+  std::vector<Range> blocks;  // One for each of Site::members, end to end. Any may be empty.
+
+  bool operator==(const Problem&) const = default;
+};
+
+}  // namespace gridcast::plan

@@ -1,0 +1,1 @@
+gridcast_tests(grid USES gridcast_grid)

@@ -1,0 +1,46 @@
+#include <gtest/gtest.h>
+
+#include "grid/paths.hpp"
+
+namespace gridcast {
+namespace {
+
+TEST(Shape, DimensionsOfOneAndTwoHaveNoWrapLink) {
+  const Shape shape{2, 1, true};
+  EXPECT_EQ(shape.neighbour(node_id(0), Direction::south), node_id(1));
+  EXPECT_FALSE(shape.neighbour(node_id(0), Direction::north));
+  EXPECT_FALSE(shape.neighbour(node_id(0), Direction::east));
+}
+
+TEST(Shape, RejectsWhatIsNotRowsByColumns) {
+  for (const char* text : {"", "4", "x4", "4x", "0x4", "4x-1", "4x4x4", "9999x9999"}) {
+    EXPECT_FALSE(Shape::parse(text, true)) << text;
+  }
+  EXPECT_EQ(Shape::parse("3x5", false), (Shape{3, 5, false}));
+}
+
+TEST(Map, ACutTakesBothDirections) {
+  Map map(Shape{1, 3, false});
+  map.cut({node_id(1), node_id(0)});
+  EXPECT_FALSE(map.across(node_id(0), Direction::east));
+  EXPECT_FALSE(map.connected());
+  EXPECT_TRUE(map.without_cuts().connected());
+}
+
+TEST(Route, LongRunsSurviveReversalAndForwarding) {
+  Route route(Direction::east, 130);
+  route.append(Direction::south);
+  EXPECT_EQ(route.reversed().front(), Direction::north);
+  EXPECT_EQ(route.reversed().reversed(), route);
+  for (int hop = 0; hop < 130; ++hop) route.pop_front();
+  EXPECT_EQ(route, Route(Direction::south));
+}
+
+TEST(Paths, StepAroundADeadNode) {
+  Map map(Shape{3, 3, false});
+  map.set_live(node_id(4), false);
+  EXPECT_EQ(Paths(map, node_id(3)).route(node_id(5)).hops(), 4U);
+}
+
+}  // namespace
+}  // namespace gridcast
