@@ -1,0 +1,64 @@
+// Memory for payloads too large to hold. It keeps where each byte came from instead of the byte.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "engine/memory.hpp"
+
+namespace gridcast::sim {
+
+// A stretch of bytes with one history.
+struct Run {
+  std::size_t size = 0;
+  // Whose inputs it holds: the wrapping sum of their mark()s, so that a lost or doubled input
+  // shows. Zero for bytes that were cleared or never written.
+  std::uint64_t inputs = 0;
+  std::size_t offset = 0;  // Which range: where its first byte lay in those inputs.
+  // In what order they were combined. Real bytes would have the same bits if this is the same.
+  std::uint64_t order = 0;
+
+  bool operator==(const Run&) const = default;
+};
+
+// End to end, and as few as can be.
+using Runs = boost::container::small_vector<Run, 1>;
+
+// What an input that the caller knows by `name` adds to Run::inputs.
+std::uint64_t mark(std::uint64_t name);
+
+// Buffers from anywhere but reserve() hold real bytes, as in LocalMemory. One call's buffers must
+// be of one kind, and reserved ones must not overlap, since nothing can copy them.
+class Provenance final : public engine::LocalMemory {
+ public:
+  Provenance();
+  Provenance(const Provenance&) = delete;
+  ~Provenance() override;
+
+  // Addresses with no memory behind them. They last as long as this object, so use them again.
+  std::span<std::byte> reserve(std::size_t size);
+  bool reserved(const void* address) const;
+
+  // These take any part of a reserved buffer. fill() makes it the input `name`, from `offset` on.
+  void fill(std::span<const std::byte> bytes, std::uint64_t name, std::size_t offset = 0);
+  void clear(std::span<const std::byte> bytes);
+  Runs runs(std::span<const std::byte> bytes) const;
+  // Whether all of it is those inputs, in any order, from `offset` on.
+  bool holds(std::span<const std::byte> bytes, std::uint64_t inputs, std::size_t offset) const;
+  // Equal for two stretches that would hold the same bits.
+  std::uint64_t digest(std::span<const std::byte> bytes) const;
+
+  fabric::Payload read(engine::Slot slot, engine::Address address, std::size_t size) override;
+  void write(engine::Slot slot, engine::Address address, const fabric::Payload& payload) override;
+  fabric::Payload combine(engine::Slot slot, const engine::Issue& call, const fabric::Payload& left,
+                          const fabric::Payload& right) override;
+  fabric::Payload join(std::span<const fabric::Payload> parts) override;
+
+ private:
+  class Buffer;
+  Buffer& buffer(engine::Address address) const;
+
+  std::byte* arena_;
+  std::vector<std::shared_ptr<Buffer>> granules_;  // The buffer in each stretch of the arena.
+};
+
+}  // namespace gridcast::sim

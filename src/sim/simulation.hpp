@@ -1,0 +1,94 @@
+// The second driver: real nodes and real rank programs on a seeded virtual clock, in one thread.
+//
+//   sim::Simulation simulation({.first_map = Map({4, 4})}, [](sim::Process& process) {
+//     Communicator world = process.join();
+//     world.barrier();
+//   });
+//   simulation.after(1ms, [&] { simulation.kill(node_id(5)); });
+//   const std::optional<std::string> complaint = simulation.run();
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "engine/node.hpp"
+#include "gridcast/gridcast.hpp"
+
+namespace gridcast::sim {
+
+// Where the virtual clock starts. A real one is never near zero either.
+inline constexpr Time kStart{std::chrono::seconds(1000)};
+
+struct Setup {
+  Map first_map;
+  engine::Slot ranks_per_node = 1;
+  bool emulated = true;
+  LinkSpeed speed;
+  membership::Timeouts timeouts;
+  std::map<Collective, std::string> algorithms;
+
+  std::uint64_t seed = 0;
+  Duration jitter{};  // A node or a rank wakes up to this late.
+  Duration delay{};   // A connection holds what it carries for up to this long.
+  // The job counts as hung once no call has finished on any rank for this long.
+  Duration patience = std::chrono::seconds(200);
+  engine::Memory* memory = nullptr;  // Real bytes unless given.
+};
+
+// What a rank's program has in place of an operating system. Its own code takes no time, so a loop
+// on Request::test() must sleep. A killed rank is unwound by an exception that it must let pass.
+class Process {
+ public:
+  virtual ~Process() = default;
+
+  virtual Communicator join() = 0;
+  virtual Rank rank() const = 0;
+  virtual int incarnation() const = 0;  // How often the node has been restarted.
+  virtual Time now() const = 0;
+  virtual void sleep(Duration duration) = 0;
+};
+
+using Program = std::function<void(Process&)>;
+using Observer = std::function<void(NodeId, const membership::Event&)>;
+
+// Faults may be called for at any moment: from after(), an Observer or a rank's program. One that
+// makes no sense then, such as pausing a dead node, does nothing.
+class Simulation {
+ public:
+  Simulation(Setup setup, Program program);
+  ~Simulation();
+
+  // Runs until every rank has ended. Complains of a hang, or of an exception that left a program.
+  std::optional<std::string> run();
+
+  Time now() const;
+  void after(Duration wait, std::function<void()> action);
+  // Is told of each named point as a node reaches it, before that node has told anyone else.
+  void observe(Observer observer);
+
+  // Its sockets close, and its address refuses connections.
+  void kill(NodeId node);
+  // For an Observer: the node dies once its ranks have heard what it is about to tell them, and
+  // only this many more of its packets leave.
+  void kill_after(NodeId node, std::size_t packets);
+  // Nobody hears anything.
+  void power_off(NodeId node);
+  // Starts new processes, after killing those that are there.
+  void restart(NodeId node);
+  void pause(NodeId node, Duration duration);
+  // Silently loses what the first node sends to the second, and the reverse unless `one_way`.
+  void cut(Link link, bool one_way = false);
+  void heal(Link link);
+  // Closes the connection and makes another, as a driver does after a corrupt packet.
+  void reset(Link link);
+
+  // Nothing unless the node is running.
+  std::optional<engine::Status> status(NodeId node) const;
+  std::uint64_t packets_carried() const;
+
+ private:
+  class World;
+  std::unique_ptr<World> world_;
+};
+
+}  // namespace gridcast::sim
