@@ -1,0 +1,18 @@
+// The subcommands. Each has a file of its own, a line here and a line in main.cpp.
+//
+// Bad input is a std::invalid_argument, thrown before anything starts. It ends the program with its
+// message and exit code 2.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+namespace gridcast::cli {
+
+// Runs after the command line has been parsed, and gives the exit code.
+using Action = std::function<int()>;
+
+// Each adds its options to its own subcommand.
+Action define_run(CLI::App& command);
+
+}  // namespace gridcast::cli

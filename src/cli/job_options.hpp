@@ -1,0 +1,22 @@
+// The options of every subcommand that starts processes.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <optional>
+
+#include "launch/job.hpp"
+#include "launch/random_faults.hpp"
+
+namespace gridcast::cli {
+
+// Fills in the job's cluster, state, restarts and settings.
+void add_job_options(CLI::App& command, launch::Job& job);
+
+struct RandomFaultOptions {
+  bool wanted = false;
+  launch::FaultMix mix;
+  std::size_t count = SIZE_MAX;
+};
+void add_random_fault_options(CLI::App& command, RandomFaultOptions& options);
+
+}  // namespace gridcast::cli

@@ -1,0 +1,60 @@
+#include <fmt/core.h>
+
+#include <map>
+
+#include "cli/commands.hpp"
+
+namespace gridcast::cli {
+namespace {
+
+constexpr int kFailed = 1;
+constexpr int kBadInput = 2;
+
+struct Command {
+  const char* name;
+  const char* summary;  // Empty for one that only Gridcast itself starts.
+  Action (*define)(CLI::App&);
+};
+
+constexpr Command kCommands[] = {
+    {"run", "Start a program on every node of a grid", define_run},
+};
+
+int dispatch(int count, char** arguments) {
+  CLI::App app("Collectives for clusters wired as a mesh or torus.", "gridcast");
+  app.set_version_flag("--version", "gridcast " GRIDCAST_VERSION);
+  app.require_subcommand(0, 1);
+  std::map<const CLI::App*, Action> actions;
+  for (const Command& command : kCommands) {
+    CLI::App* parser = app.add_subcommand(command.name, command.summary);
+    if (*command.summary == '\0') parser->group("");
+    actions[parser] = command.define(*parser);
+  }
+  try {
+    app.parse(count, arguments);
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    throw std::invalid_argument(fmt::format("{} (see --help)", error.what()));
+  }
+  if (app.get_subcommands().empty()) {
+    fmt::print(stderr, "{}", app.help());
+    return kBadInput;
+  }
+  return actions.at(app.get_subcommands().front())();
+}
+
+}  // namespace
+}  // namespace gridcast::cli
+
+int main(int count, char** arguments) {
+  try {
+    return gridcast::cli::dispatch(count, arguments);
+  } catch (const std::invalid_argument& error) {
+    fmt::print(stderr, "gridcast: {}\n", error.what());
+    return gridcast::cli::kBadInput;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "gridcast: {}\n", error.what());
+    return gridcast::cli::kFailed;
+  }
+}

@@ -1,0 +1,1 @@
+gridcast_layer(launch USES gridcast_grid)

@@ -1,0 +1,16 @@
+// What this machine can hold.
+#pragma once
+
+#include <cstddef>
+
+namespace gridcast::launch {
+
+// Both heed the limits of this process's control group.
+std::size_t available_memory();
+std::size_t available_cores();
+
+// Raises the limit on open files as far as it goes. Throws std::invalid_argument if this many
+// processes of Gridcast's, with no data of their own, would not fit.
+void check_capacity(std::size_t processes);
+
+}  // namespace gridcast::launch

@@ -1,0 +1,38 @@
+// What can be done to a running job. The kinds are those of workloads/FORMAT.md.
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "grid/map.hpp"
+
+namespace gridcast::launch {
+
+enum class FaultKind : std::uint8_t { kill, pause, restart, cut, heal };
+inline constexpr std::array<std::string_view, 5> kFaultKindNames = {"kill", "pause", "restart",
+                                                                    "cut", "heal"};
+
+// What a restarted node finds in its state folder. `stale` is what it held after its first start.
+enum class Disk : std::uint8_t { kept, empty, stale, corrupt, full };
+inline constexpr std::array<std::string_view, 5> kDiskNames = {"kept", "empty", "stale", "corrupt",
+                                                               "full"};
+
+struct Fault {
+  FaultKind kind = FaultKind::kill;
+  std::vector<NodeId> nodes;
+  std::vector<Link> links;
+  Duration duration{};  // Of a pause.
+  Disk disk = Disk::kept;
+  bool one_way = false;  // Only what a link's first node sends is lost.
+
+  std::string describe() const;  // "restart node 530 with disk empty"
+};
+
+struct TimedFault {
+  Duration after{};
+  Fault fault;
+};
+
+}  // namespace gridcast::launch

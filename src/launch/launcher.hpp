@@ -1,0 +1,83 @@
+// Starts this machine's share of a job, strikes faults at it, and hears how the other shares fare.
+// It is on no collective's path, and runs on the caller's thread alone.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "launch/job.hpp"
+#include "launch/random_faults.hpp"
+
+namespace gridcast::launch {
+
+struct Process {
+  Rank rank = 0;
+  NodeId node{};
+  int start = 0;  // How many times this launcher had started the node before.
+  int pid = 0;
+};
+
+struct Exit {
+  int code = 0;
+  int signal = 0;
+  bool expected = false;  // The launcher ended it: by a fault, with its node, or with the job.
+};
+
+enum class Stream : std::uint8_t { out, error };
+
+// Called from inside Launcher::run(), and free to call the launcher.
+class Observer {
+ public:
+  virtual ~Observer() = default;
+  virtual void started(const Process& /*process*/) {}
+  // One whole line, without its newline. All of a process's lines come before its end.
+  virtual void wrote(const Process& /*process*/, Stream /*stream*/, std::string_view /*line*/) {}
+  virtual void ended(const Process& /*process*/, const Exit& /*exit*/) {}
+  // Just before any fault strikes, whichever machine its nodes are on.
+  virtual void striking(const Fault& /*fault*/) {}
+  // This machine's last process has ended. What is published now still reaches the others.
+  virtual void idle() {}
+  // What a machine published, this one included: once, and in that machine's order.
+  virtual void heard(std::size_t /*machine*/, std::string_view /*line*/) {}
+};
+
+struct Ending {
+  int signal = 0;                       // That interrupted the launcher.
+  std::vector<std::string> never_came;  // Machines, by name.
+  std::vector<std::string> lost;        // Silent at the end. What they published before was heard.
+};
+
+class Launcher {
+ public:
+  // Throws std::invalid_argument for a job that cannot run here. Nothing starts before run().
+  Launcher(Job job, Observer& observer);
+  ~Launcher();
+
+  std::size_t machines() const;
+  std::size_t machine() const;
+  const std::string& machine_name(std::size_t machine) const;
+  // This machine's, without the dead.
+  const std::vector<NodeId>& nodes() const;
+
+  // Returns once no machine in reach has a process left. Pending timers are dropped.
+  Ending run();
+  void after(Duration delay, std::function<void()> action);
+
+  // Does this machine's part of the fault, so every machine strikes every fault. A cut lasts until
+  // its heal, whatever is restarted.
+  void strike(const Fault& fault);
+  // From now until the job ends, or `count` faults have struck and been repaired.
+  void strike_at_random(const FaultMix& mix, std::size_t count = SIZE_MAX);
+
+  // Tells every machine, even one that comes later or comes back. All that is published is kept
+  // until the job ends, so publish summaries.
+  void publish(std::string line);
+  // Ends the job's processes, on every machine.
+  void stop();
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace gridcast::launch

@@ -1,0 +1,44 @@
+// A seeded, endless mix of faults. Every machine of a job draws the same one.
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "launch/fault.hpp"
+
+namespace gridcast::launch {
+
+struct FaultMix {
+  std::uint64_t seed = 1;
+  Duration mean_gap = std::chrono::seconds(2);
+  Duration longest_pause = std::chrono::seconds(2);
+  std::vector<FaultKind> kinds = {FaultKind::kill, FaultKind::pause, FaultKind::restart,
+                                  FaultKind::cut};
+};
+
+// Each kill is followed by a restart and each cut by a heal. The damage at any one time leaves the
+// rest connected and in the majority, so a correct job always gets on.
+class RandomFaults {
+ public:
+  RandomFaults(Map map, FaultMix mix);
+
+  // `after` counts from the previous fault.
+  TimedFault next();
+
+ private:
+  std::size_t below(std::size_t limit);
+  Duration around(Duration mean);
+  std::optional<Fault> draw();
+  void plan_repair(const Fault& fault);
+  bool survivable(const Fault& fault) const;
+
+  Map map_;
+  FaultMix mix_;
+  std::mt19937_64 random_;
+  Duration now_{};
+  Duration next_draw_{};
+  std::multimap<Duration, Fault> repairs_;
+  std::multimap<Duration, Fault> damage_;  // By when the job has surely got over it.
+};
+
+}  // namespace gridcast::launch
