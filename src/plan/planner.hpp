@@ -2,10 +2,26 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <string_view>
 
+#include "plan/cost.hpp"
 #include "plan/program.hpp"
 
 namespace gridcast::plan {
+
+// One algorithm's bid for a problem.
+struct Candidate {
+  std::string_view algorithm;
+  std::string_view summary;
+  std::optional<Cost> cost;  // Nothing if it cannot run on this site.
+  Tuning tuning;
+};
+
+struct Choice {
+  std::vector<Candidate> candidates;  // The chosen one, and then the rest from the cheapest.
+  std::string reason;
+};
 
 // Remembers what it has worked out about its site, so that later problems cost little. Nodes in one
 // process may share one.
@@ -16,6 +32,7 @@ class Planner {
 
   const Site& site() const;
   Program program(const Problem& problem, NodeId member);
+  Choice explain(const Problem& problem);
 
  private:
   struct State;

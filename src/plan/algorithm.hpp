@@ -1,0 +1,38 @@
+// The table of algorithms. A new one is a file in algorithms/ and a line in algorithm.cpp.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "plan/cost.hpp"
+#include "plan/plan.hpp"
+
+namespace gridcast::plan {
+
+struct Algorithm {
+  std::string_view name;
+  std::vector<Collective> collectives;
+  std::string_view summary;
+  // Nothing if it cannot run here. It is asked about every problem, however short, so it should
+  // be quick, or keep what it finds in Ground::layout.
+  std::optional<Cost> (*cost)(const Ground&, const Problem&) = nullptr;
+  void (*write)(Plan&) = nullptr;
+  bool only_when_asked = false;
+
+  bool serves(Collective collective) const;
+};
+
+// Where two predict the same time, the earlier is chosen. Two may share a name, if one layout does
+// not suit every grid.
+std::span<const Algorithm> algorithms();
+
+// What a user may ask for. Empty for a collective that moves no data.
+std::vector<std::string_view> algorithm_names(Collective collective);
+
+constexpr bool combines(Collective collective) {
+  return collective == Collective::reduce || collective == Collective::allreduce ||
+         collective == Collective::reduce_scatter;
+}
+
+}  // namespace gridcast::plan

@@ -1,0 +1,62 @@
+// A site, with whatever algorithms have worked out about it and want to keep.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <typeindex>
+
+#include "plan/problem.hpp"
+
+namespace gridcast::plan {
+
+class Ground {
+ public:
+  explicit Ground(Site site);
+
+  // What a reduction's algorithm sees in place of `site`. It follows from the members and the
+  // settings alone, so nothing else can change the order of combining. No link is cut. Only the
+  // members are live, unless that would part them, and then every node is.
+  static Ground for_reductions(const Site& site);
+
+  const Site& site() const { return site_; }
+  const Map& map() const { return site_.map; }
+  const Shape& shape() const { return site_.map.shape(); }
+  const std::vector<NodeId>& members() const { return site_.members; }
+  bool may_borrow() const { return may_borrow_; }
+  bool is_member(NodeId node) const { return places_[index(node)] >= 0; }
+  // Its index in members(), and so in Problem::blocks.
+  std::size_t place(NodeId member) const { return places_[index(member)]; }
+
+  // Layout(*this) or Layout(*this, root), made once. The most recently used few dozen are kept, so
+  // a reference is good for as long as one plan takes to write.
+  template <class Layout>
+  const Layout& layout() const {
+    return remember<Layout>(NodeId{}, [&] { return std::make_shared<Layout>(*this); });
+  }
+  template <class Layout>
+  const Layout& layout(NodeId root) const {
+    return remember<Layout>(root, [&] { return std::make_shared<Layout>(*this, root); });
+  }
+
+ private:
+  struct Memo {
+    std::type_index type;
+    NodeId root;
+    std::shared_ptr<const void> layout;
+  };
+
+  template <class Layout, class Make>
+  const Layout& remember(NodeId root, Make make) const {
+    const void* known = recall(typeid(Layout), root);
+    return *static_cast<const Layout*>(known ? known : keep({typeid(Layout), root, make()}));
+  }
+  const void* recall(std::type_index type, NodeId root) const;
+  const void* keep(Memo memo) const;
+
+  Site site_;
+  bool may_borrow_;
+  std::vector<int> places_;
+  mutable std::list<Memo> memos_;  // The most recently used first.
+};
+
+}  // namespace gridcast::plan

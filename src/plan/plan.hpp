@@ -1,0 +1,85 @@
+// What algorithms write: who sends what to whom, as flows and loops.
+#pragma once
+
+#include <optional>
+
+#include "plan/ground.hpp"
+#include "plan/program.hpp"
+#include "plan/routing.hpp"
+
+namespace gridcast::plan {
+
+// A stream of bytes from one lane to one lane. The two names stand for a node's own buffers.
+enum class Flow : std::int32_t { input = kInput, output = kOutput };
+using Flows = boost::container::small_vector<Flow, 2>;
+
+// A Step (see program.hpp) that names flows.
+struct Move {
+  Range range;
+  std::size_t stride = 0;
+  std::size_t limit = SIZE_MAX;
+  Flows from;  // Combined from left to right.
+  Flows to;
+  bool keep = false;
+  bool await_delivery = false;
+};
+
+// An algorithm describes the whole grid, and the plan keeps one node's share. So an algorithm must
+// declare every flow, in the same order, whichever node is shown. It may skip the lanes of nodes
+// that are not shown, and should wherever they are long.
+class Plan {
+ public:
+  static constexpr std::size_t kWindowPackets = 8;
+
+  // Appends to one lane, or does nothing if its node is not shown.
+  class LaneWriter {
+   public:
+    explicit operator bool() const { return plan_ != nullptr; }
+    // A move of nothing is dropped.
+    LaneWriter& add(const Move& move);
+
+   private:
+    friend class Plan;
+    LaneWriter(Plan* plan, std::size_t lane) : plan_(plan), lane_(lane) {}
+
+    Plan* plan_;
+    std::size_t lane_;
+  };
+
+  Plan(const Ground& ground, const Problem& problem, std::size_t packet_bytes, NodeId shown);
+
+  const Ground& ground() const { return ground_; }
+  const Problem& problem() const { return problem_; }
+  std::size_t packet_bytes() const { return program_.packet_bytes; }
+  Range whole() const { return {0, problem_.bytes}; }
+  Range block(NodeId member) const { return problem_.blocks[ground_.place(member)]; }
+
+  NodeId shown() const { return shown_; }
+  bool shows(NodeId node) const { return node == shown_; }
+
+  // Both ends are members, and may be the same one. Routing finds the links.
+  Flow flow(NodeId from, NodeId to, std::size_t window_packets = kWindowPackets);
+  // The same, over links of the algorithm's choice if it can have them (see Routing).
+  Flow flow(NodeId from, NodeId to, Route route, std::size_t window_packets = kWindowPackets);
+  LaneWriter lane(NodeId node, std::size_t rounds = 1);
+
+  const Demand& demand() const { return demand_; }
+  Program finish(std::string_view algorithm, const Routing& routing) &&;
+
+ private:
+  using Ends = std::unordered_map<Flow, std::uint32_t>;
+
+  std::uint32_t end_of(Flow flow, Ends& known, std::vector<ChannelEnd>& ends);
+  Step step_of(const Move& move);
+
+  const Ground& ground_;
+  const Problem& problem_;
+  NodeId shown_;
+  Demand demand_;
+  std::unordered_map<Flow, std::size_t> windows_;  // Of the flows that touch the shown node.
+  Ends inlets_;
+  Ends outlets_;
+  Program program_;
+};
+
+}  // namespace gridcast::plan

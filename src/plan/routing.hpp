@@ -1,0 +1,47 @@
+// Gives each flow its links, so that no two ports ever send over the same one.
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "grid/map.hpp"
+#include "grid/route.hpp"
+
+namespace gridcast::plan {
+
+// Who sends to whom. Flows from one node may share links, since its port sends a packet at a time.
+struct Demand {
+  struct Ends {
+    NodeId from{};
+    NodeId to{};
+  };
+
+  std::vector<Ends> flows;
+  // Routes that the algorithm chose, by index into `flows`. It answers for any links they share.
+  std::vector<std::pair<std::size_t, Route>> chosen;
+};
+
+struct Way {
+  Route route;
+  bool relayed = false;
+};
+
+// In order of preference, a flow takes: the route that was chosen for it, if that is alive and
+// allowed; the link to its neighbour; the shortest detour over links that no other port uses; or a
+// relay through the ports on its way. Without `borrow`, every flow of several hops is relayed.
+class Routing {
+ public:
+  Routing(const Map& map, const Demand& demand, bool borrow);
+
+  Way way(NodeId from, NodeId to, std::size_t flow) const;
+  bool borrows_links() const { return borrows_links_; }
+  std::size_t relayed_flows() const { return relayed_flows_; }
+
+ private:
+  Shape shape_;
+  std::unordered_map<std::size_t, Way> far_;  // By flow. All others go straight to a neighbour.
+  bool borrows_links_ = false;
+  std::size_t relayed_flows_ = 0;
+};
+
+}  // namespace gridcast::plan
