@@ -1,0 +1,43 @@
+// Where nodes listen. The address file has one line a node, in node order:
+//
+//   10.0.0.7:7100
+//   rack2-03:7100 east=192.168.4.1:7100 south=[fd00::9]:7100
+//
+// The first address is for admin requests, and for any neighbour whose side is not named. `east=`
+// is the node's own address on the wire to its eastern neighbour. # starts a comment.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "grid/shape.hpp"
+
+namespace gridcast::runtime {
+
+struct HostPort {
+  std::string host;  // A name, or a numeric address.
+  std::uint16_t port = 0;
+
+  std::string text() const;
+  auto operator<=>(const HostPort&) const = default;
+};
+
+struct NodeAddress {
+  HostPort main;
+  std::map<Direction, HostPort> sides;
+
+  const HostPort& facing(Direction direction) const;
+};
+
+// These throw std::invalid_argument, with the file and the line.
+std::vector<NodeAddress> read_addresses(const std::filesystem::path& file);
+void write_addresses(const std::filesystem::path& file, std::span<const NodeAddress> addresses);
+
+// For a job on this machine alone. Each node has its own address in a random block of 127/8, so
+// jobs need not share out ports, and a restarted node finds its own still free.
+std::vector<NodeAddress> loopback_addresses(std::size_t nodes);
+
+}  // namespace gridcast::runtime

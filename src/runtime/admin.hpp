@@ -1,0 +1,55 @@
+// Asking running nodes how they are, and breaking their links on purpose. A node serves these
+// requests on its main address, to anyone who holds the job's key.
+#pragma once
+
+#include "engine/status.hpp"
+#include "runtime/addresses.hpp"
+#include "runtime/key.hpp"
+
+namespace gridcast::runtime {
+
+// Every reply holds the status, so this asks for nothing more.
+struct AskStatus {
+  auto fields() { return std::tie(); }
+};
+
+// Loses, or stops losing, every packet that `from` sends to `to`. No socket closes. Either end can
+// do it, so tell both, in case one is paused or restarts.
+struct SilentCut {
+  NodeId from{};
+  NodeId to{};
+  bool cut = true;
+  auto fields() { return std::tie(from, to, cut); }
+};
+
+struct SlowLink {
+  Direction direction{};
+  std::uint32_t percent_of_bandwidth = 100;
+  auto fields() { return std::tie(direction, percent_of_bandwidth); }
+};
+
+// Flips one bit of the next data packet that the node sends that way, after its checksum is made.
+struct CorruptPacket {
+  Direction direction{};
+  auto fields() { return std::tie(direction); }
+};
+
+using AdminRequest = std::variant<AskStatus, SilentCut, SlowLink, CorruptPacket>;
+
+struct AdminQuestion {
+  NodeId node{};
+  AdminRequest request;
+};
+
+struct AdminReply {
+  std::optional<engine::Status> status;  // As it was once the request had been carried out.
+  std::string problem;                   // Why there is none, such as "connection refused".
+  auto fields() { return std::tie(status, problem); }
+};
+
+// Asks many nodes at once, and gives one reply for each question. A node that has not answered
+// within `patience` of being called counts as silent.
+std::vector<AdminReply> ask_nodes(std::span<const NodeAddress> addresses, const Key& key,
+                                  std::span<const AdminQuestion> questions, Duration patience);
+
+}  // namespace gridcast::runtime

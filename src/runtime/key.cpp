@@ -1,0 +1,70 @@
+#include "runtime/key.hpp"
+
+#include <fcntl.h>
+#include <sodium.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <fstream>
+
+#include "grid/invariant.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+static_assert(crypto_auth_BYTES == sizeof(Digest) && crypto_auth_KEYBYTES == sizeof(Digest));
+
+const unsigned char* chars(std::span<const std::byte> bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+void start_sodium() { GRIDCAST_ASSERT(sodium_init() >= 0); }
+
+}  // namespace
+
+Key::Key(std::span<const std::byte> secret) {
+  start_sodium();
+  crypto_generichash(bytes_.data(), bytes_.size(), chars(secret), secret.size(), nullptr, 0);
+}
+
+Key Key::read(const std::filesystem::path& file) {
+  constexpr std::streamsize kShortest = 16;
+  std::array<char, 4096> secret{};
+  std::ifstream in(file, std::ios::binary);
+  if (!in) throw std::invalid_argument("cannot read the key file " + file.string());
+  if (in.read(secret.data(), secret.size()).gcount() < kShortest) {
+    throw std::invalid_argument("the key file " + file.string() +
+                                " holds under 16 bytes; fill it with: head -c 32 /dev/urandom");
+  }
+  return Key(std::as_bytes(std::span(secret).first(in.gcount())));
+}
+
+void Key::create_file(const std::filesystem::path& file) {
+  const Digest secret = random_digest();
+  const int out = ::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  const bool written = out >= 0 && ::write(out, secret.data(), secret.size()) == sizeof(secret);
+  const std::string reason = std::strerror(errno);
+  if (out >= 0) ::close(out);
+  if (!written) throw std::invalid_argument("cannot create " + file.string() + ": " + reason);
+}
+
+Digest Key::sign(std::span<const std::byte> message) const {
+  Digest signature{};
+  crypto_auth(signature.data(), chars(message), message.size(), bytes_.data());
+  return signature;
+}
+
+bool Key::signed_it(std::span<const std::byte> message,
+                    std::span<const std::byte> signature) const {
+  return signature.size() == crypto_auth_BYTES &&
+         crypto_auth_verify(chars(signature), chars(message), message.size(), bytes_.data()) == 0;
+}
+
+Digest random_digest() {
+  start_sodium();
+  Digest digest{};
+  randombytes_buf(digest.data(), digest.size());
+  return digest;
+}
+
+}  // namespace gridcast::runtime

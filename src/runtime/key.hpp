@@ -1,0 +1,29 @@
+// The job's secret. It is never printed, and never leaves the process by Gridcast's own sockets.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <filesystem>
+#include <span>
+
+namespace gridcast::runtime {
+
+using Digest = std::array<unsigned char, 32>;
+
+class Key {
+ public:
+  explicit Key(std::span<const std::byte> secret);
+  // These throw std::invalid_argument. A new file can be read by its owner alone.
+  static Key read(const std::filesystem::path& file);
+  static void create_file(const std::filesystem::path& file);
+
+  Digest sign(std::span<const std::byte> message) const;
+  bool signed_it(std::span<const std::byte> message, std::span<const std::byte> signature) const;
+
+ private:
+  Digest bytes_{};
+};
+
+Digest random_digest();
+
+}  // namespace gridcast::runtime

@@ -1,0 +1,146 @@
+#include "runtime/settings.hpp"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <sstream>
+
+namespace gridcast::runtime {
+namespace {
+
+struct Given {
+  std::string text;
+  std::string origin;
+};
+using Givens = std::map<std::string, Given, std::less<>>;
+
+const Setting& find_setting(std::string_view name, std::string_view origin) {
+  const auto table = setting_table();
+  const auto found = std::ranges::find(table, name, &Setting::name);
+  if (found != table.end()) return *found;
+  throw std::invalid_argument(
+      fmt::format("{}: there is no such setting; docs/settings.md lists them", origin));
+}
+
+// Arrays become "5,77", arrays of arrays "0-1,8-9", and tables "broadcast=fences".
+std::string flatten(const toml::node& value, std::string_view between) {
+  std::vector<std::string> parts;
+  if (const toml::array* items = value.as_array()) {
+    for (const toml::node& item : *items) parts.push_back(flatten(item, "-"));
+  } else if (const toml::table* entries = value.as_table()) {
+    for (const auto& [key, item] : *entries) {
+      parts.push_back(fmt::format("{}={}", key.str(), flatten(item, "-")));
+    }
+  } else if (value.is_string()) {
+    return value.as_string()->get();
+  } else {
+    return (std::ostringstream() << toml::node_view(value)).str();
+  }
+  return fmt::format("{}", fmt::join(parts, between));
+}
+
+void add_file(Givens& givens, const std::string& path) {
+  try {
+    for (const auto& [key, value] : toml::parse_file(path)) {
+      std::string name(key.str());
+      std::ranges::replace(name, '_', '-');
+      const std::string origin = fmt::format("{}:{}: {}", path, key.source().begin.line, key.str());
+      givens.emplace(find_setting(name, origin).name, Given{flatten(value, ","), origin});
+    }
+  } catch (const toml::parse_error& error) {
+    throw std::invalid_argument(
+        fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
+  }
+}
+
+Givens gather(const SettingTexts& flags) {
+  Givens givens;
+  for (const auto& [name, text] : flags) {
+    givens.emplace(find_setting(name, name).name, Given{text, name});
+  }
+  for (const Setting& setting : setting_table()) {
+    if (const char* text = std::getenv(setting.variable().c_str())) {
+      givens.emplace(setting.name, Given{text, setting.variable()});
+    }
+  }
+  const auto file = givens.find("settings");
+  if (file != givens.end() && !file->second.text.empty()) add_file(givens, file->second.text);
+  return givens;
+}
+
+void check_together(const Settings& settings) {
+  const Map map = settings.first_map();
+  if (map.live_count() == 0) throw std::invalid_argument("dead: no node is left");
+  if (!map.connected()) {
+    throw std::invalid_argument("dead and cut: they leave the grid in pieces that cannot talk");
+  }
+  if (settings.timeouts.suspicion < 2 * settings.timeouts.heartbeat) {
+    throw std::invalid_argument("suspicion-timeout: it must last at least two heartbeats");
+  }
+}
+
+}  // namespace
+
+Map Settings::first_map() const {
+  Map map(shape);
+  for (const Link& link : cut) map.cut(link);
+  for (const NodeId node : dead) map.set_live(node, false);
+  return map;
+}
+
+std::string Setting::variable() const {
+  std::string text = "GRIDCAST_";
+  for (const char letter : name) text += letter == '-' ? '_' : static_cast<char>(toupper(letter));
+  return text;
+}
+
+Settings read_settings(const SettingTexts& flags) {
+  const Givens givens = gather(flags);
+  Settings settings;
+  for (const Setting& setting : setting_table()) {
+    const auto given = givens.find(setting.name);
+    if (given == givens.end()) {
+      setting.read(settings, setting.fallback);
+      continue;
+    }
+    try {
+      setting.read(settings, given->second.text);
+    } catch (const std::invalid_argument& error) {
+      throw std::invalid_argument(fmt::format("{}: {}", given->second.origin, error.what()));
+    }
+  }
+  check_together(settings);
+  return settings;
+}
+
+std::map<std::string, std::string> as_variables(const SettingTexts& texts) {
+  std::map<std::string, std::string> variables;
+  for (const auto& [name, text] : texts) variables[find_setting(name, name).variable()] = text;
+  return variables;
+}
+
+std::string nodes_text(std::span<const NodeId> nodes) {
+  std::string text;
+  for (const NodeId node : nodes) text += fmt::format("{}{}", text.empty() ? "" : ",", index(node));
+  return text;
+}
+
+std::string links_text(std::span<const Link> links, char between) {
+  std::string text;
+  for (const auto& [from, to] : links) {
+    text += fmt::format("{}{}{}{}", text.empty() ? "" : ",", index(from), between, index(to));
+  }
+  return text;
+}
+
+std::string settings_reference() {
+  std::string text = "| setting | default | meaning |\n| --- | --- | --- |\n";
+  for (const Setting& setting : setting_table()) {
+    text += fmt::format("| `{}` | {} | {} |\n", setting.name, setting.fallback, setting.meaning);
+  }
+  return text;
+}
+
+}  // namespace gridcast::runtime

@@ -1,0 +1,80 @@
+// Every setting, in one table. A setting called `ranks-per-node` is the flag --ranks-per-node, the
+// variable GRIDCAST_RANKS_PER_NODE and the key ranks_per_node of the settings file, in that order
+// of rank. Bad settings throw std::invalid_argument, which says which one, from where, and why.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "grid/map.hpp"
+#include "membership/event.hpp"
+#include "membership/timeouts.hpp"
+
+namespace gridcast::runtime {
+
+enum class Transport : std::uint8_t { automatic, tcp };
+enum class LogLevel : std::uint8_t { debug, info, warning, off };
+
+// The process signals itself when its node passes `point` for the `count`th time.
+struct Strike {
+  membership::Point point{};
+  std::size_t count = 1;
+  int signal = 0;
+};
+
+struct Settings {
+  Shape shape;
+  Rank rank = 0;
+  std::uint32_t ranks_per_node = 1;
+  bool emulate = true;
+  LinkSpeed speed;
+  std::vector<NodeId> dead;
+  std::vector<Link> cut;
+  std::map<Collective, std::string> algorithms;
+  membership::Timeouts timeouts;
+  Transport transport = Transport::automatic;
+  std::filesystem::path addresses;
+  std::filesystem::path key_file;
+  std::string listen;
+  std::filesystem::path state;
+  LogLevel log = LogLevel::warning;
+  bool summary = false;
+  std::vector<Link> silent_cut;  // Each loses only what its first node sends to its second.
+  std::optional<Strike> strike;
+
+  NodeId node() const { return node_id(rank / ranks_per_node); }
+  std::uint32_t slot() const { return rank % ranks_per_node; }
+  std::size_t ranks() const { return shape.size() * ranks_per_node; }
+  Map first_map() const;
+};
+
+struct Setting {
+  std::string_view name;
+  std::string_view fallback;
+  std::string_view meaning;
+  void (*read)(Settings& into, std::string_view text);
+
+  std::string variable() const;
+};
+
+// Settings by name, not yet read.
+using SettingTexts = std::map<std::string, std::string>;
+
+std::span<const Setting> setting_table();
+
+// `flags`, then GRIDCAST_* variables, then the settings file, then the table's fallbacks.
+Settings read_settings(const SettingTexts& flags = {});
+// The variables, as NAME and VALUE, that pass `texts` on to another process.
+std::map<std::string, std::string> as_variables(const SettingTexts& texts);
+
+// Lists as the table reads them: "5,77", "0-1,8-9", and for silent-cut "0>1,1>0".
+std::string nodes_text(std::span<const NodeId> nodes);
+std::string links_text(std::span<const Link> links, char between = '-');
+
+// The table as Markdown, which docs/settings.md must contain.
+std::string settings_reference();
+
+}  // namespace gridcast::runtime
