@@ -1,0 +1,120 @@
+#include "sim/incarnation.hpp"
+
+#include <fmt/format.h>
+
+#include "sim/provenance.hpp"
+
+namespace gridcast::sim {
+
+Stage::Stage(Setup given, Program every_rank)
+    : setup(std::move(given)),
+      program(std::move(every_rank)),
+      random(setup.seed),
+      clock(kStart, setup.first_map.shape().size(), setup.jitter, random.next()),
+      network(setup.first_map, clock, setup.delay, random.next()) {}
+
+Incarnation::Incarnation(Stage& stage, NodeId node, int number)
+    : stage_(stage), node_(node), number_(number), running_(stage.setup.ranks_per_node) {
+  stage_.running_ranks += running_;
+  for (engine::Slot slot = 0; slot < running_; ++slot) {
+    const auto rank = static_cast<Rank>(index(node) * running_ + slot);
+    ranks_.push_back(std::make_shared<RankProcess>(*this, stage.clock, slot, rank, stage.program));
+    ranks_.back()->start();
+  }
+}
+
+Incarnation::~Incarnation() {
+  killed_ = true;
+  core_.reset();
+  for (const auto& rank : ranks_) rank->unwind();
+}
+
+void Incarnation::wake() {
+  if (!core_ || killed_) return;
+  const Time next_arrival = stage_.network.deliver(node_, *core_);
+  for (auto& [slot, command] : commands_) core_->command(slot, std::move(command));
+  commands_.clear();
+  if (killed_) return;
+  const Time next_work = core_->advance(stage_.clock.now());
+  if (killed_) return;
+  if (core_->finished()) {
+    core_.reset();
+    stage_.network.set_presence(node_, Presence::refusing);
+  } else {
+    stage_.clock.set_alarm(node_, std::min(next_arrival, next_work));
+  }
+}
+
+void Incarnation::kill(Presence afterwards) {
+  killed_ = true;
+  stage_.running_ranks -= std::exchange(running_, 0);
+  stage_.clock.hold(node_, {});
+  stage_.network.set_presence(node_, afterwards);
+}
+
+std::optional<engine::Status> Incarnation::status() const {
+  return core_ && !killed_ ? std::optional(core_->status()) : std::nullopt;
+}
+
+void Incarnation::transmit(Direction direction, fabric::Packet packet, Time needed_by) {
+  if (killed_ || packets_left_ == 0) return;
+  --packets_left_;
+  stage_.network.carry(node_, direction, std::move(packet), needed_by);
+}
+
+void Incarnation::observe(const membership::Event& event) {
+  for (const Observer& observer : stage_.observers) {
+    if (!killed_) observer(node_, event);
+  }
+}
+
+void Incarnation::notify(engine::Slot slot, engine::Notice notice) {
+  if (killed_) return;
+  if (std::holds_alternative<engine::Finished>(notice)) stage_.last_progress = stage_.clock.now();
+  ranks_[slot]->notify(std::move(notice));
+}
+
+engine::Memory& Incarnation::memory() {
+  return stage_.setup.memory ? *stage_.setup.memory : stage_.real_bytes;
+}
+
+void Incarnation::attach() {
+  if (++attached_ < ranks_.size()) return;
+  const Setup& setup = stage_.setup;
+  core_.emplace(engine::NodeConfig{.first_map = setup.first_map,
+                                   .node = node_,
+                                   .ranks_per_node = setup.ranks_per_node,
+                                   .emulated = setup.emulated,
+                                   .speed = setup.speed,
+                                   .timeouts = setup.timeouts,
+                                   .algorithms = setup.algorithms,
+                                   .nonce = stage_.random.next(),
+                                   .sites = stage_.sites},
+                *this, stage_.clock.now());
+  stage_.network.set_presence(node_, Presence::listening);
+  stage_.clock.set_alarm(node_, stage_.clock.now());
+}
+
+void Incarnation::command(engine::Slot slot, engine::Command command) {
+  if (killed_) return;
+  commands_.emplace_back(slot, std::move(command));
+  stage_.clock.set_alarm(node_, stage_.clock.now());
+}
+
+void Incarnation::zero(std::span<std::byte> bytes) {
+  auto* provenance = dynamic_cast<Provenance*>(stage_.setup.memory);
+  if (provenance && provenance->reserved(bytes.data())) return provenance->clear(bytes);
+  std::ranges::fill(bytes, std::byte{});
+}
+
+void Incarnation::exited(Rank rank, const std::optional<std::string>& exception) {
+  --running_;
+  --stage_.running_ranks;
+  if (exception && !stage_.complaint) {
+    stage_.complaint = fmt::format("rank {} threw: {}", rank, *exception);
+  }
+  const bool node_finished = attached_ == ranks_.size() && !core_;
+  if (!node_finished) kill(Presence::refusing);
+}
+
+}  // namespace gridcast::sim

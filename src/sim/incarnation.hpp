@@ -1,0 +1,65 @@
+// One life of a node: the real core, and the processes of its ranks.
+#pragma once
+
+#include "sim/network.hpp"
+#include "sim/rank_process.hpp"
+
+namespace gridcast::sim {
+
+// What all the nodes of one simulation share.
+struct Stage {
+  Stage(Setup given, Program every_rank);
+
+  Setup setup;
+  Program program;
+  Random random;
+  Clock clock;
+  Network network;
+  engine::LocalMemory real_bytes;
+  std::shared_ptr<engine::Sites> sites = engine::make_sites();
+  std::vector<Observer> observers;
+
+  std::size_t running_ranks = 0;
+  Time last_progress = kStart;
+  std::optional<std::string> complaint;
+};
+
+class Incarnation final : public engine::Host, public Home {
+ public:
+  Incarnation(Stage& stage, NodeId node, int number);
+  Incarnation(const Incarnation&) = delete;
+  ~Incarnation() override;
+
+  void wake();
+  // The core or a rank may be running, so this only cuts them off.
+  void kill(Presence afterwards);
+  void limit_packets(std::size_t packets) { packets_left_ = packets; }
+  std::optional<engine::Status> status() const;
+
+  void transmit(Direction direction, fabric::Packet packet, Time needed_by) override;
+  void observe(const membership::Event& event) override;
+  void notify(engine::Slot slot, engine::Notice notice) override;
+  engine::Memory& memory() override;
+
+  NodeId node() const override { return node_; }
+  int incarnation() const override { return number_; }
+  bool killed() const override { return killed_; }
+  void attach() override;
+  void command(engine::Slot slot, engine::Command command) override;
+  void zero(std::span<std::byte> bytes) override;
+  void exited(Rank rank, const std::optional<std::string>& exception) override;
+
+ private:
+  Stage& stage_;
+  NodeId node_;
+  int number_;
+  bool killed_ = false;
+  std::size_t packets_left_ = SIZE_MAX;
+  std::optional<engine::Node> core_;  // From when all ranks have attached until it has finished.
+  std::vector<std::pair<engine::Slot, engine::Command>> commands_;
+  std::vector<std::shared_ptr<RankProcess>> ranks_;
+  std::size_t attached_ = 0;
+  std::size_t running_;
+};
+
+}  // namespace gridcast::sim

@@ -1,0 +1,153 @@
+#include "sim/network.hpp"
+
+#include "grid/invariant.hpp"
+
+namespace gridcast::sim {
+namespace {
+
+// From a change on a link until a new connection is made or refused.
+constexpr Duration kDialling = std::chrono::microseconds(200);
+
+}  // namespace
+
+Network::Network(const Map& first_map, Clock& clock, Duration delay, std::uint64_t seed)
+    : shape_(first_map.shape()),
+      clock_(clock),
+      delay_(delay),
+      random_(seed),
+      stations_(shape_.size()) {
+  for (const NodeId node : first_map.live_nodes()) {
+    for (const Direction direction : kDirections) {
+      end(node, direction).neighbour = first_map.across(node, direction);
+    }
+  }
+}
+
+void Network::set_presence(NodeId node, Presence presence) {
+  Station& station = stations_[index(node)];
+  station.presence = presence;
+  station.inbox.clear();
+  for (const Direction direction : kDirections) {
+    End& own = end(node, direction);
+    own = {.neighbour = own.neighbour, .loses_sent = own.loses_sent};
+    link_changed(node, direction);
+  }
+}
+
+void Network::set_cut(Link one_way, bool cut) {
+  const std::optional<Direction> direction = shape_.direction(one_way.first, one_way.second);
+  GRIDCAST_ASSERT(direction.has_value());
+  end(one_way.first, *direction).loses_sent = cut;
+  link_changed(one_way.first, *direction);
+}
+
+void Network::reset(Link link) {
+  const std::optional<Direction> direction = shape_.direction(link.first, link.second);
+  GRIDCAST_ASSERT(direction.has_value());
+  End& own = end(link.first, *direction);
+  if (own.connection == Connection::none) return;
+  own.connection = Connection::none;
+  post(link.first, *direction, News::disconnected);
+  link_changed(link.first, *direction);
+}
+
+void Network::carry(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by) {
+  const End& own = end(from, direction);
+  if (own.loses_sent || own.known == Connection::none) return;
+  if (own.known != far_end(from, direction).connection) return;
+  ++carried_;
+  if (!packet.payload.block) packet.payload = packet.payload.owned();
+  post(*own.neighbour, opposite(direction), News::packet, std::move(packet), needed_by);
+}
+
+void Network::post(NodeId to, Direction from, News news, fabric::Packet&& packet, Time needed_by) {
+  End& own = end(to, from);
+  own.last_arrival = std::max(own.last_arrival, clock_.now() + random_.up_to(delay_));
+  needed_by = std::max(needed_by, own.last_arrival);
+  stations_[index(to)].inbox.push_back(
+      {news, from, own.connection, own.last_arrival, needed_by, std::move(packet)});
+  clock_.set_alarm(to, needed_by);
+}
+
+Time Network::deliver(NodeId to, engine::Node& node) {
+  std::vector<Arrival>& inbox = stations_[index(to)].inbox;
+  if (inbox.empty()) return kNever;
+  // A fault that strikes while the node is reading may add to the inbox, or clear it.
+  in_hand_.swap(inbox);
+  Time next = kNever;
+  for (Arrival& arrival : in_hand_) {
+    if (arrival.time <= clock_.now()) continue;
+    next = std::min(next, arrival.needed_by);
+    inbox.push_back(std::move(arrival));
+  }
+  for (Arrival& arrival : in_hand_) {
+    if (arrival.time <= clock_.now()) hand_over(to, arrival, node);
+  }
+  in_hand_.clear();
+  return next;
+}
+
+void Network::hand_over(NodeId to, Arrival& arrival, engine::Node& node) {
+  if (presence(to) != Presence::listening) return;
+  switch (arrival.news) {
+    case News::packet:
+      return node.receive(arrival.direction, std::move(arrival.packet));
+    case News::connected:
+      end(to, arrival.direction).known = arrival.connection;
+      return node.connected(arrival.direction);
+    case News::disconnected:
+      end(to, arrival.direction).known = Connection::none;
+      return node.disconnected(arrival.direction);
+    case News::gone:
+      return node.gone(arrival.direction);
+  }
+}
+
+void Network::link_changed(NodeId node, Direction direction) {
+  const std::optional<NodeId> neighbour = end(node, direction).neighbour;
+  if (!neighbour) return;
+  notice_close(node, direction);
+  notice_close(*neighbour, opposite(direction));
+  clock_.at(clock_.now() + kDialling + random_.up_to(delay_),
+            [this, node, direction] { dial(node, direction); });
+}
+
+void Network::notice_close(NodeId node, Direction direction) {
+  End& own = end(node, direction);
+  const End& far = far_end(node, direction);
+  if (own.connection == Connection::none || own.connection == far.connection) return;
+  if (far.loses_sent || presence(*own.neighbour) == Presence::silent) return;
+  own.connection = Connection::none;
+  post(node, direction, News::disconnected);
+}
+
+void Network::notice_refusal(NodeId node, Direction direction) {
+  End& own = end(node, direction);
+  if (presence(node) != Presence::listening || presence(*own.neighbour) != Presence::refusing) {
+    return;
+  }
+  if (!std::exchange(own.knows_gone, true)) post(node, direction, News::gone);
+}
+
+void Network::dial(NodeId node, Direction direction) {
+  End& own = end(node, direction);
+  End& far = far_end(node, direction);
+  const NodeId neighbour = *own.neighbour;
+  if (own.loses_sent || far.loses_sent) return;
+  notice_refusal(node, direction);
+  notice_refusal(neighbour, opposite(direction));
+  if (presence(node) != Presence::listening || presence(neighbour) != Presence::listening) return;
+  if (own.connection != Connection::none || far.connection != Connection::none) return;
+
+  // A paused process cannot prove that it holds the key.
+  const Time both_awake = std::max(clock_.held_until(node), clock_.held_until(neighbour));
+  if (both_awake > clock_.now()) {
+    return clock_.at(both_awake, [this, node, direction] { dial(node, direction); });
+  }
+  own.connection = far.connection = static_cast<Connection>(++connections_);
+  own.knows_gone = far.knows_gone = false;
+  post(node, direction, News::connected);
+  post(neighbour, opposite(direction), News::connected);
+}
+
+}  // namespace gridcast::sim

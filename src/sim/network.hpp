@@ -1,0 +1,81 @@
+// The connections between neighbours, behaving as TCP does when processes and cables fail.
+#pragma once
+
+#include "engine/node.hpp"
+#include "sim/clock.hpp"
+
+namespace gridcast::sim {
+
+enum class Presence : std::uint8_t {
+  silent,     // Not started yet, or without power.
+  refusing,   // The machine is on and the process is gone.
+  listening,  // Perhaps paused.
+};
+
+class Network {
+ public:
+  Network(const Map& first_map, Clock& clock, Duration delay, std::uint64_t seed);
+
+  // Ends the node's connections, and forgets whatever it has not been given yet.
+  void set_presence(NodeId node, Presence presence);
+  void set_cut(Link one_way, bool cut);
+  void reset(Link link);
+
+  void carry(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by);
+  // Gives the node all that has come, and returns when it needs the next thing that has not.
+  Time deliver(NodeId to, engine::Node& node);
+  std::uint64_t packets_carried() const { return carried_; }
+
+ private:
+  enum class Connection : std::uint32_t { none };
+  enum class News : std::uint8_t { packet, connected, disconnected, gone };
+
+  struct End {
+    std::optional<NodeId> neighbour;
+    Connection connection{};  // The socket's.
+    Connection known{};       // The node's, which lags until it has heard the news.
+    bool loses_sent = false;
+    bool knows_gone = false;
+    Time last_arrival;
+  };
+  struct Arrival {
+    News news{};
+    Direction direction{};
+    Connection connection{};
+    Time time;
+    Time needed_by;
+    fabric::Packet packet;
+  };
+  struct Station {
+    Presence presence = Presence::silent;
+    std::vector<Arrival> inbox;
+    std::array<End, 4> ends;
+  };
+
+  End& end(NodeId node, Direction direction) {
+    return stations_[index(node)].ends[index(direction)];
+  }
+  End& far_end(NodeId node, Direction direction) {
+    return end(*end(node, direction).neighbour, opposite(direction));
+  }
+  Presence presence(NodeId node) const { return stations_[index(node)].presence; }
+
+  void post(NodeId to, Direction from, News news, fabric::Packet&& packet = {},
+            Time needed_by = {});
+  void hand_over(NodeId to, Arrival& arrival, engine::Node& node);
+  void link_changed(NodeId node, Direction direction);
+  void notice_close(NodeId node, Direction direction);
+  void notice_refusal(NodeId node, Direction direction);
+  void dial(NodeId node, Direction direction);
+
+  Shape shape_;
+  Clock& clock_;
+  Duration delay_;
+  Random random_;
+  std::vector<Station> stations_;
+  std::vector<Arrival> in_hand_;
+  std::uint32_t connections_ = 0;
+  std::uint64_t carried_ = 0;
+};
+
+}  // namespace gridcast::sim

@@ -1,0 +1,247 @@
+#include "sim/provenance.hpp"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "grid/invariant.hpp"
+#include "sim/random.hpp"
+
+namespace gridcast::sim {
+namespace {
+
+using engine::Address;
+using fabric::Payload;
+
+constexpr std::size_t kArenaBytes = std::size_t{1} << 45U;
+constexpr std::size_t kGranuleBytes = 16 << 20;
+
+struct Story final : fabric::Block {
+  Runs runs;
+};
+
+Address address_of(const void* pointer) { return reinterpret_cast<Address>(pointer); }
+
+Run part(const Run& run, std::size_t from, std::size_t size) {
+  return {size, run.inputs, run.inputs == 0 ? 0 : run.offset + from, run.order};
+}
+
+bool continues(const Run& run, const Run& next) {
+  return run.inputs == next.inputs && run.order == next.order &&
+         (run.inputs == 0 || run.offset + run.size == next.offset);
+}
+
+void append(Runs& runs, const Run& run) {
+  if (runs.empty() || !continues(runs.back(), run)) return runs.push_back(run);
+  runs.back().size += run.size;
+}
+
+bool is_real(const Payload& payload) { return payload.base != nullptr || !payload.block; }
+
+void append(Runs& runs, const Payload& payload) {
+  GRIDCAST_ASSERT(payload.size == 0 || !is_real(payload));
+  std::size_t skip = payload.offset;
+  std::size_t left = payload.size;
+  for (std::size_t at = 0; left > 0; ++at) {
+    const Run& run = static_cast<const Story&>(*payload.block).runs[at];
+    const std::size_t skipped = std::min(skip, run.size);
+    const std::size_t taken = std::min(left, run.size - skipped);
+    if (taken > 0) append(runs, part(run, skipped, taken));
+    skip -= skipped;
+    left -= taken;
+  }
+}
+
+// Commutative but not associative, like a sum of floats. Bytes that do not belong together make
+// something that no check accepts.
+Run combined(const Run& left, const Run& right) {
+  const bool aligned = left.offset == right.offset && left.inputs != 0 && right.inputs != 0;
+  const std::uint64_t inputs = left.inputs + right.inputs;
+  return {left.size, aligned ? inputs : scramble(inputs), left.offset,
+          scramble(left.order) + scramble(right.order)};
+}
+
+}  // namespace
+
+// Its runs cover it exactly.
+class Provenance::Buffer {
+ public:
+  Buffer(Address start, std::size_t size) : placed_{{start, {.size = size}}} {}
+
+  void read(Address address, std::size_t size, Runs& into) {
+    for (auto at = find(address); size > 0; ++at) {
+      GRIDCAST_ASSERT(at != placed_.end() && address < at->end());
+      const std::size_t taken = std::min(size, at->end() - address);
+      append(into, part(at->run, address - at->start, taken));
+      address += taken;
+      size -= taken;
+    }
+  }
+
+  void write(Address address, const Run& run) {
+    if (run.size == 0) return;
+    const Address end = address + run.size;
+    GRIDCAST_ASSERT(end <= placed_.back().end());
+    const auto first = find(address);
+    // The usual case, in which a run grows into the bytes after it, moves nothing.
+    if (first->start == address && first->end() > end && first != placed_.begin() &&
+        continues(first[-1].run, run)) {
+      first[-1].run.size += run.size;
+      *first = {end, part(first->run, run.size, first->end() - end)};
+      return;
+    }
+    const std::size_t at = split(address);
+    const std::size_t after = split(end);
+    placed_[at].run = run;
+    placed_.erase(placed_.begin() + at + 1, placed_.begin() + after);
+    merge_with_previous(at + 1);
+    merge_with_previous(at);
+  }
+
+ private:
+  struct Placed {
+    Address start = 0;
+    Run run;
+    Address end() const { return start + run.size; }
+  };
+
+  std::vector<Placed>::iterator find(Address address) {
+    return std::ranges::upper_bound(placed_, address, {}, &Placed::start) - 1;
+  }
+
+  // Returns the place of the run that now starts at `address`.
+  std::size_t split(Address address) {
+    if (address == placed_.back().end()) return placed_.size();
+    const auto holder = find(address);
+    const std::size_t at = holder - placed_.begin();
+    if (holder->start == address) return at;
+    const Placed rest{address, part(holder->run, address - holder->start, holder->end() - address)};
+    holder->run.size -= rest.run.size;
+    placed_.insert(holder + 1, rest);
+    return at + 1;
+  }
+
+  void merge_with_previous(std::size_t at) {
+    if (at == 0 || at >= placed_.size() || !continues(placed_[at - 1].run, placed_[at].run)) return;
+    placed_[at - 1].run.size += placed_[at].run.size;
+    placed_.erase(placed_.begin() + at);
+  }
+
+  std::vector<Placed> placed_;
+};
+
+std::uint64_t mark(std::uint64_t name) { return scramble(name) | 1U; }
+
+Provenance::Provenance()
+    : arena_(static_cast<std::byte*>(mmap(nullptr, kArenaBytes, PROT_NONE,
+                                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))) {
+  if (arena_ == MAP_FAILED) {
+    throw std::runtime_error("cannot reserve 32 TiB of addresses to simulate in: lift ulimit -v");
+  }
+}
+
+Provenance::~Provenance() { munmap(arena_, kArenaBytes); }
+
+std::span<std::byte> Provenance::reserve(std::size_t size) {
+  std::byte* start = arena_ + granules_.size() * kGranuleBytes;
+  const std::size_t granules = granules_.size() + size / kGranuleBytes + 1;
+  if (granules > kArenaBytes / kGranuleBytes) {
+    throw std::runtime_error("the simulated ranks' buffers exceed 32 TiB");
+  }
+  granules_.resize(granules, std::make_shared<Buffer>(address_of(start), size));
+  return {start, size};
+}
+
+bool Provenance::reserved(const void* address) const {
+  return address_of(address) - address_of(arena_) < granules_.size() * kGranuleBytes;
+}
+
+Provenance::Buffer& Provenance::buffer(Address address) const {
+  return *granules_.at((address - address_of(arena_)) / kGranuleBytes);
+}
+
+void Provenance::fill(std::span<const std::byte> bytes, std::uint64_t name, std::size_t offset) {
+  const Address start = address_of(bytes.data());
+  if (!bytes.empty()) buffer(start).write(start, {bytes.size(), mark(name), offset, mark(name)});
+}
+
+void Provenance::clear(std::span<const std::byte> bytes) {
+  const Address start = address_of(bytes.data());
+  if (!bytes.empty()) buffer(start).write(start, {.size = bytes.size()});
+}
+
+Runs Provenance::runs(std::span<const std::byte> bytes) const {
+  const Address start = address_of(bytes.data());
+  Runs found;
+  if (!bytes.empty()) buffer(start).read(start, bytes.size(), found);
+  return found;
+}
+
+bool Provenance::holds(std::span<const std::byte> bytes, std::uint64_t inputs,
+                       std::size_t offset) const {
+  for (const Run& run : runs(bytes)) {
+    if (run.inputs != inputs || (inputs != 0 && run.offset != offset)) return false;
+    offset += run.size;
+  }
+  return true;
+}
+
+std::uint64_t Provenance::digest(std::span<const std::byte> bytes) const {
+  std::uint64_t digest = 0;
+  for (const Run& run : runs(bytes)) {
+    digest = scramble(digest, run.size, run.inputs, run.offset, run.order);
+  }
+  return digest;
+}
+
+Payload Provenance::read(engine::Slot slot, Address address, std::size_t size) {
+  if (!reserved(reinterpret_cast<void*>(address))) return LocalMemory::read(slot, address, size);
+  auto story = std::make_shared<Story>();
+  buffer(address).read(address, size, story->runs);
+  return {std::move(story), nullptr, 0, size};
+}
+
+void Provenance::write(engine::Slot slot, Address address, const Payload& payload) {
+  if (!reserved(reinterpret_cast<void*>(address))) {
+    GRIDCAST_ASSERT(is_real(payload));
+    return LocalMemory::write(slot, address, payload);
+  }
+  Runs runs;
+  append(runs, payload);
+  for (const Run& run : runs) {
+    buffer(address).write(address, run);
+    address += run.size;
+  }
+}
+
+Payload Provenance::combine(engine::Slot slot, const engine::Issue& call, const Payload& left,
+                            const Payload& right) {
+  if (is_real(left) && is_real(right)) return LocalMemory::combine(slot, call, left, right);
+  GRIDCAST_ASSERT(left.size == right.size);
+  std::array<Runs, 2> sides;
+  append(sides[0], left);
+  append(sides[1], right);
+  auto story = std::make_shared<Story>();
+  for (auto one = sides[0].begin(), other = sides[1].begin(); one != sides[0].end();) {
+    const std::size_t size = std::min(one->size, other->size);
+    append(story->runs, combined(part(*one, 0, size), *other));
+    *one = part(*one, size, one->size - size);
+    *other = part(*other, size, other->size - size);
+    if (one->size == 0) ++one;
+    if (other->size == 0) ++other;
+  }
+  return {std::move(story), nullptr, 0, left.size};
+}
+
+Payload Provenance::join(std::span<const Payload> parts) {
+  if (std::ranges::all_of(parts, is_real)) return LocalMemory::join(parts);
+  auto story = std::make_shared<Story>();
+  std::size_t size = 0;
+  for (const Payload& payload : parts) {
+    append(story->runs, payload);
+    size += payload.size;
+  }
+  return {std::move(story), nullptr, 0, size};
+}
+
+}  // namespace gridcast::sim

@@ -1,0 +1,81 @@
+#include "sim/rank_process.hpp"
+
+#include "client/endpoint.hpp"
+
+namespace gridcast::sim {
+
+class RankProcess::Line final : public client::Endpoint {
+ public:
+  explicit Line(RankProcess& process) : process_(process) {}
+
+  void post(engine::Command command) override {
+    process_.home_.command(process_.slot_, std::move(command));
+  }
+  std::optional<engine::Notice> receive(bool wait) override {
+    if (abandoned()) throw Killed();
+    if (process_.notices_.empty()) {
+      if (!wait) return std::nullopt;
+      process_.awaits_notice_ = true;
+      process_.suspend();
+    }
+    engine::Notice notice = std::move(process_.notices_.front());
+    process_.notices_.pop_front();
+    return notice;
+  }
+  void zero(std::span<std::byte> bytes) override { process_.home_.zero(bytes); }
+  bool abandoned() const override { return process_.home_.killed(); }
+
+ private:
+  RankProcess& process_;
+};
+
+RankProcess::RankProcess(Home& home, Clock& clock, engine::Slot slot, Rank rank,
+                         const Program& program)
+    : home_(home), clock_(clock), slot_(slot), rank_(rank), fiber_([this, &program] {
+        run(program);
+      }) {}
+
+void RankProcess::run(const Program& program) {
+  std::optional<std::string> exception;
+  try {
+    program(*this);
+  } catch (const Killed&) {
+    return;
+  } catch (const std::exception& error) {
+    exception = error.what();
+  }
+  if (!home_.killed()) home_.exited(rank_, exception);
+}
+
+void RankProcess::notify(engine::Notice notice) {
+  notices_.push_back(std::move(notice));
+  if (std::exchange(awaits_notice_, false)) wake_at(now());
+}
+
+void RankProcess::unwind() {
+  if (fiber_.under_way()) fiber_.resume();
+}
+
+Communicator RankProcess::join() {
+  home_.attach();
+  return client::open_world(std::make_unique<Line>(*this));
+}
+
+void RankProcess::sleep(Duration duration) {
+  wake_at(now() + duration);
+  suspend();
+}
+
+void RankProcess::wake_at(Time time) {
+  clock_.at(time, home_.node(), [weak = weak_from_this()] {
+    const std::shared_ptr<RankProcess> process = weak.lock();
+    if (process && !process->home_.killed()) process->fiber_.resume();
+  });
+}
+
+void RankProcess::suspend() {
+  if (!home_.killed()) fiber_.suspend();
+  if (home_.killed()) throw Killed();
+}
+
+}  // namespace gridcast::sim

@@ -1,0 +1,58 @@
+// One rank's process: its program on a fiber, and its line to the node.
+#pragma once
+
+#include <deque>
+
+#include "sim/clock.hpp"
+#include "sim/fiber.hpp"
+#include "sim/simulation.hpp"
+
+namespace gridcast::sim {
+
+// What a rank's process needs of the node that it runs on.
+class Home {
+ public:
+  virtual ~Home() = default;
+
+  virtual NodeId node() const = 0;
+  virtual int incarnation() const = 0;
+  virtual bool killed() const = 0;
+  virtual void attach() = 0;
+  virtual void command(engine::Slot slot, engine::Command command) = 0;
+  virtual void zero(std::span<std::byte> bytes) = 0;
+  virtual void exited(Rank rank, const std::optional<std::string>& exception) = 0;
+};
+
+class RankProcess final : public Process, public std::enable_shared_from_this<RankProcess> {
+ public:
+  RankProcess(Home& home, Clock& clock, engine::Slot slot, Rank rank, const Program& program);
+
+  void start() { wake_at(now()); }
+  void notify(engine::Notice notice);
+  // Once the home is killed: runs the program's destructors.
+  void unwind();
+
+  Communicator join() override;
+  Rank rank() const override { return rank_; }
+  int incarnation() const override { return home_.incarnation(); }
+  Time now() const override { return clock_.now(); }
+  void sleep(Duration duration) override;
+
+ private:
+  class Line;
+  struct Killed {};
+
+  void run(const Program& program);
+  void wake_at(Time time);
+  void suspend();
+
+  Home& home_;
+  Clock& clock_;
+  engine::Slot slot_;
+  Rank rank_;
+  Fiber fiber_;
+  std::deque<engine::Notice> notices_;
+  bool awaits_notice_ = false;
+};
+
+}  // namespace gridcast::sim

@@ -1,0 +1,140 @@
+#include "sim/simulation.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "sim/incarnation.hpp"
+
+namespace gridcast::sim {
+namespace {
+
+// Far more than any real burst: a job that takes this many steps in no time is spinning.
+constexpr std::uint64_t kMostStepsAtOnce = 20'000'000;
+constexpr std::size_t kMostNodesDescribed = 64;
+
+std::string describe(const engine::Status& status) {
+  std::string text = fmt::format(
+      "\n  node {}: epoch {}{}{}", index(status.node), static_cast<std::uint32_t>(status.epoch),
+      status.member ? "" : ", no member", status.recovering ? ", recovering" : "");
+  for (const auto& neighbour : status.neighbours) {
+    if (!neighbour.up) text += fmt::format(", link to {} down", index(neighbour.node));
+  }
+  for (const auto& open : status.communicators) {
+    if (!open.collective) continue;
+    text += fmt::format("; {} {} ({} {}{}{}) not called by {}", open.name, open.sequence,
+                        name(*open.collective), open.algorithm, open.matched ? ", matched" : "",
+                        open.delivered ? ", delivered" : "", open.not_called);
+  }
+  return text;
+}
+
+}  // namespace
+
+class Simulation::World {
+ public:
+  World(Setup setup, Program program)
+      : stage(std::move(setup), std::move(program)), nodes(stage.setup.first_map.shape().size()) {
+    for (const NodeId node : stage.setup.first_map.live_nodes()) {
+      nodes[index(node)] = std::make_shared<Incarnation>(stage, node, 0);
+    }
+  }
+
+  void kill(NodeId node, Presence afterwards) {
+    if (nodes[index(node)] && !nodes[index(node)]->killed()) nodes[index(node)]->kill(afterwards);
+  }
+
+  std::string describe_hang(std::string_view how) const {
+    const std::chrono::duration<double> since = stage.last_progress - kStart;
+    std::string text = fmt::format("{}: the last call finished at {:.6f} s", how, since.count());
+    std::size_t described = 0;
+    for (const auto& node : nodes) {
+      const std::optional<engine::Status> status = node ? node->status() : std::nullopt;
+      if (status && ++described <= kMostNodesDescribed) text += describe(*status);
+    }
+    return text;
+  }
+
+  Stage stage;
+  std::vector<std::shared_ptr<Incarnation>> nodes;
+  std::vector<std::shared_ptr<Incarnation>> replaced;  // Until the present step is over.
+};
+
+Simulation::Simulation(Setup setup, Program program)
+    : world_(std::make_unique<World>(std::move(setup), std::move(program))) {}
+
+Simulation::~Simulation() = default;
+
+std::optional<std::string> Simulation::run() {
+  Stage& stage = world_->stage;
+  std::uint64_t steps_at_once = 0;
+  while (stage.running_ranks > 0 && !stage.complaint) {
+    const Time next = stage.clock.next();
+    if (next > stage.last_progress + stage.setup.patience) return world_->describe_hang("hung");
+    steps_at_once = next == now() ? steps_at_once + 1 : 0;
+    if (steps_at_once > kMostStepsAtOnce) return world_->describe_hang("spinning");
+    if (const std::optional<NodeId> node = stage.clock.step()) world_->nodes[index(*node)]->wake();
+    world_->replaced.clear();
+  }
+  return stage.complaint;
+}
+
+Time Simulation::now() const { return world_->stage.clock.now(); }
+
+void Simulation::after(Duration wait, std::function<void()> action) {
+  world_->stage.clock.at(now() + wait, std::move(action));
+}
+
+void Simulation::observe(Observer observer) {
+  world_->stage.observers.push_back(std::move(observer));
+}
+
+void Simulation::kill(NodeId node) { world_->kill(node, Presence::refusing); }
+
+void Simulation::kill_after(NodeId node, std::size_t packets) {
+  const std::shared_ptr<Incarnation>& victim = world_->nodes[index(node)];
+  if (!victim) return;
+  victim->limit_packets(packets);
+  after(world_->stage.setup.jitter + Duration(1), [this, node, same = std::weak_ptr(victim)] {
+    if (!same.expired()) kill(node);
+  });
+}
+
+void Simulation::power_off(NodeId node) { world_->kill(node, Presence::silent); }
+
+void Simulation::restart(NodeId node) {
+  std::shared_ptr<Incarnation>& present = world_->nodes[index(node)];
+  if (!present) return;
+  kill(node);
+  world_->replaced.push_back(present);
+  present = std::make_shared<Incarnation>(world_->stage, node, present->incarnation() + 1);
+}
+
+void Simulation::pause(NodeId node, Duration duration) {
+  const std::shared_ptr<Incarnation>& sleeper = world_->nodes[index(node)];
+  if (!sleeper || sleeper->killed()) return;
+  Clock& clock = world_->stage.clock;
+  clock.hold(node, std::max(clock.held_until(node), now() + duration));
+}
+
+void Simulation::cut(Link link, bool one_way) {
+  world_->stage.network.set_cut(link, true);
+  if (!one_way) world_->stage.network.set_cut({link.second, link.first}, true);
+}
+
+void Simulation::heal(Link link) {
+  world_->stage.network.set_cut(link, false);
+  world_->stage.network.set_cut({link.second, link.first}, false);
+}
+
+void Simulation::reset(Link link) { world_->stage.network.reset(link); }
+
+std::optional<engine::Status> Simulation::status(NodeId node) const {
+  const std::shared_ptr<Incarnation>& present = world_->nodes[index(node)];
+  return present ? present->status() : std::nullopt;
+}
+
+std::uint64_t Simulation::packets_carried() const {
+  return world_->stage.network.packets_carried();
+}
+
+}  // namespace gridcast::sim
