@@ -126,7 +126,7 @@ void Network::notice_refusal(NodeId node, Direction direction) {
   if (presence(node) != Presence::listening || presence(*own.neighbour) != Presence::refusing) {
     return;
   }
-  if (!std::exchange(own.knows_gone, true)) post(node, direction, News::gone);
+  if (std::exchange(own.expects_neighbour, false)) post(node, direction, News::gone);
 }
 
 void Network::dial(NodeId node, Direction direction) {
@@ -145,7 +145,7 @@ void Network::dial(NodeId node, Direction direction) {
     return clock_.at(both_awake, [this, node, direction] { dial(node, direction); });
   }
   own.connection = far.connection = static_cast<Connection>(++connections_);
-  own.knows_gone = far.knows_gone = false;
+  own.expects_neighbour = far.expects_neighbour = true;
   post(node, direction, News::connected);
   post(neighbour, opposite(direction), News::connected);
 }

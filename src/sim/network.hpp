@@ -35,7 +35,7 @@ class Network {
     Connection connection{};  // The socket's.
     Connection known{};       // The node's, which lags until it has heard the news.
     bool loses_sent = false;
-    bool knows_gone = false;
+    bool expects_neighbour = false;  // A refusal before first contact is no news.
     Time last_arrival;
   };
   struct Arrival {

@@ -57,6 +57,7 @@ class Simulation::World {
   Stage stage;
   std::vector<std::shared_ptr<Incarnation>> nodes;
   std::vector<std::shared_ptr<Incarnation>> replaced;  // Until the present step is over.
+  bool stopped = false;
 };
 
 Simulation::Simulation(Setup setup, Program program)
@@ -67,7 +68,7 @@ Simulation::~Simulation() = default;
 std::optional<std::string> Simulation::run() {
   Stage& stage = world_->stage;
   std::uint64_t steps_at_once = 0;
-  while (stage.running_ranks > 0 && !stage.complaint) {
+  while (stage.running_ranks > 0 && !stage.complaint && !world_->stopped) {
     const Time next = stage.clock.next();
     if (next > stage.last_progress + stage.setup.patience) return world_->describe_hang("hung");
     steps_at_once = next == now() ? steps_at_once + 1 : 0;
@@ -77,6 +78,8 @@ std::optional<std::string> Simulation::run() {
   }
   return stage.complaint;
 }
+
+void Simulation::stop() { world_->stopped = true; }
 
 Time Simulation::now() const { return world_->stage.clock.now(); }
 

@@ -60,6 +60,8 @@ class Simulation {
 
   // Runs until every rank has ended. Complains of a hang, or of an exception that left a program.
   std::optional<std::string> run();
+  // Makes run() return after the present step.
+  void stop();
 
   Time now() const;
   void after(Duration wait, std::function<void()> action);
