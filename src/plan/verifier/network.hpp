@@ -1,0 +1,73 @@
+// The programs, joined up: all that can be checked without running them.
+#pragma once
+
+#include "plan/verifier/rejection.hpp"
+
+namespace gridcast::plan::verifier {
+
+using LaneId = std::uint32_t;
+using ChannelId = std::uint32_t;
+inline constexpr LaneId kNoLane = UINT32_MAX;
+
+// One link of a route, and the node whose port puts the channel's packets on it.
+struct Hop {
+  NodeId tail{};
+  Direction direction{};
+  NodeId sender{};
+
+  std::size_t link() const { return index(tail) * kDirections.size() + index(direction); }
+};
+
+class Network {
+ public:
+  struct Channel {
+    NodeId from{};
+    const ChannelEnd* outlet = nullptr;
+    std::vector<Hop> hops;
+    LaneId writer = kNoLane;
+    LaneId reader = kNoLane;
+
+    NodeId to() const { return outlet->peer; }
+    bool borrows() const { return hops.size() > 1 && !outlet->relayed; }
+  };
+
+  struct Member {
+    NodeId node{};
+    std::vector<ChannelId> inlets;
+    std::vector<ChannelId> outlets;
+  };
+
+  struct Process {
+    const Lane* lane = nullptr;
+    std::size_t member = 0;
+    std::size_t number = 0;  // Among its member's lanes.
+  };
+
+  Network(const Site& site, const Problem& problem, std::span<const Program> programs);
+
+  const Shape& shape() const { return map_.shape(); }
+  std::size_t packet_bytes() const { return packet_bytes_; }
+  const std::vector<Member>& members() const { return members_; }
+  const std::vector<Channel>& channels() const { return channels_; }
+  const std::vector<Process>& lanes() const { return lanes_; }
+
+  std::string describe_channel(ChannelId channel) const;
+  std::string describe_lane(LaneId lane) const;
+
+ private:
+  using Directory = std::map<std::tuple<NodeId, NodeId, std::uint32_t>, ChannelId>;
+
+  void add_outlets(Member& member, const Program& program, Directory& unclaimed);
+  void claim_inlets(Member& member, const Program& program, Directory& unclaimed);
+  void add_lane(const Process& process, const Problem& problem);
+  void attach(LaneId lane, ChannelId channel, LaneId Channel::*end);
+  std::vector<Hop> walk(NodeId from, const ChannelEnd& end) const;
+
+  const Map& map_;
+  std::size_t packet_bytes_ = 0;
+  std::vector<Member> members_;
+  std::vector<Channel> channels_;
+  std::vector<Process> lanes_;
+};
+
+}  // namespace gridcast::plan::verifier

@@ -1,0 +1,99 @@
+#include "plan/verifier/verifier.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "plan/verifier/symbolic_run.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+using namespace verifier;
+
+Traffic count_traffic(const Network& network, const SymbolicRun& run) {
+  Traffic traffic;
+  traffic.nodes.resize(network.shape().size());
+  std::set<std::pair<std::size_t, NodeId>> senders;
+  for (ChannelId id = 0; id < network.channels().size(); ++id) {
+    const Network::Channel& channel = network.channels()[id];
+    const auto [bytes, fragments, stage] = run.carried(id);
+    if (bytes == 0 || channel.hops.empty()) continue;
+    const bool relayed = channel.outlet->relayed && channel.hops.size() > 1;
+    traffic.flows.push_back(
+        {channel.from, channel.to(), channel.outlet->route, relayed, bytes, stage});
+    traffic.fragments += fragments;
+    traffic.nodes[index(channel.from)].sent += bytes;
+    traffic.nodes[index(channel.to())].received += bytes;
+    for (const Hop& hop : channel.hops) {
+      Traffic::Node& tail = traffic.nodes[index(hop.tail)];
+      Traffic::Link& link = tail.links[index(hop.direction)];
+      link.bytes += bytes;
+      if (senders.emplace(hop.link(), hop.sender).second) ++link.flows;
+      if (relayed && &hop != &channel.hops.front()) {
+        tail.sent += bytes;
+        tail.received += bytes;
+        traffic.relayed_bytes += bytes;
+      }
+    }
+  }
+  return traffic;
+}
+
+// A plan that borrows no link can meet no other plan, which is why plans are verified one by one.
+void check_borrowing(const Site& site, const Network& network, const SymbolicRun& run,
+                     bool declared) {
+  bool could_borrow = false;
+  for (ChannelId id = 0; id < network.channels().size(); ++id) {
+    if (!network.channels()[id].borrows()) continue;
+    could_borrow = true;
+    if (!declared && run.carried(id).bytes > 0) {
+      reject(Flaw::borrowing, "{} borrows links, but the programs say that none does",
+             network.describe_channel(id));
+    }
+  }
+  if (declared && !could_borrow) {
+    reject(Flaw::borrowing, "the programs say that they borrow links, but no channel does");
+  }
+  if (declared && !site.may_borrow()) {
+    reject(Flaw::borrowing, "the plan borrows links, which needs emulation and the whole map");
+  }
+}
+
+}  // namespace
+
+std::uint64_t Traffic::busiest_port() const {
+  std::uint64_t most = 0;
+  for (const Node& node : nodes) most = std::max({most, node.sent, node.received});
+  return most;
+}
+
+Traffic::Link Traffic::busiest_link() const {
+  Link most;
+  for (const Node& node : nodes) {
+    for (const Link& link : node.links) {
+      most = {std::max(most.bytes, link.bytes), std::max(most.flows, link.flows)};
+    }
+  }
+  return most;
+}
+
+Verdict verify(const Site& site, const Problem& problem, std::span<const Program> programs) {
+  Verdict verdict;
+  try {
+    const Specification specification(site, problem);
+    const Network network(site, problem, programs);
+    Terms terms(site.members);
+    LinkTurns turns(network);
+    const SymbolicRun run(network, specification, terms, turns);
+    verdict.combining_order = specification.check(run.outputs(), terms);
+    verdict.traffic = count_traffic(network, run);
+    check_borrowing(site, network, run, programs.front().borrows_links);
+    turns.check();
+  } catch (const Rejection& rejection) {
+    verdict.flaw = rejection.flaw;
+    verdict.complaint = rejection.what();
+  }
+  return verdict;
+}
+
+}  // namespace gridcast::plan

@@ -1,0 +1,1 @@
+gridcast_tests(verifier USES gridcast_plan)

@@ -1,0 +1,104 @@
+#include "hand_plan.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+class Wiring : public testing::Test {
+ protected:
+  HandPlan plan = chain_broadcast();
+};
+
+TEST_F(Wiring, AcceptsASoundPlanAndCountsItsTraffic) {
+  const Verdict verdict = plan.verify();
+  ASSERT_TRUE(verdict) << verdict.complaint;
+  EXPECT_EQ(verdict.traffic.fragments, 8);
+  EXPECT_EQ(verdict.traffic.busiest_port(), 64);
+  EXPECT_EQ(verdict.traffic.nodes[1].links[index(Direction::east)].bytes, 64);
+  EXPECT_EQ(verdict.traffic.nodes[1].links[index(Direction::west)].bytes, 0);
+  EXPECT_EQ(verdict.traffic.flows[1].stage, 2);
+}
+
+TEST_F(Wiring, RejectsAMissingProgram) {
+  plan.programs.pop_back();
+  expect_flaw(plan, Flaw::malformed, "2 programs for 3 members");
+}
+
+TEST_F(Wiring, RejectsProgramsThatDisagreeOnThePacket) {
+  plan.programs[2].packet_bytes = 8;
+  expect_flaw(plan, Flaw::malformed, "node 2 at (0,2) disagree");
+}
+
+TEST_F(Wiring, RejectsAPacketThatSplitsAnElement) {
+  for (Program& program : plan.programs) program.packet_bytes = 12;
+  expect_flaw(plan, Flaw::malformed, "a packet of 12 bytes");
+}
+
+TEST_F(Wiring, RejectsAStepThatSplitsAnElement) {
+  plan.steps(1)[0].limit = 60;
+  expect_flaw(plan, Flaw::malformed, "splits an element");
+}
+
+TEST_F(Wiring, RejectsAnIndexBeyondTheChannels) {
+  plan.steps(2)[0].sinks = {0};
+  expect_flaw(plan, Flaw::malformed, "unknown outlet");
+  plan.steps(2)[0].sources = {1};
+  expect_flaw(plan, Flaw::malformed, "unknown inlet");
+}
+
+TEST_F(Wiring, RejectsCombiningWithoutAnOperation) {
+  plan.steps(2)[0].sources.push_back(kInput);
+  expect_flaw(plan, Flaw::malformed, "has no operation");
+}
+
+TEST_F(Wiring, RejectsEndsWhoseTagsDiffer) {
+  plan.programs[2].inlets[0].tag = 7;
+  expect_flaw(plan, Flaw::unpaired, "inlet 7 of node 2");
+}
+
+TEST_F(Wiring, RejectsAnOutletWithoutAnInlet) {
+  plan.programs[2].inlets.clear();
+  expect_flaw(plan, Flaw::unpaired, "has no inlet");
+}
+
+TEST_F(Wiring, RejectsTwoOutletsWithOneTag) {
+  plan.programs[0].outlets.push_back(plan.programs[0].outlets[0]);
+  expect_flaw(plan, Flaw::unpaired, "two outlets");
+}
+
+TEST_F(Wiring, RejectsTwoLanesAtOneEnd) {
+  const Step step = plan.steps(2)[0];
+  plan.steps(2, 1) = {step};
+  expect_flaw(plan, Flaw::unpaired, "share an end");
+}
+
+TEST_F(Wiring, RejectsAChannelThatNoLaneReads) {
+  plan.steps(2).clear();
+  expect_flaw(plan, Flaw::unpaired, "a lane at only one end");
+}
+
+TEST_F(Wiring, RejectsARouteOverACut) {
+  plan.site.map.cut(node_id(1), Direction::east);
+  expect_flaw(plan, Flaw::bad_route, "no live link east of node 1");
+}
+
+TEST_F(Wiring, RejectsARouteThatMissesItsPeer) {
+  plan.programs[0].outlets[0].route.append(Direction::east);
+  expect_flaw(plan, Flaw::bad_route, "ends at node 2");
+}
+
+TEST_F(Wiring, RejectsAWayBackThatMissesItsPeer) {
+  plan.programs[1].inlets[0].route = Route(Direction::east);
+  expect_flaw(plan, Flaw::bad_route, "ends at node 2");
+}
+
+TEST_F(Wiring, RejectsWindowsThatAreUnequalTooSmallOrTooLarge) {
+  plan.programs[1].inlets[0].window = 8;
+  expect_flaw(plan, Flaw::bad_window, "windows of 32 and 8");
+  plan.programs[0].outlets[0].window = 8;
+  expect_flaw(plan, Flaw::bad_window, "windows of 8 and 8");
+  plan.programs[0].outlets[0].window = plan.programs[1].inlets[0].window = kMaxWindowBytes + 1;
+  expect_flaw(plan, Flaw::bad_window, "add up to more");
+}
+
+}  // namespace
+}  // namespace gridcast::plan
