@@ -27,19 +27,18 @@ enum class Flaw : std::uint8_t {
   link_conflict,
 };
 
-// A channel between two nodes that carries at least a byte.
-struct Flow {
-  NodeId from{};
-  NodeId to{};
-  Route route;
-  bool relayed = false;
-  std::uint64_t bytes = 0;
-  // From 1: one more than the longest chain of messages that its first byte has to wait for.
-  std::uint32_t stage = 0;
-};
-
 // Payload only.
 struct Traffic {
+  // A channel between two nodes that carries at least a byte.
+  struct Flow {
+    NodeId from{};
+    NodeId to{};
+    Route route;
+    bool relayed = false;
+    std::uint64_t bytes = 0;
+    // From 1: one more than the longest chain of messages that its first byte has to wait for.
+    std::uint32_t stage = 0;
+  };
   struct Link {
     std::uint64_t bytes = 0;
     std::uint32_t flows = 0;  // Ports that send over it, whether at once or in turn.
