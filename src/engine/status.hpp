@@ -20,14 +20,15 @@ struct Status {
     std::string name;
     Sequence sequence = 0;
     std::optional<Collective> collective;  // Once any of this node's ranks has called.
-    std::vector<Rank> not_called;          // This node's, as world ranks.
+    std::vector<Rank> called;              // This node's, as world ranks.
+    std::vector<Rank> not_called;
     std::string algorithm;
     Duration running_for{};
     bool matched = false;
     bool delivered = false;
     auto fields() {
-      return std::tie(id, name, sequence, collective, not_called, algorithm, running_for, matched,
-                      delivered);
+      return std::tie(id, name, sequence, collective, called, not_called, algorithm, running_for,
+                      matched, delivered);
     }
   };
 

@@ -9,13 +9,20 @@ namespace gridcast {
 
 Map::Map(Shape shape) : shape_(shape), state_(shape.size()) {}
 
-std::vector<NodeId> Map::live_nodes() const {
+namespace {
+
+std::vector<NodeId> nodes_that_are(bool live, const Map& map) {
   std::vector<NodeId> nodes;
-  for (std::size_t i = 0; i < state_.size(); ++i) {
-    if (live(node_id(i))) nodes.push_back(node_id(i));
+  for (std::size_t i = 0; i < map.shape().size(); ++i) {
+    if (map.live(node_id(i)) == live) nodes.push_back(node_id(i));
   }
   return nodes;
 }
+
+}  // namespace
+
+std::vector<NodeId> Map::live_nodes() const { return nodes_that_are(true, *this); }
+std::vector<NodeId> Map::dead_nodes() const { return nodes_that_are(false, *this); }
 
 std::size_t Map::live_count() const {
   return std::ranges::count_if(state_, [](std::uint8_t state) { return (state & kDead) == 0; });

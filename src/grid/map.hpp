@@ -18,6 +18,7 @@ class Map {
   bool live(NodeId node) const { return (state_[index(node)] & kDead) == 0; }
   std::vector<NodeId> live_nodes() const;
   std::size_t live_count() const;
+  std::vector<NodeId> dead_nodes() const;
 
   // The neighbour, if both ends are live and the link between them works.
   std::optional<NodeId> across(NodeId node, Direction direction) const;

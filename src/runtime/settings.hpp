@@ -41,6 +41,7 @@ struct Settings {
   std::string listen;
   std::filesystem::path state;
   LogLevel log = LogLevel::warning;
+  bool trace = false;
   bool summary = false;
   std::vector<Link> silent_cut;  // Each loses only what its first node sends to its second.
   std::optional<Strike> strike;

@@ -1,0 +1,226 @@
+#include "observe/diagnosis.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "gridcast/gridcast.hpp"
+#include "observe/wording.hpp"
+
+namespace gridcast::observe {
+namespace {
+
+using engine::Status;
+
+constexpr int kHeartbeatsOfSilence = 3;
+constexpr double kSlowShare = 0.8;
+// Over less than this, the rounding of short packets' times would pass for slowness.
+constexpr Duration kShortestMeasurement = std::chrono::microseconds(100);
+
+const Status::Neighbour* find_neighbour(const Answer& answer, NodeId neighbour) {
+  if (!answer.status) return nullptr;
+  const auto& all = answer.status->neighbours;
+  const auto found = std::ranges::find(all, neighbour, &Status::Neighbour::node);
+  return found == all.end() ? nullptr : &*found;
+}
+
+const Status::Open* find_open(const Answer& answer, const Status::Open& like) {
+  if (!answer.status) return nullptr;
+  const auto& all = answer.status->communicators;
+  const auto found = std::ranges::find(all, like.id, &Status::Open::id);
+  return found == all.end() || found->sequence != like.sequence ? nullptr : &*found;
+}
+
+class Examination {
+ public:
+  explicit Examination(const Survey& survey) : survey_(survey), found_{.map = survey.first_map} {}
+
+  Diagnosis run() && {
+    for (const Answer& answer : survey_.latest) {
+      if (answer.status) hear(*answer.status);
+    }
+    for (const NodeId node : survey_.first_map.live_nodes()) examine_node(node);
+    blame_ranks();
+    std::ranges::stable_sort(found_.links, {}, &LinkRate::bytes_per_second);
+    for (const LinkRate& rate : found_.links) blame_if_slow(rate);
+    for (auto& [key, open] : open_) {
+      if (open.progress.nodes_called > 0) found_.collectives.push_back(std::move(open.progress));
+    }
+    std::ranges::stable_sort(found_.collectives, std::greater(), &Progress::running_for);
+    std::ranges::stable_sort(found_.culprits, {}, &Culprit::kind);
+    return std::move(found_);
+  }
+
+ private:
+  struct OpenCollective {
+    Progress progress;
+    std::vector<Rank> inside;  // Ranks that have called it.
+    bool lasting = false;      // Some node had called it in both rounds.
+  };
+
+  const Shape& shape() const { return survey_.first_map.shape(); }
+  bool hears(const Status::Neighbour& neighbour) const {
+    return neighbour.up && neighbour.silent_for < kHeartbeatsOfSilence * survey_.heartbeat;
+  }
+
+  void hear(const Status& status) {
+    ++found_.answered;
+    if (!status.member) return;
+    found_.recovering += status.recovering ? 1 : 0;
+    if (status.epoch > found_.epoch) adopt_map(status);
+    for (const Status::Open& open : status.communicators) {
+      count(open, find_open(survey_.earlier[index(status.node)], open));
+    }
+  }
+
+  void adopt_map(const Status& status) {
+    found_.epoch = status.epoch;
+    found_.map = Map(shape());
+    for (const NodeId node : status.dead) found_.map.set_live(node, false);
+    for (const Link& link : status.cuts) found_.map.cut(link);
+  }
+
+  void count(const Status::Open& open, const Status::Open* earlier) {
+    OpenCollective& all = open_[{open.id, open.sequence}];
+    Progress& progress = all.progress;
+    if (earlier != nullptr) {
+      progress.waiting_for.insert(progress.waiting_for.end(), open.not_called.begin(),
+                                  open.not_called.end());
+      all.lasting |= earlier->collective.has_value();
+    }
+    if (!open.collective) return;
+    all.inside.insert(all.inside.end(), open.called.begin(), open.called.end());
+    progress.communicator = open.name;
+    progress.sequence = open.sequence;
+    progress.collective = *open.collective;
+    if (!open.algorithm.empty()) progress.algorithm = open.algorithm;
+    progress.running_for = std::max(progress.running_for, open.running_for);
+    ++progress.nodes_called;
+    progress.nodes_delivered += open.delivered ? 1 : 0;
+  }
+
+  void examine_node(NodeId node) {
+    const Answer& answer = survey_.latest[index(node)];
+    if (!found_.map.live(node)) {
+      blame(Culprit::Kind::left_out, node,
+            fmt::format("{} is left out of the map, and {}", shape().describe(node),
+                        answer.status ? "is running" : "does not answer (" + answer.problem + ")"));
+    } else if (!answer.status) {
+      examine_silence(node, answer.problem);
+    } else {
+      for (const Status::Neighbour& neighbour : answer.status->neighbours) {
+        examine_link_from(neighbour, node);
+        measure_link(node, neighbour);
+      }
+    }
+  }
+
+  // A busy or firewalled node may fail to answer too, so its neighbours have the last word.
+  void examine_silence(NodeId node, const std::string& problem) {
+    std::size_t witnesses = 0;
+    for (const Direction direction : kDirections) {
+      const auto next = shape().neighbour(node, direction);
+      const auto* view = next ? find_neighbour(survey_.latest[index(*next)], node) : nullptr;
+      if (view == nullptr) continue;
+      if (hears(*view)) return found_.unanswered_but_heard.push_back(node);
+      ++witnesses;
+    }
+    blame(Culprit::Kind::silent_node, node,
+          fmt::format("{} does not answer ({}), and is silent toward {}", shape().describe(node),
+                      problem, counted(witnesses, "answering neighbour")));
+  }
+
+  // Only a sender that answered both times has shown that the fault is not its own.
+  void examine_link_from(const Status::Neighbour& sender, NodeId receiver) {
+    const std::size_t from = index(sender.node);
+    const auto direction = shape().direction(sender.node, receiver);
+    if (!direction || !found_.map.across(sender.node, *direction)) return;
+    if (!survey_.earlier[from].status || !survey_.latest[from].status) return;
+    if (sender.silent_for < kHeartbeatsOfSilence * survey_.heartbeat) return;
+    blame_link(Culprit::Kind::dead_link, {sender.node, receiver},
+               fmt::format("has carried nothing for {}, though both ends answer",
+                           short_time(sender.silent_for)));
+  }
+
+  void measure_link(NodeId node, const Status::Neighbour& neighbour) {
+    Statistics::Link sent = neighbour.sent;
+    const auto* earlier = find_neighbour(survey_.earlier[index(node)], neighbour.node);
+    if (earlier != nullptr && sent.busy - earlier->sent.busy >= kShortestMeasurement) {
+      sent.data_bytes -= earlier->sent.data_bytes;
+      sent.busy -= earlier->sent.busy;
+    }
+    if (sent.busy < kShortestMeasurement) return;
+    found_.links.push_back(
+        {{node, neighbour.node}, static_cast<double>(sent.data_bytes) / seconds(sent.busy)});
+  }
+
+  void blame_if_slow(const LinkRate& rate) {
+    const double share = rate.bytes_per_second / survey_.speed.bytes_per_second;
+    if (share >= kSlowShare) return;
+    blame_link(Culprit::Kind::slow_link, rate.link,
+               fmt::format("sends at {:.0f}% of its bandwidth", 100 * share));
+  }
+
+  // A rank that is awaited in one communicator may be held up in another. If every awaited rank is
+  // held up in a collective that itself awaits a rank, they are waiting for each other.
+  void blame_ranks() {
+    std::set<Rank> waiting;
+    std::set<Rank> working;
+    for (auto& [key, open] : open_) {
+      if (!open.lasting) open.progress.waiting_for.clear();
+      (open.progress.waiting_for.empty() ? working : waiting)
+          .insert(open.inside.begin(), open.inside.end());
+    }
+    std::map<Rank, const Progress*> awaited;
+    for (const auto& [key, open] : open_) {
+      for (const Rank rank : open.progress.waiting_for) awaited.try_emplace(rank, &open.progress);
+    }
+    const bool crossed = std::ranges::all_of(awaited, [&](const auto& entry) {
+      return waiting.contains(entry.first) && !working.contains(entry.first);
+    });
+    for (const auto& [rank, progress] : awaited) {
+      if (crossed) {
+        blame_rank(Culprit::Kind::crossed_calls, rank, *progress, ", and waits in another");
+      } else if (!waiting.contains(rank) && !working.contains(rank)) {
+        blame_rank(Culprit::Kind::late_rank, rank, *progress, "");
+      }
+    }
+  }
+
+  void blame(Culprit::Kind kind, NodeId node, std::string evidence) {
+    found_.culprits.push_back({.kind = kind, .node = node, .evidence = std::move(evidence)});
+  }
+
+  void blame_link(Culprit::Kind kind, Link link, std::string_view what) {
+    blame(kind, link.first,
+          fmt::format("the link from {} to {} {}", shape().describe(link.first),
+                      shape().describe(link.second), what));
+    found_.culprits.back().toward = link.second;
+  }
+
+  void blame_rank(Culprit::Kind kind, Rank rank, const Progress& progress, std::string_view more) {
+    const NodeId node = node_id(rank / survey_.ranks_per_node);
+    blame(kind, node,
+          fmt::format("rank {} on {} has not called collective {} ({}) of {} after {}{}", rank,
+                      shape().describe(node), progress.sequence, name(progress.collective),
+                      progress.communicator, short_time(progress.running_for), more));
+    found_.culprits.back().rank = rank;
+  }
+
+  const Survey& survey_;
+  Diagnosis found_;
+  std::map<std::pair<engine::CommunicatorId, Sequence>, OpenCollective> open_;
+};
+
+}  // namespace
+
+Diagnosis diagnose(const Survey& survey) { return Examination(survey).run(); }
+
+std::string_view name(Culprit::Kind kind) {
+  constexpr std::array kNames = {"silent_node",   "left_out",  "late_rank",
+                                 "crossed_calls", "dead_link", "slow_link"};
+  return kNames[static_cast<std::size_t>(kind)];
+}
+
+}  // namespace gridcast::observe

@@ -1,0 +1,56 @@
+// Who is to blame. In a stuck collective everybody waits, so waiting is no evidence: a culprit is
+// what others wait for while it waits for nothing itself.
+#pragma once
+
+#include "observe/survey.hpp"
+
+namespace gridcast::observe {
+
+struct Progress {
+  std::string communicator;
+  Sequence sequence = 0;
+  Collective collective{};
+  std::string algorithm;
+  Duration running_for{};  // On the node that began first.
+  std::size_t nodes_called = 0;
+  std::size_t nodes_delivered = 0;
+  std::vector<Rank> waiting_for;  // World ranks that had not called in either round.
+};
+
+struct LinkRate {
+  Link link;
+  double bytes_per_second = 0;  // While it was sending.
+};
+
+struct Culprit {
+  enum class Kind : std::uint8_t {
+    silent_node,
+    left_out,
+    late_rank,
+    crossed_calls,
+    dead_link,
+    slow_link
+  };
+
+  Kind kind{};
+  NodeId node{};
+  std::optional<Rank> rank;
+  std::optional<NodeId> toward;  // The far end of a link.
+  std::string evidence;
+};
+
+struct Diagnosis {
+  Map map;  // The newest that any node holds.
+  Epoch epoch{};
+  std::size_t answered = 0;
+  std::size_t recovering = 0;
+  std::vector<NodeId> unanswered_but_heard;  // By a neighbour, so they still run.
+  std::vector<Progress> collectives;         // The longest running first.
+  std::vector<LinkRate> links;               // Those that have carried data, the slowest first.
+  std::vector<Culprit> culprits;
+};
+
+Diagnosis diagnose(const Survey& survey);
+std::string_view name(Culprit::Kind kind);
+
+}  // namespace gridcast::observe

@@ -1,0 +1,108 @@
+// Prometheus's text format, in which all samples of one metric must stand together.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "observe/status_formats.hpp"
+#include "observe/wording.hpp"
+
+namespace gridcast::observe {
+namespace {
+
+using engine::Status;
+
+template <class Of>
+struct Metric {
+  std::string_view name;
+  std::string_view help;
+  double (*value)(const Of&);
+};
+
+constexpr std::array<Metric<Status>, 5> kNodeMetrics = {{
+    {"epoch", "The number of the node's map.",
+     [](const Status& node) -> double { return static_cast<std::uint32_t>(node.epoch); }},
+    {"recovering", "Whether the node is agreeing on a new map.",
+     [](const Status& node) -> double { return node.recovering ? 1 : 0; }},
+    {"successes_total", "Collectives that succeeded.",
+     [](const Status& node) -> double { return node.successes; }},
+    {"failures_total", "Collectives that failed.",
+     [](const Status& node) -> double { return node.failures; }},
+    {"relayed_bytes_total", "Bytes relayed through the node's port.",
+     [](const Status& node) -> double { return node.relayed_bytes; }},
+}};
+
+using End = Status::Neighbour;
+constexpr std::array<Metric<End>, 5> kLinkMetrics = {{
+    {"link_up", "Whether the link works both ways.",
+     [](const End& end) -> double { return end.up ? 1 : 0; }},
+    {"link_silent_seconds", "Since the neighbour was last heard.",
+     [](const End& end) { return seconds(end.silent_for); }},
+    {"link_sent_bytes_total", "Data packets sent, with their headers.",
+     [](const End& end) -> double { return end.sent.data_bytes; }},
+    {"link_busy_seconds_total", "Spent sending data.",
+     [](const End& end) { return seconds(end.sent.busy); }},
+    {"link_conflicts_total", "Data packets that met another sender's.",
+     [](const End& end) -> double { return end.sent.conflicts; }},
+}};
+
+class Exposition {
+ public:
+  void begin(std::string_view name, std::string_view help) {
+    name_ = name;
+    text_ += fmt::format("# HELP gridcast_{0} {1}\n# TYPE gridcast_{0} {2}\n", name, help,
+                         name.ends_with("_total") ? "counter" : "gauge");
+  }
+  void add(std::string_view labels, double value) {
+    text_ += fmt::format("gridcast_{}{{{}}} {}\n", name_, labels, value);
+  }
+  const std::string& text() const { return text_; }
+
+ private:
+  std::string_view name_;
+  std::string text_;
+};
+
+std::string label(NodeId node) { return fmt::format(R"(node="{}")", index(node)); }
+
+void add_verdicts(Exposition& out, const Diagnosis& diagnosis) {
+  out.begin("longest_collective_seconds", "How long the oldest open collective has run.");
+  const auto& open = diagnosis.collectives;
+  out.add("", open.empty() ? 0 : seconds(open.front().running_for));
+
+  out.begin("culprits", "Faults that are blamed on a node, its ranks or its outgoing links.");
+  std::map<std::string, int> counts;
+  for (const Culprit& culprit : diagnosis.culprits) {
+    ++counts[fmt::format(R"({},kind="{}")", label(culprit.node), name(culprit.kind))];
+  }
+  for (const auto& [labels, count] : counts) out.add(labels, count);
+}
+
+}  // namespace
+
+std::string status_metrics(const Survey& survey, const Diagnosis& diagnosis) {
+  Exposition out;
+  std::vector<const Status*> nodes;
+  out.begin("node_up", "Whether the node answered.");
+  for (const NodeId node : survey.first_map.live_nodes()) {
+    const auto& status = survey.latest[index(node)].status;
+    out.add(label(node), status ? 1 : 0);
+    if (status) nodes.push_back(&*status);
+  }
+  for (const auto& [name, help, value] : kNodeMetrics) {
+    out.begin(name, help);
+    for (const Status* status : nodes) out.add(label(status->node), value(*status));
+  }
+  for (const auto& [name, help, value] : kLinkMetrics) {
+    out.begin(name, help);
+    for (const Status* status : nodes) {
+      for (const End& end : status->neighbours) {
+        out.add(fmt::format(R"({},neighbour="{}")", label(status->node), index(end.node)),
+                value(end));
+      }
+    }
+  }
+  add_verdicts(out, diagnosis);
+  return out.text();
+}
+
+}  // namespace gridcast::observe

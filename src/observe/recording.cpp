@@ -1,0 +1,103 @@
+#include "observe/recording.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <set>
+
+namespace gridcast::observe {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kFirstLine = "gridcast flight recording 1\n";
+constexpr std::string_view kExtension = ".flight";
+constexpr std::size_t kIncarnationsKept = 4;
+
+void forget_old_incarnations(const fs::path& folder) {
+  std::set<fs::path> files;
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    if (file.extension() == kExtension) files.insert(file);
+  }
+  while (files.size() > kIncarnationsKept) fs::remove(files.extract(files.begin()).value());
+}
+
+// The codec checks lengths. These are the values that readers go on to use as indices.
+bool makes_sense(const Recording& recording) {
+  const Shape& shape = recording.shape;
+  const auto known_point = [](const Moment& moment) {
+    return static_cast<std::size_t>(moment.point) < membership::kPointNames.size();
+  };
+  const auto known_call = [&](const Call& call) {
+    return call.slot < recording.ranks_per_node && call.collective <= Collective::leave &&
+           call.outcome.error <= Error::isolated;
+  };
+  const auto known_link = [&](const Burst& burst) {
+    return index(burst.direction) < kDirections.size() &&
+           shape.neighbour(recording.node, burst.direction);
+  };
+  return shape.rows > 0 && shape.columns > 0 && shape.size() <= Shape::kMaxNodes &&
+         index(recording.node) < shape.size() && recording.ranks_per_node > 0 &&
+         std::ranges::all_of(recording.moments, known_point) &&
+         std::ranges::all_of(recording.calls, known_call) &&
+         std::ranges::all_of(recording.bursts, known_link);
+}
+
+std::optional<Recording> load(const fs::path& file) {
+  std::ifstream in(file, std::ios::binary);
+  const std::string text(std::istreambuf_iterator<char>(in), {});
+  if (!text.starts_with(kFirstLine)) return std::nullopt;
+  auto recording =
+      fabric::decode<Recording>(std::as_bytes(std::span(text)).subspan(kFirstLine.size()));
+  return recording && makes_sense(*recording) ? std::move(recording) : std::nullopt;
+}
+
+}  // namespace
+
+std::string Recording::name_of(engine::CommunicatorId communicator) const {
+  const auto found = communicators.find(communicator);
+  if (found != communicators.end()) return found->second;
+  return fmt::format("communicator {:x}", static_cast<std::uint64_t>(communicator));
+}
+
+Duration first_start(std::span<const Recording> recordings) {
+  Duration first = Duration::max();
+  for (const Recording& one : recordings) first = std::min(first, one.since_1970(one.began));
+  return first;
+}
+
+void save(const Recording& recording, const fs::path& node_folder) {
+  fs::create_directories(node_folder);
+  const std::string name = fmt::format("{:020}", recording.since_1970(recording.began).count());
+  const fs::path draft = node_folder / "flight.draft";
+  const fabric::Bytes bytes = fabric::encode(recording);
+  std::ofstream out(draft, std::ios::binary);
+  out << kFirstLine;
+  out.write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
+  out.close();
+  if (!out) throw std::runtime_error("cannot write " + draft.string());
+  fs::rename(draft, (node_folder / name).concat(kExtension));
+  forget_old_incarnations(node_folder);
+}
+
+Recordings load_recordings(std::span<const fs::path> folders) {
+  Recordings all;
+  for (const fs::path& folder : folders) {
+    for (const fs::path& file : fs::recursive_directory_iterator(folder)) {
+      if (file.extension() != kExtension) continue;
+      std::optional<Recording> recording = load(file);
+      if (recording && (all.readable.empty() || recording->shape == all.readable.front().shape)) {
+        all.readable.push_back(std::move(*recording));
+      } else {
+        all.unreadable.push_back(file);
+      }
+    }
+  }
+  std::ranges::sort(all.readable, {}, [](const Recording& recording) {
+    return std::pair(recording.node, recording.since_1970(recording.began));
+  });
+  return all;
+}
+
+}  // namespace gridcast::observe

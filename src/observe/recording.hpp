@@ -1,0 +1,75 @@
+// What one incarnation of a node remembers of its recent past.
+#pragma once
+
+#include <filesystem>
+
+#include "engine/commands.hpp"
+#include "membership/event.hpp"
+
+namespace gridcast::observe {
+
+struct Moment : membership::Event {
+  Time at;
+  auto fields() { return std::tie(point, epoch, subject, number, detail, at); }
+};
+
+// One rank's call. Until it returns, `outcome` holds only the communicator and the sequence.
+struct Call {
+  engine::Slot slot = 0;
+  Collective collective{};
+  Time called;
+  std::optional<Time> returned;
+  engine::Finished outcome;
+  auto fields() { return std::tie(slot, collective, called, returned, outcome); }
+};
+
+// Data packets that followed each other closely on an outgoing link.
+struct Burst {
+  Direction direction{};
+  Time begin;
+  Time end;
+  std::uint64_t bytes = 0;
+  auto fields() { return std::tie(direction, begin, end, bytes); }
+};
+
+struct Recording {
+  Shape shape;
+  NodeId node{};
+  engine::Slot ranks_per_node = 1;
+  // Added to a Time, it gives the time since 1970, which is all that machines have in common.
+  Duration calendar_offset{};
+  Time began;
+  Time taken;
+  std::map<engine::CommunicatorId, std::string> communicators;
+  std::vector<Moment> moments;  // Oldest first, as are the calls.
+  std::vector<Call> calls;
+  std::vector<Burst> bursts;
+
+  Duration since_1970(Time time) const { return time.time_since_epoch() + calendar_offset; }
+  Rank rank(engine::Slot slot) const {
+    return static_cast<Rank>(index(node) * ranks_per_node + slot);
+  }
+  std::string name_of(engine::CommunicatorId communicator) const;
+
+  auto fields() {
+    return std::tie(shape.rows, shape.columns, shape.wrap, node, ranks_per_node, calendar_offset,
+                    began, taken, communicators, moments, calls, bursts);
+  }
+};
+
+// When the earliest of them began, since 1970.
+Duration first_start(std::span<const Recording> recordings);
+
+// Replaces the incarnation's last recording in its node's folder, which keeps a few incarnations.
+// Throws std::runtime_error if the disk refuses.
+void save(const Recording& recording, const std::filesystem::path& node_folder);
+
+struct Recordings {
+  std::vector<Recording> readable;  // Of one grid, by node and then by age.
+  std::vector<std::filesystem::path> unreadable;
+};
+
+// All that lie anywhere below the folders, which may be copies from several machines.
+Recordings load_recordings(std::span<const std::filesystem::path> folders);
+
+}  // namespace gridcast::observe

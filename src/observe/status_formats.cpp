@@ -1,0 +1,110 @@
+#include "observe/status_formats.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "gridcast/gridcast.hpp"
+#include "observe/wording.hpp"
+
+namespace gridcast::observe {
+namespace {
+
+using nlohmann::ordered_json;
+
+constexpr std::size_t kSlowestShown = 3;
+constexpr std::size_t kMostLines = 8;
+
+// A headed list, which ends with a count of what there was no room for.
+template <class Item, class Describe>
+std::string section(std::string_view heading, const std::vector<Item>& items, Describe describe) {
+  std::string text;
+  for (const Item& item : items | std::views::take(kMostLines)) {
+    text += fmt::format("{:12}{}\n", std::exchange(heading, ""), describe(item));
+  }
+  if (items.size() > kMostLines) {
+    text += fmt::format("{:12}and {} more\n", "", items.size() - kMostLines);
+  }
+  return items.empty() ? fmt::format("{:12}none\n", heading) : text;
+}
+
+std::string progress_text(const Progress& progress) {
+  std::string text = fmt::format(
+      "collective {} ({}{}{}) of {} for {}: {} in it, {} done with its data", progress.sequence,
+      name(progress.collective), progress.algorithm.empty() ? "" : " by ", progress.algorithm,
+      progress.communicator, short_time(progress.running_for),
+      counted(progress.nodes_called, "node"), progress.nodes_delivered);
+  if (!progress.waiting_for.empty())
+    text += "; waiting for " + listed("rank", progress.waiting_for);
+  return text;
+}
+
+std::vector<LinkRate> slowest(const Diagnosis& diagnosis) {
+  const auto& all = diagnosis.links;
+  return {all.begin(), all.begin() + std::min(all.size(), kSlowestShown)};
+}
+
+}  // namespace
+
+std::string status_text(const Diagnosis& diagnosis) {
+  const std::string map =
+      diagnosis.epoch == Epoch{}
+          ? "none agreed yet"
+          : fmt::format("epoch {}", static_cast<std::uint32_t>(diagnosis.epoch));
+  std::string text = fmt::format("{:12}{}: {}\n", "Map", map, describe_damage(diagnosis.map));
+  text += fmt::format("{:12}{}", "Answers", counted(diagnosis.answered, "node"));
+  if (diagnosis.recovering > 0) text += fmt::format(", {} in a recovery", diagnosis.recovering);
+  if (!diagnosis.unanswered_but_heard.empty()) {
+    text += fmt::format("; none from {}, which neighbours still hear",
+                        listed_nodes(diagnosis.unanswered_but_heard));
+  }
+  return text + '\n' + section("Running", diagnosis.collectives, progress_text) +
+         section("Slowest", slowest(diagnosis),
+                 [](const LinkRate& rate) {
+                   return fmt::format("link {}>{} at {}/s", index(rate.link.first),
+                                      index(rate.link.second), short_size(rate.bytes_per_second));
+                 }) +
+         section("To blame", diagnosis.culprits, std::mem_fn(&Culprit::evidence));
+}
+
+std::string status_json(const Diagnosis& diagnosis) {
+  const Shape& shape = diagnosis.map.shape();
+  ordered_json all = {{"map",
+                       {{"epoch", diagnosis.epoch},
+                        {"rows", shape.rows},
+                        {"columns", shape.columns},
+                        {"wrap", shape.wrap},
+                        {"dead", diagnosis.map.dead_nodes()},
+                        {"cut", diagnosis.map.cuts()}}},
+                      {"answered", diagnosis.answered},
+                      {"recovering", diagnosis.recovering},
+                      {"unanswered_but_heard", diagnosis.unanswered_but_heard},
+                      {"collectives", ordered_json::array()},
+                      {"slowest_links", ordered_json::array()},
+                      {"culprits", ordered_json::array()}};
+  for (const Progress& progress : diagnosis.collectives) {
+    all["collectives"].push_back({{"communicator", progress.communicator},
+                                  {"sequence", progress.sequence},
+                                  {"op", name(progress.collective)},
+                                  {"algorithm", progress.algorithm},
+                                  {"seconds", seconds(progress.running_for)},
+                                  {"nodes_called", progress.nodes_called},
+                                  {"nodes_delivered", progress.nodes_delivered},
+                                  {"waiting_for", progress.waiting_for}});
+  }
+  for (const auto& [link, rate] : slowest(diagnosis)) {
+    all["slowest_links"].push_back(
+        {{"node", link.first}, {"toward", link.second}, {"bytes_per_second", rate}});
+  }
+  for (const Culprit& culprit : diagnosis.culprits) {
+    ordered_json entry = {{"kind", name(culprit.kind)}, {"node", culprit.node}};
+    if (culprit.rank) entry["rank"] = *culprit.rank;
+    if (culprit.toward) entry["toward"] = *culprit.toward;
+    entry["evidence"] = culprit.evidence;
+    all["culprits"].push_back(std::move(entry));
+  }
+  return all.dump(2, ' ', false, ordered_json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace gridcast::observe

@@ -1,0 +1,147 @@
+#include "observe/story.hpp"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+#include <set>
+
+#include "gridcast/gridcast.hpp"
+#include "observe/wording.hpp"
+
+namespace gridcast::observe {
+namespace {
+
+using membership::Point;
+
+// Reports of one thing that lie further apart than this are of two occasions.
+constexpr Duration kSameOccasion = std::chrono::seconds(1);
+
+// One node's or rank's report, as the words that come after "who".
+struct Report {
+  Duration at{};
+  int who = 0;
+  std::string_view noun;
+  std::string what;
+};
+
+std::string name_ranks(const Recording& recording, const engine::RankList& list, bool in_world) {
+  const std::vector<Rank> ranks = list.expand();
+  std::string text = listed("rank", ranks);
+  if (ranks.size() != 1 || !in_world) return text;
+  const NodeId node = node_id(ranks.front() / recording.ranks_per_node);
+  return fmt::format("{} on {}", text, recording.shape.describe(node));
+}
+
+std::string describe_failure(const Recording& recording, const Call& call) {
+  const engine::Finished& outcome = call.outcome;
+  std::string text = fmt::format("collective {} ({}) of {} failed with {}", outcome.sequence,
+                                 name(call.collective), recording.name_of(outcome.communicator),
+                                 name(outcome.error));
+  const auto blame = [&](const engine::RankList& ranks, std::string_view deed) {
+    const bool in_world = outcome.communicator == engine::CommunicatorId::world;
+    if (!ranks.empty())
+      text += fmt::format("; {} {}", name_ranks(recording, ranks, in_world), deed);
+  };
+  blame(outcome.left, "left");
+  blame(outcome.came, "came");
+  blame(outcome.culprits, outcome.error == Error::mismatch ? "differed" : "had not called");
+  return text;
+}
+
+// Follows one recording, and leaves out how the job started and ended, when links also come and go.
+class Listener {
+ public:
+  explicit Listener(const Recording& recording) : recording_(recording) {}
+
+  std::string hear(const Moment& moment) {
+    const auto epoch = static_cast<std::uint32_t>(moment.epoch);
+    const std::string subject = recording_.shape.describe(node_id(moment.subject));
+    switch (moment.point) {
+      case Point::link_down:
+        if (epoch == 0) return {};
+        lost_.insert(moment.subject);
+        return "lost the link to " + subject;
+      case Point::link_up:
+        return lost_.erase(moment.subject) > 0 ? "regained the link to " + subject : "";
+      case Point::frozen:
+        return epoch > 0 ? fmt::format("stopped using map {}, to agree on the next", epoch) : "";
+      case Point::installed:
+        if (epoch <= 1) return {};
+        return fmt::format("installed map {}, of {}", epoch, counted(moment.number, "node"));
+      case Point::admitted:
+        return epoch > 1 ? fmt::format("admitted by map {}", epoch) : "";
+      case Point::evicted:
+        return fmt::format("evicted: left out of map {}", epoch);
+      case Point::isolated:
+        return "isolated: no majority in reach";
+      default:
+        return {};
+    }
+  }
+
+ private:
+  const Recording& recording_;
+  std::set<std::uint64_t> lost_;
+};
+
+void add_reports(const Recording& recording, std::vector<Report>& reports) {
+  Listener listener(recording);
+  for (const Moment& moment : recording.moments) {
+    if (moment.point == Point::leaving) break;
+    std::string what = listener.hear(moment);
+    if (what.empty()) continue;
+    reports.push_back({recording.since_1970(moment.at), static_cast<int>(recording.node), "node",
+                       std::move(what)});
+  }
+  for (const Call& call : recording.calls) {
+    if (!call.returned || call.outcome.error == Error::none) continue;
+    reports.push_back({recording.since_1970(*call.returned), recording.rank(call.slot), "rank",
+                       describe_failure(recording, call)});
+  }
+}
+
+struct Occasion {
+  Report first;
+  Duration last{};
+  std::vector<int> who;
+};
+
+std::vector<Occasion> merge(std::vector<Report> reports) {
+  std::ranges::stable_sort(reports, {}, &Report::at);
+  std::vector<Occasion> occasions;
+  std::map<std::string, std::size_t> latest;
+  for (const Report& report : reports) {
+    auto [entry, is_new] = latest.try_emplace(report.what);
+    if (is_new || report.at - occasions[entry->second].last > kSameOccasion) {
+      entry->second = occasions.size();
+      occasions.push_back({.first = report});
+    }
+    occasions[entry->second].last = report.at;
+    occasions[entry->second].who.push_back(report.who);
+  }
+  return occasions;
+}
+
+std::string clock_time(Duration since_1970) {
+  using namespace std::chrono_literals;
+  return fmt::format("{:%T}.{:03}", fmt::gmtime(static_cast<std::time_t>(since_1970 / 1s)),
+                     since_1970 % 1s / 1ms);
+}
+
+}  // namespace
+
+std::vector<std::string> tell_story(std::span<const Recording> recordings) {
+  std::vector<Report> reports;
+  for (const Recording& recording : recordings) add_reports(recording, reports);
+  const Duration start = first_start(recordings);
+  std::vector<std::string> lines;
+  for (const auto& [first, last, who] : merge(std::move(reports))) {
+    const std::string spread = last > first.at ? ", within " + short_time(last - first.at) : "";
+    lines.push_back(fmt::format("{} UTC {:+9.3f} s  {} [{}{}]", clock_time(first.at),
+                                seconds(first.at - start), first.what, listed(first.noun, who),
+                                spread));
+  }
+  return lines;
+}
+
+}  // namespace gridcast::observe

@@ -1,0 +1,38 @@
+// A flight recorder's memory: loops of fixed length, in which the new pushes out the old.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "observe/recording.hpp"
+
+namespace gridcast::observe {
+
+// Whatever has to do with a fault has loops of its own. Otherwise a second of short sums would push
+// it out.
+class Tape {
+ public:
+  // `blank` says whose tape this is. It has room for about `length` collectives.
+  Tape(Recording blank, std::size_t length);
+
+  void observe(const membership::Event& event, Time now);
+  void issued(engine::Slot slot, const engine::Issue& issue, Time now);
+  void finished(engine::Slot slot, const engine::Finished& outcome, Time now);
+  void opened(const engine::Opened& communicator);
+  void transmitted(Direction direction, Time begin, Time end, std::size_t bytes);
+
+  Recording recording(Time now) const;
+
+ private:
+  template <class T>
+  using Loop = boost::circular_buffer<T>;
+
+  Recording blank_;
+  Loop<Moment> routine_;
+  Loop<Moment> incidents_;
+  Loop<Call> calls_;
+  Loop<Call> failures_;
+  Loop<engine::CommunicatorId> named_;
+  std::array<Loop<Burst>, kDirections.size()> bursts_;
+};
+
+}  // namespace gridcast::observe

@@ -1,0 +1,22 @@
+// Numbers and sets, in the few words that a person wants.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "grid/map.hpp"
+
+namespace gridcast::observe {
+
+std::string counted(std::size_t count, std::string_view noun);  // "1 node", "3 nodes"
+std::string short_time(Duration time);                          // "20 us", "1.52 s"
+std::string short_size(double bytes);                           // "256 MB"
+// "rank 7", "ranks 0-31, 40", or the first few runs and "... (900 in all)".
+std::string listed(std::string_view noun, std::vector<int> numbers);
+std::string listed_nodes(const std::vector<NodeId>& nodes);
+// "4x4 torus without node 5, with links 0-1, 8-9 cut".
+std::string describe_damage(const Map& map);
+
+inline double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+}  // namespace gridcast::observe

@@ -1,0 +1,127 @@
+#include "runtime/flight_recorder.hpp"
+
+#include <fmt/format.h>
+
+namespace gridcast::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+using membership::Point;
+
+constexpr std::size_t kShortTape = 128;
+constexpr std::size_t kLongTape = 16384;
+// How long a rank's bad news may be held back for the disk.
+constexpr Duration kDiskPatience = 50ms;
+
+Time now() { return std::chrono::steady_clock::now(); }
+
+observe::Recording blank_recording(const Settings& settings) {
+  const Time began = now();
+  const auto calendar = std::chrono::system_clock::now().time_since_epoch();
+  return {.shape = settings.shape,
+          .node = settings.node(),
+          .ranks_per_node = settings.ranks_per_node,
+          .calendar_offset = calendar - began.time_since_epoch(),
+          .began = began};
+}
+
+}  // namespace
+
+FlightRecorder::FlightRecorder(const Settings& settings)
+    : log_(settings),
+      emulated_(settings.emulate),
+      save_at_end_(settings.trace),
+      tape_(blank_recording(settings), settings.trace ? kLongTape : kShortTape) {
+  if (!settings.state.empty()) {
+    folder_ = settings.state / fmt::format("node-{}", index(settings.node()));
+  }
+}
+
+FlightRecorder::~FlightRecorder() {
+  if (save_at_end_) save({});
+}
+
+void FlightRecorder::observe(const membership::Event& event) {
+  tape_.observe(event, now());
+  log_event(event);
+  leaving_ |= event.point == Point::leaving;
+  const bool new_map = event.point == Point::installed && event.epoch > Epoch{1};
+  // A lost link may be all that this node ever sees of a fault that ends the job.
+  const bool lost_link = event.point == Point::link_down && event.epoch > Epoch{0};
+  if (!leaving_ && (new_map || lost_link)) save({});
+}
+
+void FlightRecorder::command(engine::Slot slot, const engine::Command& command) {
+  if (const auto* issue = std::get_if<engine::Issue>(&command)) tape_.issued(slot, *issue, now());
+}
+
+void FlightRecorder::notice(engine::Slot slot, const engine::Notice& notice) {
+  if (const auto* finished = std::get_if<engine::Finished>(&notice)) {
+    tape_.finished(slot, *finished, now());
+    if (finished->error != Error::none) save(kDiskPatience);
+  } else if (const auto* admitted = std::get_if<engine::Admitted>(&notice)) {
+    for (const engine::Opened& communicator : admitted->communicators) tape_.opened(communicator);
+  } else if (std::holds_alternative<engine::Isolated>(notice) ||
+             std::holds_alternative<engine::Refused>(notice)) {
+    save(kDiskPatience);
+  }
+}
+
+void FlightRecorder::transmit(Direction direction, const fabric::Packet& packet) {
+  if (packet.kind < fabric::Kind::data) return;
+  const Time begin = emulated_ ? packet.head : now();
+  tape_.transmitted(direction, begin, emulated_ ? packet.tail : begin, packet.payload.size);
+}
+
+void FlightRecorder::log_event(const membership::Event& event) {
+  const auto epoch = static_cast<std::uint32_t>(event.epoch);
+  switch (event.point) {
+    case Point::evicted:
+      return log_.warning(fmt::format("evicted: map {} leaves this node out", epoch));
+    case Point::isolated:
+      return log_.warning("isolated: no majority of the last map is in reach");
+    case Point::link_up:
+      return log_.info(fmt::format("the link to node {} is up", event.subject));
+    case Point::link_down:
+      return log_.info(fmt::format("the link to node {} is down", event.subject));
+    case Point::installed:
+      return log_.info(fmt::format("map {} has {} nodes", epoch, event.number));
+    default:
+      if (!log_.shows(LogLevel::debug)) return;
+      log_.debug(fmt::format("{}: epoch {}, subject {}, number {}, detail {}",
+                             membership::kPointNames[static_cast<std::size_t>(event.point)], epoch,
+                             event.subject, event.number, event.detail));
+  }
+}
+
+void FlightRecorder::save(Duration patience) {
+  if (folder_.empty()) return;
+  save_at_end_ = true;
+  observe::Recording recording = tape_.recording(now());
+  std::unique_lock lock(mutex_);
+  unsaved_ = std::move(recording);
+  if (!writer_.joinable()) {
+    writer_ = std::jthread([this](const std::stop_token& stop) { write_until_stopped(stop); });
+  }
+  changed_.notify_all();
+  if (patience > 0s) changed_.wait_for(lock, patience, [&] { return !unsaved_ && !writing_; });
+}
+
+void FlightRecorder::write_until_stopped(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [&] { return unsaved_.has_value(); })) {
+    const observe::Recording recording = std::exchange(unsaved_, std::nullopt).value();
+    writing_ = true;
+    lock.unlock();
+    try {
+      observe::save(recording, folder_);
+    } catch (const std::runtime_error& error) {
+      log_.warning(fmt::format("the flight recording is lost: {}", error.what()));
+    }
+    lock.lock();
+    writing_ = false;
+    changed_.notify_all();
+  }
+}
+
+}  // namespace gridcast::runtime
