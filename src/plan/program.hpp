@@ -45,6 +45,7 @@ struct Step {
   Range range;
   std::size_t stride = 0;
   std::size_t limit = SIZE_MAX;
+  std::size_t lag = 0;  // Rounds of the lane that the step sits out, before its own round 0.
 
   boost::container::small_vector<Source, 2> sources;
   boost::container::small_vector<std::uint32_t, 2> sinks;  // Indices into Program::outlets.
@@ -54,7 +55,8 @@ struct Step {
   bool await_delivery = false;
 
   Range in_round(std::size_t round) const {
-    const std::size_t offset = range.offset + round * stride;
+    if (round < lag) return {range.offset, 0};
+    const std::size_t offset = range.offset + (round - lag) * stride;
     return {offset, offset >= limit ? 0 : std::min(range.size, limit - offset)};
   }
 };
