@@ -2,15 +2,16 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
-#include <optional>
 
 #include "launch/job.hpp"
 #include "launch/random_faults.hpp"
 
 namespace gridcast::cli {
 
-// Fills in the job's cluster, state, restarts and settings.
+// Fills in the job's cluster, state, restarts, and the settings that no workload file holds.
 void add_job_options(CLI::App& command, launch::Job& job);
+// The rest of the settings: those that describe the grid, and choose algorithms.
+void add_grid_options(CLI::App& command, launch::Job& job);
 
 struct RandomFaultOptions {
   bool wanted = false;

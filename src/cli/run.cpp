@@ -1,9 +1,138 @@
+#include <fmt/format.h>
+
+#include <cstring>
+
 #include "cli/commands.hpp"
+#include "cli/job_options.hpp"
+#include "launch/event_log.hpp"
+#include "runtime/settings.hpp"
 
 namespace gridcast::cli {
+namespace {
 
-Action define_run(CLI::App& /*command*/) {
-  return []() -> int { throw std::invalid_argument("run is not built yet"); };
+constexpr int kBySignal = 128;  // As shells report it.
+
+struct RunOptions {
+  launch::Job job;
+  RandomFaultOptions random;
+  std::filesystem::path faults;
+  std::filesystem::path event_log;
+  bool unlabelled = false;
+  bool fail_fast = false;
+};
+
+class Run : public launch::Observer {
+ public:
+  explicit Run(const RunOptions& options)
+      : options_(options), log_(options.event_log), launcher_(options.job, *this) {}
+
+  int run() {
+    if (options_.random.wanted) launcher_.strike_at_random(options_.random.mix, options_.random.count);
+    return conclude(launcher_.run());
+  }
+
+  void started(const launch::Process& process) override {
+    if (!began_) began_ = std::chrono::steady_clock::now();
+    log_.started(process);
+  }
+
+  void wrote(const launch::Process& process, launch::Stream stream, std::string_view line) override {
+    std::FILE* out = stream == launch::Stream::out ? stdout : stderr;
+    const std::string label = options_.unlabelled ? "" : fmt::format("[{}] ", process.rank);
+    fmt::print(out, "{}{}\n", label, line);
+    std::fflush(out);
+  }
+
+  void ended(const launch::Process& process, const launch::Exit& exit) override {
+    log_.ended(process, exit);
+    const int code = exit.signal == 0 ? exit.code : kBySignal + exit.signal;
+    if (code == 0) succeeded_ = true;
+    if (code == 0 || exit.expected) return;
+    const std::string how = exit.signal == 0 ? fmt::format("exited with code {}", code)
+                                             : fmt::format("was ended by SIG{}", signal_name(exit));
+    const std::string story = fmt::format("rank {} on {} {}", process.rank,
+                                          options_.job.map.shape().describe(process.node), how);
+    if (exit.restarting) return say(story + ", and is being restarted");
+    launcher_.publish(fmt::format("{} {}", code, story));
+    if (options_.fail_fast) launcher_.stop();
+  }
+
+  void striking(const launch::Fault& fault) override {
+    log_.striking(fault);
+    if (launcher_.machine() == 0) say(fault.describe());
+  }
+
+  void idle() override {
+    if (succeeded_) launcher_.publish("0");
+  }
+
+  // Each line is an exit code, and for a failure its story.
+  void heard(std::size_t machine, std::string_view line) override {
+    const int code = std::stoi(std::string(line));
+    any_succeeded_ = any_succeeded_ || code == 0;
+    if (code == 0) return;
+    const std::string story(line.substr(line.find(' ') + 1));
+    if (failures_++ == 0) first_failure_ = {code, story};
+    if (machine == launcher_.machine() && failures_ <= kFailuresTold) say(story);
+  }
+
+ private:
+  static constexpr std::size_t kFailuresTold = 10;
+
+  static std::string signal_name(const launch::Exit& exit) {
+    const char* name = ::sigabbrev_np(exit.signal);
+    return name == nullptr ? std::to_string(exit.signal) : name;
+  }
+
+  void say(const std::string& news) const {
+    const Time now = std::chrono::steady_clock::now();
+    const std::chrono::duration<double> elapsed = now - began_.value_or(now);
+    fmt::print(stderr, "gridcast: {:.2f} s: {}\n", elapsed.count(), news);
+  }
+
+  int conclude(const launch::Ending& ending) const {
+    if (ending.signal != 0) return kBySignal + ending.signal;
+    if (!ending.trouble().empty()) fmt::print(stderr, "gridcast: {}\n", ending.trouble());
+    if (failures_ > 0) {
+      fmt::print(stderr, "gridcast: {} rank{} failed; first, {}\n", failures_,
+                 failures_ > 1 ? "s" : "", first_failure_.second);
+      return first_failure_.first;
+    }
+    if (!ending.trouble().empty()) return 1;
+    if (!any_succeeded_) fmt::print(stderr, "gridcast: faults left no rank to finish\n");
+    return any_succeeded_ ? 0 : 1;
+  }
+
+  const RunOptions& options_;
+  launch::EventLog log_;
+  launch::Launcher launcher_;
+  std::optional<Time> began_;
+  bool succeeded_ = false;  // On this machine.
+  bool any_succeeded_ = false;
+  std::size_t failures_ = 0;
+  std::pair<int, std::string> first_failure_;
+};
+
+}  // namespace
+
+Action define_run(CLI::App& command) {
+  const auto options = std::make_shared<RunOptions>();
+  command.add_option("program", options->job.program, "With its arguments, after --.")->required();
+  command.positionals_at_end();
+  command.add_flag("--no-labels", options->unlabelled, "Do not put [RANK] before each line.");
+  command.add_flag("--fail-fast", options->fail_fast, "End the job once any rank fails.");
+  add_grid_options(command, options->job);
+  add_job_options(command, options->job);
+  add_random_fault_options(command, options->random);
+  command
+      .add_option("--event-log", options->event_log, "Write faults, starts and ends as JSON lines.")
+      ->group("Faults");
+  return [options] {
+    const runtime::Settings settings = runtime::read_settings(options->job.settings);
+    options->job.map = settings.first_map();
+    options->job.ranks_per_node = static_cast<int>(settings.ranks_per_node);
+    return Run(*options).run();
+  };
 }
 
 }  // namespace gridcast::cli

@@ -1,1 +1,1 @@
-gridcast_layer(launch USES gridcast_grid)
+gridcast_layer(launch USES gridcast_runtime)

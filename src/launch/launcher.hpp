@@ -21,6 +21,7 @@ struct Exit {
   int code = 0;
   int signal = 0;
   bool expected = false;  // The launcher ended it: by a fault, with its node, or with the job.
+  bool restarting = false;
 };
 
 enum class Stream : std::uint8_t { out, error };
@@ -45,6 +46,9 @@ struct Ending {
   int signal = 0;                       // That interrupted the launcher.
   std::vector<std::string> never_came;  // Machines, by name.
   std::vector<std::string> lost;        // Silent at the end. What they published before was heard.
+
+  // About those machines, for the user. Empty if there are none.
+  std::string trouble() const;
 };
 
 class Launcher {
@@ -60,7 +64,9 @@ class Launcher {
   const std::vector<NodeId>& nodes() const;
 
   // Returns once no machine in reach has a process left. Pending timers are dropped.
+  // Throws std::invalid_argument, with nothing started, if the machines were given different jobs.
   Ending run();
+  // Before the processes start, delays count from then.
   void after(Duration delay, std::function<void()> action);
 
   // Does this machine's part of the fault, so every machine strikes every fault. A cut lasts until

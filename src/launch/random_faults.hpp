@@ -1,4 +1,4 @@
-// A seeded, endless mix of faults. Every machine of a job draws the same one.
+// A seeded mix of faults. Every machine of a job draws the same one.
 #pragma once
 
 #include <map>
@@ -20,10 +20,11 @@ struct FaultMix {
 // rest connected and in the majority, so a correct job always gets on.
 class RandomFaults {
  public:
-  RandomFaults(Map map, FaultMix mix);
+  // `count` leaves out the repairs. Throws std::invalid_argument if no such fault is survivable.
+  RandomFaults(Map map, FaultMix mix, std::size_t count);
 
   // `after` counts from the previous fault.
-  TimedFault next();
+  std::optional<TimedFault> next();
 
  private:
   std::size_t below(std::size_t limit);
@@ -35,6 +36,7 @@ class RandomFaults {
   Map map_;
   FaultMix mix_;
   std::mt19937_64 random_;
+  std::size_t left_;
   Duration now_{};
   Duration next_draw_{};
   std::multimap<Duration, Fault> repairs_;

@@ -1,0 +1,90 @@
+// What the launchers of one job tell each other: an append-only log, and how each of them stands.
+//
+// Each calls those 1, 2, 4, ... places after it, and passes on all that it hears. So no launcher is
+// special, any may be lost or come back, and a thousand need only twenty connections each.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <deque>
+#include <list>
+
+#include "launch/channel.hpp"
+#include "launch/layout.hpp"
+
+namespace gridcast::launch {
+
+struct Standing {
+  std::uint64_t beat = 0;  // Orders one machine's standings. 0: it has not come.
+  std::uint64_t job = 0;   // A fingerprint of what it was asked to run.
+  bool idle = false;
+  bool finishing = false;
+  bool stopped = false;
+  auto fields() { return std::tie(beat, job, idle, finishing, stopped); }
+  bool operator==(const Standing&) const = default;
+};
+
+class Bulletin {
+ public:
+  static constexpr Duration kTick = std::chrono::milliseconds(50);
+  using Listener = std::function<void(std::size_t machine, std::string_view line)>;
+
+  // Throws std::invalid_argument if this machine's port is taken.
+  Bulletin(asio::io_context& io, const Layout& layout, const runtime::Key& key, Listener listener);
+
+  void publish(std::string line);
+  // Another machine sees a standing only after all lines that were published before it.
+  void stand(Standing standing);
+  const std::vector<Standing>& standings() const { return standings_; }
+  // Judged by this launcher's own ticks, so that no clocks need agree.
+  bool lost(std::size_t machine) const;
+
+  void tick();
+  // Gives the listener the lines that it has not had.
+  void deliver();
+  // Sends what is left, and calls nobody again.
+  void finish();
+  bool finished() const { return finishing_ && peers_.empty(); }
+
+ private:
+  struct Entry {
+    std::size_t machine = 0;
+    std::uint64_t life = 0;  // Random, and new for every launcher process.
+    std::uint64_t number = 0;
+    std::string line;
+    auto fields() { return std::tie(machine, life, number, line); }
+  };
+  struct Peer {
+    std::shared_ptr<Channel> channel;
+    std::optional<std::size_t> called;
+    std::size_t entries_sent = 0;
+    bool standings_due = true;
+  };
+  using Message = std::variant<Entry, std::vector<Standing>>;
+
+  void listen();
+  void accept();
+  void connect(asio::ip::tcp::socket socket, std::optional<std::size_t> machine);
+  void call_missing();
+  std::optional<fabric::Bytes> next_for(Peer& peer);
+  void take(Entry entry);
+  void take(const std::vector<Standing>& theirs);
+  void spread_standings();
+
+  asio::io_context& io_;
+  const Layout& layout_;
+  runtime::Key key_;
+  Listener listener_;
+  asio::ip::tcp::acceptor acceptor_;
+  std::list<std::shared_ptr<Peer>> peers_;
+  std::uint64_t life_;
+  std::deque<Entry> log_;
+  std::size_t delivered_ = 0;
+  std::map<std::uint64_t, std::uint64_t> next_number_;  // By life.
+  std::vector<Standing> standings_;
+  std::vector<std::size_t> heard_at_;  // The tick at which each machine's beat last rose.
+  std::size_t ticks_ = 0;
+  bool news_ = false;
+  bool finishing_ = false;
+};
+
+}  // namespace gridcast::launch

@@ -1,0 +1,99 @@
+#include "launch/capacity.hpp"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <vector>
+
+namespace gridcast::launch {
+namespace {
+
+// This process's control group and all above it, since each may set a limit.
+std::vector<std::filesystem::path> control_groups() {
+  std::vector<std::filesystem::path> groups = {"/sys/fs/cgroup"};
+  std::ifstream in("/proc/self/cgroup");
+  for (std::string line; std::getline(in, line);) {
+    if (!line.starts_with("0::/")) continue;
+    for (const auto& part : std::filesystem::path(line.substr(4))) {
+      groups.push_back(groups.back() / part);
+    }
+  }
+  return groups;
+}
+
+// The number after `label`, or with no label the first. A limit of "max" counts as none.
+std::optional<std::size_t> number_in(const std::filesystem::path& file,
+                                     std::string_view label = "") {
+  std::ifstream in(file);
+  for (std::string word; word != label && in >> word;) {
+  }
+  std::size_t number = 0;
+  return in >> number ? std::optional(number) : std::nullopt;
+}
+
+std::size_t raise_limit(int resource) {
+  rlimit limit{};
+  ::getrlimit(resource, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(resource, &limit);
+  ::getrlimit(resource, &limit);
+  return limit.rlim_cur;
+}
+
+std::size_t most_threads() {
+  std::size_t most = ::geteuid() == 0 ? SIZE_MAX : raise_limit(RLIMIT_NPROC);
+  most = std::min(most, number_in("/proc/sys/kernel/pid_max").value_or(SIZE_MAX));
+  for (const auto& group : control_groups()) {
+    most = std::min(most, number_in(group / "pids.max").value_or(SIZE_MAX));
+  }
+  return most;
+}
+
+}  // namespace
+
+std::size_t available_memory() {
+  std::size_t bytes = number_in("/proc/meminfo", "MemAvailable:").value_or(0) * 1024;
+  for (const auto& group : control_groups()) {
+    const std::size_t limit = number_in(group / "memory.max").value_or(SIZE_MAX);
+    const std::size_t used = number_in(group / "memory.stat", "anon").value_or(0);
+    bytes = std::min(bytes, limit - std::min(limit, used));
+  }
+  return bytes;
+}
+
+std::size_t available_cores() {
+  cpu_set_t allowed;
+  std::size_t cores = ::sched_getaffinity(0, sizeof(allowed), &allowed) == 0
+                          ? CPU_COUNT(&allowed)
+                          : ::sysconf(_SC_NPROCESSORS_ONLN);
+  for (const auto& group : control_groups()) {
+    std::size_t quota = 0;
+    std::size_t period = 0;
+    if (std::ifstream(group / "cpu.max") >> quota >> period) {
+      cores = std::min(cores, (quota + period - 1) / period);
+    }
+  }
+  return cores;
+}
+
+void check_capacity(std::size_t processes) {
+  constexpr std::size_t kProcessBytes = 1'500'000;
+  constexpr std::size_t kSpare = 64;
+  const auto need = [&](std::size_t wanted, std::size_t limit, const char* what, const char* cure) {
+    if (wanted <= limit) return;
+    throw std::invalid_argument(
+        fmt::format("{} processes need {} {}, and this machine allows {}; {}use a smaller grid, or "
+                    "spread it over more machines with --hosts",
+                    processes, wanted, what, limit, cure));
+  };
+  need(2 * processes + kSpare, raise_limit(RLIMIT_NOFILE), "open files", "raise `ulimit -Hn`, ");
+  need(2 * processes, most_threads(), "threads", "raise `ulimit -Hu` or kernel.pid_max, ");
+  need(processes * kProcessBytes / 1'000'000, available_memory() / 1'000'000, "MB of memory", "");
+}
+
+}  // namespace gridcast::launch

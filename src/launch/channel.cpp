@@ -1,0 +1,133 @@
+#include "launch/channel.hpp"
+
+#include <asio/write.hpp>
+#include <cstring>
+
+namespace gridcast::launch {
+namespace {
+
+// On the wire: a challenge, then frames of a length, a signature and a message. The first message
+// each way is empty, so a stranger cannot make a launcher hold anything.
+using Length = std::uint32_t;
+constexpr std::size_t kHeader = sizeof(Length) + sizeof(runtime::Digest);
+
+template <class T>
+void append(fabric::Bytes& bytes, const T& value) {
+  const auto raw = std::as_bytes(std::span(&value, 1));
+  bytes.insert(bytes.end(), raw.begin(), raw.end());
+}
+
+}  // namespace
+
+Channel::Channel(asio::ip::tcp::socket socket, const runtime::Key& key)
+    : socket_(std::move(socket)), key_(key) {}
+
+void Channel::accept(Receiver receiver, Source source) {
+  receiver_ = std::move(receiver);
+  source_ = std::move(source);
+  greet();
+}
+
+void Channel::call(const asio::ip::tcp::endpoint& peer, Receiver receiver, Source source) {
+  caller_ = true;
+  socket_.async_connect(peer, [self = shared_from_this(), receiver = std::move(receiver),
+                               source = std::move(source)](asio::error_code error) {
+    error ? self->close() : self->accept(receiver, source);
+  });
+}
+
+void Channel::greet() {
+  asio::error_code ignored;
+  socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  fabric::Bytes challenge;
+  append(challenge, mine_);
+  write(std::move(challenge));
+  read();
+}
+
+void Channel::read() {
+  socket_.async_read_some(asio::buffer(arriving_), [this, self = shared_from_this()](
+                                                       asio::error_code error, std::size_t size) {
+    if (error) return close();
+    if (proven()) silent_ticks_ = 0;
+    unread_.insert(unread_.end(), arriving_.begin(), arriving_.begin() + size);
+    if (!theirs_ && unread_.size() >= sizeof(runtime::Digest)) {
+      std::memcpy(theirs_.emplace().data(), unread_.data(), sizeof(runtime::Digest));
+      unread_.erase(unread_.begin(), unread_.begin() + sizeof(runtime::Digest));
+    }
+    while (open() && take_message()) {
+    }
+    wake();
+    read();
+  });
+}
+
+bool Channel::take_message() {
+  if (unread_.size() < kHeader) return false;
+  Length length = 0;
+  std::memcpy(&length, unread_.data(), sizeof(length));
+  if (!proven() && length > 0) close();
+  if (unread_.size() < kHeader + length) return false;
+  const auto signature = std::span(unread_).subspan(sizeof(Length), sizeof(runtime::Digest));
+  const auto message = std::span(unread_).subspan(kHeader, length);
+  if (!key_.signed_it(context(false, message), signature)) {
+    close();
+    return false;
+  }
+  if (received_++ > 0) receiver_(message);
+  unread_.erase(unread_.begin(), unread_.begin() + kHeader + length);
+  return true;
+}
+
+fabric::Bytes Channel::context(bool outgoing, std::span<const std::byte> message) const {
+  fabric::Bytes bytes;
+  append(bytes, "gridcast launchers");
+  append(bytes, outgoing == caller_);
+  append(bytes, outgoing ? mine_ : theirs_.value_or(mine_));
+  append(bytes, outgoing ? theirs_.value_or(mine_) : mine_);
+  append(bytes, outgoing ? sent_ : received_);
+  bytes.insert(bytes.end(), message.begin(), message.end());
+  return bytes;
+}
+
+void Channel::wake() {
+  if (closed_ || !theirs_ || !leaving_.empty()) return;
+  if (sent_ == 0) return send({});
+  if (!proven()) return;
+  if (const std::optional<fabric::Bytes> message = source_()) return send(*message);
+  asio::error_code ignored;
+  if (finishing_) socket_.shutdown(asio::socket_base::shutdown_send, ignored);
+}
+
+void Channel::send(const fabric::Bytes& message) {
+  fabric::Bytes frame;
+  append(frame, static_cast<Length>(message.size()));
+  append(frame, key_.sign(context(true, message)));
+  frame.insert(frame.end(), message.begin(), message.end());
+  ++sent_;
+  write(std::move(frame));
+}
+
+void Channel::write(fabric::Bytes bytes) {
+  leaving_ = std::move(bytes);
+  // After an error, the reader closes the channel, once it has all that came before.
+  asio::async_write(socket_, asio::buffer(leaving_),
+                    [self = shared_from_this()](asio::error_code error, std::size_t) {
+                      if (error) return;
+                      self->leaving_.clear();
+                      self->wake();
+                    });
+}
+
+void Channel::finish() {
+  finishing_ = true;
+  wake();
+}
+
+void Channel::close() {
+  closed_ = true;
+  asio::error_code ignored;
+  socket_.close(ignored);
+}
+
+}  // namespace gridcast::launch

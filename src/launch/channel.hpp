@@ -1,0 +1,60 @@
+// A connection between two launchers. Each message is signed with the job's key, over both sides'
+// fresh challenges and its own number, so none can be forged, replayed or dropped unseen.
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <functional>
+#include <memory>
+
+#include "fabric/codec.hpp"
+#include "runtime/key.hpp"
+
+namespace gridcast::launch {
+
+class Channel : public std::enable_shared_from_this<Channel> {
+ public:
+  using Receiver = std::function<void(std::span<const std::byte> message)>;
+  // Asked whenever the connection can take another message.
+  using Source = std::function<std::optional<fabric::Bytes>()>;
+
+  Channel(asio::ip::tcp::socket socket, const runtime::Key& key);
+
+  void accept(Receiver receiver, Source source);
+  void call(const asio::ip::tcp::endpoint& peer, Receiver receiver, Source source);
+  // The source has more.
+  void wake();
+  // Sends what the source still has, and closes once the other side has done so too.
+  void finish();
+  void close();
+
+  bool open() const { return !closed_; }
+  bool proven() const { return received_ > 0; }
+  // Counts a tick, and returns how many have passed since bytes last came.
+  int tick() { return ++silent_ticks_; }
+
+ private:
+  void greet();
+  void read();
+  bool take_message();
+  void write(fabric::Bytes bytes);
+  void send(const fabric::Bytes& message);
+  fabric::Bytes context(bool outgoing, std::span<const std::byte> message) const;
+
+  asio::ip::tcp::socket socket_;
+  runtime::Key key_;
+  Receiver receiver_;
+  Source source_;
+  runtime::Digest mine_ = runtime::random_digest();
+  std::optional<runtime::Digest> theirs_;
+  std::array<std::byte, 1 << 14> arriving_{};
+  fabric::Bytes unread_;
+  fabric::Bytes leaving_;
+  std::uint64_t sent_ = 0;
+  std::uint64_t received_ = 0;
+  int silent_ticks_ = 0;
+  bool caller_ = false;
+  bool finishing_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace gridcast::launch

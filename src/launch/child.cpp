@@ -1,0 +1,177 @@
+#include "launch/child.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "launch/disks.hpp"
+#include "runtime/quantities.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+constexpr int kCannotExecute = 127;
+
+std::vector<char*> pointers(const std::vector<std::string>& texts) {
+  std::vector<char*> all;
+  all.reserve(texts.size() + 1);
+  for (const std::string& text : texts) all.push_back(const_cast<char*>(text.c_str()));
+  all.push_back(nullptr);
+  return all;
+}
+
+std::vector<std::string> environment(const std::map<std::string, std::string>& variables) {
+  std::vector<std::string> entries;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    if (!variables.contains(std::string(text.substr(0, text.find('='))))) entries.emplace_back(text);
+  }
+  for (const auto& [name, value] : variables) entries.push_back(fmt::format("{}={}", name, value));
+  return entries;
+}
+
+// Between fork and exec, so nothing here may allocate.
+[[noreturn]] void become(const Command& command, char** arguments, char** variables, int launcher,
+                         std::array<int, 2> outputs) {
+  ::setpgid(0, 0);
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != launcher) ::_exit(kCannotExecute);
+  if (!command.reads_input) ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
+  ::dup2(outputs[0], STDOUT_FILENO);
+  ::dup2(outputs[1], STDERR_FILENO);
+  ::close_range(STDERR_FILENO + 1, ~0U, 0);
+  if (!command.full_folder.empty()) fill_disk(command.full_folder.c_str());
+  for (int signal = 1; signal < NSIG; ++signal) std::signal(signal, SIG_DFL);
+  sigset_t none;
+  ::sigemptyset(&none);
+  ::sigprocmask(SIG_SETMASK, &none, nullptr);
+  ::execvpe(command.file.c_str(), arguments, variables);
+  ::dprintf(STDERR_FILENO, "cannot start %s: %m\n", command.file.c_str());
+  ::_exit(kCannotExecute);
+}
+
+}  // namespace
+
+std::string find_program(const std::string& name) {
+  const auto runnable = [](const std::string& file) {
+    return ::access(file.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(file);
+  };
+  if (name.find('/') != std::string::npos) {
+    if (runnable(name)) return name;
+    throw std::invalid_argument(name + " does not exist, or cannot be executed");
+  }
+  const char* path = std::getenv("PATH");
+  for (const std::string_view folder : runtime::words(path == nullptr ? "" : path, ":")) {
+    if (std::string file = fmt::format("{}/{}", folder, name); runnable(file)) return file;
+  }
+  throw std::invalid_argument(
+      fmt::format("there is no program {0} on the PATH; for one in this folder, say ./{0}", name));
+}
+
+class Child::Output : public std::enable_shared_from_this<Output> {
+ public:
+  Output(asio::io_context& io, Stream stream, Reader reader)
+      : pipe_(io), stream_(stream), reader_(std::move(reader)) {}
+
+  // Returns the end for the child to write to.
+  int open() {
+    int ends[2];
+    if (::pipe2(ends, O_CLOEXEC) != 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot make a pipe");
+    }
+    pipe_.assign(ends[0]);
+    pipe_.non_blocking(true);
+    return ends[1];
+  }
+
+  void follow() {
+    pipe_.async_wait(asio::posix::descriptor::wait_read, [self = shared_from_this()](auto error) {
+      if (!error && self->pipe_.is_open() && self->read() != 0) self->follow();
+    });
+  }
+
+  void drain() {
+    while (read() > 0) {
+    }
+    if (!partial_.empty()) reader_(stream_, std::exchange(partial_, {}));
+  }
+
+  void close() { pipe_.close(); }
+
+ private:
+  // A program that never ends its line must not fill the launcher's memory.
+  static constexpr std::size_t kLongestLine = 16 << 20;
+
+  ssize_t read() {
+    std::array<char, 1 << 16> bytes;
+    const ssize_t size = ::read(pipe_.native_handle(), bytes.data(), bytes.size());
+    std::string_view rest(bytes.data(), std::max<ssize_t>(size, 0));
+    for (std::size_t end = 0; (end = rest.find('\n')) != std::string::npos;) {
+      reader_(stream_, std::exchange(partial_, {}).append(rest.substr(0, end)));
+      rest.remove_prefix(end + 1);
+    }
+    partial_ += rest;
+    if (partial_.size() >= kLongestLine) reader_(stream_, std::exchange(partial_, {}));
+    return size;
+  }
+
+  asio::posix::stream_descriptor pipe_;
+  Stream stream_;
+  Reader reader_;
+  std::string partial_;
+};
+
+Child::Child(asio::io_context& io, const Command& command, const Reader& reader)
+    : outputs_{std::make_shared<Output>(io, Stream::out, reader),
+               std::make_shared<Output>(io, Stream::error, reader)} {
+  const std::vector<std::string> entries = environment(command.variables);
+  std::vector<char*> arguments = pointers(command.arguments);
+  std::vector<char*> variables = pointers(entries);
+  const std::array<int, 2> ends = {outputs_[0]->open(), outputs_[1]->open()};
+  const int launcher = ::getpid();
+
+  // The launcher's handlers must not run in the child.
+  sigset_t all;
+  sigset_t before;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  pid_ = ::fork();
+  if (pid_ == 0) become(command, arguments.data(), variables.data(), launcher, ends);
+  const int reason = errno;
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  for (const int end : ends) ::close(end);
+  if (pid_ < 0) throw std::system_error(reason, std::generic_category(), "cannot start a process");
+
+  ::setpgid(pid_, pid_);  // On both sides, so that the group exists whichever runs first.
+  for (const auto& output : outputs_) output->follow();
+}
+
+Child::~Child() {
+  for (const auto& output : outputs_) output->close();
+  if (pid_ == 0) return;
+  signal(SIGKILL);
+  ::waitpid(pid_, nullptr, 0);
+}
+
+void Child::signal(int number) const {
+  if (pid_ == 0) return;
+  // The program may have left its group.
+  if (::kill(-pid_, number) != 0) ::kill(pid_, number);
+}
+
+std::optional<Exit> Child::collect() {
+  siginfo_t info{};
+  ::waitid(P_PID, pid_, &info, WEXITED | WNOHANG | WNOWAIT);
+  if (info.si_pid == 0) return std::nullopt;
+  signal(SIGKILL);  // Before it is reaped, while no other group can have its number.
+  ::waitpid(std::exchange(pid_, 0), nullptr, 0);
+  for (const auto& output : outputs_) output->drain();
+  if (info.si_code == CLD_EXITED) return Exit{.code = info.si_status};
+  return Exit{.signal = info.si_status};
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,45 @@
+// One running process, with the process group that it leads and its output as lines.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "launch/launcher.hpp"
+
+namespace gridcast::launch {
+
+struct Command {
+  std::string file;  // From find_program.
+  std::vector<std::string> arguments;
+  std::map<std::string, std::string> variables;  // These replace the launcher's own.
+  bool reads_input = false;
+  std::string full_folder;  // Where its writes must fail, if anywhere.
+};
+
+// As a shell would. Throws std::invalid_argument.
+std::string find_program(const std::string& name);
+
+class Child {
+ public:
+  using Reader = std::function<void(Stream, std::string_view line)>;
+
+  // Throws std::system_error.
+  Child(asio::io_context& io, const Command& command, const Reader& reader);
+  ~Child();
+
+  int pid() const { return pid_; }
+  void signal(int number) const;
+  // If the process has ended, ends the rest of its group and reads its last lines.
+  std::optional<Exit> collect();
+
+ private:
+  class Output;
+
+  int pid_ = 0;
+  std::array<std::shared_ptr<Output>, 2> outputs_;
+};
+
+}  // namespace gridcast::launch

@@ -1,0 +1,49 @@
+#include "launch/event_log.hpp"
+
+#include <fmt/format.h>
+
+#include "runtime/settings.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+std::string fields_of(const Process& process) {
+  return fmt::format(R"("rank":{},"node":{},"start":{},"pid":{})", process.rank,
+                     index(process.node), process.start, process.pid);
+}
+
+}  // namespace
+
+EventLog::EventLog(const std::filesystem::path& file) {
+  if (file.empty()) return;
+  out_.open(file);
+  if (!out_) throw std::invalid_argument("cannot write " + file.string());
+}
+
+void EventLog::started(const Process& process) { write("start", fields_of(process)); }
+
+void EventLog::ended(const Process& process, const Exit& exit) {
+  write("end", fmt::format(R"({},"code":{},"signal":{},"expected":{})", fields_of(process),
+                           exit.code, exit.signal, exit.expected));
+}
+
+void EventLog::striking(const Fault& fault) {
+  std::vector<std::string> links;
+  links.reserve(fault.links.size());
+  for (const auto& [from, to] : fault.links) {
+    links.push_back(fmt::format("[{},{}]", index(from), index(to)));
+  }
+  write(kFaultKindNames[static_cast<std::size_t>(fault.kind)],
+        fmt::format(R"("nodes":[{}],"links":[{}],"duration_ns":{},"disk":"{}","one_way":{})",
+                    runtime::nodes_text(fault.nodes), fmt::join(links, ","), fault.duration.count(),
+                    kDiskNames[static_cast<std::size_t>(fault.disk)], fault.one_way));
+}
+
+void EventLog::write(std::string_view event, const std::string& fields) {
+  if (!out_.is_open()) return;
+  const Duration now = std::chrono::steady_clock::now().time_since_epoch();
+  out_ << fmt::format(R"({{"time_ns":{},"event":"{}",{}}})", now.count(), event, fields) << '\n'
+       << std::flush;
+}
+
+}  // namespace gridcast::launch

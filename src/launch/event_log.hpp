@@ -1,0 +1,26 @@
+// A file of what struck when, and of each process's start and end: one JSON object a line.
+// docs/cluster.md lists the fields.
+#pragma once
+
+#include <fstream>
+
+#include "launch/launcher.hpp"
+
+namespace gridcast::launch {
+
+class EventLog {
+ public:
+  // An empty path logs nothing. Throws std::invalid_argument.
+  explicit EventLog(const std::filesystem::path& file);
+
+  void started(const Process& process);
+  void ended(const Process& process, const Exit& exit);
+  void striking(const Fault& fault);
+
+ private:
+  void write(std::string_view event, const std::string& fields);
+
+  std::ofstream out_;
+};
+
+}  // namespace gridcast::launch

@@ -1,0 +1,131 @@
+#include "launch/hosts.hpp"
+
+#include <fmt/format.h>
+
+#include <asio/io_context.hpp>
+#include <asio/ip/host_name.hpp>
+#include <asio/ip/tcp.hpp>
+#include <filesystem>
+#include <fstream>
+
+#include "runtime/quantities.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+using runtime::parse_count;
+using runtime::words;
+
+void expand_ranges(const std::string& pattern, std::vector<std::string>& hosts) {
+  const std::size_t open = pattern.find('[');
+  const std::size_t close = pattern.find(']');
+  if (open == std::string::npos && close == std::string::npos) return hosts.push_back(pattern);
+  if (close == std::string::npos || close < open) {
+    throw std::invalid_argument(fmt::format("the brackets in \"{}\" do not match", pattern));
+  }
+  const std::string ranges = pattern.substr(open + 1, close - open - 1);
+  for (const std::string_view range : words(ranges, ",")) {
+    const auto ends = words(range, "-");
+    if (ends.empty() || ends.size() > 2 || parse_count(ends.front()) > parse_count(ends.back())) {
+      throw std::invalid_argument(fmt::format("\"{}\" is not a range such as 0-31", range));
+    }
+    for (std::size_t at = parse_count(ends.front()); at <= parse_count(ends.back()); ++at) {
+      if (hosts.size() >= Shape::kMaxNodes) throw std::invalid_argument("there are too many hosts");
+      expand_ranges(fmt::format("{}{:0{}}{}", pattern.substr(0, open), at, ends.front().size(),
+                                pattern.substr(close + 1)),
+                    hosts);
+    }
+  }
+}
+
+void expand_list(std::string_view list, std::vector<std::string>& hosts) {
+  std::string pattern;
+  bool bracketed = false;
+  for (const char letter : std::string(list) + ' ') {
+    bracketed = letter == '[' || (bracketed && letter != ']');
+    if (std::isspace(letter) == 0 && (bracketed || letter != ',')) {
+      pattern += letter;
+    } else if (!pattern.empty()) {
+      expand_ranges(std::exchange(pattern, {}), hosts);
+    }
+  }
+}
+
+std::string variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+// The variables in which one starter describes a task.
+struct Starter {
+  const char* number;
+  const char* count;
+  const char* local;
+  const char* hosts;
+  const char* local_count;
+};
+
+// mpirun comes first: inside an allocation, Slurm's variables describe mpirun's own daemons.
+constexpr Starter kStarters[] = {
+    {"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_LOCAL_RANK",
+     "SLURM_JOB_NODELIST", "OMPI_COMM_WORLD_LOCAL_SIZE"},
+    {"PMI_RANK", "PMI_SIZE", "MPI_LOCALRANKID", "SLURM_JOB_NODELIST", "MPI_LOCALNRANKS"},
+    {"SLURM_PROCID", "SLURM_STEP_NUM_TASKS", "SLURM_LOCALID", "SLURM_STEP_NODELIST",
+     "SLURM_STEP_TASKS_PER_NODE"},
+};
+
+std::optional<asio::ip::address> look_up(const std::string& host) {
+  asio::io_context io;
+  asio::error_code error;
+  const auto found = asio::ip::tcp::resolver(io).resolve(host, "", error);
+  if (error || found.empty()) return std::nullopt;
+  return found.begin()->endpoint().address();
+}
+
+}  // namespace
+
+std::vector<std::string> expand_hosts(const std::string& list) {
+  std::vector<std::string> hosts;
+  std::error_code ignored;
+  if (list.find('/') != std::string::npos || std::filesystem::is_regular_file(list, ignored)) {
+    std::ifstream in(list);
+    if (!in) throw std::invalid_argument("cannot read the host file " + list);
+    for (std::string line; std::getline(in, line);) {
+      expand_list(line.substr(0, line.find('#')), hosts);
+    }
+  } else {
+    expand_list(list, hosts);
+  }
+  if (hosts.empty()) throw std::invalid_argument(fmt::format("\"{}\" names no host", list));
+  return hosts;
+}
+
+std::optional<Task> this_task() {
+  for (const Starter& starter : kStarters) {
+    const std::string count = variable(starter.count);
+    if (count.empty() || variable(starter.local).empty()) continue;
+    if (parse_count(count) < 2) break;
+    return Task{parse_count(variable(starter.number)), parse_count(count),
+                parse_count(variable(starter.local)),
+                variable(starter.local_count) == count ? "127.0.0.1" : variable(starter.hosts)};
+  }
+  return std::nullopt;
+}
+
+std::string numeric_address(const std::string& host) {
+  if (const auto address = look_up(host)) return address->to_string();
+  throw std::invalid_argument(fmt::format("the host \"{}\" has no address", host));
+}
+
+bool is_this_machine(const std::string& host) {
+  if (host == asio::ip::host_name()) return true;
+  const auto address = look_up(host);
+  if (!address) return false;
+  asio::io_context io;
+  asio::error_code error;
+  const asio::ip::tcp::endpoint any_port(*address, 0);
+  asio::ip::tcp::socket(io, any_port.protocol()).bind(any_port, error);
+  return !error;
+}
+
+}  // namespace gridcast::launch

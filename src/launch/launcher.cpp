@@ -1,0 +1,268 @@
+#include "launch/launcher.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <asio/signal_set.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "launch/bulletin.hpp"
+#include "launch/capacity.hpp"
+#include "launch/share.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kGrace = std::chrono::seconds(2);  // Between asking to end, and SIGKILL.
+constexpr std::size_t kTendTicks = 2;
+
+std::size_t checked_size(const Layout& layout) {
+  check_capacity(layout.ranks.size());
+  return layout.ranks.size();
+}
+
+// So that `gridcast status` can find the job from its state folder.
+void leave_directions(const Job& job, const Scratch& scratch) {
+  std::error_code ignored;
+  std::filesystem::create_directories(job.state, ignored);
+  for (const char* name : {"addresses", "key"}) {
+    std::filesystem::copy_file(scratch.folder() / name, job.state / name,
+                               std::filesystem::copy_options::overwrite_existing, ignored);
+  }
+}
+
+runtime::SettingTexts write_files(const Job& job, const Layout& layout, const Scratch& scratch) {
+  std::filesystem::path key = job.cluster.key_file;
+  if (key.empty() && layout.machines.size() > 1) {
+    throw std::invalid_argument(
+        "several machines or tasks need the same --key-file; make one with: "
+        "(umask 077; head -c 32 /dev/urandom > job.key)");
+  }
+  if (key.empty()) runtime::Key::create_file(key = scratch.folder() / "key");
+  runtime::write_addresses(scratch.folder() / "addresses", layout.addresses);
+  if (!job.state.empty()) leave_directions(job, scratch);
+  return {{"key-file", std::filesystem::absolute(key)},
+          {"addresses", scratch.folder() / "addresses"}};
+}
+
+// Paths and host names may differ from machine to machine, so they are left out.
+std::uint64_t fingerprint(const Job& job) {
+  return std::hash<std::string>()(fmt::format(
+      "{} {} {} {}", job.map.shape().describe(), runtime::nodes_text(job.map.live_nodes()),
+      runtime::links_text(job.map.cuts()), job.ranks_per_node));
+}
+
+}  // namespace
+
+std::string Ending::trouble() const {
+  if (!never_came.empty()) {
+    return fmt::format(
+        "nothing was started, because these machines never came: {}. Run the same command there, "
+        "with the same hosts, key and port",
+        fmt::join(never_came, ", "));
+  }
+  if (lost.empty()) return {};
+  return fmt::format("these machines were lost, and did not come back: {}", fmt::join(lost, ", "));
+}
+
+class Launcher::Parts {
+ public:
+  Parts(Job job, Observer& observer)
+      : job_(std::move(job)),
+        observer_(observer),
+        layout_(job_),
+        scratch_(checked_size(layout_)),
+        files_(write_files(job_, layout_, scratch_)),
+        share_(io_, job_, layout_, scratch_, files_, observer),
+        bulletin_(io_, layout_, runtime::Key::read(files_.at("key-file")),
+                  [&observer](std::size_t machine, auto line) { observer.heard(machine, line); }),
+        standing_{.job = fingerprint(job_)} {}
+
+  const Job& job() const { return job_; }
+  const Layout& layout() const { return layout_; }
+  const Share& share() const { return share_; }
+  Bulletin& bulletin() { return bulletin_; }
+
+  Ending run() {
+    for (const int signal : {SIGCHLD, SIGINT, SIGTERM, SIGHUP}) signals_.add(signal);
+    await_signal();
+    give_up_at_ = Clock::now() + job_.cluster.patience;
+    tick();
+    io_.run();
+    signals_.clear();
+    if (!refusal_.empty()) throw std::invalid_argument(refusal_);
+    return ending_;
+  }
+
+  // Delays count from when the processes start, which is at one time on all machines.
+  void after(Duration delay, std::function<void()> action) {
+    if (phase_ == Phase::gathering) return postponed_.push_back({delay, std::move(action)});
+    at(Clock::now() + delay, [this, action = std::move(action)] {
+      if (phase_ == Phase::running) action();
+    });
+  }
+
+  void strike(const Fault& fault) {
+    if (standing_.stopped) return;
+    observer_.striking(fault);
+    share_.strike(fault);
+    if (fault.kind == FaultKind::pause) after(fault.duration, [=, this] { share_.resume(fault); });
+  }
+
+  // Times are kept from the first, so that machines do not drift apart.
+  void strike_next(const std::shared_ptr<RandomFaults>& faults, Time previous) {
+    std::optional<TimedFault> next = faults->next();
+    if (!next) return;
+    const Time due = previous + next->after;
+    after(due - Clock::now(), [this, faults, due, fault = std::move(next->fault)] {
+      if (fault.kind == FaultKind::heal || !share_.finishing()) strike(fault);
+      strike_next(faults, due);
+    });
+  }
+
+  void stop() {
+    if (std::exchange(standing_.stopped, true)) return;
+    end_processes(SIGTERM);
+  }
+
+ private:
+  enum class Phase : std::uint8_t { gathering, running, closing };
+
+  void at(Time time, std::function<void()> action) {
+    auto timer = std::make_shared<asio::steady_timer>(io_, time);
+    timer->async_wait([timer, action = std::move(action)](asio::error_code) { action(); });
+  }
+
+  void await_signal() {
+    signals_.async_wait([this](asio::error_code error, int signal) {
+      if (error) return;
+      await_signal();
+      children_ended_ = true;
+      if (signal == SIGCHLD) return;
+      end_processes(ending_.signal == 0 ? signal : SIGKILL);
+      ending_.signal = signal;
+    });
+  }
+
+  void end_processes(int signal) {
+    share_.end(signal);
+    at(Clock::now() + kGrace, [this] { share_.end(SIGKILL); });
+  }
+
+  void tick() {
+    // Once a tick at most: thousands of processes may end at once, and each time all are looked at.
+    if (std::exchange(children_ended_, false)) share_.collect();
+    if (phase_ == Phase::gathering) gather();
+    if (phase_ == Phase::running) supervise();
+    bulletin_.tick();
+    if (phase_ == Phase::closing && (bulletin_.finished() || Clock::now() > give_up_at_)) {
+      bulletin_.deliver();
+      return io_.stop();
+    }
+    at(Clock::now() + Bulletin::kTick, [this] { tick(); });
+  }
+
+  template <class Test>
+  std::vector<std::string> machines_that(Test test) const {
+    std::vector<std::string> names;
+    for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
+      if (test(bulletin_.standings()[machine], machine)) {
+        names.push_back(layout_.machines[machine].name);
+      }
+    }
+    return names;
+  }
+
+  void gather() {
+    bulletin_.stand(standing_);
+    const auto absent = machines_that([](const Standing& it, auto) { return it.beat == 0; });
+    if (ending_.signal != 0) return close();
+    if (!absent.empty()) {
+      if (Clock::now() < give_up_at_) return;
+      ending_.never_came = absent;
+      return close();
+    }
+    const auto others = machines_that([&](auto it, auto) { return it.job != standing_.job; });
+    if (!others.empty()) {
+      refusal_ = fmt::format("the grid, or the ranks on a node, differ from those given on {}",
+                             fmt::join(others, ", "));
+      return close();
+    }
+
+    phase_ = Phase::running;
+    share_.start();
+    for (auto& [delay, action] : std::exchange(postponed_, {})) after(delay, std::move(action));
+  }
+
+  void supervise() {
+    const std::vector<Standing>& standings = bulletin_.standings();
+    if (std::ranges::any_of(standings, &Standing::stopped)) stop();
+    if (++ticks_ % kTendTicks == 0) share_.tend(std::ranges::any_of(standings, &Standing::finishing));
+    if (share_.idle() && !standing_.idle) observer_.idle();
+    bulletin_.deliver();
+    standing_.idle = share_.idle();
+    standing_.finishing = share_.finishing();
+    // An interrupted machine is lost to the job, and the others go on.
+    if (ending_.signal != 0) return standing_.idle ? close() : void();
+    bulletin_.stand(standing_);
+
+    const auto busy = [&](const Standing& it, auto at) { return !it.idle && !bulletin_.lost(at); };
+    if (!machines_that(busy).empty()) return;
+    ending_.lost = machines_that([](const Standing& it, auto) { return !it.idle; });
+    close();
+  }
+
+  void close() {
+    phase_ = Phase::closing;
+    give_up_at_ = Clock::now() + kGrace;
+    bulletin_.finish();
+  }
+
+  Job job_;
+  Observer& observer_;
+  Layout layout_;
+  Scratch scratch_;
+  runtime::SettingTexts files_;
+  asio::io_context io_;
+  asio::signal_set signals_{io_};
+  Share share_;
+  Bulletin bulletin_;
+  Standing standing_;
+  Phase phase_ = Phase::gathering;
+  Time give_up_at_;
+  std::vector<std::pair<Duration, std::function<void()>>> postponed_;
+  Ending ending_;
+  std::string refusal_;
+  std::size_t ticks_ = 0;
+  bool children_ended_ = false;
+};
+
+Launcher::Launcher(Job job, Observer& observer)
+    : parts_(std::make_unique<Parts>(std::move(job), observer)) {}
+Launcher::~Launcher() = default;
+
+std::size_t Launcher::machines() const { return parts_->layout().machines.size(); }
+std::size_t Launcher::machine() const { return parts_->layout().self; }
+const std::vector<NodeId>& Launcher::nodes() const { return parts_->share().nodes(); }
+Ending Launcher::run() { return parts_->run(); }
+void Launcher::strike(const Fault& fault) { parts_->strike(fault); }
+void Launcher::publish(std::string line) { parts_->bulletin().publish(std::move(line)); }
+void Launcher::stop() { parts_->stop(); }
+
+const std::string& Launcher::machine_name(std::size_t machine) const {
+  return parts_->layout().machines.at(machine).name;
+}
+
+void Launcher::after(Duration delay, std::function<void()> action) {
+  parts_->after(delay, std::move(action));
+}
+
+void Launcher::strike_at_random(const FaultMix& mix, std::size_t count) {
+  after({}, [this, faults = std::make_shared<RandomFaults>(parts_->job().map, mix, count)] {
+    parts_->strike_next(faults, Clock::now());
+  });
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,146 @@
+#include "launch/layout.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <asio/ip/address.hpp>
+
+#include "launch/hosts.hpp"
+#include "launch/placement.hpp"
+#include "runtime/quantities.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+using Hosts = std::vector<std::string>;
+using Wiring = std::vector<runtime::NodeAddress>;
+
+constexpr std::size_t kFirstPort = 7100;
+
+Wiring read_wiring(const Job& job) {
+  if (job.cluster.wiring.empty()) return {};
+  Wiring wiring = runtime::read_addresses(job.cluster.wiring);
+  if (wiring.size() == job.map.shape().size()) return wiring;
+  throw std::invalid_argument(fmt::format("{} has {} addresses, and the {} needs one for each node",
+                                          job.cluster.wiring.string(), wiring.size(),
+                                          job.map.shape().describe()));
+}
+
+// Empty for a job on this machine alone.
+Hosts find_hosts(const Cluster& cluster, const Wiring& wiring, const std::optional<Task>& task) {
+  if (!cluster.hosts.empty()) return expand_hosts(cluster.hosts);
+  Hosts hosts;
+  for (const runtime::NodeAddress& node : wiring) {
+    if (std::ranges::count(hosts, node.main.host) == 0) hosts.push_back(node.main.host);
+  }
+  if (!hosts.empty()) return hosts;
+  if (!cluster.machine.empty()) throw std::invalid_argument("--machine needs --hosts or --wiring");
+  if (!task) return {};
+  if (task->hosts.empty()) {
+    throw std::invalid_argument("mpirun does not tell tasks where the others are; add --hosts");
+  }
+  return expand_hosts(task->hosts);
+}
+
+std::size_t named_host(const Hosts& hosts, const std::string& name) {
+  if (std::ranges::count(hosts, name) == 1) return std::ranges::find(hosts, name) - hosts.begin();
+  const bool number = name.find_first_not_of("0123456789") == std::string::npos;
+  if (number && runtime::parse_count(name) < hosts.size()) return runtime::parse_count(name);
+  throw std::invalid_argument(fmt::format(
+      "--machine {} is neither one of the hosts nor a number below {}", name, hosts.size()));
+}
+
+std::size_t find_self(const Hosts& hosts, const Cluster& cluster, const std::optional<Task>& task) {
+  if (!cluster.machine.empty()) return named_host(hosts, cluster.machine);
+  if (std::ranges::count_if(hosts, is_this_machine) != 1) {
+    if (task) return task->number;
+    throw std::invalid_argument("cannot tell which of the hosts this is; say so with --machine");
+  }
+  const std::size_t host = std::ranges::find_if(hosts, is_this_machine) - hosts.begin();
+  if (!task) return host;
+  const std::size_t each = task->count / hosts.size();
+  if (task->local < each) return host * each + task->local;
+  throw std::invalid_argument(fmt::format("{} has more than its {} tasks", hosts[host], each));
+}
+
+std::vector<Machine> list_machines(const Hosts& hosts, std::size_t count, std::size_t port) {
+  if (count % hosts.size() != 0) {
+    throw std::invalid_argument(
+        fmt::format("{} tasks do not divide evenly among {} hosts", count, hosts.size()));
+  }
+  std::vector<Machine> machines;
+  for (const std::string& host : hosts) {
+    const std::string address = numeric_address(host);
+    const bool shared = count > hosts.size() || std::ranges::count(hosts, host) > 1;
+    for (std::size_t task = 0; task < count / hosts.size(); ++task) {
+      machines.push_back({shared ? fmt::format("{} (task {})", host, machines.size()) : host,
+                          {address, static_cast<std::uint16_t>(port + machines.size())}});
+    }
+  }
+  return machines;
+}
+
+// The machine of each rank.
+std::vector<std::size_t> share_out(const Job& job, const Hosts& hosts, const Wiring& wiring,
+                                   std::size_t machines) {
+  const Shape& shape = job.map.shape();
+  const std::size_t ranks = shape.size() * job.ranks_per_node;
+  const bool task_a_rank = machines == ranks && shape.size() % hosts.size() == 0;
+  if (machines > shape.size() && !task_a_rank) {
+    throw std::invalid_argument(
+        fmt::format("{} machines or tasks are too many for the {}: use at most one for each node, "
+                    "or exactly one for each rank with whole nodes on a host",
+                    machines, shape.describe()));
+  }
+  std::vector<std::size_t> of_node = place(shape, std::min(machines, shape.size()));
+  if (!wiring.empty() && job.cluster.hosts.empty() && machines == hosts.size()) {
+    for (std::size_t node = 0; node < shape.size(); ++node) {
+      of_node[node] = std::ranges::find(hosts, wiring[node].main.host) - hosts.begin();
+    }
+  }
+  std::vector<std::size_t> of_rank(ranks);
+  for (std::size_t rank = 0; rank < ranks; ++rank) {
+    of_rank[rank] = machines > shape.size() ? rank : of_node[rank / job.ranks_per_node];
+  }
+  return of_rank;
+}
+
+bool on_loopback(const Machine& machine) {
+  return asio::ip::make_address(machine.address.host).is_loopback();
+}
+
+}  // namespace
+
+Layout::Layout(const Job& job) : addresses(read_wiring(job)) {
+  const std::size_t nodes = job.map.shape().size();
+  const std::optional<Task> task = job.cluster.machine.empty() ? this_task() : std::nullopt;
+  Hosts hosts = find_hosts(job.cluster, addresses, task);
+  if (hosts.empty()) {
+    hosts = {"127.0.0.1"};
+    if (job.cluster.first_port == 0) addresses = runtime::loopback_addresses(nodes);
+  }
+
+  // Every launcher and node has a port of its own, so that a host may be listed twice.
+  const std::size_t first_port = job.cluster.first_port == 0 ? kFirstPort : job.cluster.first_port;
+  machines = list_machines(hosts, task ? task->count : hosts.size(), first_port);
+  const std::size_t first_node_port = first_port + machines.size();
+  self = find_self(hosts, job.cluster, task);
+  listen_everywhere = on_loopback(machines[self]) && !std::ranges::all_of(machines, on_loopback);
+
+  const std::vector<std::size_t> machine_of = share_out(job, hosts, addresses, machines.size());
+  for (std::size_t node = addresses.size(); node < nodes; ++node) {
+    if (first_node_port + node > UINT16_MAX) {
+      throw std::invalid_argument(fmt::format("the job needs {} ports from --port {} up",
+                                              machines.size() + nodes, first_port));
+    }
+    addresses.push_back({{machines[machine_of[node * job.ranks_per_node]].address.host,
+                          static_cast<std::uint16_t>(first_node_port + node)}});
+  }
+  for (std::size_t rank = 0; rank < machine_of.size(); ++rank) {
+    if (machine_of[rank] == self && job.map.live(node_id(rank / job.ranks_per_node))) {
+      ranks.push_back(static_cast<Rank>(rank));
+    }
+  }
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,28 @@
+// Where everything in a job is. Every machine works out the same one from the same Job.
+#pragma once
+
+#include "launch/job.hpp"
+#include "runtime/addresses.hpp"
+
+namespace gridcast::launch {
+
+// One launcher and its share of the ranks. Under Slurm or mpirun that is one task, so a host may
+// hold several.
+struct Machine {
+  std::string name;
+  runtime::HostPort address;  // Numeric.
+};
+
+struct Layout {
+  // Throws std::invalid_argument.
+  explicit Layout(const Job& job);
+
+  std::vector<Machine> machines;
+  std::size_t self = 0;
+  std::vector<runtime::NodeAddress> addresses;  // By NodeId.
+  std::vector<Rank> ranks;                      // This machine's, without those of dead nodes.
+  // Debian gives a machine's own name a loopback address, which the others cannot reach.
+  bool listen_everywhere = false;
+};
+
+}  // namespace gridcast::launch

@@ -1,0 +1,69 @@
+#include "launch/scratch.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+#include <thread>
+
+#include "grid/invariant.hpp"
+
+namespace gridcast::launch {
+
+Scratch::Scratch(std::size_t groups) {
+  const char* parent = std::getenv("TMPDIR");
+  std::string folder = std::filesystem::absolute(parent != nullptr && *parent != '\0' ? parent : "/tmp") / "gridcast-XXXXXX";
+  if (::mkdtemp(folder.data()) == nullptr) {
+    throw std::invalid_argument("cannot create " + folder + ": " + std::strerror(errno));
+  }
+  folder_ = folder;
+
+  void* shared = ::mmap(nullptr, (groups + 1) * sizeof(int), PROT_READ | PROT_WRITE,
+                        MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  int ends[2];
+  GRIDCAST_ASSERT(shared != MAP_FAILED && ::pipe2(ends, O_CLOEXEC) == 0);
+  groups_ = {static_cast<int*>(shared), groups + 1};
+  lifeline_ = ends[1];
+  watcher_ = ::fork();
+  GRIDCAST_ASSERT(watcher_ >= 0);
+  if (watcher_ == 0) watch(ends[0]);
+  ::setpgid(watcher_, watcher_);
+  ::close(ends[0]);
+}
+
+Scratch::~Scratch() {
+  ::close(lifeline_);
+  while (::waitpid(watcher_, nullptr, 0) < 0 && errno == EINTR) {
+  }
+  ::munmap(groups_.data(), groups_.size_bytes());
+}
+
+void Scratch::watch(int lifeline) {
+  // Whatever ends the launcher, by its group or by its name, must miss this process.
+  ::prctl(PR_SET_NAME, "scratch-watcher");
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, SIG_IGN);
+  ::dup2(lifeline, STDIN_FILENO);
+  ::closefrom(STDOUT_FILENO);
+  char nothing = 0;
+  while (::read(STDIN_FILENO, &nothing, 1) != 0) {
+  }
+
+  for (const int group : groups_) {
+    if (group != 0) ::kill(-group, SIGKILL);
+  }
+  // A dying process may still create a file.
+  constexpr int kTries = 50;
+  std::error_code error;
+  for (int tries = 0; tries < kTries; ++tries) {
+    std::filesystem::remove_all(folder_, error);
+    if (!error) break;
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  ::_exit(0);
+}
+
+}  // namespace gridcast::launch

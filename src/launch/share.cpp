@@ -1,0 +1,200 @@
+#include "launch/share.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <csignal>
+
+namespace gridcast::launch {
+namespace {
+
+std::vector<NodeId> nodes_of(const std::vector<Rank>& ranks, int ranks_per_node) {
+  std::vector<NodeId> nodes;
+  for (const Rank rank : ranks) {
+    const NodeId node = node_id(rank / ranks_per_node);
+    if (nodes.empty() || nodes.back() != node) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+runtime::SettingTexts common_settings(const Job& job, const Layout& layout) {
+  const Shape& shape = job.map.shape();
+  std::vector<NodeId> dead;
+  for (std::size_t node = 0; node < shape.size(); ++node) {
+    if (!job.map.live(node_id(node))) dead.push_back(node_id(node));
+  }
+  runtime::SettingTexts texts = job.settings;
+  texts["grid"] = std::to_string(shape.rows) + "x" + std::to_string(shape.columns);
+  texts["wrap"] = shape.wrap ? "true" : "false";
+  texts["ranks-per-node"] = std::to_string(job.ranks_per_node);
+  texts["dead"] = runtime::nodes_text(dead);
+  texts["cut"] = runtime::links_text(job.map.cuts());
+  if (!job.cluster.wiring.empty()) texts.emplace("emulate", "false");
+  if (layout.listen_everywhere) texts.emplace("listen", "0.0.0.0");
+  return texts;
+}
+
+}  // namespace
+
+bool Share::Node::running() const {
+  return std::ranges::any_of(slots, [](const Slot& slot) { return slot.child != nullptr; });
+}
+
+void Share::Node::signal(int number) {
+  for (const Slot& slot : slots) {
+    if (slot.child) slot.child->signal(number);
+  }
+}
+
+Share::Share(asio::io_context& io, const Job& job, const Layout& layout, const Scratch& scratch,
+             const runtime::SettingTexts& files, Observer& observer)
+    : io_(io),
+      scratch_(scratch),
+      observer_(observer),
+      numbers_(nodes_of(layout.ranks, job.ranks_per_node)),
+      disks_(job.state, scratch.folder(), numbers_),
+      errands_(io, layout.addresses, runtime::Key::read(files.at("key-file"))),
+      cuts_(errands_, [this](NodeId number) {
+        const auto found = nodes_.find(number);
+        return found != nodes_.end() && found->second.running() && found->second.pauses == 0;
+      }) {
+  runtime::SettingTexts texts = files;
+  texts["state"] = disks_.root();
+  texts.merge(common_settings(job, layout));
+  runtime::read_settings(texts);  // So that a bad one is said once, and not by every process.
+  command_ = {find_program(job.program.at(0)), job.program, runtime::as_variables(texts)};
+
+  for (std::size_t at = 0; at < layout.ranks.size(); ++at) {
+    const NodeId number = node_id(layout.ranks[at] / job.ranks_per_node);
+    nodes_[number].slots.push_back({{layout.ranks[at], number}, at});
+    nodes_[number].restarts_left = job.restarts;
+  }
+}
+
+void Share::start() {
+  for (auto& [number, node] : nodes_) {
+    if (!ending_ && node.starts == 0) start(number, node, Disk::kept);
+  }
+}
+
+void Share::start(NodeId number, Node& node, Disk disk) {
+  if (node.starts > 0) disks_.prepare(number, disk);
+  Command command = command_;
+  if (disk == Disk::full) command.full_folder = disks_.folder(number);
+  runtime::SettingTexts own;
+  if (const std::vector<Link> links = cuts_.at_start(number); !links.empty()) {
+    own["silent-cut"] = runtime::links_text(links, '>');
+  }
+  for (Slot& slot : node.slots) {
+    own["rank"] = std::to_string(slot.process.rank);
+    for (auto& [name, value] : runtime::as_variables(own)) command.variables[name] = value;
+    // Only the terminal's foreground group may read it.
+    command.reads_input = slot.process.rank == 0 && ::isatty(STDIN_FILENO) == 0;
+    slot.child = std::make_unique<Child>(io_, command, [this, &slot](Stream stream, auto line) {
+      observer_.wrote(slot.process, stream, line);
+    });
+    slot.process.start = node.starts;
+    slot.process.pid = scratch_.groups()[slot.group] = slot.child->pid();
+    slot.doomed = false;
+    ++running_;
+  }
+  ++node.starts;
+  node.times_unadmitted = 0;
+  node.restart.reset();
+  if (node.pauses > 0) node.signal(SIGSTOP);
+  for (const Slot& slot : node.slots) observer_.started(slot.process);
+}
+
+void Share::kill(Node& node) {
+  for (Slot& slot : node.slots) slot.doomed = true;
+  node.signal(SIGKILL);
+}
+
+void Share::strike(const Fault& fault) {
+  if (ending_) return;
+  if (!fault.links.empty()) cuts_.apply(fault);
+  for (const NodeId number : fault.nodes) {
+    if (!nodes_.contains(number)) continue;
+    Node& node = nodes_.at(number);
+    if (fault.kind == FaultKind::pause) {
+      ++node.pauses;
+      node.signal(SIGSTOP);
+      continue;
+    }
+    kill(node);
+    node.restart = fault.kind == FaultKind::restart ? std::optional(fault.disk) : std::nullopt;
+    if (node.restart && !node.running()) start(number, node, fault.disk);
+  }
+}
+
+void Share::resume(const Fault& pause) {
+  for (const NodeId number : pause.nodes) {
+    const auto found = nodes_.find(number);
+    if (found != nodes_.end() && --found->second.pauses == 0) found->second.signal(SIGCONT);
+  }
+}
+
+void Share::end(int signal) {
+  ending_ = true;
+  for (auto& [number, node] : nodes_) {
+    for (Slot& slot : node.slots) slot.doomed = true;
+    node.signal(signal);
+    node.signal(SIGCONT);
+  }
+}
+
+void Share::collect() {
+  for (auto& [number, node] : nodes_) {
+    for (Slot& slot : node.slots) {
+      if (!slot.child) continue;
+      if (const std::optional<Exit> exit = slot.child->collect()) ended(number, node, slot, *exit);
+    }
+  }
+}
+
+void Share::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
+  slot.child.reset();
+  scratch_.groups()[slot.group] = 0;
+  --running_;
+  exit.expected = slot.doomed;
+  const bool clean = exit.code == 0 && exit.signal == 0;
+  finishing_ = finishing_ || clean;
+  if (!clean && !exit.expected && !finishing_ && node.restarts_left > 0) {
+    --node.restarts_left;
+    node.restart = Disk::kept;
+    kill(node);
+  }
+  exit.restarting = node.restart && !ending_;
+  observer_.ended(slot.process, exit);
+  if (node.restart && !ending_ && !node.running()) start(number, node, *node.restart);
+}
+
+void Share::tend(bool job_finishing) {
+  if (std::has_single_bit(++times_tended_)) disks_.note_first_contents();
+  cuts_.tell();
+  finishing_ = finishing_ || job_finishing;
+  if (finishing_ && !seeking_latecomers_) end_latecomers();
+}
+
+// A node restarted as the others finish would wait out the start timeout for a job that is over.
+void Share::end_latecomers() {
+  constexpr int kTimesAsked = 20;
+  std::vector<runtime::AdminQuestion> questions;
+  for (const auto& [number, node] : nodes_) {
+    if (node.starts > 1 && node.running()) questions.push_back({number, runtime::AskStatus{}});
+  }
+  if (questions.empty()) return;
+  seeking_latecomers_ = true;
+  errands_.ask(questions, [this, questions](const std::vector<runtime::AdminReply>& replies) {
+    seeking_latecomers_ = false;
+    for (std::size_t at = 0; at < questions.size(); ++at) {
+      const std::optional<engine::Status>& status = replies[at].status;
+      Node& node = nodes_.at(questions[at].node);
+      node.times_unadmitted = status && !status->member ? node.times_unadmitted + 1 : 0;
+      if (node.times_unadmitted == kTimesAsked) kill(node);
+    }
+  });
+}
+
+}  // namespace gridcast::launch

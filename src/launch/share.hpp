@@ -1,0 +1,75 @@
+// This machine's nodes as processes: starting, pausing, killing and restarting them.
+#pragma once
+
+#include "launch/child.hpp"
+#include "launch/cuts.hpp"
+#include "launch/disks.hpp"
+#include "launch/layout.hpp"
+#include "launch/scratch.hpp"
+#include "runtime/settings.hpp"
+
+namespace gridcast::launch {
+
+class Share {
+ public:
+  // `files` names the address file and the key file.
+  Share(asio::io_context& io, const Job& job, const Layout& layout, const Scratch& scratch,
+        const runtime::SettingTexts& files, Observer& observer);
+
+  const std::vector<NodeId>& nodes() const { return numbers_; }
+  bool idle() const { return running_ == 0; }
+  // Whether any process has exited with 0, so that the job is coming to its end.
+  bool finishing() const { return finishing_; }
+
+  void start();
+  // Of a pause, this only does the stopping.
+  void strike(const Fault& fault);
+  void resume(const Fault& pause);
+  // Sends every process `signal`, and starts none again.
+  void end(int signal);
+  // After SIGCHLD.
+  void collect();
+  // A few times a second.
+  void tend(bool job_finishing);
+
+ private:
+  struct Slot {
+    Process process;
+    std::size_t group = 0;  // Its place in Scratch::groups().
+    std::unique_ptr<Child> child;
+    bool doomed = false;
+  };
+  struct Node {
+    std::vector<Slot> slots;
+    int starts = 0;
+    int restarts_left = 0;
+    int pauses = 0;
+    int times_unadmitted = 0;
+    std::optional<Disk> restart;  // Due once its processes have ended.
+
+    bool running() const;
+    void signal(int number);
+  };
+
+  void start(NodeId number, Node& node, Disk disk);
+  void kill(Node& node);
+  void ended(NodeId number, Node& node, Slot& slot, Exit exit);
+  void end_latecomers();
+
+  asio::io_context& io_;
+  const Scratch& scratch_;
+  Observer& observer_;
+  std::vector<NodeId> numbers_;
+  std::map<NodeId, Node> nodes_;
+  Disks disks_;
+  AdminErrands errands_;
+  Cuts cuts_;
+  Command command_;
+  std::size_t running_ = 0;
+  std::size_t times_tended_ = 0;
+  bool finishing_ = false;
+  bool ending_ = false;
+  bool seeking_latecomers_ = false;
+};
+
+}  // namespace gridcast::launch
