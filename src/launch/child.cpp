@@ -89,7 +89,7 @@ class Child::Output : public std::enable_shared_from_this<Output> {
   }
 
   void follow() {
-    pipe_.async_wait(asio::posix::descriptor::wait_read, [self = shared_from_this()](auto error) {
+    pipe_.async_wait(asio::posix::descriptor_base::wait_read, [self = shared_from_this()](auto error) {
       if (!error && self->pipe_.is_open() && self->read() != 0) self->follow();
     });
   }
