@@ -10,8 +10,8 @@
 namespace gridcast::cli {
 namespace {
 
-constexpr std::string_view kOfTheGrid[] = {"grid",    "wrap", "ranks-per-node", "bandwidth",
-                                           "latency", "dead", "cut",            "algorithms"};
+constexpr std::string_view kOfTheGrid[] = {"grid", "wrap", "ranks-per-node", "bandwidth", "latency",
+                                           "dead", "cut",  "algorithms"};
 constexpr std::string_view kOfTheLauncher[] = {"rank", "addresses", "key-file", "state"};
 
 void add_settings(CLI::App& command, launch::Job& job, bool of_the_grid) {
@@ -44,16 +44,18 @@ CLI::Option* add_time(CLI::App& command, const std::string& flag, Duration& time
 
 void add_cluster_options(CLI::App& command, launch::Cluster& cluster) {
   for (CLI::Option* option : {
-           command.add_option("--hosts", cluster.hosts,
-                              "The job's machines: a,b or n[0-31], or a file. Slurm gives its own."),
+           command.add_option(
+               "--hosts", cluster.hosts,
+               "The job's machines: a,b or n[0-31], or a file. Slurm gives its own."),
            command.add_option("--machine", cluster.machine,
                               "Which of the hosts this is, by name or number, if it cannot tell."),
            command.add_option("--key-file", cluster.key_file, "The same secret on every machine.")
                ->envname("GRIDCAST_KEY_FILE"),
            command.add_option("--wiring", cluster.wiring,
                               "A file of each node's own addresses. It turns emulation off."),
-           command.add_option("--port", cluster.first_port,
-                              "The first of one port for each machine and node. On many: 7100.")
+           command
+               .add_option("--port", cluster.first_port,
+                           "The first of one port for each machine and node. On many: 7100.")
                ->check(CLI::Range(1, 65535)),
            add_time(command, "--patience", cluster.patience, "For a machine that has not come."),
        }) {

@@ -27,7 +27,8 @@ class Run : public launch::Observer {
       : options_(options), log_(options.event_log), launcher_(options.job, *this) {}
 
   int run() {
-    if (options_.random.wanted) launcher_.strike_at_random(options_.random.mix, options_.random.count);
+    if (options_.random.wanted)
+      launcher_.strike_at_random(options_.random.mix, options_.random.count);
     return conclude(launcher_.run());
   }
 
@@ -36,7 +37,8 @@ class Run : public launch::Observer {
     log_.started(process);
   }
 
-  void wrote(const launch::Process& process, launch::Stream stream, std::string_view line) override {
+  void wrote(const launch::Process& process, launch::Stream stream,
+             std::string_view line) override {
     std::FILE* out = stream == launch::Stream::out ? stdout : stderr;
     const std::string label = options_.unlabelled ? "" : fmt::format("[{}] ", process.rank);
     fmt::print(out, "{}{}\n", label, line);

@@ -48,8 +48,9 @@ Bulletin::Bulletin(asio::io_context& io, const Layout& layout, const runtime::Ke
 void Bulletin::listen() {
   const runtime::HostPort& address = layout_.machines[layout_.self].address;
   try {
-    acceptor_ = tcp::acceptor(
-        io_, layout_.listen_everywhere ? tcp::endpoint(tcp::v4(), address.port) : endpoint(address));
+    acceptor_ =
+        tcp::acceptor(io_, layout_.listen_everywhere ? tcp::endpoint(tcp::v4(), address.port)
+                                                     : endpoint(address));
   } catch (const std::system_error& error) {
     throw std::invalid_argument(
         fmt::format("cannot listen on {}: {}; check --machine, or choose another --port",

@@ -28,7 +28,8 @@ std::vector<std::string> environment(const std::map<std::string, std::string>& v
   std::vector<std::string> entries;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view text = *entry;
-    if (!variables.contains(std::string(text.substr(0, text.find('='))))) entries.emplace_back(text);
+    if (!variables.contains(std::string(text.substr(0, text.find('=')))))
+      entries.emplace_back(text);
   }
   for (const auto& [name, value] : variables) entries.push_back(fmt::format("{}={}", name, value));
   return entries;
@@ -89,9 +90,10 @@ class Child::Output : public std::enable_shared_from_this<Output> {
   }
 
   void follow() {
-    pipe_.async_wait(asio::posix::descriptor_base::wait_read, [self = shared_from_this()](auto error) {
-      if (!error && self->pipe_.is_open() && self->read() != 0) self->follow();
-    });
+    pipe_.async_wait(asio::posix::descriptor_base::wait_read,
+                     [self = shared_from_this()](auto error) {
+                       if (!error && self->pipe_.is_open() && self->read() != 0) self->follow();
+                     });
   }
 
   void drain() {

@@ -31,7 +31,8 @@ class Disks {
   std::set<NodeId> uncopied_;
 };
 
-// Makes writes in `folder` fail, for this process and its children. It is safe between fork and exec.
+// Makes writes in `folder` fail, for this process and its children. It is safe between fork and
+// exec.
 void fill_disk(const char* folder);
 
 }  // namespace gridcast::launch

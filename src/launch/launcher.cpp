@@ -199,7 +199,8 @@ class Launcher::Parts {
   void supervise() {
     const std::vector<Standing>& standings = bulletin_.standings();
     if (std::ranges::any_of(standings, &Standing::stopped)) stop();
-    if (++ticks_ % kTendTicks == 0) share_.tend(std::ranges::any_of(standings, &Standing::finishing));
+    if (++ticks_ % kTendTicks == 0)
+      share_.tend(std::ranges::any_of(standings, &Standing::finishing));
     if (share_.idle() && !standing_.idle) observer_.idle();
     bulletin_.deliver();
     standing_.idle = share_.idle();

@@ -93,7 +93,7 @@ std::vector<std::size_t> share_out(const Job& job, const Hosts& hosts, const Wir
                     machines, shape.describe()));
   }
   std::vector<std::size_t> of_node = place(shape, std::min(machines, shape.size()));
-  if (!wiring.empty() && job.cluster.hosts.empty() && machines == hosts.size()) {
+  if (!job.cluster.wiring.empty() && job.cluster.hosts.empty() && machines == hosts.size()) {
     for (std::size_t node = 0; node < shape.size(); ++node) {
       of_node[node] = std::ranges::find(hosts, wiring[node].main.host) - hosts.begin();
     }

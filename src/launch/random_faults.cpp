@@ -99,7 +99,15 @@ bool RandomFaults::survivable(const Fault& fault) const {
   if (std::ranges::any_of(fault.nodes, hurt) || std::ranges::any_of(fault.links, cut)) return false;
   if (fault.kind == FaultKind::pause && damage_.empty()) return true;
   apply(fault, rest);
-  return 2 * rest.live_count() > map_.live_count() && rest.connected();
+  // Repairs come in any order, so each hurt node needs its own way back to the unhurt.
+  const auto can_return = [&](NodeId node) {
+    return !hurt(node) || std::ranges::any_of(kDirections, [&](Direction side) {
+      const std::optional<NodeId> other = map_.across(node, side);
+      return other && !hurt(*other) && !rest.is_cut(node, side);
+    });
+  };
+  return 2 * rest.live_count() > map_.live_count() && rest.connected() &&
+         std::ranges::all_of(map_.live_nodes(), can_return);
 }
 
 }  // namespace gridcast::launch

@@ -16,7 +16,9 @@ namespace gridcast::launch {
 
 Scratch::Scratch(std::size_t groups) {
   const char* parent = std::getenv("TMPDIR");
-  std::string folder = std::filesystem::absolute(parent != nullptr && *parent != '\0' ? parent : "/tmp") / "gridcast-XXXXXX";
+  std::string folder =
+      std::filesystem::absolute(parent != nullptr && *parent != '\0' ? parent : "/tmp") /
+      "gridcast-XXXXXX";
   if (::mkdtemp(folder.data()) == nullptr) {
     throw std::invalid_argument("cannot create " + folder + ": " + std::strerror(errno));
   }

@@ -17,11 +17,12 @@ class Script : public Observer {
  public:
   Script(const std::string& script, std::vector<Fault> faults)
       : faults_(std::move(faults)),
-        launcher_({.map = Map({1, 2}),
-                   .program = {"sh", "-c",
-                               "[ $GRIDCAST_RANK = 0 ] || exec sleep 9999; cd $GRIDCAST_STATE/node-0;" +
-                                   script + "; sleep 9999"}},
-                  *this) {
+        launcher_(
+            {.map = Map({1, 2}),
+             .program = {"sh", "-c",
+                         "[ $GRIDCAST_RANK = 0 ] || exec sleep 9999; cd $GRIDCAST_STATE/node-0;" +
+                             script + "; sleep 9999"}},
+            *this) {
     launcher_.run();
   }
 
@@ -48,15 +49,16 @@ Fault restart(Disk disk) {
 }
 
 TEST(Restart, FindsTheDiskThatWasAskedFor) {
-  const Script script("before=$(cat file); printf x >> file; echo \"<$before>\"",
-                      {restart(Disk::kept), restart(Disk::kept), restart(Disk::stale),
-                       restart(Disk::empty)});
+  const Script script(
+      "before=$(cat file); printf x >> file; echo \"<$before>\"",
+      {restart(Disk::kept), restart(Disk::kept), restart(Disk::stale), restart(Disk::empty)});
   EXPECT_THAT(script.lines, ElementsAre("<>", "<x>", "<xx>", "<x>", "<>"));
 }
 
 TEST(Restart, FindsACorruptFileOfTheSameSize) {
-  const Script script("[ -e file ] || printf original > file; echo $(grep -c original file; wc -c < file)",
-                      {restart(Disk::corrupt)});
+  const Script script(
+      "[ -e file ] || printf original > file; echo $(grep -c original file; wc -c < file)",
+      {restart(Disk::corrupt)});
   EXPECT_THAT(script.lines, ElementsAre("1 8", "0 8"));
 }
 

@@ -25,7 +25,7 @@ TEST(Placement, KeepsRowsWholeUnlessThatOverloadsAMachine) {
 
 TEST_F(Machines, EachStartsItsOwnShareInAnyOrder) {
   EXPECT_EQ(run(fmt::format(R"(for m in $C $A $B; do
-          gridcast run --grid 3x2 {} --machine $m -- true > $m --event-log $m.log & sleep 0.3
+          gridcast run --grid 3x2 {} --machine $m --event-log $m.log -- true & sleep 0.3
         done; wait
         for m in $A $B $C; do echo $(grep '"start",' $m.log | grep -o '"rank":.'); done)",
                             among("$A,$B,$C")))

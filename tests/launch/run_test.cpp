@@ -14,8 +14,9 @@ TEST_F(GridcastRun, LabelsEveryLineWithItsRank) {
 }
 
 TEST_F(GridcastRun, KeepsStandardErrorApartAndGivesRankZeroTheInput) {
-  EXPECT_EQ(run("echo hello | gridcast run --grid 1x2 -- sh -c 'cat; echo no >&2' 2>/dev/null").output,
-            "[0] hello\n");
+  EXPECT_EQ(
+      run("echo hello | gridcast run --grid 1x2 -- sh -c 'cat; echo no >&2' 2>/dev/null").output,
+      "[0] hello\n");
 }
 
 TEST_F(GridcastRun, StartsNoDeadNode) {
@@ -84,7 +85,8 @@ TEST_F(GridcastRun, RefusesBadInputWithOneMessageBeforeAnythingStarts) {
       {"gridcast run --random-faults 1 --fault-kinds kill -- touch ran", "survive none"},
   };
   for (const auto& [command, message] : cases) {
-    const Result result = run(fmt::format("{}; code=$?; ls tmp; test ! -e ran && exit $code", command));
+    const Result result =
+        run(fmt::format("{}; code=$?; ls tmp; test ! -e ran && exit $code", command));
     EXPECT_EQ(result.code, 2) << command;
     EXPECT_THAT(result.output, HasSubstr(message));
     EXPECT_EQ(std::ranges::count(result.output, '\n'), 1) << result.output;

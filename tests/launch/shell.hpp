@@ -24,13 +24,13 @@ class Shell : public testing::Test {
   // $A, $B, $C and $D are hosts that no other test uses, and `await TEST...` polls a condition.
   Result run(const std::string& script) const {
     std::ofstream(folder_ / "script") << fmt::format(
-        "cd {}; export TMPDIR=$PWD/tmp PATH={}:$PATH\n"
+        "cd {0}; export TMPDIR=$PWD/tmp PATH={1}:$PATH\n"
         "A={2}.1 B={2}.2 C={2}.3 D={2}.4; head -c 32 /dev/urandom > key\n"
         "await() {{ for _ in $(seq 1200); do eval \"$*\" && return; sleep 0.05; done; "
         "echo \"never: $*\"; return 1; }}; export -f await\n{3}",
         folder_.string(), GRIDCAST_BUILD, fmt::format("127.255.{}", 1 + draw_ % 254), script);
-    const int status =
-        std::system(fmt::format("bash {0}/script </dev/null >{0}/output 2>&1", folder_.string()).c_str());
+    const int status = std::system(
+        fmt::format("bash {0}/script </dev/null >{0}/output 2>&1", folder_.string()).c_str());
     std::ifstream in(folder_ / "output");
     return {WEXITSTATUS(status), {std::istreambuf_iterator<char>(in), {}}};
   }
