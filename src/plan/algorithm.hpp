@@ -19,6 +19,8 @@ struct Algorithm {
   std::optional<Cost> (*cost)(const Ground&, const Problem&) = nullptr;
   void (*write)(Plan&) = nullptr;
   bool only_when_asked = false;
+  // Users asked for this design by name, so it gives way only to one that is clearly faster.
+  bool favoured = false;
 
   bool serves(Collective collective) const;
 };

@@ -7,22 +7,29 @@ namespace {
 
 constexpr std::size_t kMemos = 48;
 
+Map members_only(const Map& map, const std::vector<NodeId>& members) {
+  if (members.size() == map.live_count()) return map;
+  Map own = map;
+  for (const NodeId node : map.live_nodes()) own.set_live(node, false);
+  for (const NodeId member : members) own.set_live(member, true);
+  return own.connected() ? own : map;
+}
+
 }  // namespace
 
 Ground::Ground(Site site)
-    : site_(std::move(site)), may_borrow_(site_.may_borrow()), places_(shape().size(), -1) {
+    : site_(std::move(site)),
+      own_map_(members_only(map(), members())),
+      may_borrow_(site_.may_borrow()),
+      places_(shape().size(), -1) {
   for (std::size_t i = 0; i < members().size(); ++i) {
     places_[index(members()[i])] = static_cast<int>(i);
   }
 }
 
 Ground Ground::for_reductions(const Site& site) {
-  const Shape& shape = site.map.shape();
   Site ideal = site;
-  ideal.map = Map(shape);
-  for (std::size_t i = 0; i < shape.size(); ++i) ideal.map.set_live(node_id(i), false);
-  for (const NodeId member : site.members) ideal.map.set_live(member, true);
-  if (!ideal.map.connected()) ideal.map = Map(shape);
+  ideal.map = members_only(Map(site.map.shape()), site.members);
   return Ground(std::move(ideal));
 }
 

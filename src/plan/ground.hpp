@@ -22,6 +22,8 @@ class Ground {
   const Map& map() const { return site_.map; }
   const Shape& shape() const { return site_.map.shape(); }
   const std::vector<NodeId>& members() const { return site_.members; }
+  // The map less the nodes that are not members, unless that would part the members.
+  const Map& own_map() const { return own_map_; }
   bool may_borrow() const { return may_borrow_; }
   bool is_member(NodeId node) const { return places_[index(node)] >= 0; }
   // Its index in members(), and so in Problem::blocks.
@@ -54,6 +56,7 @@ class Ground {
   const void* keep(Memo memo) const;
 
   Site site_;
+  Map own_map_;
   bool may_borrow_;
   std::vector<int> places_;
   mutable std::list<Memo> memos_;  // The most recently used first.

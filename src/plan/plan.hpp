@@ -6,6 +6,7 @@
 #include "plan/ground.hpp"
 #include "plan/program.hpp"
 #include "plan/routing.hpp"
+#include "plan/stripes.hpp"
 
 namespace gridcast::plan {
 
@@ -18,6 +19,7 @@ struct Move {
   Range range;
   std::size_t stride = 0;
   std::size_t limit = SIZE_MAX;
+  std::size_t lag = 0;
   Flows from;  // Combined from left to right.
   Flows to;
   bool keep = false;
@@ -37,6 +39,7 @@ class Plan {
     explicit operator bool() const { return plan_ != nullptr; }
     // A move of nothing is dropped.
     LaneWriter& add(const Move& move);
+    LaneWriter& add(const Stripe& stripe, Move move);
 
    private:
     friend class Plan;
@@ -61,6 +64,10 @@ class Plan {
   Flow flow(NodeId from, NodeId to, std::size_t window_packets = kWindowPackets);
   // The same, over links of the algorithm's choice if it can have them (see Routing).
   Flow flow(NodeId from, NodeId to, Route route, std::size_t window_packets = kWindowPackets);
+  // Between two lanes of the shown node. No other node need declare it.
+  Flow local(std::size_t window_packets = kWindowPackets);
+  // A window in which a writer can leave this many bytes, whatever its reader is waiting for.
+  std::size_t window_for(std::size_t bytes) const;
   LaneWriter lane(NodeId node, std::size_t rounds = 1);
 
   const Demand& demand() const { return demand_; }
@@ -77,6 +84,7 @@ class Plan {
   NodeId shown_;
   Demand demand_;
   std::unordered_map<Flow, std::size_t> windows_;  // Of the flows that touch the shown node.
+  std::int32_t locals_ = 0;
   Ends inlets_;
   Ends outlets_;
   Program program_;

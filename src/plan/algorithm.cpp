@@ -1,0 +1,46 @@
+#include "plan/algorithm.hpp"
+
+#include <algorithm>
+
+namespace gridcast::plan {
+
+// Each is defined in the file of its name, in algorithms/.
+Algorithm spanning_tree_algorithm();
+Algorithm tree_algorithm();
+Algorithm scatter_collect_overlapped_algorithm();
+Algorithm scatter_collect_algorithm();
+Algorithm fences_algorithm();
+Algorithm row_column_algorithm();
+Algorithm ring_algorithm();
+Algorithm halo_algorithm();
+Algorithm naive_algorithm();
+
+std::span<const Algorithm> algorithms() {
+  static const std::vector<Algorithm> table = {
+      spanning_tree_algorithm(),               //
+      tree_algorithm(),                        //
+      scatter_collect_overlapped_algorithm(),  //
+      scatter_collect_algorithm(),             //
+      fences_algorithm(),                      //
+      row_column_algorithm(),                  //
+      ring_algorithm(),                        //
+      halo_algorithm(),                        //
+      naive_algorithm(),                       //
+  };
+  return table;
+}
+
+bool Algorithm::serves(Collective collective) const {
+  return std::ranges::find(collectives, collective) != collectives.end();
+}
+
+std::vector<std::string_view> algorithm_names(Collective collective) {
+  std::vector<std::string_view> names;
+  for (const Algorithm& algorithm : algorithms()) {
+    const bool is_new = std::ranges::find(names, algorithm.name) == names.end();
+    if (algorithm.serves(collective) && is_new) names.push_back(algorithm.name);
+  }
+  return names;
+}
+
+}  // namespace gridcast::plan

@@ -1,0 +1,97 @@
+// Any collective along the tree of shortest paths. Nothing reaches the farthest member sooner, and
+// no link is shared or borrowed, so it serves the shortest messages. A scatter or a gather of any
+// length loads only the root's port to the full, and so meets its bound here too.
+#include <algorithm>
+
+#include "plan/algorithm.hpp"
+#include "plan/commit_trees.hpp"
+#include "plan/nearest_tree.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+// Without a root, data follows the commit's first two waves, and wakes no node that they do not.
+struct CentralTree : NearestTree {
+  explicit CentralTree(const Ground& ground)
+      : NearestTree(ground, CommitTrees::call_root(ground.map(), ground.members())) {}
+};
+
+bool goes_up_and_down(Collective collective) {
+  return collective == Collective::allreduce || collective == Collective::allgather ||
+         collective == Collective::reduce_scatter;
+}
+
+const NearestTree& tree_for(const Ground& ground, const Problem& problem) {
+  if (goes_up_and_down(problem.collective)) return ground.layout<CentralTree>();
+  return ground.layout<NearestTree>(problem.root);
+}
+
+std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
+  const NearestTree& tree = tree_for(ground, problem);
+  const bool moves_blocks =
+      problem.collective == Collective::scatter || problem.collective == Collective::gather;
+  const bool both_ways = goes_up_and_down(problem.collective);
+  const std::size_t copies = moves_blocks ? 1 : tree.widest + (both_ways ? 1 : 0);
+  const auto hops = static_cast<double>(tree.height * (both_ways ? 2 : 1));
+  return Cost{.port_bytes = static_cast<double>(copies * problem.bytes),
+              .depth = hops,
+              .hops = hops,
+              .piece_bytes = static_cast<double>(std::min(problem.bytes, tree.largest_packet()))};
+}
+
+// The root has nowhere to keep the whole sum, so it deals each block out as soon as it is added up.
+void reduce_scatter(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
+  const Fork up = flows_up(plan, tree.edges, tree.window());
+  const Move sum = reduce_move(up);
+  if (up.parent) plan.lane(plan.shown()).add({plan.whole()}, sum);
+  scatter_along(plan, lane, tree, plan.ground().members(), plan.problem().blocks, sum.from);
+}
+
+void allgather(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
+  gather_along(plan, lane, tree);
+  Move spread = broadcast_move(flows_down(plan, tree.edges, tree.window()), Flow::output);
+  if (plan.shows(tree.root)) spread.keep = false;
+  if (!tree.edges.empty()) lane.add({plan.whole()}, spread);
+}
+
+void write(Plan& plan) {
+  const NearestTree& tree = tree_for(plan.ground(), plan.problem());
+  const auto up = [&] { return flows_up(plan, tree.edges, tree.window()); };
+  const auto down = [&] { return flows_down(plan, tree.edges, tree.window()); };
+  const Stripe whole{plan.whole()};
+  Plan::LaneWriter lane = plan.lane(plan.shown());
+  switch (plan.problem().collective) {
+    case Collective::broadcast:
+      lane.add(whole, broadcast_move(down()));
+      return;
+    case Collective::reduce:
+      lane.add(whole, reduce_move(up()));
+      return;
+    case Collective::allreduce: {
+      const Fork sums = up();
+      return allreduce_along(plan, sums, down(), whole);
+    }
+    case Collective::scatter:
+      return scatter_along(plan, lane, tree, farthest_first(tree), plan.problem().blocks);
+    case Collective::gather:
+      return gather_along(plan, lane, tree);
+    case Collective::allgather:
+      return allgather(plan, lane, tree);
+    default:
+      return reduce_scatter(plan, lane, tree);
+  }
+}
+
+}  // namespace
+
+Algorithm spanning_tree_algorithm() {
+  return {.name = "spanning-tree",
+          .collectives = {Collective::broadcast, Collective::scatter, Collective::gather,
+                          Collective::allgather, Collective::reduce, Collective::allreduce,
+                          Collective::reduce_scatter},
+          .summary = "from neighbour to neighbour along the tree of shortest paths",
+          .cost = cost,
+          .write = write};
+}
+
+}  // namespace gridcast::plan

@@ -1,0 +1,187 @@
+#include "plan/buckets.hpp"
+
+#include <algorithm>
+
+namespace gridcast::plan {
+namespace {
+
+// Packets in flight on each link of a ring. With one, every late wake-up would stall the ring.
+constexpr std::size_t kPiecePackets = 2;
+// Rounds that a row works on other pieces while the columns add up one.
+constexpr std::size_t kLag = 2;
+// Of one round's blocks of one column. A node has up to eleven windows of this size.
+constexpr std::size_t kLargestPiece = 512 << 10;
+
+// Rows reduce-scatter each round's pieces. Each column sums its piece and hands the total back,
+// and the rows collect it a few rounds later. Every element is summed once, so all get its bits.
+void allreduce(Plan& plan, const Lattice& lattice) {
+  const Deal deal(plan.problem(), lattice.width(), kPiecePackets * plan.packet_bytes());
+  Shares pieces;
+  for (std::size_t column = 0; column < lattice.width(); ++column) {
+    pieces.push_back({deal.hand(column)});
+  }
+  Seat row(plan, lattice.rows, deal.rounds() + kLag, Plan::kWindowPackets);
+  Flows row_sum = row.reduce_scatter(pieces);
+  row_sum.push_back(Flow::input);
+  for (Share& piece : pieces) piece.front().lag = kLag;
+  const Flows totals = row.collect(pieces);
+
+  const std::size_t window = lattice.columns.front().closed() ? Plan::kWindowPackets : 4;
+  const Fork up = flows_up(plan, lattice.column_sums, window);
+  const Fork down = flows_down(plan, lattice.column_totals, window);
+  allreduce_along(plan, up, down, deal.hand(row.position()), deal.rounds(), row_sum, totals);
+}
+
+std::size_t largest_column(const Lattice& lattice, const Ground& ground,
+                           const std::vector<Range>& blocks) {
+  std::size_t largest = 0;
+  for (const Line& column : lattice.columns) {
+    std::size_t bytes = 0;
+    for (const NodeId node : column.nodes) bytes += blocks[ground.place(node)].size;
+    largest = std::max(largest, bytes);
+  }
+  return largest;
+}
+
+// The shown node's row and column, when every node owns a block. Each round moves a slice of each.
+class Crossing {
+ public:
+  Crossing(Plan& plan, const Lattice& lattice, const std::vector<Range>& blocks)
+      : plan_(plan),
+        lattice_(lattice),
+        blocks_(blocks),
+        largest_(largest_column(lattice, plan.ground(), blocks)),
+        rounds_(divide_up(largest_, kLargestPiece)),
+        row_(plan, lattice.rows, rounds_, window()),
+        column_(plan, lattice.columns, rounds_, window()) {}
+
+  void reduce_scatter() {
+    Flows row_sum = row_.reduce_scatter(row_shares(&Sweep::ahead));
+    row_sum.push_back(Flow::input);
+    const Flows feeds = column_.local_flows();
+    const Flow own = plan_.local(window());
+    Plan::LaneWriter turn = plan_.lane(plan_.shown(), rounds_);
+    turn.add(own_slice(), {.from = row_sum, .to = {own}});
+    for (std::size_t sweep = 0; sweep < feeds.size(); ++sweep) {
+      for (const std::size_t owner : column_.sweeps()[sweep].ahead) {
+        turn.add(slice(owner, row_.position()), {.from = row_sum, .to = {feeds[sweep]}});
+      }
+    }
+    Flows total = column_.reduce_scatter(column_shares(), feeds);
+    total.push_back(own);
+    plan_.lane(plan_.shown(), rounds_).add(own_slice(), {.from = total, .keep = true});
+  }
+
+  void allgather(Flow source) {
+    const Flows row_feeds = row_.collect(row_shares(&Sweep::behind));
+    const Flows taps = column_.local_flows();
+    Flows feeds = column_.collect(column_shares(), taps);
+    feeds.insert(feeds.end(), row_feeds.begin(), row_feeds.end());
+    Plan::LaneWriter turn = plan_.lane(plan_.shown(), rounds_);
+    turn.add(own_slice(), {.from = {source}, .to = feeds, .keep = source == Flow::input});
+    for (std::size_t sweep = 0; sweep < taps.size(); ++sweep) {
+      for (const std::size_t owner : column_.sweeps()[sweep].behind) {
+        turn.add(slice(owner, row_.position()), {.from = {taps[sweep]}, .to = row_feeds});
+      }
+    }
+  }
+
+ private:
+  // Slices are rounded up to whole elements.
+  std::size_t window() const {
+    const std::size_t piece = largest_ / rounds_ + lattice_.height() * plan_.problem().element;
+    return plan_.window_for(piece);
+  }
+
+  Stripe slice(std::size_t row, std::size_t column) const {
+    const Range block = blocks_[plan_.ground().place(lattice_.at(row, column))];
+    return slices(block, rounds_, plan_.problem().element);
+  }
+  Stripe own_slice() const { return slice(column_.position(), row_.position()); }
+
+  Shares column_shares() const {
+    Shares shares;
+    for (std::size_t row = 0; row < lattice_.height(); ++row) {
+      shares.push_back({slice(row, row_.position())});
+    }
+    return shares;
+  }
+
+  // In this row, each column's blocks travel in the order in which that column passes them.
+  Shares row_shares(std::vector<std::size_t> Sweep::*others) const {
+    Shares shares;
+    for (std::size_t column = 0; column < lattice_.width(); ++column) {
+      Share& share = shares.emplace_back(Share{slice(column_.position(), column)});
+      for (const Sweep& sweep : sweeps(lattice_.columns[column], column_.position())) {
+        for (const std::size_t row : sweep.*others) share.push_back(slice(row, column));
+      }
+    }
+    return shares;
+  }
+
+  Plan& plan_;
+  const Lattice& lattice_;
+  const std::vector<Range>& blocks_;
+  std::size_t largest_;
+  std::size_t rounds_;
+  Seat row_;
+  Seat column_;
+};
+
+// The share of a line's bytes that its busiest port carries in one phase.
+double line_load(const Line& line) {
+  const auto size = static_cast<double>(line.size());
+  if (line.size() == 1) return 0;
+  return line.closed() ? (size - 1) / size : (size + 1) / size;
+}
+
+Cost allreduce_cost(const Lattice& lattice, double bytes) {
+  const auto width = static_cast<double>(lattice.width());
+  const auto height = static_cast<double>(lattice.height());
+  const double rows = lattice.rows.front().closed() ? 2 * (width - 1) / width : 2;
+  const double columns = std::min(height - 1, 2.0) / width;
+  const double column_hops = (lattice.columns.front().closed() ? 2 : 1) * (height - 1);
+  const double line_fill = lattice.rows.front().closed() ? 0 : width;
+  return {.port_bytes = (rows + columns) * bytes,
+          .depth = column_hops / 2 + line_fill,
+          .hops = 2 * (width - 1) + column_hops,
+          .piece_bytes = bytes / width,
+          .borrows = true};
+}
+
+}  // namespace
+
+Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& problem) {
+  const auto bytes = static_cast<double>(problem.bytes);
+  if (problem.collective == Collective::allreduce) return allreduce_cost(lattice, bytes);
+  const auto width = static_cast<double>(lattice.width());
+  const auto hops = static_cast<double>(lattice.width() + lattice.height() - 2);
+  const double largest = problem.blocks.empty()
+                             ? bytes / width
+                             : static_cast<double>(largest_column(lattice, ground, problem.blocks));
+  // A column that holds more than its share goes along the rows as a pipeline.
+  const double unevenness = 1 - bytes / width / largest;
+  return {.port_bytes = line_load(lattice.rows.front()) * bytes +
+                        line_load(lattice.columns.front()) * largest,
+          .depth = (lattice.rows.front().closed() ? 0 : width / 2) + unevenness * hops + 4,
+          .hops = hops,
+          .piece_bytes = largest,
+          .borrows = true};
+}
+
+void write_buckets(Plan& plan, const Lattice& lattice) {
+  const Problem& problem = plan.problem();
+  if (problem.collective == Collective::allreduce) {
+    allreduce(plan, lattice);
+  } else if (problem.collective == Collective::reduce_scatter) {
+    Crossing(plan, lattice, problem.blocks).reduce_scatter();
+  } else {
+    allgather(plan, lattice, problem.blocks, Flow::input);
+  }
+}
+
+void allgather(Plan& plan, const Lattice& lattice, const std::vector<Range>& blocks, Flow source) {
+  Crossing(plan, lattice, blocks).allgather(source);
+}
+
+}  // namespace gridcast::plan

@@ -1,0 +1,17 @@
+// The bucket algorithms, with their row and column phases overlapped (after Barnett, Littlefield,
+// Payne and van de Geijn, "Global combine on mesh architectures", 1993).
+#pragma once
+
+#include "plan/cost.hpp"
+#include "plan/lattice.hpp"
+
+namespace gridcast::plan {
+
+// For an allreduce, a reduce-scatter or an allgather.
+Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& problem);
+void write_buckets(Plan& plan, const Lattice& lattice);
+
+// Each node's block, which it reads from `source`, goes along its column and then along every row.
+void allgather(Plan& plan, const Lattice& lattice, const std::vector<Range>& blocks, Flow source);
+
+}  // namespace gridcast::plan

@@ -1,0 +1,78 @@
+#include "plan/lattice.hpp"
+
+#include <algorithm>
+
+namespace gridcast::plan {
+namespace {
+
+Line::Kind kind_of(bool closed, std::size_t number) {
+  if (!closed) return Line::Kind::open;
+  return number % 2 == 0 ? Line::Kind::forward : Line::Kind::backward;
+}
+
+// A ring keeps to its one direction, and an open line works from both ends to the middle.
+void add_trees(const Line& column, Edges& sums, Edges& totals) {
+  std::vector<NodeId> nodes = column.nodes;
+  if (column.kind == Line::Kind::backward) std::ranges::reverse(nodes);
+  const std::size_t root = column.closed() ? nodes.size() - 1 : nodes.size() / 2;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (i == root) continue;
+    sums.push_back({nodes[i < root ? i + 1 : i - 1], nodes[i]});
+    totals.push_back(column.closed() ? Edge{nodes[i == 0 ? root : i - 1], nodes[i]} : sums.back());
+  }
+}
+
+// The coordinates in use, in order, if there is no gap between them.
+std::optional<std::vector<int>> run_of(const std::vector<bool>& used, bool is_ring) {
+  const int size = static_cast<int>(used.size());
+  int start = 0;
+  int starts = 0;
+  for (int i = 0; i < size; ++i) {
+    const bool follows = i > 0 ? used[i - 1] : is_ring && used.back();
+    if (used[i] && !follows) {
+      start = i;
+      ++starts;
+    }
+  }
+  if (starts > 1) return std::nullopt;
+  std::vector<int> run(std::ranges::count(used, true));
+  for (int& coordinate : run) coordinate = start++ % size;
+  return run;
+}
+
+}  // namespace
+
+Lattice::Lattice(std::vector<Line> lines, bool closed_columns) : rows(std::move(lines)) {
+  for (std::size_t column = 0; column < rows.front().size(); ++column) {
+    Line& line = columns.emplace_back(Line{.kind = kind_of(closed_columns, column)});
+    for (const Line& row : rows) line.nodes.push_back(row.nodes[column]);
+    add_trees(line, column_sums, column_totals);
+  }
+}
+
+Rectangle::Rectangle(const Ground& ground) {
+  const Shape& shape = ground.shape();
+  std::vector<bool> used_rows(shape.rows);
+  std::vector<bool> used_columns(shape.columns);
+  for (const NodeId member : ground.members()) {
+    used_rows[shape.row(member)] = true;
+    used_columns[shape.column(member)] = true;
+  }
+  const auto ys = run_of(used_rows, shape.columns_are_rings());
+  const auto xs = run_of(used_columns, shape.rows_are_rings());
+  if (!ys || !xs || ys->size() * xs->size() != ground.members().size()) return;
+
+  const auto closes = [&](const std::vector<int>& run, int size) {
+    return run.size() == 2 || (shape.wrap && std::ssize(run) == size);
+  };
+  const bool is_column = xs->size() == 1;
+  const bool rows_close = is_column ? closes(*ys, shape.rows) : closes(*xs, shape.columns);
+  std::vector<Line> rows;
+  for (const int y : *ys) {
+    if (!is_column || rows.empty()) rows.push_back({.kind = kind_of(rows_close, rows.size())});
+    for (const int x : *xs) rows.back().nodes.push_back(shape.node(y, x));
+  }
+  lattice.emplace(std::move(rows), closes(*ys, shape.rows));
+}
+
+}  // namespace gridcast::plan

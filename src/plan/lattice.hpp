@@ -1,0 +1,34 @@
+// Members laid out as rows and columns.
+#pragma once
+
+#include "plan/line.hpp"
+#include "plan/tree.hpp"
+
+namespace gridcast::plan {
+
+// Rows carry nearly all the bytes, and columns a row's length times fewer.
+struct Lattice {
+  Lattice() = default;
+  // All rows have the same length.
+  Lattice(std::vector<Line> rows, bool closed_columns);
+
+  std::size_t width() const { return columns.size(); }
+  std::size_t height() const { return rows.size(); }
+  NodeId at(std::size_t row, std::size_t column) const { return rows[row].nodes[column]; }
+
+  std::vector<Line> rows;
+  std::vector<Line> columns;
+  // Trees along each column, to reduce up and to broadcast down.
+  Edges column_sums;
+  Edges column_totals;
+};
+
+// The members as they lie on the grid, if they fill a rectangle of it. A single line is a row.
+// Neighbouring rings turn opposite ways, which leaves a short free detour around any one link.
+struct Rectangle {
+  explicit Rectangle(const Ground& ground);
+
+  std::optional<Lattice> lattice;
+};
+
+}  // namespace gridcast::plan

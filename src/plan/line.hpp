@@ -1,0 +1,69 @@
+// Reduce-scatter and collect along lines of members: the two halves of every bucket algorithm.
+#pragma once
+
+#include <span>
+
+#include "plan/plan.hpp"
+
+namespace gridcast::plan {
+
+// Data goes one way around a closed line, and both ways along an open one. Either way each port
+// carries every share about once.
+struct Line {
+  enum class Kind : std::uint8_t { open, forward, backward };
+
+  std::vector<NodeId> nodes;
+  Kind kind = Kind::open;
+  std::vector<Route> routes;  // From each node of a forward line to the next, if chosen.
+
+  bool closed() const { return kind != Kind::open; }
+  std::size_t size() const { return nodes.size(); }
+};
+
+// One direction of travel, seen from one position.
+struct Sweep {
+  std::vector<std::size_t> ahead;   // The positions that it goes on to, farthest first.
+  std::vector<std::size_t> behind;  // Those that it came through, nearest first.
+};
+using Sweeps = boost::container::small_vector<Sweep, 2>;
+Sweeps sweeps(const Line& line, std::size_t position);
+
+// For each position, the bytes that it owns, in the order in which they travel.
+using Share = boost::container::small_vector<Stripe, 1>;
+using Shares = std::vector<Share>;
+
+// The shown node's place on one of some lines. Each sweep is one lane, and the Flows below are
+// local ones: one for each sweep, in order. A `window` must hold a round of the largest share.
+class Seat {
+ public:
+  Seat(Plan& plan, std::span<const Line> lines, std::size_t rounds, std::size_t window);
+
+  std::size_t position() const { return position_; }
+  const Sweeps& sweeps() const { return sweeps_; }
+  Flows local_flows() const;
+
+  // Adds this node's part, from `sources` or else its input, to the shares that pass. Returns what
+  // the other nodes have added up of its own share.
+  Flows reduce_scatter(const Shares& shares, const Flows& sources = {});
+  // Keeps the shares that pass, and copies them to `taps` if there are any. Returns the flows that
+  // must each be given this node's own share.
+  Flows collect(const Shares& shares, const Flows& taps = {});
+
+ private:
+  struct Track {
+    Plan::LaneWriter lane;
+    std::optional<Flow> in;
+    std::optional<Flow> out;
+  };
+
+  void join(const Line& line, std::size_t from, std::size_t to, std::size_t sweep);
+
+  Plan& plan_;
+  std::size_t window_;
+  std::size_t position_ = 0;
+  bool closed_ = false;
+  Sweeps sweeps_;
+  std::vector<Track> tracks_;
+};
+
+}  // namespace gridcast::plan

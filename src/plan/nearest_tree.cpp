@@ -1,0 +1,97 @@
+#include "plan/nearest_tree.hpp"
+
+#include <algorithm>
+
+#include "grid/paths.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+// A node may be in two pipelines along one tree, and reads from its parent as well.
+constexpr std::size_t kBytesForChildren = kMaxWindowBytes / 2;
+
+// Consecutive blocks of the shown node's subtree. A leg with no flow is the node's own block.
+struct Leg {
+  Range range;
+  std::optional<Flow> child;
+};
+
+std::vector<Leg> legs_of(const Plan& plan, const NearestTree& tree, const Fork& fork,
+                         const std::vector<NodeId>& order, const std::vector<Range>& blocks) {
+  if (fork.children.empty()) return {{blocks[plan.ground().place(plan.shown())]}};
+  std::vector<std::optional<Flow>> through(plan.ground().shape().size());
+  auto next_child = fork.children.begin();
+  for (const Edge& edge : tree.edges) {
+    through[index(edge.child)] =
+        plan.shows(edge.parent) ? *next_child++ : through[index(edge.parent)];
+  }
+  std::vector<Leg> legs;
+  for (const NodeId member : order) {
+    const std::optional<Flow> child = through[index(member)];
+    if (!child && !plan.shows(member)) continue;
+    const Range block = blocks[plan.ground().place(member)];
+    // Only the root needs to know where the bytes that pass belong.
+    if (fork.parent && child && !legs.empty() && legs.back().child == child) {
+      legs.back().range = {0, legs.back().range.size + block.size};
+    } else {
+      legs.push_back({block, child});
+    }
+  }
+  return legs;
+}
+
+}  // namespace
+
+NearestTree::NearestTree(const Ground& ground, NodeId root) : root(root), order{root} {
+  const Paths paths(ground.own_map(), root);
+  std::vector<NodeId> above(ground.shape().size(), root);
+  std::vector<std::size_t> children(ground.shape().size());
+  edges.reserve(ground.members().size());
+  for (const NodeId node : paths.order()) {
+    if (node == root) continue;
+    const NodeId before = paths.parent(node);
+    const NodeId parent = ground.is_member(before) ? before : above[index(before)];
+    above[index(node)] = parent;
+    if (!ground.is_member(node)) continue;
+    edges.push_back({parent, node});
+    order.push_back(node);
+    height = paths.distance(node);
+    widest = std::max(widest, ++children[index(parent)]);
+  }
+}
+
+std::size_t NearestTree::window() const { return widest <= 4 ? Plan::kWindowPackets : 4; }
+
+std::size_t NearestTree::largest_packet() const {
+  return kBytesForChildren / (window() * std::max<std::size_t>(widest, 1));
+}
+
+void gather_along(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
+  const Fork up = flows_up(plan, tree.edges, tree.window());
+  const Flows to = up.parent ? Flows{*up.parent} : Flows{};
+  for (const Leg& leg : legs_of(plan, tree, up, tree.order, plan.problem().blocks)) {
+    lane.add({.range = leg.range,
+              .from = {leg.child.value_or(Flow::input)},
+              .to = to,
+              .keep = !up.parent});
+  }
+}
+
+void scatter_along(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree,
+                   const std::vector<NodeId>& order, const std::vector<Range>& blocks,
+                   const Flows& sources) {
+  const Fork down = flows_down(plan, tree.edges, tree.window());
+  const Flows from = down.parent ? Flows{*down.parent} : sources;
+  for (const Leg& leg : legs_of(plan, tree, down, order, blocks)) {
+    lane.add({.range = leg.range,
+              .from = from,
+              .to = leg.child ? Flows{*leg.child} : Flows{},
+              .keep = !leg.child});
+  }
+}
+
+std::vector<NodeId> farthest_first(const NearestTree& tree) {
+  return {tree.order.rbegin(), tree.order.rend()};
+}
+
+}  // namespace gridcast::plan

@@ -1,0 +1,110 @@
+#include "plan/plan.hpp"
+
+#include <algorithm>
+
+#include "grid/invariant.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+// A flow's number is its tag. Those that one node declares for itself count from here.
+constexpr std::uint32_t kFirstLocal = 1U << 30U;
+
+}  // namespace
+
+Plan::Plan(const Ground& ground, const Problem& problem, std::size_t packet_bytes, NodeId shown)
+    : ground_(ground), problem_(problem), shown_(shown) {
+  program_.packet_bytes = packet_bytes;
+}
+
+Flow Plan::flow(NodeId from, NodeId to, std::size_t window_packets) {
+  const auto flow = static_cast<Flow>(demand_.flows.size());
+  demand_.flows.push_back({from, to});
+  if (shows(from) || shows(to)) windows_[flow] = window_packets * packet_bytes();
+  return flow;
+}
+
+Flow Plan::flow(NodeId from, NodeId to, Route route, std::size_t window_packets) {
+  if (!route.empty()) demand_.chosen.emplace_back(demand_.flows.size(), std::move(route));
+  return flow(from, to, window_packets);
+}
+
+Flow Plan::local(std::size_t window_packets) {
+  const auto flow = static_cast<Flow>(kFirstLocal + locals_++);
+  windows_[flow] = window_packets * packet_bytes();
+  return flow;
+}
+
+std::size_t Plan::window_for(std::size_t bytes) const {
+  return divide_up(bytes, packet_bytes()) + 2;
+}
+
+Plan::LaneWriter Plan::lane(NodeId node, std::size_t rounds) {
+  if (!shows(node)) return {nullptr, 0};
+  program_.lanes.push_back({.rounds = rounds});
+  return {this, program_.lanes.size() - 1};
+}
+
+Plan::LaneWriter& Plan::LaneWriter::add(const Move& move) {
+  const bool has_bytes = move.range.size > 0 && move.range.offset < move.limit;
+  if (plan_ != nullptr && has_bytes) {
+    plan_->program_.lanes[lane_].steps.push_back(plan_->step_of(move));
+  }
+  return *this;
+}
+
+Plan::LaneWriter& Plan::LaneWriter::add(const Stripe& stripe, Move move) {
+  move.range = stripe.range;
+  move.stride = stripe.stride;
+  move.limit = stripe.limit;
+  move.lag = stripe.lag;
+  return add(move);
+}
+
+Step Plan::step_of(const Move& move) {
+  Step step{.range = move.range,
+            .stride = move.stride,
+            .limit = move.limit,
+            .lag = move.lag,
+            .keep = move.keep,
+            .await_delivery = move.await_delivery};
+  for (const Flow flow : move.from) {
+    const bool is_buffer = flow == Flow::input || flow == Flow::output;
+    step.sources.push_back(is_buffer ? static_cast<Source>(flow)
+                                     : static_cast<Source>(end_of(flow, inlets_, program_.inlets)));
+  }
+  for (const Flow flow : move.to) step.sinks.push_back(end_of(flow, outlets_, program_.outlets));
+  return step;
+}
+
+// A flow that no step uses gets no ends, and so costs the engine nothing.
+std::uint32_t Plan::end_of(Flow flow, Ends& known, std::vector<ChannelEnd>& ends) {
+  const auto [entry, is_new] = known.try_emplace(flow, ends.size());
+  if (is_new) {
+    GRIDCAST_ASSERT(windows_.contains(flow));
+    ends.push_back(
+        {.peer = shown_, .tag = static_cast<std::uint32_t>(flow), .window = windows_[flow]});
+  }
+  return entry->second;
+}
+
+Program Plan::finish(std::string_view algorithm, const Routing& routing) && {
+  for (ChannelEnd& inlet : program_.inlets) {
+    if (inlet.tag >= kFirstLocal) continue;
+    inlet.peer = demand_.flows[inlet.tag].from;
+    inlet.route = routing.way(inlet.peer, shown_, inlet.tag).route.reversed();
+  }
+  for (ChannelEnd& outlet : program_.outlets) {
+    if (outlet.tag >= kFirstLocal) continue;
+    outlet.peer = demand_.flows[outlet.tag].to;
+    Way way = routing.way(shown_, outlet.peer, outlet.tag);
+    outlet.route = std::move(way.route);
+    outlet.relayed = way.relayed;
+  }
+  std::erase_if(program_.lanes, [](const Lane& lane) { return lane.steps.empty(); });
+  program_.algorithm = algorithm;
+  program_.borrows_links = routing.borrows_links();
+  return std::move(program_);
+}
+
+}  // namespace gridcast::plan

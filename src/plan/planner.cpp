@@ -1,0 +1,126 @@
+#include "plan/planner.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <limits>
+
+#include "grid/invariant.hpp"
+#include "plan/algorithm.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+constexpr double kFavour = 1.05;
+constexpr std::size_t kDecisionsKept = 4;
+
+struct Bid {
+  const Algorithm* algorithm;
+  std::optional<Cost> cost;
+  Tuning tuning;
+
+  double seconds() const { return cost ? tuning.seconds : std::numeric_limits<double>::infinity(); }
+};
+
+std::string_view asked_for(const Site& site, Collective collective) {
+  const auto asked = site.algorithms.find(collective);
+  return asked == site.algorithms.end() ? std::string_view() : asked->second;
+}
+
+// The winner first, and then the rest from the cheapest.
+std::vector<Bid> collect_bids(const Ground& ground, const Problem& problem) {
+  std::vector<Bid> bids;
+  for (const Algorithm& algorithm : algorithms()) {
+    if (!algorithm.serves(problem.collective)) continue;
+    const std::optional<Cost> cost = algorithm.cost(ground, problem);
+    bids.push_back({&algorithm, cost, cost ? tune(*cost, ground.site(), problem) : Tuning()});
+  }
+  std::ranges::stable_sort(bids, {}, &Bid::seconds);
+  const std::string_view asked = asked_for(ground.site(), problem.collective);
+  const auto winner = std::ranges::min_element(bids, {}, [&](const Bid& bid) {
+    return std::tuple(!bid.cost, bid.algorithm->name != asked, bid.algorithm->only_when_asked,
+                      bid.seconds() / (bid.algorithm->favoured ? kFavour : 1));
+  });
+  GRIDCAST_ASSERT(winner != bids.end() && winner->cost);
+  std::rotate(bids.begin(), winner, winner + 1);
+  return bids;
+}
+
+std::string reason_for(const std::vector<Bid>& bids, std::string_view asked) {
+  const Bid& winner = bids.front();
+  if (winner.algorithm->name == asked) return "it was asked for";
+  const std::string preface = asked.empty() ? "" : fmt::format("{} cannot run here, and ", asked);
+  const auto rival = std::find_if(bids.begin() + 1, bids.end(), [](const Bid& bid) {
+    return bid.cost && !bid.algorithm->only_when_asked;
+  });
+  if (rival == bids.end()) return preface + "nothing else can run here";
+  if (rival->seconds() < winner.seconds()) {
+    return fmt::format("{}it is the favoured design, and {} is predicted to be only {:.1f}% faster",
+                       preface, rival->algorithm->name,
+                       100 * (winner.seconds() / rival->seconds() - 1));
+  }
+  return fmt::format("{}it is predicted to be the fastest, ahead of {}", preface,
+                     rival->algorithm->name);
+}
+
+// What all members' programs for one problem have in common.
+struct Decision {
+  Problem problem;
+  Bid bid;
+  std::optional<Routing> routing;
+};
+
+}  // namespace
+
+struct Planner::State {
+  Ground real;
+  Ground ideal;
+  std::deque<Decision> decisions;  // The latest first.
+
+  const Ground& ground(const Problem& problem) const {
+    return combines(problem.collective) ? ideal : real;
+  }
+
+  Decision& decide(const Problem& problem) {
+    const auto known = std::ranges::find(decisions, problem, &Decision::problem);
+    if (known != decisions.end()) return *known;
+    if (decisions.size() == kDecisionsKept) decisions.pop_back();
+    decisions.push_front({problem, collect_bids(ground(problem), problem).front()});
+    return decisions.front();
+  }
+};
+
+Planner::Planner(Site site) {
+  Ground ideal = Ground::for_reductions(site);
+  state_ = std::make_unique<State>(State{Ground(std::move(site)), std::move(ideal)});
+}
+
+Planner::~Planner() = default;
+
+const Site& Planner::site() const { return state_->real.site(); }
+
+Program Planner::program(const Problem& problem, NodeId member) {
+  GRIDCAST_ASSERT(problem.bytes > 0 && state_->real.is_member(member));
+  Decision& decision = state_->decide(problem);
+  const Bid& bid = decision.bid;
+  Plan plan(state_->ground(problem), problem, bid.tuning.packet_bytes, member);
+  bid.algorithm->write(plan);
+  if (!decision.routing) {
+    const bool borrow = bid.cost && bid.cost->borrows && state_->real.may_borrow();
+    decision.routing.emplace(site().map, plan.demand(), borrow);
+  }
+  return std::move(plan).finish(bid.algorithm->name, *decision.routing);
+}
+
+Choice Planner::explain(const Problem& problem) {
+  const std::vector<Bid> bids = collect_bids(state_->ground(problem), problem);
+  Choice choice{.reason = reason_for(bids, asked_for(site(), problem.collective))};
+  for (const Bid& bid : bids) {
+    choice.candidates.push_back(
+        {bid.algorithm->name, bid.algorithm->summary, bid.cost, bid.tuning});
+  }
+  return choice;
+}
+
+}  // namespace gridcast::plan

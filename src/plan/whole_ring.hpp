@@ -1,0 +1,27 @@
+// One ring through all the members.
+#pragma once
+
+#include "plan/lattice.hpp"
+#include "plan/walk.hpp"
+
+namespace gridcast::plan {
+
+// The walk from `start`, as a tree with no branches.
+struct Chain {
+  Chain(const Ground& ground, NodeId start);
+
+  Edges edges;
+  std::size_t hops = 0;
+  bool joins_neighbours = true;
+};
+
+// The chain from the first member, closed. It is a lattice of one row.
+struct WholeRing {
+  explicit WholeRing(const Ground& ground);
+
+  Lattice lattice;
+  std::size_t hops = 0;
+  bool joins_neighbours = true;
+};
+
+}  // namespace gridcast::plan
