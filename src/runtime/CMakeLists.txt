@@ -1,3 +1,20 @@
 find_library(SODIUM_ARCHIVE libsodium.a REQUIRED)
 gridcast_layer(runtime USES gridcast_observe fmt::fmt-header-only Threads::Threads ${SODIUM_ARCHIVE})
 target_include_directories(gridcast_runtime PUBLIC ${PROJECT_SOURCE_DIR}/src)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set_source_files_properties(checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
+endif()
+if(NOT TARGET gridcast_client)
+  return()
+endif()
+target_link_libraries(gridcast_runtime PUBLIC gridcast_client)
+
+# What users link. It exports include/gridcast and nothing else.
+add_library(gridcast SHARED $<TARGET_OBJECTS:gridcast_runtime> $<TARGET_OBJECTS:gridcast_client>)
+target_include_directories(gridcast PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+target_link_libraries(gridcast PRIVATE gridcast_runtime)
+target_link_options(gridcast PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
+                                     LINKER:-z,nodelete)
+set_target_properties(gridcast PROPERTIES VERSION ${PROJECT_VERSION}
+                      SOVERSION ${PROJECT_VERSION_MAJOR}
+                      LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "runtime/poller.hpp"
+
 namespace gridcast::runtime {
 namespace {
 
@@ -13,10 +15,8 @@ constexpr std::size_t kLongTape = 16384;
 // How long a rank's bad news may be held back for the disk.
 constexpr Duration kDiskPatience = 50ms;
 
-Time now() { return std::chrono::steady_clock::now(); }
-
 observe::Recording blank_recording(const Settings& settings) {
-  const Time began = now();
+  const Time began = clock_now();
   const auto calendar = std::chrono::system_clock::now().time_since_epoch();
   return {.shape = settings.shape,
           .node = settings.node(),
@@ -27,22 +27,19 @@ observe::Recording blank_recording(const Settings& settings) {
 
 }  // namespace
 
-FlightRecorder::FlightRecorder(const Settings& settings)
+FlightRecorder::FlightRecorder(const Settings& settings, StateFolder& folder)
     : log_(settings),
+      folder_(folder),
       emulated_(settings.emulate),
       save_at_end_(settings.trace),
-      tape_(blank_recording(settings), settings.trace ? kLongTape : kShortTape) {
-  if (!settings.state.empty()) {
-    folder_ = settings.state / fmt::format("node-{}", index(settings.node()));
-  }
-}
+      tape_(blank_recording(settings), settings.trace ? kLongTape : kShortTape) {}
 
 FlightRecorder::~FlightRecorder() {
   if (save_at_end_) save({});
 }
 
 void FlightRecorder::observe(const membership::Event& event) {
-  tape_.observe(event, now());
+  tape_.observe(event, clock_now());
   log_event(event);
   leaving_ |= event.point == Point::leaving;
   const bool new_map = event.point == Point::installed && event.epoch > Epoch{1};
@@ -52,12 +49,13 @@ void FlightRecorder::observe(const membership::Event& event) {
 }
 
 void FlightRecorder::command(engine::Slot slot, const engine::Command& command) {
-  if (const auto* issue = std::get_if<engine::Issue>(&command)) tape_.issued(slot, *issue, now());
+  if (const auto* issue = std::get_if<engine::Issue>(&command))
+    tape_.issued(slot, *issue, clock_now());
 }
 
 void FlightRecorder::notice(engine::Slot slot, const engine::Notice& notice) {
   if (const auto* finished = std::get_if<engine::Finished>(&notice)) {
-    tape_.finished(slot, *finished, now());
+    tape_.finished(slot, *finished, clock_now());
     if (finished->error != Error::none) save(kDiskPatience);
   } else if (const auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     for (const engine::Opened& communicator : admitted->communicators) tape_.opened(communicator);
@@ -69,7 +67,7 @@ void FlightRecorder::notice(engine::Slot slot, const engine::Notice& notice) {
 
 void FlightRecorder::transmit(Direction direction, const fabric::Packet& packet) {
   if (packet.kind < fabric::Kind::data) return;
-  const Time begin = emulated_ ? packet.head : now();
+  const Time begin = emulated_ ? packet.head : clock_now();
   tape_.transmitted(direction, begin, emulated_ ? packet.tail : begin, packet.payload.size);
 }
 
@@ -95,33 +93,13 @@ void FlightRecorder::log_event(const membership::Event& event) {
 }
 
 void FlightRecorder::save(Duration patience) {
-  if (folder_.empty()) return;
+  if (!folder_.kept()) return;
   save_at_end_ = true;
-  observe::Recording recording = tape_.recording(now());
-  std::unique_lock lock(mutex_);
-  unsaved_ = std::move(recording);
-  if (!writer_.joinable()) {
-    writer_ = std::jthread([this](const std::stop_token& stop) { write_until_stopped(stop); });
-  }
-  changed_.notify_all();
-  if (patience > 0s) changed_.wait_for(lock, patience, [&] { return !unsaved_ && !writing_; });
-}
-
-void FlightRecorder::write_until_stopped(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [&] { return unsaved_.has_value(); })) {
-    const observe::Recording recording = std::exchange(unsaved_, std::nullopt).value();
-    writing_ = true;
-    lock.unlock();
-    try {
-      observe::save(recording, folder_);
-    } catch (const std::runtime_error& error) {
-      log_.warning(fmt::format("the flight recording is lost: {}", error.what()));
-    }
-    lock.lock();
-    writing_ = false;
-    changed_.notify_all();
-  }
+  folder_.write("the flight recording",
+                [recording = tape_.recording(clock_now())](const std::filesystem::path& folder) {
+                  observe::save(recording, folder);
+                });
+  if (patience > 0s) folder_.wait(patience);
 }
 
 }  // namespace gridcast::runtime

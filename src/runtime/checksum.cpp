@@ -1,0 +1,20 @@
+#include "runtime/checksum.hpp"
+
+#include <xxhash.h>
+
+namespace gridcast::runtime {
+
+#ifdef __x86_64__
+std::uint64_t checksum_avx2(const void* bytes, std::size_t size);
+#endif
+
+std::uint64_t checksum(std::span<const std::byte> bytes) {
+#ifdef __x86_64__
+  if (bytes.size() > XXH3_MIDSIZE_MAX && __builtin_cpu_supports("avx2")) {
+    return checksum_avx2(bytes.data(), bytes.size());
+  }
+#endif
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+}  // namespace gridcast::runtime

@@ -1,0 +1,50 @@
+// A line to one neighbour that has proved itself. It carries packets in order until it breaks.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "fabric/packet.hpp"
+#include "runtime/poller.hpp"
+
+namespace gridcast::runtime {
+
+// The files through which one direction of a link crosses shared memory. The receiver makes them.
+struct InletFiles {
+  Descriptor memory;
+  Descriptor alarm;
+  Descriptor bell;
+
+  static InletFiles make();
+};
+
+// What a handshake leaves, for the progress thread to make a Connection of.
+struct Line {
+  Descriptor socket;
+  bool same_clock = false;
+  InletFiles own;  // These two are empty for TCP.
+  InletFiles neighbours;
+};
+
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // Never blocks. With `corrupt`, a bit is flipped on the way.
+  virtual void send(const fabric::Packet& packet, Time needed_by, bool corrupt) = 0;
+  // Adds what has come. False once the line is closed, or has carried something unsound.
+  virtual bool receive(std::vector<fabric::Packet>& packets) = 0;
+  // Passes on what send() has held back, before the thread sleeps `until`. Returns when the thread
+  // must wake, which may be sooner.
+  virtual Time settle(Time until) = 0;
+  // Tells the neighbour that no more will come, if all has been sent. It then closes its end.
+  virtual void finish() = 0;
+};
+
+// A line that holds back more than this is broken, whatever the credits say.
+inline constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 30;
+
+std::unique_ptr<Connection> make_tcp_connection(Line line, Poller& poller);
+std::unique_ptr<Connection> make_memory_connection(Line line, Poller& poller);
+
+}  // namespace gridcast::runtime

@@ -1,0 +1,172 @@
+#include "runtime/driver.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <cstring>
+
+namespace gridcast::runtime {
+namespace {
+
+engine::NodeConfig config_of(const Settings& settings) {
+  engine::NodeConfig config{.first_map = settings.first_map(),
+                            .node = settings.node(),
+                            .ranks_per_node = settings.ranks_per_node,
+                            .emulated = settings.emulate,
+                            .speed = settings.speed,
+                            .timeouts = settings.timeouts,
+                            .algorithms = settings.algorithms};
+  std::memcpy(&config.nonce, random_digest().data(), sizeof(config.nonce));
+  return config;
+}
+
+std::string map_text(const Settings& settings, const engine::Status& status) {
+  return fmt::format("# The last map that {} held.\nepoch = {}\ndead = \"{}\"\ncut = \"{}\"\n",
+                     settings.shape.describe(status.node), static_cast<std::uint32_t>(status.epoch),
+                     nodes_text(status.dead), links_text(status.cuts));
+}
+
+}  // namespace
+
+Driver::Driver(Job& job, Poller& poller, Inbox& inbox)
+    : settings_(job.settings),
+      poller_(poller),
+      inbox_(inbox),
+      log_(settings_),
+      folder_(settings_),
+      recorder_(settings_, folder_),
+      ranks_(settings_, poller),
+      switchboard_(job, poller, *this),
+      links_(settings_, poller, switchboard_) {}
+
+void Driver::run() {
+  if (!gather_ranks()) return;
+  engine::Node& node = node_.emplace(config_of(settings_), static_cast<Host&>(*this), clock_now());
+  switchboard_.open_lines();
+  for (Time until; !stopping_ && !node.finished();) {
+    poller_.wait(ranks_.has_orders() ? Time() : until);
+    poller_.run_tasks();
+    if (stopping_) break;
+    for (auto& [slot, order] : ranks_.take_orders()) command(slot, std::move(order));
+    links_.deliver(node);
+    until = links_.settle(node.advance(clock_now()));
+    if (std::exchange(map_unsaved_, false)) {
+      folder_.write_text("map.toml", map_text(settings_, node.status()));
+    }
+  }
+  ranks_.dismiss();
+  links_.hang_up();
+}
+
+bool Driver::gather_ranks() {
+  const Time latest = clock_now() + settings_.timeouts.start;
+  while (!stopping_ && !ranks_.missing().empty()) {
+    if (clock_now() >= latest) {
+      refuse(fmt::format("{} waited in vain for its rank {}",
+                         settings_.shape.describe(settings_.node()),
+                         fmt::join(ranks_.missing(), " and rank ")));
+      break;
+    }
+    poller_.wait(latest);
+    poller_.run_tasks();
+    ranks_.take_orders();
+  }
+  return !stopping_;
+}
+
+void Driver::command(engine::Slot slot, engine::Command command) {
+  recorder_.command(slot, command);
+  if (node_) node_->command(slot, std::move(command));
+}
+
+void Driver::refuse(const std::string& why) {
+  if (std::exchange(stopping_, true)) return;
+  for (engine::Slot slot = 0; slot < settings_.ranks_per_node; ++slot) {
+    notify(slot, engine::Refused{why});
+  }
+}
+
+std::string Driver::troubles() const {
+  std::string text;
+  for (const auto& [side, why] : troubles_) text += fmt::format("; to the {}, {}", name(side), why);
+  return text;
+}
+
+void Driver::transmit(Direction direction, fabric::Packet packet, Time needed_by) {
+  recorder_.transmit(direction, packet);
+  links_.send(direction, packet, needed_by);
+}
+
+void Driver::observe(const membership::Event& event) {
+  if (event.point == membership::Point::installed) map_unsaved_ = folder_.kept();
+  recorder_.observe(event);
+  strike(event.point);
+}
+
+void Driver::strike(membership::Point point) {
+  const std::optional<Strike>& strike = settings_.strike;
+  if (strike && strike->point == point && ++strike_passes_ == strike->count) {
+    std::raise(strike->signal);
+  }
+}
+
+void Driver::notify(engine::Slot slot, engine::Notice notice) {
+  if (auto* const refused = std::get_if<engine::Refused>(&notice)) refused->reason += troubles();
+  admitted_ = admitted_ || std::holds_alternative<engine::Admitted>(notice);
+  recorder_.notice(slot, notice);
+  if (slot == 0) return inbox_.put(std::move(notice));
+  ranks_.notify(slot, notice);
+}
+
+void Driver::line_opened(Direction side, LineNumber number, Line line) {
+  log_.debug(
+      fmt::format("a line to the {} over {}", name(side), line.own.memory ? "memory" : "TCP"));
+  troubles_.erase(side);
+  if (node_) links_.open(*node_, side, number, std::move(line));
+}
+
+void Driver::neighbour_gone(Direction side) {
+  log_.debug(fmt::format("the process to the {} is gone", name(side)));
+  links_.neighbour_gone(side);
+}
+
+// A running node only complains: it is the newcomer that is wrong.
+void Driver::line_trouble(Direction side, std::string why, bool hopeless) {
+  if (hopeless && !admitted_) {
+    troubles_.clear();
+    return refuse(why);
+  }
+  if (troubles_[side] == why) return;
+  const std::string text = fmt::format("no line to the {}: {}", name(side), why);
+  hopeless ? log_.warning(text) : log_.debug(text);
+  troubles_[side] = std::move(why);
+}
+
+void Driver::rank_attached(engine::Slot slot, pid_t process, Descriptor socket) {
+  ranks_.attach(slot, process, std::move(socket));
+}
+
+void Driver::rank_refused(std::string why) { node_ ? log_.warning(why) : refuse(why); }
+
+AdminReply Driver::serve(const AdminRequest& request) {
+  const auto* const cut = std::get_if<SilentCut>(&request);
+  if (cut != nullptr && !links_.apply(*cut)) return {.problem = "it has no such link"};
+  if (!node_) {
+    return {.problem =
+                fmt::format("it waits for rank {}", fmt::join(ranks_.missing(), " and rank "))};
+  }
+  if (const auto* const slow = std::get_if<SlowLink>(&request)) {
+    const bool share = slow->percent_of_bandwidth > 0 && slow->percent_of_bandwidth <= 100;
+    if (!share || slow->direction > Direction::north || !settings_.emulate) {
+      return {.problem = "only an emulated link can be slowed, to between 1 and 100 percent"};
+    }
+    node_->set_link_share(slow->direction, slow->percent_of_bandwidth / 100.0);
+  }
+  if (const auto* const corrupt = std::get_if<CorruptPacket>(&request)) {
+    if (corrupt->direction > Direction::north) return {.problem = "it has no such link"};
+    links_.corrupt_next(corrupt->direction);
+  }
+  return {.status = node_->status()};
+}
+
+}  // namespace gridcast::runtime

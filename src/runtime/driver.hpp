@@ -1,0 +1,57 @@
+// Runs one node on real sockets and a real clock. Only the progress thread touches the node.
+#pragma once
+
+#include "runtime/flight_recorder.hpp"
+#include "runtime/further_ranks.hpp"
+#include "runtime/inbox.hpp"
+#include "runtime/links.hpp"
+
+namespace gridcast::runtime {
+
+class Driver final : private engine::Host, private Switchboard::Listener {
+ public:
+  // The first rank's notices go to `inbox`.
+  Driver(Job& job, Poller& poller, Inbox& inbox);
+
+  // The progress thread's whole life.
+  void run();
+  // These are for tasks posted to the poller.
+  void command(engine::Slot slot, engine::Command command);
+  void stop() { stopping_ = true; }
+
+ private:
+  bool gather_ranks();
+  void refuse(const std::string& why);
+  std::string troubles() const;
+  void strike(membership::Point point);
+
+  void transmit(Direction direction, fabric::Packet packet, Time needed_by) override;
+  void observe(const membership::Event& event) override;
+  void notify(engine::Slot slot, engine::Notice notice) override;
+  engine::Memory& memory() override { return ranks_; }
+
+  void line_opened(Direction side, LineNumber number, Line line) override;
+  void neighbour_gone(Direction side) override;
+  void line_trouble(Direction side, std::string why, bool hopeless) override;
+  void rank_attached(engine::Slot slot, pid_t process, Descriptor socket) override;
+  void rank_refused(std::string why) override;
+  AdminReply serve(const AdminRequest& request) override;
+
+  const Settings& settings_;
+  Poller& poller_;
+  Inbox& inbox_;
+  Log log_;
+  StateFolder folder_;
+  FlightRecorder recorder_;
+  FurtherRanks ranks_;
+  Switchboard switchboard_;
+  Links links_;
+  std::optional<engine::Node> node_;
+  std::map<Direction, std::string> troubles_;
+  std::size_t strike_passes_ = 0;
+  bool admitted_ = false;
+  bool map_unsaved_ = false;
+  bool stopping_ = false;
+};
+
+}  // namespace gridcast::runtime

@@ -1,0 +1,113 @@
+// Finding the key and the neighbours through another launcher's channel, in two rounds. The first
+// tells whether the job leaves this machine, so that one that does not listens on loopback alone.
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <bit>
+#include <sstream>
+
+#include "runtime/job.hpp"
+#include "runtime/machine.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+using Exchange = decltype(JoinOptions::exchange);
+using Address = std::uint32_t;
+
+// Where one node listens. Cards are plain text, since a channel may be made for C strings.
+struct Card {
+  std::uint64_t machine = 0;
+  HostPort listening;
+  std::vector<Address> addresses;
+
+  std::string text() const {
+    return fmt::format("{} {} {} {}", machine, listening.host, listening.port,
+                       fmt::join(addresses, " "));
+  }
+  static Card parse(const std::string& text) {
+    Card card;
+    std::istringstream in(text);
+    in >> card.machine >> card.listening.host >> card.listening.port;
+    for (Address address = 0; in >> address;) card.addresses.push_back(address);
+    return card;
+  }
+};
+
+std::vector<std::string> trade(const Settings& settings, const Exchange& exchange,
+                               const std::string& mine) {
+  std::vector<std::string> all = exchange(mine);
+  if (all.size() != settings.ranks()) {
+    throw std::invalid_argument(fmt::format(
+        "the job has {} ranks, but a {} with {} a node needs {}; set `grid` to fit", all.size(),
+        settings.shape.describe(), settings.ranks_per_node, settings.ranks()));
+  }
+  if (all[settings.rank] != mine) {
+    throw std::invalid_argument(
+        fmt::format("this process is not rank {} of the exchange; set `rank`", settings.rank));
+  }
+  return all;
+}
+
+bool accepts(Address address, std::uint16_t port) {
+  const Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const timeval patience{.tv_sec = 2};
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof(patience));
+  const sockaddr_in place{AF_INET, htons(port), {htonl(address)}};
+  return ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&place), sizeof(place)) == 0;
+}
+
+// Tries a neighbour's addresses, those most like one of this machine's own first.
+HostPort find_way(const Card& own, Card other) {
+  if (other.listening.host != "0.0.0.0") return other.listening;
+  // An address that both have, such as a container bridge's, leads back here.
+  std::erase_if(other.addresses,
+                [&](Address address) { return std::ranges::count(own.addresses, address) > 0; });
+  if (other.machine == own.machine || other.addresses.empty()) {
+    return {"127.0.0.1", other.listening.port};
+  }
+  std::ranges::stable_sort(other.addresses, std::greater(), [&](Address address) {
+    int shared_bits = 0;
+    for (const Address mine : own.addresses) {
+      shared_bits = std::max(shared_bits, std::countl_zero(mine ^ address));
+    }
+    return shared_bits;
+  });
+  const Address way =
+      *std::find_if(other.addresses.begin(), other.addresses.end() - 1,
+                    [&](Address one) { return accepts(one, other.listening.port); });
+  return {fmt::format("{}.{}.{}.{}", way >> 24, way >> 16 & 255, way >> 8 & 255, way & 255),
+          other.listening.port};
+}
+
+}  // namespace
+
+Job Job::from_exchange(const Settings& settings, const Exchange& exchange) {
+  Card own{.machine = machine_identity(), .addresses = interface_addresses()};
+  const std::string machine = fmt::format("{} ", own.machine);
+  const std::string secret =
+      settings.rank == 0 ? fmt::format("{:02x}", fmt::join(random_digest(), "")) : "";
+  const std::vector<std::string> greetings = trade(settings, exchange, machine + secret);
+  const bool one_machine = std::ranges::all_of(
+      greetings, [&](const std::string& greeting) { return greeting.starts_with(machine); });
+  Job job{.settings = settings, .key = Key(std::as_bytes(std::span(greetings.front())))};
+
+  own.listening.host = one_machine ? "127.0.0.1" : "0.0.0.0";
+  if (!settings.listen.empty()) own.listening.host = settings.listen;
+  job.open_local_socket();
+  if (settings.slot() == 0) job.listeners.push_back(listen_on(own.listening));
+
+  const std::vector<std::string> cards = trade(settings, exchange, own.text());
+  const Map map = settings.first_map();
+  for (const Direction side : kDirections) {
+    const std::optional<NodeId> neighbour = map.across(settings.node(), side);
+    if (!neighbour || settings.slot() != 0) continue;
+    job.neighbours[side] =
+        find_way(own, Card::parse(cards[index(*neighbour) * settings.ranks_per_node]));
+  }
+  return job;
+}
+
+}  // namespace gridcast::runtime

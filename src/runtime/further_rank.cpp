@@ -1,0 +1,100 @@
+#include <fmt/format.h>
+#include <sys/prctl.h>
+
+#include <asio/co_spawn.hpp>
+#include <asio/use_future.hpp>
+
+#include "runtime/endpoints.hpp"
+#include "runtime/handshake.hpp"
+#include "runtime/inbox.hpp"
+#include "runtime/library_thread.hpp"
+#include "runtime/poller.hpp"
+#include "runtime/rank_line.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+Task<Descriptor> call_node(const Job& job) {
+  const Settings& settings = job.settings;
+  std::byte probe{};
+  const Greeting greeting =
+      RankCall{job.terms(), settings.rank, reinterpret_cast<engine::Address>(&probe)};
+  const Time latest = clock_now() + settings.timeouts.start;
+  for (Duration pause = 1ms; clock_now() < latest; pause = std::min<Duration>(2 * pause, 100ms)) {
+    try {
+      Socket socket = co_await connect_locally(job.local_name(settings.node()));
+      const Deadline deadline(socket, latest - clock_now());
+      // Lets the node reach this rank's buffers under Yama, and fails harmlessly without it.
+      ::prctl(PR_SET_PTRACER, local_peer(socket));
+      const auto welcome =
+          Handshake::understand<Welcome>(co_await greet(socket, job.key, greeting));
+      if (!welcome.ready) throw std::runtime_error(welcome.refusal);
+      co_return Descriptor(socket.release());
+    } catch (const std::system_error&) {
+      // The first rank has not started yet.
+    }
+    co_await pause_for(pause);
+  }
+  throw std::runtime_error(fmt::format(
+      "rank {} waited in vain for rank {}, which must run on the same machine with the same key",
+      settings.rank, settings.rank - settings.slot()));
+}
+
+class FurtherRank final : public client::Endpoint {
+ public:
+  FurtherRank(Settings settings, Descriptor socket)
+      : settings_(std::move(settings)),
+        line_(std::move(socket)),
+        thread_(start_library_thread("gridcast-rank", [this] { listen(); })) {}
+
+  ~FurtherRank() override {
+    closing_ = true;
+    ::shutdown(line_.socket().get(), SHUT_RDWR);
+    thread_.join();
+  }
+
+  void post(engine::Command command) override { send(std::move(command)); }
+  std::optional<engine::Notice> receive(bool wait) override { return inbox_.take(wait); }
+
+ private:
+  void send(const ToNode& message) {
+    const std::lock_guard lock(sending_);
+    line_.send(message);
+  }
+
+  void listen() {
+    while (std::optional<ToRank> message = line_.receive<ToRank>()) {
+      if (auto* const request = std::get_if<PleaseCombine>(&*message)) {
+        const Combine& combine = *reinterpret_cast<const Combine*>(request->combine);
+        combine(request->left.data(), request->right.data(), request->count);
+        send(std::move(request->left));
+        continue;
+      }
+      auto& notice = std::get<engine::Notice>(*message);
+      const bool last = is_last(notice);
+      inbox_.put(std::move(notice));
+      if (last) return;
+    }
+    if (!closing_) die_with_node(settings_, "its node's first rank has ended");
+  }
+
+  Settings settings_;
+  RankLine line_;
+  Inbox inbox_;
+  std::mutex sending_;
+  std::atomic<bool> closing_ = false;
+  std::thread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<client::Endpoint> attach_to_node(Job job) {
+  asio::io_context context(1);
+  std::future<Descriptor> socket = asio::co_spawn(context, call_node(job), asio::use_future);
+  context.run();
+  return std::make_unique<FurtherRank>(std::move(job.settings), socket.get());
+}
+
+}  // namespace gridcast::runtime

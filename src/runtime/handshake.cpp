@@ -1,0 +1,150 @@
+#include "runtime/handshake.hpp"
+
+#include <asio/ip/tcp.hpp>
+#include <asio/local/stream_protocol.hpp>
+#include <asio/read.hpp>
+#include <asio/redirect_error.hpp>
+#include <asio/this_coro.hpp>
+#include <asio/use_awaitable.hpp>
+#include <asio/write.hpp>
+
+namespace gridcast::runtime {
+namespace {
+
+using asio::use_awaitable;
+using fabric::Bytes;
+
+struct Opening {
+  std::array<char, 8> protocol = {'g', 'r', 'i', 'd', 'c', 's', 't', '1'};
+  Digest nonce{};
+};
+
+struct Seal {
+  std::uint32_t size = 0;
+  Digest signature{};
+};
+
+template <class T>
+asio::mutable_buffer buffer_of(T& plain) {
+  return {&plain, sizeof(plain)};
+}
+
+Task<std::error_code> try_connect(Socket& socket, Protocol::endpoint place, Duration patience) {
+  socket = Socket(socket.get_executor(), place.protocol());
+  ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+  const Deadline deadline(socket, patience);
+  std::error_code error;
+  co_await socket.async_connect(place, asio::redirect_error(use_awaitable, error));
+  co_return deadline.passed() ? make_error_code(asio::error::timed_out) : error;
+}
+
+Task<std::vector<asio::ip::tcp::endpoint>> resolve(const HostPort& address) {
+  std::vector<asio::ip::tcp::endpoint> places;
+  std::error_code is_name;
+  const asio::ip::address numeric = asio::ip::make_address(address.host, is_name);
+  if (!is_name) {
+    places.emplace_back(numeric, address.port);
+    co_return places;
+  }
+  asio::ip::tcp::resolver resolver(co_await asio::this_coro::executor);
+  const std::string port = std::to_string(address.port);
+  const auto found = co_await resolver.async_resolve(
+      address.host, port, asio::ip::resolver_base::numeric_service, use_awaitable);
+  places.assign(found.begin(), found.end());
+  co_return places;
+}
+
+}  // namespace
+
+Task<> Handshake::trade_nonces() {
+  Opening mine{.nonce = random_digest()};
+  Opening theirs;
+  co_await asio::async_write(socket_, buffer_of(mine), use_awaitable);
+  co_await asio::async_read(socket_, buffer_of(theirs), use_awaitable);
+  if (theirs.protocol != mine.protocol) throw Stranger("it is not this version of Gridcast");
+  nonces_ = {mine.nonce, theirs.nonce};
+  if (role_ == Role::callee) std::swap(nonces_[0], nonces_[1]);
+}
+
+Bytes Handshake::transcript(Role signer, std::span<const std::byte> message) const {
+  const auto nonces = std::as_bytes(std::span(nonces_));
+  Bytes bytes(nonces.begin(), nonces.end());
+  bytes.push_back(static_cast<std::byte>(signer));
+  bytes.insert(bytes.end(), message.begin(), message.end());
+  return bytes;
+}
+
+Task<> Handshake::send(Bytes message) {
+  Seal seal{static_cast<std::uint32_t>(message.size()), key_.sign(transcript(role_, message))};
+  const std::array<asio::const_buffer, 2> parts = {buffer_of(seal), asio::buffer(message)};
+  co_await asio::async_write(socket_, parts, use_awaitable);
+}
+
+Task<Bytes> Handshake::receive() {
+  constexpr std::size_t kLongestGreeting = 4096;
+  constexpr std::size_t kLongestAnswer = 64 << 20;
+  const bool callee = role_ == Role::callee;
+  Seal seal;
+  co_await asio::async_read(socket_, buffer_of(seal), use_awaitable);
+  if (seal.size > (callee ? kLongestGreeting : kLongestAnswer)) throw Stranger("it sent garbage");
+  Bytes message(seal.size);
+  co_await asio::async_read(socket_, asio::buffer(message), use_awaitable);
+  const Bytes expected = transcript(callee ? Role::caller : Role::callee, message);
+  if (key_.signed_it(expected, std::as_bytes(std::span(seal.signature)))) co_return message;
+  if (callee) {
+    // A blank seal tells the caller that the keys differ, and gives it nothing to test guesses on.
+    seal = Seal();
+    co_await asio::async_write(socket_, buffer_of(seal), use_awaitable);
+  }
+  throw Stranger("it holds another key");
+}
+
+Task<Bytes> greet(Socket& socket, const Key& key, const Greeting& greeting) {
+  Handshake handshake(socket, key, Handshake::Role::caller);
+  co_await handshake.trade_nonces();
+  co_await handshake.send(fabric::encode(greeting));
+  co_return co_await handshake.receive();
+}
+
+Deadline::Deadline(Socket& socket, Duration patience)
+    : socket_(std::make_shared<Socket*>(&socket)), timer_(socket.get_executor(), patience) {
+  timer_.async_wait([watched = socket_](std::error_code error) {
+    if (!error && *watched != nullptr) std::exchange(*watched, nullptr)->close(error);
+  });
+}
+
+Task<Socket> connect_to(HostPort address, Duration patience) {
+  Socket socket(co_await asio::this_coro::executor);
+  std::error_code worst = asio::error::connection_refused;
+  const std::vector<asio::ip::tcp::endpoint> places = co_await resolve(address);
+  for (const asio::ip::tcp::endpoint& place : places) {
+    const std::error_code error = co_await try_connect(socket, place, patience);
+    if (!error) co_return socket;
+    if (error != asio::error::connection_refused) worst = error;
+  }
+  throw std::system_error(worst);
+}
+
+Task<Socket> connect_locally(std::string name) {
+  Socket socket(co_await asio::this_coro::executor);
+  const asio::local::stream_protocol::endpoint place(name);
+  const std::error_code error = co_await try_connect(socket, place, std::chrono::seconds(1));
+  if (error) throw std::system_error(error);
+  co_return socket;
+}
+
+pid_t local_peer(Socket& socket) {
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  checked(::getsockopt(socket.native_handle(), SOL_SOCKET, SO_PEERCRED, &peer, &size),
+          "getsockopt");
+  if (peer.uid != ::geteuid()) throw Stranger("it belongs to another user");
+  return peer.pid;
+}
+
+Task<> pause_for(Duration time) {
+  asio::steady_timer timer(co_await asio::this_coro::executor, time);
+  co_await timer.async_wait(use_awaitable);
+}
+
+}  // namespace gridcast::runtime

@@ -1,0 +1,115 @@
+// How every connection begins. Both ends send a fresh nonce. The caller sends one message and the
+// callee one answer, each signed with the job's key together with both nonces and the signer's
+// role, so that none can be replayed or reflected. Nothing is decoded before its signature is good.
+#pragma once
+
+// Asio 1.22 uses std::exchange without including it.
+#include <utility>
+// clang-format off
+#include <asio/awaitable.hpp>
+// clang-format on
+#include <asio/generic/stream_protocol.hpp>
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
+#include <stdexcept>
+
+#include "runtime/admin.hpp"
+#include "runtime/job.hpp"
+
+namespace gridcast::runtime {
+
+template <class T = void>
+using Task = asio::awaitable<T>;
+using Protocol = asio::generic::stream_protocol;
+using Socket = Protocol::socket;
+
+struct NeighbourCall {
+  Terms terms;
+  NodeId from{};
+  NodeId to{};
+  Direction direction{};  // Of `to`, as `from` sees it.
+  std::uint64_t machine = 0;
+  auto fields() { return std::tie(terms, from, to, direction, machine); }
+};
+
+struct RankCall {
+  Terms terms;
+  Rank rank = 0;
+  engine::Address probe = 0;  // Of a byte that the node may read and write back.
+  auto fields() { return std::tie(terms, rank, probe); }
+};
+
+struct AdminCall {
+  NodeId to{};
+  AdminRequest request;
+  auto fields() { return std::tie(to, request); }
+};
+
+using Greeting = std::variant<NeighbourCall, RankCall, AdminCall>;
+
+// The answer to a neighbour or a rank. An AdminCall gets an AdminReply.
+struct Welcome {
+  bool ready = false;   // Otherwise, call again.
+  std::string refusal;  // If calling again cannot help.
+  bool same_clock = false;
+  auto fields() { return std::tie(ready, refusal, same_clock); }
+};
+
+// The other end does not hold the key, or speaks something else.
+struct Stranger : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Each step throws Stranger or std::system_error.
+class Handshake {
+ public:
+  enum class Role : std::uint8_t { caller, callee };
+
+  Handshake(Socket& socket, const Key& key, Role role) : socket_(socket), key_(key), role_(role) {}
+
+  Task<> trade_nonces();
+  Task<> send(fabric::Bytes message);
+  Task<fabric::Bytes> receive();
+
+  template <class T>
+  static T understand(const fabric::Bytes& message) {
+    std::optional<T> decoded = fabric::decode<T>(message);
+    if (!decoded) throw Stranger("it runs another version of Gridcast");
+    return std::move(*decoded);
+  }
+
+ private:
+  fabric::Bytes transcript(Role signer, std::span<const std::byte> message) const;
+
+  Socket& socket_;
+  const Key& key_;
+  Role role_;
+  std::array<Digest, 2> nonces_{};  // By Role.
+};
+
+// The caller's whole part.
+Task<fabric::Bytes> greet(Socket& socket, const Key& key, const Greeting& greeting);
+
+// Closes a socket that takes too long, which fails whatever waits on it.
+class Deadline {
+ public:
+  Deadline(Socket& socket, Duration patience);
+  ~Deadline() { *socket_ = nullptr; }
+
+  bool passed() const { return *socket_ == nullptr; }
+
+ private:
+  std::shared_ptr<Socket*> socket_;
+  asio::steady_timer timer_;
+};
+
+// These throw std::system_error, with connection_refused only if every address refused.
+Task<Socket> connect_to(HostPort address, Duration patience);
+Task<Socket> connect_locally(std::string name);
+
+// The process at the other end of a unix socket. Throws Stranger if it is another user's.
+pid_t local_peer(Socket& socket);
+
+Task<> pause_for(Duration time);
+
+}  // namespace gridcast::runtime

@@ -1,0 +1,22 @@
+#include "runtime/inbox.hpp"
+
+namespace gridcast::runtime {
+
+void Inbox::put(engine::Notice notice) {
+  {
+    const std::lock_guard lock(mutex_);
+    notices_.push_back(std::move(notice));
+  }
+  filled_.notify_one();
+}
+
+std::optional<engine::Notice> Inbox::take(bool wait) {
+  std::unique_lock lock(mutex_);
+  if (wait) filled_.wait(lock, [this] { return !notices_.empty(); });
+  if (notices_.empty()) return std::nullopt;
+  engine::Notice notice = std::move(notices_.front());
+  notices_.pop_front();
+  return notice;
+}
+
+}  // namespace gridcast::runtime

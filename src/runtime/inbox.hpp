@@ -1,0 +1,23 @@
+// Notices on their way from a library thread to the program's own.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+
+#include "engine/commands.hpp"
+
+namespace gridcast::runtime {
+
+class Inbox {
+ public:
+  void put(engine::Notice notice);
+  std::optional<engine::Notice> take(bool wait);
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable filled_;
+  std::deque<engine::Notice> notices_;
+};
+
+}  // namespace gridcast::runtime

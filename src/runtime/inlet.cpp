@@ -1,0 +1,155 @@
+#include "runtime/inlet.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+
+namespace gridcast::runtime {
+
+using fabric::Packet;
+using fabric::Payload;
+
+namespace {
+
+constexpr std::size_t kCacheLine = 64;
+constexpr std::size_t kSlots = 64;
+// Only bodies in the arena's first part are lent, and only with half of the leases. So however long
+// the node keeps them, the sender finds room for any frame once the receiver has looked.
+constexpr std::size_t kLendableBytes = 8 << 20;
+constexpr long kMostLoans = 32;
+constexpr std::size_t kArenaBytes = kLendableBytes + kMaxBodyBytes;
+
+struct alignas(kCacheLine) Slot {
+  FrameHeader header;
+  std::uint32_t offset;
+  std::uint32_t lease;
+  std::array<std::byte, 96> short_body;
+};
+
+}  // namespace
+
+// Starts as zeros. Only the pages that are used take memory.
+struct Inlet {
+  alignas(kCacheLine) std::atomic<std::uint64_t> written;
+  alignas(kCacheLine) std::atomic<std::uint64_t> read;
+  std::atomic<std::uint64_t> returned_leases;
+  std::atomic<Time> reader_wakes;
+  std::array<Slot, kSlots> slots;
+  std::array<std::byte, kArenaBytes> arena;
+};
+
+namespace {
+
+std::shared_ptr<Inlet> map_inlet(const Descriptor& memory) {
+  void* const address =
+      ::mmap(nullptr, sizeof(Inlet), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
+  checked(address == MAP_FAILED ? -1 : 0, "mmap");
+  return {static_cast<Inlet*>(address), [](Inlet* inlet) { ::munmap(inlet, sizeof(Inlet)); }};
+}
+
+std::uint64_t bit(std::uint32_t lease) { return std::uint64_t{1} << (lease % 64); }
+
+struct Loan final : fabric::Block {
+  Loan(std::shared_ptr<Inlet> from, std::uint32_t number) : inlet(std::move(from)), lease(number) {}
+  ~Loan() override { inlet->returned_leases.fetch_or(bit(lease)); }
+
+  std::shared_ptr<Inlet> inlet;
+  std::uint32_t lease;
+};
+
+}  // namespace
+
+InletFiles InletFiles::make() {
+  Descriptor memory(checked(::memfd_create("gridcast-link", MFD_CLOEXEC), "memfd_create"));
+  checked(::ftruncate(memory.get(), sizeof(Inlet)), "ftruncate");
+  return {std::move(memory), make_alarm(), make_bell()};
+}
+
+InletWriter::InletWriter(InletFiles files)
+    : files_(std::move(files)), inlet_(map_inlet(files_.memory)) {}
+
+bool InletWriter::write(const Packet& packet, bool corrupt) {
+  if (written_ - inlet_->read.load() >= kSlots) return false;
+  Slot& slot = inlet_->slots[written_ % kSlots];
+  const std::size_t size = packet.payload.size + route_bytes(packet).size();
+  std::byte* body = slot.short_body.data();
+  if (size > slot.short_body.size()) {
+    const std::optional<Lease> room = lease(size);
+    if (!room) return false;
+    slot.offset = room->offset;
+    slot.lease = room->number;
+    body = &inlet_->arena[room->offset];
+  }
+  std::ranges::copy(route_bytes(packet), std::ranges::copy(packet.payload.bytes(), body).out);
+  slot.header = FrameHeader::of(packet, Time());
+  if (corrupt && size > 0) body[size / 2] ^= std::byte{1};
+  inlet_->written.store(++written_);
+  return true;
+}
+
+// The lowest gap that fits, which keeps the memory in use small and in cache.
+std::optional<InletWriter::Lease> InletWriter::lease(std::size_t size) {
+  leased_ &= ~inlet_->returned_leases.exchange(0);
+  std::erase_if(leases_, [this](const Lease& old) { return (leased_ & bit(old.number)) == 0; });
+  Lease fresh{.size = static_cast<std::uint32_t>((size + kCacheLine - 1) & ~(kCacheLine - 1)),
+              .number = static_cast<std::uint32_t>(std::countr_one(leased_))};
+  auto next = leases_.begin();
+  for (; next != leases_.end() && fresh.offset + fresh.size > next->offset; ++next) {
+    fresh.offset = next->offset + next->size;
+  }
+  if (~leased_ == 0 || fresh.offset + fresh.size > kArenaBytes) return std::nullopt;
+  leased_ |= bit(fresh.number);
+  return *leases_.insert(next, fresh);
+}
+
+// The writer stores `written` and then loads `reader_wakes`, and the reader does the reverse, all
+// sequentially consistent. So either the reader sees the frame, or the writer sees its real plan.
+void InletWriter::wake_reader_by(Time time) {
+  const std::uint64_t read = inlet_->read.load();
+  if (read == written_ || inlet_->reader_wakes.load() <= time) return;
+  if (read < alarm_covers_ && alarm_time_ <= time) return;
+  alarm_time_ = time;
+  alarm_covers_ = written_;
+  if (time <= clock_now()) {
+    ring(files_.bell);
+  } else {
+    set_alarm(files_.alarm, time);
+  }
+}
+
+InletReader::InletReader(const InletFiles& files) : inlet_(map_inlet(files.memory)) {}
+
+bool InletReader::read(std::vector<Packet>& packets) {
+  const std::uint64_t written = inlet_->written.load();
+  if (written == read_) return true;
+  if (written - read_ > kSlots) return false;
+  for (; read_ < written; ++read_) {
+    std::optional<Packet> packet = read_one();
+    if (!packet) return false;
+    packets.push_back(std::move(*packet));
+  }
+  inlet_->read.store(read_);
+  return true;
+}
+
+std::optional<Packet> InletReader::read_one() {
+  // A copy, so that nothing can change between its check and its use.
+  const Slot slot = inlet_->slots[read_ % kSlots];
+  const std::size_t size = slot.header.body_size();
+  if (!slot.header.sound()) return std::nullopt;
+  if (size <= slot.short_body.size()) {
+    return slot.header.open(Payload::view(std::span(slot.short_body).first(size)), Time());
+  }
+  if (slot.offset + size > kArenaBytes) return std::nullopt;
+  const auto loan = std::make_shared<Loan>(inlet_, slot.lease);
+  const bool lend = slot.offset + size <= kLendableBytes && inlet_.use_count() <= kMostLoans;
+  return slot.header.open({lend ? loan : nullptr, inlet_->arena.data(), slot.offset, size}, Time());
+}
+
+bool InletReader::rest_until(Time time) {
+  inlet_->reader_wakes.store(time);
+  return inlet_->written.load() == read_;
+}
+
+}  // namespace gridcast::runtime

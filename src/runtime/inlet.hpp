@@ -1,0 +1,57 @@
+// One direction of a link in shared memory: a ring of frame headers, and an arena for long bodies.
+// The sender copies every byte in. The receiver lends a body to its node where it lies.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "runtime/connection.hpp"
+#include "runtime/frame.hpp"
+
+namespace gridcast::runtime {
+
+struct Inlet;
+
+class InletWriter {
+ public:
+  explicit InletWriter(InletFiles files);
+
+  // False if there is no room until the receiver has looked.
+  bool write(const fabric::Packet& packet, bool corrupt);
+  // Sees to it that the receiver looks by then at what has been written, and wakes it no sooner.
+  void wake_reader_by(Time time);
+
+ private:
+  struct Lease {
+    std::uint32_t offset = 0;
+    std::uint32_t size = 0;
+    std::uint32_t number = 0;
+  };
+  std::optional<Lease> lease(std::size_t size);
+
+  InletFiles files_;
+  std::shared_ptr<Inlet> inlet_;
+  std::uint64_t written_ = 0;
+  std::vector<Lease> leases_;  // By offset.
+  std::uint64_t leased_ = 0;   // A bit for each number in use.
+  Time alarm_time_;
+  std::uint64_t alarm_covers_ = 0;  // The alarm is needed until this many frames are read.
+};
+
+class InletReader {
+ public:
+  explicit InletReader(const InletFiles& files);
+
+  // Adds what has been written. False if any of it is unsound.
+  bool read(std::vector<fabric::Packet>& packets);
+  // Promises to read again by then. False if there is something to read already.
+  bool rest_until(Time time);
+
+ private:
+  std::optional<fabric::Packet> read_one();
+
+  std::shared_ptr<Inlet> inlet_;
+  std::uint64_t read_ = 0;
+};
+
+}  // namespace gridcast::runtime

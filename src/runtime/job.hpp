@@ -1,0 +1,47 @@
+// All that a process must know and hold to take its place in a job.
+#pragma once
+
+#include "gridcast/gridcast.hpp"
+#include "runtime/addresses.hpp"
+#include "runtime/descriptor.hpp"
+#include "runtime/key.hpp"
+#include "runtime/settings.hpp"
+
+namespace gridcast::runtime {
+
+// The settings on which all processes must agree, by name.
+using Terms = std::map<std::string, std::string>;
+
+struct Job {
+  Settings settings;
+  Key key;
+  std::map<Direction, HostPort> neighbours;  // Over the links of the first map.
+  std::vector<Descriptor> listeners;         // Only a node's first rank has any.
+  std::string identity;                      // Tells apart jobs that share a key.
+
+  // From the address file and the key file. A job of one process needs neither.
+  static Job from_files(const Settings& settings);
+  // Through another launcher's channel, which all ranks must be using at once.
+  static Job from_exchange(const Settings& settings,
+                           const decltype(JoinOptions::exchange)& exchange);
+
+  bool shares_memory() const {
+    return settings.emulate && settings.transport == Transport::automatic;
+  }
+  // The abstract unix socket on which a node of this machine takes calls.
+  std::string local_name(NodeId node) const;
+
+  Terms terms() const;
+  // What is wrong with another process's terms, if anything.
+  std::optional<std::string> disagreement(const Terms& theirs, const std::string& who) const;
+
+ private:
+  // Comes before TCP, so that a neighbour who gets through there finds this socket too.
+  void open_local_socket();
+};
+
+// Port 0 takes any free one, and is filled in. Throws std::runtime_error.
+Descriptor listen_on(HostPort& address);
+Descriptor listen_locally(const std::string& name);
+
+}  // namespace gridcast::runtime

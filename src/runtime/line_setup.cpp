@@ -1,0 +1,90 @@
+#include "runtime/line_setup.hpp"
+
+#include <netinet/tcp.h>
+
+#include <asio/use_awaitable.hpp>
+#include <cstring>
+
+namespace gridcast::runtime {
+namespace {
+
+using FileNumbers = std::array<int, 3>;
+
+// One byte that carries an inlet's files.
+struct Parcel {
+  char byte = 0;
+  iovec vector{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(FileNumbers))> control{};
+  msghdr message{.msg_iov = &vector,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+};
+
+void send_files(Socket& socket, const InletFiles& files) {
+  const FileNumbers numbers = {files.memory.get(), files.alarm.get(), files.bell.get()};
+  Parcel parcel;
+  cmsghdr* const header = CMSG_FIRSTHDR(&parcel.message);
+  header->cmsg_len = CMSG_LEN(sizeof(numbers));
+  header->cmsg_level = SOL_SOCKET;
+  header->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(header), numbers.data(), sizeof(numbers));
+  checked(::sendmsg(socket.native_handle(), &parcel.message, MSG_NOSIGNAL), "sharing memory");
+}
+
+// Nothing if they have not come yet.
+std::optional<InletFiles> receive_files(Socket& socket) {
+  Parcel parcel;
+  const ssize_t count =
+      ::recvmsg(socket.native_handle(), &parcel.message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  if (count < 0 && errno == EAGAIN) return std::nullopt;
+  checked(count, "sharing memory");
+  FileNumbers numbers = {-1, -1, -1};
+  if (const cmsghdr* const header = CMSG_FIRSTHDR(&parcel.message)) {
+    std::memcpy(numbers.data(), CMSG_DATA(header),
+                std::min(sizeof(numbers), header->cmsg_len - CMSG_LEN(0)));
+  }
+  InletFiles files{Descriptor(numbers[0]), Descriptor(numbers[1]), Descriptor(numbers[2])};
+  if (!files.bell) throw std::system_error(asio::error::connection_reset, "sharing memory");
+  return files;
+}
+
+// A kernel that lacks one of these options only takes longer to notice a healed partition.
+void tune_tcp(Socket& socket, const Settings& settings) {
+  constexpr int kLongestRetransmissionWait = 44;  // TCP_RTO_MAX_MS, since Linux 6.15.
+  const auto set = [&socket](int option, int value) {
+    ::setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof(value));
+  };
+  set(TCP_NODELAY, 1);
+  set(TCP_THIN_LINEAR_TIMEOUTS, 1);
+  set(kLongestRetransmissionWait, 1000);
+  // By then the node has dropped the link. A new call gets through a healed partition at once,
+  // where TCP would back off for minutes.
+  const Duration hopeless = settings.timeouts.suspicion + 2 * settings.timeouts.heartbeat;
+  set(TCP_USER_TIMEOUT, std::min<long>(hopeless / std::chrono::milliseconds(1), INT_MAX));
+}
+
+}  // namespace
+
+bool is_local(const Socket& socket) {
+  return socket.local_endpoint().protocol().family() == AF_UNIX;
+}
+
+Task<Line> set_up_line(Socket& socket, bool same_clock, const Settings& settings) {
+  Line line{.same_clock = same_clock};
+  if (is_local(socket)) {
+    line.own = InletFiles::make();
+    send_files(socket, line.own);
+    std::optional<InletFiles> theirs;
+    while (!(theirs = receive_files(socket))) {
+      co_await socket.async_wait(Socket::wait_read, asio::use_awaitable);
+    }
+    line.neighbours = std::move(*theirs);
+  } else {
+    tune_tcp(socket, settings);
+  }
+  line.socket = Descriptor(socket.release());
+  co_return line;
+}
+
+}  // namespace gridcast::runtime

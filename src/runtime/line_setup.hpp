@@ -1,0 +1,14 @@
+// What turns a socket whose handshake is done into a Line.
+#pragma once
+
+#include "runtime/connection.hpp"
+#include "runtime/handshake.hpp"
+
+namespace gridcast::runtime {
+
+bool is_local(const Socket& socket);
+
+// Over a unix socket, both ends trade the files of their inlets. TCP is tuned for a link.
+Task<Line> set_up_line(Socket& socket, bool same_clock, const Settings& settings);
+
+}  // namespace gridcast::runtime

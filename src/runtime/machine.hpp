@@ -1,0 +1,19 @@
+// What a process can tell about the machine that it runs on.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace gridcast::runtime {
+
+// The IPv4 addresses of the interfaces that are up, loopback aside, in host order.
+std::vector<std::uint32_t> interface_addresses();
+
+// Differs between the time namespaces of one kernel.
+std::string clock_name();
+
+// Equal for processes that share a clock and a loopback interface.
+std::uint64_t machine_identity();
+
+}  // namespace gridcast::runtime

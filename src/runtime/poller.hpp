@@ -1,0 +1,69 @@
+// Where the progress thread sleeps, and how other threads hand it work.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "grid/shape.hpp"
+#include "runtime/descriptor.hpp"
+
+namespace gridcast::runtime {
+
+inline Time clock_now() { return std::chrono::steady_clock::now(); }
+
+// Both of these wake a Poller from any process that holds them, and never need to be read.
+Descriptor make_alarm();
+Descriptor make_bell();
+void set_alarm(const Descriptor& alarm, Time time);
+void ring(const Descriptor& bell);
+
+class Poller {
+ public:
+  // Wakes the poller for a file's events until it is destroyed, and notes that they came.
+  class Watch {
+   public:
+    static constexpr std::uint32_t kEachSignal = EPOLLIN | EPOLLET;  // For an alarm or a bell.
+
+    Watch(Poller& poller, const Descriptor& file, std::uint32_t events);
+    Watch(const Watch&) = delete;
+    ~Watch();
+
+    void change(std::uint32_t events);
+    bool take_fired() { return std::exchange(fired_, false); }
+
+   private:
+    friend Poller;
+    int control(int operation);
+
+    int poller_;
+    int file_;
+    std::uint32_t events_;
+    bool fired_ = false;
+  };
+
+  // Returns at `until`, or sooner if a watched file or a task is ready.
+  void wait(Time until);
+
+  // From any thread. Tasks run in order, in run_tasks().
+  void post(std::function<void()> task);
+  void run_tasks();
+
+ private:
+  Descriptor epoll_{checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
+  Descriptor alarm_ = make_alarm();
+  Descriptor bell_ = make_bell();
+  Watch alarm_watch_{*this, alarm_, Watch::kEachSignal};
+  Watch bell_watch_{*this, bell_, Watch::kEachSignal};
+  Time alarm_time_ = kNever;
+
+  std::mutex mutex_;
+  std::vector<std::function<void()>> tasks_;
+};
+
+}  // namespace gridcast::runtime

@@ -1,0 +1,78 @@
+#include "runtime/state_folder.hpp"
+
+#include <fmt/format.h>
+
+#include <condition_variable>
+#include <fstream>
+#include <utility>
+
+#include "runtime/library_thread.hpp"
+#include "runtime/log.hpp"
+
+namespace gridcast::runtime {
+
+namespace fs = std::filesystem;
+
+// The writing thread outlives the StateFolder if the disk hangs.
+struct StateFolder::Shared {
+  explicit Shared(const Settings& settings)
+      : folder(fs::absolute(settings.state) / fmt::format("node-{}", index(settings.node()))),
+        log(settings) {}
+
+  void write_all() {
+    std::unique_lock lock(mutex);
+    while (!waiting.empty()) {
+      const auto next = waiting.extract(waiting.begin());
+      lock.unlock();
+      try {
+        next.mapped()(folder);
+      } catch (const std::runtime_error& error) {
+        if (!std::exchange(has_complained, true)) {
+          log.warning(fmt::format("{} is lost: {}", next.key(), error.what()));
+        }
+      }
+      lock.lock();
+    }
+    writing = false;
+    idle.notify_all();
+  }
+
+  const fs::path folder;
+  const Log log;
+  bool has_complained = false;
+
+  std::mutex mutex;
+  std::condition_variable idle;
+  std::map<std::string, Writer> waiting;
+  bool writing = false;
+};
+
+StateFolder::StateFolder(const Settings& settings)
+    : shared_(settings.state.empty() ? nullptr : std::make_shared<Shared>(settings)) {}
+
+void StateFolder::write(const std::string& subject, Writer writer) {
+  if (!shared_) return;
+  const std::lock_guard lock(shared_->mutex);
+  shared_->waiting[subject] = std::move(writer);
+  if (std::exchange(shared_->writing, true)) return;
+  start_library_thread("gridcast-disk", [shared = shared_] { shared->write_all(); }).detach();
+}
+
+void StateFolder::write_text(const std::string& name, std::string text) {
+  write(name, [name, text = std::move(text)](const fs::path& folder) {
+    const fs::path draft = folder / (name + ".draft");
+    fs::create_directories(folder);
+    if (!(std::ofstream(draft) << text).flush()) {
+      throw std::runtime_error("cannot write " + draft.string());
+    }
+    fs::rename(draft, folder / name);
+  });
+}
+
+void StateFolder::wait(Duration patience) {
+  if (!shared_) return;
+  std::unique_lock lock(shared_->mutex);
+  shared_->idle.wait_for(lock, patience, [this] { return !shared_->writing; });
+}
+
+}  // namespace gridcast::runtime

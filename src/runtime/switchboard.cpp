@@ -1,0 +1,297 @@
+#include "runtime/switchboard.hpp"
+
+#include <fmt/format.h>
+
+#include <asio/basic_socket_acceptor.hpp>
+#include <asio/co_spawn.hpp>
+#include <asio/detached.hpp>
+#include <asio/post.hpp>
+#include <asio/redirect_error.hpp>
+#include <asio/use_awaitable.hpp>
+#include <list>
+#include <set>
+
+#include "runtime/library_thread.hpp"
+#include "runtime/line_setup.hpp"
+#include "runtime/log.hpp"
+#include "runtime/machine.hpp"
+#include "runtime/rank_line.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+using Acceptor = asio::basic_socket_acceptor<Protocol>;
+
+constexpr Duration kConnectPatience = 1s;
+constexpr Duration kHandshakePatience = 5s;
+constexpr Duration kFirstRetry = 2ms;
+constexpr Duration kLastRetry = 200ms;
+constexpr std::size_t kMostUnprovenCallers = 128;
+
+// One end of each link calls. The other only probes, to learn whether the caller has died.
+bool calls(Direction side) { return side == Direction::east || side == Direction::south; }
+
+Task<> sleep_until_cancelled(asio::steady_timer& timer, Time latest) {
+  std::error_code cancelled;
+  timer.expires_at(latest);
+  co_await timer.async_wait(asio::redirect_error(asio::use_awaitable, cancelled));
+}
+
+}  // namespace
+
+class Switchboard::Desk {
+ public:
+  Desk(Job& job, Poller& poller, Listener& listener)
+      : job_(job), settings_(job.settings), poller_(poller), listener_(listener) {
+    for (Descriptor& socket : std::exchange(job.listeners, {}))
+      spawn(take_calls(std::move(socket)));
+    thread_ = start_library_thread("gridcast-calls", [this] { context_.run(); });
+  }
+
+  ~Desk() {
+    context_.stop();
+    thread_.join();
+  }
+
+  void open_lines() {
+    asio::post(context_, [this] {
+      for (const auto& [direction, address] : job_.neighbours) {
+        auto side = std::make_shared<Side>(Side{direction, address, asio::steady_timer(context_)});
+        sides_[direction] = side.get();
+        spawn(keep_line(std::move(side)));
+      }
+      open_ = true;
+    });
+  }
+
+  void line_broke(Direction direction, LineNumber number) {
+    asio::post(context_, [this, direction, number] {
+      Side& side = *sides_.at(direction);
+      if (side.line != number) return;
+      side.line = LineNumber::none;
+      side.timer.cancel();
+    });
+  }
+
+ private:
+  struct Side {
+    Direction direction;
+    HostPort address;
+    asio::steady_timer timer;
+    LineNumber line = LineNumber::none;
+    bool thought_alive = false;
+    Duration retry_after = kFirstRetry;
+  };
+
+  void spawn(Task<> task) { asio::co_spawn(context_, std::move(task), asio::detached); }
+
+  NodeId neighbour(Direction side) const {
+    return settings_.shape.neighbour(settings_.node(), side).value_or(settings_.node());
+  }
+
+  void report(Direction side, std::string why, bool hopeless) {
+    poller_.post([=, this] { listener_.line_trouble(side, why, hopeless); });
+  }
+
+  Task<> hand_over(Side& side, Socket& socket, bool same_clock) {
+    const auto line = std::make_shared<Line>(co_await set_up_line(socket, same_clock, settings_));
+    side.line = static_cast<LineNumber>(++lines_made_);
+    side.thought_alive = true;
+    side.retry_after = kFirstRetry;
+    poller_.post([this, line, direction = side.direction, number = side.line] {
+      listener_.line_opened(direction, number, std::move(*line));
+    });
+  }
+
+  Task<> keep_line(std::shared_ptr<Side> side) {
+    const auto wanted = [&side] {
+      return side->line == LineNumber::none && (calls(side->direction) || side->thought_alive);
+    };
+    for (;;) {
+      while (!wanted()) co_await sleep_until_cancelled(side->timer, kNever);
+      co_await try_calling(*side);
+      if (!wanted()) continue;
+      co_await sleep_until_cancelled(side->timer, clock_now() + side->retry_after);
+      side->retry_after = std::min(side->retry_after * 3 / 2, kLastRetry);
+    }
+  }
+
+  Task<> try_calling(Side& side) {
+    const std::uint64_t lines_before = lines_made_;
+    try {
+      Socket socket = co_await connect_to(side.address, kConnectPatience);
+      if (calls(side.direction)) co_await call(side, std::move(socket));
+    } catch (const std::system_error& error) {
+      // A refusal says nothing about a process that has called in since.
+      if (error.code() == asio::error::connection_refused && lines_made_ == lines_before &&
+          std::exchange(side.thought_alive, false)) {
+        poller_.post([this, direction = side.direction] { listener_.neighbour_gone(direction); });
+      }
+      report(side.direction, fmt::format("{}: {}", side.address.text(), error.what()), false);
+    } catch (const Stranger& stranger) {
+      report(side.direction, fmt::format("{}: {}", side.address.text(), stranger.what()), false);
+    }
+  }
+
+  // The neighbour's unix socket if it is on this machine, and otherwise the TCP one.
+  Task<Socket> nearest_way(Direction direction, Socket tcp) {
+    if (!job_.shares_memory()) co_return tcp;
+    try {
+      Socket local = co_await connect_locally(job_.local_name(neighbour(direction)));
+      local_peer(local);
+      tcp.set_option(Socket::linger(true, 0));
+      co_return local;
+    } catch (const std::runtime_error&) {
+      co_return tcp;
+    }
+  }
+
+  Task<> call(Side& side, Socket tcp) {
+    Socket socket = co_await nearest_way(side.direction, std::move(tcp));
+    const Deadline deadline(socket, kHandshakePatience);
+    const Greeting greeting = NeighbourCall{job_.terms(), settings_.node(),
+                                            neighbour(side.direction), side.direction, machine_};
+    const auto welcome = Handshake::understand<Welcome>(co_await greet(socket, job_.key, greeting));
+    if (welcome.ready) {
+      co_await hand_over(side, socket, welcome.same_clock);
+    } else if (welcome.refusal.empty()) {
+      report(side.direction, "it is waiting for its ranks", false);
+    } else {
+      report(side.direction, welcome.refusal, true);
+    }
+  }
+
+  Task<> take_calls(Descriptor listening) {
+    int family = 0;
+    socklen_t size = sizeof(family);
+    ::getsockopt(listening.get(), SOL_SOCKET, SO_DOMAIN, &family, &size);
+    Acceptor acceptor(context_, Protocol(family, 0), listening.release());
+    for (;;) {
+      const auto socket = std::make_shared<Socket>(context_);
+      std::error_code error;
+      co_await acceptor.async_accept(*socket, asio::redirect_error(asio::use_awaitable, error));
+      if (error) {
+        co_await pause_for(50ms);
+        continue;
+      }
+      ::fcntl(socket->native_handle(), F_SETFD, FD_CLOEXEC);
+      if (family != AF_UNIX) make_room_for(socket);
+      spawn(take_call(socket));
+    }
+  }
+
+  // A crowd of silent strangers pushes out its own oldest, and cannot keep a neighbour out.
+  void make_room_for(const std::shared_ptr<Socket>& socket) {
+    unproven_.remove_if([](const std::weak_ptr<Socket>& caller) { return caller.expired(); });
+    if (unproven_.size() >= kMostUnprovenCallers) {
+      std::error_code ignored;
+      unproven_.front().lock()->close(ignored);
+      unproven_.pop_front();
+    }
+    unproven_.push_back(socket);
+  }
+
+  Task<> take_call(std::shared_ptr<Socket> socket) {
+    const Deadline deadline(*socket, kHandshakePatience);
+    try {
+      if (is_local(*socket)) local_peer(*socket);
+      Handshake handshake(*socket, job_.key, Handshake::Role::callee);
+      co_await handshake.trade_nonces();
+      const auto greeting = Handshake::understand<Greeting>(co_await handshake.receive());
+      co_await std::visit([&](const auto& call) { return answer(call, handshake, *socket); },
+                          greeting);
+    } catch (const std::runtime_error& error) {
+      Log(settings_).debug(fmt::format("dropped a call: {}", error.what()));
+    }
+  }
+
+  std::string refusal(const NeighbourCall& call) const {
+    const std::string who = fmt::format("node {}", index(call.from));
+    if (auto why = job_.disagreement(call.terms, who)) return *why;
+    const auto side = settings_.shape.direction(settings_.node(), call.from);
+    if (call.to == settings_.node() && side && opposite(*side) == call.direction &&
+        job_.neighbours.contains(*side)) {
+      return "";
+    }
+    return fmt::format("{} called node {} and reached node {}; check the address file", who,
+                       index(call.to), index(settings_.node()));
+  }
+
+  Task<> answer(const NeighbourCall& call, Handshake& handshake, Socket& socket) {
+    Welcome welcome{.refusal = refusal(call), .same_clock = call.machine == machine_};
+    welcome.ready = open_ && welcome.refusal.empty();
+    co_await handshake.send(fabric::encode(welcome));
+    const Direction side = opposite(kDirections[index(call.direction) % kDirections.size()]);
+    if (!welcome.refusal.empty()) report(side, welcome.refusal, true);
+    if (welcome.ready) co_await hand_over(*sides_.at(side), socket, welcome.same_clock);
+  }
+
+  std::string refusal(const RankCall& call, pid_t process) const {
+    const std::string who = fmt::format("rank {}", call.rank);
+    if (auto why = job_.disagreement(call.terms, who)) return *why;
+    if (call.rank <= settings_.rank ||
+        call.rank >= settings_.rank + static_cast<Rank>(settings_.ranks_per_node)) {
+      return who + " called another node than its own";
+    }
+    if (attached_.contains(call.rank)) return who + " is running twice";
+    return why_memory_is_out_of_reach(process, call.probe).value_or("");
+  }
+
+  Task<> answer(const RankCall& call, Handshake& handshake, Socket& socket) {
+    if (!is_local(socket)) co_return;
+    const pid_t process = local_peer(socket);
+    Welcome welcome{.refusal = refusal(call, process)};
+    welcome.ready = welcome.refusal.empty();
+    if (welcome.ready) attached_.insert(call.rank);
+    co_await handshake.send(fabric::encode(welcome));
+    if (!welcome.ready) {
+      poller_.post([this, why = welcome.refusal] { listener_.rank_refused(why); });
+      co_return;
+    }
+    poller_.post([this, process, slot = call.rank - settings_.rank,
+                  line = std::make_shared<Descriptor>(socket.release())] {
+      listener_.rank_attached(slot, process, std::move(*line));
+    });
+  }
+
+  Task<> answer(const AdminCall& call, Handshake& handshake, Socket& /*socket*/) {
+    AdminReply reply{.problem = fmt::format("that is node {}", index(settings_.node()))};
+    if (call.to == settings_.node()) {
+      asio::steady_timer served(context_);
+      poller_.post([this, &reply, &served, request = call.request] {
+        asio::post(context_, [&reply, &served, made = listener_.serve(request)] {
+          reply = made;
+          served.cancel();
+        });
+      });
+      co_await sleep_until_cancelled(served, kNever);
+    }
+    co_await handshake.send(fabric::encode(reply));
+  }
+
+  const Job& job_;
+  const Settings& settings_;
+  Poller& poller_;
+  Listener& listener_;
+  const std::uint64_t machine_ = machine_identity();
+  std::map<Direction, Side*> sides_;  // Each belongs to its keep_line().
+  std::list<std::weak_ptr<Socket>> unproven_;
+  std::set<Rank> attached_;
+  std::uint64_t lines_made_ = 0;
+  bool open_ = false;
+  asio::io_context context_{1};
+  asio::executor_work_guard<asio::io_context::executor_type> busy_{context_.get_executor()};
+  std::thread thread_;
+};
+
+Switchboard::Switchboard(Job& job, Poller& poller, Listener& listener)
+    : desk_(std::make_unique<Desk>(job, poller, listener)) {}
+
+Switchboard::~Switchboard() = default;
+
+void Switchboard::open_lines() { desk_->open_lines(); }
+
+void Switchboard::line_broke(Direction side, LineNumber number) { desk_->line_broke(side, number); }
+
+}  // namespace gridcast::runtime

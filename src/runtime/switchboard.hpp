@@ -1,0 +1,47 @@
+// Makes and takes all of a node's calls, on a thread of its own, so that no stranger, name server
+// or handshake can hold up the progress thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "runtime/admin.hpp"
+#include "runtime/connection.hpp"
+#include "runtime/job.hpp"
+
+namespace gridcast::runtime {
+
+// Counts a node's lines, so that news of an old one is not taken for news of its successor.
+enum class LineNumber : std::uint64_t { none };
+
+class Switchboard {
+ public:
+  // Hears of calls on the thread that runs the Poller's tasks.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // It replaces any line on that side.
+    virtual void line_opened(Direction side, LineNumber number, Line line) = 0;
+    // The neighbour's address has refused a call since its last line broke.
+    virtual void neighbour_gone(Direction side) = 0;
+    // Why a side has no line. If `hopeless`, the settings differ and waiting cannot help.
+    virtual void line_trouble(Direction side, std::string why, bool hopeless) = 0;
+    virtual void rank_attached(engine::Slot slot, pid_t process, Descriptor socket) = 0;
+    virtual void rank_refused(std::string why) = 0;
+    virtual AdminReply serve(const AdminRequest& request) = 0;
+  };
+
+  // Takes the job's listening sockets. Ranks and admin requests are served from now on.
+  Switchboard(Job& job, Poller& poller, Listener& listener);
+  ~Switchboard();
+
+  // From now on, keeps a line to each neighbour, calling again for as long as it takes.
+  void open_lines();
+  void line_broke(Direction side, LineNumber number);
+
+ private:
+  class Desk;
+  std::unique_ptr<Desk> desk_;
+};
+
+}  // namespace gridcast::runtime

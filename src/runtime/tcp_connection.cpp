@@ -1,0 +1,126 @@
+#include <sys/socket.h>
+
+#include <deque>
+
+#include "fabric/codec.hpp"
+#include "runtime/connection.hpp"
+#include "runtime/frame.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+using fabric::Packet;
+using fabric::Payload;
+
+class TcpConnection final : public Connection {
+ public:
+  TcpConnection(Line line, Poller& poller)
+      : line_(std::move(line)), watch_(poller, line_.socket, EPOLLIN) {}
+
+  // Short packets gather, to share one system call. A long payload goes at once, from where it is.
+  void send(const Packet& packet, Time /*needed_by*/, bool corrupt) override {
+    constexpr std::size_t kLongPayload = 2048;
+    const FrameHeader header = FrameHeader::of(packet, origin());
+    gather(std::as_bytes(std::span(&header, 1)));
+    if (packet.payload.size < kLongPayload || corrupt) {
+      gather(packet.payload.bytes());
+      gather(route_bytes(packet));
+      if (corrupt) gathered_.back() ^= std::byte{1};
+      return;
+    }
+    std::array parts = {Payload::view(gathered_), packet.payload,
+                        Payload::view(route_bytes(packet))};
+    write_or_keep(parts);
+  }
+
+  bool receive(std::vector<Packet>& packets) override {
+    constexpr int kMostReads = 64;
+    if (!watch_.take_fired()) return !broken_;
+    write_backlog();
+    for (int reads = 0; reads < kMostReads; ++reads) {
+      const std::span<std::byte> space = reader_.space();
+      const ssize_t count = ::recv(line_.socket.get(), space.data(), space.size(), MSG_DONTWAIT);
+      if (count <= 0) return count < 0 && errno == EAGAIN && !broken_;
+      reader_.filled(count);
+      const Time arrival = origin();
+      while (auto packet = reader_.next(arrival)) packets.push_back(std::move(*packet));
+      if (reader_.broken()) return false;
+      if (static_cast<std::size_t>(count) < space.size()) break;
+    }
+    return true;
+  }
+
+  Time settle(Time until) override {
+    if (!gathered_.empty()) {
+      std::array parts = {Payload::view(gathered_)};
+      write_or_keep(parts);
+    }
+    watch_.change(backlog_.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
+    return until;
+  }
+
+  void finish() override {
+    if (backlog_.empty()) ::shutdown(line_.socket.get(), SHUT_WR);
+  }
+
+ private:
+  static constexpr std::size_t kMostParts = 32;
+
+  Time origin() const { return line_.same_clock ? Time() : clock_now(); }
+
+  void gather(std::span<const std::byte> bytes) {
+    gathered_.insert(gathered_.end(), bytes.begin(), bytes.end());
+  }
+
+  // Writes as much as the socket takes, and leaves in each part what is still to go.
+  template <class Parts>
+  std::size_t write(Parts& parts) {
+    std::array<iovec, kMostParts> vectors;
+    msghdr message{.msg_iov = vectors.data(), .msg_iovlen = std::min(parts.size(), kMostParts)};
+    for (std::size_t at = 0; at < message.msg_iovlen; ++at) {
+      vectors[at] = {const_cast<std::byte*>(parts[at].bytes().data()), parts[at].size};
+    }
+    const ssize_t count = ::sendmsg(line_.socket.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (count < 0) {
+      broken_ = broken_ || errno != EAGAIN;
+      return 0;
+    }
+    for (std::size_t left = count, at = 0; left > 0; ++at) {
+      const std::size_t gone = std::min(left, parts[at].size);
+      parts[at] = parts[at].slice(gone, parts[at].size - gone);
+      left -= gone;
+    }
+    return count;
+  }
+
+  void write_or_keep(std::span<Payload> parts) {
+    if (backlog_.empty()) write(parts);
+    for (const Payload& rest : parts) {
+      if (rest.size > 0) backlog_.push_back(rest.owned());
+      backlog_bytes_ += rest.size;
+    }
+    gathered_.clear();
+    broken_ = broken_ || backlog_bytes_ > kMaxBacklogBytes;
+  }
+
+  void write_backlog() {
+    if (!backlog_.empty()) backlog_bytes_ -= write(backlog_);
+    while (!backlog_.empty() && backlog_.front().size == 0) backlog_.pop_front();
+  }
+
+  Line line_;
+  Poller::Watch watch_;
+  FrameReader reader_;
+  fabric::Bytes gathered_;
+  std::deque<Payload> backlog_;
+  std::size_t backlog_bytes_ = 0;
+  bool broken_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Connection> make_tcp_connection(Line line, Poller& poller) {
+  return std::make_unique<TcpConnection>(std::move(line), poller);
+}
+
+}  // namespace gridcast::runtime
