@@ -61,7 +61,7 @@ class Run : public launch::Observer {
 
   void striking(const launch::Fault& fault) override {
     log_.striking(fault);
-    if (launcher_.machine() == 0) say(fault.describe());
+    if (launcher_.reports()) say(fault.describe());
   }
 
   void idle() override {
@@ -94,15 +94,17 @@ class Run : public launch::Observer {
 
   int conclude(const launch::Ending& ending) const {
     if (ending.signal != 0) return kBySignal + ending.signal;
-    if (!ending.trouble().empty()) fmt::print(stderr, "gridcast: {}\n", ending.trouble());
+    const auto fail = [this](int code, const std::string& reason) {
+      if (launcher_.reports()) fmt::print(stderr, "gridcast: {}\n", reason);
+      return code;
+    };
+    const int code = ending.trouble().empty() ? 0 : fail(1, ending.trouble());
     if (failures_ > 0) {
-      fmt::print(stderr, "gridcast: {} rank{} failed; first, {}\n", failures_,
-                 failures_ > 1 ? "s" : "", first_failure_.second);
-      return first_failure_.first;
+      return fail(first_failure_.first,
+                  fmt::format("{} rank{} failed; first, {}", failures_, failures_ > 1 ? "s" : "",
+                              first_failure_.second));
     }
-    if (!ending.trouble().empty()) return 1;
-    if (!any_succeeded_) fmt::print(stderr, "gridcast: faults left no rank to finish\n");
-    return any_succeeded_ ? 0 : 1;
+    return code != 0 || any_succeeded_ ? code : fail(1, "faults left no rank to finish");
   }
 
   const RunOptions& options_;

@@ -85,6 +85,13 @@ class Launcher::Parts {
   const Share& share() const { return share_; }
   Bulletin& bulletin() { return bulletin_; }
 
+  bool reports() const {
+    const auto before = [&](const Standing& it, std::size_t machine) {
+      return machine < layout_.self && it.beat > 0 && !bulletin_.lost(machine);
+    };
+    return !layout_.tasks || machines_that(before).empty();
+  }
+
   Ending run() {
     for (const int signal : {SIGCHLD, SIGINT, SIGTERM, SIGHUP}) signals_.add(signal);
     await_signal();
@@ -247,6 +254,7 @@ Launcher::~Launcher() = default;
 std::size_t Launcher::machines() const { return parts_->layout().machines.size(); }
 std::size_t Launcher::machine() const { return parts_->layout().self; }
 const std::vector<NodeId>& Launcher::nodes() const { return parts_->share().nodes(); }
+bool Launcher::reports() const { return parts_->reports(); }
 Ending Launcher::run() { return parts_->run(); }
 void Launcher::strike(const Fault& fault) { parts_->strike(fault); }
 void Launcher::publish(std::string line) { parts_->bulletin().publish(std::move(line)); }

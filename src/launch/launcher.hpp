@@ -60,6 +60,9 @@ class Launcher {
   std::size_t machines() const;
   std::size_t machine() const;
   const std::string& machine_name(std::size_t machine) const;
+  // Whether to report on the job as a whole. Where Slurm or mpirun joins the launchers' output,
+  // only the first one in reach does.
+  bool reports() const;
   // This machine's, without the dead.
   const std::vector<NodeId>& nodes() const;
 

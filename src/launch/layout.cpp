@@ -114,6 +114,7 @@ bool on_loopback(const Machine& machine) {
 Layout::Layout(const Job& job) : addresses(read_wiring(job)) {
   const std::size_t nodes = job.map.shape().size();
   const std::optional<Task> task = job.cluster.machine.empty() ? this_task() : std::nullopt;
+  tasks = task.has_value();
   Hosts hosts = find_hosts(job.cluster, addresses, task);
   if (hosts.empty()) {
     hosts = {"127.0.0.1"};

@@ -19,6 +19,7 @@ struct Layout {
 
   std::vector<Machine> machines;
   std::size_t self = 0;
+  bool tasks = false;  // Slurm or mpirun started the launchers, and joins their output.
   std::vector<runtime::NodeAddress> addresses;  // By NodeId.
   std::vector<Rank> ranks;                      // This machine's, without those of dead nodes.
   // Debian gives a machine's own name a loopback address, which the others cannot reach.
