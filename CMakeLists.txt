@@ -21,7 +21,7 @@ include(cmake/Libraries.cmake)
 include(cmake/Layers.cmake)
 
 # Lowest first: a folder may use only those before it.
-foreach(folder grid plan fabric membership engine client observe runtime sim launch bench report cli)
+foreach(folder grid plan fabric membership engine client observe runtime sim history launch bench report cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
     add_subdirectory(src/${folder})
   endif()

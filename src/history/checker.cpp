@@ -1,0 +1,205 @@
+#include "history/checker.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace gridcast::history {
+namespace {
+
+std::string describe(const Outcome& outcome) {
+  return fmt::format("{} (members={} left={} came={} culprits={})", outcome.error,
+                     list_text(outcome.members), list_text(outcome.left), list_text(outcome.came),
+                     list_text(outcome.culprits));
+}
+
+}  // namespace
+
+void Checker::read(std::string_view text) {
+  const Line line(text);
+  const std::string_view kind = line.kind();
+  if (kind == "opened") {
+    opened(line);
+  } else if (kind == "called") {
+    called(line);
+  } else if (kind == "returned") {
+    returned(line);
+  } else if (kind == "ended") {
+    ended(line);
+  } else if (kind == "touched") {
+    const bool early = line.word("when") == "early";
+    expect(false, early ? Promise::order : Promise::nothing_partial, line,
+           early ? "its output changed while the call before was open"
+                 : "a buffer changed after the outcome");
+  } else if (kind == "counted") {
+    expect(line.number("conflicts") == 0, Promise::one_map, line, "its links saw conflicts");
+  } else if (kind == "struck") {
+    for (const int rank : line.list("ranks")) ++record_.excuses[rank];
+  } else if (kind == "lost") {
+    for (const int rank : line.list("ranks")) record_.lost.insert(rank);
+  }
+}
+
+Checker::Life& Checker::life(const Line& line) {
+  Life& found = lives_[fmt::format("{} {}", line.word("rank"), line.word("life"))];
+  found.world_rank = static_cast<int>(line.number("rank"));
+  return found;
+}
+
+Checker::Place& Checker::place(const Line& line) {
+  Life& owner = life(line);
+  const auto found = owner.places.find(line.word("comm"));
+  if (found == owner.places.end()) throw std::invalid_argument("its communicator was not opened");
+  return found->second;
+}
+
+Communicator& Checker::communicator(const Line& line) {
+  return record_.communicators[std::string(line.word("comm"))];
+}
+
+void Checker::expect(bool kept, Promise promise, const Line& line, std::string_view what) {
+  if (kept) return;
+  const std::string where =
+      line.find("seq") ? fmt::format("{} {} on ", line.word("comm"), line.word("seq")) : "";
+  breaches_.push_back(
+      {promise, fmt::format("{}world rank {}: {}", where, line.word("rank"), what)});
+}
+
+void Checker::opened(const Line& line) {
+  Communicator& shared = communicator(line);
+  const Ranks roster = line.list("roster");
+  if (shared.roster.empty()) shared.roster = roster;
+  expect(roster == shared.roster, Promise::no_silent_shrinking, line,
+         "ranks are numbered differently here");
+
+  Life& owner = life(line);
+  const auto rank = static_cast<int>(std::ranges::find(roster, owner.world_rank) - roster.begin());
+  const Start start{line.number("next"), line.number("successes"), line.list("members")};
+  expect(std::ranges::binary_search(start.members, rank), Promise::one_map, line,
+         "it was given a communicator of which it is no member");
+  owner.places[std::string(line.word("comm"))] = {rank, start.next, start.next};
+  shared.starts.insert(start);
+}
+
+void Checker::called(const Line& line) {
+  Place& own = place(line);
+  const std::uint64_t sequence = line.number("seq");
+  expect(sequence == own.next_call, Promise::order, line, "a number was skipped or used twice");
+  own.next_call = sequence + 1;
+
+  Call call{std::string(line.word("call")), std::string(line.find("args").value_or(""))};
+  if (line.find("root")) call.root = static_cast<int>(line.number("root"));
+  call.has_deadline = line.find("deadline").has_value();
+  own.leaving = call.name == "leave";
+  if (life(line).evicted) return;
+
+  Collective& collective = communicator(line).collectives[sequence];
+  collective.callers.push_back({own.rank, &*collective.calls.insert(std::move(call)).first,
+                                line.find("at") ? line.number("at") : 0});
+}
+
+void Checker::returned(const Line& line) {
+  const std::string_view error = line.word("error");
+  Place& own = place(line);
+  const std::uint64_t sequence = line.number("seq");
+  expect(sequence < own.next_call, Promise::order, line, "it returned without being called");
+  if (error == "isolated") return;
+  expect(sequence == own.next_outcome, Promise::order, line, "it returned out of turn");
+  own.next_outcome = sequence + 1;
+
+  check_buffers(line, error == "none");
+  if (error == "evicted") {
+    life(line).evicted = true;
+    return;
+  }
+  Collective& collective = communicator(line).collectives[sequence];
+  check_outcome(line, collective);
+  if (error == "none") check_bits(line, collective);
+}
+
+void Checker::ended(const Line& line) {
+  Life& owner = life(line);
+  owner.ended = true;
+  for (const auto& [name, own] : owner.places) {
+    expect(own.next_outcome + (own.leaving ? 1 : 0) == own.next_call, Promise::no_hangs, line,
+           fmt::format("a call on {} never returned", name));
+  }
+}
+
+void Checker::check_buffers(const Line& line, bool succeeded) {
+  expect(line.find("input") != "changed", Promise::nothing_partial, line, "its input was changed");
+  const std::optional<std::string_view> output = line.find("output");
+  if (!output) return;
+  if (succeeded) {
+    expect(output == "exact", Promise::exactly_once, line, "a success with a wrong result");
+  } else {
+    expect(output == "zeroed", Promise::nothing_partial, line, "a failure left data behind");
+  }
+}
+
+void Checker::check_outcome(const Line& line, Collective& collective) {
+  const Outcome outcome{std::string(line.word("error")), line.list("members"), line.list("left"),
+                        line.list("came"), line.list("culprits")};
+  if (!collective.outcome) collective.outcome = outcome;
+  if (outcome != *collective.outcome) {
+    expect(
+        false, Promise::one_outcome, line,
+        fmt::format("{} here, and {} elsewhere", describe(outcome), describe(*collective.outcome)));
+  }
+  expect(std::ranges::binary_search(outcome.members, place(line).rank), Promise::one_map, line,
+         "it was left out, and not told `evicted`");
+  if (line.find("at")) {
+    collective.first_returned_at = std::min(collective.first_returned_at, line.number("at"));
+  }
+}
+
+void Checker::check_bits(const Line& line, Collective& collective) {
+  const std::optional<std::string_view> bits = line.find("bits");
+  bool is_news = line.find("part").has_value();
+  if (bits && collective.bits.empty()) {
+    collective.bits = *bits;
+    is_news = true;
+  }
+  expect(!bits || *bits == collective.bits, Promise::same_bits, line,
+         "other ranks hold other bits");
+  if (!is_news || !line.find("inputs")) return;
+
+  const std::string_view digest = bits ? *bits : line.word("part");
+  const auto [known, is_first] = known_bits_.emplace(
+      fmt::format("{} {} {} {}", line.word("inputs"), list_text(communicator(line).roster),
+                  line.word("members"), bits ? "" : line.word("rank")),
+      digest);
+  if (!is_first) ++repeated_results_;
+  expect(known->second == digest, Promise::same_bits, line,
+         "the same inputs and members gave other bits before");
+}
+
+std::vector<Breach> Checker::breaches() const {
+  std::vector<Breach> all = breaches_;
+  std::ranges::move(check_collectives(record_), std::back_inserter(all));
+
+  std::map<int, int> cut_short;
+  for (const auto& [name, one] : lives_) {
+    if (one.evicted || !one.ended) ++cut_short[one.world_rank];
+  }
+  for (const auto& [rank, lives] : cut_short) {
+    const auto excuses = record_.excuses.find(rank);
+    if (excuses != record_.excuses.end() && lives <= excuses->second) continue;
+    all.push_back({Promise::no_hangs,
+                   fmt::format("world rank {} hung, crashed or was evicted for no fault", rank)});
+  }
+  return all;
+}
+
+std::map<std::string, std::size_t> Checker::outcomes() const {
+  std::map<std::string, std::size_t> counts;
+  for (const auto& [name, shared] : record_.communicators) {
+    for (const auto& [sequence, collective] : shared.collectives) {
+      if (collective.outcome) ++counts[collective.outcome->error];
+    }
+  }
+  return counts;
+}
+
+}  // namespace gridcast::history

@@ -1,0 +1,60 @@
+// Checks what ranks called and got back against the promises. It knows the library only from its
+// documents.
+#pragma once
+
+#include <unordered_map>
+
+#include "history/record.hpp"
+
+namespace gridcast::history {
+
+class Checker {
+ public:
+  // Throws std::invalid_argument for a line of a known kind that makes no sense.
+  void read(std::string_view text);
+  // Makes this history answer for another's results too: a run with the same settings and inputs.
+  void expect_bits_of(const Checker& other_run) { known_bits_ = other_run.known_bits_; }
+
+  // Of the history so far, taken as complete.
+  std::vector<Breach> breaches() const;
+  // How many collectives ended in each way, by the error's name.
+  std::map<std::string, std::size_t> outcomes() const;
+  // Results that were compared with an earlier one from the same inputs.
+  std::size_t repeated_results() const { return repeated_results_; }
+
+ private:
+  // A rank's view of one communicator.
+  struct Place {
+    int rank = 0;
+    std::uint64_t next_call = 0;
+    std::uint64_t next_outcome = 0;
+    bool leaving = false;
+  };
+  struct Life {
+    int world_rank = 0;
+    std::map<std::string, Place, std::less<>> places;
+    bool evicted = false;
+    bool ended = false;
+  };
+
+  Life& life(const Line& line);
+  Place& place(const Line& line);
+  Communicator& communicator(const Line& line);
+  void expect(bool kept, Promise promise, const Line& line, std::string_view what);
+
+  void opened(const Line& line);
+  void called(const Line& line);
+  void returned(const Line& line);
+  void ended(const Line& line);
+  void check_buffers(const Line& line, bool succeeded);
+  void check_outcome(const Line& line, Collective& collective);
+  void check_bits(const Line& line, Collective& collective);
+
+  Record record_;
+  std::unordered_map<std::string, Life> lives_;
+  std::unordered_map<std::string, std::string> known_bits_;
+  std::size_t repeated_results_ = 0;
+  std::vector<Breach> breaches_;
+};
+
+}  // namespace gridcast::history

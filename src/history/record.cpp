@@ -1,0 +1,209 @@
+#include "history/record.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace gridcast::history {
+namespace {
+
+bool holds(const Ranks& ascending, int rank) { return std::ranges::binary_search(ascending, rank); }
+
+Ranks without(const Ranks& ranks, const Ranks& removed) {
+  Ranks rest;
+  std::ranges::set_difference(ranks, removed, std::back_inserter(rest));
+  return rest;
+}
+
+// Walks through one communicator's collectives in order.
+class Walk {
+ public:
+  Walk(const Record& record, std::string_view name, const Communicator& communicator,
+       std::vector<Breach>& breaches)
+      : record_(record), name_(name), communicator_(communicator), breaches_(breaches) {}
+
+  void run() {
+    auto start = communicator_.starts.begin();
+    for (const auto& [sequence, collective] : communicator_.collectives) {
+      for (; start != communicator_.starts.end() && start->next <= sequence; ++start) {
+        check_start(*start);
+      }
+      move_to(sequence);
+      for (const Caller& caller : collective.callers) {
+        if (caller.call->name == "leave") leaving_.insert(caller.rank);
+      }
+      if (collective.outcome) check(collective, *collective.outcome);
+    }
+  }
+
+ private:
+  template <class... Values>
+  void expect(bool kept, Promise promise, fmt::format_string<Values...> what, Values&&... values) {
+    if (kept) return;
+    breaches_.push_back({promise, fmt::format("{} {}: {}", name_, sequence_,
+                                              fmt::format(what, std::forward<Values>(values)...))});
+  }
+
+  // Nothing is known across a collective whose outcome nobody lived to report.
+  void move_to(std::uint64_t sequence) {
+    if (std::exchange(sequence_, sequence) == sequence) return;
+    members_.reset();
+    successes_.reset();
+  }
+
+  void check_start(const Start& start) {
+    move_to(start.next);
+    expect(members_.value_or(start.members) == start.members, Promise::one_map,
+           "a rank was told of members {}, and others of {}", list_text(start.members),
+           list_text(members_.value_or(Ranks())));
+    expect(successes_.value_or(start.successes) == start.successes, Promise::one_map,
+           "a rank was told of {} successes, and there were {}", start.successes,
+           successes_.value_or(0));
+    members_ = start.members;
+    successes_ = start.successes;
+  }
+
+  void check(const Collective& collective, const Outcome& outcome) {
+    if (outcome.error == "membership_changed") {
+      check_change(outcome);
+    } else {
+      expect(members_.value_or(outcome.members) == outcome.members, Promise::no_silent_shrinking,
+             "the members went from {} to {} unannounced", list_text(members_.value_or(Ranks())),
+             list_text(outcome.members));
+    }
+    if (outcome.error == "none") check_success(collective, outcome);
+    if (outcome.error == "root_gone") check_root_gone(collective, outcome);
+    if (outcome.error == "mismatch") check_mismatch(collective, outcome);
+    if (outcome.error == "deadline_missed") check_deadline(collective, outcome);
+    members_ = outcome.members;
+    if (successes_ && outcome.error == "none") ++*successes_;
+    ++sequence_;
+  }
+
+  void check_change(const Outcome& outcome) {
+    expect(!outcome.left.empty() || !outcome.came.empty(), Promise::no_silent_shrinking,
+           "the members changed, but nobody left or came");
+    if (name_ == "world") check_excuses(outcome.left);
+    if (!members_) return;
+    const Ranks stayed = without(*members_, outcome.left);
+    const bool adds_up = stayed.size() + outcome.left.size() == members_->size() &&
+                         stayed.size() + outcome.came.size() == outcome.members.size() &&
+                         without(outcome.members, outcome.came) == stayed;
+    expect(adds_up, Promise::no_silent_shrinking, "{} less {} with {} is not {}",
+           list_text(*members_), list_text(outcome.left), list_text(outcome.came),
+           list_text(outcome.members));
+    expect(name_ != "world" || 2 * stayed.size() > members_->size(), Promise::one_map,
+           "{} went on, who are no majority of {}", list_text(stayed), list_text(*members_));
+  }
+
+  void check_excuses(const Ranks& left) {
+    for (const int rank : left) {
+      const auto excuses = record_.excuses.find(rank);
+      const int most = excuses == record_.excuses.end() ? 0 : excuses->second;
+      expect(leaving_.contains(rank) || ++departures_[rank] <= most, Promise::no_silent_shrinking,
+             "rank {} was left out for no fault", rank);
+    }
+  }
+
+  // Members that cannot be shown to have stayed away count as having called.
+  Ranks silent_members(const Collective& collective, const Outcome& outcome) const {
+    Ranks called;
+    for (const Caller& caller : collective.callers) called.push_back(caller.rank);
+    std::ranges::sort(called);
+    Ranks silent = without(outcome.members, called);
+    std::erase_if(silent,
+                  [&](int rank) { return record_.lost.contains(communicator_.roster.at(rank)); });
+    return silent;
+  }
+
+  // The members that made each different call, the most common first.
+  static std::vector<Ranks> factions(const Collective& collective, const Outcome& outcome) {
+    std::map<Call, Ranks> by_call;
+    for (const Caller& caller : collective.callers) {
+      Call call = *caller.call;
+      call.has_deadline = false;
+      if (holds(outcome.members, caller.rank)) by_call[call].push_back(caller.rank);
+    }
+    std::vector<Ranks> groups;
+    for (auto& [call, ranks] : by_call) std::ranges::sort(groups.emplace_back(std::move(ranks)));
+    std::ranges::stable_sort(groups, std::greater(), &Ranks::size);
+    return groups;
+  }
+
+  void check_success(const Collective& collective, const Outcome& outcome) {
+    const Ranks silent = silent_members(collective, outcome);
+    expect(silent.empty(), Promise::exactly_once, "it succeeded although {} never called",
+           list_text(silent));
+    expect(collective.calls.size() == 1 || factions(collective, outcome).size() == 1,
+           Promise::no_hangs, "it succeeded although the calls disagreed");
+    for (const Caller& caller : collective.callers) {
+      if (!caller.call->root || !holds(outcome.members, caller.rank)) continue;
+      return expect(holds(outcome.members, *caller.call->root), Promise::no_silent_shrinking,
+                    "it succeeded although its root is gone");
+    }
+  }
+
+  void check_root_gone(const Collective& collective, const Outcome& outcome) {
+    const bool gone = std::ranges::any_of(collective.calls, [&](const Call& call) {
+      return call.root && !holds(outcome.members, *call.root);
+    });
+    expect(gone, Promise::no_silent_shrinking, "its root is said to be gone, but is a member");
+  }
+
+  void check_mismatch(const Collective& collective, const Outcome& outcome) {
+    if (!record_.lost.empty()) return;
+    const std::vector<Ranks> groups = factions(collective, outcome);
+    expect(groups.size() > 1, Promise::no_hangs, "a mismatch, although the calls agreed");
+    if (groups.size() < 2 || !silent_members(collective, outcome).empty()) return;
+    const Ranks innocent = without(outcome.members, outcome.culprits);
+    expect(innocent.size() == groups.front().size() && std::ranges::count(groups, innocent) == 1,
+           Promise::no_hangs, "it blames {}, but the most common call was that of {}",
+           list_text(outcome.culprits), list_text(groups.front()));
+  }
+
+  void check_deadline(const Collective& collective, const Outcome& outcome) {
+    expect(!record_.lost.empty() || std::ranges::any_of(collective.calls, &Call::has_deadline),
+           Promise::no_hangs, "it missed a deadline that nobody set");
+    Ranks late = silent_members(collective, outcome);
+    for (const Caller& caller : collective.callers) {
+      if (caller.at > collective.first_returned_at) late.push_back(caller.rank);
+    }
+    std::ranges::sort(late);
+    expect(without(late, outcome.culprits).empty(), Promise::no_hangs,
+           "it blames {}, but {} had not called", list_text(outcome.culprits), list_text(late));
+    expect(without(outcome.culprits, outcome.members).empty(), Promise::no_hangs,
+           "it blames {}, who are not all members", list_text(outcome.culprits));
+  }
+
+  const Record& record_;
+  std::string_view name_;
+  const Communicator& communicator_;
+  std::vector<Breach>& breaches_;
+
+  std::uint64_t sequence_ = 0;
+  std::optional<Ranks> members_;
+  std::optional<std::uint64_t> successes_;
+  std::map<int, int> departures_;
+  std::set<int> leaving_;
+};
+
+}  // namespace
+
+std::string Breach::describe() const {
+  constexpr std::array kNames = {"one outcome", "nothing partial",     "exactly once", "same bits",
+                                 "order",       "no silent shrinking", "one map",      "no hangs"};
+  const auto number = static_cast<std::size_t>(promise);
+  return fmt::format("promise {} ({}): {}", number, kNames.at(number - 1), what);
+}
+
+std::vector<Breach> check_collectives(const Record& record) {
+  std::vector<Breach> breaches;
+  for (const auto& [name, communicator] : record.communicators) {
+    Walk(record, name, communicator, breaches).run();
+  }
+  return breaches;
+}
+
+}  // namespace gridcast::history

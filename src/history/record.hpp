@@ -1,0 +1,89 @@
+// A history, arranged by collective.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "history/line.hpp"
+
+namespace gridcast::history {
+
+// In the order of the design's list of promises, from 1.
+enum class Promise : std::uint8_t {
+  one_outcome = 1,
+  nothing_partial,
+  exactly_once,
+  same_bits,
+  order,
+  no_silent_shrinking,
+  one_map,
+  no_hangs,
+};
+
+struct Breach {
+  Promise promise{};
+  std::string what;
+
+  std::string describe() const;  // "promise 5 (order): ..."
+};
+
+// Ranks are the communicator's own from here on, unless they are called world ranks.
+struct Outcome {
+  std::string error;
+  Ranks members;
+  Ranks left;
+  Ranks came;
+  Ranks culprits;
+
+  bool operator==(const Outcome&) const = default;
+};
+
+struct Call {
+  std::string name;
+  std::string arguments;
+  std::optional<int> root;
+  bool has_deadline = false;
+
+  auto operator<=>(const Call&) const = default;
+};
+
+struct Caller {
+  int rank = 0;
+  const Call* call = nullptr;
+  std::uint64_t at = 0;  // 0 without a common clock.
+};
+
+struct Collective {
+  std::set<Call> calls;
+  std::vector<Caller> callers;
+  std::optional<Outcome> outcome;  // The first that anyone reported.
+  std::uint64_t first_returned_at = UINT64_MAX;
+  std::string bits;
+};
+
+// Where a rank was told that a communicator stands.
+struct Start {
+  std::uint64_t next = 0;
+  std::uint64_t successes = 0;
+  Ranks members;
+
+  auto operator<=>(const Start&) const = default;
+};
+
+struct Communicator {
+  Ranks roster;
+  std::set<Start> starts;
+  std::map<std::uint64_t, Collective> collectives;
+};
+
+struct Record {
+  std::map<std::string, Communicator, std::less<>> communicators;
+  // By world rank: how many faults might each have put it out of the map.
+  std::map<int, int> excuses;
+  std::set<int> lost;
+};
+
+// The checks that need every rank's lines.
+std::vector<Breach> check_collectives(const Record& record);
+
+}  // namespace gridcast::history

@@ -1,0 +1,1 @@
+gridcast_tests(history USES gridcast_history)

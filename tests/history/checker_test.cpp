@@ -1,0 +1,156 @@
+#include "history/checker.hpp"
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+namespace gridcast::history {
+namespace {
+
+using ::testing::Contains;
+using ::testing::IsEmpty;
+
+// Three ranks sum, disagree, and miss a deadline. Rank 2 dies and returns, and the sum is repeated.
+constexpr std::string_view kSound = R"(
+opened rank=0 life=a comm=world roster=0-2 members=0-2 next=0 successes=0
+opened rank=1 life=a comm=world roster=0-2 members=0-2 next=0 successes=0
+[2] opened rank=2 life=a comm=world roster=0-2 members=0-2 next=0 successes=0
+a line of the program's own
+called rank=0 life=a comm=world seq=0 call=allreduce args=8
+called rank=1 life=a comm=world seq=0 call=allreduce args=8
+called rank=2 life=a comm=world seq=0 call=allreduce args=8
+returned rank=0 life=a comm=world seq=0 error=none members=0-2 output=exact bits=b inputs=i
+returned rank=1 life=a comm=world seq=0 error=none members=0-2 input=intact bits=b
+returned rank=2 life=a comm=world seq=0 error=none members=0-2
+called rank=0 life=a comm=world seq=1 call=broadcast root=0
+called rank=1 life=a comm=world seq=1 call=broadcast root=1
+called rank=2 life=a comm=world seq=1 call=broadcast root=0
+returned rank=0 life=a comm=world seq=1 error=mismatch members=0-2 culprits=1
+returned rank=1 life=a comm=world seq=1 error=mismatch members=0-2 culprits=1 output=zeroed
+called rank=0 life=a comm=world seq=2 call=barrier deadline=5 at=10
+returned rank=0 life=a comm=world seq=2 error=deadline_missed members=0-2 culprits=1-2 at=20
+called rank=1 life=a comm=world seq=2 call=barrier at=30
+returned rank=1 life=a comm=world seq=2 error=deadline_missed members=0-2 culprits=1-2 at=30
+struck ranks=2
+called rank=0 life=a comm=world seq=3 call=barrier
+called rank=1 life=a comm=world seq=3 call=barrier
+returned rank=0 life=a comm=world seq=3 error=isolated
+returned rank=0 life=a comm=world seq=3 error=membership_changed members=0-1 left=2
+returned rank=1 life=a comm=world seq=3 error=membership_changed members=0-1 left=2
+called rank=0 life=a comm=world seq=4 call=gather root=2
+called rank=1 life=a comm=world seq=4 call=gather root=2
+returned rank=0 life=a comm=world seq=4 error=root_gone members=0-1
+returned rank=1 life=a comm=world seq=4 error=root_gone members=0-1
+called rank=0 life=a comm=world seq=5 call=barrier
+called rank=1 life=a comm=world seq=5 call=barrier
+returned rank=0 life=a comm=world seq=5 error=membership_changed members=0-2 came=2
+returned rank=1 life=a comm=world seq=5 error=membership_changed members=0-2 came=2
+opened rank=2 life=b comm=world roster=0-2 members=0-2 next=6 successes=1
+called rank=0 life=a comm=world seq=6 call=allreduce args=8
+called rank=1 life=a comm=world seq=6 call=allreduce args=8
+called rank=2 life=b comm=world seq=6 call=allreduce args=8
+returned rank=0 life=a comm=world seq=6 error=none members=0-2 inputs=i bits=b
+returned rank=1 life=a comm=world seq=6 error=none members=0-2
+returned rank=2 life=b comm=world seq=6 error=none members=0-2
+counted rank=0 conflicts=0
+ended rank=0 life=a
+ended rank=1 life=a
+ended rank=2 life=b
+)";
+
+Checker checked(std::string_view history) {
+  Checker checker;
+  std::istringstream lines{std::string(history)};
+  for (std::string line; std::getline(lines, line);) checker.read(line);
+  return checker;
+}
+
+std::string edited(std::string_view from, std::string_view to) {
+  std::string history(kSound);
+  EXPECT_NE(history.find(from), std::string::npos);
+  for (auto at = history.find(from); at != std::string::npos;
+       at = history.find(from, at + to.size())) {
+    history.replace(at, from.size(), to);
+  }
+  return history;
+}
+
+TEST(Checker, AcceptsAHistoryThatKeepsEveryPromise) {
+  const Checker checker = checked(kSound);
+  EXPECT_THAT(checker.breaches(), IsEmpty());
+  EXPECT_EQ(checker.outcomes().at("none"), 2);
+  EXPECT_EQ(checker.repeated_results(), 1);
+}
+
+TEST(Checker, RefusesALineThatMakesNoSense) {
+  EXPECT_THROW(checked("called rank=0 life=a comm=world seq=0 call=x"), std::invalid_argument);
+  EXPECT_THROW(checked("struck ranks=3-1"), std::invalid_argument);
+}
+
+TEST(Checker, ComparesBitsWithAnotherRun) {
+  Checker second;
+  second.expect_bits_of(checked(edited("bits=b", "bits=c")));
+  std::istringstream lines{std::string(kSound)};
+  for (std::string line; std::getline(lines, line);) second.read(line);
+  EXPECT_THAT(second.breaches(), Contains(testing::Field(&Breach::promise, Promise::same_bits)));
+}
+
+struct Edit {
+  const char* name;
+  Promise broken;
+  const char* from;
+  const char* to;
+};
+
+void PrintTo(const Edit& edit, std::ostream* out) { *out << edit.name; }
+
+class CheckerRejects : public testing::TestWithParam<Edit> {};
+
+TEST_P(CheckerRejects, AHistoryWith) {
+  EXPECT_THAT(checked(edited(GetParam().from, GetParam().to)).breaches(),
+              Contains(testing::Field(&Breach::promise, GetParam().broken)));
+}
+
+using enum Promise;
+
+const std::vector<Edit> kEdits = {
+    {"SuccessOnlyOnANodeThatThenDied", one_outcome, "struck ranks=2",
+     "struck ranks=2\nreturned rank=2 life=a comm=world seq=1 error=none members=0-2"},
+    {"DifferentCulprits", one_outcome, "culprits=1 output", "culprits=0 output"},
+    {"DataLeftByAFailure", nothing_partial, "output=zeroed", "output=other"},
+    {"AChangedInput", nothing_partial, "input=intact", "input=changed"},
+    {"ALateWrite", nothing_partial, "counted", "touched when=late"},
+    {"AWrongSum", exactly_once, "output=exact", "output=other"},
+    {"ASuccessWithoutOneMembersCall", exactly_once,
+     "called rank=2 life=b comm=world seq=6 call=allreduce args=8", ""},
+    {"BitsThatDifferByRank", same_bits, "intact bits=b", "intact bits=c"},
+    {"BitsThatDifferByTime", same_bits, "inputs=i bits=b", "inputs=i bits=c"},
+    {"AnEarlyWrite", order, "counted", "touched when=early"},
+    {"ASkippedOutcome", order, "returned rank=1 life=a comm=world seq=4", "#"},
+    {"ASkippedNumber", order, "seq=6", "seq=7"},
+    {"MembersThatShrankSilently", no_silent_shrinking, "membership_changed members=0-1 left=2",
+     "none members=0-1"},
+    {"AnEvictionWithNoFault", no_silent_shrinking, "struck ranks=2", "struck ranks=1"},
+    {"AChangeThatDoesNotAddUp", no_silent_shrinking, "came=2", "came=1-2"},
+    {"ASuccessWithoutItsRoot", no_silent_shrinking, "root_gone", "none"},
+    {"ALiveRootCalledGone", no_silent_shrinking, "gather root=2", "gather root=1"},
+    {"AMinorityThatProceeds", one_map, "members=0-1 left=2", "members=0 left=1-2"},
+    {"AnAdmissionWithTheWrongCount", one_map, "next=6 successes=1", "next=6 successes=2"},
+    {"AnAdmissionWithTheWrongMembers", one_map, "members=0-2 next=6", "members=1-2 next=6"},
+    {"ALinkConflict", one_map, "conflicts=0", "conflicts=1"},
+    {"ASuccessOfCallsThatDisagree", no_hangs, "life=b comm=world seq=6 call=allreduce args=8",
+     "life=b comm=world seq=6 call=allreduce args=9"},
+    {"AMismatchOfEqualCalls", no_hangs, "broadcast root=1", "broadcast root=0"},
+    {"TheWrongRankBlamedForAMismatch", no_hangs, "mismatch members=0-2 culprits=1",
+     "mismatch members=0-2 culprits=2"},
+    {"ADeadlineThatNobodySet", no_hangs, " deadline=5", ""},
+    {"ALateRankNotBlamed", no_hangs, "culprits=1-2", "culprits=2"},
+    {"ACallThatNeverReturned", no_hangs, "returned rank=1 life=a comm=world seq=6", "#"},
+    {"ARankThatNeverEnded", no_hangs, "ended rank=1", "#"},
+};
+
+INSTANTIATE_TEST_SUITE_P(Each, CheckerRejects, testing::ValuesIn(kEdits),
+                         [](const auto& edit) { return edit.param.name; });
+
+}  // namespace
+}  // namespace gridcast::history
