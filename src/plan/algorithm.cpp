@@ -11,6 +11,7 @@ Algorithm scatter_collect_overlapped_algorithm();
 Algorithm scatter_collect_algorithm();
 Algorithm fences_algorithm();
 Algorithm row_column_algorithm();
+Algorithm snake_algorithm();
 Algorithm ring_algorithm();
 Algorithm halo_algorithm();
 Algorithm naive_algorithm();
@@ -23,6 +24,7 @@ std::span<const Algorithm> algorithms() {
       scatter_collect_algorithm(),             //
       fences_algorithm(),                      //
       row_column_algorithm(),                  //
+      snake_algorithm(),                       //
       ring_algorithm(),                        //
       halo_algorithm(),                        //
       naive_algorithm(),                       //

@@ -9,8 +9,19 @@ namespace {
 
 // A flow's number is its tag. Those that one node declares for itself count from here.
 constexpr std::uint32_t kFirstLocal = 1U << 30U;
+constexpr std::uint32_t kStrandStride = kFirstLocal / 256;
+
+std::uint32_t without_strand(std::uint32_t tag) {
+  return tag >= kFirstLocal ? tag : tag % kStrandStride;
+}
 
 }  // namespace
+
+Flow strand(Flow flow, std::size_t number) {
+  const std::size_t tag = static_cast<std::uint32_t>(flow) + number * kStrandStride;
+  GRIDCAST_ASSERT(tag < kFirstLocal);
+  return static_cast<Flow>(tag);
+}
 
 Plan::Plan(const Ground& ground, const Problem& problem, std::size_t packet_bytes, NodeId shown)
     : ground_(ground), problem_(problem), shown_(shown) {
@@ -18,6 +29,7 @@ Plan::Plan(const Ground& ground, const Problem& problem, std::size_t packet_byte
 }
 
 Flow Plan::flow(NodeId from, NodeId to, std::size_t window_packets) {
+  GRIDCAST_ASSERT(demand_.flows.size() < kStrandStride);
   const auto flow = static_cast<Flow>(demand_.flows.size());
   demand_.flows.push_back({from, to});
   if (shows(from) || shows(to)) windows_[flow] = window_packets * packet_bytes();
@@ -27,6 +39,12 @@ Flow Plan::flow(NodeId from, NodeId to, std::size_t window_packets) {
 Flow Plan::flow(NodeId from, NodeId to, Route route, std::size_t window_packets) {
   if (!route.empty()) demand_.chosen.emplace_back(demand_.flows.size(), std::move(route));
   return flow(from, to, window_packets);
+}
+
+Flow Plan::light_flow(NodeId from, NodeId to, std::size_t window_packets) {
+  const Flow light = flow(from, to, window_packets);
+  demand_.flows.back().light = true;
+  return light;
 }
 
 Flow Plan::local(std::size_t window_packets) {
@@ -81,9 +99,10 @@ Step Plan::step_of(const Move& move) {
 std::uint32_t Plan::end_of(Flow flow, Ends& known, std::vector<ChannelEnd>& ends) {
   const auto [entry, is_new] = known.try_emplace(flow, ends.size());
   if (is_new) {
-    GRIDCAST_ASSERT(windows_.contains(flow));
-    ends.push_back(
-        {.peer = shown_, .tag = static_cast<std::uint32_t>(flow), .window = windows_[flow]});
+    const auto tag = static_cast<std::uint32_t>(flow);
+    const auto window = windows_.find(static_cast<Flow>(without_strand(tag)));
+    GRIDCAST_ASSERT(window != windows_.end());
+    ends.push_back({.peer = shown_, .tag = tag, .window = window->second});
   }
   return entry->second;
 }
@@ -91,14 +110,14 @@ std::uint32_t Plan::end_of(Flow flow, Ends& known, std::vector<ChannelEnd>& ends
 Program Plan::finish(std::string_view algorithm, const Routing& routing) && {
   for (ChannelEnd& inlet : program_.inlets) {
     if (inlet.tag >= kFirstLocal) continue;
-    inlet.peer = demand_.flows[inlet.tag].from;
-    inlet.route = routing.way(inlet.peer, shown_, inlet.tag).route.reversed();
+    inlet.peer = demand_.flows[without_strand(inlet.tag)].from;
+    inlet.route = routing.way(without_strand(inlet.tag)).route.reversed();
   }
   for (ChannelEnd& outlet : program_.outlets) {
     if (outlet.tag >= kFirstLocal) continue;
-    outlet.peer = demand_.flows[outlet.tag].to;
-    Way way = routing.way(shown_, outlet.peer, outlet.tag);
-    outlet.route = std::move(way.route);
+    outlet.peer = demand_.flows[without_strand(outlet.tag)].to;
+    const Way& way = routing.way(without_strand(outlet.tag));
+    outlet.route = way.route;
     outlet.relayed = way.relayed;
   }
   std::erase_if(program_.lanes, [](const Lane& lane) { return lane.steps.empty(); });

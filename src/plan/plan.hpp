@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <unordered_map>
 
 #include "plan/ground.hpp"
 #include "plan/program.hpp"
@@ -13,6 +14,10 @@ namespace gridcast::plan {
 // A stream of bytes from one lane to one lane. The two names stand for a node's own buffers.
 enum class Flow : std::int32_t { input = kInput, output = kOutput };
 using Flows = boost::container::small_vector<Flow, 2>;
+
+// One of up to 256 separate streams that share a flow's ends, route and window size. They need not
+// be declared, so they cost the nodes that are not shown nothing. Strand 0 is the flow itself.
+Flow strand(Flow flow, std::size_t number);
 
 // A Step (see program.hpp) that names flows.
 struct Move {
@@ -64,6 +69,8 @@ class Plan {
   Flow flow(NodeId from, NodeId to, std::size_t window_packets = kWindowPackets);
   // The same, over links of the algorithm's choice if it can have them (see Routing).
   Flow flow(NodeId from, NodeId to, Route route, std::size_t window_packets = kWindowPackets);
+  // One that gives way to the others where links are scarce.
+  Flow light_flow(NodeId from, NodeId to, std::size_t window_packets = kWindowPackets);
   // Between two lanes of the shown node. No other node need declare it.
   Flow local(std::size_t window_packets = kWindowPackets);
   // A window in which a writer can leave this many bytes, whatever its reader is waiting for.

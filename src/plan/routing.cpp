@@ -1,188 +1,175 @@
+// Negotiated routing, after McMurchie and Ebeling's PathFinder (1995): a flow that finds no free
+// way takes links from others, which then look for new ways, and links that are fought over grow
+// dear.
 #include "plan/routing.hpp"
 
 #include <algorithm>
-#include <map>
-#include <utility>
+#include <boost/container/small_vector.hpp>
+#include <deque>
 
 #include "grid/invariant.hpp"
+#include "plan/wiring.hpp"
 
 namespace gridcast::plan {
 namespace {
 
-// Which port sends over each link.
-class Links {
- public:
-  explicit Links(const Map& map)
-      : map_(map), ports_(4 * map.shape().size(), kFree), visits_(map.shape().size()) {}
-
-  bool is_open(NodeId tail, Direction hop, NodeId port) const {
-    const NodeId owner = ports_[4 * index(tail) + index(hop)];
-    return owner == kFree || owner == port;
-  }
-  void claim(NodeId tail, Direction hop, NodeId port) {
-    ports_[4 * index(tail) + index(hop)] = port;
-  }
-
-  // Whether `holds(tail, hop)` for every link of the route, all of which must work.
-  template <class Holds>
-  bool all_of(NodeId from, const Route& route, Holds holds) const {
-    for (const Direction hop : route.directions()) {
-      const auto next = map_.across(from, hop);
-      if (!next || !holds(from, hop)) return false;
-      from = *next;
-    }
-    return true;
-  }
-
-  void claim(NodeId from, const Way& way) {
-    all_of(from, way.route, [&](NodeId tail, Direction hop) {
-      claim(tail, hop, way.relayed ? tail : from);
-      return true;
-    });
-  }
-
-  // The shortest route over links that are `usable(tail, hop)`.
-  template <class Usable>
-  std::optional<Route> search(Demand::Ends ends, Usable usable) {
-    ++search_;
-    visits_[index(ends.from)].search = search_;
-    queue_.assign(1, ends.from);
-    for (std::size_t next = 0; next < queue_.size(); ++next) {
-      const NodeId tail = queue_[next];
-      for (const Direction hop : kDirections) {
-        const auto head = usable(tail, hop) ? map_.across(tail, hop) : std::nullopt;
-        if (!head || visits_[index(*head)].search == search_) continue;
-        visits_[index(*head)] = {search_, tail, hop};
-        if (*head == ends.to) return trace(ends);
-        queue_.push_back(*head);
-      }
-    }
-    return std::nullopt;
-  }
-
- private:
-  static constexpr NodeId kFree{UINT32_MAX};
-
-  struct Visit {
-    std::uint32_t search = 0;
-    NodeId tail{};
-    Direction hop{};
-  };
-
-  Route trace(Demand::Ends ends) const {
-    Route back;
-    for (NodeId node = ends.to; node != ends.from; node = visits_[index(node)].tail) {
-      back.append(opposite(visits_[index(node)].hop));
-    }
-    return back.reversed();
-  }
-
-  const Map& map_;
-  std::vector<NodeId> ports_;
-  std::vector<Visit> visits_;
-  std::vector<NodeId> queue_;
-  std::uint32_t search_ = 0;
-};
+// In hops that a flow would rather go round.
+constexpr std::size_t kTollForLightFlow = 8;
+constexpr std::size_t kTollForHeavyFlow = 32;
+constexpr std::size_t kTollForRelay = 1024;
+// How often a flow may take links from others before it must make do.
+constexpr std::uint8_t kMostFights = 4;
 
 class Router {
  public:
   Router(const Map& map, const Demand& demand, bool borrow)
-      : map_(map), demand_(demand), borrow_(borrow), links_(map) {}
-
-  std::map<std::size_t, Way> route() && {
-    take_chosen_routes();
-    std::vector<std::size_t> waiting;
-    for (std::size_t flow = 0; flow < demand_.flows.size(); ++flow) {
-      if (!far_.contains(flow) && !take_own_link(flow)) waiting.push_back(flow);
+      : wiring_(map),
+        flows_(demand.flows),
+        borrow_(borrow),
+        ways_(flows_.size()),
+        links_(wiring_.links()),
+        relaying_(map.shape().size()) {
+    for (const auto& [flow, route] : demand.chosen) {
+      const bool works = wiring_.follow(flows_[flow].from, route, [](NodeId, Direction) {});
+      if (works) take(flow, route, !borrow);
     }
-    std::erase_if(waiting, [&](std::size_t flow) { return borrow_ && take_detour(flow); });
-    for (const std::size_t flow : waiting) take_relay(flow);
-    if (borrow_ && !waiting.empty()) relay_whatever_meets_a_relay();
-    return std::move(far_);
-  }
-
- private:
-  void take(std::size_t flow, Route route, bool relayed) {
-    const bool is_far = route.hops() > 1;
-    const Way& way = far_[flow] = {std::move(route), relayed && is_far};
-    links_.claim(demand_.flows[flow].from, way);
-  }
-
-  void take_chosen_routes() {
-    for (const auto& [flow, route] : demand_.chosen) {
-      const auto any = [](NodeId, Direction) { return true; };
-      if (links_.all_of(demand_.flows[flow].from, route, any)) take(flow, route, !borrow_);
-    }
-  }
-
-  bool take_own_link(std::size_t flow) {
-    const auto [from, to] = demand_.flows[flow];
-    if (from == to) return true;
-    const auto hop = map_.shape().direction(from, to);
-    if (!hop || map_.is_cut(from, *hop) || !links_.is_open(from, *hop, from)) return false;
-    links_.claim(from, *hop, from);
-    return true;
-  }
-
-  bool take_detour(std::size_t flow) {
-    const Demand::Ends ends = demand_.flows[flow];
-    auto route = links_.search(
-        ends, [&](NodeId tail, Direction hop) { return links_.is_open(tail, hop, ends.from); });
-    if (route) take(flow, std::move(*route), false);
-    return route.has_value();
-  }
-
-  // A relay needs links that nobody has borrowed. If there are none, it takes some back.
-  void take_relay(std::size_t flow) {
-    const Demand::Ends ends = demand_.flows[flow];
-    auto route = links_.search(
-        ends, [&](NodeId tail, Direction hop) { return links_.is_open(tail, hop, tail); });
-    if (!route) route = links_.search(ends, [](NodeId, Direction) { return true; });
-    GRIDCAST_ASSERT(route);
-    take(flow, std::move(*route), true);
-  }
-
-  void relay_whatever_meets_a_relay() {
-    Links relays(map_);
-    for (const auto& [flow, way] : far_) {
-      if (way.relayed || way.route.hops() == 1) relays.claim(demand_.flows[flow].from, way);
-    }
-    for (bool changed = true; std::exchange(changed, false);) {
-      for (auto& [flow, way] : far_) {
-        const NodeId from = demand_.flows[flow].from;
-        const auto open = [&](NodeId tail, Direction hop) {
-          return relays.is_open(tail, hop, from);
-        };
-        if (way.relayed || relays.all_of(from, way.route, open)) continue;
-        way.relayed = changed = true;
-        relays.claim(from, way);
+    for (const bool light : {false, true}) {
+      for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
+        if (flows_[flow].light == light && ways_[flow].route.empty()) take_own_link(flow);
       }
     }
   }
 
-  const Map& map_;
-  const Demand& demand_;
+  std::vector<Way> route() && {
+    if (borrow_) negotiate();
+    while (!waiting_.empty()) {
+      const std::size_t flow = next_waiting();
+      if (!borrow_ || !take_detour(flow, false)) take_relay(flow);
+    }
+    return std::move(ways_);
+  }
+
+ private:
+  struct LinkState {
+    boost::container::small_vector<std::uint32_t, 2> flows;
+    std::size_t fights = 0;
+  };
+
+  void take_own_link(std::size_t flow) {
+    const Demand::Ends& ends = flows_[flow];
+    if (ends.from == ends.to) return;
+    const std::optional<Direction> hop = wiring_.direction(ends.from, ends.to);
+    if (hop && rivals_toll(ends.from, ends.from, *hop) == 0) {
+      take(flow, Route(*hop), false);
+    } else {
+      waiting_.push_back(flow);
+    }
+  }
+
+  void negotiate() {
+    std::vector<std::uint8_t> fights(flows_.size());
+    std::deque<std::size_t> beaten;
+    while (!waiting_.empty()) {
+      const std::size_t flow = next_waiting();
+      if (fights[flow]++ == kMostFights || !take_detour(flow, true)) beaten.push_back(flow);
+    }
+    waiting_ = std::move(beaten);
+  }
+
+  std::size_t next_waiting() {
+    const auto next = std::ranges::min_element(
+        waiting_, {}, [&](std::size_t flow) { return flows_[flow].light; });
+    const std::size_t flow = *next;
+    waiting_.erase(next);
+    return flow;
+  }
+
+  bool take_detour(std::size_t flow, bool may_fight) {
+    const Demand::Ends& ends = flows_[flow];
+    const auto toll = [&](NodeId tail, Direction hop) -> std::optional<std::size_t> {
+      const std::size_t rivals = rivals_toll(ends.from, tail, hop);
+      if (rivals > 0 && (!may_fight || (ends.light && rivals >= kTollForHeavyFlow))) return {};
+      return (1 + rivals) * (1 + links_[link_index(tail, hop)].fights);
+    };
+    std::optional<Route> route = wiring_.cheapest_route(ends.from, ends.to, toll);
+    if (route) seize(flow, std::move(*route), false);
+    return route.has_value();
+  }
+
+  // A relay sends only over its ports' own links, so it can always have them, and keeps them.
+  void take_relay(std::size_t flow) {
+    const auto toll = [&](NodeId tail, Direction hop) {
+      return 1 + relaying_[index(tail)] + kTollForRelay * rivals_toll(tail, tail, hop);
+    };
+    std::optional<Route> route = wiring_.cheapest_route(flows_[flow].from, flows_[flow].to, toll);
+    GRIDCAST_ASSERT(route);
+    seize(flow, std::move(*route), true);
+  }
+
+  NodeId port(std::size_t flow, NodeId tail) const {
+    return ways_[flow].relayed ? tail : flows_[flow].from;
+  }
+  std::size_t toll_for(std::size_t flow) const {
+    return flows_[flow].light ? kTollForLightFlow : kTollForHeavyFlow;
+  }
+
+  // For the worst of the flows that would have to leave the link to `sender`.
+  std::size_t rivals_toll(NodeId sender, NodeId tail, Direction hop) const {
+    std::size_t toll = 0;
+    for (const std::size_t flow : links_[link_index(tail, hop)].flows) {
+      if (port(flow, tail) != sender) toll = std::max(toll, toll_for(flow));
+    }
+    return toll;
+  }
+
+  void seize(std::size_t flow, Route route, bool relayed) {
+    take(flow, std::move(route), relayed);
+    wiring_.follow(flows_[flow].from, ways_[flow].route, [&](NodeId tail, Direction hop) {
+      LinkState& link = links_[link_index(tail, hop)];
+      for (const std::size_t other : std::vector(link.flows.begin(), link.flows.end())) {
+        if (port(other, tail) == port(flow, tail)) continue;
+        evict(other);
+        ++link.fights;
+      }
+    });
+  }
+
+  void take(std::size_t flow, Route route, bool relayed) {
+    Way& way = ways_[flow];
+    way.relayed = relayed && route.hops() > 1;
+    way.route = std::move(route);
+    wiring_.follow(flows_[flow].from, way.route, [&](NodeId tail, Direction hop) {
+      links_[link_index(tail, hop)].flows.push_back(flow);
+      if (way.relayed && tail != flows_[flow].from) relaying_[index(tail)] += toll_for(flow);
+    });
+  }
+
+  void evict(std::size_t flow) {
+    wiring_.follow(flows_[flow].from, ways_[flow].route, [&](NodeId tail, Direction hop) {
+      auto& flows = links_[link_index(tail, hop)].flows;
+      flows.erase(std::ranges::find(flows, flow));
+    });
+    ways_[flow] = {};
+    waiting_.push_back(flow);
+  }
+
+  Wiring wiring_;
+  const std::vector<Demand::Ends>& flows_;
   bool borrow_;
-  Links links_;
-  std::map<std::size_t, Way> far_;
+  std::vector<Way> ways_;
+  std::vector<LinkState> links_;
+  std::vector<std::size_t> relaying_;  // By node: the tolls of the flows that it relays.
+  std::deque<std::size_t> waiting_;
 };
 
 }  // namespace
 
-Routing::Routing(const Map& map, const Demand& demand, bool borrow) : shape_(map.shape()) {
-  for (auto& [flow, way] : Router(map, demand, borrow).route()) {
+Routing::Routing(const Map& map, const Demand& demand, bool borrow)
+    : ways_(Router(map, demand, borrow).route()) {
+  for (const Way& way : ways_) {
     relayed_flows_ += way.relayed ? 1 : 0;
     borrows_links_ |= !way.relayed && way.route.hops() > 1;
-    far_.emplace(flow, std::move(way));
   }
-}
-
-Way Routing::way(NodeId from, NodeId to, std::size_t flow) const {
-  if (const auto found = far_.find(flow); found != far_.end()) return found->second;
-  if (from == to) return {};
-  const auto hop = shape_.direction(from, to);
-  GRIDCAST_ASSERT(hop);
-  return {Route(*hop)};
 }
 
 }  // namespace gridcast::plan

@@ -1,7 +1,6 @@
 // Gives each flow its links, so that no two ports ever send over the same one.
 #pragma once
 
-#include <unordered_map>
 #include <vector>
 
 #include "grid/map.hpp"
@@ -14,6 +13,7 @@ struct Demand {
   struct Ends {
     NodeId from{};
     NodeId to{};
+    bool light = false;  // Carries so little that relaying it costs its ports next to nothing.
   };
 
   std::vector<Ends> flows;
@@ -27,19 +27,19 @@ struct Way {
 };
 
 // In order of preference, a flow takes: the route that was chosen for it, if that is alive and
-// allowed; the link to its neighbour; the shortest detour over links that no other port uses; or a
-// relay through the ports on its way. Without `borrow`, every flow of several hops is relayed.
+// allowed; the link to its neighbour; a detour over links that no other port uses, moving other
+// flows aside if need be, light ones first; or a relay through the ports on its way. Without
+// `borrow`, every flow of several hops is relayed.
 class Routing {
  public:
   Routing(const Map& map, const Demand& demand, bool borrow);
 
-  Way way(NodeId from, NodeId to, std::size_t flow) const;
+  const Way& way(std::size_t flow) const { return ways_[flow]; }
   bool borrows_links() const { return borrows_links_; }
   std::size_t relayed_flows() const { return relayed_flows_; }
 
  private:
-  Shape shape_;
-  std::unordered_map<std::size_t, Way> far_;  // By flow. All others go straight to a neighbour.
+  std::vector<Way> ways_;
   bool borrows_links_ = false;
   std::size_t relayed_flows_ = 0;
 };

@@ -1,0 +1,51 @@
+// A map's working links as a table, for searches that ask about each link many times.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "grid/map.hpp"
+#include "grid/route.hpp"
+
+namespace gridcast::plan {
+
+// Numbers the directed links.
+constexpr std::size_t link_index(NodeId tail, Direction direction) {
+  return index(tail) * kDirections.size() + index(direction);
+}
+
+class Wiring {
+ public:
+  explicit Wiring(const Map& map);
+
+  const Shape& shape() const { return shape_; }
+  std::size_t links() const { return heads_.size(); }
+  std::optional<NodeId> across(NodeId node, Direction direction) const {
+    const NodeId head = heads_[link_index(node, direction)];
+    return head == node ? std::nullopt : std::optional(head);
+  }
+  std::optional<Direction> direction(NodeId from, NodeId to) const;
+
+  // Calls visit(tail, direction) for each hop. False, and stops, at a link that does not work.
+  template <class Visit>
+  bool follow(NodeId node, Route route, Visit visit) const {
+    for (; !route.empty(); route.pop_front()) {
+      const std::optional<NodeId> next = across(node, route.front());
+      if (!next) return false;
+      visit(node, route.front());
+      node = *next;
+    }
+    return true;
+  }
+
+  // What a hop costs, or nothing if it is forbidden.
+  using Toll = std::function<std::optional<std::size_t>(NodeId tail, Direction)>;
+  std::optional<Route> cheapest_route(NodeId from, NodeId to, const Toll& toll) const;
+
+ private:
+  Shape shape_;
+  std::vector<NodeId> heads_;  // A link that does not work leads back to its tail.
+};
+
+}  // namespace gridcast::plan
