@@ -1,6 +1,8 @@
 # Same bits on every machine: a fused multiply-add would round differently.
 add_compile_options($<$<COMPILE_LANGUAGE:C,CXX>:-ffp-contract=off>
                     "$<$<COMPILE_LANGUAGE:CXX>:-Wall;-Wextra;-Wno-missing-field-initializers>")
+# GCC 12 raises this one for every moved std::variant of vectors.
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-maybe-uninitialized>)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 if(GRIDCAST_SANITIZE)

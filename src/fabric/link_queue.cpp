@@ -1,0 +1,73 @@
+#include "fabric/link_queue.hpp"
+
+namespace gridcast::fabric {
+
+void LinkQueue::push_data(Packet packet, Time now) {
+  count_conflict(packet);
+  auto flow = std::ranges::find(flows_, packet.port, &Flow::port);
+  if (flow == flows_.end()) flow = flows_.insert(flow, Flow{packet.port});
+  flow->waiting.push_back({std::move(packet), now});
+  ++waiting_;
+}
+
+void LinkQueue::count_conflict(const Packet& packet) {
+  const auto others = std::ranges::count_if(flows_, [&](const Flow& flow) {
+    return flow.port != packet.port && (!flow.waiting.empty() || flow.leaves_at > packet.head);
+  });
+  counters_.conflicts += others > 0 ? 1 : 0;
+  counters_.max_flows = std::max(counters_.max_flows, static_cast<std::uint32_t>(others + 1));
+}
+
+std::optional<Packet> LinkQueue::pop_data(Time now) {
+  if (waiting_ == 0 || !data_.has_room(now)) return std::nullopt;
+  do {
+    turn_ = (turn_ + 1) % flows_.size();
+  } while (flows_[turn_].waiting.empty());
+  Flow& flow = flows_[turn_];
+  auto [packet, since] = std::move(flow.waiting.front());
+  flow.waiting.pop_front();
+  --waiting_;
+
+  // A packet that has waited here has had its slack already: the packets scheduled ahead of it.
+  const Duration length = speed_.transmission(wire_size(packet));
+  const Time earliest = since == now ? now - kSlackPackets * length : now;
+  flow.leaves_at = transmit(packet, std::max(earliest, data_.free_at()));
+  data_.occupy_until(flow.leaves_at);
+  counters_.data_bytes += wire_size(packet);
+  counters_.busy += length;
+  return std::move(packet);
+}
+
+void LinkQueue::time_control(Packet& packet, Time now) {
+  const Duration length = speed_.transmission(wire_size(packet));
+  control_free_at_ = transmit(packet, std::max(now - kSlackPackets * length, control_free_at_));
+  if (data_.free_at() > control_free_at_ - length) data_.delay(length);
+}
+
+// Cut-through: the head goes on as soon as the link is free, and the tail cannot leave before it
+// has come. Returns when the tail leaves.
+Time LinkQueue::transmit(Packet& packet, Time earliest) const {
+  const Time start = std::max(packet.head, earliest);
+  const Time end = std::max(packet.tail, start + speed_.transmission(wire_size(packet)));
+  packet.head = start + speed_.latency;
+  packet.tail = end + speed_.latency;
+  return end;
+}
+
+void LinkQueue::count_unqueued(const Packet& packet) {
+  counters_.data_bytes += wire_size(packet);
+  counters_.max_flows = 1;
+}
+
+void LinkQueue::drop_data() {
+  for (Flow& flow : flows_) flow.waiting.clear();
+  waiting_ = 0;
+}
+
+bool LinkQueue::holds_data_from(NodeId port) const {
+  return waiting_ > 0 && std::ranges::any_of(flows_, [&](const Flow& flow) {
+           return flow.port == port && !flow.waiting.empty();
+         });
+}
+
+}  // namespace gridcast::fabric

@@ -1,0 +1,58 @@
+// One direction of one link: its queue, its clock and its conflict counters.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "fabric/packet.hpp"
+#include "fabric/transmitter.hpp"
+
+namespace gridcast::fabric {
+
+// A packet comes in with the times at which its head and tail reach the link, and goes out with the
+// times at which they reach the far end. The queue holds at most its senders' credit: when it backs
+// up, no credit returns, and that stops them.
+class LinkQueue {
+ public:
+  explicit LinkQueue(LinkSpeed speed = {}) : speed_(speed) {}
+
+  void set_speed(LinkSpeed speed) { speed_ = speed; }
+  void push_data(Packet packet, Time now);
+  // The next packet whose turn has come. Senders take turns, packet by packet.
+  std::optional<Packet> pop_data(Time now);
+  // Control packets have their own lane, and wait only for each other.
+  void time_control(Packet& packet, Time now);
+  // For a real link, which needs no queue of ours.
+  void count_unqueued(const Packet& packet);
+  void drop_data();
+
+  bool holds_data_from(NodeId port) const;
+  Time wake_at() const { return waiting_ == 0 ? kNever : data_.needs_more_at(); }
+  Time quiet_at() const { return waiting_ == 0 ? data_.free_at() : kNever; }
+  const Statistics::Link& counters() const { return counters_; }
+
+ private:
+  struct Waiting {
+    Packet packet;
+    Time since;
+  };
+  struct Flow {
+    NodeId port{};
+    std::deque<Waiting> waiting;
+    Time leaves_at;  // When its last transmitted packet is off the link.
+  };
+
+  void count_conflict(const Packet& packet);
+  Time transmit(Packet& packet, Time earliest) const;
+
+  LinkSpeed speed_;
+  std::vector<Flow> flows_;  // Every port that has ever used this link.
+  std::size_t turn_ = 0;
+  std::size_t waiting_ = 0;
+  Transmitter data_;
+  Time control_free_at_;
+  Statistics::Link counters_;
+};
+
+}  // namespace gridcast::fabric

@@ -1,0 +1,27 @@
+// The half of a node's single port that takes data in: one packet at a time, at link bandwidth.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "fabric/packet.hpp"
+
+namespace gridcast::fabric {
+
+class ReceivingPort {
+ public:
+  explicit ReceivingPort(LinkSpeed speed) : speed_(speed) {}
+
+  void push(Packet packet);
+  // The next packet that has wholly arrived.
+  std::optional<Packet> pop(Time now);
+  Time wake_at() const;
+  void drop_all() { waiting_.clear(); }
+
+ private:
+  LinkSpeed speed_;
+  std::deque<Packet> waiting_;  // By the arrival of their heads.
+  Time free_at_;
+};
+
+}  // namespace gridcast::fabric

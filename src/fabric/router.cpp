@@ -1,0 +1,220 @@
+#include "fabric/router.hpp"
+
+#include <utility>
+
+#include "grid/invariant.hpp"
+
+namespace gridcast::fabric {
+namespace {
+
+bool is_routed(const Packet& packet) { return packet.kind >= Kind::control; }
+
+Direction take_hop(Packet& packet) {
+  const Direction hop = packet.route.front();
+  packet.route.pop_front();
+  return hop;
+}
+
+}  // namespace
+
+Router::Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Wire& wire)
+    : shape_(shape),
+      self_(self),
+      speed_(speed),
+      emulated_(emulated),
+      wire_(wire),
+      receiving_port_(speed) {
+  for (Link& link : links_) link.out.set_speed(speed);
+}
+
+void Router::receive(Direction from, Packet packet) {
+  Link& link = links_[index(from)];
+  ++link.heard;
+  if (packet.number != link.next_in) change(from, LinkChange::lost_packets);
+  link.next_in = packet.number + 1;
+  if (!emulated_) packet.head = packet.tail = now_;
+  if (packet.kind <= Kind::relayed && leads_somewhere(packet.route)) route(from, std::move(packet));
+}
+
+bool Router::leads_somewhere(const Route& route) const {
+  return route.empty() || shape_.neighbour(self_, route.front());
+}
+
+void Router::change(Direction link, LinkChange change) {
+  Link& changed = links_[index(link)];
+  if (change == LinkChange::connected) changed.next_in = changed.next_out = 0;
+  changed.in.push_back({now_, change});
+}
+
+void Router::route(Direction from, Packet packet) {
+  if (is_routed(packet)) {
+    if (packet.epoch > epoch_) return void(early_.emplace_back(from, std::move(packet)));
+    if (packet.epoch < epoch_ || !open_) return;
+  }
+  const bool is_data = packet.kind >= Kind::data;
+  const bool passes_through = packet.kind != Kind::relayed && !packet.route.empty();
+  if (passes_through && is_routed(packet)) {
+    return is_data ? pass_data(std::move(packet)) : pass_control(std::move(packet), {});
+  }
+  if (!is_data) {
+    const Time due = packet.tail;
+    links_[index(from)].in.push_back({due, std::move(packet)});
+  } else if (emulated_) {
+    receiving_port_.push(std::move(packet));
+  } else {
+    unpaced_.push_back(std::move(packet));
+  }
+}
+
+std::optional<Arrival> Router::next_arrival() {
+  for (const Direction from : kDirections) {
+    std::deque<Due>& in = links_[index(from)].in;
+    while (!in.empty() && in.front().at <= now_) {
+      Arrival arrival{from, std::move(in.front().what)};
+      in.pop_front();
+      const Packet* packet = std::get_if<Packet>(&arrival.what);
+      if (!packet || !is_routed(*packet) || (open_ && packet->epoch == epoch_)) return arrival;
+    }
+  }
+  while (std::optional<Packet> packet = next_data()) {
+    if (packet->route.empty()) return Arrival{{}, std::move(*packet)};
+    relays_.push_back(std::move(*packet));
+  }
+  send_relays();
+  return std::nullopt;
+}
+
+std::optional<Packet> Router::next_data() {
+  if (unpaced_.empty()) return receiving_port_.pop(now_);
+  Packet packet = std::move(unpaced_.front());
+  unpaced_.pop_front();
+  return packet;
+}
+
+void Router::send_relays() {
+  for (auto next = relays_.begin(); next != relays_.end();) {
+    if (lent_to_ && next->label.owner != *lent_to_) {
+      ++next;
+      continue;
+    }
+    if (!port_takes(next->label.owner, next->route.front())) return;
+    relayed_bytes_ += next->payload.size;
+    through_port(std::move(*next));
+    next = relays_.erase(next);
+  }
+}
+
+Time Router::advance() {
+  for (const Direction link : kDirections) drain(link);
+  send_relays();
+  Time wake = std::min(std::exchange(asked_for_, kNever), receiving_port_.wake_at());
+  for (const Link& link : links_) {
+    wake = std::min({wake, link.out.wake_at(), link.in.empty() ? kNever : link.in.front().at});
+  }
+  return unpaced_.empty() ? wake : now_;
+}
+
+void Router::send_control(Packet packet, Duration patience) {
+  packet.epoch = epoch_;
+  packet.source = packet.port = self_;
+  packet.head = packet.tail = now_;
+  pass_control(std::move(packet), patience);
+}
+
+void Router::pass_control(Packet packet, Duration patience) {
+  const Direction hop = take_hop(packet);
+  if (emulated_) links_[index(hop)].out.time_control(packet, now_);
+  transmit(hop, std::move(packet), patience);
+}
+
+bool Router::port_takes(std::uint64_t owner, Direction first_hop) {
+  if (lent_to_ && owner != *lent_to_) return false;
+  if (!emulated_) return true;
+  drain(first_hop);
+  if (links_[index(first_hop)].out.holds_data_from(self_)) return false;
+  if (sending_port_.has_room(now_)) return true;
+  asked_for_ = std::min(asked_for_, sending_port_.needs_more_at());
+  return false;
+}
+
+void Router::send_data(Packet packet) {
+  GRIDCAST_ASSERT(open_);
+  packet.epoch = epoch_;
+  packet.source = self_;
+  through_port(std::move(packet));
+}
+
+void Router::through_port(Packet packet) {
+  packet.port = self_;
+  packet.head = packet.tail = now_;
+  if (emulated_) {
+    packet.head = std::max(now_, sending_port_.free_at());
+    packet.tail = packet.head + speed_.transmission(wire_size(packet));
+    sending_port_.occupy_until(packet.tail);
+  }
+  pass_data(std::move(packet));
+}
+
+void Router::pass_data(Packet packet) {
+  const Direction hop = take_hop(packet);
+  LinkQueue& queue = links_[index(hop)].out;
+  if (emulated_) {
+    queue.push_data(std::move(packet), now_);
+    drain(hop);
+  } else {
+    queue.count_unqueued(packet);
+    transmit(hop, std::move(packet), {});
+  }
+}
+
+void Router::drain(Direction link) {
+  while (std::optional<Packet> packet = links_[index(link)].out.pop_data(now_)) {
+    transmit(link, std::move(*packet), {});
+  }
+}
+
+void Router::transmit(Direction link, Packet packet, Duration patience) {
+  packet.number = links_[index(link)].next_out++;
+  const bool cuts_through = packet.kind != Kind::relayed && !packet.route.empty();
+  const Time needed_by = cuts_through ? packet.head : packet.tail + patience;
+  wire_.transmit(link, std::move(packet), needed_by);
+}
+
+void Router::open(Epoch epoch) {
+  close();
+  epoch_ = epoch;
+  open_ = true;
+  for (auto& [from, packet] : std::exchange(early_, {})) route(from, std::move(packet));
+}
+
+void Router::close() {
+  open_ = false;
+  lent_to_.reset();
+  for (Link& link : links_) link.out.drop_data();
+  receiving_port_.drop_all();
+  unpaced_.clear();
+  relays_.clear();
+}
+
+void Router::lend(std::optional<std::uint64_t> owner) { lent_to_ = owner; }
+
+bool Router::quiet() {
+  Time quiet_at;
+  for (const Direction link : kDirections) {
+    drain(link);
+    quiet_at = std::max(quiet_at, links_[index(link)].out.quiet_at());
+  }
+  if (quiet_at <= now_) return true;
+  asked_for_ = std::min(asked_for_, quiet_at);
+  return false;
+}
+
+const Statistics::Link& Router::counters(Direction link) const {
+  return links_[index(link)].out.counters();
+}
+
+void Router::set_link_share(Direction link, double share_of_bandwidth) {
+  links_[index(link)].out.set_speed({speed_.bytes_per_second * share_of_bandwidth, speed_.latency});
+}
+
+}  // namespace gridcast::fabric

@@ -1,0 +1,99 @@
+// A node's router, with its four links and its one port. It knows nothing of collectives.
+#pragma once
+
+#include <deque>
+#include <variant>
+
+#include "fabric/link_queue.hpp"
+#include "fabric/receiving_port.hpp"
+
+namespace gridcast::fabric {
+
+enum class LinkChange : std::uint8_t { connected, disconnected, gone, lost_packets };
+
+// Something for this node. A link's changes and its control packets stay in order.
+struct Arrival {
+  Direction from{};  // Not set for data.
+  std::variant<Packet, LinkChange> what;
+};
+
+class Router {
+ public:
+  Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Wire& wire);
+
+  // From the driver.
+  void set_time(Time now) { now_ = now; }
+  void receive(Direction from, Packet packet);
+  void change(Direction link, LinkChange change);
+  std::optional<Arrival> next_arrival();
+  // Moves queued packets on. Returns when there will next be anything to do.
+  Time advance();
+
+  // From this node. A packet's route is all of its hops. The receiver may put off a control packet
+  // for as long as `patience`, to save a wake-up.
+  void send_control(Packet packet, Duration patience = {});
+  // Whether the port takes a data packet now. If not, advance() will say when to ask again.
+  bool port_takes(std::uint64_t owner, Direction first_hop);
+  void send_data(Packet packet);
+
+  // Routed packets pass only in the open epoch. A later epoch's wait here, and others are dropped.
+  void open(Epoch epoch);
+  void close();
+
+  // While the links are lent to one owner, no other's data leaves this node's port.
+  void lend(std::optional<std::uint64_t> owner);
+  std::optional<std::uint64_t> lent_to() const { return lent_to_; }
+  // Whether all data has left this node's links. If not, advance() will say when to ask again.
+  bool quiet();
+
+  std::uint64_t packets_heard(Direction from) const { return links_[index(from)].heard; }
+  const Statistics::Link& counters(Direction link) const;
+  std::uint64_t relayed_bytes() const { return relayed_bytes_; }
+  Duration transmission(std::size_t bytes) const { return speed_.transmission(bytes); }
+  void set_link_share(Direction link, double share_of_bandwidth);
+
+ private:
+  struct Due {
+    Time at;
+    std::variant<Packet, LinkChange> what;
+  };
+  struct Link {
+    LinkQueue out;
+    std::deque<Due> in;
+    std::uint32_t next_out = 0;
+    std::uint32_t next_in = 0;
+    std::uint64_t heard = 0;
+  };
+
+  void route(Direction from, Packet packet);
+  void pass_control(Packet packet, Duration patience);
+  void pass_data(Packet packet);
+  void through_port(Packet packet);
+  void drain(Direction link);
+  void transmit(Direction link, Packet packet, Duration patience);
+  std::optional<Packet> next_data();
+  void send_relays();
+  bool leads_somewhere(const Route& route) const;
+
+  Shape shape_;
+  NodeId self_;
+  LinkSpeed speed_;
+  bool emulated_;
+  Wire& wire_;
+  Time now_;
+  Time asked_for_ = kNever;  // The earliest time at which a refusal since advance() may lapse.
+
+  std::array<Link, 4> links_;
+  Transmitter sending_port_;
+  ReceivingPort receiving_port_;
+  std::deque<Packet> unpaced_;  // Data for this node, with emulation off.
+  std::deque<Packet> relays_;
+  std::uint64_t relayed_bytes_ = 0;
+  std::optional<std::uint64_t> lent_to_;
+
+  Epoch epoch_{};
+  bool open_ = false;
+  std::vector<std::pair<Direction, Packet>> early_;
+};
+
+}  // namespace gridcast::fabric
