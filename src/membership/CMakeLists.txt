@@ -1,0 +1,1 @@
+gridcast_layer(membership USES gridcast_fabric)

@@ -1,0 +1,320 @@
+#include "membership/agreement.hpp"
+
+#include <algorithm>
+
+#include "membership/next_map.hpp"
+
+namespace gridcast::membership {
+namespace {
+
+template <class T>
+void append(std::vector<T>& all, const std::vector<T>& more) {
+  all.insert(all.end(), more.begin(), more.end());
+}
+
+void merge(Findings& all, Findings more, Ledger& ledger) {
+  append(all.members, more.members);
+  append(all.joiners, more.joiners);
+  append(all.links, more.links);
+  if (more.highest_vote &&
+      (!all.highest_vote || all.highest_vote->ballot < more.highest_vote->ballot)) {
+    all.highest_vote = std::move(more.highest_vote);
+  }
+  all.ledger = ledger.merge(all.ledger, more.ledger);
+}
+
+}  // namespace
+
+Agreement::Agreement(const Map& first_map, NodeId self, const Timeouts& timeouts,
+                     std::uint64_t nonce, fabric::Router& router, Ledger& ledger, Witness& witness)
+    : self_(self),
+      timeouts_(timeouts),
+      nonce_(nonce),
+      router_(router),
+      ledger_(ledger),
+      witness_(witness),
+      neighbours_(first_map, self, timeouts, nonce, router),
+      map_(first_map) {}
+
+void Agreement::on_arrival(const fabric::Arrival& arrival) {
+  if (ended_) return;
+  if (const auto* change = std::get_if<fabric::LinkChange>(&arrival.what)) {
+    neighbours_.on_change(arrival.from, *change);
+  } else if (const auto& packet = std::get<fabric::Packet>(arrival.what);
+             packet.kind == fabric::Kind::hello) {
+    neighbours_.on_hello(arrival.from, packet.label);
+  } else if (neighbours_.up(arrival.from)) {
+    auto message = fabric::decode<Message>(packet.payload.bytes());
+    if (message && fits(*message, map_.shape())) {
+      on_message(arrival.from, std::move(*message));
+    } else {
+      neighbours_.on_change(arrival.from, fabric::LinkChange::lost_packets);
+    }
+  }
+  while (const auto news = neighbours_.next_news()) on_link_news(*news);
+}
+
+Time Agreement::advance() {
+  if (ended_) return kNever;
+  const Time next_beat = neighbours_.beat();
+  while (const auto news = neighbours_.next_news()) on_link_news(*news);
+  if (standing_ == Standing::joiner && settled_in()) recover();
+  if (wave_) step();
+  return next_beat;
+}
+
+void Agreement::on_link_news(const Neighbours::News& news) {
+  const NodeId neighbour = *map_.shape().neighbour(self_, news.link);
+  if (news.fell) witness_.observe({Point::link_down, epoch(), index(neighbour)});
+  if (news.up) witness_.observe({Point::link_up, epoch(), index(neighbour)});
+  if (standing_ == Standing::retired || ended_) return;
+  // This goes first, so that no neighbour hears of a wave before the map that it follows.
+  if (news.up && last_) neighbours_.send(news.link, *last_);
+  if (wave_ || (standing_ == Standing::member && news.fell && map_.across(self_, news.link)))
+    lead();
+}
+
+void Agreement::on_message(Direction from, Message message) {
+  if (auto* wave = std::get_if<WaveMessage>(&message)) {
+    if (wave->last_map == epoch()) on_wave(from, std::move(*wave));
+  } else if (const auto* decision = std::get_if<Decision>(&message)) {
+    if (decision->epoch > epoch()) install(*decision, from);
+  } else {
+    say_farewell();
+    ledger_.job_ended();
+  }
+}
+
+void Agreement::on_wave(Direction from, WaveMessage message) {
+  if (std::holds_alternative<Survey>(message.body) && (!wave_ || wave_->ballot < message.ballot)) {
+    enter(message.ballot, from);
+  }
+  if (!wave_ || wave_->ballot != message.ballot) return;
+
+  if (auto* findings = std::get_if<Findings>(&message.body)) {
+    on_findings(from, std::move(*findings));
+  } else if (const auto* stalled = std::get_if<Stalled>(&message.body)) {
+    note_missing(stalled->missing);
+  } else if (const auto* proposal = std::get_if<Proposal>(&message.body)) {
+    if (wave_->phase == Phase::reported) accept(proposal->decision);
+  } else {
+    wave_->heard.insert(from);
+    wave_->awaited.erase(from);
+  }
+}
+
+void Agreement::on_findings(Direction from, Findings findings) {
+  if (wave_->phase != Phase::surveying || wave_->awaited.erase(from) == 0) return;
+  wave_->children.insert(from);
+  merge(wave_->findings, std::move(findings), ledger_);
+}
+
+void Agreement::recover() {
+  if (!wave_ && standing_ != Standing::retired && !ended_) lead();
+}
+
+void Agreement::between_collectives() {
+  if (standing_ != Standing::member) return;
+  for (const Direction link : {Direction::east, Direction::south}) {
+    if (map_.is_cut(self_, link) && neighbours_.state(link) == LinkState::up) recover();
+  }
+}
+
+void Agreement::lead() { enter({highest_round_ + 1, nonce_, self_}, std::nullopt); }
+
+void Agreement::enter(Ballot ballot, std::optional<Direction> parent) {
+  const bool first = !wave_;
+  highest_round_ = std::max(highest_round_, ballot.round);
+  wave_ = Wave{ballot, parent};
+  if (parent) wave_->heard.insert(*parent);
+  if (!first) return;
+  router_.close();
+  if (standing_ == Standing::member) ledger_.freeze();
+  announce(Point::frozen);
+}
+
+// A new process gives its links a moment to come up, or its first map would lack them.
+bool Agreement::settled_in() const {
+  const Duration patience = last_ ? timeouts_.suspicion / 4 : timeouts_.suspicion;
+  return standing_ != Standing::joiner || neighbours_.awake() - joining_since_ >= patience ||
+         std::ranges::all_of(kDirections, [&](Direction link) {
+           const auto neighbour = map_.shape().neighbour(self_, link);
+           return !neighbour || !map_.live(*neighbour) || map_.is_cut(self_, link) ||
+                  neighbours_.up(link);
+         });
+}
+
+void Agreement::step() {
+  if (wave_->phase == Phase::held && settled_in()) spread_survey();
+  // Waiting for quiet links keeps the old map's data from meeting the new map's.
+  if (wave_->phase == Phase::surveying && wave_->awaited.empty() && router_.quiet()) report();
+  if (wave_->phase == Phase::stalled) try_to_propose();
+  if (wave_->phase != Phase::accepting || !wave_->awaited.empty()) return;
+
+  wave_->phase = Phase::accepted;
+  if (wave_->parent) return send_wave(*wave_->parent, Accepted{});
+  announce(Point::decided);
+  const Decision chosen = vote_->decision;
+  install(chosen, std::nullopt);
+  if (wave_) step();
+}
+
+void Agreement::spread_survey() {
+  wave_->phase = Phase::surveying;
+  for (const Direction link : neighbours_.up_links()) {
+    if (link == wave_->parent) continue;
+    send_wave(link, Survey{});
+    if (!wave_->heard.contains(link)) wave_->awaited.insert(link);
+  }
+}
+
+void Agreement::report() {
+  Findings own{.highest_vote = vote_};
+  if (standing_ == Standing::member) {
+    own.members = {self_};
+    own.ledger = ledger_.report();
+  } else {
+    own.joiners = {self_};
+    answered_as_joiner_.insert(wave_->ballot);
+  }
+  for (const Direction link : kDirections) {
+    if (map_.shape().neighbour(self_, link) && neighbours_.state(link) != LinkState::up) {
+      own.links.push_back({self_, link, neighbours_.state(link)});
+    }
+  }
+  merge(wave_->findings, std::move(own), ledger_);
+  announce(Point::reported);
+  if (wave_->parent) {
+    wave_->phase = Phase::reported;
+    send_wave(*wave_->parent, std::move(wave_->findings));
+    return;
+  }
+  wave_->phase = Phase::stalled;
+  const Assessment assessment = assess(map_, epoch(), wave_->findings);
+  wave_->has_quorum = assessment.has_quorum;
+  if (!assessment.missing.empty() || !missing_since_.empty()) note_missing(assessment.missing);
+}
+
+// Every node keeps these clocks, so that they run on when the leader changes.
+void Agreement::note_missing(const std::vector<NodeId>& missing) {
+  std::map<NodeId, Time> since;
+  for (const NodeId node : missing) {
+    const auto known = missing_since_.find(node);
+    since[node] = known == missing_since_.end() ? neighbours_.awake() : known->second;
+  }
+  missing_since_ = std::move(since);
+  for (const Direction child : wave_->children) send_wave(child, Stalled{missing});
+}
+
+void Agreement::try_to_propose() {
+  const Findings& findings = wave_->findings;
+  const bool waited = std::ranges::all_of(missing_since_, [&](const auto& missing) {
+    return neighbours_.awake() - missing.second >= timeouts_.suspicion;
+  });
+  if (!wave_->has_quorum || (!waited && !findings.highest_vote)) return;
+
+  Decision decision;
+  if (findings.highest_vote) {
+    decision = findings.highest_vote->decision;
+  } else {
+    decision = next_map(map_, epoch(), findings);
+    decision.origin = wave_->ballot;
+    decision.verdicts = ledger_.judge(findings.ledger, !decision.admitted.empty());
+  }
+  announce(Point::proposed);
+  accept(decision);
+}
+
+// The whole tree must accept, and the tree holds a quorum.
+void Agreement::accept(const Decision& decision) {
+  vote_ = Vote{wave_->ballot, decision};
+  wave_->phase = Phase::accepting;
+  wave_->awaited = wave_->children;
+  announce(Point::accepted);
+  for (const Direction child : wave_->children) send_wave(child, Proposal{decision});
+}
+
+void Agreement::install(const Decision& decision, std::optional<Direction> from) {
+  const bool is_next =
+      static_cast<std::uint32_t>(decision.epoch) == static_cast<std::uint32_t>(epoch()) + 1;
+  last_ = decision;
+  map_ = map_of(decision, map_.shape());
+  wave_.reset();
+  vote_.reset();
+  highest_round_ = 0;
+  missing_since_.clear();
+  witness_.observe({Point::installed, epoch(), index(decision.origin.leader), map_.live_count()});
+  neighbours_.flood(decision, from);
+  take_standing(decision, is_next);
+  if (standing_ != Standing::member) return;
+
+  // The decision may be older than what this node has seen of its links.
+  for (const Direction link : kDirections) {
+    if (map_.across(self_, link) && !neighbours_.up(link)) recover();
+  }
+}
+
+void Agreement::take_standing(const Decision& decision, bool is_next) {
+  const auto admits = [&](NodeId node) {
+    return map_.live(node) &&
+           (decision.epoch == Epoch{1} || std::ranges::binary_search(decision.admitted, node));
+  };
+  router_.open(decision.epoch);
+  if (standing_ == Standing::member && (!is_next || !map_.live(self_) || admits(self_))) {
+    return retire();
+  }
+  if (standing_ == Standing::joiner) {
+    const bool answered = answered_as_joiner_.contains(decision.origin);
+    answered_as_joiner_.clear();
+    if (!admits(self_) || !answered) return router_.close();
+    standing_ = Standing::member;
+    announce(Point::admitted);
+  }
+  for (const Direction link : kDirections) {
+    const auto neighbour = map_.shape().neighbour(self_, link);
+    if (neighbour && admits(*neighbour)) neighbours_.forgive(link);
+  }
+  ledger_.install(decision, map_);
+}
+
+void Agreement::retire() {
+  if (standing_ == Standing::retired) return;
+  standing_ = Standing::retired;
+  wave_.reset();
+  router_.close();
+  announce(Point::evicted);
+  neighbours_.set_retired(true);
+  ledger_.evict();
+}
+
+// The highest round is kept, so that this process never uses one ballot twice.
+void Agreement::rejoin() {
+  standing_ = Standing::joiner;
+  joining_since_ = neighbours_.awake();
+  answered_as_joiner_.clear();
+  missing_since_.clear();
+  neighbours_.set_retired(false);
+}
+
+void Agreement::say_farewell() {
+  neighbours_.flood(Farewell{}, std::nullopt);
+  router_.close();
+  ended_ = true;
+}
+
+std::vector<NodeId> Agreement::missing() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, since] : missing_since_) nodes.push_back(node);
+  return nodes;
+}
+
+void Agreement::send_wave(Direction to, decltype(WaveMessage::body) body) {
+  neighbours_.send(to, WaveMessage{epoch(), wave_->ballot, std::move(body)});
+}
+
+void Agreement::announce(Point point) {
+  const Ballot ballot = wave_ ? wave_->ballot : Ballot{.leader = self_};
+  witness_.observe({point, epoch(), index(ballot.leader), ballot.round});
+}
+
+}  // namespace gridcast::membership

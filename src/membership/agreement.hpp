@@ -1,0 +1,107 @@
+// One node's part in agreeing on each next map, with no master and no disk.
+//
+// Each decision is single-decree Paxos (Lamport, 1998) among the members of the last map, carried
+// by an echo wave (Chang, 1982) in which a higher ballot puts out a lower one. A wave waits on each
+// link until the link answers or goes down, and any change of a link starts a higher ballot.
+//
+// An incarnation votes only on successors of a map that holds it, and a restart makes a new
+// incarnation. So no vote can be forgotten and cast again.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "membership/event.hpp"
+#include "membership/ledger.hpp"
+#include "membership/neighbours.hpp"
+
+namespace gridcast::membership {
+
+enum class Standing : std::uint8_t {
+  joiner,   // It carries waves and may start one, but has no vote.
+  member,   // The last map holds this incarnation.
+  retired,  // Evicted, or it gave up.
+};
+
+class Agreement {
+ public:
+  Agreement(const Map& first_map, NodeId self, const Timeouts& timeouts, std::uint64_t nonce,
+            fabric::Router& router, Ledger& ledger, Witness& witness);
+
+  void set_time(Time now) { neighbours_.set_time(now); }
+  void on_arrival(const fabric::Arrival& arrival);
+  Time advance();
+
+  // Asks for a decision, unless one is being made.
+  void recover();
+  // A healed link may come back now, when it costs least.
+  void between_collectives();
+  void retire();
+  void rejoin();
+  void say_farewell();
+
+  Standing standing() const { return standing_; }
+  bool recovering() const { return wave_.has_value(); }
+  Epoch epoch() const { return last_ ? last_->epoch : Epoch{}; }
+  const Map& map() const { return map_; }
+  const Neighbours& neighbours() const { return neighbours_; }
+  // Nodes that the latest stalled wave waited for.
+  std::vector<NodeId> missing() const;
+
+ private:
+  enum class Phase : std::uint8_t { held, surveying, reported, stalled, accepting, accepted };
+
+  struct Wave {
+    Ballot ballot;
+    std::optional<Direction> parent;  // None at the leader.
+    Phase phase = Phase::held;
+    std::set<Direction> heard;    // Links that have answered the survey, or brought it.
+    std::set<Direction> awaited;  // In the current phase.
+    std::set<Direction> children;
+    Findings findings;
+    bool has_quorum = false;
+  };
+
+  void on_link_news(const Neighbours::News& news);
+  void on_message(Direction from, Message message);
+  void on_wave(Direction from, WaveMessage message);
+  void on_findings(Direction from, Findings findings);
+
+  void lead();
+  void enter(Ballot ballot, std::optional<Direction> parent);
+  bool settled_in() const;
+  void step();
+  void spread_survey();
+  void report();
+  void try_to_propose();
+  void note_missing(const std::vector<NodeId>& missing);
+  void accept(const Decision& decision);
+  void install(const Decision& decision, std::optional<Direction> from);
+  void take_standing(const Decision& decision, bool is_next);
+
+  void send_wave(Direction to, decltype(WaveMessage::body) body);
+  void announce(Point point);
+
+  NodeId self_;
+  Timeouts timeouts_;
+  std::uint64_t nonce_;
+  fabric::Router& router_;
+  Ledger& ledger_;
+  Witness& witness_;
+  Neighbours neighbours_;
+
+  Standing standing_ = Standing::joiner;
+  Time joining_since_;
+  std::set<Ballot> answered_as_joiner_;
+  std::optional<Decision> last_;
+  Map map_;
+  bool ended_ = false;
+
+  // These last until the next decision.
+  std::optional<Wave> wave_;
+  std::uint64_t highest_round_ = 0;
+  std::optional<Vote> vote_;
+  std::map<NodeId, Time> missing_since_;
+};
+
+}  // namespace gridcast::membership

@@ -1,0 +1,50 @@
+#include "membership/messages.hpp"
+
+#include <algorithm>
+
+namespace gridcast::membership {
+namespace {
+
+bool exist(const std::vector<NodeId>& nodes, const Shape& shape) {
+  return std::ranges::all_of(nodes, [&](NodeId node) { return index(node) < shape.size(); });
+}
+
+bool fits(const Findings& findings, const Shape& shape) {
+  const auto is_link = [&](const LinkReport& link) {
+    return index(link.node) < shape.size() && index(link.direction) < kDirections.size() &&
+           shape.neighbour(link.node, link.direction);
+  };
+  return exist(findings.members, shape) && exist(findings.joiners, shape) &&
+         std::ranges::all_of(findings.links, is_link) &&
+         (!findings.highest_vote || fits(findings.highest_vote->decision, shape));
+}
+
+}  // namespace
+
+bool fits(const Decision& decision, const Shape& shape) {
+  const auto is_link = [&](const Link& link) {
+    return index(link.first) < shape.size() && shape.direction(link.first, link.second);
+  };
+  return exist(decision.dead, shape) && exist(decision.admitted, shape) &&
+         std::ranges::is_sorted(decision.admitted) && std::ranges::all_of(decision.cuts, is_link);
+}
+
+bool fits(const Message& message, const Shape& shape) {
+  if (const auto* decision = std::get_if<Decision>(&message)) return fits(*decision, shape);
+  const auto* wave = std::get_if<WaveMessage>(&message);
+  if (!wave) return true;
+  if (const auto* findings = std::get_if<Findings>(&wave->body)) return fits(*findings, shape);
+  if (const auto* stalled = std::get_if<Stalled>(&wave->body))
+    return exist(stalled->missing, shape);
+  const auto* proposal = std::get_if<Proposal>(&wave->body);
+  return !proposal || fits(proposal->decision, shape);
+}
+
+Map map_of(const Decision& decision, const Shape& shape) {
+  Map map(shape);
+  for (const NodeId node : decision.dead) map.set_live(node, false);
+  for (const Link& link : decision.cuts) map.cut(link);
+  return map;
+}
+
+}  // namespace gridcast::membership

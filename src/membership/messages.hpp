@@ -1,0 +1,107 @@
+// What neighbours say to each other to agree on the next map.
+#pragma once
+
+#include <compare>
+#include <variant>
+
+#include "fabric/codec.hpp"
+#include "grid/map.hpp"
+
+namespace gridcast::membership {
+
+using fabric::Bytes;
+
+// The random nonce comes before the leader's number, so that of many waves that start at once, most
+// are put out within a few hops.
+struct Ballot {
+  std::uint64_t round = 0;
+  std::uint64_t nonce = 0;
+  NodeId leader{};
+
+  auto operator<=>(const Ballot&) const = default;
+  auto fields() { return std::tie(round, nonce, leader); }
+};
+
+// The next map, with the verdict on every open collective.
+struct Decision {
+  Epoch epoch{};
+  Ballot origin;  // Of the survey that it was made from. It admits whoever answered that survey.
+  std::vector<NodeId> dead;
+  std::vector<Link> cuts;
+  std::vector<NodeId> admitted;  // Ascending. Empty in the first map, which admits all.
+  Bytes verdicts;
+
+  auto fields() { return std::tie(epoch, origin, dead, cuts, admitted, verdicts); }
+};
+
+struct Vote {
+  Ballot ballot;
+  Decision decision;
+  auto fields() { return std::tie(ballot, decision); }
+};
+
+enum class LinkState : std::uint8_t {
+  up,
+  on_probation,  // Up, but it failed too lately to carry data.
+  down,
+  silent,  // For the whole suspicion timeout.
+  gone,    // The incarnation at the other end has ended.
+};
+
+struct LinkReport {
+  NodeId node{};
+  Direction direction{};
+  LinkState state{};
+  auto fields() { return std::tie(node, direction, state); }
+};
+
+// What a wave has found so far.
+struct Findings {
+  std::vector<NodeId> members;
+  std::vector<NodeId> joiners;
+  std::vector<LinkReport> links;  // Those that are not simply up.
+  std::optional<Vote> highest_vote;
+  Bytes ledger;
+
+  auto fields() { return std::tie(members, joiners, links, highest_vote, ledger); }
+};
+
+// Paxos's first phase floods out, and its answers gather along the tree that the flood made.
+struct Survey {
+  auto fields() { return std::tie(); }
+};
+// The leader cannot decide yet.
+struct Stalled {
+  std::vector<NodeId> missing;
+  auto fields() { return std::tie(missing); }
+};
+// The second phase goes down the same tree, and is answered once a whole subtree has accepted.
+struct Proposal {
+  Decision decision;
+  auto fields() { return std::tie(decision); }
+};
+struct Accepted {
+  auto fields() { return std::tie(); }
+};
+
+struct WaveMessage {
+  Epoch last_map{};
+  Ballot ballot;
+  std::variant<Survey, Findings, Stalled, Proposal, Accepted> body;
+  auto fields() { return std::tie(last_map, ballot, body); }
+};
+
+// Every member has left.
+struct Farewell {
+  auto fields() { return std::tie(); }
+};
+
+using Message = std::variant<WaveMessage, Decision, Farewell>;
+
+// Whether every node and link that these name exists.
+bool fits(const Decision& decision, const Shape& shape);
+bool fits(const Message& message, const Shape& shape);
+
+Map map_of(const Decision& decision, const Shape& shape);
+
+}  // namespace gridcast::membership

@@ -1,0 +1,74 @@
+#include "membership/next_map.hpp"
+
+#include <algorithm>
+
+namespace gridcast::membership {
+namespace {
+
+Map those_who_answered(const Shape& shape, const Findings& findings) {
+  Map map(shape);
+  for (std::size_t i = 0; i < shape.size(); ++i) map.set_live(node_id(i), false);
+  for (const NodeId node : findings.members) map.set_live(node, true);
+  for (const NodeId node : findings.joiners) map.set_live(node, true);
+  return map;
+}
+
+Map without_bad_links(Map map, const Findings& findings, LinkState worst_kept) {
+  for (const LinkReport& link : findings.links) {
+    if (link.state > worst_kept && map.across(link.node, link.direction)) {
+      map.cut(link.node, link.direction);
+    }
+  }
+  return map;
+}
+
+}  // namespace
+
+Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings) {
+  const Shape& shape = last.shape();
+  const Map answered = those_who_answered(shape, findings);
+  const bool is_first = last_epoch == Epoch{};
+
+  std::vector<bool> gone(shape.size());
+  std::vector<int> silent_links(shape.size());
+  for (const LinkReport& link : findings.links) {
+    const std::size_t other = index(*shape.neighbour(link.node, link.direction));
+    if (link.state == LinkState::gone) gone[other] = true;
+    if (link.state == LinkState::silent && last.live(link.node)) ++silent_links[other];
+  }
+  const auto given_up = [&](NodeId node) {
+    const auto neighbours = std::ranges::count_if(kDirections, [&](Direction direction) {
+      const auto neighbour = shape.neighbour(node, direction);
+      return neighbour && last.live(*neighbour);
+    });
+    return gone[index(node)] || silent_links[index(node)] == neighbours;
+  };
+
+  Assessment assessment;
+  for (const NodeId node : last.live_nodes()) {
+    if (!answered.live(node) && (is_first || !given_up(node))) assessment.missing.push_back(node);
+  }
+  assessment.has_quorum =
+      is_first ? assessment.missing.empty() : 2 * findings.members.size() > last.live_count();
+  return assessment;
+}
+
+Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings) {
+  const Map answered = those_who_answered(last.shape(), findings);
+  // The survey itself came over links that are up, so with those on probation the map is connected.
+  Map map = without_bad_links(answered, findings, LinkState::up);
+  if (!map.connected()) map = without_bad_links(answered, findings, LinkState::on_probation);
+
+  Decision decision{.epoch = static_cast<Epoch>(static_cast<std::uint32_t>(last_epoch) + 1),
+                    .cuts = map.cuts()};
+  for (std::size_t i = 0; i < map.shape().size(); ++i) {
+    if (!map.live(node_id(i))) decision.dead.push_back(node_id(i));
+  }
+  if (last_epoch != Epoch{}) {
+    decision.admitted = findings.joiners;
+    std::ranges::sort(decision.admitted);
+  }
+  return decision;
+}
+
+}  // namespace gridcast::membership

@@ -1,0 +1,21 @@
+// How a leader turns what its survey found into the next map.
+#pragma once
+
+#include "membership/messages.hpp"
+
+namespace gridcast::membership {
+
+struct Assessment {
+  // More than half of the last map answered. The first map needs every node.
+  bool has_quorum = false;
+  // Nodes of the last map that did not answer, and may yet: nobody saw them end, and not all their
+  // links have been silent for the whole timeout.
+  std::vector<NodeId> missing;
+};
+
+Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings);
+
+// Everything of a decision but its origin and its verdicts.
+Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings);
+
+}  // namespace gridcast::membership
