@@ -21,6 +21,12 @@ enum class CommunicatorId : std::uint64_t { world };
 
 enum class SplitBy : std::uint8_t { colour, rows, columns, nothing };
 
+// What a split by colour gathers from each rank.
+struct SplitChoice {
+  std::int32_t colour = 0;
+  std::int32_t key = 0;
+};
+
 // One rank's call, already checked. The input and the output never overlap.
 struct Issue {
   CommunicatorId communicator{};
@@ -36,7 +42,7 @@ struct Issue {
   Address input = 0;
   Address output = 0;
   std::optional<Duration> deadline;
-  std::string name;  // Of a split, which gathers a colour and a key from each rank.
+  std::string name;  // Of a split.
   SplitBy split_by = SplitBy::colour;
 
   auto fields() {
@@ -63,6 +69,8 @@ class RankList {
   explicit RankList(const std::vector<Rank>& ranks);
   std::vector<Rank> expand() const;
   bool empty() const { return runs_.empty(); }
+  // Whether it could be a set of ranks below `size`. Ask before expanding one from the wire.
+  bool within(int size) const;
   bool operator==(const RankList&) const = default;
   auto fields() { return std::tie(runs_); }
 

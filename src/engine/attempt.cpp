@@ -1,0 +1,204 @@
+#include "engine/attempt.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "engine/roles.hpp"
+
+namespace gridcast::engine {
+namespace {
+
+using membership::Point;
+
+constexpr std::size_t kRecentPrograms = 32;
+
+}  // namespace
+
+std::uint64_t fingerprint(const Issue& call) {
+  const auto word = [](auto value) { return static_cast<std::uint64_t>(value); };
+  const std::array words = {word(call.collective), word(call.type), word(call.element),
+                            word(call.op),         word(call.root), word(call.count),
+                            word(call.split_by)};
+  std::uint64_t hash = XXH3_64bits(words.data(), sizeof words);
+  hash = XXH3_64bits_withSeed(call.counts.data(), call.counts.size() * sizeof(std::size_t), hash);
+  return XXH3_64bits_withSeed(call.name.data(), call.name.size(), hash);
+}
+
+Seat::Seat(CommunicatorId id, std::shared_ptr<Seating> seating, NodeId self)
+    : id(id),
+      seating(std::move(seating)),
+      self(self),
+      calls(this->seating->trees.calls(self)),
+      commits(this->seating->trees.commits(self)) {}
+
+std::shared_ptr<const plan::Program> Seat::program(std::uint64_t fingerprint,
+                                                   const plan::Problem& problem) {
+  auto found = std::ranges::find_if(
+      recent_programs, [&](const auto& recent) { return recent.first == fingerprint; });
+  if (found == recent_programs.end()) {
+    if (recent_programs.size() == kRecentPrograms) recent_programs.pop_back();
+    recent_programs.emplace_back(
+        fingerprint, std::make_shared<plan::Program>(seating->planner.program(problem, self)));
+    found = recent_programs.end() - 1;
+  }
+  std::rotate(recent_programs.begin(), found, found + 1);
+  return recent_programs.front().second;
+}
+
+Attempt::Attempt(Surroundings& around, Seat& seat, Sequence sequence,
+                 std::span<const LocalCall> calls)
+    : around_(around),
+      seat_(seat),
+      sequence_(sequence),
+      label_{.owner = static_cast<std::uint64_t>(seat.id),
+             .check = fingerprint(*calls.front().issue),
+             .sequence = static_cast<std::uint32_t>(sequence)},
+      started_at_(around.now) {
+  announce(Point::started, static_cast<std::uint32_t>(calls.front().issue->collective));
+  differ_ = std::ranges::any_of(calls.subspan(1), [&](const LocalCall& call) {
+    return fingerprint(*call.issue) != label_.check;
+  });
+  if (!differ_) plan(calls);
+}
+
+void Attempt::plan(std::span<const LocalCall> calls) {
+  const Issue& call = *calls.front().issue;
+  const Seating& seating = *seat_.seating;
+  root_gone_ = has_root(call.collective) && !seating.map().live(seating.node_of(call.root));
+  if (root_gone_ || (call.count == 0 && call.counts.empty())) return;
+
+  Buffers buffers(seating, calls, around_.host.memory());
+  if (buffers.problem().bytes == 0) return;
+  awaits_root_ = ends_at_root(call.collective);
+  is_result_root_ = awaits_root_ && buffers.problem().root == seat_.self;
+  auto program = seat_.program(label_.check, buffers.problem());
+  if (program->borrows_links && around_.grid_is_shared) lease_ = Lease::wanted;
+  execution_.emplace(std::move(program), std::move(buffers), label_, seat_.self, around_.router);
+}
+
+void Attempt::on_packet(fabric::Packet packet) {
+  const Verb verb = verb_of(packet);
+  const bool same_call = packet.label.check == label_.check;
+  if (verb == Verb::called) {
+    ++children_called_;
+    differ_ = differ_ || !same_call || packet.label.amount != 0;
+  }
+  if (!same_call) return;
+  switch (verb) {
+    case Verb::data:
+    case Verb::data_awaited:
+      if (execution_) execution_->on_data(std::move(packet));
+      break;
+    case Verb::credit:
+      if (execution_) execution_->on_credit(packet);
+      break;
+    case Verb::root_holds:
+      return on_root_holds();
+    case Verb::clear_links:
+      return begin_clearing();
+    case Verb::links_cleared:
+      ++children_cleared_;
+      break;
+    case Verb::go:
+      return on_go();
+    case Verb::matched:
+      return on_matched();
+    case Verb::prepared:
+      ++children_prepared_;
+      break;
+    case Verb::committed:
+      if (said_prepared_) on_committed();
+      break;
+    case Verb::called:
+      break;
+  }
+}
+
+bool Attempt::advance() {
+  if (committed_) return false;
+  if (!said_called_ && all_called()) {
+    said_called_ = true;
+    if (seat_.calls.parent) send(*seat_.calls.parent, Verb::called, differ_ ? 1 : 0);
+  }
+  if (lease_ != Lease::held) advance_lease();
+  const bool more = execution_ && lease_ == Lease::held && execution_->run();
+  advance_commit();
+  return more;
+}
+
+void Attempt::advance_lease() {
+  const bool is_call_root = !seat_.calls.parent;
+  if (lease_ == Lease::wanted && is_call_root && all_called() && !differ_ &&
+      !around_.router.lent_to()) {
+    begin_clearing();
+  }
+  if (lease_ != Lease::clearing || children_cleared_ < seat_.calls.children.size() ||
+      !around_.router.quiet()) {
+    return;
+  }
+  lease_ = Lease::cleared;
+  announce(Point::borrowed);
+  is_call_root ? on_go() : send(*seat_.calls.parent, Verb::links_cleared);
+}
+
+void Attempt::begin_clearing() {
+  lease_ = Lease::clearing;
+  around_.router.lend(label_.owner);
+  send_down(seat_.calls, Verb::clear_links);
+}
+
+void Attempt::on_go() {
+  lease_ = Lease::held;
+  send_down(seat_.calls, Verb::go);
+}
+
+void Attempt::advance_commit() {
+  if (!delivered_ && lease_ == Lease::held && (!execution_ || execution_->done())) {
+    delivered_ = true;
+    announce(Point::delivered);
+    if (is_result_root_) on_root_holds();
+  }
+  if (!matched_ && !seat_.calls.parent && all_called() && !differ_ && !awaits_root_) on_matched();
+  if (!prepared_ && matched_ && delivered_) {
+    prepared_ = true;
+    announce(Point::prepared);
+  }
+  if (!said_prepared_ && prepared_ && children_prepared_ == seat_.commits.children.size()) {
+    said_prepared_ = true;
+    seat_.commits.parent ? send(*seat_.commits.parent, Verb::prepared) : on_committed();
+  }
+}
+
+void Attempt::on_root_holds() {
+  awaits_root_ = false;
+  if (seat_.calls.parent) send(*seat_.calls.parent, Verb::root_holds);
+}
+
+void Attempt::on_matched() {
+  matched_ = true;
+  announce(Point::matched);
+  send_down(seat_.calls, Verb::matched);
+}
+
+void Attempt::on_committed() {
+  committed_ = true;
+  announce(Point::committed);
+  if (around_.router.lent_to() == label_.owner) around_.router.lend(std::nullopt);
+  send_down(seat_.commits, Verb::committed);
+}
+
+void Attempt::send(const Route& route, Verb verb, std::size_t amount) {
+  around_.router.send_control(
+      {.kind = fabric::Kind::control, .label = labelled(label_, verb, 0, amount), .route = route});
+}
+
+void Attempt::send_down(const plan::Branch& branch, Verb verb) {
+  for (const Route& child : branch.children) send(child, verb);
+}
+
+void Attempt::announce(Point point, std::uint32_t detail) const {
+  around_.announce(point, seat_.id, sequence_, detail);
+}
+
+}  // namespace gridcast::engine

@@ -1,0 +1,96 @@
+// One try at one collective under one map: its data, and the four waves that commit it.
+//
+//   called     up the call tree, with each subtree's fingerprint
+//   matched    back down, if all agree (and the root of a gather or reduce holds its result)
+//   prepared   up the commit tree, from nodes that are matched and hold their output
+//   committed  back down
+//
+// Data does not wait for any of these, unless the plan borrows links on a grid that other
+// communicators share. Then the call root, which is the same node for all that may borrow, lets one
+// collective at a time clear the links: clear_links, links_cleared, go. It does so only once all
+// members have called, so the borrower depends on no program's next move, and always gives back.
+#pragma once
+
+#include "engine/execution.hpp"
+#include "engine/surroundings.hpp"
+#include "engine/verbs.hpp"
+
+namespace gridcast::engine {
+
+std::uint64_t fingerprint(const Issue& call);
+
+// One node's place in a communicator, under one map.
+struct Seat {
+  Seat(CommunicatorId id, std::shared_ptr<Seating> seating, NodeId self);
+  std::shared_ptr<const plan::Program> program(std::uint64_t fingerprint,
+                                               const plan::Problem& problem);
+
+  CommunicatorId id;
+  std::shared_ptr<Seating> seating;
+  NodeId self;
+  plan::Branch calls;
+  plan::Branch commits;
+  std::vector<std::pair<std::uint64_t, std::shared_ptr<const plan::Program>>> recent_programs;
+};
+
+class Attempt {
+ public:
+  Attempt(Surroundings& around, Seat& seat, Sequence sequence, std::span<const LocalCall> calls);
+
+  void on_packet(fabric::Packet packet);
+  // Returns whether more could be done at once.
+  bool advance();
+
+  bool matched() const { return matched_; }
+  bool delivered() const { return delivered_; }
+  bool prepared() const { return prepared_; }
+  bool committed() const { return committed_; }
+  // Only the call root finds this, once every member has called.
+  bool mismatched() const { return all_called() && differ_ && !seat_.calls.parent; }
+  // Such a call is committed like any other, so that all fail alike even if their roots differ.
+  bool root_gone() const { return root_gone_; }
+  std::string algorithm() const { return execution_ ? execution_->program().algorithm : ""; }
+  Time started_at() const { return started_at_; }
+
+ private:
+  enum class Lease : std::uint8_t { wanted, clearing, cleared, held };
+
+  bool all_called() const { return children_called_ == seat_.calls.children.size(); }
+  void plan(std::span<const LocalCall> calls);
+  void advance_lease();
+  void advance_commit();
+  void begin_clearing();
+  void on_go();
+  void on_root_holds();
+  void on_matched();
+  void on_committed();
+
+  void send(const Route& route, Verb verb, std::size_t amount = 0);
+  void send_down(const plan::Branch& branch, Verb verb);
+  void announce(membership::Point point, std::uint32_t detail = 0) const;
+
+  Surroundings& around_;
+  Seat& seat_;
+  Sequence sequence_;
+  fabric::Label label_;
+  Time started_at_;
+  std::optional<Execution> execution_;
+
+  bool differ_ = false;
+  bool root_gone_ = false;
+  bool is_result_root_ = false;
+  bool awaits_root_ = false;
+  std::size_t children_called_ = 0;
+  bool said_called_ = false;
+  bool matched_ = false;
+  bool delivered_ = false;
+  bool prepared_ = false;
+  std::size_t children_prepared_ = 0;
+  bool said_prepared_ = false;
+  bool committed_ = false;
+
+  Lease lease_ = Lease::held;
+  std::size_t children_cleared_ = 0;
+};
+
+}  // namespace gridcast::engine

@@ -1,0 +1,168 @@
+#include "engine/buffers.hpp"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <numeric>
+
+#include "engine/roles.hpp"
+#include "grid/invariant.hpp"
+
+namespace gridcast::engine {
+namespace {
+
+using plan::Range;
+
+// Calls visit(extent's slot, address, part of the range) for each piece that the mapping covers.
+template <class Mapping, class Visit>
+void for_each_piece(const Mapping& mapping, Range range, Visit visit) {
+  auto extent = std::ranges::partition_point(
+      mapping, [&](const auto& before) { return before.range.end() <= range.offset; });
+  for (; extent != mapping.end() && extent->range.offset < range.end(); ++extent) {
+    const std::size_t begin = std::max(range.offset, extent->range.offset);
+    const std::size_t end = std::min(range.end(), extent->range.end());
+    visit(extent->slot, extent->address + (begin - extent->range.offset),
+          Range{begin, end - begin});
+  }
+}
+
+template <class Extent>
+void extend(std::vector<Extent>& mapping, const Extent& more) {
+  if (more.range.size == 0) return;
+  if (!mapping.empty() && mapping.back().slot == more.slot &&
+      mapping.back().range.end() == more.range.offset &&
+      mapping.back().address + mapping.back().range.size == more.address) {
+    mapping.back().range.size += more.range.size;
+  } else {
+    mapping.push_back(more);
+  }
+}
+
+// Where each rank's block starts in a caller's whole vector, and where the last ends.
+std::vector<std::size_t> block_offsets(const Issue& call, std::size_t ranks) {
+  std::vector<std::size_t> offsets(ranks + 1);
+  for (std::size_t rank = 0; rank < ranks; ++rank) {
+    const std::size_t count = call.counts.empty() ? call.count : call.counts[rank];
+    offsets[rank + 1] = offsets[rank] + count * call.element;
+  }
+  return offsets;
+}
+
+}  // namespace
+
+Buffers::Buffers(const Seating& seating, std::span<const LocalCall> calls, Memory& memory)
+    : memory_(memory), first_(calls.front()) {
+  const Issue& call = *first_.issue;
+  problem_.collective =
+      call.collective == Collective::split ? Collective::allgather : call.collective;
+  problem_.element = reduces(call.collective) ? call.element : std::gcd(call.element, 8U);
+  problem_.root = has_root(call.collective) ? seating.node_of(call.root) : seating.nodes().front();
+  if (has_blocks(problem_.collective)) {
+    map_blocks(seating, calls);
+  } else if (call.collective == Collective::halo) {
+    map_sides(calls);
+  } else {
+    map_vectors(calls);
+  }
+}
+
+void Buffers::map_vectors(std::span<const LocalCall> calls) {
+  problem_.bytes = first_.issue->count * first_.issue->element;
+  const Range all{0, problem_.bytes};
+  for (const auto& [slot, rank, call] : calls) {
+    const Role role = role_of(call->collective, rank == call->root);
+    if (role.input != Holds::nothing) inputs_.push_back({{all, slot, call->input}});
+    if (role.output != Holds::nothing) outputs_.push_back({{all, slot, call->output}});
+  }
+}
+
+void Buffers::map_blocks(const Seating& seating, std::span<const LocalCall> calls) {
+  const std::vector<std::size_t> offsets = block_offsets(*first_.issue, seating.world_ranks.size());
+  const auto size_of = [&](Rank rank) { return offsets[rank + 1] - offsets[rank]; };
+
+  std::vector<std::size_t> places(offsets.size());
+  std::optional<NodeId> last_node;
+  for (const Rank rank : seating.by_node) {
+    if (seating.node_of(rank) != last_node) problem_.blocks.push_back({problem_.bytes, 0});
+    last_node = seating.node_of(rank);
+    places[rank] = problem_.bytes;
+    problem_.blocks.back().size += size_of(rank);
+    problem_.bytes += size_of(rank);
+  }
+
+  const auto add = [&](std::vector<Mapping>& mappings, Holds holds, const LocalCall& call,
+                       Address address) {
+    if (holds == Holds::own_block) {
+      if (mappings.empty()) mappings.emplace_back();
+      extend(mappings[0], {{places[call.rank], size_of(call.rank)}, call.slot, address});
+    } else if (holds == Holds::all) {
+      Mapping& mapping = mappings.emplace_back();
+      for (const Rank rank : seating.by_node) {
+        extend(mapping, {{places[rank], size_of(rank)}, call.slot, address + offsets[rank]});
+      }
+    }
+  };
+  for (const LocalCall& call : calls) {
+    const Role role = role_of(problem_.collective, call.rank == call.issue->root);
+    add(inputs_, role.input, call, call.issue->input);
+    add(outputs_, role.output, call, call.issue->output);
+  }
+}
+
+// A quarter holds one side for each slot. What travels east arrives as the west side.
+void Buffers::map_sides(std::span<const LocalCall> calls) {
+  const std::size_t side = first_.issue->count * first_.issue->element;
+  std::vector<LocalCall> by_slot(calls.begin(), calls.end());
+  std::ranges::sort(by_slot, {}, &LocalCall::slot);
+  Mapping& input = inputs_.emplace_back();
+  Mapping& output = outputs_.emplace_back();
+  for (const Direction travel : kDirections) {
+    for (const auto& [slot, rank, call] : by_slot) {
+      const Range range{problem_.bytes, side};
+      input.push_back({range, slot, call->input + index(travel) * side});
+      output.push_back({range, slot, call->output + index(opposite(travel)) * side});
+      problem_.bytes += side;
+    }
+  }
+}
+
+Payload Buffers::read(const Mapping& mapping, Range range) {
+  boost::container::small_vector<Payload, 2> parts;
+  std::size_t found = 0;
+  for_each_piece(mapping, range, [&](Slot slot, Address address, Range piece) {
+    parts.push_back(memory_.read(slot, address, piece.size));
+    found += piece.size;
+  });
+  GRIDCAST_ASSERT(found == range.size);
+  return join({parts.data(), parts.size()});
+}
+
+Payload Buffers::read_input(Range range) {
+  GRIDCAST_ASSERT(!inputs_.empty());
+  Payload value = read(inputs_.front(), range);
+  for (std::size_t i = 1; i < inputs_.size(); ++i) value = combine(value, read(inputs_[i], range));
+  return value;
+}
+
+// A later step may overwrite these bytes while they are still queued, so they are copied. The root
+// of a broadcast may have no output but its input.
+Payload Buffers::read_output(Range range) {
+  return outputs_.empty() ? read_input(range) : read(outputs_.front(), range).owned();
+}
+
+void Buffers::write_output(std::size_t offset, const Payload& payload) {
+  for (const Mapping& mapping : outputs_) {
+    for_each_piece(mapping, {offset, payload.size}, [&](Slot slot, Address address, Range piece) {
+      memory_.write(slot, address, payload.slice(piece.offset - offset, piece.size));
+    });
+  }
+}
+
+Payload Buffers::combine(const Payload& left, const Payload& right) {
+  return memory_.combine(first_.slot, *first_.issue, left, right);
+}
+
+Payload Buffers::join(std::span<const Payload> parts) {
+  return parts.size() == 1 ? parts.front() : memory_.join(parts);
+}
+
+}  // namespace gridcast::engine

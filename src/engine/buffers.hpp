@@ -1,0 +1,49 @@
+// Shows a plan the buffers of all a node's ranks as one input and one output.
+#pragma once
+
+#include "engine/seating.hpp"
+
+namespace gridcast::engine {
+
+struct LocalCall {
+  Slot slot = 0;
+  Rank rank = 0;
+  const Issue* issue = nullptr;
+};
+
+// In the plan's vector, blocks lie in the order of their nodes, and absent ranks have none.
+class Buffers {
+ public:
+  // The calls agree, and are in rank order. Their root is live.
+  Buffers(const Seating& seating, std::span<const LocalCall> calls, Memory& memory);
+
+  const plan::Problem& problem() const { return problem_; }
+
+  // For a reduction, the inputs of the node's ranks, combined in rank order.
+  Payload read_input(plan::Range range);
+  Payload read_output(plan::Range range);
+  void write_output(std::size_t offset, const Payload& payload);
+  Payload combine(const Payload& left, const Payload& right);
+  Payload join(std::span<const Payload> parts);
+
+ private:
+  struct Extent {
+    plan::Range range;
+    Slot slot = 0;
+    Address address = 0;
+  };
+  using Mapping = std::vector<Extent>;  // Ascending, and never overlapping.
+
+  void map_vectors(std::span<const LocalCall> calls);
+  void map_blocks(const Seating& seating, std::span<const LocalCall> calls);
+  void map_sides(std::span<const LocalCall> calls);
+  Payload read(const Mapping& mapping, plan::Range range);
+
+  Memory& memory_;
+  LocalCall first_;
+  plan::Problem problem_;
+  std::vector<Mapping> inputs_;
+  std::vector<Mapping> outputs_;
+};
+
+}  // namespace gridcast::engine

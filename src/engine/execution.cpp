@@ -1,0 +1,277 @@
+#include "engine/execution.hpp"
+
+#include <algorithm>
+
+#include "engine/verbs.hpp"
+#include "grid/invariant.hpp"
+
+namespace gridcast::engine {
+namespace {
+
+// Keeps heartbeats and the router going through a long local copy.
+constexpr std::size_t kWorkPerRun = 2 << 20;
+constexpr std::size_t kWorkPerFragment = 512;
+
+std::uint64_t channel_name(NodeId peer, std::uint32_t tag) { return index(peer) << 32U | tag; }
+
+// Less than a batch is ever read and not yet credited, so the writer's allowance leaves it the
+// whole window that the verifier assumed.
+std::size_t credit_batch(const plan::ChannelEnd& channel) { return (channel.window + 1) / 2; }
+std::size_t allowance(const plan::ChannelEnd& channel) {
+  return channel.window + credit_batch(channel);
+}
+
+std::size_t bytes_over_all_rounds(const plan::Step& step, std::size_t rounds) {
+  if (rounds <= step.lag) return 0;
+  if (step.in_round(rounds - 1).size == step.range.size) {
+    return (rounds - step.lag) * step.range.size;
+  }
+  std::size_t total = 0;
+  for (std::size_t round = 0; round < rounds; ++round) total += step.in_round(round).size;
+  return total;
+}
+
+template <class Queue>
+auto pop_front(Queue& queue) {
+  auto front = std::move(queue.front());
+  queue.pop_front();
+  return front;
+}
+
+}  // namespace
+
+Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffers,
+                     fabric::Label label, NodeId self, fabric::Router& router)
+    : program_(std::move(program)),
+      buffers_(std::move(buffers)),
+      label_(label),
+      self_(self),
+      router_(router),
+      inlets_(program_->inlets.size()),
+      outlets_(program_->outlets.size()),
+      cursors_(program_->lanes.size()),
+      unfinished_lanes_(cursors_.size()) {
+  for (Index i = 0; i < inlets_.size(); ++i) {
+    inlet_by_name_[channel_name(program_->inlets[i].peer, program_->inlets[i].tag)] = i;
+  }
+  for (Index i = 0; i < outlets_.size(); ++i) {
+    outlet_by_name_[channel_name(program_->outlets[i].peer, program_->outlets[i].tag)] = i;
+  }
+  for (Index lane = 0; lane < cursors_.size(); ++lane) {
+    survey_lane(lane);
+    seek(lane);
+    wake(lane);
+  }
+}
+
+void Execution::survey_lane(Index lane) {
+  const plan::Lane& loop = program_->lanes[lane];
+  for (const plan::Step& step : loop.steps) {
+    for (const Index sink : step.sinks) outlets_[sink].lane = lane;
+    for (const plan::Source source : step.sources) {
+      if (source < 0) continue;
+      inlets_[source].lane = lane;
+      inlets_[source].total += bytes_over_all_rounds(step, loop.rounds);
+    }
+  }
+}
+
+// Moves on to the first step, from the cursor's own, that has any bytes.
+void Execution::seek(Index lane) {
+  const plan::Lane& loop = program_->lanes[lane];
+  Cursor& cursor = cursors_[lane];
+  for (; cursor.round < loop.rounds; ++cursor.round, cursor.step = 0) {
+    for (; cursor.step < loop.steps.size(); ++cursor.step) {
+      cursor.rest = loop.steps[cursor.step].in_round(cursor.round);
+      if (cursor.rest.size > 0) return;
+    }
+  }
+}
+
+const plan::Step& Execution::step_of(Index lane) const {
+  return program_->lanes[lane].steps[cursors_[lane].step];
+}
+
+bool Execution::can_fire(Index lane) {
+  Cursor& cursor = cursors_[lane];
+  if (cursor.awaiting) {
+    const auto is_read = [&](Index sink) {
+      return outlets_[sink].credited == outlets_[sink].written;
+    };
+    if (!std::ranges::all_of(cursor.awaiting->sinks, is_read)) return false;
+    cursor.awaiting = nullptr;
+  }
+  if (cursor.rest.size == 0) {
+    if (!std::exchange(cursor.finished, true)) --unfinished_lanes_;
+    return false;
+  }
+  const std::size_t size = std::min(cursor.rest.size, program_->packet_bytes);
+  const auto has_bytes = [&](plan::Source source) {
+    return source < 0 || inlets_[source].received - inlets_[source].read >= size;
+  };
+  const auto has_room = [&](Index sink) {
+    return outlets_[sink].written + size - outlets_[sink].credited <=
+           allowance(program_->outlets[sink]);
+  };
+  const plan::Step& step = step_of(lane);
+  return std::ranges::all_of(step.sources, has_bytes) && std::ranges::all_of(step.sinks, has_room);
+}
+
+void Execution::wake(Index lane) {
+  if (cursors_[lane].queued || !can_fire(lane)) return;
+  cursors_[lane].queued = true;
+  const bool needs_port = std::ranges::any_of(
+      step_of(lane).sinks, [&](Index sink) { return program_->outlets[sink].peer != self_; });
+  (needs_port ? ready_for_port_ : ready_otherwise_).push_back(lane);
+}
+
+bool Execution::run() {
+  work_ = 0;
+  while (work_ < kWorkPerRun) {
+    if (empty_outbox() && !ready_for_port_.empty()) {
+      take_turn(pop_front(ready_for_port_));
+    } else if (!ready_otherwise_.empty()) {
+      take_turn(pop_front(ready_otherwise_));
+    } else {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool Execution::empty_outbox() {
+  while (!outbox_.empty()) {
+    if (!router_.port_takes(label_.owner, outbox_.front().route.front())) return false;
+    router_.send_data(pop_front(outbox_));
+  }
+  return true;
+}
+
+// A turn lasts until it has filled a packet, so that short fragments share one.
+void Execution::take_turn(Index lane) {
+  const std::size_t until = work_ + program_->packet_bytes;
+  do {
+    fire(lane);
+  } while (outbox_.empty() && work_ < until && can_fire(lane));
+  for (const Index outlet : unflushed_) flush(outlet);
+  unflushed_.clear();
+  cursors_[lane].queued = false;
+  wake(lane);
+}
+
+void Execution::fire(Index lane) {
+  Cursor& cursor = cursors_[lane];
+  const plan::Step& step = step_of(lane);
+  const plan::Range range{cursor.rest.offset, std::min(cursor.rest.size, program_->packet_bytes)};
+  cursor.rest = {range.end(), cursor.rest.size - range.size};
+  const bool ends_step = cursor.rest.size == 0;
+
+  Payload value = read(step.sources.front(), range);
+  for (std::size_t i = 1; i < step.sources.size(); ++i) {
+    value = buffers_.combine(value, read(step.sources[i], range));
+  }
+  for (const Index sink : step.sinks) write(sink, value, ends_step && step.await_delivery);
+  if (step.keep) buffers_.write_output(range.offset, value);
+  work_ += std::max(range.size, std::min(kWorkPerFragment, program_->packet_bytes / 64));
+
+  if (!ends_step) return;
+  if (step.await_delivery) cursor.awaiting = &step;
+  ++cursor.step;
+  seek(lane);
+}
+
+Payload Execution::read(plan::Source source, plan::Range range) {
+  if (source == plan::kInput) return buffers_.read_input(range);
+  if (source == plan::kOutput) return buffers_.read_output(range);
+  return take(source, range.size);
+}
+
+Payload Execution::take(Index from, std::size_t size) {
+  Inlet& inlet = inlets_[from];
+  boost::container::small_vector<Payload, 2> parts;
+  for (std::size_t wanted = size; wanted > 0; wanted -= parts.back().size) {
+    Payload& front = inlet.waiting.front();
+    if (front.size <= wanted) {
+      parts.push_back(pop_front(inlet.waiting));
+    } else {
+      parts.push_back(front.slice(0, wanted));
+      front = front.slice(wanted, front.size - wanted);
+    }
+  }
+  inlet.read += size;
+  return_credit(from);
+  return buffers_.join({parts.data(), parts.size()});
+}
+
+void Execution::return_credit(Index to) {
+  Inlet& inlet = inlets_[to];
+  const plan::ChannelEnd& channel = program_->inlets[to];
+  const bool is_awaited = inlet.credited < inlet.awaited && inlet.awaited <= inlet.read;
+  const bool is_needed = inlet.credited + allowance(channel) < inlet.total;
+  if (!is_awaited && (!is_needed || inlet.read - inlet.credited < credit_batch(channel))) return;
+
+  const bool is_urgent = is_awaited || inlet.received - inlet.credited >= channel.window;
+  inlet.credited = inlet.read;
+  const fabric::Label label = labelled(label_, Verb::credit, channel.tag, inlet.read);
+  if (channel.peer == self_) return grant(self_, label);
+  router_.send_control({.kind = fabric::Kind::control, .label = label, .route = channel.route},
+                       is_urgent ? Duration{} : router_.transmission(program_->packet_bytes));
+}
+
+void Execution::write(Index to, const Payload& payload, bool awaited) {
+  Outlet& outlet = outlets_[to];
+  if (outlet.written - outlet.sent + payload.size > program_->packet_bytes) flush(to);
+  outlet.unsent.push_back(payload);
+  outlet.written += payload.size;
+  outlet.awaited = awaited;
+  if (awaited || outlet.written - outlet.sent == program_->packet_bytes) return flush(to);
+  if (outlet.unsent.size() == 1) unflushed_.push_back(to);
+}
+
+void Execution::flush(Index to) {
+  Outlet& outlet = outlets_[to];
+  if (outlet.unsent.empty()) return;
+  const plan::ChannelEnd& channel = program_->outlets[to];
+  const fabric::Label label =
+      labelled(label_, outlet.awaited ? Verb::data_awaited : Verb::data, channel.tag, outlet.sent);
+  Payload payload = buffers_.join(outlet.unsent);
+  outlet.unsent.clear();
+  outlet.sent = outlet.written;
+  if (channel.peer == self_) return deliver(self_, label, std::move(payload));
+  outbox_.push_back({.kind = channel.relayed ? fabric::Kind::relayed : fabric::Kind::data,
+                     .label = label,
+                     .route = channel.route,
+                     .payload = std::move(payload)});
+}
+
+void Execution::on_data(fabric::Packet packet) {
+  deliver(packet.source, packet.label, std::move(packet.payload));
+}
+
+// Bytes that follow a hole are dropped. The link that lost a packet starts a recovery, but that may
+// reach this node later than they do.
+void Execution::deliver(NodeId from, const fabric::Label& label, Payload payload) {
+  const auto found = inlet_by_name_.find(channel_name(from, label.tag));
+  if (found == inlet_by_name_.end() || payload.size == 0) return;
+  Inlet& inlet = inlets_[found->second];
+  if (label.amount != static_cast<std::uint32_t>(inlet.received)) return;
+  if (payload.size > inlet.total - inlet.received) return;
+  inlet.received += payload.size;
+  inlet.waiting.push_back(std::move(payload));
+  if (static_cast<Verb>(label.verb) == Verb::data_awaited) inlet.awaited = inlet.received;
+  wake(inlet.lane);
+}
+
+void Execution::on_credit(const fabric::Packet& packet) { grant(packet.source, packet.label); }
+
+void Execution::grant(NodeId from, const fabric::Label& label) {
+  const auto found = outlet_by_name_.find(channel_name(from, label.tag));
+  if (found == outlet_by_name_.end()) return;
+  Outlet& outlet = outlets_[found->second];
+  const std::uint32_t more = label.amount - static_cast<std::uint32_t>(outlet.credited);
+  if (more > outlet.sent - outlet.credited) return;
+  outlet.credited += more;
+  wake(outlet.lane);
+}
+
+}  // namespace gridcast::engine

@@ -1,0 +1,91 @@
+// The one executor of all plans: it runs a node's Program, and keeps its channels' credit.
+#pragma once
+
+#include <boost/container/deque.hpp>
+#include <unordered_map>
+
+#include "engine/buffers.hpp"
+#include "fabric/router.hpp"
+
+namespace gridcast::engine {
+
+class Execution {
+ public:
+  Execution(std::shared_ptr<const plan::Program> program, Buffers buffers, fabric::Label label,
+            NodeId self, fabric::Router& router);
+
+  void on_data(fabric::Packet packet);
+  void on_credit(const fabric::Packet& packet);
+  // Does a bounded amount of work, and returns whether more could be done at once.
+  bool run();
+  bool done() const { return unfinished_lanes_ == 0 && outbox_.empty(); }
+  const plan::Program& program() const { return *program_; }
+
+ private:
+  template <class T>
+  using Queue = boost::container::deque<T>;  // Unlike the standard one, free until it is used.
+  using Index = std::uint32_t;
+
+  struct Inlet {
+    Index lane = 0;
+    Queue<Payload> waiting;
+    std::size_t total = 0;  // That the stream will ever carry.
+    std::size_t received = 0;
+    std::size_t read = 0;
+    std::size_t credited = 0;
+    std::size_t awaited = 0;  // The writer wants to hear when this much has been read.
+  };
+  struct Outlet {
+    Index lane = 0;
+    std::vector<Payload> unsent;
+    std::size_t written = 0;
+    std::size_t sent = 0;
+    std::size_t credited = 0;
+    bool awaited = false;
+  };
+  struct Cursor {
+    std::size_t round = 0;
+    std::size_t step = 0;
+    plan::Range rest;                      // Of the current step. Empty once the lane is through.
+    const plan::Step* awaiting = nullptr;  // Whose delivery it waits for.
+    bool queued = false;
+    bool finished = false;
+  };
+
+  void survey_lane(Index lane);
+  void seek(Index lane);
+  const plan::Step& step_of(Index lane) const;
+  bool can_fire(Index lane);
+  void wake(Index lane);
+  void take_turn(Index lane);
+  void fire(Index lane);
+  Payload read(plan::Source source, plan::Range range);
+  Payload take(Index inlet, std::size_t size);
+  void return_credit(Index inlet);
+  void write(Index outlet, const Payload& payload, bool awaited);
+  void flush(Index outlet);
+  void deliver(NodeId from, const fabric::Label& label, Payload payload);
+  void grant(NodeId from, const fabric::Label& label);
+  bool empty_outbox();
+
+  std::shared_ptr<const plan::Program> program_;
+  Buffers buffers_;
+  fabric::Label label_;
+  NodeId self_;
+  fabric::Router& router_;
+
+  std::vector<Inlet> inlets_;
+  std::vector<Outlet> outlets_;
+  std::unordered_map<std::uint64_t, Index> inlet_by_name_;
+  std::unordered_map<std::uint64_t, Index> outlet_by_name_;
+  std::vector<Cursor> cursors_;
+  std::size_t unfinished_lanes_;
+
+  Queue<Index> ready_for_port_;
+  Queue<Index> ready_otherwise_;
+  std::vector<Index> unflushed_;
+  Queue<fabric::Packet> outbox_;
+  std::size_t work_ = 0;  // Since run() began, in bytes.
+};
+
+}  // namespace gridcast::engine

@@ -1,0 +1,22 @@
+// The communicators that one split made. Every node that holds one of them remembers all, so that
+// it can tell a node that comes back which are its own.
+#pragma once
+
+#include "engine/buffers.hpp"
+
+namespace gridcast::engine {
+
+struct Family {
+  CommunicatorId parent{};
+  Sequence sequence = 0;  // Of the split, in the parent.
+  std::string name;
+  std::vector<RankList> rosters;
+
+  CommunicatorId child(std::size_t roster) const;
+  auto fields() { return std::tie(parent, sequence, name, rosters); }
+};
+
+// The node must hold the output of `split`.
+Family family_of(const LocalCall& split, const Seating& parent, Memory& memory);
+
+}  // namespace gridcast::engine

@@ -1,0 +1,271 @@
+#include "engine/group.hpp"
+
+#include <algorithm>
+
+#include "grid/invariant.hpp"
+
+namespace gridcast::engine {
+namespace {
+
+using membership::Point;
+
+Seat seat_on(const NodeConfig& config, const Map& map, CommunicatorId id, const RankList& roster) {
+  return {id, config.sites->seating(config, map, roster), config.node};
+}
+
+std::optional<Failure> change_of_members(const Seating& before, const Map& map,
+                                         const std::vector<NodeId>& admitted) {
+  std::vector<Rank> left;
+  std::vector<Rank> came;
+  for (Rank rank = 0; rank < std::ssize(before.world_ranks); ++rank) {
+    const NodeId node = before.node_of(rank);
+    const bool is_new = std::ranges::binary_search(admitted, node);
+    if (before.map().live(node) && (is_new || !map.live(node))) left.push_back(rank);
+    if (is_new) came.push_back(rank);
+  }
+  if (left.empty() && came.empty()) return std::nullopt;
+  return Failure{Error::membership_changed, RankList(left), RankList(came)};
+}
+
+}  // namespace
+
+Group::Group(Surroundings& around, Keeper& keeper, const Start& start, const Map& map)
+    : around_(around),
+      keeper_(keeper),
+      family_(start.family),
+      seat_(seat_on(around.config, map, start.id, start.roster)),
+      next_(start.next),
+      successes_(start.successes) {
+  const Seating& seating = *seat_.seating;
+  const auto node_of = [&](Rank rank) { return seating.node_of(rank); };
+  for (const Rank rank : std::ranges::equal_range(seating.by_node, seat_.self, {}, node_of)) {
+    const Slot slot = seating.world_ranks[rank] % seating.ranks_per_node;
+    callers_.push_back({.slot = slot, .rank = rank, .issued = next_});
+  }
+}
+
+std::map<Slot, Opened> Group::opened() const {
+  std::map<Slot, Opened> all;
+  for (const Caller& caller : callers_) {
+    all[caller.slot] = {.id = id(),
+                        .parent = family_ ? family_->parent : id(),
+                        .name = family_ ? family_->name : "world",
+                        .roster = seat_.seating->roster,
+                        .members = seat_.seating->members,
+                        .rank = caller.rank,
+                        .next = next_,
+                        .successes = successes_};
+  }
+  return all;
+}
+
+Group::Caller* Group::caller_in(Slot slot) {
+  const auto found = std::ranges::find(callers_, slot, &Caller::slot);
+  return found == callers_.end() ? nullptr : &*found;
+}
+
+void Group::issue(Slot slot, Issue call) {
+  Caller* caller = caller_in(slot);
+  GRIDCAST_ASSERT(caller && !caller->closing && call.sequence == caller->issued);
+  ++caller->issued;
+  const Time deadline = call.deadline ? around_.now + *call.deadline : kNever;
+  caller->queue.push_back({std::move(call), deadline, around_.awake});
+  hand_out_failures();
+}
+
+void Group::close(Slot slot) {
+  if (Caller* caller = caller_in(slot)) caller->closing = true;
+  hand_out_failures();
+}
+
+void Group::on_packet(fabric::Packet packet) {
+  const std::uint32_t ahead = packet.label.sequence - static_cast<std::uint32_t>(next_);
+  if (ahead == 0 && attempt_) return attempt_->on_packet(std::move(packet));
+  if (ahead <= 1) early_.push_back(std::move(packet));
+}
+
+bool Group::advance() {
+  if (!attempt_ && !try_to_start()) return false;
+  const bool more = attempt_->advance();
+  if (!attempt_->committed()) return more;
+  succeed();
+  return true;
+}
+
+bool Group::try_to_start() {
+  if (std::ranges::any_of(callers_, [](const Caller& caller) { return caller.queue.empty(); })) {
+    return false;
+  }
+  std::vector<LocalCall> calls;
+  calls.reserve(callers_.size());
+  for (const Caller& caller : callers_) {
+    calls.push_back({caller.slot, caller.rank, &caller.queue.front().call});
+  }
+  attempt_.emplace(around_, seat_, next_, calls);
+  for (fabric::Packet& packet : std::exchange(early_, {})) on_packet(std::move(packet));
+  return true;
+}
+
+LocalCall Group::first_call() const {
+  const Caller& first = callers_.front();
+  return {first.slot, first.rank, &first.queue.front().call};
+}
+
+void Group::succeed() {
+  GRIDCAST_ASSERT(attempt_ && attempt_->prepared());
+  const Collective collective = first_call().issue->collective;
+  const Finished outcome{.error = attempt_->root_gone() ? Error::root_gone : Error::none,
+                         .algorithm = attempt_->algorithm()};
+  std::map<Slot, Opened> children;
+  if (collective == Collective::split) {
+    children = keeper_.adopt(family_of(first_call(), *seat_.seating, around_.host.memory()),
+                             seat_.seating->map());
+  }
+  attempt_.reset();
+  if (outcome.error == Error::none) {
+    ++successes_;
+    ++around_.successes;
+  } else {
+    ++around_.failures;
+    around_.announce(Point::failed, id(), next_, static_cast<std::uint32_t>(outcome.error));
+  }
+  ++next_;
+  ended_ = collective == Collective::leave;
+  for (Caller& caller : callers_) {
+    Finished own = outcome;
+    if (const auto child = children.find(caller.slot); child != children.end()) {
+      own.created = std::move(child->second);
+    }
+    finish(caller, std::move(own));
+  }
+  hand_out_failures();
+}
+
+void Group::fail(const Failure& failure) {
+  ++around_.failures;
+  around_.announce(Point::failed, id(), next_, static_cast<std::uint32_t>(failure.error));
+  failures_[next_++] = failure;
+  hand_out_failures();
+}
+
+// A number can fail before a rank has issued it. The rank hears of that when it does.
+void Group::hand_out_failures() {
+  if (ended_) return;
+  Sequence all_issued = next_;
+  for (Caller& caller : callers_) {
+    while (caller.closing || !caller.queue.empty()) {
+      if (caller.queue.empty()) {
+        caller.queue.push_back({Issue{id(), caller.issued++, Collective::leave}});
+      }
+      const Sequence sequence = caller.queue.front().call.sequence;
+      if (sequence == next_) break;
+      const Failure& failure = failures_.at(sequence);
+      finish(caller, {.error = failure.error,
+                      .left = failure.left,
+                      .came = failure.came,
+                      .culprits = failure.culprits});
+    }
+    all_issued = std::min(all_issued, caller.issued);
+  }
+  failures_.erase(failures_.begin(), failures_.lower_bound(all_issued));
+}
+
+void Group::finish(Caller& caller, Finished outcome) {
+  const Collective collective = caller.queue.front().call.collective;
+  const Error error = outcome.error;
+  outcome.communicator = id();
+  outcome.sequence = caller.queue.front().call.sequence;
+  caller.queue.pop_front();
+  if (collective != Collective::leave) around_.host.notify(caller.slot, std::move(outcome));
+  keeper_.on_outcome(*this, collective, error);
+}
+
+bool Group::busy() const { return attempt_ && first_call().issue->collective != Collective::leave; }
+
+bool Group::needs_decision() const {
+  return (attempt_ && attempt_->mismatched()) || deadline() <= around_.now;
+}
+
+Time Group::deadline() const {
+  Time first = kNever;
+  for (const Caller& caller : callers_) {
+    if (!caller.queue.empty()) first = std::min(first, caller.queue.front().deadline);
+  }
+  return first;
+}
+
+Progress Group::report() {
+  Progress progress{.next = next_,
+                    .successes = successes_,
+                    .all_prepared = attempt_ && attempt_->prepared(),
+                    .root_gone = attempt_ && attempt_->root_gone(),
+                    .deadline_passed = deadline() <= around_.now};
+  std::map<std::uint64_t, std::vector<Rank>> callers;
+  for (const Caller& caller : callers_) {
+    if (!caller.queue.empty())
+      callers[fingerprint(caller.queue.front().call)].push_back(caller.rank);
+  }
+  for (const auto& [call, ranks] : callers) progress.callers[call] = RankList(ranks);
+  if (progress.all_prepared && first_call().issue->collective == Collective::split) {
+    progress.offspring = family_of(first_call(), *seat_.seating, around_.host.memory());
+  }
+  return progress;
+}
+
+void Group::settle(const Progress* verdict) {
+  if (verdict && (verdict->next > next_ || verdict->all_prepared)) {
+    around_.announce(Point::committed, id(), next_);
+    succeed();
+  }
+  attempt_.reset();
+  early_.clear();
+}
+
+void Group::move_to(const Map& map, const std::vector<NodeId>& admitted, const Progress* verdict) {
+  if (ended_) return;
+  std::optional<Failure> failure = change_of_members(*seat_.seating, map, admitted);
+  if (!failure && verdict) failure = failure_in(*verdict, seat_.seating->members);
+  if (map != seat_.seating->map())
+    seat_ = seat_on(around_.config, map, id(), seat_.seating->roster);
+  if (failure) fail(*failure);
+}
+
+void Group::report_isolation(Time frozen_since) {
+  for (Caller& caller : callers_) {
+    for (Queued& queued : caller.queue) {
+      const Duration waited = around_.awake - std::max(frozen_since, queued.waiting_since);
+      if (waited < around_.config.timeouts.isolation) continue;
+      if (queued.call.collective == Collective::leave) continue;
+      queued.waiting_since = around_.awake;
+      around_.announce(Point::isolated, id(), queued.call.sequence);
+      around_.host.notify(caller.slot, Isolated{id(), queued.call.sequence});
+    }
+  }
+}
+
+void Group::evict() {
+  attempt_.reset();
+  for (Caller& caller : callers_) {
+    while (!caller.queue.empty()) finish(caller, {.error = Error::evicted});
+  }
+}
+
+Status::Open Group::status() const {
+  Status::Open open{.id = id(), .name = family_ ? family_->name : "world", .sequence = next_};
+  for (const Caller& caller : callers_) {
+    if (caller.queue.empty()) {
+      open.not_called.push_back(seat_.seating->world_ranks[caller.rank]);
+    } else {
+      open.collective = caller.queue.front().call.collective;
+    }
+  }
+  if (attempt_) {
+    open.algorithm = attempt_->algorithm();
+    open.running_for = around_.now - attempt_->started_at();
+    open.matched = attempt_->matched();
+    open.delivered = attempt_->delivered();
+  }
+  return open;
+}
+
+}  // namespace gridcast::engine

@@ -1,0 +1,93 @@
+// One node's share of a communicator: its ranks' queues of calls, and the fate of each number.
+#pragma once
+
+#include <deque>
+
+#include "engine/attempt.hpp"
+#include "engine/tally.hpp"
+
+namespace gridcast::engine {
+
+class Group {
+ public:
+  // Whoever holds the groups.
+  class Keeper {
+   public:
+    virtual ~Keeper() = default;
+    // Opens this node's communicators of a new family, and says which is each slot's.
+    virtual std::map<Slot, Opened> adopt(Family family, const Map& map) = 0;
+    virtual void on_outcome(const Group& group, Collective collective, Error error) = 0;
+  };
+
+  struct Start {
+    CommunicatorId id{};
+    RankList roster;
+    std::shared_ptr<const Family> family;  // None for the world.
+    Sequence next = 0;
+    std::uint64_t successes = 0;
+  };
+
+  Group(Surroundings& around, Keeper& keeper, const Start& start, const Map& map);
+
+  CommunicatorId id() const { return seat_.id; }
+  const std::shared_ptr<const Family>& family() const { return family_; }
+  std::map<Slot, Opened> opened() const;
+
+  void issue(Slot slot, Issue call);
+  // From now on the rank's calls are all `leave`, until one succeeds.
+  void close(Slot slot);
+  void on_packet(fabric::Packet packet);
+  // Returns whether more could be done at once. Not to be called during a recovery.
+  bool advance();
+
+  bool busy() const;
+  bool needs_decision() const;
+  Time deadline() const;
+  bool has_ended() const { return ended_; }
+
+  // A recovery: report, then settle under the old map, then move to the new one.
+  Progress report();
+  void settle(const Progress* verdict);
+  void move_to(const Map& map, const std::vector<NodeId>& admitted, const Progress* verdict);
+  void report_isolation(Time frozen_since);
+  void evict();
+
+  Status::Open status() const;
+
+ private:
+  struct Queued {
+    Issue call;
+    Time deadline = kNever;
+    Time waiting_since;  // On the awake clock.
+  };
+  struct Caller {
+    Slot slot = 0;
+    Rank rank = 0;
+    std::deque<Queued> queue;
+    Sequence issued = 0;
+    bool closing = false;
+  };
+
+  Caller* caller_in(Slot slot);
+  LocalCall first_call() const;
+  bool try_to_start();
+  void succeed();
+  void fail(const Failure& failure);
+  void hand_out_failures();
+  void finish(Caller& caller, Finished outcome);
+
+  Surroundings& around_;
+  Keeper& keeper_;
+  std::shared_ptr<const Family> family_;
+  Seat seat_;
+  std::vector<Caller> callers_;  // In rank order.
+
+  Sequence next_;
+  std::uint64_t successes_;
+  std::optional<Attempt> attempt_;
+  std::vector<fabric::Packet> early_;     // At most a window from each channel.
+  std::map<Sequence, Failure> failures_;  // That some rank here has yet to issue.
+  bool ended_ = false;
+};
+
+}  // namespace gridcast::engine

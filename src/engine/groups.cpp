@@ -1,0 +1,211 @@
+#include "engine/groups.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace gridcast::engine {
+namespace {
+
+constexpr std::size_t kRecentMaps = 64;
+
+const Progress* verdict_on(const Tally& verdicts, CommunicatorId id) {
+  const auto found = verdicts.communicators.find(id);
+  return found == verdicts.communicators.end() ? nullptr : &found->second;
+}
+
+// A newcomer starts after the collective that its own coming fails.
+void catch_up(Group::Start& start, const membership::Decision& decision, const Tally& verdicts,
+              bool has_survivors) {
+  if (const Progress* verdict = verdict_on(verdicts, start.id)) {
+    start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
+    start.successes = verdict->successes + (verdict->all_prepared && !verdict->root_gone ? 1 : 0);
+  } else {
+    // Either the split succeeds by this very decision, or nobody knows what numbers were used.
+    start.next = has_survivors ? 1 : static_cast<Sequence>(decision.epoch) << 32U;
+  }
+}
+
+}  // namespace
+
+int Groups::world_size() const {
+  return static_cast<int>(around_.config.first_map.shape().size() * around_.config.ranks_per_node);
+}
+
+Group* Groups::find(CommunicatorId id) {
+  const auto found = std::ranges::find(groups_, id, &Group::id);
+  return found == groups_.end() ? nullptr : found->get();
+}
+
+void Groups::issue(Slot slot, Issue call) {
+  if (Group* group = find(call.communicator)) return group->issue(slot, std::move(call));
+  around_.host.notify(slot, Finished{call.communicator, call.sequence, Error::evicted});
+}
+
+void Groups::close(Slot slot, CommunicatorId id) {
+  if (Group* group = find(id)) group->close(slot);
+}
+
+void Groups::close_all(Slot slot) {
+  for (const auto& group : groups_) group->close(slot);
+}
+
+void Groups::on_packet(fabric::Packet packet) {
+  if (Group* group = find(static_cast<CommunicatorId>(packet.label.owner))) {
+    return group->on_packet(std::move(packet));
+  }
+  if (packet.label.sequence == 0) for_unborn_.push_back(std::move(packet));
+}
+
+Groups::Needs Groups::advance() {
+  Needs needs;
+  if (frozen_since_) {
+    for (const auto& group : groups_) group->report_isolation(*frozen_since_);
+    return needs;
+  }
+  // Communicators take turns to be first at the port. A split adds to them as this runs.
+  if (groups_.size() > 1) std::rotate(groups_.begin(), groups_.begin() + 1, groups_.end());
+  bool busy = false;
+  for (std::size_t i = 0; i < groups_.size(); ++i) {
+    Group& group = *groups_[i];
+    needs.wake_at = std::min(needs.wake_at, group.advance() ? around_.now : kNever);
+    needs.wake_at = std::min(needs.wake_at, group.deadline());
+    needs.decision = needs.decision || group.needs_decision();
+    busy = busy || group.busy();
+  }
+  drop_ended();
+  needs.is_between_collectives = std::exchange(just_finished_, false) || !busy;
+  return needs;
+}
+
+void Groups::drop_ended() {
+  std::erase_if(groups_, [](const auto& group) { return group->has_ended(); });
+}
+
+void Groups::on_outcome(const Group& group, Collective collective, Error error) {
+  just_finished_ = true;
+  if (group.id() != CommunicatorId::world || collective != Collective::leave) return;
+  if (error == Error::none) ending_ = Ending::all_left;
+  if (error == Error::mismatch) ending_ = Ending::others_go_on;
+}
+
+Group& Groups::open(const Group::Start& start, const Map& map) {
+  Keeper& keeper = *this;
+  return *groups_.emplace_back(std::make_unique<Group>(around_, keeper, start, map));
+}
+
+std::vector<Group::Start> Groups::own_children(const std::shared_ptr<const Family>& family) const {
+  const auto is_here = [&](Rank rank) {
+    return node_id(rank / around_.config.ranks_per_node) == around_.config.node;
+  };
+  std::vector<Group::Start> children;
+  for (std::size_t i = 0; i < family->rosters.size(); ++i) {
+    if (std::ranges::any_of(family->rosters[i].expand(), is_here)) {
+      children.push_back({family->child(i), family->rosters[i], family});
+    }
+  }
+  return children;
+}
+
+std::map<Slot, Opened> Groups::adopt(Family family, const Map& map) {
+  around_.grid_is_shared = true;
+  std::map<Slot, Opened> opened;
+  for (const Group::Start& start : own_children(std::make_shared<Family>(std::move(family)))) {
+    opened.merge(open(start, map).opened());
+  }
+  for (fabric::Packet& packet : std::exchange(for_unborn_, {})) on_packet(std::move(packet));
+  return opened;
+}
+
+void Groups::freeze() {
+  frozen_since_ = around_.awake;
+  for_unborn_.clear();
+}
+
+fabric::Bytes Groups::report() {
+  Tally tally{.grid_is_shared = around_.grid_is_shared};
+  for (const auto& group : groups_) {
+    tally.communicators[group->id()] = group->report();
+    if (const auto& family = group->family()) tally.families.emplace(family->child(0), *family);
+  }
+  return fabric::encode(tally);
+}
+
+fabric::Bytes Groups::merge(const fabric::Bytes& one, const fabric::Bytes& other) {
+  if (one.empty() || other.empty()) return one.empty() ? other : one;
+  Tally tally = Tally::decode(one, world_size());
+  tally.add(Tally::decode(other, world_size()));
+  return fabric::encode(tally);
+}
+
+fabric::Bytes Groups::judge(const fabric::Bytes& merged, bool admits_anyone) {
+  Tally tally = Tally::decode(merged, world_size());
+  tally.conclude(admits_anyone);
+  return fabric::encode(tally);
+}
+
+void Groups::install(const membership::Decision& decision, const Map& map) {
+  if (ending_ != Ending::none) return;
+  const Tally verdicts = Tally::decode(decision.verdicts, world_size());
+  frozen_since_.reset();
+  around_.epoch = decision.epoch;
+  around_.grid_is_shared = verdicts.grid_is_shared;
+  if (recent_maps_.size() == kRecentMaps) recent_maps_.erase(recent_maps_.begin());
+  recent_maps_.emplace_back(decision.epoch, around_.now);
+  if (groups_.empty()) return admit(decision, map, verdicts);
+
+  // Communicators that a settled split adds have nothing to settle, but do change maps.
+  for (std::size_t i = 0, existing = groups_.size(); i < existing; ++i) {
+    groups_[i]->settle(verdict_on(verdicts, groups_[i]->id()));
+  }
+  for (const auto& group : groups_) {
+    group->move_to(map, decision.admitted, verdict_on(verdicts, group->id()));
+  }
+  drop_ended();
+}
+
+void Groups::admit(const membership::Decision& decision, const Map& map, const Tally& verdicts) {
+  std::vector<Rank> everyone(world_size());
+  std::iota(everyone.begin(), everyone.end(), 0);
+  std::vector<Group::Start> starts;
+  for (const auto& [id, family] : verdicts.families) {
+    std::ranges::move(own_children(std::make_shared<Family>(family)), std::back_inserter(starts));
+  }
+  std::ranges::stable_sort(starts, {}, [](const auto& start) { return start.family->sequence; });
+  starts.insert(starts.begin(), {CommunicatorId::world, RankList(everyone)});
+
+  const Slot slots = around_.config.ranks_per_node;
+  const auto survives = [&](Rank rank) {
+    const NodeId node = node_id(rank / slots);
+    return map.live(node) && !std::ranges::binary_search(decision.admitted, node);
+  };
+  const Shape& shape = map.shape();
+  const bool job_was_running = decision.epoch != Epoch{1};
+  std::vector<Admitted> welcomes(
+      slots, {shape.rows, shape.columns, shape.wrap, static_cast<int>(slots), job_was_running});
+  for (Group::Start& start : starts) {
+    if (job_was_running) {
+      catch_up(start, decision, verdicts, std::ranges::any_of(start.roster.expand(), survives));
+    }
+    for (auto& [slot, opened] : open(start, map).opened()) {
+      welcomes[slot].communicators.push_back(std::move(opened));
+    }
+  }
+  for (Slot slot = 0; slot < slots; ++slot) around_.host.notify(slot, std::move(welcomes[slot]));
+}
+
+void Groups::evict() {
+  for (const auto& group : groups_) group->evict();
+  groups_.clear();
+  for_unborn_.clear();
+  frozen_since_.reset();
+}
+
+std::vector<Status::Open> Groups::status() const {
+  std::vector<Status::Open> all;
+  all.reserve(groups_.size());
+  for (const auto& group : groups_) all.push_back(group->status());
+  std::ranges::sort(all, {}, &Status::Open::id);
+  return all;
+}
+
+}  // namespace gridcast::engine

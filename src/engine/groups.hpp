@@ -1,0 +1,61 @@
+// All of a node's communicators, and their side of a recovery.
+#pragma once
+
+#include "engine/group.hpp"
+#include "membership/ledger.hpp"
+
+namespace gridcast::engine {
+
+class Groups final : public membership::Ledger, private Group::Keeper {
+ public:
+  // What the node as a whole must see to, after advance().
+  struct Needs {
+    Time wake_at = kNever;
+    bool decision = false;
+    bool is_between_collectives = false;
+  };
+  enum class Ending : std::uint8_t { none, all_left, others_go_on };
+
+  explicit Groups(Surroundings& around) : around_(around) {}
+
+  void issue(Slot slot, Issue call);
+  void close(Slot slot, CommunicatorId id);
+  void close_all(Slot slot);
+  void on_packet(fabric::Packet packet);
+  Needs advance();
+
+  Ending ending() const { return ending_; }
+  // On the awake clock.
+  std::optional<Time> frozen_since() const { return frozen_since_; }
+  const std::vector<std::pair<Epoch, Time>>& recent_maps() const { return recent_maps_; }
+  std::vector<Status::Open> status() const;
+
+  void freeze() override;
+  fabric::Bytes report() override;
+  fabric::Bytes merge(const fabric::Bytes& one, const fabric::Bytes& other) override;
+  fabric::Bytes judge(const fabric::Bytes& merged, bool admits_anyone) override;
+  void install(const membership::Decision& decision, const Map& map) override;
+  void evict() override;
+  void job_ended() override { ending_ = Ending::all_left; }
+
+ private:
+  std::map<Slot, Opened> adopt(Family family, const Map& map) override;
+  void on_outcome(const Group& group, Collective collective, Error error) override;
+
+  int world_size() const;
+  Group* find(CommunicatorId id);
+  Group& open(const Group::Start& start, const Map& map);
+  std::vector<Group::Start> own_children(const std::shared_ptr<const Family>& family) const;
+  void admit(const membership::Decision& decision, const Map& map, const Tally& verdicts);
+  void drop_ended();
+
+  Surroundings& around_;
+  std::vector<std::unique_ptr<Group>> groups_;
+  std::vector<fabric::Packet> for_unborn_;  // From nodes that learnt of a split sooner.
+  std::optional<Time> frozen_since_;
+  bool just_finished_ = false;
+  Ending ending_ = Ending::none;
+  std::vector<std::pair<Epoch, Time>> recent_maps_;
+};
+
+}  // namespace gridcast::engine

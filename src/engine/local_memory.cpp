@@ -1,0 +1,105 @@
+#include <algorithm>
+#include <cstring>
+
+#include "engine/memory.hpp"
+#include "grid/invariant.hpp"
+
+namespace gridcast::engine {
+namespace {
+
+struct Operands {
+  std::byte* result;
+  const std::byte* left;
+  const std::byte* right;
+  std::size_t size;
+};
+
+template <class T, class Operation>
+void apply(const Operands& operands, Operation operation) {
+  std::byte* __restrict result = operands.result;
+  const std::byte* __restrict left = operands.left;
+  const std::byte* __restrict right = operands.right;
+  const std::size_t count = operands.size / sizeof(T);
+  for (std::size_t i = 0; i < count; ++i) {
+    T a;
+    T b;
+    std::memcpy(&a, left + i * sizeof(T), sizeof(T));
+    std::memcpy(&b, right + i * sizeof(T), sizeof(T));
+    const T value = operation(a, b);
+    std::memcpy(result + i * sizeof(T), &value, sizeof(T));
+  }
+}
+
+// `Wrapping` is unsigned for integers, whose overflow is then defined.
+template <class T, class Wrapping = T>
+void combine_as(Op op, const Operands& operands) {
+  // NOLINTBEGIN(misc-redundant-expression): a NaN differs from itself.
+  switch (op) {
+    case Op::sum:
+      return apply<Wrapping>(operands, std::plus());
+    case Op::prod:
+      return apply<Wrapping>(operands, std::multiplies());
+    case Op::min:
+      return apply<T>(operands, [](T a, T b) { return b < a || b != b ? b : a; });
+    default:
+      return apply<T>(operands, [](T a, T b) { return b > a || b != b ? b : a; });
+  }
+  // NOLINTEND(misc-redundant-expression)
+}
+
+void combine_built_in(Type type, Op op, const Operands& operands) {
+  switch (type) {
+    case Type::i32:
+      return combine_as<std::int32_t, std::uint32_t>(op, operands);
+    case Type::i64:
+      return combine_as<std::int64_t, std::uint64_t>(op, operands);
+    case Type::u32:
+      return combine_as<std::uint32_t>(op, operands);
+    case Type::u64:
+      return combine_as<std::uint64_t>(op, operands);
+    case Type::f32:
+      return combine_as<float>(op, operands);
+    case Type::f64:
+      return combine_as<double>(op, operands);
+    case Type::byte:
+      GRIDCAST_ASSERT(op == Op::custom);
+  }
+}
+
+}  // namespace
+
+Payload LocalMemory::read(Slot /*slot*/, Address address, std::size_t size) {
+  return Payload::view({reinterpret_cast<const std::byte*>(address), size});
+}
+
+void LocalMemory::write(Slot /*slot*/, Address address, const Payload& payload) {
+  std::memmove(reinterpret_cast<void*>(address), payload.bytes().data(), payload.size);
+}
+
+Payload LocalMemory::combine(Slot /*slot*/, const Issue& call, const Payload& left,
+                             const Payload& right) {
+  GRIDCAST_ASSERT(left.size == right.size && left.size % call.element == 0);
+  std::span<std::byte> result;
+  Payload payload = Payload::allocate(left.size, result);
+  if (call.op == Op::custom) {
+    std::ranges::copy(left.bytes(), result.begin());
+    const auto& operation = *reinterpret_cast<const Combine*>(call.combine);
+    operation(result.data(), right.bytes().data(), left.size / call.element);
+  } else {
+    combine_built_in(call.type, call.op,
+                     {result.data(), left.bytes().data(), right.bytes().data(), left.size});
+  }
+  return payload;
+}
+
+Payload LocalMemory::join(std::span<const Payload> parts) {
+  std::size_t size = 0;
+  for (const Payload& part : parts) size += part.size;
+  std::span<std::byte> whole;
+  Payload payload = Payload::allocate(size, whole);
+  auto next = whole.begin();
+  for (const Payload& part : parts) next = std::ranges::copy(part.bytes(), next).out;
+  return payload;
+}
+
+}  // namespace gridcast::engine

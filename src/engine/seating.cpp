@@ -1,0 +1,52 @@
+#include "engine/seating.hpp"
+
+#include <algorithm>
+
+namespace gridcast::engine {
+namespace {
+
+std::vector<Rank> live_ranks(const Seating& seating, const Map& map) {
+  std::vector<Rank> ranks;
+  for (Rank rank = 0; rank < std::ssize(seating.world_ranks); ++rank) {
+    if (map.live(seating.node_of(rank))) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+plan::Site site_of(const Seating& seating, const NodeConfig& config, const Map& map) {
+  std::vector<NodeId> nodes;
+  nodes.reserve(seating.by_node.size());
+  for (const Rank rank : seating.by_node) nodes.push_back(seating.node_of(rank));
+  std::ranges::sort(nodes);
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+  return {map, nodes, config.speed, config.emulated, config.algorithms};
+}
+
+}  // namespace
+
+Seating::Seating(const NodeConfig& config, const Map& map, const RankList& roster)
+    : ranks_per_node(config.ranks_per_node),
+      roster(roster),
+      world_ranks(roster.expand()),
+      by_node(live_ranks(*this, map)),
+      members(by_node),
+      planner(site_of(*this, config, map)),
+      trees(map, nodes()) {
+  std::ranges::stable_sort(by_node, {}, [this](Rank rank) { return node_of(rank); });
+}
+
+std::shared_ptr<Seating> Sites::seating(const NodeConfig& config, const Map& map,
+                                        const RankList& roster) {
+  std::erase_if(known_, [](const auto& seating) { return seating.expired(); });
+  for (const auto& known : known_) {
+    auto seating = known.lock();
+    if (seating->roster == roster && seating->map() == map) return seating;
+  }
+  auto seating = std::make_shared<Seating>(config, map, roster);
+  known_.push_back(seating);
+  return seating;
+}
+
+std::shared_ptr<Sites> make_sites() { return std::make_shared<Sites>(); }
+
+}  // namespace gridcast::engine

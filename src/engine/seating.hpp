@@ -1,0 +1,35 @@
+// Where a communicator's ranks sit on one map, and all that follows from it on every node alike.
+#pragma once
+
+#include "engine/node.hpp"
+#include "plan/commit_trees.hpp"
+#include "plan/planner.hpp"
+
+namespace gridcast::engine {
+
+struct Seating {
+  Seating(const NodeConfig& config, const Map& map, const RankList& roster);
+
+  const Map& map() const { return planner.site().map; }
+  const std::vector<NodeId>& nodes() const { return planner.site().members; }
+  NodeId node_of(Rank rank) const { return node_id(world_ranks[rank] / ranks_per_node); }
+
+  Slot ranks_per_node;
+  RankList roster;
+  std::vector<Rank> world_ranks;  // The roster, expanded.
+  std::vector<Rank> by_node;      // Live ranks, by node and then by rank.
+  RankList members;               // The same, ascending.
+  plan::Planner planner;
+  plan::CommitTrees trees;
+};
+
+class Sites {
+ public:
+  std::shared_ptr<Seating> seating(const NodeConfig& config, const Map& map,
+                                   const RankList& roster);
+
+ private:
+  std::vector<std::weak_ptr<Seating>> known_;
+};
+
+}  // namespace gridcast::engine

@@ -1,0 +1,28 @@
+// What all of a node's communicators share.
+#pragma once
+
+#include "engine/node.hpp"
+#include "fabric/router.hpp"
+
+namespace gridcast::engine {
+
+struct Surroundings {
+  const NodeConfig& config;
+  Host& host;
+  fabric::Router& router;
+
+  Time now;
+  Time awake;  // See membership::Neighbours::awake().
+  Epoch epoch{};
+  // Whether the world has ever been split. Until then, no other data can be on the grid.
+  bool grid_is_shared = false;
+  std::uint64_t successes = 0;
+  std::uint64_t failures = 0;
+
+  void announce(membership::Point point, CommunicatorId communicator, Sequence sequence,
+                std::uint32_t detail = 0) const {
+    host.observe({point, epoch, static_cast<std::uint64_t>(communicator), sequence, detail});
+  }
+};
+
+}  // namespace gridcast::engine

@@ -1,0 +1,104 @@
+#include "engine/tally.hpp"
+
+#include <algorithm>
+#include <iterator>
+
+namespace gridcast::engine {
+namespace {
+
+RankList united(const RankList& one, const RankList& other) {
+  std::vector<Rank> ranks;
+  std::ranges::set_union(one.expand(), other.expand(), std::back_inserter(ranks));
+  return RankList(ranks);
+}
+
+RankList without(const RankList& all, const RankList& some) {
+  std::vector<Rank> ranks;
+  std::ranges::set_difference(all.expand(), some.expand(), std::back_inserter(ranks));
+  return RankList(ranks);
+}
+
+void add_progress(Progress& all, Progress other) {
+  if (other.next != all.next) {
+    if (other.next > all.next) all = std::move(other);
+    all.some_lag = true;
+    all.all_prepared = false;
+    return;
+  }
+  all.some_lag = all.some_lag || other.some_lag;
+  all.all_prepared = all.all_prepared && other.all_prepared;
+  all.deadline_passed = all.deadline_passed || other.deadline_passed;
+  for (const auto& [call, ranks] : other.callers) {
+    all.callers[call] = united(all.callers[call], ranks);
+  }
+}
+
+bool is_sound(const Family& family, int world_size) {
+  return std::ranges::all_of(family.rosters,
+                             [&](const RankList& roster) { return roster.within(world_size); });
+}
+
+bool is_sound(const Progress& progress, int world_size) {
+  return (!progress.offspring || is_sound(*progress.offspring, world_size)) &&
+         std::ranges::all_of(progress.callers,
+                             [&](const auto& call) { return call.second.within(world_size); });
+}
+
+// Of two calls that are equally common, the lower rank's.
+const RankList& most_common(const std::map<std::uint64_t, RankList>& callers) {
+  return std::ranges::max_element(callers, {},
+                                  [](const auto& call) {
+                                    const std::vector<Rank> ranks = call.second.expand();
+                                    return std::pair(ranks.size(),
+                                                     ranks.empty() ? 0 : -ranks.front());
+                                  })
+      ->second;
+}
+
+}  // namespace
+
+Tally Tally::decode(const fabric::Bytes& bytes, int world_size) {
+  Tally tally = fabric::decode<Tally>(bytes).value_or(Tally{});
+  const auto sound = [&](const auto& entry) { return is_sound(entry.second, world_size); };
+  if (std::ranges::all_of(tally.communicators, sound) &&
+      std::ranges::all_of(tally.families, sound)) {
+    return tally;
+  }
+  return {};
+}
+
+void Tally::add(Tally other) {
+  grid_is_shared = grid_is_shared || other.grid_is_shared;
+  families.merge(other.families);
+  communicators.merge(other.communicators);
+  for (auto& [id, progress] : other.communicators) {
+    add_progress(communicators.at(id), std::move(progress));
+  }
+}
+
+void Tally::conclude(bool admits_anyone) {
+  for (auto& [id, progress] : communicators) {
+    if (progress.all_prepared && progress.offspring) {
+      grid_is_shared = true;
+      families.emplace(progress.offspring->child(0), std::move(*progress.offspring));
+    }
+    progress.offspring.reset();
+    if (!progress.deadline_passed && progress.callers.size() < 2) progress.callers.clear();
+  }
+  if (!admits_anyone) families.clear();
+}
+
+// A node that lags may have made its call already, so nobody is blamed until it has caught up.
+std::optional<Failure> failure_in(const Progress& verdict, const RankList& members) {
+  if (verdict.all_prepared || verdict.some_lag || verdict.callers.empty()) return std::nullopt;
+  RankList late = members;
+  for (const auto& [call, ranks] : verdict.callers) late = without(late, ranks);
+  if (late.empty() && verdict.callers.size() > 1) {
+    return Failure{.error = Error::mismatch,
+                   .culprits = without(members, most_common(verdict.callers))};
+  }
+  if (!verdict.deadline_passed) return std::nullopt;
+  return Failure{.error = Error::deadline_missed, .culprits = late};
+}
+
+}  // namespace gridcast::engine

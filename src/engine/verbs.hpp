@@ -1,0 +1,37 @@
+// What the engine writes in a packet's label. `owner` is always the communicator, `sequence` the
+// low bits of the collective's number, and `check` the fingerprint of the sender's call.
+#pragma once
+
+#include "fabric/packet.hpp"
+
+namespace gridcast::engine {
+
+enum class Verb : std::uint32_t {
+  // On a channel, named by `tag`. `amount` is the low bits of a position in its stream.
+  data,
+  data_awaited,  // The writer waits to hear that this has been read.
+  credit,
+  // Up the call tree.
+  called,  // `amount` is 1 if any calls in the subtree differ.
+  root_holds,
+  links_cleared,
+  // Down the call tree.
+  clear_links,
+  go,
+  matched,
+  // Up the commit tree, and down it.
+  prepared,
+  committed,
+};
+
+inline Verb verb_of(const fabric::Packet& packet) { return static_cast<Verb>(packet.label.verb); }
+
+inline fabric::Label labelled(fabric::Label collective, Verb verb, std::uint32_t tag = 0,
+                              std::size_t amount = 0) {
+  collective.verb = static_cast<std::uint32_t>(verb);
+  collective.tag = tag;
+  collective.amount = static_cast<std::uint32_t>(amount);
+  return collective;
+}
+
+}  // namespace gridcast::engine
