@@ -54,8 +54,6 @@ class GRIDCAST_API Outcome {
 };
 
 GRIDCAST_API std::ostream& operator<<(std::ostream& out, const Outcome& outcome);
-GRIDCAST_API std::string_view name(Error error);
-GRIDCAST_API std::string_view name(Collective collective);
 
 // A collective in flight. Its buffers belong to the library until wait() or test() gives an outcome
 // other than `isolated`. Destroying an open request waits for it, and gives up if isolated.
@@ -67,6 +65,7 @@ class GRIDCAST_API Request {
 
   Outcome wait();
   std::optional<Outcome> test();
+  std::optional<Outcome> wait_for(std::chrono::nanoseconds timeout);
   Sequence sequence() const;
 
  private:
@@ -234,7 +233,8 @@ class GRIDCAST_API Communicator {
   void set_deadline(std::optional<std::chrono::nanoseconds> deadline);
 
   // After a blocking call reported `isolated`: go on waiting for that call, or end this
-  // incarnation, which returns the buffers of all this node's open calls with `evicted`.
+  // incarnation, which returns the buffers of all this node's open calls with `evicted`. A split
+  // that succeeds in wait_again() gives its communicator through reopen().
   Outcome wait_again();
   void give_up();
 

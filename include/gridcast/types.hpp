@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <string_view>
 #include <vector>
 
 #define GRIDCAST_API __attribute__((visibility("default")))
@@ -58,6 +59,9 @@ enum class Error : std::uint8_t {
   evicted,          // A map left this node out. What became of the call is unknown here.
   isolated,         // No outcome yet: no majority is in reach, and the call is still open.
 };
+
+GRIDCAST_API std::string_view name(Error error);
+GRIDCAST_API std::string_view name(Collective collective);
 
 // What one node has counted since its process began.
 struct Statistics {

@@ -17,6 +17,10 @@ class Endpoint {
   virtual void post(engine::Command command) = 0;
   // Notices come in order, to one thread at a time. With `wait`, one is always returned.
   virtual std::optional<engine::Notice> receive(bool wait) = 0;
+  // A driver without real time need not wait.
+  virtual std::optional<engine::Notice> receive_within(Duration /*timeout*/) {
+    return receive(false);
+  }
 
   // Clears the output of a call that failed.
   virtual void zero(std::span<std::byte> bytes) {

@@ -1,0 +1,1 @@
+gridcast_layer(client USES gridcast_engine Threads::Threads)

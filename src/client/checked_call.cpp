@@ -1,0 +1,147 @@
+#include "client/checked_call.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "engine/roles.hpp"
+#include "plan/program.hpp"
+
+namespace gridcast::client {
+namespace {
+
+using engine::Holds;
+
+template <class... Arguments>
+[[noreturn]] void refuse(const Call& call, fmt::format_string<Arguments...> why,
+                         Arguments&&... arguments) {
+  throw std::invalid_argument(fmt::format("{}: {}", name(call.collective),
+                                          fmt::format(why, std::forward<Arguments>(arguments)...)));
+}
+
+std::size_t element_size(const Call& call) {
+  switch (call.type) {
+    case Type::byte:
+      return std::max<std::size_t>(call.element_size, 1);
+    case Type::i32:
+    case Type::u32:
+    case Type::f32:
+      return 4;
+    case Type::i64:
+    case Type::u64:
+    case Type::f64:
+      return 8;
+  }
+  refuse(call, "the type is none of gridcast::Type");
+}
+
+void check_reduction(const Call& call, std::size_t element) {
+  if (call.op > Op::custom) refuse(call, "the operation is none of gridcast::Op");
+  if (call.op == Op::custom && !call.combine) refuse(call, "Op::custom needs a function");
+  if (call.op != Op::custom && call.type == Type::byte) {
+    refuse(call, "built-in operations take floats and 32- or 64-bit integers; use custom()");
+  }
+  if (element > plan::kMaxPacketBytes) {
+    refuse(call, "an element of {} bytes is over the limit of {}", element, plan::kMaxPacketBytes);
+  }
+}
+
+void check_size(const Call& call, std::string_view buffer, std::size_t bytes, std::size_t element,
+                std::size_t elements) {
+  if (bytes % element != 0) {
+    refuse(call, "the {}'s {} bytes are not whole elements of {}", buffer, bytes, element);
+  }
+  if (bytes / element != elements) {
+    refuse(call, "the {} holds {} elements, and must hold {}", buffer, bytes / element, elements);
+  }
+}
+
+// Elements in this rank's block, and in the whole vector.
+struct Sizes {
+  std::size_t own = 0;
+  std::size_t all = 0;
+};
+
+Sizes size_blocks(const Call& call, const Identity& communicator, std::size_t own_bytes,
+                  engine::Issue& issue) {
+  const auto ranks = static_cast<std::size_t>(communicator.size);
+  if (call.counts.empty()) {
+    issue.count = own_bytes / issue.element;
+    return {issue.count, issue.count * ranks};
+  }
+  if (call.counts.size() != ranks) {
+    refuse(call, "{} counts were given for {} ranks", call.counts.size(), ranks);
+  }
+  std::size_t all = 0;
+  for (const std::size_t count : call.counts) {
+    if (count > PTRDIFF_MAX / issue.element - all) refuse(call, "the counts are too large");
+    all += count;
+  }
+  if (std::ranges::count(call.counts, call.counts.front()) == communicator.size) {
+    issue.count = call.counts.front();
+  } else {
+    issue.counts.assign(call.counts.begin(), call.counts.end());
+  }
+  return {call.counts[communicator.rank], all};
+}
+
+Sizes size_vector(const Call& call, const Identity& communicator, std::size_t bytes,
+                  engine::Issue& issue) {
+  const std::size_t elements = bytes / issue.element;
+  issue.count = elements;
+  if (call.collective == Collective::halo) {
+    if (elements % kDirections.size() != 0)
+      refuse(call, "{} elements are not four sides", elements);
+    if (!communicator.holds_whole_nodes) {
+      refuse(call, "{} holds only some of a node's ranks", communicator.name);
+    }
+    issue.count /= kDirections.size();
+  }
+  return {0, elements};
+}
+
+}  // namespace
+
+void check_rank(Rank rank, std::string_view role, const Identity& communicator) {
+  if (rank >= 0 && rank < communicator.size) return;
+  throw std::invalid_argument(fmt::format("{} {} is outside {}, whose ranks are 0 to {}", role,
+                                          rank, communicator.name, communicator.size - 1));
+}
+
+CheckedCall check(const Call& call, const Identity& communicator) {
+  if (call.collective > Collective::halo) {
+    throw std::invalid_argument("a Call cannot split or leave: use Communicator::split()");
+  }
+  CheckedCall checked{.issue = {.collective = call.collective}};
+  if (call.collective == Collective::barrier) return checked;
+
+  engine::Issue& issue = checked.issue;
+  issue.type = call.type;
+  issue.element = element_size(call);
+  if (engine::has_root(call.collective)) {
+    check_rank(call.root, "root", communicator);
+    issue.root = call.root;
+  }
+  if (engine::reduces(call.collective)) {
+    check_reduction(call, issue.element);
+    issue.op = call.op;
+  }
+
+  const engine::Role role = engine::role_of(call.collective, communicator.rank == issue.root);
+  const Holds telling = engine::has_blocks(call.collective) ? Holds::own_block : Holds::all;
+  const std::size_t bytes = role.input == telling ? call.input.size() : call.output.size();
+  const Sizes sizes = telling == Holds::own_block ? size_blocks(call, communicator, bytes, issue)
+                                                  : size_vector(call, communicator, bytes, issue);
+  const auto elements = [&](Holds holds) { return holds == Holds::all ? sizes.all : sizes.own; };
+  if (role.input != Holds::nothing) {
+    check_size(call, "input", call.input.size(), issue.element, elements(role.input));
+    checked.input = call.input;
+  }
+  if (role.output != Holds::nothing) {
+    check_size(call, "output", call.output.size(), issue.element, elements(role.output));
+    checked.output = call.output;
+  }
+  return checked;
+}
+
+}  // namespace gridcast::client

@@ -1,0 +1,195 @@
+#include <algorithm>
+
+#include "client/checked_call.hpp"
+#include "client/session.hpp"
+
+namespace gridcast {
+namespace {
+
+using client::Access;
+using client::Handle;
+using client::Pending;
+using engine::SplitBy;
+
+engine::Address address_of(const void* pointer) {
+  return reinterpret_cast<engine::Address>(pointer);
+}
+
+// The bytes of the output that are also input.
+std::span<std::byte> overlap(std::span<const std::byte> input, std::span<std::byte> output) {
+  const engine::Address begin = std::max(address_of(input.data()), address_of(output.data()));
+  const engine::Address end =
+      std::min(address_of(input.data()) + input.size(), address_of(output.data()) + output.size());
+  if (begin >= end) return {};
+  return output.subspan(begin - address_of(output.data()), end - begin);
+}
+
+Request post(Handle& handle, std::shared_ptr<Pending> pending, engine::Issue call) {
+  pending->session = handle.session;
+  pending->standing = handle.standing;
+  call.deadline = handle.deadline;
+  handle.session->issue(*pending, std::move(call));
+  return Access::request(std::move(pending));
+}
+
+// The node's copy of an input that the output will overwrite. It also puts that input back if the
+// call fails, and lets an aborted call run again.
+engine::Address preserve(Pending& pending, std::span<const std::byte> input) {
+  const std::span<std::byte> shared = overlap(input, pending.output);
+  if (shared.empty()) return address_of(input.data());
+  pending.scratch = std::make_unique_for_overwrite<std::byte[]>(input.size());
+  std::ranges::copy(input, pending.scratch.get());
+  pending.overlapped_input = shared;
+  pending.overlapped_copy = pending.scratch.get() + (shared.data() - input.data());
+  return address_of(pending.scratch.get());
+}
+
+std::optional<Communicator> adopt(Handle& parent, std::string_view name,
+                                  std::shared_ptr<client::Standing> standing) {
+  if (!standing) return std::nullopt;
+  auto child = std::make_shared<Handle>(parent.session, std::move(standing));
+  std::erase_if(parent.children, [](const auto& known) { return known.second.expired(); });
+  parent.children[std::string(name)] = child;
+  return Access::communicator(std::move(child));
+}
+
+// Opens what a split made, or keeps a call that is still open for wait_again().
+Split await_blocking(Handle& handle, Request request) {
+  Split split{request.wait()};
+  const std::optional<engine::Opened>& created = Access::pending(request).created;
+  if (split.outcome.error() == Error::isolated) {
+    handle.isolated_calls.push_back(std::move(request));
+  } else if (created) {
+    split.communicator =
+        adopt(handle, created->name, client::Session::open(*created, handle.identity()));
+  }
+  return split;
+}
+
+Split split_by(Handle& handle, SplitBy by, std::string_view name, engine::SplitChoice choice = {}) {
+  engine::Issue call{.collective = Collective::split, .name = std::string(name), .split_by = by};
+  auto pending = std::make_shared<Pending>();
+  if (by == SplitBy::colour) {
+    pending->scratch = std::make_unique<std::byte[]>((handle.identity().size + 1) * sizeof choice);
+    std::memcpy(pending->scratch.get(), &choice, sizeof choice);
+    call.element = sizeof choice;
+    call.count = 1;
+    call.input = address_of(pending->scratch.get());
+    call.output = call.input + sizeof choice;
+  }
+  return await_blocking(handle, post(handle, std::move(pending), std::move(call)));
+}
+
+}  // namespace
+
+Handle::Handle(std::shared_ptr<Session> session, std::shared_ptr<Standing> standing)
+    : session(std::move(session)), standing(std::move(standing)) {}
+
+Handle::~Handle() { session->close(identity()); }
+
+Communicator Access::communicator(std::shared_ptr<Handle> handle) {
+  Communicator communicator;
+  communicator.handle_ = std::move(handle);
+  return communicator;
+}
+
+Communicator client::open_world(std::unique_ptr<Endpoint> endpoint) {
+  auto session = std::make_shared<Session>(std::move(endpoint));
+  return Access::communicator(std::make_shared<Handle>(session, session->admission()));
+}
+
+Rank Communicator::rank() const { return handle_->identity().rank; }
+int Communicator::size() const { return handle_->identity().size; }
+const std::string& Communicator::name() const { return handle_->identity().name; }
+Grid Communicator::grid() const { return handle_->identity().grid; }
+
+std::vector<Rank> Communicator::members() const {
+  return *handle_->session->snapshot(*handle_->standing).members;
+}
+
+Position Communicator::position(Rank rank) const {
+  client::check_rank(rank, "rank", handle_->identity());
+  return handle_->identity().position(rank);
+}
+
+Rank Communicator::world_rank(Rank rank) const {
+  client::check_rank(rank, "rank", handle_->identity());
+  return handle_->identity().world_rank(rank);
+}
+
+Request Communicator::start(const Call& call) {
+  client::CheckedCall checked = client::check(call, handle_->identity());
+  auto pending = std::make_shared<Pending>();
+  pending->output = checked.output;
+  pending->combine = call.combine;
+  checked.issue.input = preserve(*pending, checked.input);
+  checked.issue.output = address_of(checked.output.data());
+  checked.issue.combine = address_of(&pending->combine);
+  return post(*handle_, std::move(pending), std::move(checked.issue));
+}
+
+Outcome Communicator::run(const Call& call) {
+  return await_blocking(*handle_, start(call)).outcome;
+}
+
+Split Communicator::split(std::string_view name, int colour, int key) {
+  return split_by(*handle_, SplitBy::colour, name, {colour, key});
+}
+Split Communicator::split_rows(std::string_view name) {
+  return split_by(*handle_, SplitBy::rows, name);
+}
+Split Communicator::split_columns(std::string_view name) {
+  return split_by(*handle_, SplitBy::columns, name);
+}
+Split Communicator::duplicate(std::string_view name) {
+  return split_by(*handle_, SplitBy::nothing, name);
+}
+
+void Communicator::set_deadline(std::optional<std::chrono::nanoseconds> deadline) {
+  constexpr auto kFarthest = std::chrono::hours(24 * 365);
+  if (deadline && deadline->count() < 0) throw std::invalid_argument("a deadline is not negative");
+  handle_->deadline = deadline > kFarthest ? std::nullopt : deadline;
+}
+
+Outcome Communicator::wait_again() {
+  std::vector<Request>& calls = handle_->isolated_calls;
+  if (calls.empty()) throw std::invalid_argument("wait_again() is for a call that was `isolated`");
+  Request oldest = std::move(calls.front());
+  calls.erase(calls.begin());
+  Split split = await_blocking(*handle_, std::move(oldest));
+  if (split.outcome.error() == Error::isolated) {
+    std::rotate(calls.begin(), calls.end() - 1, calls.end());
+  }
+  if (split.communicator) handle_->unclaimed.push_back(std::move(*split.communicator));
+  return split.outcome;
+}
+
+void Communicator::give_up() { handle_->session->give_up(); }
+
+Communicator Communicator::rejoin() {
+  const std::shared_ptr<client::Session>& session = handle_->session;
+  return Access::communicator(std::make_shared<Handle>(session, session->rejoin()));
+}
+
+bool Communicator::rejoined() const { return handle_->session->rejoined(); }
+
+std::optional<Communicator> Communicator::reopen(std::string_view name) {
+  const auto known = handle_->children.find(name);
+  const auto child = known == handle_->children.end() ? nullptr : known->second.lock();
+  if (!child) return adopt(*handle_, name, handle_->session->reopen(handle_->identity(), name));
+  std::erase_if(handle_->unclaimed,
+                [&](const Communicator& kept) { return kept.handle_ == child; });
+  return Access::communicator(child);
+}
+
+Sequence Communicator::next_sequence() const {
+  return handle_->session->snapshot(*handle_->standing).next;
+}
+
+std::uint64_t Communicator::successes() const {
+  return handle_->session->snapshot(*handle_->standing).successes;
+}
+
+Statistics Communicator::statistics() const { return handle_->session->statistics(); }
+
+}  // namespace gridcast

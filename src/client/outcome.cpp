@@ -1,0 +1,77 @@
+#include <fmt/format.h>
+
+#include <ostream>
+
+#include "client/state.hpp"
+
+namespace gridcast {
+namespace {
+
+// "rank 530 at (16,18)", or "ranks 3 at (0,3), 4 at (0,4) and 30 more".
+std::string name_ranks(const std::vector<Rank>& ranks, const client::Identity& communicator) {
+  constexpr std::size_t kNamed = 4;
+  std::string text = ranks.size() == 1 ? "rank" : "ranks";
+  for (std::size_t i = 0; i < std::min(ranks.size(), kNamed); ++i) {
+    const Position at = communicator.position(ranks[i]);
+    text += fmt::format("{} {} at ({},{})", i == 0 ? "" : ",", ranks[i], at.row, at.column);
+  }
+  return ranks.size() > kNamed ? fmt::format("{} and {} more", text, ranks.size() - kNamed) : text;
+}
+
+std::string explain(const client::Report& report) {
+  const auto named = [&](const std::vector<Rank>& ranks) {
+    return name_ranks(ranks, *report.identity);
+  };
+  switch (report.error) {
+    case Error::none:
+      return fmt::format("succeeded on {} ranks", report.members->size());
+    case Error::membership_changed:
+      return fmt::format("failed: {}{}{}", report.left.empty() ? "" : named(report.left) + " left",
+                         report.left.empty() || report.came.empty() ? "" : "; ",
+                         report.came.empty() ? "" : named(report.came) + " came");
+    case Error::root_gone:
+      return fmt::format("failed: its root, {}, is gone", named({report.root}));
+    case Error::mismatch:
+      return fmt::format(
+          "failed: {} made a different call (operation, size, type or root), or left",
+          named(report.culprits));
+    case Error::deadline_missed:
+      if (report.culprits.empty()) return "failed: all had called, but the deadline passed";
+      return fmt::format("failed: the deadline passed before {} called", named(report.culprits));
+    case Error::evicted:
+      return "has no outcome here: this node is no longer in the map; rejoin() or exit";
+    case Error::isolated:
+      break;
+  }
+  return "is still open: no majority of the nodes is in reach; wait again or give up";
+}
+
+}  // namespace
+
+Error Outcome::error() const { return report_->error; }
+Sequence Outcome::sequence() const { return report_->sequence; }
+Collective Outcome::collective() const { return report_->collective; }
+const std::vector<Rank>& Outcome::members() const { return *report_->members; }
+const std::vector<Rank>& Outcome::left() const { return report_->left; }
+const std::vector<Rank>& Outcome::came() const { return report_->came; }
+const std::vector<Rank>& Outcome::culprits() const { return report_->culprits; }
+const std::string& Outcome::algorithm() const { return report_->algorithm; }
+
+std::string Outcome::message() const {
+  const client::Identity& communicator = *report_->identity;
+  const bool is_world = communicator.id == engine::CommunicatorId::world;
+  return fmt::format("collective {} ({}){} {}", sequence(), name(collective()),
+                     is_world ? "" : " of " + communicator.name, explain(*report_));
+}
+
+std::ostream& operator<<(std::ostream& out, const Outcome& outcome) {
+  return out << outcome.message();
+}
+
+Outcome client::Access::outcome(std::shared_ptr<const Report> report) {
+  Outcome outcome;
+  outcome.report_ = std::move(report);
+  return outcome;
+}
+
+}  // namespace gridcast

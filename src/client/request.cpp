@@ -1,0 +1,37 @@
+#include "client/session.hpp"
+
+namespace gridcast {
+
+Request::Request() = default;
+Request::Request(Request&&) noexcept = default;
+
+Request& Request::operator=(Request&& other) noexcept {
+  Request replaced(std::move(other));
+  std::swap(pending_, replaced.pending_);
+  return *this;
+}
+
+Request::~Request() {
+  if (pending_) pending_->session->abandon(*pending_);
+}
+
+Outcome Request::wait() {
+  return client::Access::outcome(pending_->session->await(*pending_, std::nullopt));
+}
+
+std::optional<Outcome> Request::test() { return wait_for({}); }
+
+std::optional<Outcome> Request::wait_for(std::chrono::nanoseconds timeout) {
+  auto report = pending_->session->await(*pending_, timeout);
+  return report ? std::optional(client::Access::outcome(std::move(report))) : std::nullopt;
+}
+
+Sequence Request::sequence() const { return pending_->report.sequence; }
+
+Request client::Access::request(std::shared_ptr<Pending> pending) {
+  Request request;
+  request.pending_ = std::move(pending);
+  return request;
+}
+
+}  // namespace gridcast

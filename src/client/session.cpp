@@ -1,0 +1,259 @@
+#include "client/session.hpp"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace gridcast::client {
+namespace {
+
+using engine::Ask;
+
+Members changed(const std::vector<Rank>& members, const Report& change) {
+  std::vector<Rank> stayed;
+  std::ranges::set_difference(members, change.left, std::back_inserter(stayed));
+  auto now = std::make_shared<std::vector<Rank>>();
+  std::ranges::set_union(stayed, change.came, std::back_inserter(*now));
+  return now;
+}
+
+bool holds_whole_nodes(const std::vector<Rank>& roster, int ranks_per_node) {
+  if (ranks_per_node == 1) return true;
+  std::map<int, int> ranks_on;
+  for (const Rank rank : roster) ++ranks_on[rank / ranks_per_node];
+  return std::ranges::all_of(ranks_on, [&](auto node) { return node.second == ranks_per_node; });
+}
+
+}  // namespace
+
+Session::~Session() {
+  try {
+    Lock lock(mutex_);
+    if (ended_ || endpoint_->abandoned()) return;
+    endpoint_->post(Ask::leave);
+    wait_until(lock, std::nullopt, [] { return false; });
+  } catch (...) {  // NOLINT(bugprone-empty-catch): only an abandoned endpoint throws.
+  }
+}
+
+// Returns whether `done` came true. Once the node has ended, nothing more can.
+template <class Done>
+bool Session::wait_until(Lock& lock, std::optional<Duration> timeout, Done done) {
+  const Time until = timeout ? std::chrono::steady_clock::now() + *timeout : kNever;
+  while (!done() && !ended_) {
+    if (timeout) timeout = std::max(Duration{}, until - std::chrono::steady_clock::now());
+    if (!receiving_) {
+      std::optional<engine::Notice> notice = receive(lock, timeout);
+      if (!notice) break;
+      on_notice(std::move(*notice));
+    } else if (!timeout) {
+      news_.wait(lock);
+    } else if (news_.wait_until(lock, until) == std::cv_status::timeout) {
+      break;
+    }
+  }
+  return done();
+}
+
+std::optional<engine::Notice> Session::receive(Lock& lock, std::optional<Duration> timeout) {
+  struct Turn {
+    Session& session;
+    Lock& lock;
+    ~Turn() {
+      lock.lock();
+      session.receiving_ = false;
+      session.news_.notify_all();
+    }
+  };
+  receiving_ = true;
+  lock.unlock();
+  const Turn turn{*this, lock};
+  if (timeout > Duration{}) return endpoint_->receive_within(*timeout);
+  return endpoint_->receive(!timeout);
+}
+
+void Session::on_notice(engine::Notice notice) {
+  if (auto* finished = std::get_if<engine::Finished>(&notice)) {
+    const auto call = open_calls_.extract({finished->communicator, finished->sequence});
+    if (call) conclude(*call.mapped(), std::move(*finished));
+  } else if (const auto* isolated = std::get_if<engine::Isolated>(&notice)) {
+    const auto call = open_calls_.find({isolated->communicator, isolated->sequence});
+    if (call != open_calls_.end()) call->second->isolated = true;
+  } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
+    admitted_ = std::move(*admitted);
+  } else if (auto* counted = std::get_if<engine::Counted>(&notice)) {
+    counts_.push_back(std::move(*counted));
+  } else {
+    if (const auto* refused = std::get_if<engine::Refused>(&notice)) refusal_ = refused->reason;
+    ended_ = true;
+    for (const auto& [number, pending] : std::exchange(open_calls_, {})) {
+      conclude(*pending, {.error = Error::evicted});
+    }
+  }
+}
+
+void Session::conclude(Pending& pending, engine::Finished finished) {
+  Report& report = pending.report;
+  Standing& standing = *pending.standing;
+  report.error = finished.error;
+  report.left = finished.left.expand();
+  report.came = finished.came.expand();
+  report.culprits = finished.culprits.expand();
+  report.algorithm = std::move(finished.algorithm);
+  if (report.error == Error::membership_changed) {
+    standing.members = changed(*standing.members, report);
+  }
+  report.members = standing.members;
+  if (report.error == Error::evicted && is_current(*report.identity)) evicted_ = true;
+
+  if (report.error == Error::none) {
+    ++standing.successes;
+    pending.created = std::move(finished.created);
+  } else {
+    endpoint_->zero(pending.output);
+    std::copy_n(pending.overlapped_copy, pending.overlapped_input.size(),
+                pending.overlapped_input.begin());
+  }
+  pending.scratch.reset();
+  pending.outcome = std::make_shared<Report>(report);
+}
+
+bool Session::is_current(const Identity& communicator) const {
+  return communicator.incarnation == incarnation_ && !ended_;
+}
+
+std::shared_ptr<Standing> Session::admission() {
+  Lock lock(mutex_);
+  return admission(lock);
+}
+
+std::shared_ptr<Standing> Session::admission(Lock& lock) {
+  if (!wait_until(lock, std::nullopt, [&] { return admitted_.has_value(); })) {
+    throw JoinError("cannot join the job: " + (refusal_.empty() ? "the node has left" : refusal_));
+  }
+  const engine::Admitted& welcome = admitted_.value();
+  const Grid grid{welcome.rows, welcome.columns, welcome.wrap, welcome.ranks_per_node};
+  return open(welcome.communicators.front(), {.incarnation = incarnation_, .grid = grid});
+}
+
+std::shared_ptr<Standing> Session::rejoin() {
+  Lock lock(mutex_);
+  if (!evicted_ && !ended_) {
+    throw std::invalid_argument("rejoin() is for a rank whose call has returned `evicted`");
+  }
+  wait_until(lock, std::nullopt, [&] { return open_calls_.empty(); });
+  ++incarnation_;
+  evicted_ = false;
+  admitted_.reset();
+  if (!ended_) endpoint_->post(Ask::rejoin);
+  return admission(lock);
+}
+
+bool Session::rejoined() {
+  const Lock lock(mutex_);
+  return admitted_ && admitted_->job_was_running;
+}
+
+std::shared_ptr<Standing> Session::open(const engine::Opened& opened, const Identity& parent) {
+  Identity identity{.id = opened.id,
+                    .incarnation = parent.incarnation,
+                    .name = parent.name.empty() ? opened.name : parent.name + "/" + opened.name,
+                    .grid = parent.grid,
+                    .roster = opened.roster.expand(),
+                    .rank = opened.rank};
+  identity.size = static_cast<int>(identity.roster.size());
+  if (opened.id == engine::CommunicatorId::world) identity.roster = std::vector<Rank>();
+  identity.holds_whole_nodes = holds_whole_nodes(identity.roster, identity.grid.ranks_per_node);
+  return std::make_shared<Standing>(Standing{
+      std::make_shared<Identity>(std::move(identity)),
+      std::make_shared<std::vector<Rank>>(opened.members.expand()), opened.next, opened.successes});
+}
+
+std::shared_ptr<Standing> Session::reopen(const Identity& parent, std::string_view name) {
+  const Lock lock(mutex_);
+  if (!admitted_ || !is_current(parent)) return nullptr;
+  std::vector<engine::Opened>& dormant = admitted_->communicators;
+  const auto is_wanted = [&](const engine::Opened& opened) {
+    return opened.id != parent.id && opened.parent == parent.id && opened.name == name;
+  };
+  const auto latest = std::find_if(dormant.rbegin(), dormant.rend(), is_wanted);
+  if (latest == dormant.rend()) return nullptr;
+  auto standing = open(*latest, parent);
+  dormant.erase(std::next(latest).base());
+  return standing;
+}
+
+void Session::close(const Identity& communicator) {
+  const Lock lock(mutex_);
+  if (communicator.id != engine::CommunicatorId::world && is_current(communicator)) {
+    endpoint_->post(engine::Close{communicator.id});
+  }
+}
+
+Standing Session::snapshot(const Standing& standing) {
+  const Lock lock(mutex_);
+  return standing;
+}
+
+void Session::issue(Pending& pending, engine::Issue call) {
+  const Lock lock(mutex_);
+  const Identity& communicator = *pending.standing->identity;
+  call.communicator = communicator.id;
+  call.sequence = pending.standing->next++;
+  pending.report = {pending.standing->identity, call.collective, call.sequence, call.root};
+  if (!is_current(communicator)) return conclude(pending, {.error = Error::evicted});
+  open_calls_[{call.communicator, call.sequence}] = &pending;
+  endpoint_->post(std::move(call));
+}
+
+std::shared_ptr<const Report> Session::await(Pending& pending, std::optional<Duration> timeout) {
+  Lock lock(mutex_);
+  if (!wait_until(lock, timeout, [&] { return pending.outcome || pending.isolated; }))
+    return nullptr;
+  // A majority may have come back since the node last complained.
+  wait_until(lock, Duration{}, [&] { return pending.outcome != nullptr; });
+  if (pending.outcome) return pending.outcome;
+  pending.isolated = false;
+  auto report = std::make_shared<Report>(pending.report);
+  report->error = Error::isolated;
+  report->members = pending.standing->members;
+  return report;
+}
+
+void Session::abandon(Pending& pending) noexcept {
+  try {
+    while (!endpoint_->abandoned() && await(pending, std::nullopt)->error == Error::isolated) {
+      give_up();
+    }
+  } catch (...) {  // NOLINT(bugprone-empty-catch): only an abandoned endpoint throws.
+  }
+  const Lock lock(mutex_);
+  if (!pending.outcome)
+    open_calls_.erase({pending.standing->identity->id, pending.report.sequence});
+}
+
+void Session::give_up() {
+  Lock lock(mutex_);
+  if (ended_) return;
+  evicted_ = true;
+  endpoint_->post(Ask::give_up);
+  wait_until(lock, std::nullopt, [&] { return open_calls_.empty(); });
+}
+
+Statistics Session::statistics() {
+  Lock lock(mutex_);
+  if (!ended_) endpoint_->post(Ask::statistics);
+  if (!wait_until(lock, std::nullopt, [&] { return !counts_.empty(); })) return {};
+  const engine::Counted counted = std::move(counts_.front());
+  counts_.pop_front();
+
+  Statistics statistics{.relayed_bytes = counted.relayed_bytes};
+  std::ranges::copy(counted.links, statistics.links.begin());
+  for (const auto& [epoch, installed] : counted.maps) statistics.maps.push_back({epoch, installed});
+  for (const auto& [from, to] : counted.cuts) {
+    statistics.cut_links.push_back({static_cast<int>(from), static_cast<int>(to)});
+  }
+  return statistics;
+}
+
+}  // namespace gridcast::client

@@ -1,0 +1,63 @@
+// One rank's conversation with its node. Whichever thread is waiting reads for all of them.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+
+#include "client/state.hpp"
+
+namespace gridcast::client {
+
+class Session {
+ public:
+  explicit Session(std::unique_ptr<Endpoint> endpoint) : endpoint_(std::move(endpoint)) {}
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
+
+  // These two return the world, or throw JoinError.
+  std::shared_ptr<Standing> admission();
+  std::shared_ptr<Standing> rejoin();
+  bool rejoined();
+
+  static std::shared_ptr<Standing> open(const engine::Opened& opened, const Identity& parent);
+  // One of the communicators that admission told of.
+  std::shared_ptr<Standing> reopen(const Identity& parent, std::string_view name);
+  void close(const Identity& communicator);
+  Standing snapshot(const Standing& standing);
+
+  void issue(Pending& pending, engine::Issue call);
+  // With no timeout, it always returns a report. One that says `isolated` leaves the call open.
+  std::shared_ptr<const Report> await(Pending& pending, std::optional<Duration> timeout);
+  // Returns once the node has let go of the call's buffers.
+  void abandon(Pending& pending) noexcept;
+  void give_up();
+  Statistics statistics();
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  template <class Done>
+  bool wait_until(Lock& lock, std::optional<Duration> timeout, Done done);
+  std::optional<engine::Notice> receive(Lock& lock, std::optional<Duration> timeout);
+  void on_notice(engine::Notice notice);
+  void conclude(Pending& pending, engine::Finished finished);
+  std::shared_ptr<Standing> admission(Lock& lock);
+  bool is_current(const Identity& communicator) const;
+
+  std::unique_ptr<Endpoint> endpoint_;
+  std::mutex mutex_;
+  std::condition_variable news_;
+  bool receiving_ = false;
+
+  int incarnation_ = 0;
+  bool evicted_ = false;
+  bool ended_ = false;  // The node will say no more.
+  std::string refusal_;
+  std::optional<engine::Admitted> admitted_;
+  std::map<std::pair<engine::CommunicatorId, Sequence>, Pending*> open_calls_;
+  std::deque<engine::Counted> counts_;
+};
+
+}  // namespace gridcast::client

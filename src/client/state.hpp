@@ -1,0 +1,90 @@
+// What lies behind the public API's Outcome, Request and Communicator.
+#pragma once
+
+#include "client/endpoint.hpp"
+
+namespace gridcast::client {
+
+class Session;
+
+// What never changes about a communicator.
+struct Identity {
+  engine::CommunicatorId id{};
+  int incarnation = 0;  // Of the session, when this was opened.
+  std::string name;
+  Grid grid;
+  std::vector<Rank> roster;  // Empty for the world.
+  int size = 0;
+  Rank rank = 0;
+  bool holds_whole_nodes = false;
+
+  Rank world_rank(Rank of) const { return roster.empty() ? of : roster[of]; }
+  Position position(Rank of) const {
+    const int node = world_rank(of) / grid.ranks_per_node;
+    return {node / grid.columns, node % grid.columns};
+  }
+};
+
+using Members = std::shared_ptr<const std::vector<Rank>>;
+
+// A communicator as of the last outcome. Guarded by the session's lock.
+struct Standing {
+  std::shared_ptr<const Identity> identity;
+  Members members;
+  Sequence next = 0;
+  std::uint64_t successes = 0;
+};
+
+struct Report {
+  std::shared_ptr<const Identity> identity;
+  Collective collective{};
+  Sequence sequence = 0;
+  Rank root = 0;
+  Error error = Error::none;
+  Members members;
+  std::vector<Rank> left;
+  std::vector<Rank> came;
+  std::vector<Rank> culprits;
+  std::string algorithm;
+};
+
+// An issued call, with everything that must live for as long as the node may use it.
+struct Pending {
+  std::shared_ptr<Session> session;
+  std::shared_ptr<Standing> standing;
+  Report report;
+  std::span<std::byte> output;
+  std::unique_ptr<std::byte[]> scratch;        // A copy of the input, or a split's choices.
+  std::span<std::byte> overlapped_input;       // To put back after a failure,
+  const std::byte* overlapped_copy = nullptr;  // from here in `scratch`.
+  Combine combine;
+
+  bool isolated = false;
+  std::shared_ptr<const Report> outcome;
+  std::optional<engine::Opened> created;
+};
+
+struct Handle {
+  Handle(std::shared_ptr<Session> session, std::shared_ptr<Standing> standing);
+  Handle(const Handle&) = delete;
+  Handle& operator=(const Handle&) = delete;
+  ~Handle();
+
+  const Identity& identity() const { return *standing->identity; }
+
+  std::shared_ptr<Session> session;
+  std::shared_ptr<Standing> standing;
+  std::optional<Duration> deadline;
+  std::vector<Request> isolated_calls;  // Blocking calls that are still open, oldest first.
+  std::map<std::string, std::weak_ptr<Handle>, std::less<>> children;
+  std::vector<Communicator> unclaimed;  // Made by a split that ended in wait_again().
+};
+
+struct Access {
+  static Outcome outcome(std::shared_ptr<const Report> report);
+  static Request request(std::shared_ptr<Pending> pending);
+  static Communicator communicator(std::shared_ptr<Handle> handle);
+  static Pending& pending(const Request& request) { return *request.pending_; }
+};
+
+}  // namespace gridcast::client

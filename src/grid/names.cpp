@@ -1,0 +1,28 @@
+#include "gridcast/types.hpp"
+
+namespace gridcast {
+namespace {
+
+template <class Enum, std::size_t N>
+std::string_view look_up(const std::array<std::string_view, N>& names, Enum value) {
+  const auto at = static_cast<std::size_t>(value);
+  return at < N ? names[at] : "unknown";
+}
+
+}  // namespace
+
+std::string_view name(Error error) {
+  constexpr std::array<std::string_view, 7> kNames = {"none",     "membership_changed", "root_gone",
+                                                      "mismatch", "deadline_missed",    "evicted",
+                                                      "isolated"};
+  return look_up(kNames, error);
+}
+
+std::string_view name(Collective collective) {
+  constexpr std::array<std::string_view, 11> kNames = {
+      "broadcast",      "scatter", "gather", "allgather", "reduce", "allreduce",
+      "reduce_scatter", "barrier", "halo",   "split",     "leave"};
+  return look_up(kNames, collective);
+}
+
+}  // namespace gridcast

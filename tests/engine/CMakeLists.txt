@@ -1,0 +1,1 @@
+gridcast_tests(engine USES gridcast_sim)
