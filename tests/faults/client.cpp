@@ -1,0 +1,189 @@
+#include "client.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "recorder.hpp"
+
+namespace gridcast::faults {
+namespace {
+
+using sim::scramble;
+using namespace std::chrono_literals;
+
+constexpr auto kDeadline = 40ms;
+
+// A communicator of which no member survived numbers its calls from a new multiple of this.
+constexpr Sequence kFreshStart = Sequence{1} << 32U;
+
+struct Seat {
+  int colour = 0;
+  int key = 0;
+};
+
+Seat seat(const Step& split, const Communicator& parent, Rank rank) {
+  const Position position = parent.position(rank);
+  if (split.partition == Partition::rows) return {position.row};
+  if (split.partition == Partition::columns) return {position.column};
+  if (split.partition == Partition::duplicate) return {};
+  const int together =
+      split.partition == Partition::node_colours ? parent.grid().ranks_per_node : 1;
+  sim::Random random(scramble(split.draw, parent.world_rank(rank) / together));
+  const int colour = random.percent(10) ? -1 : random.between(0, static_cast<int>(split.draw % 3));
+  return {colour, static_cast<int>(scramble(split.draw, rank, 1) % 4)};
+}
+
+bool is_by_colour(const Step& split) { return split.partition > Partition::duplicate; }
+
+bool is_right(const std::optional<Communicator>& child, const Step& split,
+              const Communicator& parent, const std::vector<Rank>& members) {
+  const int colour = seat(split, parent, parent.rank()).colour;
+  if (!child || colour < 0) return !child && colour < 0;
+  std::vector<std::pair<int, Rank>> expected;
+  for (Rank rank = 0; rank < parent.size(); ++rank) {
+    if (is_by_colour(split) && !std::ranges::binary_search(members, rank)) continue;
+    const Seat other = seat(split, parent, rank);
+    if (other.colour == colour) expected.emplace_back(other.key, rank);
+  }
+  std::ranges::sort(expected);
+  if (child->size() != std::ssize(expected)) return false;
+  Rank rank = 0;
+  return std::ranges::all_of(expected, [&](const auto& place) {
+    return child->world_rank(rank++) == parent.world_rank(place.second);
+  });
+}
+
+Split ask_to_split(const Step& step, Communicator& parent) {
+  if (step.partition == Partition::rows) return parent.split_rows(step.name);
+  if (step.partition == Partition::columns) return parent.split_columns(step.name);
+  if (step.partition == Partition::duplicate) return parent.duplicate(step.name);
+  const Seat own = seat(step, parent, parent.rank());
+  return parent.split(step.name, own.colour, own.key);
+}
+
+// From one admission until the vote to stop, or an eviction.
+class Life {
+ public:
+  Life(const Script& script, Surroundings& surroundings, const Communicator& world)
+      : script_(script), surroundings_(surroundings), recorder_(surroundings, world.rank()) {
+    channels_[0] = recorder_.opened(world);
+  }
+
+  // Returns whether the job is over. A rank that came back skips all that was decided without it.
+  bool run() {
+    for (std::size_t phase = 0; !stopping_ && !recorder_.evicted(); ++phase) {
+      for (const Step& step : script_.phase(phase)) {
+        if (!recorder_.evicted()) take(step);
+      }
+      recorder_.wait_for_all();
+      recorder_.release_buffers();
+      std::fill(channels_.begin() + 1, channels_.end(), std::nullopt);
+    }
+    count_conflicts();
+    if (stopping_) recorder_.called(world(), "call=leave");
+    channels_[0].reset();
+    return stopping_;
+  }
+
+  void end() { recorder_.write("ended"); }
+
+ private:
+  Channel& world() { return channels_[0].value(); }
+
+  void take(const Step& step) {
+    std::optional<Channel>& on = channels_.at(step.communicator);
+    if (!on) return;
+    const bool decided = on->communicator.next_sequence() % kFreshStart > step.position;
+    if (step.task == Task::split) {
+      decided ? reopen(step, *on) : split(step, *on);
+    } else if (!decided) {
+      step.task == Task::call ? call(step, *on) : vote();
+    }
+  }
+
+  void call(const Step& step, Channel& on) {
+    const auto size = static_cast<std::uint64_t>(on.communicator.size());
+    const std::uint64_t draw = scramble(step.draw, on.communicator.rank());
+    const bool odd = step.draw % 2 == 0
+                         ? draw % 3 == 0
+                         : static_cast<Rank>(step.draw / 2 % size) == on.communicator.rank();
+    const bool has_deadline = step.twist == Twist::deadline && draw % 4 != 0;
+    if (step.twist == Twist::deadline && odd) {
+      surroundings_.sleep(recorder_.random().up_to(3 * kDeadline));
+    }
+    const bool differs = step.twist == Twist::mismatch && odd;
+    if (has_deadline) on.communicator.set_deadline(kDeadline);
+    recorder_.call(on, differs ? script_.altered(step.recipe, step.draw + draw % 2) : step.recipe,
+                   step.waits, has_deadline);
+    on.communicator.set_deadline(std::nullopt);
+  }
+
+  void split(const Step& step, Channel& parent) {
+    recorder_.wait_for_all();
+    // A parent that started afresh may have had this child already, and names must stay unique.
+    if (parent.communicator.next_sequence() >= kFreshStart) {
+      recorder_.call(parent, Recipe(), true, false);
+      return reopen(step, parent);
+    }
+    recorder_.called(parent, "call=split args=" + step.name);
+    Split result = ask_to_split(step, parent.communicator);
+    const Outcome outcome = recorder_.outlast_isolation(parent, result.outcome);
+    if (outcome && !result.outcome) result.communicator = parent.communicator.reopen(step.name);
+    if (!outcome) {
+      return recorder_.returned(parent, outcome, result.communicator ? " output=other" : "");
+    }
+    const bool right = is_right(result.communicator, step, parent.communicator, outcome.members());
+    recorder_.returned(parent, outcome, right ? " output=exact" : " output=other");
+    if (result.communicator) channels_.at(step.creates) = recorder_.opened(*result.communicator);
+  }
+
+  void reopen(const Step& step, Channel& parent) {
+    if (const std::optional<Communicator> child = parent.communicator.reopen(step.name)) {
+      channels_.at(step.creates) = recorder_.opened(*child);
+    }
+  }
+
+  void vote() {
+    recorder_.wait_for_all();
+    count_conflicts();
+    Communicator& all = world().communicator;
+    std::array<int, 1> votes = {surroundings_.votes_to_stop(all) ? 1 : 0};
+    recorder_.called(world(), "call=allreduce args=vote");
+    const Outcome outcome = recorder_.outlast_isolation(
+        world(), all.allreduce(std::span(votes), std::span(votes), Op::min));
+    recorder_.returned(world(), outcome, outcome ? fmt::format(" bits={}", votes[0]) : "");
+    stopping_ = outcome && votes[0] == 1;
+    if (outcome && !stopping_) surroundings_.rest();
+  }
+
+  void count_conflicts() {
+    std::uint64_t conflicts = 0;
+    for (const auto& link : world().communicator.statistics().links) conflicts += link.conflicts;
+    recorder_.write("counted", fmt::format("conflicts={}", conflicts));
+  }
+
+  const Script& script_;
+  Surroundings& surroundings_;
+  Recorder recorder_;
+  std::array<std::optional<Channel>, Script::kCommunicators> channels_;
+  bool stopping_ = false;
+};
+
+}  // namespace
+
+Ending run_client(const Script& script, Surroundings& surroundings) {
+  try {
+    for (std::optional<Communicator> world = surroundings.join();; world = world->rejoin()) {
+      Life life(script, surroundings, *world);
+      if (life.run()) world.reset();
+      life.end();
+      if (!world) return Ending::left;
+    }
+  } catch (const JoinError& error) {
+    surroundings.write(fmt::format("refused: {}", error.what()));
+    return Ending::refused;
+  }
+}
+
+}  // namespace gridcast::faults

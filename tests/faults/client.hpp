@@ -1,0 +1,30 @@
+// A rank that follows a Script through the public API and writes its history, in the simulator or
+// as a real process.
+#pragma once
+
+#include "script.hpp"
+
+namespace gridcast::faults {
+
+class Surroundings {
+ public:
+  virtual ~Surroundings() = default;
+
+  virtual Communicator join() = 0;
+  virtual std::chrono::steady_clock::time_point now() = 0;
+  virtual void sleep(std::chrono::nanoseconds duration) = 0;
+  virtual void write(const std::string& line) = 0;
+
+  // At the end of each phase. The job stops once all ranks vote for it.
+  virtual bool votes_to_stop(const Communicator& world) = 0;
+  virtual void rest() {}
+  // Asked each time that a call reports `isolated`.
+  virtual bool gives_up() = 0;
+};
+
+enum class Ending : std::uint8_t { left, refused };
+
+// Rejoins after every eviction.
+Ending run_client(const Script& script, Surroundings& surroundings);
+
+}  // namespace gridcast::faults

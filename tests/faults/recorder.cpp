@@ -1,0 +1,159 @@
+#include "recorder.hpp"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "history/line.hpp"
+
+namespace gridcast::faults {
+namespace {
+
+using history::list_text;
+using namespace std::chrono_literals;
+
+constexpr std::array kErrorNames = {"none",     "membership_changed", "root_gone",
+                                    "mismatch", "deadline_missed",    "evicted",
+                                    "isolated"};
+
+std::int64_t nanoseconds(Surroundings& surroundings) {
+  return surroundings.now().time_since_epoch().count();
+}
+
+bool is_outcome(const std::optional<Outcome>& answer) {
+  return answer && answer->error() != Error::isolated;
+}
+
+}  // namespace
+
+Recorder::Flight::Flight(const Channel& channel, const Recipe& recipe, bool in_place)
+    : on(channel),
+      sequence(channel.communicator.next_sequence()),
+      specimen(recipe, channel.communicator, in_place) {}
+
+Recorder::Recorder(Surroundings& surroundings, Rank world_rank)
+    : surroundings_(surroundings),
+      world_rank_(world_rank),
+      identity_(fmt::format("rank={} life={:x}", world_rank, nanoseconds(surroundings))),
+      random_(sim::scramble(world_rank, nanoseconds(surroundings))) {}
+
+void Recorder::write(std::string_view kind, std::string_view fields) {
+  surroundings_.write(fmt::format("{} {} {}", kind, identity_, fields));
+}
+
+Channel Recorder::opened(Communicator communicator) {
+  std::vector<Rank> roster(communicator.size());
+  for (Rank rank = 0; rank < communicator.size(); ++rank) {
+    roster[rank] = communicator.world_rank(rank);
+  }
+  std::string name = communicator.name();
+  if (name != "world") name += fmt::format("@{}", roster.front());
+  write("opened", fmt::format("comm={} roster={} members={} next={} successes={}", name,
+                              list_text(roster), list_text(communicator.members()),
+                              communicator.next_sequence(), communicator.successes()));
+  return {std::move(communicator), std::move(name)};
+}
+
+void Recorder::called(const Channel& on, std::string_view fields) {
+  write("called", fmt::format("comm={} seq={} {} at={}", on.name, on.communicator.next_sequence(),
+                              fields, nanoseconds(surroundings_)));
+}
+
+void Recorder::returned(const Channel& on, const Outcome& outcome, std::string_view fields) {
+  evicted_ = evicted_ || outcome.error() == Error::evicted;
+  const std::string who =
+      outcome ? " algorithm=" + outcome.algorithm()
+              : fmt::format(" left={} came={} culprits={}", list_text(outcome.left()),
+                            list_text(outcome.came()), list_text(outcome.culprits()));
+  write("returned",
+        fmt::format("comm={} seq={} error={} members={}{}{} at={}", on.name, outcome.sequence(),
+                    kErrorNames.at(static_cast<int>(outcome.error())), list_text(outcome.members()),
+                    who, fields, nanoseconds(surroundings_)));
+}
+
+void Recorder::consider_giving_up(Channel& on, const Outcome& isolated) {
+  returned(on, isolated, "");
+  if (!surroundings_.gives_up()) return;
+  const int ranks = on.communicator.grid().ranks_per_node;
+  const Rank first = world_rank_ - world_rank_ % ranks;
+  write("struck", fmt::format("ranks={}-{}", first, first + ranks - 1));
+  on.communicator.give_up();
+}
+
+Outcome Recorder::outlast_isolation(Channel& on, Outcome answer) {
+  while (!is_outcome(answer)) {
+    consider_giving_up(on, answer);
+    answer = on.communicator.wait_again();
+  }
+  return answer;
+}
+
+void Recorder::call(Channel& on, const Recipe& recipe, bool waits, bool has_deadline) {
+  const bool blocks = waits && open_.empty();
+  Flight& flight = open_.emplace_back(on, recipe, random_.percent(30));
+  called(on, flight.specimen.describe_call() + (has_deadline ? " deadline=1" : ""));
+  if (blocks) {
+    return land(open_.begin(), outlast_isolation(on, on.communicator.run(flight.specimen.call())));
+  }
+  flight.request = on.communicator.start(flight.specimen.call());
+  if (waits) wait_for_all();
+}
+
+void Recorder::wait_for_all() {
+  for (int polls = random_.between(-6, 6); polls > 0 && open_.size() > 1; --polls) {
+    surroundings_.sleep(random_.up_to(1ms));
+    look_for_early_writes();
+  }
+  while (!open_.empty()) {
+    const auto chosen = std::next(open_.begin(), static_cast<int>(random_.below(open_.size())));
+    land_in_order(chosen, wait(*chosen));
+  }
+}
+
+Outcome Recorder::wait(Flight& flight) {
+  for (;;) {
+    Outcome answer = flight.request->wait();
+    if (is_outcome(answer)) return answer;
+    consider_giving_up(flight.on, answer);
+  }
+}
+
+// Earlier calls on its communicator must be over too. One that is not is written down after it.
+void Recorder::land_in_order(Flights::iterator flight, const Outcome& outcome) {
+  for (auto next = open_.begin(); next != flight;) {
+    const auto earlier = next++;
+    if (earlier->on.name != flight->on.name) continue;
+    // An evicted node's calls have no outcomes, and so no order.
+    const std::optional<Outcome> answer =
+        outcome.error() == Error::evicted ? wait(*earlier) : earlier->request->test();
+    if (is_outcome(answer)) land(earlier, *answer);
+  }
+  land(flight, outcome);
+}
+
+void Recorder::land(Flights::iterator flight, const Outcome& outcome) {
+  returned(flight->on, outcome, flight->specimen.describe_buffers(outcome));
+  landed_.splice(landed_.end(), open_, flight);
+}
+
+void Recorder::look_for_early_writes() {
+  for (auto later = open_.begin(); later != open_.end(); ++later) {
+    for (auto earlier = open_.begin(); earlier != later; ++earlier) {
+      if (earlier->on.name != later->on.name || !later->specimen.touched()) continue;
+      if (!is_outcome(earlier->request->test())) touched(*later, "early");
+    }
+  }
+}
+
+void Recorder::release_buffers() {
+  for (const Flight& flight : landed_) {
+    if (flight.specimen.touched()) touched(flight, "late");
+  }
+  landed_.clear();
+}
+
+void Recorder::touched(const Flight& flight, std::string_view when) {
+  write("touched", fmt::format("comm={} seq={} when={}", flight.on.name, flight.sequence, when));
+}
+
+}  // namespace gridcast::faults

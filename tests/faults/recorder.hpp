@@ -1,0 +1,64 @@
+// Makes one life's calls, waits for them in every way that the API allows, and writes it all down.
+#pragma once
+
+#include <list>
+
+#include "client.hpp"
+#include "sim/random.hpp"
+#include "specimen.hpp"
+
+namespace gridcast::faults {
+
+// A communicator, and the word for it in a history.
+struct Channel {
+  Communicator communicator;
+  std::string name;
+};
+
+class Recorder {
+ public:
+  Recorder(Surroundings& surroundings, Rank world_rank);
+
+  bool evicted() const { return evicted_; }
+  sim::Random& random() { return random_; }
+  void write(std::string_view kind, std::string_view fields = "");
+
+  Channel opened(Communicator communicator);
+  void called(const Channel& on, std::string_view fields);
+  void returned(const Channel& on, const Outcome& outcome, std::string_view fields);
+  // Takes a blocking call's first answer, and waits again or gives up until there is an outcome.
+  Outcome outlast_isolation(Channel& on, Outcome answer);
+
+  void call(Channel& on, const Recipe& recipe, bool waits, bool has_deadline);
+  void wait_for_all();
+  // Looks for late writes to the buffers of finished calls, and frees them.
+  void release_buffers();
+
+ private:
+  struct Flight {
+    Flight(const Channel& channel, const Recipe& recipe, bool in_place);
+
+    Channel on;
+    Sequence sequence;
+    Specimen specimen;
+    std::optional<Request> request;
+  };
+  using Flights = std::list<Flight>;
+
+  void consider_giving_up(Channel& on, const Outcome& isolated);
+  Outcome wait(Flight& flight);
+  void land_in_order(Flights::iterator flight, const Outcome& outcome);
+  void land(Flights::iterator flight, const Outcome& outcome);
+  void look_for_early_writes();
+  void touched(const Flight& flight, std::string_view when);
+
+  Surroundings& surroundings_;
+  Rank world_rank_;
+  std::string identity_;
+  sim::Random random_;
+  bool evicted_ = false;
+  Flights landed_;
+  Flights open_;
+};
+
+}  // namespace gridcast::faults

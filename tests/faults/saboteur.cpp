@@ -1,0 +1,197 @@
+#include "saboteur.hpp"
+
+#include <algorithm>
+
+namespace gridcast::faults {
+namespace {
+
+using membership::Point;
+using enum Point;
+using namespace std::chrono_literals;
+
+constexpr std::array kOfCollectives = {started,  matched,  borrowed,  delivered,
+                                       prepared, prepared, committed, failed};
+constexpr std::array kOfRecoveries = {link_down, link_up,  frozen,   frozen,  reported, proposed,
+                                      proposed,  accepted, accepted, decided, decided,  installed,
+                                      installed, admitted, evicted,  isolated};
+
+// Short pauses overlap or lie well apart, since a chain of them may hide a node for the timeout.
+constexpr Duration kPauseWindow = 2s;
+constexpr Duration kBetweenPauseWindows = 2s;
+
+}  // namespace
+
+Saboteur::Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t seed)
+    : trial_(trial),
+      map_(std::move(first_map)),
+      nodes_(map_.live_nodes()),
+      malice_(malice),
+      random_(seed),
+      faults_left_(random_.between(1, random_.percent(20) ? 8 : 4)) {
+  trial_.simulation().observe(
+      [this](NodeId node, const membership::Event& event) { observe(node, event.point); });
+  trial_.expect_fault();
+  trial_.on_start([this] { lie_in_wait(); });
+}
+
+Point Saboteur::draw_point() {
+  return has_struck_ && random_.percent(65) ? random_.pick(kOfRecoveries)
+                                            : random_.pick(kOfCollectives);
+}
+
+void Saboteur::lie_in_wait() {
+  const std::size_t number = ++ambushes_;
+  if (faults_left_-- == 0) {
+    at_shutdown_ = true;
+    if (random_.percent(15)) ambush_ = Ambush{leaving, random_.below(nodes_.size())};
+    return trial_.fault_done();
+  }
+  const Point point = draw_point();
+  const bool everywhere = point != proposed && point != decided && point != link_down &&
+                          point != link_up && point < admitted;
+  const std::size_t rounds = point <= committed ? 6 : 1;
+  ambush_ = Ambush{point, random_.below(everywhere ? rounds * nodes_.size() : 1)};
+  if (point <= failed) trial_.hurry();
+  // The point may never come.
+  trial_.simulation().after(point >= evicted ? 12s : 5s, [this, number] {
+    if (ambush_ && ambushes_ == number)
+      trial_.later(some_time(1s), [this, number] {
+        if (ambush_ && ambushes_ == number) spring(random_.pick(nodes_));
+      });
+  });
+}
+
+void Saboteur::observe(NodeId node, Point point) {
+  if (!ambush_ || ambush_->point != point || ambush_->to_let_pass-- > 0) return;
+  if (random_.percent(25)) {
+    ambush_.reset();
+    return trial_.later(some_time(2ms), [this] { spring(random_.pick(nodes_)); });
+  }
+  if (spring(node))
+    ++points_struck_[std::string(membership::kPointNames.at(static_cast<int>(point)))];
+}
+
+bool Saboteur::spring(NodeId node) {
+  ambush_.reset();
+  bool struck = false;
+  for (int tries = 0; tries < 10 && !struck; ++tries) struck = strike(node);
+  has_struck_ = has_struck_ || struck;
+  if (!at_shutdown_) lie_in_wait();
+  return struck;
+}
+
+bool Saboteur::strike(NodeId node) {
+  const std::vector<Link> links = links_around({node});
+  const std::size_t kind = random_.below(100);
+  if (kind < 30) return kill({node});
+  if (kind < 35) return kill(block_at(node));
+  if (kind < 45) return restart(node);
+  if (kind < 55) return pause_briefly(node);
+  if (kind < 63) return pause_for_long(node);
+  if (kind < 73) return cut(links_around(block_at(node)));
+  if (links.empty()) return false;
+  if (kind < 88) return cut({random_.pick(links)});
+  if (kind < 93) return flap(random_.pick(links), random_.between(2, 5));
+  trial_.reset(random_.pick(links));
+  return true;
+}
+
+bool Saboteur::kill(const std::vector<NodeId>& nodes) {
+  if (!trial_.running(nodes.front()) || !allows(nodes, {})) return false;
+  const Death death = random_.pick(
+      std::array{Death::kill, Death::amid_sending, Death::amid_sending, Death::power_off});
+  const bool comes_back = random_.percent(60);
+  const Duration together = some_time(8s);
+  for (const NodeId node : nodes) {
+    trial_.kill(node, death);
+    if (!comes_back) continue;
+    trial_.later(random_.percent(50) ? together : some_time(8s), [this, node] {
+      if (!trial_.running(node)) trial_.restart(node);
+    });
+  }
+  return true;
+}
+
+bool Saboteur::restart(NodeId node) {
+  if (!allows({node}, {})) return false;
+  trial_.restart(node);
+  return true;
+}
+
+bool Saboteur::pause_briefly(NodeId node) {
+  const Time now = trial_.simulation().now();
+  if (now > pauses_began_ + kPauseWindow + kBetweenPauseWindows) pauses_began_ = now;
+  const Duration longest = pauses_began_ + kPauseWindow - now;
+  if (longest <= 0s || !trial_.running(node)) return false;
+  trial_.pause(node, random_.percent(50) ? longest : some_time(longest));
+  return true;
+}
+
+bool Saboteur::pause_for_long(NodeId node) {
+  if (!trial_.running(node) || !allows({node}, {})) return false;
+  trial_.pause(node, 2500ms + random_.up_to(random_.percent(50) ? 1s : 10s));
+  return true;
+}
+
+bool Saboteur::cut(const std::vector<Link>& links) {
+  if (links.empty() || !allows({}, links)) return false;
+  const bool heals = random_.percent(70);
+  const Duration lasts = some_time(15s);
+  const std::size_t percent_one_way = random_.pick(std::array{0, 0, 50, 100});
+  const bool inward = random_.percent(50);
+  for (const Link& link : links) {
+    trial_.cut(inward ? Link(link.second, link.first) : link, random_.percent(percent_one_way));
+    if (heals) trial_.later(lasts, [this, link] { trial_.heal(link); });
+  }
+  return true;
+}
+
+bool Saboteur::flap(Link link, int times) {
+  if (times == 0 || !allows({}, {link})) return false;
+  trial_.cut(link, random_.percent(30));
+  trial_.later(some_time(4s), [this, link, times] {
+    trial_.heal(link);
+    trial_.later(some_time(2s), [this, link, times] { flap(link, times - 1); });
+  });
+  return true;
+}
+
+bool Saboteur::allows(const std::vector<NodeId>& away, const std::vector<Link>& cuts) const {
+  Damage then = trial_.damage();
+  for (const NodeId node : away) then.set_away(node, true);
+  for (const Link& link : cuts) then.set_cut(link, true);
+  const bool nobody_out = then.reassess().empty();
+  if (malice_ == Malice::harmless) return nobody_out;
+  return malice_ == Malice::unbounded || then.majority_survives();
+}
+
+std::vector<NodeId> Saboteur::block_at(NodeId corner) {
+  const Shape& shape = map_.shape();
+  const int rows = random_.between(1, random_.percent(50) ? 1 : shape.rows);
+  const int columns = random_.between(1, random_.percent(50) ? 1 : shape.columns);
+  std::vector<NodeId> block;
+  for (int at = 0; at < rows * columns; ++at) {
+    const NodeId node = shape.node((shape.row(corner) + at / columns) % shape.rows,
+                                   (shape.column(corner) + at % columns) % shape.columns);
+    if (map_.live(node)) block.push_back(node);
+  }
+  return block;
+}
+
+std::vector<Link> Saboteur::links_around(const std::vector<NodeId>& nodes) const {
+  std::vector<Link> links;
+  for (const NodeId node : nodes) {
+    for (const Direction direction : kDirections) {
+      const std::optional<NodeId> other = map_.across(node, direction);
+      if (other && std::ranges::count(nodes, *other) == 0) links.emplace_back(node, *other);
+    }
+  }
+  return links;
+}
+
+// Half of all draws are long, and the rest spread over five orders of magnitude.
+Duration Saboteur::some_time(Duration longest) {
+  return random_.up_to(longest / (random_.percent(50) ? 1 : 1 << random_.below(18)));
+}
+
+}  // namespace gridcast::faults

@@ -1,0 +1,60 @@
+// Draws a trial's faults one after another, each lying in wait for a named point of the protocols.
+#pragma once
+
+#include "trial.hpp"
+
+namespace gridcast::faults {
+
+enum class Malice : std::uint8_t {
+  harmless,  // Cuts that leave the grid connected, resets and short pauses.
+  minority,  // Anything that a majority is sure to survive.
+  unbounded,
+};
+
+class Saboteur {
+ public:
+  Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t seed);
+  Saboteur(const Saboteur&) = delete;
+
+  const Tally& points_struck() const { return points_struck_; }
+
+ private:
+  struct Ambush {
+    membership::Point point{};
+    std::size_t to_let_pass = 0;
+  };
+
+  void lie_in_wait();
+  membership::Point draw_point();
+  void observe(NodeId node, membership::Point point);
+  bool spring(NodeId node);
+
+  // Each returns false if the malice does not allow it, or there is nothing to strike.
+  bool strike(NodeId node);
+  bool kill(const std::vector<NodeId>& nodes);
+  bool restart(NodeId node);
+  bool pause_briefly(NodeId node);
+  bool pause_for_long(NodeId node);
+  bool cut(const std::vector<Link>& links);
+  bool flap(Link link, int times);
+
+  bool allows(const std::vector<NodeId>& away, const std::vector<Link>& cuts) const;
+  std::vector<NodeId> block_at(NodeId corner);
+  std::vector<Link> links_around(const std::vector<NodeId>& nodes) const;
+  Duration some_time(Duration longest);
+
+  Trial& trial_;
+  Map map_;
+  std::vector<NodeId> nodes_;
+  Malice malice_;
+  sim::Random random_;
+  int faults_left_;
+  std::optional<Ambush> ambush_;
+  bool has_struck_ = false;
+  bool at_shutdown_ = false;
+  std::size_t ambushes_ = 0;
+  Time pauses_began_;
+  Tally points_struck_;
+};
+
+}  // namespace gridcast::faults

@@ -1,0 +1,123 @@
+#include "schedule.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <ostream>
+
+#include "plan/algorithm.hpp"
+#include "saboteur.hpp"
+
+namespace gridcast::faults {
+namespace {
+
+using sim::Random;
+using namespace std::chrono_literals;
+
+Shape draw_shape(std::uint64_t seed, Random& random) {
+  const bool wrap = random.percent(60);
+  if (seed % 100 == 99) return {16, random.between(16, 18), wrap};
+  const int longest = random.percent(25) ? 8 : 4;
+  return {random.between(1, longest), random.between(1, longest), wrap};
+}
+
+Map draw_first_map(const Shape& shape, Random& random) {
+  Map map(shape);
+  for (int flaws = random.percent(25) ? random.between(1, 6) : 0; flaws > 0; --flaws) {
+    Map worse = map;
+    const NodeId node = node_id(random.below(shape.size()));
+    const Direction direction = random.pick(kDirections);
+    if (random.percent(50) && map.across(node, direction)) {
+      worse.cut(node, direction);
+    } else {
+      worse.set_live(node, false);
+    }
+    if (worse.live_count() > 0 && worse.connected()) map = worse;
+  }
+  return map;
+}
+
+// `naive` is left out because its conflicts are its purpose.
+std::map<Collective, std::string> draw_algorithms(Random& random) {
+  std::map<Collective, std::string> algorithms;
+  for (int number = 0; number <= static_cast<int>(Collective::halo); ++number) {
+    const auto collective = static_cast<Collective>(number);
+    std::vector<std::string_view> names = plan::algorithm_names(collective);
+    std::erase(names, "naive");
+    const std::uint64_t choice = random.next();
+    if (random.percent(50) && !names.empty()) algorithms[collective] = names[choice % names.size()];
+  }
+  return algorithms;
+}
+
+sim::Setup draw_setup(std::uint64_t seed, Random& random) {
+  sim::Setup setup{
+      .first_map = draw_first_map(draw_shape(seed, random), random),
+      .ranks_per_node = random.pick(std::array{1U, 1U, 1U, 1U, 2U, 3U}),
+      .emulated = random.percent(90),
+      .speed = random.pick(std::array{LinkSpeed(), LinkSpeed{12.5e6}, LinkSpeed{2e6, 2us}}),
+      .algorithms = draw_algorithms(random),
+      .seed = seed,
+      .jitter = random.pick(std::array<Duration, 4>{0us, 5us, 200us, 3ms}),
+      .delay = random.pick(std::array<Duration, 4>{0us, 0us, 20us, 1ms})};
+  if (setup.first_map.live_count() > 64) setup.ranks_per_node = 1;
+  // Heartbeats through the two long waits would otherwise take most of a campaign's time.
+  if (random.percent(95)) {
+    setup.timeouts.isolation = 8s;
+    setup.timeouts.start = 20s;
+  }
+  return setup;
+}
+
+std::string describe(const sim::Setup& setup) {
+  std::vector<std::string> algorithms;
+  for (const auto& [collective, algorithm] : setup.algorithms) {
+    algorithms.push_back(fmt::format("{}={}", name(collective), algorithm));
+  }
+  return fmt::format(
+      "{} with {} live and {} cut, {} ranks a node, emulated {}, {} B/s, jitter {} ns, delay {} "
+      "ns, "
+      "{}\n",
+      setup.first_map.shape().describe(), setup.first_map.live_count(),
+      setup.first_map.cuts().size(), setup.ranks_per_node, setup.emulated,
+      setup.speed.bytes_per_second, setup.jitter.count(), setup.delay.count(),
+      fmt::join(algorithms, " "));
+}
+
+void add(Verdict& verdict, const Verdict& more) {
+  verdict.complaints.insert(verdict.complaints.end(), more.complaints.begin(),
+                            more.complaints.end());
+  verdict.tally["results_compared_with_a_run_without_faults"] =
+      more.tally.at("results_compared_with_earlier_bits");
+}
+
+}  // namespace
+
+Verdict run_schedule(std::uint64_t seed, std::ostream* story) {
+  Random random(seed);
+  const sim::Setup setup = draw_setup(seed, random);
+  if (story) *story << describe(setup);
+  const std::size_t ranks = setup.first_map.shape().size() * setup.ranks_per_node;
+  const std::size_t all_bytes = random.pick(std::array{32 << 10, 256 << 10, 256 << 10, 2 << 20});
+  const Script script(seed, std::max<std::size_t>(all_bytes / ranks, 1 << 10));
+  const Malice malice = random.pick(std::array{Malice::harmless, Malice::minority, Malice::minority,
+                                               Malice::minority, Malice::unbounded});
+
+  Trial trial(setup, script, story);
+  Saboteur saboteur(trial, setup.first_map, malice, random.next());
+  Verdict verdict = trial.run();
+  for (const auto& [point, count] : saboteur.points_struck())
+    verdict.tally["struck_at." + point] = count;
+  verdict.tally[setup.first_map.shape().size() < 256 ? "runs.up_to_8x8" : "runs.from_16x16"] = 1;
+  if (malice != Malice::harmless || !verdict.complaints.empty()) return verdict;
+
+  sim::Setup other_timing = setup;
+  other_timing.seed = random.next();
+  Trial twin(other_timing, script, story);
+  twin.checker().expect_bits_of(trial.checker());
+  twin.run_at_least(trial.phases());
+  add(verdict, twin.run());
+  return verdict;
+}
+
+}  // namespace gridcast::faults

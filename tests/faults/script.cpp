@@ -1,0 +1,127 @@
+#include "script.hpp"
+
+#include <bit>
+
+#include "sim/random.hpp"
+
+namespace gridcast::faults {
+namespace {
+
+using sim::Random;
+using sim::scramble;
+
+// Half of all calls come from this few, so that their bits can be compared over time.
+constexpr std::size_t kRepeatedRecipes = 6;
+
+constexpr std::array kCollectives = {
+    Collective::broadcast, Collective::scatter,   Collective::gather,    Collective::allgather,
+    Collective::reduce,    Collective::allreduce, Collective::allreduce, Collective::reduce_scatter,
+    Collective::barrier,   Collective::halo};
+constexpr std::array kTypes = {Type::byte, Type::i32, Type::i64, Type::u32, Type::u64,
+                               Type::f32,  Type::f32, Type::f64, Type::f64};
+constexpr std::array kOps = {Op::sum, Op::sum, Op::sum, Op::prod, Op::min, Op::max};
+
+Step split(Random& random, std::size_t phase, std::size_t creates) {
+  const bool nested = creates > 1 && random.percent(20);
+  return {.task = Task::split,
+          .communicator = nested ? creates - 1 : 0,
+          .draw = random.next(),
+          .creates = creates,
+          .partition = static_cast<Partition>(random.between(nested ? 2 : 0, 4)),
+          .name = std::to_string(phase) + static_cast<char>('a' + creates - 1)};
+}
+
+}  // namespace
+
+bool reduces(Collective collective) {
+  return collective == Collective::reduce || collective == Collective::allreduce ||
+         collective == Collective::reduce_scatter;
+}
+
+bool has_root(Collective collective) {
+  return collective == Collective::broadcast || collective == Collective::scatter ||
+         collective == Collective::gather || collective == Collective::reduce;
+}
+
+Script::Script(std::uint64_t seed, std::size_t most_bytes) : seed_(seed), most_bytes_(most_bytes) {
+  Random random(seed);
+  splits_ = random.below(kCommunicators);
+  world_calls_ = splits_ + random.between(2, 6);
+  percent_nonblocking_ = random.pick(std::array{0, 30, 80});
+  percent_twisted_ = random.pick(std::array{0, 5, 20});
+}
+
+Recipe Script::recipe(std::uint64_t number) const {
+  Random random(scramble(seed_, number));
+  Recipe recipe{.seed = random.next(),
+                .collective = random.pick(kCollectives),
+                .type = random.pick(kTypes),
+                .op = random.pick(kOps),
+                .uneven = random.percent(50),
+                .root = static_cast<std::uint32_t>(random.next())};
+  if (recipe.type == Type::byte) recipe.op = Op::custom;
+  const std::size_t halvings = random.below(random.percent(50) ? 4 : std::bit_width(most_bytes_));
+  recipe.bytes = random.below(most_bytes_ >> halvings);
+  return recipe;
+}
+
+Recipe Script::altered(const Recipe& recipe, std::uint64_t draw) const {
+  Random random(draw);
+  const Recipe other = this->recipe(random.next());
+  Recipe odd = recipe;
+  switch (random.below(4)) {
+    case 0:
+      odd.bytes = other.bytes;
+      break;
+    case 1:
+      odd.root = other.root;
+      break;
+    case 2:
+      odd.op = other.op;
+      odd.type = other.type;
+      break;
+    default:
+      if (other.collective != Collective::halo) odd.collective = other.collective;
+  }
+  return odd;
+}
+
+Step Script::call(std::uint64_t draw, std::size_t communicator, bool whole_nodes) const {
+  Random random(draw);
+  Step step{.communicator = communicator,
+            .draw = random.next(),
+            .recipe = recipe(random.percent(50) ? random.below(kRepeatedRecipes) : random.next()),
+            .waits = !random.percent(percent_nonblocking_)};
+  if (step.recipe.collective == Collective::halo && !whole_nodes) {
+    step.recipe.collective = Collective::allgather;
+  }
+  if (random.percent(percent_twisted_)) {
+    step.twist = random.percent(50) ? Twist::mismatch : Twist::deadline;
+  }
+  return step;
+}
+
+std::vector<Step> Script::phase(std::size_t number) const {
+  Random random(scramble(seed_, number, 1));
+  std::vector<Step> steps;
+  std::array<Sequence, kCommunicators> positions{number * world_calls_};
+  std::array<bool, kCommunicators> whole_nodes{true};
+  const auto add = [&](Step step) {
+    step.position = positions.at(step.communicator)++;
+    steps.push_back(std::move(step));
+  };
+
+  for (std::size_t made = 1; made <= splits_; ++made) {
+    add(split(random, number, made));
+    whole_nodes.at(made) = whole_nodes.at(steps.back().communicator) &&
+                           steps.back().partition != Partition::rank_colours;
+  }
+  while (positions[0] + 1 < (number + 1) * world_calls_) {
+    const std::size_t on = random.below(splits_ + 1);
+    add(call(random.next(), on, whole_nodes.at(on)));
+  }
+  add({.task = Task::vote_on_stopping});
+  return steps;
+}
+
+}  // namespace gridcast::faults

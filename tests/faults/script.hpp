@@ -1,0 +1,67 @@
+// The random program that every rank follows. It is a pure function of a seed, so a rank that comes
+// back finds its place from the sequence numbers alone.
+#pragma once
+
+#include <string>
+
+#include "gridcast/gridcast.hpp"
+
+namespace gridcast::faults {
+
+// With the ranks, it fixes a call's arguments and every byte of input.
+struct Recipe {
+  std::uint64_t seed = 0;
+  Collective collective = Collective::barrier;
+  Type type = Type::byte;
+  Op op = Op::sum;
+  std::size_t bytes = 0;  // Of the whole vector, roughly.
+  bool uneven = false;
+  std::uint32_t root = 0;  // Modulo the communicator's size.
+};
+
+enum class Task : std::uint8_t { call, split, vote_on_stopping };
+enum class Partition : std::uint8_t { rows, columns, duplicate, node_colours, rank_colours };
+enum class Twist : std::uint8_t { none, mismatch, deadline };
+
+struct Step {
+  Task task = Task::call;
+  std::size_t communicator = 0;  // 0 is the world, and the rest last for one phase.
+  Sequence position = 0;
+  std::uint64_t draw = 0;  // For whatever else must be the same on all ranks.
+
+  Recipe recipe;
+  Twist twist = Twist::none;
+  bool waits = true;  // For this call and all that are open.
+
+  std::size_t creates = 0;
+  Partition partition{};
+  std::string name;
+};
+
+class Script {
+ public:
+  static constexpr std::size_t kCommunicators = 3;
+
+  Script(std::uint64_t seed, std::size_t most_bytes);
+
+  // The world's calls in each phase are equally many, and the last is the vote.
+  std::vector<Step> phase(std::size_t number) const;
+  // What the odd ranks call in a Twist::mismatch.
+  Recipe altered(const Recipe& recipe, std::uint64_t draw) const;
+
+ private:
+  Recipe recipe(std::uint64_t number) const;
+  Step call(std::uint64_t draw, std::size_t communicator, bool whole_nodes) const;
+
+  std::uint64_t seed_;
+  std::size_t most_bytes_;
+  std::size_t world_calls_;
+  std::size_t splits_;
+  std::size_t percent_nonblocking_;
+  std::size_t percent_twisted_;
+};
+
+bool reduces(Collective collective);
+bool has_root(Collective collective);
+
+}  // namespace gridcast::faults

@@ -1,0 +1,53 @@
+// One rank's buffers for one call, and the judgement of every byte in and around them.
+#pragma once
+
+#include "script.hpp"
+
+namespace gridcast::faults {
+
+class Specimen {
+ public:
+  Specimen(const Recipe& recipe, const Communicator& on, bool in_place);
+  Specimen(const Specimen&) = delete;
+
+  Call call();
+  // The fields that a history's lines have for it.
+  std::string describe_call() const;
+  std::string describe_buffers(const Outcome& outcome);
+  // Since it was made, or since describe_buffers().
+  bool touched() const { return memory_ != snapshot_; }
+
+ private:
+  using Bytes = std::vector<std::byte>;
+  struct Part {
+    std::size_t offset = 0;
+    std::size_t size = 0;
+    std::span<std::byte> of(std::span<std::byte> all) const { return all.subspan(offset, size); }
+  };
+
+  void choose_sizes();
+  void place_buffers();
+  void find_neighbours(const Communicator& on);
+  Part block(Rank rank) const { return {starts_[rank], starts_[rank + 1] - starts_[rank]}; }
+  bool is_exact(const std::vector<Rank>& members);
+  void expect_copies(const std::vector<Rank>& members, std::span<std::byte> expected) const;
+  bool surroundings_intact(Part changed) const;
+  std::string describe_bits() const;
+
+  Recipe recipe_;
+  Rank rank_;
+  int size_;
+  Rank root_;
+  bool in_place_;
+  std::size_t whole_ = 0;
+  std::vector<std::size_t> counts_;
+  std::vector<std::size_t> starts_;  // Of each rank's block, in bytes, and then the end.
+  std::array<std::optional<Rank>, 4> neighbours_;
+
+  Bytes memory_;
+  Bytes snapshot_;
+  Part input_;
+  Part output_;
+};
+
+}  // namespace gridcast::faults

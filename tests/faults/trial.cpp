@@ -1,0 +1,267 @@
+#include "trial.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ostream>
+
+namespace gridcast::faults {
+namespace {
+
+using membership::Point;
+using namespace std::chrono_literals;
+
+constexpr Duration kHarmlessPause = 2s;
+constexpr int kMostWaitsInIsolation = 3;
+
+std::string describe(Link link) {
+  return fmt::format("{}-{}", index(link.first), index(link.second));
+}
+
+// The longest that a node which is cut off for good can take to end.
+Duration longest_agony(const membership::Timeouts& timeouts) {
+  return (kMostWaitsInIsolation + 2) * timeouts.isolation + timeouts.start + 4 * timeouts.suspicion;
+}
+
+sim::Setup with_patience(sim::Setup setup) {
+  setup.patience = 2 * longest_agony(setup.timeouts);
+  return setup;
+}
+
+}  // namespace
+
+class Trial::Rank final : public Surroundings {
+ public:
+  Rank(Trial& trial, sim::Process& process)
+      : trial_(trial),
+        process_(process),
+        node_(node_id(process.rank() / trial.setup_.ranks_per_node)) {}
+
+  void run() {
+    if (run_client(trial_.script_, *this) == Ending::refused) trial_.refused(node_);
+  }
+
+  Communicator join() override {
+    Communicator world = process_.join();
+    const std::size_t ranks = trial_.setup_.first_map.live_count() * trial_.setup_.ranks_per_node;
+    if (++trial_.joined_ == ranks && trial_.on_start_) trial_.on_start_();
+    return world;
+  }
+  Time now() override { return process_.now(); }
+  void sleep(Duration duration) override { process_.sleep(duration); }
+  void write(const std::string& line) override { trial_.record(line); }
+
+  bool votes_to_stop(const Communicator& world) override {
+    trial_.phases_ = std::max(trial_.phases_, ++phases_);
+    return trial_.may_stop(world);
+  }
+  void rest() override { sleep(trial_.rest()); }
+  bool gives_up() override {
+    if (trial_.damage_.majority_survives() && trial_.damage_.never_out(node_)) return false;
+    return ++waits_ >= kMostWaitsInIsolation || trial_.random_.percent(50);
+  }
+
+ private:
+  Trial& trial_;
+  sim::Process& process_;
+  NodeId node_;
+  std::size_t phases_ = 0;
+  int waits_ = 0;
+};
+
+Trial::Trial(const sim::Setup& setup, const Script& script, std::ostream* story)
+    : setup_(with_patience(setup)),
+      script_(script),
+      story_(story),
+      random_(setup.seed),
+      damage_(setup.first_map),
+      simulation_(setup_, [this](sim::Process& process) { Rank(*this, process).run(); }) {
+  simulation_.observe(
+      [this](NodeId node, const membership::Event& event) { observe(node, event); });
+}
+
+void Trial::tell(const std::string& line) {
+  if (!story_) return;
+  const std::chrono::duration<double> time = simulation_.now() - sim::kStart;
+  *story_ << fmt::format("[{:.6f}] {}", time.count(), line) << std::endl;
+}
+
+void Trial::record(const std::string& line) {
+  tell(line);
+  checker_.read(line);
+  verdict_.fingerprint = sim::scramble(verdict_.fingerprint, std::hash<std::string>()(line));
+  if (!line.starts_with("returned")) return;
+  const history::Line fields(line);
+  if (const auto algorithm = fields.find("algorithm"); algorithm && !algorithm->empty()) {
+    verdict_.tally[fmt::format("runs.with.{}", *algorithm)] = 1;
+  }
+}
+
+void Trial::observe(NodeId node, const membership::Event& event) {
+  if (story_) {
+    tell(fmt::format("node {} {} epoch={} subject={} number={} detail={}", index(node),
+                     membership::kPointNames.at(static_cast<std::size_t>(event.point)),
+                     static_cast<std::uint32_t>(event.epoch), event.subject, event.number,
+                     event.detail));
+  }
+  if (event.point == Point::started) open_collectives_.emplace(node, event.subject);
+  if (event.point == Point::committed || event.point == Point::failed) {
+    open_collectives_.erase({node, event.subject});
+  }
+  if (event.point == Point::frozen) recovering_.insert(node);
+  if (event.point == Point::installed) recovering_.erase(node);
+  if (event.point == Point::leaving) agreed_to_stop_ = true;
+}
+
+void Trial::later(Duration wait, std::function<void()> fault) {
+  expect_fault();
+  const auto timer = timers_.insert(simulation_.now() + wait);
+  simulation_.after(wait, [this, timer, fault = std::move(fault)] {
+    timers_.erase(timer);
+    fault();
+    fault_done();
+  });
+}
+
+void Trial::striking(const std::string& kind, const std::string& where) {
+  tell(fmt::format("FAULT {} {}", kind, where));
+  last_fault_ = simulation_.now();
+  ++verdict_.tally["faults." + kind];
+  const auto protects = [&](NodeId node) { return damage_.never_out(node); };
+  if (std::ranges::any_of(open_collectives_, protects, &std::pair<NodeId, std::uint64_t>::first)) {
+    verdict_.tally["runs.striking_an_open_collective"] = 1;
+  }
+  if (std::ranges::any_of(recovering_, protects)) verdict_.tally["runs.striking_a_recovery"] = 1;
+}
+
+void Trial::excuse(NodeId node) {
+  const std::size_t first = index(node) * setup_.ranks_per_node;
+  record(fmt::format("struck ranks={}-{}", first, first + setup_.ranks_per_node - 1));
+}
+
+// Without a sure majority, nothing says who may be left out. All the other promises still hold.
+void Trial::reassess() {
+  const std::vector<NodeId> dropped = damage_.reassess();
+  for (const NodeId node : damage_.majority_survives() ? dropped : setup_.first_map.live_nodes()) {
+    excuse(node);
+  }
+}
+
+void Trial::kill(NodeId node, Death death) {
+  if (!dead_.insert(node).second) return;
+  striking(death == Death::power_off ? "power_off" : "kill", std::to_string(index(node)));
+  if (death == Death::kill) simulation_.kill(node);
+  if (death == Death::power_off) simulation_.power_off(node);
+  if (death == Death::amid_sending) simulation_.kill_after(node, random_.below(4));
+  if (!damage_.in_main_part(node)) excuse(node);
+  wakes_.erase(node);
+  damage_.set_away(node, true);
+  reassess();
+}
+
+void Trial::restart(NodeId node) {
+  kill(node, Death::kill);
+  striking("restart", std::to_string(index(node)));
+  dead_.erase(node);
+  simulation_.restart(node);
+  damage_.set_away(node, false);
+  reassess();
+}
+
+void Trial::pause(NodeId node, Duration duration) {
+  if (!running(node) || wakes_.contains(node)) return;
+  const bool is_long = duration > kHarmlessPause;
+  striking(is_long ? "long_pause" : "pause",
+           fmt::format("{} for {} us", index(node), duration.count() / 1000));
+  simulation_.pause(node, duration);
+  if (!is_long) return later(duration, [] {});
+
+  wakes_[node] = simulation_.now() + duration;
+  damage_.set_away(node, true);
+  reassess();
+  later(duration, [this, node] {
+    const auto wake = wakes_.find(node);
+    if (wake == wakes_.end() || wake->second != simulation_.now()) return;
+    wakes_.erase(wake);
+    last_fault_ = simulation_.now();
+    damage_.set_away(node, false);
+    reassess();
+  });
+}
+
+void Trial::cut(Link link, bool one_way) {
+  striking(one_way ? "one_way_cut" : "cut", describe(link));
+  simulation_.cut(link, one_way);
+  damage_.set_cut(link, true);
+  reassess();
+}
+
+void Trial::heal(Link link) {
+  striking("heal", describe(link));
+  simulation_.heal(link);
+  damage_.set_cut(link, false);
+  reassess();
+}
+
+void Trial::reset(Link link) {
+  striking("reset", describe(link));
+  simulation_.reset(link);
+}
+
+void Trial::refused(NodeId node) {
+  if (!dead_.insert(node).second) return;
+  const bool had_time = simulation_.now() - last_fault_ > 3 * setup_.timeouts.suspicion;
+  if (damage_.majority_survives() && damage_.in_main_part(node) && had_time && !agreed_to_stop_) {
+    verdict_.complaints.push_back(fmt::format("node {} was in reach, and refused", index(node)));
+  }
+  damage_.set_away(node, true);
+  reassess();
+}
+
+bool Trial::may_stop(const Communicator& world) const {
+  if (faults_to_come_ > 0 || phases_ < least_phases_) return false;
+  if (!damage_.majority_survives()) return true;
+  const std::vector<gridcast::Rank> members = world.members();
+  return std::ranges::all_of(setup_.first_map.live_nodes(), [&](NodeId node) {
+    const auto first = static_cast<gridcast::Rank>(index(node) * setup_.ranks_per_node);
+    return !damage_.in_main_part(node) || std::ranges::binary_search(members, first);
+  });
+}
+
+// Ranks sleep through the quiet times, and are at work again just before the next fault.
+Duration Trial::rest() const {
+  if (phases_ < std::max(hurry_until_, least_phases_)) return {};
+  const Time now = simulation_.now();
+  if (timers_.empty()) return std::clamp<Duration>(4 * (now - last_fault_), 50ms, 4s);
+  return std::clamp<Duration>(*timers_.begin() - now - 300us, 0s, 4s);
+}
+
+void Trial::watch_for_end() {
+  simulation_.after(1s, [this] {
+    if (simulation_.now() - last_fault_ < 3 * setup_.patience / 2) return watch_for_end();
+    verdict_.complaints.emplace_back("collectives go on, but never succeed on all nodes in reach");
+    simulation_.stop();
+  });
+}
+
+Verdict Trial::run() {
+  watch_for_end();
+  if (const std::optional<std::string> complaint = simulation_.run()) {
+    verdict_.complaints.push_back(*complaint);
+  }
+  for (const history::Breach& breach : checker_.breaches()) {
+    verdict_.complaints.push_back(breach.describe());
+  }
+  if (damage_.majority_survives()) {
+    verdict_.tally["runs.with_a_sure_majority"] = 1;
+    if (!agreed_to_stop_)
+      verdict_.complaints.emplace_back("nothing succeeded after the last fault");
+  }
+  for (const auto& [error, count] : checker_.outcomes())
+    verdict_.tally["outcomes." + error] = count;
+  verdict_.tally["results_compared_with_earlier_bits"] = checker_.repeated_results();
+  verdict_.tally["packets"] = simulation_.packets_carried();
+  return verdict_;
+}
+
+}  // namespace gridcast::faults

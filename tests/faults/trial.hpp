@@ -1,0 +1,94 @@
+// The random client on a simulated grid, with faults for its user to strike and a verdict on it
+// all.
+#pragma once
+
+#include <iosfwd>
+
+#include "client.hpp"
+#include "damage.hpp"
+#include "history/checker.hpp"
+#include "sim/random.hpp"
+#include "sim/simulation.hpp"
+
+namespace gridcast::faults {
+
+using Tally = std::map<std::string, std::size_t>;
+
+struct Verdict {
+  std::vector<std::string> complaints;
+  Tally tally;
+  std::uint64_t fingerprint = 0;  // Of every line of the history, with its time.
+};
+
+enum class Death : std::uint8_t { kill, power_off, amid_sending };
+
+class Trial {
+ public:
+  // Everything that happens is told to `story`, if there is one.
+  Trial(const sim::Setup& setup, const Script& script, std::ostream* story);
+
+  sim::Simulation& simulation() { return simulation_; }
+  history::Checker& checker() { return checker_; }
+  const Damage& damage() const { return damage_; }
+  bool running(NodeId node) const { return !dead_.contains(node); }
+  std::size_t phases() const { return phases_; }
+
+  // Once every rank is in the first map.
+  void on_start(std::function<void()> action) { on_start_ = std::move(action); }
+  // The job goes on until all that was promised here is done, and a collective has then succeeded
+  // on every node that can take part.
+  void expect_fault() { ++faults_to_come_; }
+  void fault_done() { --faults_to_come_; }
+  void later(Duration wait, std::function<void()> fault);
+  void run_at_least(std::size_t phases) { least_phases_ = phases; }
+  // Keeps the ranks from resting for the next few phases.
+  void hurry() { hurry_until_ = phases_ + 2; }
+
+  void kill(NodeId node, Death death);
+  void restart(NodeId node);
+  void pause(NodeId node, Duration duration);
+  void cut(Link link, bool one_way);
+  void heal(Link link);
+  void reset(Link link);
+
+  Verdict run();
+
+ private:
+  class Rank;
+
+  void tell(const std::string& line);
+  void record(const std::string& line);
+  void observe(NodeId node, const membership::Event& event);
+  void striking(const std::string& kind, const std::string& where);
+  void excuse(NodeId node);
+  void reassess();
+  void refused(NodeId node);
+  bool may_stop(const Communicator& world) const;
+  Duration rest() const;
+  void watch_for_end();
+
+  sim::Setup setup_;
+  Script script_;
+  std::ostream* story_;
+  sim::Random random_;
+  history::Checker checker_;
+  Damage damage_;
+  Verdict verdict_;
+  std::function<void()> on_start_;
+
+  std::set<NodeId> dead_;
+  std::map<NodeId, Time> wakes_;  // Of the nodes in long pauses.
+  std::set<std::pair<NodeId, std::uint64_t>> open_collectives_;
+  std::set<NodeId> recovering_;
+  std::multiset<Time> timers_;
+  std::size_t joined_ = 0;
+  std::size_t faults_to_come_ = 0;
+  std::size_t phases_ = 0;
+  std::size_t least_phases_ = 1;
+  std::size_t hurry_until_ = 0;
+  Time last_fault_ = sim::kStart;
+  bool agreed_to_stop_ = false;
+  sim::Simulation simulation_;  // Last, since its ranks use the rest as they unwind.
+};
+
+}  // namespace gridcast::faults
