@@ -18,11 +18,14 @@
 #define each(i) for (i : 0 .. N - 1)
 #define wire(from, to) wires[(from) * N + (to)]
 
-/* A decision: who is live, who of them is new, which lives answered as joiners, and the verdict. */
+/* A decision: who is live, who of them is new, which lives answered as joiners, the verdict, and
+ * the cuts. */
 #define live_in(decision) ((decision) & 15)
 #define new_in(decision) ((decision) >> 4 & 15)
 #define lives_in(decision) ((decision) >> 8 & 255)
 #define SUCCEEDS (1 << 16)
+#define cut_bit(a, b) (1 << (18 + a + b))
+#define across(map, a, b) (adjacent(a, b) && has(live_in(map), b) && !((map) & cut_bit(a, b)))
 /* Findings have the same layout, with members in place of the live, and these flags. */
 #define SOME_AHEAD (1 << 16)
 #define SOME_UNPREPARED (1 << 17)
@@ -44,6 +47,7 @@ typedef Node {
 Node nodes[N];
 chan wires[N * N] = [4 * FAULTS + 6] of { mtype, byte, byte, int, byte, int };
 byte working[N];
+byte cuts[N];
 byte faults;
 byte lives = N;
 
@@ -58,21 +62,21 @@ hidden int body, vote;
 
 #define me nodes[self]
 
-inline send(to, what, body) {
+inline send(to, what, content) {
   if
   :: has(me.links & working[self], to) ->
      assert(nfull(wire(self, to)));
      if
-     :: what == findings -> wire(self, to)!what, me.epoch, me.ballot, body, me.found_ballot, me.found_vote
-     :: what == decision -> wire(self, to)!what, me.epoch, 0, body, 0, 0
-     :: else -> wire(self, to)!what, me.epoch, me.ballot, body, 0, 0
+     :: what == findings -> wire(self, to)!what, me.epoch, me.ballot, content, me.found_ballot, me.found_vote
+     :: what == decision -> wire(self, to)!what, me.epoch, 0, content, 0, 0
+     :: else -> wire(self, to)!what, me.epoch, me.ballot, content, 0, 0
      fi
   :: else
   fi
 }
 
-inline send_to_all(set, what, body) {
-  each(i) { if :: has(set, i) -> send(i, what, body) :: else fi }
+inline send_to_all(set, what, content) {
+  each(i) { if :: has(set, i) -> send(i, what, content) :: else fi }
 }
 
 inline forget_findings() { me.found = 0; me.found_ballot = 0; me.found_vote = 0 }
@@ -112,7 +116,7 @@ inline set_link(a, b, news) {
   if :: nodes[b].standing != dead -> wire(a, b)!news, 0, 0, 0, 0, 0 :: else fi
 }
 
-inline drain(from, to) { do :: wire(from, to)?_, _, _, _, _, _ :: else -> break od }
+inline drain(from, to) { do :: nempty(wire(from, to)) -> wire(from, to)?_, _, _, _, _, _ :: empty(wire(from, to)) -> break od }
 
 inline end_life() {
   me.standing = dead; me.links = 0; me.epoch = 0; me.last = 0; me.outcome = missed_it;
@@ -149,7 +153,9 @@ inline install(number, chosen, from) {
   :: else
   fi;
   /* The decision may be older than what this node has seen of its links. */
-  if :: me.standing == member && stale[self] -> stale[self] = 0; lead() :: else fi
+  kind = 0;
+  each(i) { kind = kind || across(me.last, self, i) && !has(me.links, i) };
+  if :: me.standing == member && kind -> lead() :: else fi
 }
 
 inline accept(proposed) {
@@ -174,7 +180,7 @@ inline on_link_news(from) {
   me.links = me.links ^ bit_of(from);
   if :: kind == link_up && me.epoch > 0 -> send(from, decision, me.last) :: else fi;
   if
-  :: me.phase != calm || me.standing == member && kind == link_down && has(live_in(me.last), from) ->
+  :: me.phase != calm || me.standing == member && kind == link_down && across(me.last, self, from) ->
      lead()
   :: else
   fi
@@ -195,6 +201,7 @@ inline report() {
   :: else -> body = bit_of(self) | (me.outcome != open -> SOME_AHEAD : 0) |
                     (me.prepared -> 0 : SOME_UNPREPARED)
   fi;
+  each(i) { body = body | (adjacent(self, i) && !has(me.links, i) -> cut_bit(self, i) : 0) };
   merge(body, me.vote_ballot, me.vote);
   if
   :: me.parent == self -> me.phase = stalled
@@ -205,7 +212,7 @@ inline report() {
 inline propose() {
   if
   :: me.found_ballot > 0 -> body = me.found_vote
-  :: else -> body = me.found & 65535 | new_in(me.found) |
+  :: else -> body = me.found & ~(SOME_AHEAD | SOME_UNPREPARED) | new_in(me.found) |
                     ((me.found & SOME_AHEAD) || !(me.found & SOME_UNPREPARED) -> SUCCEEDS : 0)
   fi;
   accept(body)
@@ -220,22 +227,75 @@ inline finish_accepting() {
 
 #define has_quorum (2 * count(live_in(me.found)) > count(live_in(me.last)) && me.epoch > 0)
 #define at_work (me.standing == member && me.phase == calm && me.outcome == open)
-#define can_hear(from) (from < N && len(wire(from % N, self)) > 0)
-#define may_fail(cost) (faults + cost <= FAULTS)
-#define can_cut(other) (may_fail(1) && self < other && has(working[self], other))
-#define is_down(a, b) (!has(working[a], b) && !has(nodes[a].links, b) && len(wire(b, a)) == 0 && \
-                       nodes[a].standing != dead)
-#define can_join(other) (adjacent(self, other) && is_down(self, other % N) && \
-                         is_down(other % N, self))
-
-inline cut(other) {
-  faults++; cuts[self] = cuts[self] | bit_of(other);
-  set_link(self, other, link_down)
-}
+#define all_of(set) (set[me.epoch] == live_in(me.last))
+#define may_fail (faults < FAULTS)
+#define sees_down(a, b) (nodes[a].standing != dead && !has(nodes[a].links | working[a], b) && \
+                         len(wire(b, a)) == 0)
 
 proctype Life(byte self) {
 end:
   do
-  :: d_step { can_hear(0) -> receive(0) }
+  :: d_step { at_work && !me.prepared && all_of(started_in) ->
+              me.prepared = 1; prepared_in[me.epoch] = prepared_in[me.epoch] | bit_of(self) }
+  :: d_step { at_work && all_of(prepared_in) -> conclude(success) }
+
+  :: d_step { me.standing == joiner && me.phase == calm && me.links -> lead(); skip }
+  :: d_step { me.phase == surveying && !me.awaited -> report(); skip }
+  :: d_step { me.phase == stalled && has_quorum -> propose(); skip }
+  :: d_step { me.phase == accepting && !me.awaited -> finish_accepting(); skip }
+
+  :: d_step { may_fail && at_work -> faults++; lead(); skip }  /* A deadline passes. */
+  :: d_step { may_fail && me.standing != dead -> faults++; end_life(); skip }
+  :: d_step { may_fail && me.standing == dead -> faults++; me.standing = joiner; me.life = lives; lives++ }
   od
+}
+
+proctype LinkEnd(byte self; byte other) {
+end:
+  do
+  :: d_step { len(wire(other, self)) > 0 -> receive(other); skip }
+  :: d_step { self < other && !has(cuts[self], other) && sees_down(self, other) &&
+              sees_down(other, self) -> set_link(self, other, link_up); skip }
+  :: d_step { self < other && may_fail && has(working[self], other) ->
+              faults++; cuts[self] = cuts[self] | bit_of(other);
+              drain(self, other); drain(other, self); set_link(self, other, link_down); skip }
+  :: d_step { may_fail && has(cuts[self], other) -> faults++; cuts[self] = cuts[self] ^ bit_of(other) }
+  od
+}
+
+/* Wherever a majority of the latest map can reach each other, all in reach are members that have
+ * an outcome, and no recovery is left over. */
+inline check_for_hangs(start) {
+  reach = bit_of(start);
+  each(i) { each(j) { reach = reach | (has(reach, j) -> working[j] : 0) } };
+  epoch = 1;
+  do :: decided[epoch + 1] != 0 -> epoch++ :: else -> break od;
+  voters = 0;
+  each(i) { voters = voters + (has(reach & live_in(decided[epoch]), i) && nodes[i].standing == member) };
+  each(i) {
+    assert(2 * voters <= count(live_in(decided[epoch])) || !has(reach, i) ||
+           nodes[i].standing == member && nodes[i].phase == calm && nodes[i].outcome != open)
+  }
+}
+
+init {
+  byte a, b;
+  atomic {
+    decided[1] = bit_of(N) - 1; started_in[1] = decided[1];
+    each(a) {
+      nodes[a].standing = member; nodes[a].life = a; nodes[a].epoch = 1; nodes[a].last = decided[1];
+      nodes[a].outcome = open; nodes[a].phase = calm;
+      run Life(a);
+      each(b) {
+        if
+        :: adjacent(a, b) -> working[a] = working[a] | bit_of(b); run LinkEnd(a, b)
+        :: else
+        fi
+      };
+      nodes[a].links = working[a]
+    }
+  };
+  faults = FAULTS;  /* At any moment: the faults are over. */
+  timeout;
+  d_step { each(a) { check_for_hangs(a) }; skip }
 }
