@@ -28,20 +28,6 @@ void add_settings(CLI::App& command, launch::Job& job, bool of_the_grid) {
   }
 }
 
-CLI::Option* add_time(CLI::App& command, const std::string& flag, Duration& time,
-                      const std::string& meaning) {
-  const auto read = [&time, flag](const std::string& text) {
-    try {
-      time = runtime::parse_time(text);
-    } catch (const std::invalid_argument& error) {
-      throw CLI::ValidationError(flag, error.what());
-    }
-  };
-  return command.add_option_function<std::string>(flag, read, meaning)
-      ->type_name("TIME")
-      ->default_str(fmt::format("{}s", std::chrono::duration<double>(time).count()));
-}
-
 void add_cluster_options(CLI::App& command, launch::Cluster& cluster) {
   for (CLI::Option* option : {
            command.add_option(
@@ -64,6 +50,20 @@ void add_cluster_options(CLI::App& command, launch::Cluster& cluster) {
 }
 
 }  // namespace
+
+CLI::Option* add_time(CLI::App& command, const std::string& flag, Duration& time,
+                      const std::string& meaning) {
+  const auto read = [&time, flag](const std::string& text) {
+    try {
+      time = runtime::parse_time(text);
+    } catch (const std::invalid_argument& error) {
+      throw CLI::ValidationError(flag, error.what());
+    }
+  };
+  return command.add_option_function<std::string>(flag, read, meaning)
+      ->type_name("TIME")
+      ->default_str(fmt::format("{}s", std::chrono::duration<double>(time).count()));
+}
 
 void add_job_options(CLI::App& command, launch::Job& job) {
   command.add_option("--state", job.state, "Keep the nodes' state folders here, and not in /tmp.")

@@ -13,6 +13,9 @@ void add_job_options(CLI::App& command, launch::Job& job);
 // The rest of the settings: those that describe the grid, and choose algorithms.
 void add_grid_options(CLI::App& command, launch::Job& job);
 
+CLI::Option* add_time(CLI::App& command, const std::string& flag, Duration& time,
+                      const std::string& meaning);
+
 struct RandomFaultOptions {
   bool wanted = false;
   launch::FaultMix mix;

@@ -18,6 +18,9 @@ struct Command {
 
 constexpr Command kCommands[] = {
     {"run", "Start a program on every node of a grid", define_run},
+    {"status", "Ask a running job what it is doing, and who is holding it up", define_status},
+    {"story", "Tell what failed, where and when, from a job's flight recordings", define_story},
+    {"trace", "Turn a job's flight recordings into a trace for Perfetto", define_trace},
 };
 
 int dispatch(int count, char** arguments) {

@@ -19,17 +19,8 @@ std::vector<NodeId> nodes_of(const std::vector<Rank>& ranks, int ranks_per_node)
 }
 
 runtime::SettingTexts common_settings(const Job& job, const Layout& layout) {
-  const Shape& shape = job.map.shape();
-  std::vector<NodeId> dead;
-  for (std::size_t node = 0; node < shape.size(); ++node) {
-    if (!job.map.live(node_id(node))) dead.push_back(node_id(node));
-  }
-  runtime::SettingTexts texts = job.settings;
-  texts["grid"] = std::to_string(shape.rows) + "x" + std::to_string(shape.columns);
-  texts["wrap"] = shape.wrap ? "true" : "false";
-  texts["ranks-per-node"] = std::to_string(job.ranks_per_node);
-  texts["dead"] = runtime::nodes_text(dead);
-  texts["cut"] = runtime::links_text(job.map.cuts());
+  runtime::SettingTexts texts = runtime::grid_texts(job.map, job.ranks_per_node);
+  texts.insert(job.settings.begin(), job.settings.end());
   if (!job.cluster.wiring.empty()) texts.emplace("emulate", "false");
   if (layout.listen_everywhere) texts.emplace("listen", "0.0.0.0");
   return texts;

@@ -5,6 +5,7 @@
 #include "engine/status.hpp"
 #include "runtime/addresses.hpp"
 #include "runtime/key.hpp"
+#include "runtime/settings.hpp"
 
 namespace gridcast::runtime {
 
@@ -44,7 +45,8 @@ struct AdminQuestion {
 struct AdminReply {
   std::optional<engine::Status> status;  // As it was once the request had been carried out.
   std::string problem;                   // Why there is none, such as "connection refused".
-  auto fields() { return std::tie(status, problem); }
+  SettingTexts job;                      // Those needed to make sense of a status.
+  auto fields() { return std::tie(status, problem, job); }
 };
 
 // Asks many nodes at once, and gives one reply for each question. A node that has not answered

@@ -5,6 +5,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "runtime/quantities.hpp"
+
 namespace gridcast::runtime {
 namespace {
 
@@ -166,7 +168,11 @@ AdminReply Driver::serve(const AdminRequest& request) {
     if (corrupt->direction > Direction::north) return {.problem = "it has no such link"};
     links_.corrupt_next(corrupt->direction);
   }
-  return {.status = node_->status()};
+  SettingTexts job = grid_texts(settings_.first_map(), settings_.ranks_per_node);
+  job["bandwidth"] = rate_text(settings_.speed.bytes_per_second);
+  job["heartbeat"] = time_text(settings_.timeouts.heartbeat);
+  job["suspicion-timeout"] = time_text(settings_.timeouts.suspicion);
+  return {.status = node_->status(), .job = std::move(job)};
 }
 
 }  // namespace gridcast::runtime

@@ -121,6 +121,14 @@ std::map<std::string, std::string> as_variables(const SettingTexts& texts) {
   return variables;
 }
 
+SettingTexts grid_texts(const Map& map, std::size_t ranks_per_node) {
+  return {{"grid", fmt::format("{}x{}", map.shape().rows, map.shape().columns)},
+          {"wrap", fmt::to_string(map.shape().wrap)},
+          {"ranks-per-node", fmt::to_string(ranks_per_node)},
+          {"dead", nodes_text(map.dead_nodes())},
+          {"cut", links_text(map.cuts())}};
+}
+
 std::string nodes_text(std::span<const NodeId> nodes) {
   std::string text;
   for (const NodeId node : nodes) text += fmt::format("{}{}", text.empty() ? "" : ",", index(node));

@@ -71,6 +71,9 @@ Settings read_settings(const SettingTexts& flags = {});
 // The variables, as NAME and VALUE, that pass `texts` on to another process.
 std::map<std::string, std::string> as_variables(const SettingTexts& texts);
 
+// The settings that describe a grid and its damage.
+SettingTexts grid_texts(const Map& map, std::size_t ranks_per_node);
+
 // Lists as the table reads them: "5,77", "0-1,8-9", and for silent-cut "0>1,1>0".
 std::string nodes_text(std::span<const NodeId> nodes);
 std::string links_text(std::span<const Link> links, char between = '-');

@@ -85,12 +85,6 @@ TEST(Borrowing, MustBeDeclared) {
   expect_flaw(plan, Flaw::borrowing, "say that none does");
 }
 
-TEST(Borrowing, MustNotBeDeclaredFalsely) {
-  HandPlan plan = chain_broadcast();
-  for (Program& program : plan.programs) program.borrows_links = true;
-  expect_flaw(plan, Flaw::borrowing, "no channel does");
-}
-
 TEST(Borrowing, NeedsASiteThatAllowsIt) {
   HandPlan plan = handed_over();
   plan.site.emulated = false;

@@ -40,19 +40,14 @@ Traffic count_traffic(const Network& network, const SymbolicRun& run) {
 }
 
 // A plan that borrows no link can meet no other plan, which is why plans are verified one by one.
+// Declaring needlessly costs only a wait, and a node cannot see that every far flow is empty.
 void check_borrowing(const Site& site, const Network& network, const SymbolicRun& run,
                      bool declared) {
-  bool could_borrow = false;
   for (ChannelId id = 0; id < network.channels().size(); ++id) {
-    if (!network.channels()[id].borrows()) continue;
-    could_borrow = true;
-    if (!declared && run.carried(id).bytes > 0) {
+    if (!declared && network.channels()[id].borrows() && run.carried(id).bytes > 0) {
       reject(Flaw::borrowing, "{} borrows links, but the programs say that none does",
              network.describe_channel(id));
     }
-  }
-  if (declared && !could_borrow) {
-    reject(Flaw::borrowing, "the programs say that they borrow links, but no channel does");
   }
   if (declared && !site.may_borrow()) {
     reject(Flaw::borrowing, "the plan borrows links, which needs emulation and the whole map");

@@ -23,7 +23,7 @@ enum class Flaw : std::uint8_t {
   deadlock,
   undrained,     // Bytes are written to a channel and never read.
   wrong_output,  // Missing, misplaced, or not each input once in the same order on all nodes.
-  borrowing,     // Program::borrows_links is untrue, or the site forbids it.
+  borrowing,     // It is not declared, or the site forbids it.
   link_conflict,
 };
 

@@ -1,0 +1,61 @@
+// The two subcommands that read flight recordings.
+#include <fmt/format.h>
+
+#include "cli/commands.hpp"
+#include "cli/output_file.hpp"
+#include "observe/story.hpp"
+#include "observe/trace.hpp"
+#include "observe/wording.hpp"
+
+namespace gridcast::cli {
+namespace {
+
+using Folders = std::vector<std::filesystem::path>;
+
+std::shared_ptr<Folders> add_folders(CLI::App& command) {
+  auto folders = std::make_shared<Folders>();
+  command.add_option("state", *folders, "The job's --state folder, or each machine's copy of it.")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  return folders;
+}
+
+std::vector<observe::Recording> load(const Folders& folders) {
+  observe::Recordings found = observe::load_recordings(folders);
+  for (const std::filesystem::path& file : found.unreadable) {
+    fmt::print(stderr, "gridcast: skipping {}: damaged, or of another grid\n", file.string());
+  }
+  if (found.readable.empty()) {
+    throw std::invalid_argument(
+        fmt::format("{} holds no flight recording. Nodes save one on a failure, or with --trace on",
+                    folders.front().string()));
+  }
+  return std::move(found.readable);
+}
+
+}  // namespace
+
+Action define_story(CLI::App& command) {
+  return [folders = add_folders(command)] {
+    const std::vector<observe::Recording> recordings = load(*folders);
+    const std::vector<std::string> lines = observe::tell_story(recordings);
+    fmt::print("From {} of a {}{}\n", observe::counted(recordings.size(), "recording"),
+               recordings.front().shape.describe(),
+               lines.empty() ? ": nothing went wrong." : ". Who saw each thing is in brackets.");
+    for (const std::string& line : lines) fmt::print("{}\n", line);
+    return 0;
+  };
+}
+
+Action define_trace(CLI::App& command) {
+  const auto file = std::make_shared<std::filesystem::path>("trace.json");
+  command.add_option("-o,--output", *file, "The trace to write.")->capture_default_str();
+  return [folders = add_folders(command), file] {
+    const std::vector<observe::Recording> recordings = load(*folders);
+    write_file(*file, [&](std::ostream& out) { observe::write_trace(recordings, out); });
+    fmt::print("Open {} at https://ui.perfetto.dev\n", file->string());
+    return 0;
+  };
+}
+
+}  // namespace gridcast::cli
