@@ -17,8 +17,8 @@ namespace {
 constexpr std::size_t kTollForLightFlow = 8;
 constexpr std::size_t kTollForHeavyFlow = 32;
 constexpr std::size_t kTollForRelay = 1024;
-// How often a flow may take links from others before it must make do.
-constexpr std::uint8_t kMostFights = 4;
+// How often a heavy flow may take links from others before it must make do.
+constexpr std::size_t kMostFights = 4;
 
 class Router {
  public:
@@ -41,10 +41,11 @@ class Router {
   }
 
   std::vector<Way> route() && {
-    if (borrow_) negotiate();
+    std::vector<std::size_t> fights(flows_.size());
     while (!waiting_.empty()) {
       const std::size_t flow = next_waiting();
-      if (!borrow_ || !take_detour(flow, false)) take_relay(flow);
+      const bool may_fight = !flows_[flow].light && fights[flow]++ < kMostFights;
+      if (!borrow_ || !take_detour(flow, may_fight)) take_relay(flow);
     }
     return std::move(ways_);
   }
@@ -66,16 +67,6 @@ class Router {
     }
   }
 
-  void negotiate() {
-    std::vector<std::uint8_t> fights(flows_.size());
-    std::deque<std::size_t> beaten;
-    while (!waiting_.empty()) {
-      const std::size_t flow = next_waiting();
-      if (fights[flow]++ == kMostFights || !take_detour(flow, true)) beaten.push_back(flow);
-    }
-    waiting_ = std::move(beaten);
-  }
-
   std::size_t next_waiting() {
     const auto next = std::ranges::min_element(
         waiting_, {}, [&](std::size_t flow) { return flows_[flow].light; });
@@ -88,7 +79,7 @@ class Router {
     const Demand::Ends& ends = flows_[flow];
     const auto toll = [&](NodeId tail, Direction hop) -> std::optional<std::size_t> {
       const std::size_t rivals = rivals_toll(ends.from, tail, hop);
-      if (rivals > 0 && (!may_fight || (ends.light && rivals >= kTollForHeavyFlow))) return {};
+      if (rivals > (may_fight ? kTollForHeavyFlow : 0)) return {};
       return (1 + rivals) * (1 + links_[link_index(tail, hop)].fights);
     };
     std::optional<Route> route = wiring_.cheapest_route(ends.from, ends.to, toll);
@@ -99,7 +90,9 @@ class Router {
   // A relay sends only over its ports' own links, so it can always have them, and keeps them.
   void take_relay(std::size_t flow) {
     const auto toll = [&](NodeId tail, Direction hop) {
-      return 1 + relaying_[index(tail)] + kTollForRelay * rivals_toll(tail, tail, hop);
+      const std::size_t fights = links_[link_index(tail, hop)].fights;
+      return 1 + relaying_[index(tail)] +
+             kTollForRelay * rivals_toll(tail, tail, hop) * (1 + fights);
     };
     std::optional<Route> route = wiring_.cheapest_route(flows_[flow].from, flows_[flow].to, toll);
     GRIDCAST_ASSERT(route);
@@ -117,7 +110,8 @@ class Router {
   std::size_t rivals_toll(NodeId sender, NodeId tail, Direction hop) const {
     std::size_t toll = 0;
     for (const std::size_t flow : links_[link_index(tail, hop)].flows) {
-      if (port(flow, tail) != sender) toll = std::max(toll, toll_for(flow));
+      if (port(flow, tail) != sender)
+        toll = std::max(toll, ways_[flow].relayed ? kTollForRelay : toll_for(flow));
     }
     return toll;
   }
