@@ -1,62 +1,62 @@
 #include "plan/snake/tracks.hpp"
 
 #include <algorithm>
-#include <optional>
+#include <bit>
 
 namespace gridcast::plan {
 namespace {
 
-class Track {
- public:
-  std::ptrdiff_t skipped() const { return skipped_; }
-
-  void jump(std::ptrdiff_t from, std::ptrdiff_t to) {
-    const std::ptrdiff_t passed = from - skipped_ + 1;
-    const std::ptrdiff_t rib = to - from - 1;
-    deepest_rib_ = std::max(deepest_rib_, passed + rib);
-    head_start_ = std::max(head_start_, rib - passed);
-    skipped_ += rib;
+std::size_t furthest_behind(ShareSet riding, const std::vector<std::size_t>& skipped) {
+  std::size_t last = std::countr_zero(riding.to_ulong());
+  for (auto rest = riding.to_ulong(); rest != 0; rest &= rest - 1) {
+    const std::size_t share = std::countr_zero(rest);
+    if (skipped[share] < skipped[last]) last = share;
   }
-
-  std::size_t depth_outward(std::ptrdiff_t places) const {
-    return std::max(deepest_rib_, places - skipped_);
-  }
-  std::size_t depth_inward(std::ptrdiff_t places) const { return places - skipped_ + head_start_; }
-
- private:
-  std::ptrdiff_t skipped_ = 0;
-  std::ptrdiff_t deepest_rib_ = 0;
-  std::ptrdiff_t head_start_ = 0;  // By which the longest way in outlasts the track itself.
-};
+  return last;
+}
 
 }  // namespace
 
-// One pass along the chain. Each jump goes to the share that has fallen furthest behind, of those
-// that are riding the chain there. Where jumps are scarce the shares just ride on, so a hostile map
-// costs depth and nothing else.
-Tracks lay_tracks(const Jumps& jumps, std::size_t shares) {
-  std::vector<Track> tracks(shares);
-  std::vector<std::uint32_t> riding;
-  for (std::uint32_t share = 0; share < shares; ++share) riding.push_back(share);
-  std::vector<std::optional<std::uint32_t>> landing(jumps.size());
+// One pass along the chain. Where jumps are scarce the shares just ride on, so a hostile map costs
+// depth and nothing else.
+Tracks lay_tracks_outward(const Jumps& jumps, std::size_t shares) {
+  const std::size_t places = jumps.size();
+  Tracks tracks{std::vector<ShareSet>(places), std::vector<ShareSet>(places),
+                std::vector<std::size_t>(shares)};
+  std::vector<std::size_t> skipped(shares);
+  ShareSet riding = ShareSet().set() >> (kMostShares - shares);
+  for (std::size_t place = 0; shares > 1 && place < places; ++place) {
+    riding |= tracks.landing[place];
+    const std::size_t target = jumps[place];
+    if (target == 0) continue;
+    // The port is spared whatever lands at the next place.
+    for (std::size_t room = tracks.landing[place + 1].count() + 1; room > 0 && riding.any();
+         --room) {
+      const std::size_t share = furthest_behind(riding, skipped);
+      tracks.depths[share] = std::max(tracks.depths[share], target - skipped[share]);
+      skipped[share] += target - place - 1;
+      riding.reset(share);
+      tracks.leaving[place].set(share);
+    }
+    tracks.landing[target] = tracks.leaving[place];
+  }
+  for (std::size_t share = 0; share < shares; ++share) {
+    tracks.depths[share] = std::max(tracks.depths[share], places - skipped[share]);
+  }
+  return tracks;
+}
 
-  Tracks laid;
-  laid.shortcuts.reserve(jumps.size());
-  for (std::uint32_t place = 0; shares > 1 && place < jumps.size(); ++place) {
-    if (const auto landed = landing[place]) riding.push_back(*landed);
-    if (jumps[place] == 0 || riding.empty()) continue;
-    const auto last = std::ranges::min_element(
-        riding, {}, [&](std::uint32_t share) { return tracks[share].skipped(); });
-    tracks[*last].jump(place, jumps[place]);
-    landing[jumps[place]] = *last;
-    laid.shortcuts.push_back({place, jumps[place], *last});
-    riding.erase(last);
+Tracks lay_tracks_inward(const Jumps& jumps, std::size_t shares) {
+  const std::size_t last = jumps.size() - 1;
+  Jumps mirrored(jumps.size());
+  for (std::size_t place = 0; place <= last; ++place) {
+    if (jumps[place] != 0) mirrored[last - jumps[place]] = last - place;
   }
-  for (const Track& track : tracks) {
-    laid.depths.push_back(track.depth_outward(std::ssize(jumps)));
-    laid.depth_inward = std::max(laid.depth_inward, track.depth_inward(std::ssize(jumps)));
-  }
-  return laid;
+  Tracks tracks = lay_tracks_outward(mirrored, shares);
+  std::swap(tracks.leaving, tracks.landing);
+  std::ranges::reverse(tracks.leaving);
+  std::ranges::reverse(tracks.landing);
+  return tracks;
 }
 
 }  // namespace gridcast::plan
