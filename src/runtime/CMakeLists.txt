@@ -1,5 +1,5 @@
 find_library(SODIUM_ARCHIVE libsodium.a REQUIRED)
-gridcast_layer(runtime USES gridcast_observe fmt::fmt-header-only Threads::Threads ${SODIUM_ARCHIVE})
+gridcast_layer(runtime USES gridcast_plan gridcast_observe fmt::fmt-header-only Threads::Threads ${SODIUM_ARCHIVE})
 target_include_directories(gridcast_runtime PUBLIC ${PROJECT_SOURCE_DIR}/src)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "plan/algorithm.hpp"
 #include "runtime/quantities.hpp"
 #include "runtime/settings.hpp"
 
@@ -11,8 +12,7 @@ namespace {
 
 using Text = std::string_view;
 
-template <std::size_t N>
-std::size_t choose(Text text, const std::array<Text, N>& names) {
+std::size_t choose(Text text, std::span<const Text> names) {
   const auto found = std::ranges::find(names, text);
   if (found != names.end()) return found - names.begin();
   throw std::invalid_argument(fmt::format("\"{}\" is none of {}", text, fmt::join(names, ", ")));
@@ -84,7 +84,9 @@ void read_algorithms(Settings& into, Text text) {
     if (sides.size() != 2) {
       throw std::invalid_argument(fmt::format("\"{}\" is not like broadcast=fences", item));
     }
-    into.algorithms[static_cast<Collective>(choose(sides[0], kCollectives))] = sides[1];
+    const auto collective = static_cast<Collective>(choose(sides[0], kCollectives));
+    choose(sides[1], plan::algorithm_names(collective));
+    into.algorithms[collective] = sides[1];
   }
 }
 

@@ -1,0 +1,8 @@
+add_executable(runtime_rank rank_program.cpp)
+set_target_properties(runtime_rank PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(runtime_rank PRIVATE gridcast)
+
+gridcast_tests(runtime USES gridcast_runtime)
+add_dependencies(runtime_tests runtime_rank)
+target_compile_definitions(runtime_tests PRIVATE SOURCE_DIR="${PROJECT_SOURCE_DIR}"
+                           RANK_PROGRAM="$<TARGET_FILE:runtime_rank>")

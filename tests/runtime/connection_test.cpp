@@ -1,0 +1,182 @@
+#include "runtime/connection.hpp"
+
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+#include <cstring>
+#include <random>
+
+#include "fabric/codec.hpp"
+#include "runtime/frame.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+using fabric::Bytes;
+using fabric::Packet;
+using fabric::Payload;
+
+Packet numbered_packet(std::uint32_t number, std::size_t size) {
+  Packet packet{.kind = fabric::Kind::data,
+                .number = number,
+                .head = Time(1s),
+                .tail = Time(2s),
+                .label = {.tag = ~number},
+                .route = Route(Direction::west, number % 200)};
+  std::span<std::byte> bytes;
+  packet.payload = Payload::allocate(size, bytes);
+  for (std::size_t at = 0; at < size; ++at) bytes[at] = std::byte(at * 7 + at / 251 + number);
+  return packet;
+}
+
+bool same(const Packet& a, const Packet& b) {
+  return a.number == b.number && a.label.tag == b.label.tag && a.route == b.route &&
+         a.tail == b.tail && std::ranges::equal(a.payload.bytes(), b.payload.bytes());
+}
+
+Bytes frame_of(const Packet& packet, Time origin = {}) {
+  const FrameHeader header = FrameHeader::of(packet, origin);
+  Bytes bytes;
+  for (const std::span<const std::byte> part :
+       {std::as_bytes(std::span(&header, 1)), packet.payload.bytes(), route_bytes(packet)}) {
+    std::ranges::copy(part, std::back_inserter(bytes));
+  }
+  return bytes;
+}
+
+std::vector<Packet> parse(std::span<const std::byte> stream, std::size_t step, Time origin = {}) {
+  FrameReader reader;
+  std::vector<Packet> packets;
+  while (!stream.empty() && !reader.broken()) {
+    const std::span<std::byte> space = reader.space();
+    const std::size_t count = std::min({step, space.size(), stream.size()});
+    std::memcpy(space.data(), stream.data(), count);
+    stream = stream.subspan(count);
+    reader.filled(count);
+    while (auto packet = reader.next(origin)) packets.push_back(*packet);
+  }
+  return packets;
+}
+
+TEST(Frames, SurviveAnyCutOfTheStream) {
+  std::vector<Packet> sent;
+  Bytes stream;
+  for (const std::size_t size : {0, 1, 5000, 8, 70000, 70000, 0, 4008, 2000000, 3}) {
+    const Bytes frame = frame_of(sent.emplace_back(numbered_packet(sent.size() * 37, size)));
+    stream.insert(stream.end(), frame.begin(), frame.end());
+  }
+  for (const std::size_t step : {1, 7, 88, 4096, 1 << 30}) {
+    EXPECT_TRUE(std::ranges::equal(parse(stream, step), sent, same)) << step;
+  }
+}
+
+TEST(Frames, NoFlippedBitGetsThrough) {
+  const Bytes frame = frame_of(numbered_packet(70, 300));
+  for (std::size_t bit = 0; bit < frame.size() * 8; ++bit) {
+    Bytes flipped = frame;
+    flipped[bit / 8] ^= std::byte(1 << bit % 8);
+    EXPECT_TRUE(parse(flipped, flipped.size()).empty()) << bit;
+  }
+}
+
+TEST(Frames, TimesMoveToTheReceiversClock) {
+  const auto got = parse(frame_of(numbered_packet(0, 8), Time(1500ms)), 1000, Time(100s));
+  EXPECT_EQ(got.at(0).head, Time(99500ms));
+  EXPECT_EQ(got.at(0).tail, Time(100500ms));
+}
+
+InletFiles duplicate(const InletFiles& files) {
+  return {Descriptor(dup(files.memory.get())), Descriptor(dup(files.alarm.get())),
+          Descriptor(dup(files.bell.get()))};
+}
+
+class Connections : public testing::TestWithParam<std::string> {
+ protected:
+  Connections() {
+    std::array<int, 2> ends{};
+    socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+    Line near{Descriptor(ends[0]), true, InletFiles::make()};
+    Line far{Descriptor(ends[1]), true, InletFiles::make(), duplicate(near.own)};
+    near.neighbours = duplicate(far.own);
+    const auto make = GetParam() == "memory" ? make_memory_connection : make_tcp_connection;
+    sender_ = make(std::move(near), sender_poller_);
+    receiver_ = make(std::move(far), receiver_poller_);
+  }
+
+  // False once the receiver finds the line broken.
+  bool carry() {
+    std::vector<Packet> none;
+    if (sender_) {
+      sender_->settle(kNever);
+      sender_poller_.wait(Time());
+      sender_->receive(none);
+    }
+    receiver_poller_.wait(Time());
+    return receiver_->receive(received_);
+  }
+
+  Poller sender_poller_;
+  Poller receiver_poller_;
+  std::unique_ptr<Connection> sender_;
+  std::unique_ptr<Connection> receiver_;
+  std::vector<Packet> received_;
+};
+
+TEST_P(Connections, CarryABurstInOrderWhileTheReceiverKeepsEveryPacket) {
+  std::mt19937 random(1);
+  std::vector<Packet> sent;
+  for (std::uint32_t number = 0; number < 600; ++number) {
+    const bool longest = number % 200 == 199;
+    sent.push_back(numbered_packet(
+        number, longest ? fabric::kMaxPayloadBytes : random() % (1 << random() % 20)));
+    sender_->send(sent.back(), Time(), false);
+    if (number < 300 && number % 5 == 0) carry();
+  }
+  for (int round = 0; round < 100000 && received_.size() < sent.size(); ++round) ASSERT_TRUE(carry());
+  EXPECT_TRUE(std::ranges::equal(received_, sent, same));
+}
+
+TEST_P(Connections, KeepNoViewOfACallersBuffer) {
+  const Packet original = numbered_packet(0, 1 << 20);
+  Bytes buffer(original.payload.bytes().begin(), original.payload.bytes().end());
+  Packet viewing = original;
+  viewing.payload = Payload::view(buffer);
+  for (int copies = 0; copies < 40; ++copies) sender_->send(viewing, Time(), false);
+  std::ranges::fill(buffer, std::byte{0});
+  while (received_.size() < 40) ASSERT_TRUE(carry());
+  EXPECT_TRUE(same(received_.back(), original));
+}
+
+TEST_P(Connections, BreakAtACorruptPacket) {
+  sender_->send(numbered_packet(0, 5000), Time(), false);
+  sender_->send(numbered_packet(1, 5000), Time(), true);
+  sender_->send(numbered_packet(2, 5000), Time(), false);
+  EXPECT_FALSE(carry());
+  EXPECT_EQ(received_.size(), 1);
+}
+
+TEST_P(Connections, DeliverWhatADyingSenderHadSent) {
+  sender_->send(numbered_packet(0, 10), Time(), false);
+  sender_->settle(kNever);
+  sender_.reset();
+  EXPECT_FALSE(carry() && carry());
+  EXPECT_EQ(received_.size(), 1);
+}
+
+TEST_P(Connections, WakeASleepingReceiverForTheMostUrgentPacket) {
+  ASSERT_EQ(receiver_->settle(kNever), kNever);
+  for (const Duration patience : {Duration(1h), Duration(2ms), Duration(2h)}) {
+    sender_->send(numbered_packet(0, 10), clock_now() + patience, false);
+    sender_->settle(kNever);
+  }
+  receiver_poller_.wait(kNever);
+  receiver_->receive(received_);
+  EXPECT_EQ(received_.size(), 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Both, Connections, testing::Values("tcp", "memory"),
+                         [](const auto& test) { return test.param; });
+
+}  // namespace
+}  // namespace gridcast::runtime

@@ -1,0 +1,130 @@
+// Real processes of rank_program.cpp, started one by one with no launcher.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+#include "runtime/admin.hpp"
+#include "runtime/descriptor.hpp"
+#include "runtime/settings.hpp"
+#include "temporary_folder.hpp"
+
+namespace gridcast::runtime {
+
+class RankProcess {
+ public:
+  RankProcess(const std::map<std::string, std::string>& variables, const std::string& argument) {
+    std::array<int, 2> ends{};
+    socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data());
+    socket_ = Descriptor(ends[0]);
+    const Descriptor theirs(ends[1]);
+    pid_ = fork();
+    if (pid_ != 0) return;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    dup2(theirs.get(), STDIN_FILENO);
+    dup2(theirs.get(), STDOUT_FILENO);
+    for (const auto& [name, value] : variables) setenv(name.c_str(), value.c_str(), 1);
+    execl(RANK_PROGRAM, RANK_PROGRAM, argument.empty() ? nullptr : argument.c_str(), nullptr);
+    _exit(127);
+  }
+  ~RankProcess() {
+    signal(SIGKILL);
+    wait();
+  }
+
+  void tell(const std::string& line) {
+    send(socket_.get(), (line + '\n').data(), line.size() + 1, MSG_NOSIGNAL);
+  }
+  std::string hear() {
+    std::string line;
+    for (char letter = 0; read(socket_.get(), &letter, 1) == 1 && letter != '\n';) line += letter;
+    return line;
+  }
+  void dismiss() { shutdown(socket_.get(), SHUT_WR); }
+  void signal(int number) const {
+    if (!status_) kill(pid_, number);
+  }
+  // As a shell gives it: 128 and the signal's number, for a process that was killed.
+  int wait() {
+    if (!status_) waitpid(pid_, &status_.emplace(), 0);
+    return WIFEXITED(*status_) ? WEXITSTATUS(*status_) : 128 + WTERMSIG(*status_);
+  }
+  std::string memory_map() const {
+    std::ifstream maps("/proc/" + std::to_string(pid_) + "/maps");
+    return {std::istreambuf_iterator<char>(maps), {}};
+  }
+
+ private:
+  Descriptor socket_;
+  pid_t pid_ = 0;
+  std::optional<int> status_;
+};
+
+class HandStartedJob {
+ public:
+  explicit HandStartedJob(SettingTexts texts)
+      : settings(read_settings(texts)),
+        addresses(loopback_addresses(settings.shape.size())),
+        texts_(std::move(texts)) {
+    Key::create_file(texts_["key-file"] = folder.path() / "key");
+    write_addresses(texts_["addresses"] = folder.path() / "addresses", addresses);
+  }
+
+  RankProcess& start(Rank rank, SettingTexts own = {}, const std::string& exchange = "") {
+    own.insert(texts_.begin(), texts_.end());
+    own["rank"] = std::to_string(rank);
+    auto variables = as_variables(own);
+    variables["EXCHANGE_RANKS"] = std::to_string(settings.ranks());
+    ranks.erase(rank);
+    return ranks.try_emplace(rank, variables, exchange).first->second;
+  }
+  std::vector<std::string> start_the_rest() {
+    for (Rank rank = 0; rank < static_cast<Rank>(settings.ranks()); ++rank) {
+      if (!ranks.contains(rank)) start(rank);
+    }
+    return hear_all();
+  }
+
+  std::vector<std::string> hear_all() {
+    std::vector<std::string> lines;
+    lines.reserve(ranks.size());
+    for (auto& [rank, process] : ranks) lines.push_back(process.hear());
+    return lines;
+  }
+  std::vector<std::string> all_do(const std::string& line) {
+    for (auto& [rank, process] : ranks) process.tell(line);
+    return hear_all();
+  }
+  std::vector<int> finish() {
+    for (auto& [rank, process] : ranks) process.dismiss();
+    std::vector<int> codes;
+    codes.reserve(ranks.size());
+    for (auto& [rank, process] : ranks) codes.push_back(process.wait());
+    return codes;
+  }
+
+  Key key() const { return Key::read(texts_.at("key-file")); }
+  AdminReply ask(std::size_t node, const AdminRequest& request = AskStatus()) const {
+    const std::array questions = {AdminQuestion{node_id(node), request}};
+    return ask_nodes(addresses, key(), questions, std::chrono::seconds(30)).front();
+  }
+  template <class Condition>
+  void await(std::size_t node, Condition holds) const {
+    while (!holds(ask(node))) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+
+  TemporaryFolder folder;
+  Settings settings;
+  std::vector<NodeAddress> addresses;
+  std::map<Rank, RankProcess> ranks;
+
+ private:
+  SettingTexts texts_;
+};
+
+}  // namespace gridcast::runtime

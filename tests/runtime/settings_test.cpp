@@ -1,0 +1,101 @@
+#include "runtime/settings.hpp"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "runtime/addresses.hpp"
+#include "runtime/key.hpp"
+#include "runtime/quantities.hpp"
+#include "temporary_folder.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+auto complains(const std::string& words) {
+  return testing::ThrowsMessage<std::invalid_argument>(HasSubstr(words));
+}
+
+auto reading(const SettingTexts& texts) {
+  return [texts] { read_settings(texts); };
+}
+
+TEST(Quantities, AreReadInEveryUnit) {
+  EXPECT_EQ(parse_size("256MB"), 256'000'000);
+  EXPECT_EQ(parse_size("1.5 KiB"), 1536);
+  EXPECT_EQ(parse_size("3GiB"), std::size_t{3} << 30);
+  EXPECT_EQ(parse_rate("1Gbit/s"), 125e6);
+  EXPECT_EQ(parse_time("1.5s"), 1500ms);
+  EXPECT_EQ(parse_rate(rate_text(125e6 / 7)), 125e6 / 7);
+}
+
+TEST(Quantities, RefuseWhatIsNotOne) {
+  for (const char* text : {"", "MB", "-1MB", "1mb", "nanB", "infB", "1e30B", "1MB/s"}) {
+    EXPECT_THAT([&] { parse_size(text); }, complains("is not a size")) << text;
+  }
+  EXPECT_THAT([] { parse_time("20"); }, complains("such as 20us"));
+  EXPECT_THAT([] { parse_rate("0Gbit/s"); }, complains("under one byte"));
+}
+
+TEST(Settings, FlagsOutrankVariablesWhichOutrankTheFile) {
+  const TemporaryFolder folder;
+  const std::string file = folder.write("job.toml",
+                                        "grid = '4x4'\nlatency = '1us'\nranks_per_node = 2\n"
+                                        "wrap = false\ndead = [5]\ncut = [[0, 1], [2, 6]]\n"
+                                        "algorithms = {broadcast = 'fences'}\n");
+  setenv("GRIDCAST_LATENCY", "2us", 1);
+  setenv("GRIDCAST_RANKS_PER_NODE", "3", 1);
+  const Settings settings = read_settings({{"settings", file}, {"ranks-per-node", "4"}});
+  unsetenv("GRIDCAST_LATENCY");
+  unsetenv("GRIDCAST_RANKS_PER_NODE");
+
+  EXPECT_EQ(settings.ranks_per_node, 4);
+  EXPECT_EQ(settings.speed.latency, 2us);
+  EXPECT_EQ(settings.shape, (Shape{4, 4, false}));
+  EXPECT_EQ(nodes_text(settings.dead), "5");
+  EXPECT_EQ(links_text(settings.cut), "0-1,2-6");
+  EXPECT_EQ(settings.algorithms.at(Collective::broadcast), "fences");
+}
+
+TEST(Settings, ErrorsSayWhichSettingAndWhere) {
+  const TemporaryFolder folder;
+  EXPECT_THAT(reading({{"settings", folder.write("a.toml", "\ngird = '4x4'")}}),
+              complains("a.toml:2: gird: there is no such setting"));
+  EXPECT_THAT(reading({{"settings", folder.write("b.toml", "\n\ngrid = ")}}), complains("b.toml:3"));
+  EXPECT_THAT(reading({{"grid", "2x2"}, {"rank", "4"}}), complains("no rank 4"));
+  EXPECT_THAT(reading({{"grid", "4x4"}, {"cut", "0-5"}}), complains("are not neighbours"));
+  EXPECT_THAT(reading({{"grid", "1x2"}, {"cut", "0-1"}}), complains("in pieces"));
+  EXPECT_THAT(reading({{"algorithms", "broadcast=fast"}}), complains("fences"));
+  EXPECT_THAT(reading({{"strike", "kill:nowhere:1"}}), complains("prepared"));
+}
+
+TEST(Settings, DocumentListsTheWholeTable) {
+  std::ifstream document(SOURCE_DIR "/docs/settings.md");
+  const std::string text(std::istreambuf_iterator<char>(document), {});
+  EXPECT_TRUE(text.find(settings_reference()) != std::string::npos)
+      << "docs/settings.md must hold:\n" << settings_reference();
+}
+
+TEST(Addresses, GiveEachSideItsOwnWire) {
+  const TemporaryFolder folder;
+  const auto read = read_addresses(folder.write("a", "# two\nh:1 east=[fd00::9]:2\n\n10.0.0.1:3\n"));
+  write_addresses(folder.path() / "b", read);
+  const auto again = read_addresses(folder.path() / "b");
+  ASSERT_EQ(again.size(), 2);
+  EXPECT_EQ(again[0].facing(Direction::east), (HostPort{"fd00::9", 2}));
+  EXPECT_EQ(again[0].facing(Direction::west), (HostPort{"h", 1}));
+  EXPECT_THAT([&] { read_addresses(folder.write("c", "h:1\nh:70000")); }, complains("c:2"));
+}
+
+TEST(Key, FileIsPrivateAndLongEnough) {
+  const TemporaryFolder folder;
+  Key::create_file(folder.path() / "key");
+  EXPECT_EQ(status(folder.path() / "key").permissions(), std::filesystem::perms(0600));
+  EXPECT_THAT([&] { Key::read(folder.write("short", "password")); }, complains("under 16 bytes"));
+}
+
+}  // namespace
+}  // namespace gridcast::runtime

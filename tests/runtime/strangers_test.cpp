@@ -1,0 +1,111 @@
+#include <arpa/inet.h>
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "hand_started_job.hpp"
+#include "runtime/job.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+using testing::Each;
+using testing::HasSubstr;
+
+Descriptor dial(const HostPort& address) {
+  Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in place{AF_INET, htons(address.port), {inet_addr(address.host.c_str())}};
+  const int error = connect(socket.get(), reinterpret_cast<const sockaddr*>(&place), sizeof(place));
+  return error == 0 ? std::move(socket) : Descriptor();
+}
+
+void say(const Descriptor& socket, const std::string& bytes) {
+  send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+}
+
+// Passes on what has come, and gives it.
+std::string relay(const Descriptor& from, const Descriptor& to) {
+  std::string bytes(4096, '\0');
+  bytes.resize(std::max<ssize_t>(0, recv(from.get(), bytes.data(), bytes.size(), MSG_DONTWAIT)));
+  say(to, bytes);
+  return bytes;
+}
+
+TEST(Strangers, GarbageChangesNothing) {
+  HandStartedJob job({{"grid", "2x2"}, {"transport", "tcp"}});
+  job.start_the_rest();
+  std::mt19937 random(1);
+  for (int round = 0; round < 400; ++round) {
+    std::string garbage(random() % 6000, '\0');
+    for (char& byte : garbage) byte = static_cast<char>(random());
+    // Half get past the opening, and half of those have a length that could be.
+    const std::string opening = "gridcst1" + std::string(32, 'n');
+    if (round % 2 == 0) garbage.insert(0, opening + std::string("\x10\0\0\0", round % 4 * 2));
+    say(dial(job.addresses[random() % 4].main), garbage);
+    if (round % 50 == 0) {
+      EXPECT_THAT(job.all_do("sum 1000"), Each("right"));
+    }
+  }
+  EXPECT_THAT(job.finish(), Each(0));
+}
+
+TEST(Strangers, SilentCrowdCannotKeepANeighbourOut) {
+  HandStartedJob job({{"grid", "1x2"}, {"transport", "tcp"}});
+  job.start(1);
+  job.await(1, [](const AdminReply& reply) { return reply.status.has_value(); });
+  std::vector<Descriptor> crowd(600);
+  for (Descriptor& stranger : crowd) stranger = dial(job.addresses[1].main);
+  EXPECT_THAT(job.start_the_rest(), Each("joined"));
+  EXPECT_THAT(job.all_do("sum 1000"), Each("right"));
+}
+
+TEST(Strangers, NodeWithAnotherKeyIsToldSo) {
+  HandStartedJob job({{"grid", "1x2"}});
+  job.start(1);
+  job.await(1, [](const AdminReply& reply) { return reply.status.has_value(); });
+  const std::string other = job.folder.write("other", "not the key of this job");
+  EXPECT_THAT(job.start(0, {{"key-file", other}, {"start-timeout", "2s"}}).hear(),
+              HasSubstr("it holds another key"));
+  EXPECT_EQ(job.start(0).hear(), "joined");
+}
+
+TEST(Strangers, CannotGiveOrdersWithoutTheKeyOrByReplay) {
+  HandStartedJob job({{"grid", "2x2"}, {"suspicion-timeout", "3600s"}});
+  job.start_the_rest();
+  const std::array cut = {AdminQuestion{node_id(0), SilentCut{node_id(0), node_id(1)}}};
+  const std::chrono::seconds patience(30);
+  const Key wrong = Key::read(job.folder.write("other", "not the key of this job"));
+  EXPECT_EQ(ask_nodes(job.addresses, wrong, cut, patience).front().problem, "it holds another key");
+
+  std::vector<NodeAddress> tapped = {{{"127.0.0.1", 0}}};
+  const Descriptor tap = listen_on(tapped.front().main);
+  std::atomic<bool> answered = false;
+  const std::jthread admin([&] {
+    EXPECT_TRUE(ask_nodes(tapped, job.key(), cut, patience).front().status);
+    answered = true;
+  });
+  const Descriptor caller(accept(tap.get(), nullptr, nullptr));
+  const Descriptor callee = dial(job.addresses[0].main);
+  std::string overheard;
+  while (!answered) {
+    overheard += relay(caller, callee);
+    relay(callee, caller);
+  }
+  job.ask(0, SilentCut{node_id(0), node_id(1), false});
+
+  const Descriptor replay = dial(job.addresses[0].main);
+  say(replay, overheard);
+  std::array<char, 4096> answer{};
+  constexpr int kOpeningAndBlankSeal = 40 + 36;
+  EXPECT_EQ(recv(replay.get(), answer.data(), answer.size(), MSG_WAITALL), kOpeningAndBlankSeal);
+}
+
+TEST(Strangers, NodeListensOnlyOnItsOwnAddress) {
+  HandStartedJob job({});
+  job.start_the_rest();
+  EXPECT_TRUE(dial(job.addresses[0].main));
+  EXPECT_FALSE(dial({"127.0.0.1", job.addresses[0].main.port}));
+}
+
+}  // namespace
+}  // namespace gridcast::runtime
