@@ -1,13 +1,9 @@
 find_library(SODIUM_ARCHIVE libsodium.a REQUIRED)
-gridcast_layer(runtime USES gridcast_plan gridcast_observe fmt::fmt-header-only Threads::Threads ${SODIUM_ARCHIVE})
-target_include_directories(gridcast_runtime PUBLIC ${PROJECT_SOURCE_DIR}/src)
+gridcast_layer(runtime USES gridcast_client gridcast_observe fmt::fmt-header-only Threads::Threads
+               ${SODIUM_ARCHIVE})
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
 endif()
-if(NOT TARGET gridcast_client)
-  return()
-endif()
-target_link_libraries(gridcast_runtime PUBLIC gridcast_client)
 
 # What users link. It exports include/gridcast and nothing else.
 add_library(gridcast SHARED $<TARGET_OBJECTS:gridcast_runtime> $<TARGET_OBJECTS:gridcast_client>)

@@ -133,7 +133,8 @@ TEST_P(Connections, CarryABurstInOrderWhileTheReceiverKeepsEveryPacket) {
     sender_->send(sent.back(), Time(), false);
     if (number < 300 && number % 5 == 0) carry();
   }
-  for (int round = 0; round < 100000 && received_.size() < sent.size(); ++round) ASSERT_TRUE(carry());
+  for (int round = 0; round < 100000 && received_.size() < sent.size(); ++round)
+    ASSERT_TRUE(carry());
   EXPECT_TRUE(std::ranges::equal(received_, sent, same));
 }
 

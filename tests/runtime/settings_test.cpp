@@ -64,7 +64,8 @@ TEST(Settings, ErrorsSayWhichSettingAndWhere) {
   const TemporaryFolder folder;
   EXPECT_THAT(reading({{"settings", folder.write("a.toml", "\ngird = '4x4'")}}),
               complains("a.toml:2: gird: there is no such setting"));
-  EXPECT_THAT(reading({{"settings", folder.write("b.toml", "\n\ngrid = ")}}), complains("b.toml:3"));
+  EXPECT_THAT(reading({{"settings", folder.write("b.toml", "\n\ngrid = ")}}),
+              complains("b.toml:3"));
   EXPECT_THAT(reading({{"grid", "2x2"}, {"rank", "4"}}), complains("no rank 4"));
   EXPECT_THAT(reading({{"grid", "4x4"}, {"cut", "0-5"}}), complains("are not neighbours"));
   EXPECT_THAT(reading({{"grid", "1x2"}, {"cut", "0-1"}}), complains("in pieces"));
@@ -76,12 +77,14 @@ TEST(Settings, DocumentListsTheWholeTable) {
   std::ifstream document(SOURCE_DIR "/docs/settings.md");
   const std::string text(std::istreambuf_iterator<char>(document), {});
   EXPECT_TRUE(text.find(settings_reference()) != std::string::npos)
-      << "docs/settings.md must hold:\n" << settings_reference();
+      << "docs/settings.md must hold:\n"
+      << settings_reference();
 }
 
 TEST(Addresses, GiveEachSideItsOwnWire) {
   const TemporaryFolder folder;
-  const auto read = read_addresses(folder.write("a", "# two\nh:1 east=[fd00::9]:2\n\n10.0.0.1:3\n"));
+  const auto read =
+      read_addresses(folder.write("a", "# two\nh:1 east=[fd00::9]:2\n\n10.0.0.1:3\n"));
   write_addresses(folder.path() / "b", read);
   const auto again = read_addresses(folder.path() / "b");
   ASSERT_EQ(again.size(), 2);
