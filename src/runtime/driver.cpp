@@ -64,7 +64,7 @@ bool Driver::gather_ranks() {
   const Time latest = clock_now() + settings_.timeouts.start;
   while (!stopping_ && !ranks_.missing().empty()) {
     if (clock_now() >= latest) {
-      refuse(fmt::format("{} waited in vain for its rank {}",
+      refuse(fmt::format("{} waited in vain for rank {}",
                          settings_.shape.describe(settings_.node()),
                          fmt::join(ranks_.missing(), " and rank ")));
       break;

@@ -1,15 +1,15 @@
 #include "runtime/driver.hpp"
-#include "runtime/endpoints.hpp"
 #include "runtime/library_thread.hpp"
+#include "runtime/way_to_node.hpp"
 
 namespace gridcast::runtime {
 namespace {
 
-class FirstRank final : public client::Endpoint {
+class FirstRank final : public WayToNode {
  public:
-  explicit FirstRank(Job job)
+  FirstRank(Job job, Inbox& inbox)
       : job_(std::move(job)),
-        driver_(std::make_unique<Driver>(job_, poller_, inbox_)),
+        driver_(std::make_unique<Driver>(job_, poller_, inbox)),
         thread_(start_library_thread("gridcast-node", [this] {
           driver_->run();
           driver_.reset();
@@ -26,20 +26,17 @@ class FirstRank final : public client::Endpoint {
     });
   }
 
-  std::optional<engine::Notice> receive(bool wait) override { return inbox_.take(wait); }
-
  private:
   Job job_;
   Poller poller_;
-  Inbox inbox_;
   std::unique_ptr<Driver> driver_;  // Tasks run only inside its run().
   std::thread thread_;
 };
 
 }  // namespace
 
-std::unique_ptr<client::Endpoint> host_node(Job job) {
-  return std::make_unique<FirstRank>(std::move(job));
+std::unique_ptr<WayToNode> host_node(Job job, Inbox& inbox) {
+  return std::make_unique<FirstRank>(std::move(job), inbox);
 }
 
 }  // namespace gridcast::runtime

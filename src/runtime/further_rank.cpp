@@ -4,12 +4,11 @@
 #include <asio/co_spawn.hpp>
 #include <asio/use_future.hpp>
 
-#include "runtime/endpoints.hpp"
 #include "runtime/handshake.hpp"
-#include "runtime/inbox.hpp"
 #include "runtime/library_thread.hpp"
 #include "runtime/poller.hpp"
 #include "runtime/rank_line.hpp"
+#include "runtime/way_to_node.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -42,11 +41,12 @@ Task<Descriptor> call_node(const Job& job) {
       settings.rank, settings.rank - settings.slot()));
 }
 
-class FurtherRank final : public client::Endpoint {
+class FurtherRank final : public WayToNode {
  public:
-  FurtherRank(Settings settings, Descriptor socket)
+  FurtherRank(Settings settings, Descriptor socket, Inbox& inbox)
       : settings_(std::move(settings)),
         line_(std::move(socket)),
+        inbox_(inbox),
         thread_(start_library_thread("gridcast-rank", [this] { listen(); })) {}
 
   ~FurtherRank() override {
@@ -56,7 +56,6 @@ class FurtherRank final : public client::Endpoint {
   }
 
   void post(engine::Command command) override { send(std::move(command)); }
-  std::optional<engine::Notice> receive(bool wait) override { return inbox_.take(wait); }
 
  private:
   void send(const ToNode& message) {
@@ -82,7 +81,7 @@ class FurtherRank final : public client::Endpoint {
 
   Settings settings_;
   RankLine line_;
-  Inbox inbox_;
+  Inbox& inbox_;
   std::mutex sending_;
   std::atomic<bool> closing_ = false;
   std::thread thread_;
@@ -90,11 +89,11 @@ class FurtherRank final : public client::Endpoint {
 
 }  // namespace
 
-std::unique_ptr<client::Endpoint> attach_to_node(Job job) {
+std::unique_ptr<WayToNode> attach_to_node(Job job, Inbox& inbox) {
   asio::io_context context(1);
   std::future<Descriptor> socket = asio::co_spawn(context, call_node(job), asio::use_future);
   context.run();
-  return std::make_unique<FurtherRank>(std::move(job.settings), socket.get());
+  return std::make_unique<FurtherRank>(std::move(job.settings), socket.get(), inbox);
 }
 
 }  // namespace gridcast::runtime

@@ -10,9 +10,11 @@ void Inbox::put(engine::Notice notice) {
   filled_.notify_one();
 }
 
-std::optional<engine::Notice> Inbox::take(bool wait) {
+std::optional<engine::Notice> Inbox::take(Time latest) {
   std::unique_lock lock(mutex_);
-  if (wait) filled_.wait(lock, [this] { return !notices_.empty(); });
+  const auto filled = [this] { return !notices_.empty(); };
+  if (latest == kNever) filled_.wait(lock, filled);
+  if (latest != Time()) filled_.wait_until(lock, latest, filled);
   if (notices_.empty()) return std::nullopt;
   engine::Notice notice = std::move(notices_.front());
   notices_.pop_front();

@@ -12,7 +12,7 @@ namespace gridcast::runtime {
 class Inbox {
  public:
   void put(engine::Notice notice);
-  std::optional<engine::Notice> take(bool wait);
+  std::optional<engine::Notice> take(Time latest);
 
  private:
   std::mutex mutex_;

@@ -1,26 +1,55 @@
-#include "runtime/endpoints.hpp"
+#include "client/endpoint.hpp"
+#include "runtime/poller.hpp"
+#include "runtime/way_to_node.hpp"
 
-namespace gridcast {
+namespace gridcast::runtime {
 namespace {
 
+class RankEndpoint final : public client::Endpoint {
+ public:
+  explicit RankEndpoint(Job job) {
+    const auto start = job.settings.slot() == 0 ? host_node : attach_to_node;
+    node_ = start(std::move(job), *inbox_);
+  }
+
+  // A forked child has the parent's sockets and none of its threads, and must leave both alone.
+  ~RankEndpoint() override {
+    if (abandoned()) std::ignore = std::pair(node_.release(), inbox_.release());
+  }
+  bool abandoned() const override { return ::getpid() != owner_; }
+
+  void post(engine::Command command) override { node_->post(std::move(command)); }
+  std::optional<engine::Notice> receive(bool wait) override {
+    return inbox_->take(wait ? kNever : Time());
+  }
+  std::optional<engine::Notice> receive_within(Duration timeout) override {
+    return inbox_->take(clock_now() + timeout);
+  }
+
+ private:
+  const pid_t owner_ = ::getpid();
+  std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
+  std::unique_ptr<WayToNode> node_;
+};
+
 std::unique_ptr<client::Endpoint> open_endpoint(const JoinOptions& options) {
-  using runtime::Job;
   try {
-    const runtime::Settings settings = runtime::read_settings(options.settings);
+    const Settings settings = read_settings(options.settings);
     if (!settings.first_map().live(settings.node())) {
       throw std::invalid_argument(settings.shape.describe(settings.node()) +
                                   " is declared dead, so it must not be started");
     }
     Job job = options.exchange ? Job::from_exchange(settings, options.exchange)
                                : Job::from_files(settings);
-    return settings.slot() == 0 ? host_node(std::move(job)) : attach_to_node(std::move(job));
+    return std::make_unique<RankEndpoint>(std::move(job));
   } catch (const std::exception& error) {
     throw JoinError(error.what());
   }
 }
 
 }  // namespace
+}  // namespace gridcast::runtime
 
-Communicator join(const JoinOptions& options) { return client::open_world(open_endpoint(options)); }
-
-}  // namespace gridcast
+gridcast::Communicator gridcast::join(const JoinOptions& options) {
+  return client::open_world(runtime::open_endpoint(options));
+}

@@ -67,10 +67,12 @@ class RankProcess {
 
 class HandStartedJob {
  public:
-  explicit HandStartedJob(SettingTexts texts)
-      : settings(read_settings(texts)),
+  explicit HandStartedJob(const std::string& grid, SettingTexts texts = {})
+      : settings(read_settings({{"grid", grid}})),
         addresses(loopback_addresses(settings.shape.size())),
         texts_(std::move(texts)) {
+    texts_["grid"] = grid;
+    settings = read_settings(texts_);
     Key::create_file(texts_["key-file"] = folder.path() / "key");
     write_addresses(texts_["addresses"] = folder.path() / "addresses", addresses);
   }

@@ -14,7 +14,7 @@ constexpr int kKilled = 128 + SIGKILL;
 
 class OverEachTransport : public testing::TestWithParam<std::string> {
  protected:
-  static SettingTexts with_transport(SettingTexts texts) {
+  static SettingTexts with_transport(SettingTexts texts = {}) {
     texts["transport"] = GetParam() == "tcp" ? "tcp" : "auto";
     texts["emulate"] = GetParam() == "unpaced" ? "false" : "true";
     return texts;
@@ -22,7 +22,7 @@ class OverEachTransport : public testing::TestWithParam<std::string> {
 };
 
 TEST_P(OverEachTransport, NodesFindEachOtherInAnyOrder) {
-  HandStartedJob job(with_transport({{"grid", "3x3"}}));
+  HandStartedJob job("3x3", with_transport());
   for (const Rank rank : {4, 0, 8}) {
     job.start(rank);
     job.await(rank, [](const AdminReply& reply) { return reply.status.has_value(); });
@@ -36,7 +36,7 @@ TEST_P(OverEachTransport, NodesFindEachOtherInAnyOrder) {
 }
 
 TEST_P(OverEachTransport, CorruptPacketCostsOnlyARetry) {
-  HandStartedJob job(with_transport({{"grid", "2x2"}}));
+  HandStartedJob job("2x2", with_transport());
   job.start_the_rest();
   for (const Direction side : {Direction::east, Direction::south}) job.ask(0, CorruptPacket{side});
   EXPECT_THAT(job.all_do("broadcast 4000000"), Each("right"));
@@ -47,20 +47,23 @@ TEST_P(OverEachTransport, CorruptPacketCostsOnlyARetry) {
 
 // With a timeout this long, only the refused connection can tell the others.
 TEST_P(OverEachTransport, KilledNodeIsKnownGoneAndComesBack) {
-  HandStartedJob job(with_transport({{"grid", "2x3"}, {"suspicion-timeout", "3600s"}}));
+  HandStartedJob job("2x3", with_transport({{"suspicion-timeout", "3600s"}}));
   job.start_the_rest();
   for (const Rank victim : {0, 5}) {
     job.ranks.erase(victim);
     EXPECT_THAT(job.all_do("sum 10"), Each(HasSubstr("left")));
     EXPECT_THAT(job.all_do("sum 10"), Each("right"));
     EXPECT_EQ(job.start(victim).hear(), "rejoined");
-    EXPECT_THAT(job.all_do("sum 10"), Each(HasSubstr("failed")));
+    // Admission places the newcomer after the collective that its return fails.
+    auto newcomer = job.ranks.extract(victim);
+    EXPECT_THAT(job.all_do("sum 10"), Each(HasSubstr("came")));
+    job.ranks.insert(std::move(newcomer));
     EXPECT_THAT(job.all_do("sum 100000"), Each("right"));
   }
 }
 
 TEST_P(OverEachTransport, OneWayCutOnlyDelays) {
-  HandStartedJob job(with_transport({{"grid", "2x2"}}));
+  HandStartedJob job("2x2", with_transport());
   job.start_the_rest();
   job.ask(1, SilentCut{node_id(0), node_id(1)});
   EXPECT_THAT(job.all_do("sum 100000"), Each("right"));
@@ -71,7 +74,7 @@ TEST_P(OverEachTransport, OneWayCutOnlyDelays) {
 }
 
 TEST_P(OverEachTransport, FurtherRanksTakePartWithTheirOwnOperation) {
-  HandStartedJob job(with_transport({{"grid", "1x2"}, {"ranks-per-node", "3"}}));
+  HandStartedJob job("1x2", with_transport({{"ranks-per-node", "3"}}));
   EXPECT_THAT(job.start_the_rest(), Each("joined"));
   for (const char* work : {"sum 3", "sum 300000", "custom 300000", "broadcast 3000000"}) {
     EXPECT_THAT(job.all_do(work), Each("right")) << work;
@@ -92,7 +95,7 @@ TEST(Processes, OneProcessNeedsNoSettings) {
 }
 
 TEST(Processes, ExchangeReplacesAddressesAndKey) {
-  HandStartedJob job({{"grid", "2x2"}, {"ranks-per-node", "2"}});
+  HandStartedJob job("2x2", {{"ranks-per-node", "2"}});
   for (Rank rank = 0; rank < 8; ++rank) {
     job.start(rank, {{"addresses", ""}, {"key-file", ""}}, job.folder.path());
   }
@@ -101,7 +104,7 @@ TEST(Processes, ExchangeReplacesAddressesAndKey) {
 }
 
 TEST(Processes, EachSideMayHaveItsOwnAddress) {
-  HandStartedJob job({{"grid", "1x2"}, {"emulate", "false"}});
+  HandStartedJob job("1x2", {{"emulate", "false"}});
   std::vector<NodeAddress> wiring = job.addresses;
   wiring[1].sides[Direction::west] = loopback_addresses(1).front().main;
   write_addresses(job.folder.path() / "wiring", wiring);
@@ -114,7 +117,7 @@ TEST(Processes, EachSideMayHaveItsOwnAddress) {
 
 TEST(Processes, DeathOfAnyRankEndsItsWholeNode) {
   for (const Rank victim : {6, 7}) {
-    HandStartedJob job({{"grid", "1x3"}, {"ranks-per-node", "3"}});
+    HandStartedJob job("1x3", {{"ranks-per-node", "3"}});
     job.start_the_rest();
     job.ranks.at(victim).signal(SIGKILL);
     for (const Rank rank : {6, 7, 8}) EXPECT_EQ(job.ranks.extract(rank).mapped().wait(), kKilled);
@@ -124,19 +127,19 @@ TEST(Processes, DeathOfAnyRankEndsItsWholeNode) {
 }
 
 TEST(Processes, MissingRankIsNamed) {
-  HandStartedJob job({{"ranks-per-node", "2"}, {"start-timeout", "200ms"}});
+  HandStartedJob job("1x1", {{"ranks-per-node", "2"}, {"start-timeout", "200ms"}});
   EXPECT_THAT(job.start(0).hear(), HasSubstr("waited in vain for rank 1"));
   EXPECT_THAT(job.start(1).hear(), HasSubstr("waited in vain for rank 0"));
 }
 
 TEST(Processes, DifferingSettingsAreNamedAtBothEnds) {
-  HandStartedJob job({{"grid", "1x2"}});
+  HandStartedJob job("1x2");
   job.start(1, {{"latency", "30us"}});
   EXPECT_THAT(job.start_the_rest(), Each(AllOf(HasSubstr("`latency`"), HasSubstr("30000ns"))));
 }
 
 TEST(Processes, StrikeKillsAtItsPoint) {
-  HandStartedJob job({{"grid", "1x3"}});
+  HandStartedJob job("1x3");
   job.start(2, {{"strike", "kill:started:2"}});
   job.start_the_rest();
   EXPECT_THAT(job.all_do("sum 10"), Each("right"));
@@ -144,7 +147,7 @@ TEST(Processes, StrikeKillsAtItsPoint) {
 }
 
 TEST(Processes, NothingOnDiskMatters) {
-  HandStartedJob job({{"grid", "1x3"}});
+  HandStartedJob job("1x3");
   const std::filesystem::path state = job.folder.path() / "state";
   create_directories(state / "node-0");
   job.folder.write("state/node-0/map.toml", "epoch = 99\ndead = \"1,2\"");
@@ -161,7 +164,7 @@ TEST(Processes, NothingOnDiskMatters) {
 }
 
 TEST(Processes, BroadcastOfOver2GiBArrivesWhole) {
-  HandStartedJob job({{"grid", "1x2"}, {"bandwidth", "100Gbit/s"}, {"suspicion-timeout", "60s"}});
+  HandStartedJob job("1x2", {{"bandwidth", "100Gbit/s"}, {"suspicion-timeout", "60s"}});
   job.start_the_rest();
   EXPECT_THAT(job.all_do("broadcast 2148532224"), Each("right"));
 }

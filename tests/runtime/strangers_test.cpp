@@ -32,7 +32,7 @@ std::string relay(const Descriptor& from, const Descriptor& to) {
 }
 
 TEST(Strangers, GarbageChangesNothing) {
-  HandStartedJob job({{"grid", "2x2"}, {"transport", "tcp"}});
+  HandStartedJob job("2x2", {{"transport", "tcp"}});
   job.start_the_rest();
   std::mt19937 random(1);
   for (int round = 0; round < 400; ++round) {
@@ -50,7 +50,7 @@ TEST(Strangers, GarbageChangesNothing) {
 }
 
 TEST(Strangers, SilentCrowdCannotKeepANeighbourOut) {
-  HandStartedJob job({{"grid", "1x2"}, {"transport", "tcp"}});
+  HandStartedJob job("1x2", {{"transport", "tcp"}});
   job.start(1);
   job.await(1, [](const AdminReply& reply) { return reply.status.has_value(); });
   std::vector<Descriptor> crowd(600);
@@ -60,7 +60,7 @@ TEST(Strangers, SilentCrowdCannotKeepANeighbourOut) {
 }
 
 TEST(Strangers, NodeWithAnotherKeyIsToldSo) {
-  HandStartedJob job({{"grid", "1x2"}});
+  HandStartedJob job("1x2");
   job.start(1);
   job.await(1, [](const AdminReply& reply) { return reply.status.has_value(); });
   const std::string other = job.folder.write("other", "not the key of this job");
@@ -70,7 +70,7 @@ TEST(Strangers, NodeWithAnotherKeyIsToldSo) {
 }
 
 TEST(Strangers, CannotGiveOrdersWithoutTheKeyOrByReplay) {
-  HandStartedJob job({{"grid", "2x2"}, {"suspicion-timeout", "3600s"}});
+  HandStartedJob job("2x2", {{"suspicion-timeout", "3600s"}});
   job.start_the_rest();
   const std::array cut = {AdminQuestion{node_id(0), SilentCut{node_id(0), node_id(1)}}};
   const std::chrono::seconds patience(30);
@@ -101,7 +101,7 @@ TEST(Strangers, CannotGiveOrdersWithoutTheKeyOrByReplay) {
 }
 
 TEST(Strangers, NodeListensOnlyOnItsOwnAddress) {
-  HandStartedJob job({});
+  HandStartedJob job("1x1");
   job.start_the_rest();
   EXPECT_TRUE(dial(job.addresses[0].main));
   EXPECT_FALSE(dial({"127.0.0.1", job.addresses[0].main.port}));

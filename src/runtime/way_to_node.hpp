@@ -1,0 +1,21 @@
+// The two kinds of rank. Both throw std::runtime_error if they cannot start.
+#pragma once
+
+#include "runtime/inbox.hpp"
+#include "runtime/job.hpp"
+
+namespace gridcast::runtime {
+
+// Takes a rank's commands to its node, whose notices come back through an Inbox.
+class WayToNode {
+ public:
+  virtual ~WayToNode() = default;
+  virtual void post(engine::Command command) = 0;
+};
+
+// A node's first rank, which hosts the node on a progress thread.
+std::unique_ptr<WayToNode> host_node(Job job, Inbox& inbox);
+// Any further rank, which waits for the first and attaches to it.
+std::unique_ptr<WayToNode> attach_to_node(Job job, Inbox& inbox);
+
+}  // namespace gridcast::runtime
