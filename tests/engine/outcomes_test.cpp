@@ -1,0 +1,107 @@
+#include <gmock/gmock.h>
+
+#include "simulated_job.hpp"
+
+namespace gridcast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using Values = std::vector<double>;
+
+const sim::Setup kGrid{.first_map = Map({3, 3}), .ranks_per_node = 2};
+
+TEST(Outcome, AMismatchNamesTheOddRanksAndLeavesTheCommunicatorUsable) {
+  simulate(kGrid, [](Communicator& world) {
+    const Values mine(world.rank() == 5 ? 90'000 : 80'000, 1.0);
+    Values total(mine.size(), 7.0);
+    const Outcome sum = world.rank() == 16
+                            ? world.barrier()
+                            : world.allreduce(std::span(mine), std::span(total), Op::sum);
+    EXPECT_EQ(sum.error(), Error::mismatch);
+    EXPECT_EQ(sum.sequence(), 0U);
+    EXPECT_THAT(sum.culprits(), ElementsAre(5, 16));
+    EXPECT_EQ(total, Values(mine.size(), world.rank() == 16 ? 7.0 : 0.0));
+    EXPECT_EQ(world.barrier().sequence(), 1U);
+  });
+}
+
+TEST(Outcome, AMissedDeadlineNamesTheLateRankEvenToItself) {
+  sim::Simulation simulation(kGrid, [](sim::Process& process) {
+    Communicator world = process.join();
+    world.set_deadline(50ms);
+    if (world.rank() == 7) process.sleep(1s);
+    const Outcome barrier = world.barrier();
+    EXPECT_EQ(barrier.message(),
+              "collective 0 (barrier) failed: the deadline passed before rank 7 at (1,0) called");
+    world.set_deadline(std::nullopt);
+    EXPECT_TRUE(world.barrier());
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+TEST(Outcome, ADeathFailsOneCallWithItsInputIntactAndTheNextRunsWithoutTheDead) {
+  sim::Simulation simulation(kGrid, [&](sim::Process& process) {
+    Communicator world = process.join();
+    if (world.rank() == 0) simulation.after(3ms, [&] { simulation.kill(node_id(4)); });
+    Values data(100'000, 1.0);
+    const Outcome first = world.allreduce(std::span(data), std::span(data), Op::sum);
+    EXPECT_EQ(first.error(), Error::membership_changed);
+    EXPECT_THAT(first.left(), ElementsAre(8, 9));
+    EXPECT_EQ(data, Values(data.size(), 1.0));
+    EXPECT_EQ(world.allreduce(std::span(data), std::span(data), Op::sum).members().size(), 16U);
+    EXPECT_EQ(data, Values(data.size(), 16.0));
+    EXPECT_EQ(world.broadcast(std::span(data), 9).error(), Error::root_gone);
+    EXPECT_EQ(world.successes(), 1U);
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+TEST(Outcome, ACallOnACommunicatorThatAMemberHasClosedFailsInsteadOfHanging) {
+  simulate(kGrid, [](Communicator& world) {
+    std::optional<Communicator> twin = world.duplicate("twin").communicator;
+    if (world.rank() == 3) twin.reset();
+    if (twin) {
+      EXPECT_THAT(twin->barrier().culprits(), ElementsAre(3));
+    }
+    EXPECT_TRUE(world.barrier());
+  });
+}
+
+TEST(Outcome, ACallThatIsWrongByItselfThrowsAndTakesNoNumber) {
+  simulate(kGrid, [](Communicator& world) {
+    Values two(2);
+    Values three(3);
+    EXPECT_THROW(world.broadcast(std::span(two), 18), std::invalid_argument);
+    EXPECT_THROW(world.allreduce(std::span(two), std::span(three), Op::sum), std::invalid_argument);
+    EXPECT_THROW(world.allgather(std::span(two), std::span(three)), std::invalid_argument);
+    EXPECT_THROW(world.halo(std::span(three), std::span(three)), std::invalid_argument);
+    EXPECT_EQ(world.barrier().sequence(), 0U);
+  });
+}
+
+TEST(Outcome, AUsersOwnOperationCombinesWholeElements) {
+  struct Deepest {
+    double depth;
+    std::int64_t where[2];
+  };
+  simulate(kGrid, [](Communicator& world) {
+    std::vector<Deepest> cells(9000, {-std::abs(world.rank() - 11.0), {world.rank(), 0}});
+    const auto deeper =
+        custom<Deepest>([](Deepest a, Deepest b) { return a.depth < b.depth ? b : a; });
+    ASSERT_TRUE(world.allreduce(std::span(cells), std::span(cells), deeper));
+    EXPECT_TRUE(std::ranges::all_of(cells, [](Deepest cell) { return cell.where[0] == 11; }));
+  });
+}
+
+TEST(StartUp, NamesTheNodeThatNeverCame) {
+  sim::Simulation simulation(kGrid, [](sim::Process& process) {
+    EXPECT_THAT([&] { process.join(); },
+                testing::ThrowsMessage<JoinError>(testing::HasSubstr("lacks node 5 at (1,2):")));
+  });
+  simulation.power_off(node_id(5));
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace gridcast

@@ -1,0 +1,1 @@
+gridcast_tests(fabric USES gridcast_fabric)

@@ -1,0 +1,161 @@
+// Bare routers on a virtual clock, against the closed forms of the machine that they emulate.
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "fabric/router.hpp"
+
+namespace gridcast::fabric {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr LinkSpeed kSpeed{1e9, 20us};  // A byte a nanosecond.
+constexpr std::size_t kPayload = 9'936;
+constexpr Duration kPacket = 10us;  // With its header, and without its route.
+constexpr Time kStart{1s};
+
+class Fabric {
+ public:
+  struct Flow {
+    int from = 0;
+    Route route;
+    int packets = 100;
+    Kind kind = Kind::data;
+  };
+
+  explicit Fabric(Shape shape) : shape_(shape) {
+    for (std::size_t i = 0; i < shape.size(); ++i) {
+      routers.emplace_back(shape, node_id(i), kSpeed, true,
+                           cables_.emplace_back(*this, node_id(i)));
+      routers.back().open(Epoch{1});
+    }
+  }
+
+  // Returns when each packet arrived.
+  std::vector<Duration> run(std::vector<Flow> flows) {
+    std::vector<Duration> arrivals;
+    for (Time now = kStart; now != kNever;) {
+      Time next = kNever;
+      moved_ = false;
+      for (Router& router : routers) router.set_time(now);
+      for (int node = 0; node < std::ssize(routers); ++node) {
+        if (node == sleeper && now < sleeps_until) {
+          next = std::min(next, sleeps_until);
+          continue;
+        }
+        Router& router = routers[node];
+        for (auto& [from, packet] : std::exchange(inboxes_[node], {})) router.receive(from, packet);
+        while (router.next_arrival()) arrivals.push_back(now - kStart);
+        for (Flow& flow : flows) {
+          if (flow.from == node) feed(router, flow);
+        }
+        next = std::min(next, router.advance());
+      }
+      if (!moved_) now = next;
+    }
+    return arrivals;
+  }
+
+  const Statistics::Link& east_of(int node) { return routers[node].counters(Direction::east); }
+
+  std::deque<Router> routers;
+  int sleeper = -1;
+  Time sleeps_until;
+
+ private:
+  struct Cable final : Wire {
+    Cable(Fabric& fabric, NodeId node) : fabric(fabric), node(node) {}
+    void transmit(Direction direction, Packet packet, Time /*needed_by*/) override {
+      const int to = static_cast<int>(fabric.shape_.neighbour(node, direction).value());
+      fabric.inboxes_[to].emplace_back(opposite(direction), std::move(packet));
+      fabric.moved_ = true;
+    }
+    Fabric& fabric;
+    NodeId node;
+  };
+
+  static void feed(Router& router, Flow& flow) {
+    for (; flow.packets > 0 && router.port_takes(0, flow.route.front()); --flow.packets) {
+      router.send_data({.kind = flow.kind, .route = flow.route, .payload = {.size = kPayload}});
+    }
+  }
+
+  Shape shape_;
+  std::list<Cable> cables_;
+  std::map<int, std::vector<std::pair<Direction, Packet>>> inboxes_;
+  bool moved_ = false;
+};
+
+// A route's own bytes add a nanosecond to a packet.
+void expect_takes(const std::vector<Duration>& arrivals, Duration closed_form) {
+  EXPECT_GE(arrivals.back(), closed_form);
+  EXPECT_LE(arrivals.back(), closed_form + 500ns);
+}
+
+Route east(std::size_t hops) { return Route(Direction::east, hops); }
+
+TEST(Emulator, OneFlowTakesItsSizeOverTheBandwidthPlusTheLatency) {
+  Fabric fabric({1, 2});
+  expect_takes(fabric.run({{0, east(1)}}), 100 * kPacket + 20us);
+  EXPECT_EQ(fabric.east_of(0).conflicts, 0U);
+}
+
+TEST(Emulator, ALongRouteAddsLatenciesAndNoTransmissions) {
+  Fabric fabric({1, 12, false});
+  expect_takes(fabric.run({{0, east(11)}}), 100 * kPacket + 11 * 20us);
+}
+
+TEST(Emulator, TwoFlowsOnALinkHalveEachOtherAndAreCounted) {
+  Fabric fabric({1, 4, false});
+  expect_takes(fabric.run({{0, east(3)}, {1, east(1)}}), 200 * kPacket + 2 * 20us);
+  EXPECT_EQ(fabric.east_of(1).max_flows, 2U);
+  EXPECT_GT(fabric.east_of(1).conflicts, 100U);
+  EXPECT_EQ(fabric.east_of(2).conflicts, 0U);
+}
+
+TEST(Emulator, TwoFlowsIntoAPortShareItWithoutAConflict) {
+  Fabric fabric({1, 3, false});
+  expect_takes(fabric.run({{0, east(1)}, {2, Route(Direction::west)}}), 200 * kPacket + 20us);
+  EXPECT_EQ(fabric.east_of(0).conflicts, 0U);
+}
+
+TEST(Emulator, TwoFlowsOutOfAPortShareIt) {
+  Fabric fabric({1, 3, false});
+  expect_takes(fabric.run({{1, east(1)}, {1, Route(Direction::west)}}), 200 * kPacket + 20us);
+}
+
+TEST(Emulator, TrafficThroughARouterLeavesItsPortFree) {
+  Fabric fabric({2, 3, false});
+  expect_takes(fabric.run({{0, east(2)}, {1, Route(Direction::south)}}), 100 * kPacket + 2 * 20us);
+}
+
+TEST(Emulator, ARelayedFlowSpendsThePortsOnItsWayAndMeetsNobody) {
+  Fabric fabric({1, 3, false});
+  expect_takes(fabric.run({{0, east(2), 100, Kind::relayed}, {1, east(1)}}), 200 * kPacket + 20us);
+  EXPECT_EQ(fabric.east_of(1).conflicts, 0U);
+  EXPECT_EQ(fabric.routers[1].relayed_bytes(), 100 * kPayload);
+}
+
+TEST(Emulator, ALateReceiverMakesUpTwoPacketsAndNoMore) {
+  Fabric fabric({1, 2});
+  fabric.sleeper = 1;
+  fabric.sleeps_until = kStart + 5ms;
+  expect_takes(fabric.run({{0, east(1)}}), 5ms + (99 - 2) * kPacket);
+}
+
+TEST(Emulator, ALateRouterMakesUpTwoPacketsAndNoMore) {
+  Fabric fabric({1, 3, false});
+  fabric.sleeper = 1;
+  fabric.sleeps_until = kStart + 5ms;
+  expect_takes(fabric.run({{0, east(2)}}), 5ms + (100 - 2) * kPacket + 20us);
+}
+
+TEST(Emulator, ASlowLinkSetsThePaceOfTheWholeRoute) {
+  Fabric fabric({1, 4, false});
+  fabric.routers[1].set_link_share(Direction::east, 0.1);
+  EXPECT_GE(fabric.run({{0, east(3)}}).back(), 1000 * kPacket + 3 * 20us);
+}
+
+}  // namespace
+}  // namespace gridcast::fabric
