@@ -3,7 +3,7 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 CMAKE_FLAGS ?=
 
-.PHONY: build test clean packages
+.PHONY: build test sanitize lint clean packages
 
 build: packages
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS)
@@ -12,8 +12,15 @@ build: packages
 test: build
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
 
+sanitize:
+	$(MAKE) test BUILD=$(BUILD)-sanitize CMAKE_FLAGS=-DGRIDCAST_SANITIZE=address,undefined
+
+lint: build
+	@tools/install-packages lint
+	tools/lint $(BUILD)
+
 packages:
 	@tools/install-packages build
 
 clean:
-	rm -rf $(BUILD)
+	rm -rf $(BUILD) $(BUILD)-sanitize
