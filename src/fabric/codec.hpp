@@ -42,7 +42,7 @@ class Encoder {
   void put(const std::string& value) { put_raw(std::as_bytes(std::span(value))); }
   template <Message T>
   void put(const T& message) {
-    std::apply([this](const auto&... field) { (put(field), ...); },
+    std::apply([&](const auto&... field) { (put(field), ...); },
                const_cast<T&>(message).fields());
   }
   template <class A, class B>
@@ -104,7 +104,7 @@ class Decoder {
   }
   template <Message T>
   void get(T& message) {
-    std::apply([this](auto&... field) { (get(field), ...); }, message.fields());
+    std::apply([&](auto&... field) { (get(field), ...); }, message.fields());
   }
   template <class A, class B>
   void get(std::pair<A, B>& pair) {
