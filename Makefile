@@ -3,7 +3,7 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 CMAKE_FLAGS ?=
 
-.PHONY: build test sanitize lint clean packages
+.PHONY: build test run sanitize lint clean packages
 
 build: packages
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS)
@@ -18,6 +18,11 @@ sanitize:
 lint: build
 	@tools/install-packages lint
 	tools/lint $(BUILD)
+
+# The main job on 1,024 processes, at a scale that suits this machine.
+run: build
+	$(BUILD)/gridcast bench workloads/stratus-forge.toml --scale auto --json $(BUILD)/result.json
+	$(BUILD)/gridcast report $(BUILD)/result.json -o $(BUILD)/report.html
 
 packages:
 	@tools/install-packages build

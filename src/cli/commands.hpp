@@ -17,5 +17,7 @@ Action define_run(CLI::App& command);
 Action define_status(CLI::App& command);
 Action define_story(CLI::App& command);
 Action define_trace(CLI::App& command);
+Action define_bench(CLI::App& command);
+Action define_bench_rank(CLI::App& command);
 
 }  // namespace gridcast::cli

@@ -21,6 +21,8 @@ constexpr Command kCommands[] = {
     {"status", "Ask a running job what it is doing, and who is holding it up", define_status},
     {"story", "Tell what failed, where and when, from a job's flight recordings", define_story},
     {"trace", "Turn a job's flight recordings into a trace for Perfetto", define_trace},
+    {"bench", "Run a workload, or sweep one collective over sizes", define_bench},
+    {"bench-rank", "", define_bench_rank},
 };
 
 int dispatch(int count, char** arguments) {

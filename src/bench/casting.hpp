@@ -1,0 +1,37 @@
+// What the seed decides about one call. It depends on nothing but the cue and the members, so a
+// rank that rejoins, and whoever works out the bound, arrive at the same.
+#pragma once
+
+#include <span>
+
+#include "bench/group.hpp"
+#include "bench/script.hpp"
+
+namespace gridcast::bench {
+
+// The finaliser of SplitMix64 (Steele, Lea and Flood, 2014).
+constexpr std::uint64_t mix(std::uint64_t key, std::uint64_t more) {
+  std::uint64_t bits = key + (more + 1) * 0x9e3779b97f4a7c15U;
+  bits = (bits ^ (bits >> 30U)) * 0xbf58476d1ce4e5b9U;
+  bits = (bits ^ (bits >> 27U)) * 0x94d049bb133111ebU;
+  return bits ^ (bits >> 31U);
+}
+
+struct Casting {
+  const Script& script;
+  Cue cue;
+  Group group;
+  std::span<const Rank> members;  // Ascending.
+
+  const Step& step() const { return script.steps[cue.step]; }
+  // New for every collective.
+  std::uint64_t key() const;
+  Rank root() const;
+  // The elements of each rank's block. The members share the whole vector, and others get none.
+  std::vector<std::size_t> counts() const;
+  Duration compute_time(Rank rank) const;
+  // The member that a halo's side goes to and comes from.
+  std::optional<Rank> partner(Rank rank, Direction side) const;
+};
+
+}  // namespace gridcast::bench

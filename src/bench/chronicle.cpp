@@ -1,0 +1,117 @@
+#include "bench/chronicle.hpp"
+
+#include <algorithm>
+
+namespace gridcast::bench {
+
+using launch::FaultKind;
+
+void Chronicle::struck(Strike strike) {
+  const auto place = std::ranges::upper_bound(strikes_, strike.at, {}, &Strike::at);
+  strikes_.insert(place, std::move(strike));
+}
+
+// When the strike could first give rise to a map. A long pause gives two: out, and back in.
+std::vector<Time> Chronicle::moments_of_effect(const Strike& strike) const {
+  const Duration silence = timeouts_.suspicion - 2 * timeouts_.heartbeat;
+  if (strike.fault.kind == FaultKind::cut) return {strike.at + silence};
+  if (strike.fault.kind != FaultKind::pause) return {strike.at};
+  if (strike.fault.duration < silence) return {};
+  return {strike.at + silence, strike.at + strike.fault.duration};
+}
+
+// The first strike to take effect since the previous map, or else the last before that. A healed
+// link waits before it returns, so any other strike explains a map better.
+const Strike* Chronicle::cause_of(Time previous_map, Time map) const {
+  const Strike* fresh = nullptr;
+  const Strike* latest = nullptr;
+  const Strike* latest_lasting = nullptr;
+  for (const Strike& strike : strikes_) {
+    if (strike.at > map) break;
+    const std::vector<Time> moments = moments_of_effect(strike);
+    latest = &strike;
+    if (!moments.empty()) latest_lasting = &strike;
+    const bool is_fresh = std::ranges::any_of(
+        moments, [&](Time moment) { return moment > previous_map && moment <= map; });
+    if (is_fresh && (fresh == nullptr || fresh->fault.kind == FaultKind::heal)) fresh = &strike;
+  }
+  if (fresh != nullptr) return fresh;
+  return latest_lasting != nullptr ? latest_lasting : latest;
+}
+
+std::uint32_t Chronicle::timestep_charged_for(Time moment) const {
+  if (parts_.empty()) return 0;
+  const auto next = std::ranges::lower_bound(parts_, moment, {},
+                                             [](const TimedPart& part) { return part.when.to; });
+  return (next == parts_.end() ? parts_.back() : *next).timestep;
+}
+
+// Each kill explains one departure.
+std::set<NodeId> Chronicle::evicted() const {
+  std::multimap<NodeId, Time> kills;
+  std::set<NodeId> down;
+  for (const Strike& strike : strikes_) {
+    const FaultKind kind = strike.fault.kind;
+    if (kind != FaultKind::kill && kind != FaultKind::restart) continue;
+    for (const NodeId node : strike.fault.nodes) {
+      if (down.insert(node).second) kills.emplace(node, strike.at);
+      if (kind == FaultKind::restart) down.erase(node);
+    }
+  }
+  std::set<NodeId> unexplained;
+  for (const auto& [node, by] : departures_) {
+    const auto kill = kills.lower_bound(node);
+    if (kill != kills.end() && kill->first == node && kill->second <= by) {
+      kills.erase(kill);
+    } else {
+      unexplained.insert(node);
+    }
+  }
+  return unexplained;
+}
+
+void Chronicle::charge(std::vector<Interval> stalls, Result& result) const {
+  std::ranges::sort(stalls, {}, &Interval::from);
+  Time charged_until{};
+  for (const Interval& stall : stalls) {
+    const Time from = std::max(stall.from, charged_until);
+    charged_until = std::max(charged_until, stall.to);
+    auto part = std::ranges::upper_bound(parts_, from, {},
+                                         [](const TimedPart& one) { return one.when.from; });
+    if (part == parts_.begin() && part != parts_.end()) ++part;
+    for (; part != parts_.end() && std::prev(part)->when.to < stall.to; ++part) {
+      const Duration lost =
+          std::min(stall.to, part->when.from) - std::max(from, std::prev(part)->when.to);
+      const auto timestep =
+          std::ranges::lower_bound(result.timesteps, part->timestep, {}, &TimestepResult::timestep);
+      if (lost <= Duration() || timestep == result.timesteps.end()) continue;
+      timestep->seconds += seconds(lost);
+      timestep->recovery_seconds += seconds(lost);
+    }
+  }
+}
+
+void Chronicle::conclude(Result& result) const {
+  std::vector<Interval> stalls;
+  for (const Strike& strike : strikes_) {
+    if (strike.fault.kind != FaultKind::pause) continue;
+    stalls.push_back({strike.at, strike.at + std::min(strike.fault.duration, timeouts_.suspicion)});
+  }
+  Time previous{};
+  for (const auto& [epoch, when] : installs_) {
+    const Strike* cause = cause_of(std::exchange(previous, when.from), when.from);
+    const Time from = cause != nullptr ? cause->at : when.from;
+    const std::string_view kind =
+        cause != nullptr ? name_in(launch::kFaultKindNames, cause->fault.kind) : "unknown";
+    result.recoveries.push_back(
+        {epoch, timestep_charged_for(when.to), std::string(kind), from, seconds(when.to - from)});
+    // The job goes on while a healed link waits to return, or an evicted node sleeps.
+    const bool held_up = kind != "heal" && kind != "pause";
+    stalls.push_back({held_up ? from : when.from, when.to});
+  }
+  charge(std::move(stalls), result);
+  result.strikes = strikes_;
+  result.evicted = evicted();
+}
+
+}  // namespace gridcast::bench

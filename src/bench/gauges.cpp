@@ -1,0 +1,24 @@
+#include "bench/gauges.hpp"
+
+namespace gridcast::bench {
+
+void Gauges::read(const Statistics& now, NodeId node, PartTally& tally, Loads& loads) {
+  for (const Direction direction : kDirections) {
+    const Statistics::Link& link = now.links.at(index(direction));
+    const Statistics::Link& before = last_.links.at(index(direction));
+    if (link.data_bytes == before.data_bytes && link.conflicts == before.conflicts) continue;
+    loads.links[{node, direction}] = {{link.data_bytes - before.data_bytes,
+                                       link.conflicts - before.conflicts, link.max_flows,
+                                       link.busy - before.busy}};
+    tally.counters.link_conflicts += link.conflicts - before.conflicts;
+  }
+  tally.counters.relayed_bytes = now.relayed_bytes - last_.relayed_bytes;
+  for (const auto& [epoch, installed] : now.maps) {
+    if (epoch > seen_) tally.timings[0].installs[epoch] = {installed, installed};
+  }
+  tally.epoch = seen_ = now.maps.back().epoch;
+  for (const auto& [from, to] : now.cut_links) tally.cuts.emplace_back(node_id(from), node_id(to));
+  last_ = now;
+}
+
+}  // namespace gridcast::bench

@@ -1,0 +1,28 @@
+// The bytes that ranks put into one collective, and what must come out.
+//
+// Element i of rank r's input is common(i) + own(r, i mod lanes), both drawn from the key. So a
+// reduction over p ranks has a closed form, and every rank can check every element of its result in
+// one pass, whatever p is, and whoever dies meanwhile.
+#pragma once
+
+#include <span>
+
+#include "gridcast/types.hpp"
+
+namespace gridcast::bench {
+
+struct Inputs {
+  std::uint64_t key = 0;
+  Type type = Type::i64;
+  Op op = Op::sum;
+  int size = 1;  // Of the communicator.
+
+  // `offset` is where the bytes begin in a rank's input.
+  void fill(std::span<std::byte> bytes, Rank rank, std::size_t offset = 0) const;
+  // Whether they are the inputs of `ranks`, each combined once. Only a float sum or product of
+  // several may differ, by its rounding bound.
+  bool held_by(std::span<const std::byte> bytes, std::span<const Rank> ranks,
+               std::size_t offset = 0) const;
+};
+
+}  // namespace gridcast::bench

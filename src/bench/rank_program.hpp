@@ -1,0 +1,46 @@
+// What every rank of a benchmark runs. It uses the public API alone, and is the same blocking code
+// in a real process and in a simulation.
+#pragma once
+
+#include "bench/store.hpp"
+#include "bench/tally.hpp"
+#include "gridcast/gridcast.hpp"
+
+namespace gridcast::bench {
+
+// What a rank has for an operating system.
+class Surroundings {
+ public:
+  virtual ~Surroundings() = default;
+
+  // The world, as the rank knows it before it has joined.
+  virtual Grid grid() const = 0;
+  virtual Rank rank() const = 0;
+  virtual Communicator join() = 0;
+  // Every collective of a step goes through here, so that a test can spoil one.
+  virtual Outcome run(Communicator& communicator, const Call& call) {
+    return communicator.run(call);
+  }
+
+  virtual Time now() const = 0;
+  virtual void sleep(Duration duration) = 0;
+  virtual Store& store(std::uint32_t step) = 0;
+  virtual Duration cpu_time() const = 0;
+  // Without what it shares with its node's first rank.
+  virtual std::size_t peak_resident_bytes() const = 0;
+  virtual void send(Report report) = 0;
+};
+
+struct ProcessMemory {
+  std::size_t peak = 0;
+  std::size_t shared = 0;  // Files and shared memory, as of now.
+};
+ProcessMemory process_memory();
+
+inline Grid grid_of(const Shape& shape, std::size_t ranks_per_node) {
+  return {shape.rows, shape.columns, shape.wrap, static_cast<int>(ranks_per_node)};
+}
+
+void run_rank(const Script& script, Surroundings& surroundings);
+
+}  // namespace gridcast::bench

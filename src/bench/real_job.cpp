@@ -1,0 +1,144 @@
+#include "bench/real_job.hpp"
+
+#include <fmt/core.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "launch/capacity.hpp"
+#include "launch/launcher.hpp"
+#include "runtime/quantities.hpp"
+#include "runtime/settings.hpp"
+
+namespace gridcast::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+// All that is published is kept, so what can wait is gathered up first.
+constexpr Duration kPublishPeriod = 100ms;
+constexpr Duration kLoadsPeriod = 20s;
+
+launch::Job complete(launch::Job job, const Production& production) {
+  const Workload& workload = production.workload;
+  job.map = workload.map;
+  job.ranks_per_node = workload.ranks_per_node;
+  job.settings["bandwidth"] = runtime::rate_text(workload.speed.bytes_per_second);
+  job.settings["latency"] = runtime::time_text(workload.speed.latency);
+  job.program.insert(job.program.end(), {std::filesystem::read_symlink("/proc/self/exe"),
+                                         kRankCommand, to_line(production.script)});
+  return job;
+}
+
+class RealJob final : public launch::Observer, public Controls {
+ public:
+  RealJob(const Production& production, launch::Job job)
+      : production_(production),
+        launcher_(complete(std::move(job), production), *this),
+        conductor_(production, *this, launcher_.machine()) {}
+
+  Share share() const {
+    return {launcher_.nodes().size() * production_.workload.ranks_per_node, launcher_.reports()};
+  }
+
+  Result run() {
+    if (launcher_.machines() > 1) publish_regularly();
+    const launch::Ending ending = launcher_.run();
+    if (ending.signal != 0) throw Interrupted{ending.signal};
+    if (!ending.never_came.empty()) throw std::runtime_error(ending.trouble());
+    if (!ending.lost.empty()) conductor_.hear({.notices = {ending.trouble()}});
+    return conductor_.conclude({.processes = production_.workload.processes(),
+                                .machines = launcher_.machines(),
+                                .cores = launch::available_cores()});
+  }
+
+  Time now() const override { return std::chrono::steady_clock::now(); }
+  void after(Duration delay, std::function<void()> action) override {
+    launcher_.after(delay, std::move(action));
+  }
+  void strike(const launch::Fault& fault) override { launcher_.strike(fault); }
+  void strike_at_random(const launch::FaultMix& mix, std::size_t count) override {
+    launcher_.strike_at_random(mix, count);
+  }
+  std::vector<NodeId> running_nodes() const override { return {running_.begin(), running_.end()}; }
+  void stop() override { launcher_.stop(); }
+
+  void started(const launch::Process& process) override { running_.insert(process.node); }
+  void striking(const launch::Fault& fault) override { conductor_.striking(fault); }
+  void idle() override { publish(true); }
+
+  void wrote(const launch::Process& process, launch::Stream stream,
+             std::string_view line) override {
+    std::optional<Report> report;
+    if (stream == launch::Stream::out) report = report_from_line(line);
+    if (report) return take(std::move(*report));
+    fmt::print(stderr, "[{}] {}\n", process.rank, line);
+  }
+
+  void ended(const launch::Process& process, const launch::Exit& exit) override {
+    running_.erase(running_.find(process.node));
+    if (exit.expected || (exit.code == 0 && exit.signal == 0)) return;
+    if (exit.signal == SIGKILL) return take({.killed = {process.node}});
+    const std::string how = exit.signal == 0 ? fmt::format("exited with code {}", exit.code)
+                                             : fmt::format("crashed: {}", strsignal(exit.signal));
+    take({.problems = {fmt::format("rank {} {}", process.rank, how)}});
+  }
+
+  void heard(std::size_t machine, std::string_view line) override {
+    if (machine == launcher_.machine()) return;
+    std::optional<Report> report = report_from_line(line);
+    if (!report) return conductor_.hear({.problems = {"another machine sent a garbled report"}});
+    for (auto& [timestep, when] : report->began) when = now();
+    conductor_.hear(std::move(*report));
+  }
+
+ private:
+  void take(Report report) {
+    for (auto& [number, tally] : report.parts) {
+      auto timing = tally.timings.extract(0);
+      if (timing) tally.timings[launcher_.machine()] = std::move(timing.mapped());
+    }
+    if (launcher_.machines() > 1) {
+      if (!unpublished_) unpublished_.emplace();
+      unpublished_->add(report);
+    }
+    conductor_.hear(std::move(report));
+  }
+
+  void publish_regularly() {
+    publish(now() - loads_published_ > kLoadsPeriod);
+    after(kPublishPeriod, [this] { publish_regularly(); });
+  }
+
+  void publish(bool with_loads) {
+    if (launcher_.machines() == 1 || (!unpublished_ && !with_loads)) return;
+    const bool has_news = unpublished_.has_value();
+    Report report = std::exchange(unpublished_, std::nullopt).value_or(Report());
+    held_loads_.add(std::exchange(report.loads, {}));
+    if (with_loads) {
+      report.loads = std::exchange(held_loads_, {});
+      loads_published_ = now();
+    }
+    if (has_news || !report.loads.memory.empty()) launcher_.publish(to_line(report));
+  }
+
+  const Production& production_;
+  launch::Launcher launcher_;
+  Conductor conductor_;
+  std::multiset<NodeId> running_;
+  std::optional<Report> unpublished_;
+  Loads held_loads_;
+  Time loads_published_ = now();
+};
+
+}  // namespace
+
+std::optional<Result> run_on_processes(const Production& production, launch::Job job,
+                                       const std::function<void(const Share&)>& ready) {
+  RealJob real(production, std::move(job));
+  ready(real.share());
+  Result result = real.run();
+  return real.share().reports ? std::optional(std::move(result)) : std::nullopt;
+}
+
+}  // namespace gridcast::bench

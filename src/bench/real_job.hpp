@@ -1,0 +1,31 @@
+// A benchmark on real processes, on one machine or many.
+#pragma once
+
+#include "bench/conductor.hpp"
+#include "launch/job.hpp"
+
+namespace gridcast::bench {
+
+// The subcommand that a benchmark's processes are started with.
+inline constexpr const char* kRankCommand = "bench-rank";
+
+// This machine's.
+struct Share {
+  std::size_t processes = 0;
+  bool reports = true;
+};
+
+struct Interrupted {
+  int signal = 0;
+};
+
+// `job` gives the machines, the settings, and any program to wrap each rank's command in.
+// `ready` is called before any process starts, and may refuse by throwing. Gives nothing if another
+// machine reports for this one. Throws Interrupted.
+std::optional<Result> run_on_processes(const Production& production, launch::Job job,
+                                       const std::function<void(const Share&)>& ready);
+
+// What each of those processes does with its argument.
+void run_rank_process(std::string_view script_line);
+
+}  // namespace gridcast::bench

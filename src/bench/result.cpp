@@ -1,0 +1,67 @@
+#include "bench/result.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace gridcast::bench {
+namespace {
+
+constexpr double kBusy = 0.6;
+constexpr double kSlow = 1.1;
+
+std::map<int, MemoryPeak> memory_by_node(const Loads& loads, int ranks_per_node) {
+  std::map<int, MemoryPeak> nodes;
+  for (const auto& [rank, peak] : loads.memory) {
+    nodes[rank / ranks_per_node].resident += peak.resident;
+    nodes[rank / ranks_per_node].buffers += peak.buffers;
+  }
+  return nodes;
+}
+
+}  // namespace
+
+double TimestepResult::bound_seconds() const {
+  double sum = 0;
+  for (const StepResult& step : steps) sum += step.bound_seconds;
+  return sum;
+}
+
+bool Result::promises_held() const {
+  return counters.wrong_results == 0 && counters.order_violations == 0 &&
+         counters.partial_outputs == 0 && split_outcomes == 0 && forbidden_conflicts == 0 &&
+         problems.empty();
+}
+
+Figures::Figures(const Workload& workload, const Result& result) {
+  double timed = 0;
+  for (const TimestepResult& timestep : result.timesteps) {
+    timed += timestep.seconds;
+    if (const double bound = timestep.bound_seconds(); bound > 0) {
+      sorted_ratios.push_back(timestep.seconds / bound);
+    }
+    if (workload.window && timestep.seconds > seconds(*workload.window)) ++missed_windows;
+  }
+  std::ranges::sort(sorted_ratios);
+  for (const auto& [link, load] : result.loads.links) {
+    max_flows_per_link = std::max(max_flows_per_link, load.max_flows);
+  }
+  for (const auto& [node, peak] : memory_by_node(result.loads, workload.ranks_per_node)) {
+    if (peak.resident > largest_node.resident) largest_node = peak;
+    if (peak.resident > peak.buffers) {
+      most_beyond_buffers = std::max(most_beyond_buffers, peak.resident - peak.buffers);
+    }
+  }
+  const Venue& venue = result.venue;
+  if (venue.simulated || timed == 0) return;
+  const std::size_t cores = std::min(venue.cores * venue.machines, venue.processes);
+  busy_share = seconds(result.counters.cpu) / timed / static_cast<double>(cores);
+  cpu_bound = busy_share > kBusy && ratio_at(0.5).value_or(0) > kSlow;
+}
+
+std::optional<double> Figures::ratio_at(double quantile) const {
+  if (sorted_ratios.empty()) return std::nullopt;
+  const double place = std::ceil(quantile * static_cast<double>(sorted_ratios.size()) - 1e-9);
+  return sorted_ratios.at(static_cast<std::size_t>(place) - 1);
+}
+
+}  // namespace gridcast::bench

@@ -1,0 +1,106 @@
+// What a run of a workload came to. The names are those of workloads/FORMAT.md.
+#pragma once
+
+#include <iosfwd>
+#include <set>
+
+#include "bench/tally.hpp"
+#include "observe/wording.hpp"
+
+namespace gridcast::bench {
+
+using observe::seconds;
+
+struct StepResult {
+  std::string algorithm;
+  double seconds = 0;
+  double bound_seconds = 0;
+  std::uint64_t failures = 0;
+  std::uint64_t digest = 0;
+  Rank root = 0;  // The last one.
+  // Of the parts that the step ran in, so they are its own only if steps are kept apart.
+  std::uint64_t wrong_results = 0;
+  std::uint64_t link_conflicts = 0;
+};
+
+struct TimestepResult {
+  std::uint32_t timestep = 0;
+  Time began{};
+  double seconds = 0;
+  double recovery_seconds = 0;  // The share of `seconds` that passed outside its timed parts.
+  std::size_t live_nodes = 0;
+  Epoch epoch{};
+  std::vector<StepResult> steps;
+
+  double bound_seconds() const;
+};
+
+struct Strike {
+  launch::Fault fault;
+  std::uint32_t timestep = 0;
+  Duration after{};
+  Time at{};
+};
+
+struct Recovery {
+  Epoch epoch{};
+  std::uint32_t timestep = 0;
+  std::string cause;
+  Time from{};
+  double seconds = 0;
+};
+
+struct MapInUse {
+  Epoch epoch{};
+  std::uint32_t timestep = 0;
+  Map map;
+};
+
+// How the job was run.
+struct Venue {
+  bool simulated = false;
+  bool emulated = true;
+  std::string transport;
+  std::size_t processes = 0;
+  std::size_t machines = 1;
+  std::size_t cores = 1;  // Of each machine.
+  std::map<Collective, std::string> algorithms;
+  std::set<std::uint32_t> steps_without_bits;  // Their payloads were replaced by provenance.
+};
+
+struct Result {
+  Venue venue;
+  std::vector<TimestepResult> timesteps;
+  Counters counters;
+  std::uint64_t split_outcomes = 0;
+  std::uint64_t forbidden_conflicts = 0;  // Those that `naive` cannot be blamed for.
+  std::set<NodeId> evicted;
+  std::vector<Strike> strikes;
+  std::vector<Recovery> recoveries;
+  std::vector<MapInUse> maps;
+  Loads loads;
+  std::vector<std::string> problems;  // A hang, a crash, ...
+  std::vector<std::string> notices;
+
+  bool promises_held() const;
+};
+
+// What both the summary and the JSON say.
+struct Figures {
+  // Of timesteps' seconds to their bounds. Empty if no timestep has a bound.
+  std::vector<double> sorted_ratios;
+  std::size_t missed_windows = 0;
+  std::uint32_t max_flows_per_link = 0;
+  MemoryPeak largest_node;
+  std::size_t most_beyond_buffers = 0;  // That any node held.
+  double busy_share = 0;                // Of the cores, during the timed parts.
+  bool cpu_bound = false;
+
+  Figures(const Workload& workload, const Result& result);
+  // By nearest rank.
+  std::optional<double> ratio_at(double quantile) const;
+};
+
+void write_json(std::ostream& out, const Workload& workload, const Result& result);
+
+}  // namespace gridcast::bench

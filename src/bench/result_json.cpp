@@ -1,0 +1,194 @@
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <ostream>
+
+#include "bench/result.hpp"
+
+namespace gridcast::bench {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+template <class Items, class Describe>
+Json list(const Items& items, Describe describe) {
+  Json all = Json::array();
+  for (const auto& item : items) all.push_back(describe(item));
+  return all;
+}
+
+Json or_null(std::optional<double> number) { return number ? Json(*number) : Json(); }
+
+Json links_json(const std::vector<Link>& links) {
+  return list(links, [](const Link& link) { return Json::array({link.first, link.second}); });
+}
+
+std::vector<NodeId> dead_nodes(const Map& map) {
+  std::vector<NodeId> dead;
+  for (std::size_t node = 0; node < map.shape().size(); ++node) {
+    if (!map.live(node_id(node))) dead.push_back(node_id(node));
+  }
+  return dead;
+}
+
+Json step_json(const Step& step) {
+  Json root = step.root;
+  if (step.root_rule != RootRule::named)
+    root = step.root_rule == RootRule::zipf ? "zipf" : "rotate";
+  return {{"op", name_in(kOpNames, step.op)},
+          {"bytes", step.bytes()},
+          {"type", type_name(step.type)},
+          {"reduce", name_in(kReduceNames, step.reduce)},
+          {"root", root},
+          {"skew", static_cast<double>(step.skew) * Step::kSkewUnit},
+          {"over", name_in(kOverNames, step.over)},
+          {"repeat", step.repeat},
+          {"in_place", step.in_place}};
+}
+
+Json workload_json(const Workload& workload, const Venue& venue) {
+  const Shape& shape = workload.map.shape();
+  Json algorithms = Json::object();
+  for (const auto& [collective, name] : venue.algorithms) {
+    algorithms[std::string(name_in(kOpNames, collective))] = name;
+  }
+  return {{"name", workload.name},
+          {"seed", workload.seed},
+          {"window_seconds", workload.window ? Json(seconds(*workload.window)) : Json()},
+          {"grid",
+           {{"rows", shape.rows},
+            {"columns", shape.columns},
+            {"wrap", shape.wrap},
+            {"bytes_per_second", workload.speed.bytes_per_second},
+            {"latency_seconds", seconds(workload.speed.latency)},
+            {"ranks_per_node", workload.ranks_per_node},
+            {"dead", dead_nodes(workload.map)},
+            {"cut", links_json(workload.map.cuts())}}},
+          {"algorithms", algorithms},
+          {"steps", list(workload.steps, step_json)}};
+}
+
+Json timestep_json(const TimestepResult& timestep, const Workload& workload, const Venue& venue,
+                   Time origin) {
+  Json steps = Json::array();
+  for (std::uint32_t number = 0; number < timestep.steps.size(); ++number) {
+    const StepResult& step = timestep.steps[number];
+    const bool has_bits = !venue.steps_without_bits.contains(number);
+    steps.push_back({{"op", name_in(kOpNames, workload.steps[number].op)},
+                     {"algorithm", step.algorithm},
+                     {"seconds", step.seconds},
+                     {"bound_seconds", step.bound_seconds},
+                     {"failures", step.failures},
+                     {"digest", has_bits ? Json(fmt::format("{:016x}", step.digest)) : Json()},
+                     {"root", step.root}});
+  }
+  return {{"timestep", timestep.timestep},
+          {"began_seconds", seconds(timestep.began - origin)},
+          {"seconds", timestep.seconds},
+          {"bound_seconds", timestep.bound_seconds()},
+          {"recovery_seconds", timestep.recovery_seconds},
+          {"live_nodes", timestep.live_nodes},
+          {"epoch", timestep.epoch},
+          {"steps", std::move(steps)}};
+}
+
+Json recovery_json(const Recovery& recovery, Time origin) {
+  return {{"timestep", recovery.timestep},
+          {"cause", recovery.cause},
+          {"seconds", recovery.seconds},
+          {"epoch", recovery.epoch},
+          {"at_seconds", seconds(recovery.from - origin) + recovery.seconds}};
+}
+
+Json strike_json(const Strike& strike, Time origin) {
+  return {{"kind", name_in(launch::kFaultKindNames, strike.fault.kind)},
+          {"timestep", strike.timestep},
+          {"after_seconds", seconds(strike.after)},
+          {"at_seconds", seconds(strike.at - origin)},
+          {"nodes", strike.fault.nodes},
+          {"links", links_json(strike.fault.links)},
+          {"duration_seconds", seconds(strike.fault.duration)}};
+}
+
+Json map_json(const MapInUse& used) {
+  return {{"epoch", used.epoch},
+          {"timestep", used.timestep},
+          {"dead", dead_nodes(used.map)},
+          {"cut", links_json(used.map.cuts())}};
+}
+
+Json loads_json(const Loads& loads, const Shape& shape) {
+  return list(loads.links, [&](const auto& entry) -> Json {
+    const auto& [node, direction] = entry.first;
+    const LinkLoad& load = entry.second;
+    return {{"node", node},
+            {"direction", name(direction)},
+            {"to", shape.neighbour(node, direction).value_or(node)},
+            {"data_bytes", load.data_bytes},
+            {"conflicts", load.conflicts},
+            {"max_flows", load.max_flows},
+            {"busy_seconds", seconds(load.busy)}};
+  });
+}
+
+Json head_json(const Workload& workload, const Result& result, Time origin) {
+  const Figures figures(workload, result);
+  const Venue& venue = result.venue;
+  return {
+      {"nodes", workload.map.shape().size()},
+      {"processes", venue.processes},
+      {"machines", venue.machines},
+      {"cores", venue.cores},
+      {"scale", workload.scale},
+      {"simulated", venue.simulated},
+      {"emulated", venue.emulated},
+      {"transport", venue.transport},
+      {"wrong_results", result.counters.wrong_results},
+      {"split_outcomes", result.split_outcomes},
+      {"order_violations", result.counters.order_violations},
+      {"partial_outputs", result.counters.partial_outputs},
+      {"evicted", result.evicted},
+      {"link_conflicts", result.counters.link_conflicts},
+      {"max_flows_per_link", figures.max_flows_per_link},
+      {"relayed_bytes", result.counters.relayed_bytes},
+      {"missed_windows", figures.missed_windows},
+      {"peak_node_rss_bytes", figures.largest_node.resident},
+      {"peak_node_bytes_beyond_buffers", figures.most_beyond_buffers},
+      {"cpu_seconds", seconds(result.counters.cpu)},
+      {"summary",
+       {{"median_ratio", or_null(figures.ratio_at(0.5))},
+        {"p99_ratio", or_null(figures.ratio_at(0.99))},
+        {"max_ratio", or_null(figures.ratio_at(1))},
+        {"cpu_bound", figures.cpu_bound}}},
+      {"problems", result.problems},
+      {"notices", result.notices},
+      {"workload", workload_json(workload, venue)},
+      {"recoveries",
+       list(result.recoveries, [&](const auto& one) { return recovery_json(one, origin); })},
+      {"faults", list(result.strikes, [&](const auto& one) { return strike_json(one, origin); })},
+      {"maps", list(result.maps, map_json)},
+      {"links", loads_json(result.loads, workload.map.shape())}};
+}
+
+std::string text(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace
+
+// A line for each field and each timestep. A long run's timesteps are never all held as JSON.
+void write_json(std::ostream& out, const Workload& workload, const Result& result) {
+  const Time origin = result.timesteps.empty() ? Time() : result.timesteps.front().began;
+  const Json head = head_json(workload, result, origin);
+  out << "{\n";
+  for (const auto& [key, value] : head.items()) out << text(key) << ": " << text(value) << ",\n";
+  out << "\"timesteps\": [";
+  const char* between = "\n";
+  for (const TimestepResult& timestep : result.timesteps) {
+    out << std::exchange(between, ",\n")
+        << text(timestep_json(timestep, workload, result.venue, origin));
+  }
+  out << "\n]}\n";
+}
+
+}  // namespace gridcast::bench

@@ -1,0 +1,65 @@
+// All that a rank needs to know of a workload.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "bench/workload.hpp"
+
+namespace gridcast::bench {
+
+// One repeat of one step.
+struct Cue {
+  std::uint32_t timestep = 0;
+  std::uint32_t step = 0;
+  std::uint32_t repeat = 0;
+};
+
+// Calls that run back to back between two barriers, all with buffers of their own. A timestep is
+// one part unless that would take too much memory. The clock stops between parts.
+struct Part {
+  struct Run {
+    std::uint32_t step = 0;
+    std::uint32_t first_repeat = 0;
+    std::uint32_t repeats = 0;
+    auto fields() { return std::tie(step, first_repeat, repeats); }
+  };
+  std::vector<Run> runs;
+
+  std::vector<Cue> cues(std::uint32_t timestep) const;
+  auto fields() { return std::tie(runs); }
+};
+
+// Counts parts through the whole job.
+using PartNumber = std::uint64_t;
+
+struct Script {
+  std::uint64_t seed = 0;
+  std::uint32_t timesteps = 0;
+  std::vector<Step> steps;
+  std::vector<Part> parts;               // Of each timestep.
+  std::vector<std::uint32_t> announced;  // Timesteps whose beginning sets off a fault. Ascending.
+  bool keeps_history = false;
+
+  PartNumber length() const { return PartNumber{timesteps} * parts.size(); }
+  std::uint32_t timestep(PartNumber number) const { return number / parts.size(); }
+  const Part& part(PartNumber number) const { return parts[number % parts.size()]; }
+  bool uses(Over over) const;
+
+  auto fields() { return std::tie(seed, timesteps, steps, parts, announced, keeps_history); }
+};
+
+// With `steps_apart`, no part holds two steps, so that links' counts can be put down to one.
+Script write_script(const Workload& workload, bool steps_apart = false);
+
+// The buffers of one call, when `ranks` ranks take part.
+struct Footprint {
+  std::size_t each_rank = 0;
+  std::size_t root_extra = 0;
+};
+Footprint footprint(const Step& step, std::size_t ranks);
+
+// Of the buffers of the largest part, for `processes` of the workload's ranks.
+std::size_t buffer_bytes(const Workload& workload, const Script& script, std::size_t processes);
+
+}  // namespace gridcast::bench

@@ -1,0 +1,170 @@
+#include "bench/simulated_job.hpp"
+
+#include <algorithm>
+#include <ctime>
+#include <numeric>
+
+#include "bench/provenance_store.hpp"
+#include "bench/rank_program.hpp"
+#include "sim/simulation.hpp"
+
+namespace gridcast::bench {
+namespace {
+
+using launch::FaultKind;
+
+// The smallest steps keep their real bytes, for as long as they fit.
+std::set<std::uint32_t> steps_too_large(const Production& production, std::size_t memory) {
+  std::multimap<double, std::uint32_t> by_size;
+  const Workload& workload = production.workload;
+  for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
+    Script alone = production.script;
+    for (Part& part : alone.parts) {
+      std::erase_if(part.runs, [&](const Part::Run& run) { return run.step != number; });
+    }
+    by_size.emplace(buffer_bytes(workload, alone, workload.processes()), number);
+  }
+  std::set<std::uint32_t> too_large;
+  double held = 0;
+  for (const auto& [bytes, number] : by_size) {
+    held += bytes;
+    const bool has_payload = workload.steps[number].count > 0;
+    if (has_payload && held > static_cast<double>(memory)) too_large.insert(number);
+  }
+  return too_large;
+}
+
+class SimulatedJob final : public Controls {
+ public:
+  SimulatedJob(const Production& production, const SimulationOptions& options,
+               std::set<std::uint32_t> steps_without_bits)
+      : production_(production),
+        options_(options),
+        steps_without_bits_(std::move(steps_without_bits)),
+        simulation_(setup(), [this](sim::Process& process) { play(process); }),
+        conductor_(production, *this) {}
+
+  Result run() {
+    if (const auto complaint = simulation_.run()) conductor_.hear({.problems = {*complaint}});
+    conductor_.hear({.loads = {.memory = {{0, {process_memory().peak}}}}});
+    return conductor_.conclude({.simulated = true,
+                                .processes = production_.workload.processes(),
+                                .steps_without_bits = steps_without_bits_});
+  }
+
+  Time now() const override { return simulation_.now(); }
+  void after(Duration delay, std::function<void()> action) override {
+    simulation_.after(delay, std::move(action));
+  }
+  std::vector<NodeId> running_nodes() const override { return {running_.begin(), running_.end()}; }
+  void stop() override { simulation_.stop(); }
+
+  void strike(const launch::Fault& fault) override {
+    conductor_.striking(fault);
+    for (const NodeId node : fault.nodes) {
+      if (fault.kind == FaultKind::kill) simulation_.kill(node);
+      if (fault.kind == FaultKind::restart) simulation_.restart(node);
+      if (fault.kind == FaultKind::pause) simulation_.pause(node, fault.duration);
+    }
+    for (const Link& link : fault.links) {
+      if (fault.kind == FaultKind::cut) simulation_.cut(link, fault.one_way);
+      if (fault.kind == FaultKind::heal) simulation_.heal(link);
+    }
+  }
+
+  void strike_at_random(const launch::FaultMix& mix, std::size_t count) override {
+    random_faults_.emplace(production_.workload.map, mix, count);
+    strike_next();
+  }
+
+ private:
+  class Fiber;
+
+  sim::Setup setup() {
+    const Workload& workload = production_.workload;
+    return {.first_map = workload.map,
+            .ranks_per_node = static_cast<engine::Slot>(workload.ranks_per_node),
+            .emulated = production_.emulated,
+            .speed = workload.speed,
+            .timeouts = production_.timeouts,
+            .algorithms = production_.algorithms,
+            .seed = workload.seed,
+            .patience = std::chrono::hours(24 * 365),  // The conductor watches for hangs.
+            .memory = &pool_.provenance};
+  }
+
+  void strike_next() {
+    const std::optional<launch::TimedFault> next = random_faults_->next();
+    if (!next) return;
+    after(next->after, [this, fault = next->fault] {
+      if (!conductor_.finishing()) strike(fault);
+      strike_next();
+    });
+  }
+
+  void play(sim::Process& process);
+
+  const Production& production_;
+  const SimulationOptions& options_;
+  std::set<std::uint32_t> steps_without_bits_;
+  ProvenancePool pool_;
+  std::multiset<NodeId> running_;
+  std::optional<launch::RandomFaults> random_faults_;
+  sim::Simulation simulation_;
+  Conductor conductor_;
+};
+
+class SimulatedJob::Fiber final : public Surroundings {
+ public:
+  Fiber(SimulatedJob& job, sim::Process& process)
+      : job_(job),
+        workload_(job.production_.workload),
+        process_(process),
+        provenance_(job.pool_),
+        entry_(job.running_.insert(node_id(process.rank() / workload_.ranks_per_node))) {}
+  Fiber(const Fiber&) = delete;
+  ~Fiber() override { job_.running_.erase(entry_); }
+
+  Grid grid() const override { return grid_of(workload_.map.shape(), workload_.ranks_per_node); }
+  Rank rank() const override { return process_.rank(); }
+  Communicator join() override { return process_.join(); }
+  Outcome run(Communicator& communicator, const Call& call) override {
+    return job_.options_.run(communicator, call);
+  }
+  Time now() const override { return process_.now(); }
+  void sleep(Duration duration) override { process_.sleep(duration); }
+  Store& store(std::uint32_t step) override {
+    return job_.steps_without_bits_.contains(step) ? static_cast<Store&>(provenance_) : real_;
+  }
+  // An equal share of the one process's.
+  Duration cpu_time() const override {
+    return std::clock() * (Duration(std::chrono::seconds(1)) / CLOCKS_PER_SEC) /
+           static_cast<int>(workload_.processes());
+  }
+  std::size_t peak_resident_bytes() const override { return 0; }
+  void send(Report report) override { job_.conductor_.hear(std::move(report)); }
+
+ private:
+  SimulatedJob& job_;
+  const Workload& workload_;
+  sim::Process& process_;
+  RealStore real_;
+  ProvenanceStore provenance_;
+  std::multiset<NodeId>::iterator entry_;
+};
+
+void SimulatedJob::play(sim::Process& process) {
+  Fiber fiber(*this, process);
+  run_rank(production_.script, fiber);
+}
+
+}  // namespace
+
+Result run_simulated(Production production, const SimulationOptions& options) {
+  const std::set<std::uint32_t> too_large = steps_too_large(production, options.memory);
+  // Nothing can copy provenance, as a call in place may have to.
+  for (const std::uint32_t step : too_large) production.script.steps[step].in_place = false;
+  return SimulatedJob(production, options, too_large).run();
+}
+
+}  // namespace gridcast::bench

@@ -1,0 +1,20 @@
+// A benchmark on the virtual clock, in this process.
+#pragma once
+
+#include "bench/conductor.hpp"
+#include "gridcast/gridcast.hpp"
+
+namespace gridcast::bench {
+
+struct SimulationOptions {
+  // For all ranks' real buffers. Steps that do not fit carry provenance instead.
+  std::size_t memory = 2'000'000'000;
+  // Makes a step's collective. Tests spoil some, to show that the checks can fail.
+  std::function<Outcome(Communicator&, const Call&)> run = [](Communicator& on, const Call& call) {
+    return on.run(call);
+  };
+};
+
+Result run_simulated(Production production, const SimulationOptions& options = {});
+
+}  // namespace gridcast::bench

@@ -1,0 +1,156 @@
+#include "bench/summary.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace gridcast::bench {
+namespace {
+
+using observe::counted;
+using observe::short_size;
+
+std::string time_text(double seconds) {
+  return observe::short_time(
+      std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds)));
+}
+
+std::string ratio_text(double seconds, double bound) {
+  return bound > 0 ? fmt::format("{:.3f}", seconds / bound) : "-";
+}
+
+void print_timestep(const Workload& workload, const TimestepResult& timestep) {
+  std::string line = fmt::format("timestep {:<4} {:>9}  {} of the bound", timestep.timestep,
+                                 time_text(timestep.seconds),
+                                 ratio_text(timestep.seconds, timestep.bound_seconds()));
+  if (timestep.epoch > Epoch{1}) {
+    line += fmt::format(", map {} with {}", static_cast<int>(timestep.epoch),
+                        counted(timestep.live_nodes, "node"));
+  }
+  if (workload.window && timestep.seconds > seconds(*workload.window)) line += ", window missed";
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
+// Each step as it was in the timestep where it took its median time.
+void print_steps(const Workload& workload, const Result& result) {
+  constexpr auto kRow = "{:<15} {:>9} {:>7}  {:<27} {:>9} {:>9} {:>7} {:>8}\n";
+  fmt::print(kRow, "step", "bytes", "repeat", "algorithm", "median", "bound", "ratio", "failures");
+  for (std::size_t number = 0; number < workload.steps.size(); ++number) {
+    std::vector<const StepResult*> all;
+    std::uint64_t failures = 0;
+    for (const TimestepResult& timestep : result.timesteps) {
+      failures += all.emplace_back(&timestep.steps[number])->failures;
+    }
+    std::ranges::sort(all, {}, &StepResult::seconds);
+    const StepResult& median = *all[(all.size() - 1) / 2];
+    const Step& step = workload.steps[number];
+    fmt::print(kRow, name_in(kOpNames, step.op), short_size(static_cast<double>(step.bytes())),
+               step.repeat, median.algorithm, time_text(median.seconds),
+               time_text(median.bound_seconds), ratio_text(median.seconds, median.bound_seconds),
+               failures);
+  }
+}
+
+void print_recoveries(const Result& result) {
+  constexpr std::size_t kMostListed = 12;
+  if (result.recoveries.size() > kMostListed) {
+    const Recovery longest = std::ranges::max(result.recoveries, {}, &Recovery::seconds);
+    fmt::print("{} new maps; the slowest came {} after a {}\n", result.recoveries.size(),
+               time_text(longest.seconds), longest.cause);
+  } else {
+    for (const Recovery& recovery : result.recoveries) {
+      fmt::print("map {} in timestep {}: every survivor had it after {} (cause: {})\n",
+                 static_cast<int>(recovery.epoch), recovery.timestep, time_text(recovery.seconds),
+                 recovery.cause);
+    }
+  }
+  if (result.evicted.empty()) return;
+  fmt::print("evicted: {}\n",
+             observe::listed_nodes({result.evicted.begin(), result.evicted.end()}));
+}
+
+void print_host(const Workload& workload, const Result& result, const Figures& figures) {
+  if (result.venue.simulated) return fmt::print("Times are virtual.\n");
+  fmt::print("largest node: {}{}; CPU: {:.1f} s a timestep, {:.0f}% of the cores\n",
+             short_size(static_cast<double>(figures.largest_node.resident)),
+             workload.scale > 1 ? " (scaled, so it says nothing about full size)" : "",
+             seconds(result.counters.cpu) / static_cast<double>(result.timesteps.size()),
+             100 * figures.busy_share);
+  if (!figures.cpu_bound) return;
+  fmt::print(
+      "The host's CPU, and not the links, set these times. For the links' own, use --simulate; "
+      "for long collectives, a larger --scale also helps.\n");
+}
+
+}  // namespace
+
+void print_heading(const Workload& workload, bool simulated) {
+  fmt::print("{}: {}, {} {}, {} at scale {} ({}/s links)\n", workload.name,
+             observe::describe_damage(workload.map), workload.processes(),
+             simulated ? "simulated ranks" : "processes", counted(workload.timesteps, "timestep"),
+             workload.scale, short_size(workload.speed.bytes_per_second));
+  std::fflush(stdout);
+}
+
+Progress timestep_printer(const Workload& workload, const Script& script) {
+  constexpr std::uint32_t kAlwaysPrinted = 20;
+  if (script.parts.size() > 1) {
+    fmt::print("A timestep runs in {} parts, and its clock stops between them.\n",
+               script.parts.size());
+  }
+  return [&workload, parts = script.parts.size(), last = Time()](
+             PartNumber number, const TimestepResult& timestep) mutable {
+    const Time now = std::chrono::steady_clock::now();
+    if ((number + 1) % parts != 0) return;
+    if (timestep.timestep >= kAlwaysPrinted && now - last < std::chrono::seconds(1)) return;
+    last = now;
+    print_timestep(workload, timestep);
+  };
+}
+
+void print_strike(const Strike& strike) {
+  fmt::print("  fault in timestep {}: {}\n", strike.timestep, strike.fault.describe());
+  std::fflush(stdout);
+}
+
+void print_summary(const Workload& workload, const Result& result) {
+  if (result.timesteps.empty()) return;
+  const Figures figures(workload, result);
+  fmt::print("\n");
+  print_steps(workload, result);
+  fmt::print("\n");
+  if (!figures.sorted_ratios.empty()) {
+    fmt::print("timestep / bound: median {:.3f}, p99 {:.3f}, maximum {:.3f} (bound {})\n",
+               figures.ratio_at(0.5).value_or(0), figures.ratio_at(0.99).value_or(0),
+               figures.sorted_ratios.back(), time_text(result.timesteps.front().bound_seconds()));
+  }
+  if (workload.window) {
+    fmt::print("missed windows: {} of {}\n", figures.missed_windows, result.timesteps.size());
+  }
+  fmt::print("link conflicts: {}, with at most {} on a link; relayed: {}\n",
+             result.counters.link_conflicts, counted(figures.max_flows_per_link, "flow"),
+             short_size(static_cast<double>(result.counters.relayed_bytes)));
+  fmt::print("wrong results: {}, split outcomes: {}, order violations: {}\n",
+             result.counters.wrong_results, result.split_outcomes,
+             result.counters.order_violations);
+  print_recoveries(result);
+  print_host(workload, result, figures);
+}
+
+void print_verdict(const Result& result) {
+  std::fflush(stdout);
+  for (const std::string& notice : result.notices) fmt::print(stderr, "gridcast: {}\n", notice);
+  for (const std::string& problem : result.problems) fmt::print(stderr, "gridcast: {}\n", problem);
+  const std::pair<std::uint64_t, const char*> breaches[] = {
+      {result.counters.wrong_results, "wrong result"},
+      {result.split_outcomes, "split outcome"},
+      {result.counters.order_violations, "order violation"},
+      {result.counters.partial_outputs, "partial output"},
+      {result.forbidden_conflicts, "link conflict"}};
+  for (const auto& [count, noun] : breaches) {
+    if (count > 0) fmt::print(stderr, "gridcast: a promise broke: {}\n", counted(count, noun));
+  }
+}
+
+}  // namespace gridcast::bench

@@ -1,0 +1,108 @@
+#include "bench/tally.hpp"
+
+#include <sodium.h>
+
+#include <algorithm>
+
+#include "fabric/codec.hpp"
+
+namespace gridcast::bench {
+namespace {
+
+constexpr int kAlphabet = sodium_base64_VARIANT_ORIGINAL;
+
+std::string printable(const fabric::Bytes& bytes) {
+  std::string line(sodium_base64_encoded_len(bytes.size(), kAlphabet), '\0');
+  sodium_bin2base64(line.data(), line.size(), reinterpret_cast<const unsigned char*>(bytes.data()),
+                    bytes.size(), kAlphabet);
+  line.pop_back();
+  return line;
+}
+
+template <class Message>
+std::optional<Message> from_line(std::string_view line) {
+  fabric::Bytes bytes(line.size() + 1);
+  std::size_t size = 0;
+  if (sodium_base642bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), line.data(),
+                        line.size(), nullptr, &size, nullptr, kAlphabet) != 0) {
+    return std::nullopt;
+  }
+  return fabric::decode<Message>(std::span(bytes).first(size));
+}
+
+template <class T>
+void append(std::vector<T>& to, const std::vector<T>& more) {
+  to.insert(to.end(), more.begin(), more.end());
+}
+
+}  // namespace
+
+void Return::add(const Return& more) {
+  split = split || more.split || cue != more.cue || error != more.error ||
+          members != more.members || shared_digest != more.shared_digest;
+  own_digests += more.own_digests;
+  if (left.empty()) left = more.left;
+}
+
+void Interval::cover(const Interval& more) {
+  from = std::min(from, more.from);
+  to = std::max(to, more.to);
+}
+
+void Counters::add(const Counters& more) {
+  wrong_results += more.wrong_results;
+  order_violations += more.order_violations;
+  partial_outputs += more.partial_outputs;
+  link_conflicts += more.link_conflicts;
+  relayed_bytes += more.relayed_bytes;
+  cpu += more.cpu;
+}
+
+void PartTally::add(PartTally more) {
+  returns.merge(more.returns);
+  for (const auto& [number, returned] : more.returns) returns.at(number).add(returned);
+  absent.merge(more.absent);
+  for (const auto& [number, step] : more.steps) {
+    StepTally& known = steps[number];
+    known.slowest = std::max(known.slowest, step.slowest);
+    if (known.algorithm.empty()) known.algorithm = step.algorithm;
+  }
+  for (const auto& [machine, timing] : more.timings) {
+    timings[machine].timed.cover(timing.timed);
+    for (const auto& [map, when] : timing.installs) timings[machine].installs[map].cover(when);
+  }
+  counters.add(more.counters);
+  closers = std::max(closers, more.closers);
+  closed += more.closed;
+  if (more.epoch > epoch) std::tie(epoch, cuts) = std::tie(more.epoch, more.cuts);
+}
+
+void Loads::add(const Loads& more) {
+  for (const auto& [link, load] : more.links) {
+    LinkLoad& known = links[link];
+    known.data_bytes += load.data_bytes;
+    known.conflicts += load.conflicts;
+    known.max_flows = std::max(known.max_flows, load.max_flows);
+    known.busy += load.busy;
+  }
+  for (const auto& [rank, peak] : more.memory) {
+    MemoryPeak& known = memory[rank];
+    known = {std::max(known.resident, peak.resident), std::max(known.buffers, peak.buffers)};
+  }
+}
+
+void Report::add(Report more) {
+  for (auto& [number, part] : more.parts) parts[number].add(std::move(part));
+  loads.add(more.loads);
+  began.merge(more.began);
+  append(killed, more.killed);
+  append(problems, more.problems);
+  append(notices, more.notices);
+}
+
+std::string to_line(const Report& report) { return printable(fabric::encode(report)); }
+std::string to_line(const Script& script) { return printable(fabric::encode(script)); }
+std::optional<Report> report_from_line(std::string_view line) { return from_line<Report>(line); }
+std::optional<Script> script_from_line(std::string_view line) { return from_line<Script>(line); }
+
+}  // namespace gridcast::bench

@@ -1,0 +1,126 @@
+// What ranks report. Reports add up in any order, so a machine folds its ranks' reports into one,
+// and every machine folds all machines' into the result.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "bench/script.hpp"
+
+namespace gridcast::bench {
+
+// What ranks got back for one sequence number.
+struct Return {
+  // In place of an index into the part's cues.
+  static constexpr std::int32_t kOpening = -1;
+  static constexpr std::int32_t kClosing = -2;
+
+  std::int32_t cue = 0;
+  Error error = Error::none;
+  std::uint64_t members = 0;  // A key of PartTally::absent.
+  std::uint64_t shared_digest = 0;
+  std::uint64_t own_digests = 0;  // Summed over the ranks.
+  std::vector<Rank> left;
+  bool split = false;
+
+  void add(const Return& more);
+  auto fields() { return std::tie(cue, error, members, shared_digest, own_digests, left, split); }
+};
+
+// A group's id, and a sequence number of its communicator.
+using CallNumber = std::pair<std::uint32_t, Sequence>;
+
+struct Interval {
+  Time from = kNever;
+  Time to{};
+
+  void cover(const Interval& more);
+  auto fields() { return std::tie(from, to); }
+};
+
+// Times on one machine's clock, which is compared with no other.
+struct Timing {
+  Interval timed;                      // `from` is kNever if all its ranks came in midway.
+  std::map<Epoch, Interval> installs;  // Of new maps: on the first node and the last.
+  auto fields() { return std::tie(timed, installs); }
+};
+
+struct StepTally {
+  Duration slowest{};
+  std::string algorithm;
+  auto fields() { return std::tie(slowest, algorithm); }
+};
+
+struct Counters {
+  std::uint64_t wrong_results = 0;
+  std::uint64_t order_violations = 0;
+  std::uint64_t partial_outputs = 0;  // Failures that left something in a separate output.
+  std::uint64_t link_conflicts = 0;
+  std::uint64_t relayed_bytes = 0;
+  Duration cpu{};
+
+  void add(const Counters& more);
+  auto fields() {
+    return std::tie(wrong_results, order_violations, partial_outputs, link_conflicts, relayed_bytes,
+                    cpu);
+  }
+};
+
+struct PartTally {
+  std::map<CallNumber, Return> returns;
+  std::map<std::uint64_t, std::vector<Rank>> absent;  // The ranks that each set of members lacks.
+  std::map<std::uint32_t, StepTally> steps;
+  std::map<std::size_t, Timing> timings;  // By machine.
+  Counters counters;
+  std::uint32_t closers = 0;  // The members of the closing barrier.
+  std::uint32_t closed = 0;   // Those of them that this tally speaks for.
+  Epoch epoch{};
+  std::vector<Link> cuts;  // Of that epoch's map.
+
+  void add(PartTally more);
+  auto fields() {
+    return std::tie(returns, absent, steps, timings, counters, closers, closed, epoch, cuts);
+  }
+};
+
+struct LinkLoad : Statistics::Link {
+  auto fields() { return std::tie(data_bytes, conflicts, max_flows, busy); }
+};
+
+struct MemoryPeak {
+  std::size_t resident = 0;
+  std::size_t buffers = 0;  // The caller's own.
+  auto fields() { return std::tie(resident, buffers); }
+};
+
+// What matters only at the end of the job.
+struct Loads {
+  std::map<std::pair<NodeId, Direction>, LinkLoad> links;
+  std::map<Rank, MemoryPeak> memory;
+
+  void add(const Loads& more);
+  auto fields() { return std::tie(links, memory); }
+};
+
+// Even an empty one shows that the job is getting on.
+struct Report {
+  std::map<PartNumber, PartTally> parts;
+  Loads loads;
+  std::map<std::uint32_t, Time> began;  // Timesteps, on the sender's clock.
+  std::vector<NodeId> killed;           // By something outside the job.
+  std::vector<std::string> problems;
+  std::vector<std::string> notices;
+  std::string history;  // Whole lines.
+
+  void add(Report more);
+  auto fields() { return std::tie(parts, loads, began, killed, problems, notices, history); }
+};
+
+// As one line of printable characters.
+std::string to_line(const Report& report);
+std::string to_line(const Script& script);
+std::optional<Report> report_from_line(std::string_view line);
+std::optional<Script> script_from_line(std::string_view line);
+
+}  // namespace gridcast::bench

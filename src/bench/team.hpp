@@ -1,0 +1,55 @@
+// A rank's hold on one communicator: who is in it, and how far through the script it has come.
+#pragma once
+
+#include <functional>
+
+#include "bench/exercise.hpp"
+#include "bench/tally.hpp"
+
+namespace gridcast::bench {
+
+// Thrown when a map has left the rank's node out.
+struct Evicted {};
+
+class Team {
+ public:
+  Team(Communicator communicator, Over over);
+
+  Communicator& communicator() { return communicator_; }
+  const Group& group() const { return group_; }
+  const Members& members() const { return members_; }
+
+  // Steps over the script's next call, and tells whether this rank must make it. It need not if the
+  // call had succeeded before the rank came in.
+  bool next_is_due() { return position_++ >= successes_at_entry_; }
+  // A communicator that lost all its members counts its successes from 0 again. Barriers stand in
+  // for the calls that it missed, so that the count holds for whoever comes in later.
+  void owe_a_call() { ++owed_; }
+  void pay_what_is_owed();
+
+  struct Settled {
+    Outcome outcome;
+    Return& noted;
+  };
+  // Makes one attempt at a call, waits out any isolation, and notes the outcome in `tally`. Throws
+  // Evicted, and std::runtime_error for a failure that no fault explains.
+  Settled attempt(const std::function<Outcome()>& call, std::int32_t cue, PartTally& tally);
+  void barrier(std::int32_t cue, PartTally& tally);
+
+ private:
+  void set_members(const std::vector<Rank>& members);
+
+  Communicator communicator_;
+  Group group_;
+  Members members_;
+  std::vector<Rank> absent_;
+  std::uint64_t members_key_ = 0;
+  std::uint64_t successes_at_entry_;
+  std::uint64_t position_ = 0;
+  std::uint64_t owed_ = 0;
+  Sequence next_sequence_;
+};
+
+Group group_of(Rank world_rank, const Grid& grid, Over over);
+
+}  // namespace gridcast::bench

@@ -1,0 +1,58 @@
+// A grid, what a model does in each timestep, and what breaks when. See workloads/FORMAT.md.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/step.hpp"
+#include "launch/fault.hpp"
+#include "runtime/settings.hpp"
+
+namespace gridcast::bench {
+
+struct ScheduledFault {
+  std::uint32_t timestep = 0;
+  Duration after{};
+  launch::Fault fault;
+};
+
+// Sizes and the bandwidth are already divided by `scale`.
+struct Workload {
+  std::string name;
+  std::uint64_t seed = 0;
+  std::uint32_t timesteps = 1;
+  std::optional<Duration> window;
+  Map map = Map();
+  LinkSpeed speed;
+  int ranks_per_node = 1;
+  std::vector<Step> steps;
+  std::vector<ScheduledFault> faults;
+  std::size_t scale = 1;
+  std::vector<std::string> notices;
+
+  void take_grid(const runtime::Settings& settings);
+  std::size_t processes() const { return map.live_count() * ranks_per_node; }
+};
+
+// What the command line changes.
+struct Overrides {
+  std::size_t scale = 1;
+  std::optional<std::uint32_t> timesteps;
+  std::optional<std::uint64_t> seed;
+  runtime::SettingTexts settings;  // Those that describe the grid outrank the file's [grid].
+};
+
+// An undamaged grid of this shape, whatever the environment says.
+runtime::SettingTexts grid_settings(const Shape& shape);
+
+// These throw std::invalid_argument, which names the file and the line.
+Workload read_workload(const std::filesystem::path& file, const Overrides& overrides = {});
+Workload parse_workload(std::string_view text, const std::string& source,
+                        const Overrides& overrides = {});
+std::string read_text(const std::filesystem::path& file);
+// A file of [[fault]] tables that have no `timestep`.
+std::vector<launch::TimedFault> read_fault_file(const std::filesystem::path& file, const Map& map);
+
+}  // namespace gridcast::bench

@@ -1,0 +1,183 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "bench/fit.hpp"
+#include "bench/real_job.hpp"
+#include "bench/simulated_job.hpp"
+#include "bench/summary.hpp"
+#include "cli/bench_options.hpp"
+#include "cli/commands.hpp"
+#include "launch/capacity.hpp"
+#include "plan/algorithm.hpp"
+
+namespace gridcast::cli {
+namespace {
+
+constexpr int kBySignal = 128;
+
+bench::WorkloadAtScale workload_source(const BenchOptions& options) {
+  if (options.file.empty()) {
+    runtime::SettingTexts texts = options.job.settings;
+    if (runtime::read_settings({{"dead", ""}, {"cut", ""}}).shape.size() == 1) {
+      texts.emplace("grid", kSweepGrid);
+    }
+    return [&sweep = options.sweep, grid = runtime::read_settings(texts)](std::size_t scale) {
+      return sweep.workload(grid, scale);
+    };
+  }
+  return [&options, text = bench::read_text(options.file)](std::size_t scale) {
+    return bench::parse_workload(text, options.file,
+                                 {scale, options.timesteps, options.seed, options.job.settings});
+  };
+}
+
+void check_algorithms(const std::map<Collective, std::string>& algorithms) {
+  for (const auto& [collective, algorithm] : algorithms) {
+    const std::vector<std::string_view> known = plan::algorithm_names(collective);
+    if (std::ranges::count(known, algorithm) > 0) continue;
+    throw std::invalid_argument(
+        fmt::format("--algorithm: {} has no algorithm \"{}\"; it has {}", name(collective),
+                    algorithm, known.empty() ? "none" : fmt::format("{}", fmt::join(known, ", "))));
+  }
+}
+
+std::string transport_name(const runtime::Settings& settings, const bench::Venue& venue) {
+  if (venue.simulated) return "simulated";
+  if (!venue.emulated || settings.transport == runtime::Transport::tcp) return "tcp";
+  return venue.machines > 1 ? "shared memory and tcp" : "shared memory";
+}
+
+// Before anything starts, so that a bad path wastes no run.
+void check_writable(const std::string& flag, const std::string& path) {
+  if (path.empty() || std::ofstream(path, std::ios::app)) return;
+  throw std::invalid_argument(fmt::format("{}: cannot write to {}", flag, path));
+}
+
+class Bench {
+ public:
+  explicit Bench(const BenchOptions& options)
+      : options_(options),
+        source_(workload_source(options)),
+        scale_(options.scale ? *options.scale : bench::fitting_scale(source_, machine_)) {
+    production_.workload = source_(scale_);
+    settings_ = runtime::read_settings(settings_for_the_workload());
+    check_algorithms(settings_.algorithms);
+    const bool naive = std::ranges::any_of(
+        settings_.algorithms, [](const auto& asked) { return asked.second == "naive"; });
+    production_.script = bench::write_script(production_.workload, naive || sweeping());
+    production_.script.keeps_history = !options.history.empty();
+    production_.timeouts = settings_.timeouts;
+    production_.algorithms = settings_.algorithms;
+    production_.emulated = settings_.emulate;
+    production_.patience = options.hang_timeout;
+    if (options.random.wanted) production_.random_faults = options.random.mix;
+    production_.random_fault_count = options.random.count;
+  }
+
+  int run() {
+    std::optional<bench::Result> own = options_.simulate ? simulate() : launch();
+    if (!own) return 0;
+    bench::Result& result = *own;
+    result.venue.transport = transport_name(settings_, result.venue);
+    if (sweeping()) {
+      options_.sweep.print_foot(production_.workload, result);
+    } else {
+      bench::print_summary(production_.workload, result);
+    }
+    bench::print_verdict(result);
+    if (!options_.json.empty()) save(result);
+    return result.promises_held() ? 0 : 1;
+  }
+
+ private:
+  bool sweeping() const { return options_.file.empty(); }
+
+  runtime::SettingTexts settings_for_the_workload() const {
+    runtime::SettingTexts texts = options_.job.settings;
+    texts.merge(bench::grid_settings(production_.workload.map.shape()));
+    if (!options_.job.cluster.wiring.empty()) texts.emplace("emulate", "false");
+    return texts;
+  }
+
+  std::optional<bench::Result> simulate() {
+    prepare();
+    announce();
+    return bench::run_simulated(
+        production_, {.memory = std::min(bench::SimulationOptions().memory, machine_.memory / 4)});
+  }
+
+  std::optional<bench::Result> launch() {
+    return bench::run_on_processes(production_, options_.job, [this](const bench::Share& share) {
+      bench::check_memory(source_, scale_, share.processes, machine_);
+      prepare();
+      if (share.reports) announce();
+    });
+  }
+
+  void prepare() {
+    if (options_.random.wanted)
+      launch::RandomFaults(production_.workload.map, options_.random.mix, 1);
+    check_writable("--json", options_.json);
+    check_writable("--history", options_.history);
+    if (!options_.history.empty()) production_.history = &history_.emplace(options_.history);
+  }
+
+  void announce() {
+    const bench::Workload& workload = production_.workload;
+    for (const std::string& notice : workload.notices) fmt::print(stderr, "gridcast: {}\n", notice);
+    if (!options_.scale) {
+      fmt::print("Scale {} suits this machine's {} and {} of free memory.\n", scale_,
+                 observe::counted(machine_.cores, "core"),
+                 observe::short_size(static_cast<double>(machine_.memory)));
+    }
+    if (sweeping()) fmt::print("# ");
+    bench::print_heading(workload, options_.simulate);
+    production_.progress = sweeping() ? options_.sweep.printer(workload, production_.script)
+                                      : bench::timestep_printer(workload, production_.script);
+    production_.on_strike = bench::print_strike;
+  }
+
+  void save(const bench::Result& result) const {
+    std::ofstream out(options_.json);
+    bench::write_json(out, production_.workload, result);
+    if (!out.flush()) throw std::runtime_error("cannot write " + options_.json);
+  }
+
+  const BenchOptions& options_;
+  bench::Machine machine_{launch::available_memory(), launch::available_cores()};
+  bench::WorkloadAtScale source_;
+  std::size_t scale_;
+  runtime::Settings settings_;
+  std::optional<std::ofstream> history_;
+  bench::Production production_;
+};
+
+}  // namespace
+
+Action define_bench(CLI::App& command) {
+  const auto options = std::make_shared<BenchOptions>();
+  add_bench_options(command, *options);
+  return [options] {
+    if (options->file.empty() && !options->sweeps) {
+      throw std::invalid_argument("bench needs a workload file, or --op for a sweep (see --help)");
+    }
+    try {
+      return Bench(*options).run();
+    } catch (const bench::Interrupted& interrupted) {
+      return kBySignal + interrupted.signal;
+    }
+  };
+}
+
+Action define_bench_rank(CLI::App& command) {
+  const auto script = std::make_shared<std::string>();
+  command.add_option("script", *script)->required();
+  return [script] {
+    bench::run_rank_process(*script);
+    return 0;
+  };
+}
+
+}  // namespace gridcast::cli

@@ -1,0 +1,135 @@
+#include "cli/bench_options.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "runtime/quantities.hpp"
+
+namespace gridcast::cli {
+namespace {
+
+using Text = const std::string&;
+
+// For a `read` that throws std::invalid_argument.
+CLI::Option* add(CLI::App& command, Text flags, Text meaning, std::function<void(Text)> read) {
+  const auto checked = [flags, read = std::move(read)](Text text) {
+    try {
+      read(text);
+    } catch (const std::invalid_argument& error) {
+      throw CLI::ValidationError(flags, error.what());
+    }
+  };
+  return command.add_option_function<std::string>(flags, checked, meaning);
+}
+
+std::uint32_t count_from(std::size_t least, Text text) {
+  const std::size_t count = runtime::parse_count(text);
+  if (count >= least && count <= INT32_MAX) return count;
+  throw std::invalid_argument(fmt::format("{} is not from {} to {}", text, least, INT32_MAX));
+}
+
+std::size_t choice(std::span<const std::string_view> names, Text text) {
+  const auto found = std::ranges::find(names, text);
+  if (found != names.end()) return found - names.begin();
+  throw std::invalid_argument(fmt::format("\"{}\" is none of {}", text, fmt::join(names, ", ")));
+}
+
+// As in nccl-tests, a bare K, M or G is a power of 1,024.
+std::size_t sweep_size(std::string text) {
+  if (!text.empty() && std::string_view("KkMmGg").find(text.back()) != std::string_view::npos) {
+    text.back() = static_cast<char>(std::toupper(text.back()));
+    text += "iB";
+  }
+  return runtime::parse_size(text);
+}
+
+Type sweep_type(Text text) {
+  constexpr std::array<std::string_view, 8> kNames = {"f64",    "f32",   "i64",   "i32",
+                                                      "double", "float", "int64", "int32"};
+  return bench::kTypes.at(choice(kNames, text) % bench::kTypes.size());
+}
+
+void add_sweep_options(CLI::App& command, BenchOptions& options) {
+  bench::Sweep& sweep = options.sweep;
+  const auto collectives = std::span(bench::kOpNames).first(bench::kOpNames.size() - 1);
+  CLI::Option* op =
+      add(command, "--op", fmt::format("Sweep this collective, on {} unless --grid.", kSweepGrid),
+          [&, collectives](Text text) {
+            sweep.step.op = static_cast<bench::StepOp>(choice(collectives, text));
+            options.sweeps = true;
+          });
+  op->group("Sweep")->excludes("file")->excludes("--timesteps");
+  for (CLI::Option* option : {
+           add(command, "-b,--minbytes", "The first size: 8.",
+               [&](Text text) { sweep.least_bytes = sweep_size(text); }),
+           add(command, "-e,--maxbytes", "The last size: 32M.",
+               [&](Text text) { sweep.most_bytes = sweep_size(text); }),
+           add(command, "-f,--stepfactor", "Multiply the size by this: 2.",
+               [&](Text text) { sweep.factor = count_from(2, text); }),
+           add(command, "-i,--stepbytes", "Add this to the size instead.",
+               [&](Text text) { sweep.increment = sweep_size(text); }),
+           add(command, "-n,--iters", "Timed calls of each size: 5.",
+               [&](Text text) { sweep.iterations = count_from(1, text); }),
+           add(command, "-w,--warmup_iters", "Untimed calls before those: 1.",
+               [&](Text text) { sweep.warm_ups = count_from(0, text); }),
+           add(command, "-d,--datatype", "double, float, int64 or int32.",
+               [&](Text text) { sweep.step.type = sweep_type(text); }),
+           add(command, "-o,--redop", "sum, prod, min or max.",
+               [&](Text text) {
+                 sweep.step.reduce = static_cast<Op>(choice(bench::kReduceNames, text));
+               }),
+           add(command, "-r,--root", "The root's rank: 0.",
+               [&](Text text) { sweep.step.root = static_cast<Rank>(count_from(0, text)); }),
+       }) {
+    option->needs(op)->group("Sweep");
+  }
+}
+
+void add_workload_options(CLI::App& command, BenchOptions& options) {
+  command.add_option("file", options.file, "A workload, as workloads/FORMAT.md defines it.");
+  add(command, "--scale", "Divide sizes and bandwidth by N. `auto` suits it to this machine.",
+      [&](Text text) {
+        options.scale = text == "auto" ? std::nullopt : std::optional(count_from(1, text));
+      })
+      ->type_name("N");
+  add(command, "--timesteps", "Instead of the file's.", [&](Text text) {
+    options.timesteps = count_from(1, text);
+  })->type_name("N");
+  add(command, "--seed", "Instead of the file's.", [&](Text text) {
+    options.seed = runtime::parse_count(text);
+  })->type_name("N");
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--algorithm",
+          [&](const std::vector<std::string>& all) {
+            options.job.settings["algorithms"] = fmt::format("{}", fmt::join(all, ","));
+          },
+          "Use this schedule instead of the cheapest, such as broadcast=naive.")
+      ->allow_extra_args(false)
+      ->type_name("OP=NAME");
+}
+
+}  // namespace
+
+void add_bench_options(CLI::App& command, BenchOptions& options) {
+  add_workload_options(command, options);
+  command.add_flag("--simulate", options.simulate, "Run on a virtual clock, in one process.");
+  command.add_option("--json", options.json, "Write the result here.")->type_name("FILE");
+  command.add_option("--history", options.history, "Write this machine's calls for check-history.")
+      ->type_name("FILE");
+  add(command, "--hang-timeout", "Give up when no collective has succeeded for this long.",
+      [&](Text text) { options.hang_timeout = runtime::parse_time(text); })
+      ->type_name("TIME");
+  add(command, "--wrapper", "Start each rank's command with these words.", [&](Text text) {
+    for (const std::string_view word : runtime::words(text, " ")) {
+      options.job.program.emplace_back(word);
+    }
+  })->type_name("COMMAND");
+  add_sweep_options(command, options);
+  add_grid_options(command, options.job);
+  add_job_options(command, options.job);
+  add_random_fault_options(command, options.random);
+}
+
+}  // namespace gridcast::cli

@@ -1,0 +1,28 @@
+// The command line of `gridcast bench`.
+#pragma once
+
+#include "bench/sweep.hpp"
+#include "cli/job_options.hpp"
+
+namespace gridcast::cli {
+
+inline constexpr const char* kSweepGrid = "4x4";
+
+struct BenchOptions {
+  std::string file;
+  std::optional<std::size_t> scale = 1;  // Empty: whatever suits the machine.
+  std::optional<std::uint32_t> timesteps;
+  std::optional<std::uint64_t> seed;
+  bool simulate = false;
+  std::string json;
+  std::string history;
+  std::optional<Duration> hang_timeout;
+  bool sweeps = false;
+  bench::Sweep sweep;
+  launch::Job job;
+  RandomFaultOptions random;
+};
+
+void add_bench_options(CLI::App& command, BenchOptions& options);
+
+}  // namespace gridcast::cli
