@@ -253,9 +253,11 @@ void Group::evict() {
 Status::Open Group::status() const {
   Status::Open open{.id = id(), .name = family_ ? family_->name : "world", .sequence = next_};
   for (const Caller& caller : callers_) {
+    const Rank rank = seat_.seating->world_ranks[caller.rank];
     if (caller.queue.empty()) {
-      open.not_called.push_back(seat_.seating->world_ranks[caller.rank]);
+      open.not_called.push_back(rank);
     } else {
+      open.called.push_back(rank);
       open.collective = caller.queue.front().call.collective;
     }
   }

@@ -41,6 +41,7 @@ class Examination {
       if (answer.status) hear(*answer.status);
     }
     for (const NodeId node : survey_.first_map.live_nodes()) examine_node(node);
+    for (const Link& link : found_.map.cuts()) blame_if_newly_cut(link);
     blame_ranks();
     std::ranges::stable_sort(found_.links, {}, &LinkRate::bytes_per_second);
     for (const LinkRate& rate : found_.links) blame_if_slow(rate);
@@ -60,8 +61,8 @@ class Examination {
   };
 
   const Shape& shape() const { return survey_.first_map.shape(); }
-  bool hears(const Status::Neighbour& neighbour) const {
-    return neighbour.up && neighbour.silent_for < kHeartbeatsOfSilence * survey_.heartbeat;
+  bool is_silent(const Status::Neighbour& neighbour) const {
+    return neighbour.silent_for >= kHeartbeatsOfSilence * survey_.heartbeat;
   }
 
   void hear(const Status& status) {
@@ -91,7 +92,12 @@ class Examination {
     }
     if (!open.collective) return;
     all.inside.insert(all.inside.end(), open.called.begin(), open.called.end());
-    progress.communicator = open.name;
+    // Every row has the same name, so one of its ranks says which it is.
+    if (progress.nodes_called == 0 && !open.called.empty()) {
+      progress.communicator = open.id == engine::CommunicatorId::world
+                                  ? open.name
+                                  : fmt::format("rank {}'s {}", open.called.front(), open.name);
+    }
     progress.sequence = open.sequence;
     progress.collective = *open.collective;
     if (!open.algorithm.empty()) progress.algorithm = open.algorithm;
@@ -123,7 +129,7 @@ class Examination {
       const auto next = shape().neighbour(node, direction);
       const auto* view = next ? find_neighbour(survey_.latest[index(*next)], node) : nullptr;
       if (view == nullptr) continue;
-      if (hears(*view)) return found_.unanswered_but_heard.push_back(node);
+      if (view->up && !is_silent(*view)) return found_.unanswered_but_heard.push_back(node);
       ++witnesses;
     }
     blame(Culprit::Kind::silent_node, node,
@@ -131,16 +137,26 @@ class Examination {
                       problem, counted(witnesses, "answering neighbour")));
   }
 
-  // Only a sender that answered both times has shown that the fault is not its own.
+  // Only a sender that answered both times, and went unheard both times, has shown that the fault
+  // is not its own.
   void examine_link_from(const Status::Neighbour& sender, NodeId receiver) {
     const std::size_t from = index(sender.node);
     const auto direction = shape().direction(sender.node, receiver);
     if (!direction || !found_.map.across(sender.node, *direction)) return;
     if (!survey_.earlier[from].status || !survey_.latest[from].status) return;
-    if (sender.silent_for < kHeartbeatsOfSilence * survey_.heartbeat) return;
+    const auto* earlier = find_neighbour(survey_.earlier[index(receiver)], sender.node);
+    if (earlier == nullptr || !is_silent(*earlier) || !is_silent(sender)) return;
     blame_link(Culprit::Kind::dead_link, {sender.node, receiver},
                fmt::format("has carried nothing for {}, though both ends answer",
                            short_time(sender.silent_for)));
+  }
+
+  void blame_if_newly_cut(Link link) {
+    const Direction direction = shape().direction(link.first, link.second).value();
+    const bool joins_members = found_.map.live(link.first) && found_.map.live(link.second);
+    if (joins_members && survey_.first_map.across(link.first, direction)) {
+      blame_link(Culprit::Kind::dead_link, link, "has failed, and the map leaves it out");
+    }
   }
 
   void measure_link(NodeId node, const Status::Neighbour& neighbour) {

@@ -27,7 +27,8 @@ struct Report {
 std::string name_ranks(const Recording& recording, const engine::RankList& list, bool in_world) {
   const std::vector<Rank> ranks = list.expand();
   std::string text = listed("rank", ranks);
-  if (ranks.size() != 1 || !in_world) return text;
+  if (!in_world) return "its " + text;
+  if (ranks.size() != 1) return text;
   const NodeId node = node_id(ranks.front() / recording.ranks_per_node);
   return fmt::format("{} on {}", text, recording.shape.describe(node));
 }

@@ -1,0 +1,46 @@
+// A job to be examined. It sums over its rows and then over the world until the file `stop` exists,
+// and each rank writes its process number to `pid.RANK` after its first round.
+//
+//   the file `late.RANK`   keeps that rank from calling, for as long as it exists
+//   the file `slow.RANK`   makes that rank slow its node's eastward link to a tenth
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <thread>
+
+#include "gridcast/gridcast.hpp"
+#include "runtime/admin.hpp"
+
+namespace {
+
+using namespace gridcast;
+using namespace std::chrono_literals;
+
+bool slow_own_link() {
+  const runtime::Settings settings = runtime::read_settings();
+  const runtime::AdminQuestion question{settings.node(), runtime::SlowLink{Direction::east, 10}};
+  return runtime::ask_nodes(runtime::read_addresses(settings.addresses),
+                            runtime::Key::read(settings.key_file), {&question, 1}, 30s)[0]
+      .status.has_value();
+}
+
+}  // namespace
+
+int main() {
+  Communicator world = join();
+  Communicator row = world.split_rows().communicator.value();
+  const auto own_file = [&](const char* name) { return fmt::format("{}.{}", name, world.rank()); };
+  std::vector<double> field(32768);
+  for (int round = 0, stop = 0; stop == 0; ++round) {
+    std::this_thread::sleep_for(20ms);
+    while (std::filesystem::exists(own_file("late"))) std::this_thread::sleep_for(20ms);
+    if (std::filesystem::exists(own_file("slow")) && slow_own_link()) {
+      std::filesystem::remove(own_file("slow"));
+    }
+    row.allreduce(std::span(field), std::span(field), Op::sum);
+    const int asked = world.rank() == 0 && std::filesystem::exists("stop") ? 1 : 0;
+    world.allreduce(std::span(&asked, 1), std::span(&stop, 1), Op::sum);
+    if (round == 0) std::ofstream(own_file("pid")) << ::getpid() << '\n';
+  }
+}

@@ -1,0 +1,103 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "observe/story.hpp"
+#include "observe/tape.hpp"
+#include "observe/trace.hpp"
+
+namespace gridcast::observe {
+namespace {
+
+using namespace std::chrono_literals;
+using membership::Point;
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+constexpr Time kBegan{1000s};
+constexpr std::size_t kLength = 8;
+
+Tape tape_of(std::size_t node, Duration clock_ahead = {}) {
+  Tape tape({.shape = {2, 2},
+             .node = node_id(node),
+             .calendar_offset = -clock_ahead,
+             .began = kBegan + clock_ahead},
+            kLength);
+  tape.opened({});
+  return tape;
+}
+
+void make_call(Tape& tape, const engine::Finished& outcome, Time at) {
+  tape.issued(0, {.sequence = outcome.sequence, .collective = Collective::allreduce}, at);
+  tape.observe({Point::started}, at);
+  tape.transmitted(Direction::east, at, at + 1ms, 8);
+  tape.finished(0, outcome, at + 1ms);
+}
+
+TEST(Tape, StaysBoundedAndKeepsAFaultThroughAFloodOfSuccesses) {
+  Tape tape = tape_of(0);
+  tape.observe({Point::link_down, Epoch{1}, 1}, kBegan + 1s);
+  make_call(tape, {.error = Error::membership_changed, .left = engine::RankList({1})}, kBegan + 2s);
+  for (Sequence sequence = 1; sequence < 100'000; ++sequence) {
+    make_call(tape, {.sequence = sequence}, kBegan + 2s + sequence * 5ms);
+  }
+  const Recording recording = tape.recording(kBegan + 1h);
+  EXPECT_LT(fabric::encode(recording).size(), 2000);
+  EXPECT_THAT(tell_story({&recording, 1}),
+              ElementsAre(EndsWith("+1.000 s  lost the link to node 1 at (0,1) [node 0]"),
+                          HasSubstr("collective 0 (allreduce) of world failed with "
+                                    "membership_changed; rank 1 on node 1 at (0,1) left")));
+}
+
+TEST(Story, TellsOnceWhatSeveralMachinesSawAndAgainWhenItHappensAgain) {
+  std::vector<Recording> recordings;
+  for (const std::size_t node : {0, 3}) {
+    const Duration ahead = node * 1h;
+    Tape tape = tape_of(node, ahead);
+    tape.observe({Point::link_down, Epoch{1}, 1}, kBegan + ahead + 1s + node * 1ms);
+    if (node == 3) tape.observe({Point::link_down, Epoch{2}, 1}, kBegan + ahead + 9s);
+    tape.observe({Point::leaving}, kBegan + ahead + 10s);
+    tape.observe({Point::link_down, Epoch{2}, 2}, kBegan + ahead + 11s);
+    recordings.push_back(tape.recording(kBegan + ahead + 11s));
+  }
+  EXPECT_THAT(tell_story(recordings),
+              ElementsAre(EndsWith("[nodes 0, 3, within 3 ms]"), EndsWith("(0,1) [node 3]")));
+}
+
+TEST(Recording, KeepsAFewIncarnationsAndSetsADamagedFileAside) {
+  const std::filesystem::path folder = testing::TempDir() + "flights-" + std::to_string(getpid());
+  Recording recording = tape_of(2).recording(kBegan);
+  for (int incarnation = 0; incarnation < 9; ++incarnation) {
+    recording.began += 1s;
+    save(recording, folder / "node-2");
+  }
+  const std::filesystem::path file = *std::filesystem::directory_iterator(folder / "node-2");
+  std::filesystem::resize_file(file, std::filesystem::file_size(file) - 1);
+  const Recordings found = load_recordings({&folder, 1});
+  EXPECT_EQ(found.readable.size(), 3);
+  EXPECT_THAT(found.unreadable, ElementsAre(file));
+  std::filesystem::remove_all(folder);
+}
+
+TEST(Trace, PutsCallsThatOverlapOnTracksOfTheirOwn) {
+  Tape tape = tape_of(0);
+  tape.issued(0, {.sequence = 0}, kBegan);
+  tape.issued(0, {.sequence = 1}, kBegan + 1ms);
+  tape.finished(0, {.sequence = 0}, kBegan + 2ms);
+  const Recording recording = tape.recording(kBegan + 3ms);
+  std::stringstream text;
+  write_trace({&recording, 1}, text);
+  const nlohmann::json trace = nlohmann::json::parse(text);
+  std::set<int> tracks;
+  for (const nlohmann::json& event : trace["traceEvents"]) {
+    if (event["ph"] != "X") continue;
+    tracks.insert(event["tid"].get<int>());
+    EXPECT_EQ(event["dur"], 2000);
+  }
+  EXPECT_EQ(tracks.size(), 2);
+}
+
+}  // namespace
+}  // namespace gridcast::observe
