@@ -10,6 +10,7 @@ build: packages
 	cmake --build $(BUILD) -j $(JOBS)
 
 test: build
+	@tools/install-packages test
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
 
 sanitize:
