@@ -2,6 +2,7 @@
 
 #include "client/checked_call.hpp"
 #include "client/session.hpp"
+#include "fabric/payload.hpp"
 
 namespace gridcast {
 namespace {
@@ -38,7 +39,7 @@ engine::Address preserve(Pending& pending, std::span<const std::byte> input) {
   const std::span<std::byte> shared = overlap(input, pending.output);
   if (shared.empty()) return address_of(input.data());
   pending.scratch = std::make_unique_for_overwrite<std::byte[]>(input.size());
-  std::ranges::copy(input, pending.scratch.get());
+  fabric::copy_bytes(input, pending.scratch.get());
   pending.overlapped_input = shared;
   pending.overlapped_copy = pending.scratch.get() + (shared.data() - input.data());
   return address_of(pending.scratch.get());

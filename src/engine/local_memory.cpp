@@ -82,7 +82,7 @@ Payload LocalMemory::combine(Slot /*slot*/, const Issue& call, const Payload& le
   std::span<std::byte> result;
   Payload payload = Payload::allocate(left.size, result);
   if (call.op == Op::custom) {
-    std::ranges::copy(left.bytes(), result.begin());
+    fabric::copy_bytes(left.bytes(), result.data());
     const auto& operation = *reinterpret_cast<const Combine*>(call.combine);
     operation(result.data(), right.bytes().data(), left.size / call.element);
   } else {
@@ -97,8 +97,8 @@ Payload LocalMemory::join(std::span<const Payload> parts) {
   for (const Payload& part : parts) size += part.size;
   std::span<std::byte> whole;
   Payload payload = Payload::allocate(size, whole);
-  auto next = whole.begin();
-  for (const Payload& part : parts) next = std::ranges::copy(part.bytes(), next).out;
+  std::byte* next = whole.data();
+  for (const Payload& part : parts) next = fabric::copy_bytes(part.bytes(), next);
   return payload;
 }
 

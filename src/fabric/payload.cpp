@@ -1,7 +1,5 @@
 #include "fabric/payload.hpp"
 
-#include <algorithm>
-
 namespace gridcast::fabric {
 namespace {
 
@@ -19,7 +17,7 @@ Payload Payload::view(std::span<const std::byte> bytes) {
 Payload Payload::copy(std::span<const std::byte> bytes) {
   std::span<std::byte> writable;
   Payload payload = allocate(bytes.size(), writable);
-  std::ranges::copy(bytes, writable.begin());
+  copy_bytes(bytes, writable.data());
   return payload;
 }
 

@@ -1,6 +1,7 @@
 // Bytes in flight. Copying or slicing a Payload copies no bytes.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 #include <span>
@@ -11,6 +12,11 @@ namespace gridcast::fabric {
 struct Block {
   virtual ~Block() = default;
 };
+
+// Returns the end of the copy. GCC 12's std::ranges::copy would move one byte at a time.
+inline std::byte* copy_bytes(std::span<const std::byte> from, std::byte* to) {
+  return std::copy(from.begin(), from.end(), to);
+}
 
 struct Payload {
   // Null for a view of a caller's buffer, which lasts only as long as its call is running. A driver

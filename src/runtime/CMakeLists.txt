@@ -2,7 +2,8 @@ find_library(SODIUM_ARCHIVE libsodium.a REQUIRED)
 gridcast_layer(runtime USES gridcast_client gridcast_observe fmt::fmt-header-only Threads::Threads
                ${SODIUM_ARCHIVE})
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  set_source_files_properties(checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
+  set_source_files_properties(checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS "-O3;-mavx2")
+  set_source_files_properties(checksum_avx512.cpp PROPERTIES COMPILE_OPTIONS "-O3;-mavx512f")
 endif()
 
 # What users link. It exports include/gridcast and nothing else.

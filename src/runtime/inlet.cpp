@@ -81,7 +81,7 @@ bool InletWriter::write(const Packet& packet, bool corrupt) {
     slot.lease = room->number;
     body = &inlet_->arena[room->offset];
   }
-  std::ranges::copy(route_bytes(packet), std::ranges::copy(packet.payload.bytes(), body).out);
+  fabric::copy_bytes(route_bytes(packet), fabric::copy_bytes(packet.payload.bytes(), body));
   slot.header = FrameHeader::of(packet, Time());
   if (corrupt && size > 0) body[size / 2] ^= std::byte{1};
   inlet_->written.store(++written_);
