@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "bench/workload.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
 #include "launch/event_log.hpp"
@@ -27,6 +28,11 @@ class Run : public launch::Observer {
       : options_(options), log_(options.event_log), launcher_(options.job, *this) {}
 
   int run() {
+    if (!options_.faults.empty()) {
+      for (const auto& due : bench::read_fault_file(options_.faults, options_.job.map)) {
+        launcher_.after(due.after, [this, fault = due.fault] { launcher_.strike(fault); });
+      }
+    }
     if (options_.random.wanted)
       launcher_.strike_at_random(options_.random.mix, options_.random.count);
     return conclude(launcher_.run());
@@ -127,6 +133,8 @@ Action define_run(CLI::App& command) {
   command.add_flag("--fail-fast", options->fail_fast, "End the job once any rank fails.");
   add_grid_options(command, options->job);
   add_job_options(command, options->job);
+  command.add_option("--faults", options->faults, "A TOML file of [[fault]] tables.")
+      ->group("Faults");
   add_random_fault_options(command, options->random);
   command
       .add_option("--event-log", options->event_log, "Write faults, starts and ends as JSON lines.")
