@@ -3,7 +3,7 @@ gridcast_layer(runtime USES gridcast_client gridcast_observe fmt::fmt-header-onl
                ${SODIUM_ARCHIVE})
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS "-O3;-mavx2")
-  set_source_files_properties(checksum_avx512.cpp PROPERTIES COMPILE_OPTIONS "-O3;-mavx512f")
+  set_source_files_properties(checksum_avx512.cpp PROPERTIES COMPILE_OPTIONS "-O3;-mavx512f;-Wno-uninitialized")
 endif()
 
 # What users link. It exports include/gridcast and nothing else.
