@@ -150,9 +150,12 @@ bool Execution::empty_outbox() {
 // A turn lasts until it has filled a packet, so that short fragments share one.
 void Execution::take_turn(Index lane) {
   const std::size_t until = work_ + program_->packet_bytes;
+  const auto next_fits = [&] {
+    return work_ + std::min(cursors_[lane].rest.size, program_->packet_bytes) <= until;
+  };
   do {
     fire(lane);
-  } while (outbox_.empty() && work_ < until && can_fire(lane));
+  } while (outbox_.empty() && can_fire(lane) && next_fits());
   for (const Index outlet : unflushed_) flush(outlet);
   unflushed_.clear();
   cursors_[lane].queued = false;

@@ -15,17 +15,32 @@ void ReceivingPort::push(Packet packet) {
   waiting_.insert(place, std::move(packet));
 }
 
+// Senders that are waiting when the port comes free take turns. In order of arrival, a packet that
+// its node needs now would wait behind a whole window that another sender has sent early.
+std::size_t ReceivingPort::next_in_turn() const {
+  const auto turns_away = [&](std::size_t i) {
+    return index(waiting_[i].port) - index(served_) - 1;
+  };
+  std::size_t next = 0;
+  for (std::size_t i = 1; i < waiting_.size() && waiting_[i].head <= free_at_; ++i) {
+    if (turns_away(i) < turns_away(next)) next = i;
+  }
+  return next;
+}
+
 Time ReceivingPort::wake_at() const {
   if (waiting_.empty()) return kNever;
-  const Packet& next = waiting_.front();
+  const Packet& next = waiting_[next_in_turn()];
   return std::max(next.tail, std::max(next.head, free_at_) + speed_.transmission(wire_size(next)));
 }
 
 std::optional<Packet> ReceivingPort::pop(Time now) {
   const Time arrived = wake_at();
   if (arrived > now) return std::nullopt;
-  Packet packet = std::move(waiting_.front());
-  waiting_.pop_front();
+  const auto next = waiting_.begin() + static_cast<std::ptrdiff_t>(next_in_turn());
+  Packet packet = std::move(*next);
+  waiting_.erase(next);
+  served_ = packet.port;
   free_at_ = std::max(arrived, now - kSlackPackets * speed_.transmission(wire_size(packet)));
   return packet;
 }

@@ -19,9 +19,12 @@ class ReceivingPort {
   void drop_all() { waiting_.clear(); }
 
  private:
+  std::size_t next_in_turn() const;
+
   LinkSpeed speed_;
   std::deque<Packet> waiting_;  // By the arrival of their heads.
   Time free_at_;
+  NodeId served_{};  // The sender of the last packet.
 };
 
 }  // namespace gridcast::fabric
