@@ -5,30 +5,35 @@
 namespace gridcast::plan {
 namespace {
 
-// Packets in flight on each link of a ring. With one, every late wake-up would stall the ring.
-constexpr std::size_t kPiecePackets = 2;
-// Rounds that a row works on other pieces while the columns add up one.
-constexpr std::size_t kLag = 2;
+struct Pace {
+  std::size_t piece_packets = 0;
+  std::size_t lag = 0;  // Rounds that a row works on other pieces while the columns add up one.
+  std::size_t window = 0;
+};
+// A ring has one piece in flight on each link. Were that one packet, every late wake-up would stall
+// the whole ring. An open line has no such cycle, and fills sooner with small pieces.
+constexpr Pace kRingPace{.piece_packets = 3, .lag = 3, .window = 10};
+constexpr Pace kOpenPace{.piece_packets = 1, .lag = 2, .window = 6};
 // Of one round's blocks of one column. A node has up to eleven windows of this size.
 constexpr std::size_t kLargestPiece = 512 << 10;
 
 // Rows reduce-scatter each round's pieces. Each column sums its piece and hands the total back,
 // and the rows collect it a few rounds later. Every element is summed once, so all get its bits.
 void allreduce(Plan& plan, const Lattice& lattice) {
-  const Deal deal(plan.problem(), lattice.width(), kPiecePackets * plan.packet_bytes());
+  const Pace pace = lattice.rows.front().closed() ? kRingPace : kOpenPace;
+  const Deal deal(plan.problem(), lattice.width(), pace.piece_packets * plan.packet_bytes());
   Shares pieces;
   for (std::size_t column = 0; column < lattice.width(); ++column) {
     pieces.push_back({deal.hand(column)});
   }
-  Seat row(plan, lattice.rows, deal.rounds() + kLag, Plan::kWindowPackets);
+  Seat row(plan, lattice.rows, deal.rounds() + pace.lag, pace.window);
   Flows row_sum = row.reduce_scatter(pieces);
   row_sum.push_back(Flow::input);
-  for (Share& piece : pieces) piece.front().lag = kLag;
+  for (Share& piece : pieces) piece.front().lag = pace.lag;
   const Flows totals = row.collect(pieces);
 
-  const std::size_t window = lattice.columns.front().closed() ? Plan::kWindowPackets : 4;
-  const Fork up = flows_up(plan, lattice.column_sums, window);
-  const Fork down = flows_down(plan, lattice.column_totals, window);
+  const Fork up = flows_up(plan, lattice.column_sums, pace.window);
+  const Fork down = flows_down(plan, lattice.column_totals, pace.window);
   allreduce_along(plan, up, down, deal.hand(row.position()), deal.rounds(), row_sum, totals);
 }
 
@@ -135,6 +140,12 @@ double line_load(const Line& line) {
   return line.closed() ? (size - 1) / size : (size + 1) / size;
 }
 
+// Pieces are split into packets for a ring's sake, unless they are tiny already.
+double largest_packet(double piece) {
+  constexpr double kTiny = 2048;
+  return std::max(piece / kRingPace.piece_packets, std::min(piece, kTiny));
+}
+
 Cost allreduce_cost(const Lattice& lattice, double bytes) {
   const auto width = static_cast<double>(lattice.width());
   const auto height = static_cast<double>(lattice.height());
@@ -145,7 +156,7 @@ Cost allreduce_cost(const Lattice& lattice, double bytes) {
   return {.port_bytes = (rows + columns) * bytes,
           .depth = column_hops / 2 + line_fill,
           .hops = 2 * (width - 1) + column_hops,
-          .piece_bytes = bytes / width,
+          .piece_bytes = largest_packet(bytes / width),
           .borrows = true};
 }
 
@@ -165,7 +176,7 @@ Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
                         line_load(lattice.columns.front()) * largest,
           .depth = (lattice.rows.front().closed() ? 0 : width / 2) + unevenness * hops + 4,
           .hops = hops,
-          .piece_bytes = largest,
+          .piece_bytes = largest_packet(largest),
           .borrows = true};
 }
 

@@ -12,7 +12,7 @@ constexpr double kHeaderBytes = 64;
 constexpr double kSecondsToHandlePacket = 10e-6;
 
 // Small packets make pipelines quick, and use up the host's CPU, which all the nodes of an emulated
-// grid share. So when packets are sized, each pays a toll that grows with the grid.
+// grid share. So each pays a toll that grows with the grid.
 double toll_bytes(const Shape& shape) {
   return std::clamp(2.5 * static_cast<double>(shape.size()), 192.0, 4096.0);
 }
@@ -38,9 +38,12 @@ Tuning tune(const Cost& cost, const Site& site, const Problem& problem) {
   const double transmission = (packet + kHeaderBytes) / site.speed.bytes_per_second;
   const double hops =
       cost.hops + (cost.borrows && site.may_borrow() ? hops_to_borrow(site.map.shape()) : 0);
-  return {packet, cost.port_bytes / packet * std::max(transmission, kSecondsToHandlePacket) +
-                      cost.depth * (transmission + kSecondsToHandlePacket) +
-                      hops * std::chrono::duration<double>(site.speed.latency).count()};
+  const double packets = cost.port_bytes / packet;
+  const double seconds = packets * std::max(transmission, kSecondsToHandlePacket) +
+                         cost.depth * (transmission + kSecondsToHandlePacket) +
+                         hops * std::chrono::duration<double>(site.speed.latency).count();
+  const double toll = toll_bytes(site.map.shape()) / site.speed.bytes_per_second;
+  return {packet, seconds, seconds + packets * toll};
 }
 
 }  // namespace gridcast::plan

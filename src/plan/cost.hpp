@@ -21,7 +21,9 @@ struct Cost {
 
 struct Tuning {
   std::size_t packet_bytes = 0;  // A multiple of the element.
-  double seconds = 0;
+  double seconds = 0;            // On an idle host.
+  // The same with a toll on every packet, for the host's CPU. The lowest score wins.
+  double score = 0;
 };
 
 // The packet size that makes `cost` least, and the time that it then predicts.

@@ -30,7 +30,9 @@ Ground::Ground(Site site)
 Ground Ground::for_reductions(const Site& site) {
   Site ideal = site;
   ideal.map = members_only(Map(site.map.shape()), site.members);
-  return Ground(std::move(ideal));
+  Ground ground(std::move(ideal));
+  ground.may_borrow_ = ground.may_borrow_ && 2 * site.members.size() > site.map.shape().size();
+  return ground;
 }
 
 const void* Ground::recall(std::type_index type, NodeId root) const {

@@ -15,7 +15,9 @@ class Ground {
 
   // What a reduction's algorithm sees in place of `site`. It follows from the members and the
   // settings alone, so nothing else can change the order of combining. No link is cut. Only the
-  // members are live, unless that would part them, and then every node is.
+  // members are live, unless that would part them, and then every node is. Whether other nodes are
+  // really live is not to be known, so it counts on borrowing only if the members are most of the
+  // grid.
   static Ground for_reductions(const Site& site);
 
   const Site& site() const { return site_; }

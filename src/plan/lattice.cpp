@@ -12,8 +12,7 @@ Line::Kind kind_of(bool closed, std::size_t number) {
 
 // A ring keeps to its one direction, and an open line works from both ends to the middle.
 void add_trees(const Line& column, Edges& sums, Edges& totals) {
-  std::vector<NodeId> nodes = column.nodes;
-  if (column.kind == Line::Kind::backward) std::ranges::reverse(nodes);
+  const std::vector<NodeId>& nodes = column.nodes;
   const std::size_t root = column.closed() ? nodes.size() - 1 : nodes.size() / 2;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     if (i == root) continue;
@@ -42,9 +41,11 @@ std::optional<std::vector<int>> run_of(const std::vector<bool>& used, bool is_ri
 
 }  // namespace
 
+// All columns turn the same way. A row's nodes then take time off for them at the same moment, and
+// its ring loses that time once.
 Lattice::Lattice(std::vector<Line> lines, bool closed_columns) : rows(std::move(lines)) {
   for (std::size_t column = 0; column < rows.front().size(); ++column) {
-    Line& line = columns.emplace_back(Line{.kind = kind_of(closed_columns, column)});
+    Line& line = columns.emplace_back(Line{.kind = kind_of(closed_columns, 0)});
     for (const Line& row : rows) line.nodes.push_back(row.nodes[column]);
     add_trees(line, column_sums, column_totals);
   }

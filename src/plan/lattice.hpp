@@ -24,7 +24,7 @@ struct Lattice {
 };
 
 // The members as they lie on the grid, if they fill a rectangle of it. A single line is a row.
-// Neighbouring rings turn opposite ways, which leaves a short free detour around any one link.
+// Neighbouring rows turn opposite ways, which leaves a short detour around any one link.
 struct Rectangle {
   explicit Rectangle(const Ground& ground);
 

@@ -20,7 +20,7 @@ struct Bid {
   std::optional<Cost> cost;
   Tuning tuning;
 
-  double seconds() const { return cost ? tuning.seconds : std::numeric_limits<double>::infinity(); }
+  double score() const { return cost ? tuning.score : std::numeric_limits<double>::infinity(); }
 };
 
 std::string_view asked_for(const Site& site, Collective collective) {
@@ -36,11 +36,11 @@ std::vector<Bid> collect_bids(const Ground& ground, const Problem& problem) {
     const std::optional<Cost> cost = algorithm.cost(ground, problem);
     bids.push_back({&algorithm, cost, cost ? tune(*cost, ground.site(), problem) : Tuning()});
   }
-  std::ranges::stable_sort(bids, {}, &Bid::seconds);
+  std::ranges::stable_sort(bids, {}, &Bid::score);
   const std::string_view asked = asked_for(ground.site(), problem.collective);
   const auto winner = std::ranges::min_element(bids, {}, [&](const Bid& bid) {
     return std::tuple(!bid.cost, bid.algorithm->name != asked, bid.algorithm->only_when_asked,
-                      bid.seconds() / (bid.algorithm->favoured ? kFavour : 1));
+                      bid.score() / (bid.algorithm->favoured ? kFavour : 1));
   });
   GRIDCAST_ASSERT(winner != bids.end() && winner->cost);
   std::rotate(bids.begin(), winner, winner + 1);
@@ -55,12 +55,11 @@ std::string reason_for(const std::vector<Bid>& bids, std::string_view asked) {
     return bid.cost && !bid.algorithm->only_when_asked;
   });
   if (rival == bids.end()) return preface + "nothing else can run here";
-  if (rival->seconds() < winner.seconds()) {
-    return fmt::format("{}it is the favoured design, and {} is predicted to be only {:.1f}% faster",
-                       preface, rival->algorithm->name,
-                       100 * (winner.seconds() / rival->seconds() - 1));
+  if (rival->score() < winner.score()) {
+    return fmt::format("{}it is the favoured design, and {} costs only {:.1f}% less", preface,
+                       rival->algorithm->name, 100 * (winner.score() / rival->score() - 1));
   }
-  return fmt::format("{}it is predicted to be the fastest, ahead of {}", preface,
+  return fmt::format("{}it costs least in time and packets, ahead of {}", preface,
                      rival->algorithm->name);
 }
 

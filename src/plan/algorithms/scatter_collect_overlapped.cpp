@@ -1,9 +1,12 @@
 // Scatter/collect with all its phases at once. With the root at (0,0), the root deals each column
-// its pieces, the columns pass them south, and the rows circulate them east. No link is shared, no
-// port carries more than n, and columns carry only n over the length of a row.
+// its share, the columns pass their shares on, and the rows circulate them east. No link is shared,
+// no port carries more than n, and a column carries only n over the length of a row.
 //
-// The root's port is busy dealing, so row 0's ring leaves the root out and crosses its router. That
-// ring gets the pieces of the root's column from the foot of the column.
+// The root's port is busy dealing, so row 0's ring leaves the root out and crosses its router. The
+// share of the root's own column comes to row 0 from the ends of the other columns. That leaves
+// row 0's ports room to start each column both south and north, which halves the columns' depth.
+#include <algorithm>
+
 #include "plan/algorithm.hpp"
 #include "plan/torus.hpp"
 #include "plan/tree.hpp"
@@ -11,104 +14,112 @@
 namespace gridcast::plan {
 namespace {
 
-// A ring is cut at its seam into two laps, each a lane of its own. Pieces ride the first from their
-// column to the end of the row, and the second from the start of the row to just short of their
-// column. No lane then waits on itself around the ring, so a late node delays only those behind it.
+constexpr std::size_t kMostShares = 256;  // Strands of a flow.
+constexpr std::size_t kLeastWindow = 2;
+// Beside the ring's strands, a node may read from its column and from the way back.
+constexpr std::size_t kOtherWindows = 2 * Plan::kWindowPackets;
+
 struct Layout {
-  Layout(const Ground& ground, NodeId root) {
+  Layout(const Ground& ground, NodeId root, bool forked = false) {
     const Torus torus(ground, root);
-    const std::size_t last = torus.width() - 1;
-    for (std::size_t column = 0; column <= last; ++column) {
-      const Route west(Direction::west, torus.width() - column);
-      if (column > 0) columns.push_back({root, torus.at(0, column), west});
-      for (std::size_t row = 1; row < torus.height(); ++row) {
-        columns.push_back({torus.at(row - 1, column), torus.at(row, column)});
-      }
-    }
-    for (std::size_t row = 0; row < torus.height(); ++row) {
-      const std::size_t first = row == 0 ? 1 : 0;
-      for (std::size_t column = first; column < last; ++column) {
-        laps.push_back({torus.at(row, column), torus.at(row, column + 1)});
-      }
-      const Route seam = row == 0 ? Route(Direction::east, 2) : Route();
-      seams.push_back({torus.at(row, last), torus.at(row, first), seam});
-    }
-    foot = {{torus.at(torus.height() - 1, 0), torus.at(0, last)}};
+    for (std::size_t column = 0; column < torus.width(); ++column)
+      lay_column(torus, column, forked && column > 0);
+    for (std::size_t row = 0; row < torus.height(); ++row) lay_ring(torus, row);
   }
 
-  Edges columns;
-  Edges laps;
-  Edges seams;
-  Edges foot;
+  void lay_column(const Torus& torus, std::size_t column, bool forked) {
+    const std::size_t height = torus.height();
+    const std::size_t last_southward = forked ? height / 2 : height - 1;
+    for (std::size_t row = 1; row < height; ++row) {
+      const std::size_t from = row <= last_southward ? row - 1 : row + 1;
+      columns.push_back({torus.at(from, column), torus.at(row, column)});
+    }
+    if (column == 0) return;
+    const NodeId head = torus.at(0, column);
+    columns.push_back({torus.at(0, 0), head, Route(Direction::west, torus.width() - column)});
+    const std::size_t end = std::min(last_southward + 1, height - 1);
+    returns.push_back({torus.at(end, column), head, Route(Direction::south, height - end)});
+  }
+
+  void lay_ring(const Torus& torus, std::size_t row) {
+    for (std::size_t column = row == 0 ? 1 : 0; column < torus.width(); ++column) {
+      const std::size_t hops = row == 0 && column + 1 == torus.width() ? 2 : 1;
+      rings.push_back({torus.at(row, column), torus.at(row, column + hops),
+                       hops > 1 ? Route(Direction::east, hops) : Route()});
+    }
+  }
+
+  Edges columns;  // One tree, whose root's children are in the order of the columns.
+  Edges rings;
+  Edges returns;
 };
 
-Flows as_flows(std::optional<Flow> flow) { return flow ? Flows{*flow} : Flows{}; }
+struct ForkedLayout : Layout {
+  ForkedLayout(const Ground& ground, NodeId root) : Layout(ground, root, true) {}
+};
 
+// The way back to row 0 doubles what crosses between rows, and so between machines. That pays only
+// where the columns' depth is a real part of the time.
+bool forks(const Shape& shape, std::size_t bytes, std::size_t packet_bytes) {
+  return shape.rows >= 4 && shape.rows / 2 * packet_bytes > bytes / 70;
+}
+
+const Layout& layout_for(const Plan& plan) {
+  const Ground& ground = plan.ground();
+  const Problem& problem = plan.problem();
+  if (forks(ground.shape(), problem.bytes, plan.packet_bytes()))
+    return ground.layout<ForkedLayout>(problem.root);
+  return ground.layout<Layout>(problem.root);
+}
+
+// Each share is a lane of its own, so no lane waits on itself around a ring, and a late node delays
+// only those behind it.
 void write(Plan& plan) {
   const Torus torus(plan.ground(), plan.problem().root);
-  const auto& layout = plan.ground().layout<Layout>(plan.problem().root);
+  const Layout& layout = layout_for(plan);
   const std::size_t width = torus.width();
-  const std::size_t late = Plan::kWindowPackets + torus.height() / width;
+  const std::size_t window =
+      std::clamp((kMaxWindowBytes / plan.packet_bytes() - kOtherWindows) / width, kLeastWindow,
+                 Plan::kWindowPackets);
   const Fork column = flows_down(plan, layout.columns);
-  const Fork first_lap = flows_down(plan, layout.laps);
-  const Fork second_lap = flows_down(plan, layout.laps);
-  const Fork seam = flows_down(plan, layout.seams);
-  const Fork foot = flows_down(plan, layout.foot);
-
+  const Fork ring = flows_down(plan, layout.rings, window);
+  const Fork way_back = flows_down(plan, layout.returns);
   const Deal deal(plan.problem(), width, plan.packet_bytes());
-  const auto piece = [&](std::size_t owner) { return deal.hand(width - 1 - owner); };
-  const NodeId me = plan.shown();
-  const std::size_t here = torus.east(me);
-  const std::size_t first = torus.south(me) == 0 ? 1 : 0;
 
-  Plan::LaneWriter down = plan.lane(me, deal.rounds());
   if (!column.parent) {
-    for (std::size_t owner = width; owner-- > 0;) {
-      down.add(piece(owner), {.from = {Flow::input}, .to = {column.children[owner]}, .keep = true});
+    Plan::LaneWriter lane = plan.lane(plan.shown(), deal.rounds());
+    for (std::size_t share = 0; share < width; ++share) {
+      lane.add(deal.hand(share), broadcast_move({.children = {column.children[share]}}));
     }
     return;
   }
-  const Flow own = plan.local(late);
-  Move pass = broadcast_move(column);
-  pass.to.insert(pass.to.end(), foot.children.begin(), foot.children.end());
-  pass.to.push_back(own);
-  down.add(piece(here), pass);
-
-  const bool at_end = here == width - 1;
-  const Flow onward = at_end ? seam.children.front() : first_lap.children.front();
-  Plan::LaneWriter one = plan.lane(me, deal.rounds());
-  one.add(piece(here), {.from = {own}, .to = {onward}});
-  for (std::size_t owner = here; owner-- > first;) {
-    const bool stops = at_end && owner == first;
-    one.add(
-        piece(owner),
-        {.from = as_flows(first_lap.parent), .to = stops ? Flows{} : Flows{onward}, .keep = true});
-  }
-  if (foot.parent) one.add(piece(0), {.from = {*foot.parent}, .to = {onward}, .keep = true});
-  if (at_end) return;
-
-  Plan::LaneWriter two = plan.lane(me, deal.rounds());
-  const Flows behind = as_flows(here == first ? seam.parent : second_lap.parent);
-  for (std::size_t owner = width - 1; owner > here; --owner) {
-    const bool stops = owner == here + 1;
-    two.add(piece(owner),
-            {.from = behind, .to = stops ? Flows{} : second_lap.children, .keep = true});
-  }
-  if (first == 1) {
-    const bool stops = here + 2 == width;
-    two.add(piece(0), {.from = behind, .to = stops ? Flows{} : second_lap.children, .keep = true});
+  const std::size_t here = torus.east(plan.shown());
+  const bool in_row_0 = way_back.parent.has_value();
+  const std::size_t next = in_row_0 && here + 1 == width ? 1 : (here + 1) % width;
+  for (std::size_t share = 0; share < width; ++share) {
+    Fork fork = share == here ? column : Fork{strand(ring.parent.value_or(Flow{}), share)};
+    if (share == 0 && in_row_0) {
+      fork = way_back;
+    } else if (share != next) {
+      fork.children.push_back(strand(ring.children.front(), share));
+    }
+    if (share == 0 && !way_back.children.empty()) fork.children.push_back(way_back.children[0]);
+    plan.lane(plan.shown(), deal.rounds()).add(deal.hand(share), broadcast_move(fork));
   }
 }
 
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const Shape& shape = ground.shape();
-  if (!Torus::fits(ground) || !shape.rows_are_rings() || !ground.may_borrow()) return std::nullopt;
-  const double hops = shape.rows + shape.columns;
-  const auto bytes = static_cast<double>(problem.bytes);
-  return Cost{.port_bytes = bytes,
-              .depth = hops,
-              .hops = hops + shape.columns,
-              .piece_bytes = bytes / shape.columns,
+  const std::size_t width = shape.columns;
+  if (!Torus::fits(ground) || !ground.may_borrow()) return std::nullopt;
+  if (!shape.rows_are_rings() || width > kMostShares) return std::nullopt;
+  const std::size_t piece = std::min(divide_up(problem.bytes, width),
+                                     kMaxWindowBytes / (width * kLeastWindow + kOtherWindows));
+  const double depth = shape.rows + shape.columns;
+  return Cost{.port_bytes = static_cast<double>(problem.bytes),
+              .depth = depth,
+              .hops = depth + shape.columns,
+              .piece_bytes = static_cast<double>(piece),
               .borrows = true};
 }
 
@@ -117,7 +128,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
 Algorithm scatter_collect_overlapped_algorithm() {
   return {.name = "scatter-collect-overlapped",
           .collectives = {Collective::broadcast},
-          .summary = "deal pieces to the columns while the rows circulate them",
+          .summary = "deal shares to the columns while the rows circulate them",
           .cost = cost,
           .write = write,
           .favoured = true};

@@ -76,7 +76,7 @@ const Option& best(const Options& options, const Ground& ground, const Problem& 
     const Snake& snake = options.snakes[option.snake];
     const Cost cost = cost_of(snake, option.trips, ground, problem);
     const double handicap = snake.lie == Lie::rows ? 1 : kColumnsHandicap;
-    seconds.push_back(handicap * tune(cost, ground.site(), problem).seconds);
+    seconds.push_back(handicap * tune(cost, ground.site(), problem).score);
   }
   return options.all[std::ranges::min_element(seconds) - seconds.begin()];
 }

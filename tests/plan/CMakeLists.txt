@@ -1,0 +1,1 @@
+gridcast_tests(plan USES gridcast_plan)

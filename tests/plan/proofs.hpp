@@ -1,0 +1,101 @@
+// Makes sites and problems, and has the verifier prove what the planner makes of them.
+#pragma once
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "plan/algorithm.hpp"
+#include "plan/planner.hpp"
+#include "plan/verifier/verifier.hpp"
+
+namespace gridcast::plan::proofs {
+
+using Random = std::mt19937_64;
+
+inline constexpr std::array kPlanned = {
+    Collective::broadcast, Collective::scatter,   Collective::gather,         Collective::allgather,
+    Collective::reduce,    Collective::allreduce, Collective::reduce_scatter, Collective::halo};
+
+inline Site whole(const Map& map) { return {.map = map, .members = map.live_nodes()}; }
+inline Site whole(Shape shape) { return whole(Map(shape)); }
+
+inline Site asking_for(Site site, Collective collective, std::string_view algorithm) {
+  site.algorithms[collective] = algorithm;
+  return site;
+}
+
+// Kills and cuts at random, skipping whatever would part the map.
+inline Map damaged(Map map, std::size_t deaths, std::size_t cuts, Random& random) {
+  for (std::size_t blow = 0; blow < deaths + cuts; ++blow) {
+    Map worse = map;
+    const NodeId node = node_id(random() % map.shape().size());
+    const Direction direction = kDirections[random() % 4];
+    if (blow < deaths) {
+      worse.set_live(node, false);
+    } else if (map.across(node, direction)) {
+      worse.cut(node, direction);
+    }
+    if (worse.connected()) map = worse;
+  }
+  return map;
+}
+
+// Blocks are even without `random`. With it, a few are large and many are empty.
+inline Problem problem_on(const Site& site, Collective collective, std::size_t elements,
+                          NodeId root, Random* random = nullptr) {
+  constexpr std::size_t kElement = 8;
+  if (collective == Collective::halo) elements = 4 * divide_up(elements, 4);
+  Problem problem{collective, elements * kElement, kElement, root};
+  const bool has_blocks = collective == Collective::scatter || collective == Collective::gather ||
+                          collective == Collective::allgather ||
+                          collective == Collective::reduce_scatter;
+  if (!has_blocks) return problem;
+  const std::size_t count = site.members.size();
+  std::vector<std::size_t> ends;
+  for (std::size_t i = 1; i < count; ++i) {
+    const bool repeats = random != nullptr && i > 1 && (*random)() % 2 == 0;
+    const std::size_t end = random == nullptr ? elements * i / count : (*random)() % (elements + 1);
+    ends.push_back(repeats ? ends.back() : end);
+  }
+  ends.push_back(elements);
+  std::ranges::sort(ends);
+  std::size_t start = 0;
+  for (const std::size_t end : ends) {
+    problem.blocks.push_back({start * kElement, (end - start) * kElement});
+    start = end;
+  }
+  return problem;
+}
+
+struct Proof {
+  Verdict verdict;
+  Program first;  // Of the first member.
+};
+
+inline Proof prove(const Site& site, const Problem& problem) {
+  Planner planner(site);
+  std::vector<Program> programs;
+  programs.reserve(site.members.size());
+  for (const NodeId member : site.members) programs.push_back(planner.program(problem, member));
+  return {verify(site, problem, programs), programs.front()};
+}
+
+// Every algorithm but the foil, whether or not it would be chosen.
+inline void expect_all_right(const Site& site, const Problem& problem) {
+  for (const std::string_view algorithm : algorithm_names(problem.collective)) {
+    if (algorithm == "naive") continue;
+    const Site asking = asking_for(site, problem.collective, algorithm);
+    if (Planner(asking).explain(problem).candidates.front().algorithm != algorithm) continue;
+    const Verdict verdict = prove(asking, problem).verdict;
+    EXPECT_TRUE(verdict) << fmt::format(
+        "{}, collective {}, {} bytes, root {}, {} members of {} live, {} cuts, {}: {}", algorithm,
+        static_cast<int>(problem.collective), problem.bytes, index(problem.root),
+        site.members.size(), site.map.live_count(), site.map.cuts().size(),
+        site.map.shape().describe(), verdict.complaint);
+  }
+}
+
+}  // namespace gridcast::plan::proofs

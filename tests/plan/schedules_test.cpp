@@ -1,0 +1,155 @@
+// What the schedules promise beyond being right: their loads, their choice and their order.
+#include "proofs.hpp"
+
+namespace gridcast::plan::proofs {
+namespace {
+
+constexpr std::size_t kLong = 3'200'000;  // Elements: 25.6 MB.
+constexpr Shape kTorus{16, 16};
+
+Proof prove_right(const Site& site, Collective collective, std::size_t elements, NodeId root = {}) {
+  Proof proof = prove(site, problem_on(site, collective, elements, root));
+  EXPECT_TRUE(proof.verdict) << proof.verdict.complaint;
+  return proof;
+}
+
+double port_load(const Proof& proof, std::size_t elements) {
+  return static_cast<double>(proof.verdict.traffic.busiest_port()) / (8.0 * elements);
+}
+
+Site row_of(Shape shape) {
+  Site site = whole(shape);
+  site.members.resize(shape.columns);
+  return site;
+}
+
+TEST(Choice, OfALongBroadcastIsOverlappedScatterCollectFromAnyRoot) {
+  for (const std::size_t root : {0, 15, 119, 255}) {
+    const Proof proof = prove_right(whole(kTorus), Collective::broadcast, kLong, node_id(root));
+    EXPECT_EQ(proof.first.algorithm, "scatter-collect-overlapped");
+    EXPECT_LT(port_load(proof, kLong), 1.001);
+    EXPECT_EQ(proof.verdict.traffic.relayed_bytes, 0);
+  }
+}
+
+TEST(Choice, OfAShortCollectiveBorrowsNoLink) {
+  for (const Collective collective : kPlanned) {
+    EXPECT_FALSE(prove_right(whole(kTorus), collective, 1).first.borrows_links);
+  }
+}
+
+TEST(Choice, WithEmulationOffSendsOnlyToNeighbours) {
+  Site site = whole(Shape{8, 8});
+  site.emulated = false;
+  for (const Collective collective : kPlanned) {
+    EXPECT_EQ(prove_right(site, collective, kLong).verdict.traffic.relayed_bytes, 0);
+  }
+}
+
+TEST(Choice, HasNoCliffBetweenShortAndLong) {
+  const Site site = whole(Shape{32, 32});
+  Planner planner(site);
+  for (const Collective collective : kPlanned) {
+    double before = 0;
+    for (std::size_t elements = 4; elements < 32'000'000; elements += elements / 4) {
+      const Problem problem = problem_on(site, collective, elements, {});
+      const double seconds = planner.explain(problem).candidates.front().tuning.seconds;
+      if (before > 0) {
+        EXPECT_LT(seconds, 1.45 * before) << name(collective) << " of " << problem.bytes;
+      }
+      before = seconds;
+    }
+  }
+}
+
+TEST(Choice, FallsBackWhenTheAlgorithmAskedForCannotRun) {
+  const Site mesh = asking_for(whole(Shape{4, 4, false}), Collective::broadcast, "fences");
+  const Choice choice = Planner(mesh).explain(problem_on(mesh, Collective::broadcast, kLong, {}));
+  EXPECT_NE(choice.candidates.front().algorithm, "fences");
+  EXPECT_TRUE(choice.reason.starts_with("fences cannot run here")) << choice.reason;
+}
+
+TEST(Naive, PutsSixteenFlowsOnALink) {
+  const Site site = asking_for(whole(Shape{32, 32}), Collective::broadcast, "naive");
+  const Verdict verdict = prove(site, problem_on(site, Collective::broadcast, 1000, {})).verdict;
+  EXPECT_EQ(verdict.flaw, Flaw::link_conflict);
+  EXPECT_GE(verdict.traffic.busiest_link().flows, 16);
+}
+
+TEST(Tree, TakesLogRoundsAtTheRoot) {
+  const Site site = asking_for(whole(kTorus), Collective::broadcast, "tree");
+  EXPECT_EQ(port_load(prove_right(site, Collective::broadcast, 1000, node_id(77)), 1000), 8);
+}
+
+TEST(LongCollectives, LoadNoPortBeyondTheBound) {
+  for (const Collective collective : kPlanned) {
+    const Proof proof = prove_right(whole(kTorus), collective, kLong);
+    const double bound = collective == Collective::allreduce ? 2 : 1;
+    EXPECT_LT(port_load(proof, kLong), bound * 1.001) << name(collective);
+    EXPECT_EQ(proof.verdict.traffic.relayed_bytes, 0) << name(collective);
+  }
+}
+
+// Whole rows share a machine, and little gets into one.
+TEST(LongCollectives, OfTheMainJobKeepColumnsLight) {
+  for (const Collective collective : {Collective::broadcast, Collective::allreduce}) {
+    const std::size_t elements = 4 * kLong;
+    const Traffic traffic = prove_right(whole(kTorus), collective, elements).verdict.traffic;
+    for (const Traffic::Node& node : traffic.nodes) {
+      const std::uint64_t vertical =
+          node.links[index(Direction::south)].bytes + node.links[index(Direction::north)].bytes;
+      EXPECT_LT(vertical, 2.01 * 8 * elements / kTorus.columns) << name(collective);
+    }
+  }
+}
+
+TEST(RowCommunicators, NeedNoRelayOnATorusOrAMesh) {
+  for (const bool wrap : {true, false}) {
+    for (const Collective collective : kPlanned) {
+      const Proof proof = prove_right(row_of({16, 16, wrap}), collective, kLong);
+      EXPECT_EQ(proof.verdict.traffic.relayed_bytes, 0) << name(collective);
+      EXPECT_LE(port_load(proof, kLong), collective == Collective::allreduce ? 2.001 : 1.07);
+    }
+  }
+}
+
+TEST(Fences, HoldTheirRailsLeadOnToriOfAnyProportions) {
+  for (const Shape shape : {Shape{2, 6}, Shape{9, 3}, Shape{8, 24}, Shape{36, 12}, Shape{30, 30}}) {
+    const Site site = asking_for(whole(shape), Collective::reduce, "fences");
+    EXPECT_EQ(prove_right(site, Collective::reduce, kLong).first.algorithm, "fences");
+  }
+}
+
+constexpr std::array kReductions = {Collective::reduce, Collective::allreduce,
+                                    Collective::reduce_scatter};
+
+void expect_same_order(const Site& one, const Site& other) {
+  for (const Collective collective : kReductions) {
+    for (const std::size_t elements : {1, 3000, 400'000}) {
+      const NodeId root = one.members.back();
+      EXPECT_EQ(prove_right(one, collective, elements, root).verdict.combining_order,
+                prove_right(other, collective, elements, root).verdict.combining_order);
+    }
+  }
+}
+
+TEST(OrderOfCombining, IsTheSameWhicheverLinksAreCut) {
+  Random random(8);
+  for (int trial = 0; trial < 24; ++trial) {
+    const Map uncut = damaged(Map({6, 7, trial % 2 == 0}), trial % 3, 0, random);
+    expect_same_order(whole(uncut), whole(damaged(uncut, 0, 1 + random() % 30, random)));
+  }
+}
+
+TEST(OrderOfCombining, IsTheSameWhateverBecomesOfOtherNodes) {
+  Site scattered = whole(Shape{5, 5});
+  scattered.members = {node_id(0), node_id(2), node_id(4), node_id(12), node_id(23)};
+  for (const Site& site : {row_of({5, 5, false}), scattered}) {
+    Site bereaved = site;
+    for (const std::size_t node : {7, 11, 13}) bereaved.map.set_live(node_id(node), false);
+    expect_same_order(site, bereaved);
+  }
+}
+
+}  // namespace
+}  // namespace gridcast::plan::proofs
