@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ostream>
 
+#include "bench/diary.hpp"
+
 namespace gridcast::bench {
 namespace {
 
@@ -59,7 +61,7 @@ Conductor::Conductor(const Production& production, Controls& controls, std::size
 
 void Conductor::hear(Report report) {
   const Time now = controls_.now();
-  if (production_.history != nullptr) *production_.history << report.history;
+  if (!report.history.empty()) return record(report.history);
   if (!report.problems.empty() && rest_.problems.empty()) {
     controls_.after(1s, [this] { controls_.stop(); });
   }
@@ -103,7 +105,18 @@ void Conductor::striking(const launch::Fault& fault) {
     strike.after = being_struck_->after;
   }
   production_.on_strike(strike);
+  if (fault.kind != launch::FaultKind::pause || fault.duration >= production_.timeouts.suspicion) {
+    const std::vector<NodeId> here = controls_.running_nodes();
+    for (const NodeId node : fault.nodes) {
+      if (std::ranges::count(here, node) == 0) continue;
+      record(struck_line(node, production_.workload.ranks_per_node));
+    }
+  }
   chronicle_.struck(std::move(strike));
+}
+
+void Conductor::record(const std::string& lines) const {
+  if (production_.history != nullptr) *production_.history << lines << std::flush;
 }
 
 void Conductor::watch() {

@@ -49,6 +49,7 @@ class Conductor {
 
  private:
   void begin(std::uint32_t timestep, Time when);
+  void record(const std::string& lines) const;
   void watch();
   void wind_down();
   void give_up(std::string problem);

@@ -108,8 +108,8 @@ void Exercise::recast(Members members) {
   furnish();
 }
 
-bool Exercise::note_failure() {
-  if (one_buffer() && !input_.empty()) return true;
+std::optional<bool> Exercise::note_failure() {
+  if (output_.empty() || (one_buffer() && !input_.empty())) return std::nullopt;
   const bool zeroed = store_->glance(output_) == 0;
   if (step_->op == StepOp::halo) poison_output();
   return zeroed;

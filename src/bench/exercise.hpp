@@ -25,8 +25,8 @@ class Exercise {
 
   // Before the call: whether the output is as furnish() left it.
   bool untouched() const { return store_->glance(output_) == glance_; }
-  // After a failure: whether a separate output was zeroed. It is then made ready again.
-  bool note_failure();
+  // After a failure: whether the output was zeroed, if it is a separate one.
+  std::optional<bool> note_failure();
   void note_success() { glance_ = store_->glance(output_); }
 
   struct Verdict {

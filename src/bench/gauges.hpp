@@ -8,7 +8,7 @@ namespace gridcast::bench {
 class Gauges {
  public:
   // The map that admits a node is no recovery of its own.
-  void admitted(const Statistics& now) { seen_ = now.maps.back().epoch; }
+  Epoch admitted(const Statistics& now) { return seen_ = now.maps.back().epoch; }
   void read(const Statistics& now, NodeId node, PartTally& tally, Loads& loads);
 
  private:

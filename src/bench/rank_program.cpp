@@ -17,7 +17,7 @@ struct Turn {
   std::int32_t index = 0;  // Among the part's cues.
   Cue cue;
   Exercise exercise;
-  Return* success = nullptr;
+  std::optional<Team::Settled> success;
 };
 
 // Gives every turn its buffers, and returns their size.
@@ -53,24 +53,28 @@ void warm_up(const Script& script, Surroundings& surroundings) {
 class Stay {
  public:
   Stay(const Script& script, Surroundings& surroundings, Gauges& gauges, Communicator world)
-      : script_(script), surroundings_(surroundings), gauges_(gauges) {
-    gauges_.admitted(world.statistics());
-    teams_.emplace(Over::all, Team(std::move(world), Over::all));
+      : script_(script),
+        surroundings_(surroundings),
+        gauges_(gauges),
+        diary_(surroundings.rank(), gauges.admitted(world.statistics()), history_writer()) {
+    teams_.emplace(Over::all, Team(std::move(world), Over::all, diary_));
   }
 
   // False if the node was evicted.
   bool play() {
     try {
       for (const Over over : {Over::rows, Over::columns}) {
-        if (script_.uses(over)) teams_.emplace(over, Team(open(over), over));
+        if (script_.uses(over)) teams_.emplace(over, Team(open(over), over, diary_));
       }
       for (; number_ < script_.length(); ++number_) play_part();
+      diary_.ended();
       return true;
     } catch (const Evicted&) {
       // What it was told before the eviction still counts, but its times do not.
       tally_.steps.clear();
       tally_.timings.clear();
       judge_and_report({});
+      diary_.ended();
       return false;
     }
   }
@@ -78,6 +82,11 @@ class Stay {
  private:
   Team& world() { return teams_.at(Over::all); }
   Team& team_for(const Cue& cue) { return teams_.at(script_.steps[cue.step].over); }
+
+  Diary::Write history_writer() {
+    if (!script_.keeps_history) return nullptr;
+    return [this](std::string lines) { surroundings_.send({.history = std::move(lines)}); };
+  }
 
   Communicator open(Over over) {
     Communicator& parent = world().communicator();
@@ -89,7 +98,8 @@ class Stay {
       return result.outcome;
     };
     if (world().next_is_due()) {
-      while (!world().attempt(split, Return::kOpening, tally_).outcome) continue;
+      while (!world().attempt({Collective::split}, split, Return::kOpening, tally_).outcome)
+        continue;
     } else {
       made = parent.reopen(name);
     }
@@ -174,16 +184,18 @@ class Stay {
     if (!exercise.untouched()) ++tally_.counters.order_violations;
     if (step.op == StepOp::compute) surroundings_.sleep(exercise.compute_time());
     if (!step.calls_library()) return;
-    const auto call = [&] { return surroundings_.run(team.communicator(), exercise.call()); };
-    while (turn.success == nullptr) {
+    while (!turn.success) {
       if (exercise.members() != team.members()) exercise.recast(team.members());
-      const Team::Settled settled = team.attempt(call, turn.index, tally_);
+      const Call call = exercise.call();
+      const auto make = [&] { return surroundings_.run(team.communicator(), call); };
+      const Team::Settled settled = team.attempt(call, make, turn.index, tally_);
       if (settled.outcome) {
         exercise.note_success();
-        turn.success = &settled.noted;
+        turn.success = {Outcome(), settled.noted, settled.place_in_diary};
         tally_.steps[turn.cue.step].algorithm = settled.outcome.algorithm();
-      } else if (!exercise.note_failure()) {
-        ++tally_.counters.partial_outputs;
+      } else if (const std::optional<bool> zeroed = exercise.note_failure()) {
+        diary_.found_zeroed(settled.place_in_diary, *zeroed);
+        if (!*zeroed) ++tally_.counters.partial_outputs;
       }
     }
   }
@@ -201,13 +213,15 @@ class Stay {
 
   void judge_and_report(Loads loads) {
     for (const Turn& turn : turns_) {
-      if (turn.success == nullptr) continue;
+      if (!turn.success) continue;
       const Exercise::Verdict verdict = turn.exercise.judge();
       if (!verdict.right) ++tally_.counters.wrong_results;
-      turn.success->shared_digest = verdict.shared_digest;
-      turn.success->own_digests = verdict.own_digest;
+      turn.success->noted->shared_digest = verdict.shared_digest;
+      turn.success->noted->own_digests = verdict.own_digest;
+      diary_.judged(turn.success->place_in_diary, verdict);
     }
     turns_.clear();
+    diary_.flush();
     Report report{.loads = std::move(loads)};
     report.parts.emplace(number_, std::exchange(tally_, {}));
     send(std::move(report));
@@ -221,6 +235,7 @@ class Stay {
   const Script& script_;
   Surroundings& surroundings_;
   Gauges& gauges_;
+  Diary diary_;
   std::map<Over, Team> teams_;
   PartNumber number_ = 0;
   std::vector<Turn> turns_;

@@ -30,6 +30,14 @@ launch::Job complete(launch::Job job, const Production& production) {
   return job;
 }
 
+// SIGKILL is a fault from outside, which the job must survive. Any other end is Gridcast's own bug.
+Report report_of(const launch::Process& process, const launch::Exit& exit) {
+  if (exit.signal == SIGKILL) return {.killed = {process.node}};
+  const std::string how = exit.signal == 0 ? fmt::format("exited with code {}", exit.code)
+                                           : fmt::format("crashed: {}", strsignal(exit.signal));
+  return {.problems = {fmt::format("rank {} {}", process.rank, how)}};
+}
+
 class RealJob final : public launch::Observer, public Controls {
  public:
   RealJob(const Production& production, launch::Job job)
@@ -76,12 +84,8 @@ class RealJob final : public launch::Observer, public Controls {
   }
 
   void ended(const launch::Process& process, const launch::Exit& exit) override {
+    if (!exit.expected && (exit.code != 0 || exit.signal != 0)) take(report_of(process, exit));
     running_.erase(running_.find(process.node));
-    if (exit.expected || (exit.code == 0 && exit.signal == 0)) return;
-    if (exit.signal == SIGKILL) return take({.killed = {process.node}});
-    const std::string how = exit.signal == 0 ? fmt::format("exited with code {}", exit.code)
-                                             : fmt::format("crashed: {}", strsignal(exit.signal));
-    take({.problems = {fmt::format("rank {} {}", process.rank, how)}});
   }
 
   void heard(std::size_t machine, std::string_view line) override {
@@ -98,7 +102,7 @@ class RealJob final : public launch::Observer, public Controls {
       auto timing = tally.timings.extract(0);
       if (timing) tally.timings[launcher_.machine()] = std::move(timing.mapped());
     }
-    if (launcher_.machines() > 1) {
+    if (launcher_.machines() > 1 && report.history.empty()) {
       if (!unpublished_) unpublished_.emplace();
       unpublished_->add(report);
     }

@@ -111,7 +111,8 @@ struct Report {
   std::vector<NodeId> killed;           // By something outside the job.
   std::vector<std::string> problems;
   std::vector<std::string> notices;
-  std::string history;  // Whole lines.
+  std::string
+      history;  // Whole lines, which come in a report of their own and stay on their machine.
 
   void add(Report more);
   auto fields() { return std::tie(parts, loads, began, killed, problems, notices, history); }

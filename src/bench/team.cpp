@@ -10,12 +10,14 @@ Group group_of(Rank world_rank, const Grid& grid, Over over) {
                         over);
 }
 
-Team::Team(Communicator communicator, Over over)
+Team::Team(Communicator communicator, Over over, Diary& diary)
     : communicator_(std::move(communicator)),
+      diary_(&diary),
       group_(group_of(communicator_.world_rank(communicator_.rank()), communicator_.grid(), over)),
       successes_at_entry_(communicator_.successes()),
       next_sequence_(communicator_.next_sequence()) {
   set_members(communicator_.members());
+  diary_->opened(group_, communicator_);
 }
 
 void Team::set_members(const std::vector<Rank>& members) {
@@ -24,10 +26,12 @@ void Team::set_members(const std::vector<Rank>& members) {
   members_key_ = std::accumulate(absent_.begin(), absent_.end(), mix(0, group_.size()), mix);
 }
 
-Team::Settled Team::attempt(const std::function<Outcome()>& call, std::int32_t cue,
-                            PartTally& tally) {
-  Outcome outcome = call();
+Team::Settled Team::attempt(const Call& call, const std::function<Outcome()>& make,
+                            std::int32_t cue, PartTally& tally) {
+  diary_->called(group_, communicator_.next_sequence(), call);
+  Outcome outcome = make();
   while (outcome.error() == Error::isolated) outcome = communicator_.wait_again();
+  const std::size_t place = diary_->returned(group_, outcome);
   if (outcome.error() == Error::evicted) throw Evicted();
   if (!outcome && outcome.error() != Error::membership_changed) {
     throw std::runtime_error(outcome.message());
@@ -42,11 +46,14 @@ Team::Settled Team::attempt(const std::function<Outcome()>& call, std::int32_t c
   tally.absent.try_emplace(members_key_, absent_);
   Return& noted = tally.returns[{group_.id(), outcome.sequence()}];
   noted = {.cue = cue, .error = outcome.error(), .members = members_key_, .left = outcome.left()};
-  return {std::move(outcome), noted};
+  return {std::move(outcome), &noted, place};
 }
 
 void Team::barrier(std::int32_t cue, PartTally& tally) {
-  while (!attempt([&] { return communicator_.barrier(); }, cue, tally).outcome) continue;
+  while (!attempt(
+              {}, [&] { return communicator_.barrier(); }, cue, tally)
+              .outcome)
+    continue;
 }
 
 void Team::pay_what_is_owed() {

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "bench/exercise.hpp"
+#include "bench/diary.hpp"
 #include "bench/tally.hpp"
 
 namespace gridcast::bench {
@@ -13,7 +13,7 @@ struct Evicted {};
 
 class Team {
  public:
-  Team(Communicator communicator, Over over);
+  Team(Communicator communicator, Over over, Diary& diary);
 
   Communicator& communicator() { return communicator_; }
   const Group& group() const { return group_; }
@@ -29,17 +29,20 @@ class Team {
 
   struct Settled {
     Outcome outcome;
-    Return& noted;
+    Return* noted = nullptr;
+    std::size_t place_in_diary = 0;
   };
   // Makes one attempt at a call, waits out any isolation, and notes the outcome in `tally`. Throws
   // Evicted, and std::runtime_error for a failure that no fault explains.
-  Settled attempt(const std::function<Outcome()>& call, std::int32_t cue, PartTally& tally);
+  Settled attempt(const Call& call, const std::function<Outcome()>& make, std::int32_t cue,
+                  PartTally& tally);
   void barrier(std::int32_t cue, PartTally& tally);
 
  private:
   void set_members(const std::vector<Rank>& members);
 
   Communicator communicator_;
+  Diary* diary_;
   Group group_;
   Members members_;
   std::vector<Rank> absent_;
