@@ -14,6 +14,8 @@ using Action = std::function<int()>;
 
 // Each adds its options to its own subcommand.
 Action define_run(CLI::App& command);
+Action define_plan(CLI::App& command);
+Action define_report(CLI::App& command);
 Action define_status(CLI::App& command);
 Action define_story(CLI::App& command);
 Action define_trace(CLI::App& command);

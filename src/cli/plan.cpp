@@ -1,0 +1,151 @@
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "bench/group.hpp"
+#include "cli/commands.hpp"
+#include "cli/job_options.hpp"
+#include "report/schedule_formats.hpp"
+#include "runtime/quantities.hpp"
+#include "runtime/settings.hpp"
+
+namespace gridcast::cli {
+namespace {
+
+struct PlanOptions {
+  std::filesystem::path file;
+  launch::Job job;  // For its settings alone.
+  std::vector<std::string> algorithms;
+  std::string op = "broadcast";
+  std::string bytes = "1MB";
+  std::string type = "f64";
+  std::string over = "all";
+  Rank root = 0;
+  double skew = 0;
+  std::size_t scale = 1;
+  report::ScheduleView view;
+  bool json = false;
+};
+
+template <class Names>
+std::size_t place_in(const Names& names, const std::string& name) {
+  return std::ranges::find(names, name) - names.begin();
+}
+
+template <class Names>
+CLI::Validator one_of(const Names& names) {
+  return CLI::IsMember(std::vector<std::string>(names.begin(), names.end()));
+}
+
+bench::Step step_from_flags(const PlanOptions& options, const bench::Workload& workload) {
+  bench::Step step{
+      .op = static_cast<bench::StepOp>(place_in(bench::kOpNames, options.op)),
+      .root = options.root,
+      .skew = static_cast<std::uint64_t>(std::llround(options.skew / bench::Step::kSkewUnit)),
+      .type = bench::kTypes.at(place_in(bench::kTypeNames, options.type)),
+      .over = static_cast<bench::Over>(place_in(bench::kOverNames, options.over))};
+  step.count = (runtime::parse_size(options.bytes) + step.element() - 1) / step.element();
+  const int ranks = bench::Group{workload.map.shape(), workload.ranks_per_node, step.over}.size();
+  if (step.root >= ranks) {
+    throw std::invalid_argument(fmt::format(
+        "--root: {} is outside the communicator, which has ranks 0 to {}", step.root, ranks - 1));
+  }
+  return step;
+}
+
+// Flags outrank the file.
+runtime::SettingTexts setting_texts(const PlanOptions& options, const bench::Workload& from_file) {
+  runtime::SettingTexts texts = options.job.settings;
+  for (const std::string& asked : options.algorithms) {
+    const bool names_op = asked.find('=') != std::string::npos;
+    texts["algorithms"] += ',' + (names_op ? asked : options.op + '=' + asked);
+  }
+  if (options.file.empty()) {
+    texts.emplace("grid", "8x8");
+    return texts;
+  }
+  texts.merge(runtime::grid_texts(from_file.map, from_file.ranks_per_node));
+  texts.emplace("bandwidth", runtime::rate_text(from_file.speed.bytes_per_second));
+  texts.emplace("latency", runtime::time_text(from_file.speed.latency));
+  return texts;
+}
+
+// `naive` is there to show conflicts, so they are no fault of its plan.
+bool as_promised(const report::Schedule& schedule) {
+  return schedule.verdict || (schedule.verdict.flaw == plan::Flaw::link_conflict &&
+                              schedule.chosen().algorithm == "naive");
+}
+
+int show_plans(const PlanOptions& options) {
+  bench::Workload workload;
+  if (!options.file.empty())
+    workload = bench::read_workload(options.file, {.scale = options.scale});
+  const runtime::Settings settings = runtime::read_settings(setting_texts(options, workload));
+  workload.map = settings.first_map();
+  workload.speed = settings.speed;
+  workload.ranks_per_node = static_cast<int>(settings.ranks_per_node);
+  if (options.file.empty()) workload.steps = {step_from_flags(options, workload)};
+  if (options.view.machines > settings.shape.size()) {
+    throw std::invalid_argument("--machines: there are more machines than nodes");
+  }
+  if (std::ranges::none_of(workload.steps, report::has_schedule)) {
+    throw std::invalid_argument("there is nothing to plan, since no data moves");
+  }
+
+  bool all_sound = true;
+  auto all = nlohmann::ordered_json::array();
+  const char* between = "";
+  for (std::uint32_t step = 0; step < workload.steps.size(); ++step) {
+    if (!report::has_schedule(workload.steps[step])) continue;
+    const auto schedule =
+        report::rehearse(workload, {.step = step}, settings.algorithms, settings.emulate);
+    all_sound &= as_promised(schedule);
+    if (options.json) {
+      all.push_back(schedule_json(schedule, options.view));
+    } else {
+      fmt::print("{}{}", std::exchange(between, "\n\n"), schedule_text(schedule, options.view));
+    }
+  }
+  if (options.json) fmt::print("{}\n", all.dump());
+  return all_sound ? 0 : 1;
+}
+
+void add_step_options(CLI::App& command, PlanOptions& options, CLI::Option* file) {
+  for (CLI::Option* option : {
+           command.add_option("--op", options.op)->check(one_of(bench::kOpNames)),
+           command.add_option("--bytes", options.bytes, "The whole vector, or a halo's side."),
+           command.add_option("--root", options.root, "A rank.")->check(CLI::NonNegativeNumber),
+           command.add_option("--type", options.type)->check(one_of(bench::kTypeNames)),
+           command.add_option("--over", options.over)->check(one_of(bench::kOverNames)),
+           command.add_option("--skew", options.skew, "Of the blocks.")
+               ->check(CLI::Range(0., 100.)),
+       }) {
+    option->capture_default_str()->excludes(file)->group("One collective");
+  }
+}
+
+}  // namespace
+
+Action define_plan(CLI::App& command) {
+  const auto options = std::make_shared<PlanOptions>();
+  CLI::Option* file = command.add_option("workload", options->file, "Plan each step of this file.");
+  command.add_option("--scale", options->scale, "Divide its sizes and its bandwidth.")
+      ->check(CLI::PositiveNumber)
+      ->needs(file);
+  command
+      .add_option("--algorithm", options->algorithms, "NAME or OP=NAME, instead of the cheapest.")
+      ->allow_extra_args(false);
+  command.add_option("--stage", options->view.stage, "Draw and list one stage's flows alone.");
+  command.add_option("--machines", options->view.machines, "Show the traffic between this many.")
+      ->check(CLI::PositiveNumber);
+  command.add_flag("--json", options->json, "Print JSON, with every flow.");
+  add_step_options(command, *options, file);
+  add_grid_options(command, options->job);
+  command.get_option("--grid")->default_str("8x8");
+  command.add_flag_callback(
+      "--real-links", [options] { options->job.settings["emulate"] = "false"; },
+      "Plan as with emulation off.");
+  return [options] { return show_plans(*options); };
+}
+
+}  // namespace gridcast::cli

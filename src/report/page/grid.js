@@ -1,0 +1,184 @@
+// Draws a grid on a canvas. Every colour has a second cue: a width, a shape or a dash.
+const INK = "#1b2430", FAINT = "#e3e7ec", BLUE = "#0b5cad", ORANGE = "#c44e00";
+const DIRECTIONS = ["east", "south", "west", "north"];
+const STEPS = [[1, 0], [0, 1], [-1, 0], [0, -1]];
+const CANVAS_PIXELS = 1600;
+
+class Grid {
+  constructor({rows, columns, wrap}) {
+    Object.assign(this, {rows, columns, wrap, size: rows * columns});
+    this.cell = CANVAS_PIXELS / Math.max(rows, columns, 4);
+    this.unit = Math.min(this.cell, 130);
+    this.canvas = Object.assign(document.createElement("canvas"), {
+      className: "grid", role: "img", width: CANVAS_PIXELS, height: Math.ceil(rows * this.cell)});
+    this.pen = this.canvas.getContext("2d");
+  }
+
+  place(node) { return [node % this.columns, Math.floor(node / this.columns)]; }
+  centre(node) { return this.place(node).map(at => (at + 0.5) * this.cell); }
+  describe(node) { return `node ${node} at (${this.place(node).reverse()})`; }
+
+  neighbour(node, direction) {
+    const sides = [this.columns, this.rows];
+    const at = this.place(node).map((from, axis) => from + STEPS[direction][axis]);
+    const inside = (to, axis) => (to >= 0 && to < sides[axis]) || (this.wrap && sides[axis] > 2);
+    if (!at.every(inside)) return null;
+    const [column, row] = at.map((to, axis) => (to + sides[axis]) % sides[axis]);
+    return row * this.columns + column;
+  }
+
+  // A point `along` cells from a node, in the lane of the link that leads in `direction`.
+  lane(node, direction, along, aside = 0.13) {
+    const [x, y] = this.centre(node), [dx, dy] = STEPS[direction];
+    return [x + dx * along * this.cell - dy * aside * this.unit,
+            y + dy * along * this.cell + dx * aside * this.unit];
+  }
+
+  stroke(points, colour, width, dash = []) {
+    const pen = this.pen;
+    Object.assign(pen, {strokeStyle: colour, lineWidth: Math.max(1.5, width * this.unit)});
+    pen.setLineDash(dash.map(length => length * this.unit));
+    pen.beginPath();
+    points.forEach(point => pen.lineTo(...point));
+    pen.stroke();
+  }
+
+  fill(points, colour) {
+    this.pen.fillStyle = colour;
+    this.pen.beginPath();
+    points.forEach(point => this.pen.lineTo(...point));
+    this.pen.fill();
+  }
+
+  // In two halves, so that a wrap link leaves by one edge and comes in by the other.
+  link(node, direction, colour, width, {dash, aside} = {}) {
+    const next = this.neighbour(node, direction);
+    for (const [from, along] of [[node, 0.5], [next, -0.5]]) {
+      const ends = [0, along].map(at => this.lane(from, direction, at, aside));
+      this.stroke(ends, colour, width, dash);
+    }
+  }
+
+  arrowhead(node, direction, colour) {
+    const length = 0.36 * this.unit / this.cell;
+    const at = (along, aside) => this.lane(node, direction, -along, aside);
+    this.fill([at(0.25 * length), at(1.4 * length, 0.36), at(1.4 * length, -0.1)], colour);
+  }
+
+  diamond([x, y], radius, colour) {
+    const reach = radius * this.unit;
+    this.fill(STEPS.map(([dx, dy]) => [x + dx * reach, y + dy * reach]), colour);
+  }
+
+  dot(node, radius, colour) {
+    this.pen.fillStyle = colour;
+    this.pen.beginPath();
+    this.pen.arc(...this.centre(node), radius * this.unit, 0, 2 * Math.PI);
+    this.pen.fill();
+  }
+
+  clear() {
+    this.pen.clearRect(0, 0, this.canvas.width, this.canvas.height);
+    for (let node = 0; node < this.size; node++) {
+      for (const direction of [0, 1]) {
+        if (this.neighbour(node, direction) !== null) this.link(node, direction, FAINT, 0, {aside: 0});
+      }
+    }
+  }
+
+  // Damage must stand out however large the grid is, so it has a least size.
+  drawNodes({dead, cut}) {
+    for (let node = 0; node < this.size; node++) this.dot(node, 0.07, "#7d8896");
+    const reach = Math.max(0.3 * this.unit, 13), width = 0.35 * reach / this.unit;
+    for (const node of dead) {
+      const [x, y] = this.centre(node);
+      this.dot(node, 1.5 * reach / this.unit, "#fff");
+      for (const lean of [reach, -reach]) {
+        this.stroke([[x - reach, y - lean], [x + reach, y + lean]], INK, width);
+      }
+    }
+    for (const [from, to] of cut) {
+      const direction = STEPS.findIndex((_, way) => this.neighbour(from, way) === to);
+      const [x, y] = this.lane(from, direction, 0.5, 0);
+      for (const [shift, colour, share] of [[0, "#fff", 4], [-0.4, INK, 0.8], [0.4, INK, 0.8]]) {
+        const middle = x + shift * reach;
+        this.stroke([[middle - reach / 2, y + reach], [middle + reach / 2, y - reach]], colour,
+                    share * width);
+      }
+    }
+  }
+
+  // `explain` gives the lines to show for the node under the pointer.
+  onHover(explain) {
+    const tip = document.getElementById("tip");
+    this.canvas.onmouseleave = () => { tip.hidden = true; };
+    this.canvas.onmousemove = event => {
+      const scale = CANVAS_PIXELS / this.canvas.clientWidth / this.cell;
+      const [column, row] = [event.offsetX, event.offsetY].map(at => Math.floor(at * scale));
+      tip.hidden = column < 0 || row < 0 || column >= this.columns || row >= this.rows;
+      if (tip.hidden) return;
+      const node = row * this.columns + column;
+      tip.textContent = [this.describe(node), ...explain(node)].join("\n");
+      tip.style.left = `${Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 20)}px`;
+      tip.style.top = `${event.clientY + 14}px`;
+    };
+  }
+}
+
+// One hue, from light to dark, so that it reads in grey too.
+function loadColour(share) { return `hsl(212 ${55 + 25 * share}% ${80 - 62 * share}%)`; }
+
+function drawLoads(grid, links, map, most) {
+  grid.clear();
+  for (const {node, direction, bytes} of [...links].sort((a, b) => a.bytes - b.bytes)) {
+    const share = bytes / most;
+    grid.link(node, direction, loadColour(share), 0.04 + 0.2 * share);
+  }
+  grid.drawNodes(map);
+  for (const {node, direction, conflicts} of links) {
+    if (conflicts > 0) grid.diamond(grid.lane(node, direction, 0.5), 0.15, ORANGE);
+  }
+}
+
+function* hopsOf(grid, flow) {
+  let node = flow.from;
+  for (const letter of flow.route) {
+    const direction = "ESWN".indexOf(letter);
+    yield [node, direction];
+    node = grid.neighbour(node, direction);
+  }
+}
+
+// Returns the most senders that the stage puts on one link.
+function drawStage(grid, schedule, stage) {
+  const earlier = new Set(), senders = new Map();
+  const begun = schedule.flows.filter(flow => stage === null || flow.stage === stage);
+  for (const flow of schedule.flows.filter(flow => flow.stage < stage)) {
+    for (const [node, direction] of hopsOf(grid, flow)) earlier.add(4 * node + direction);
+  }
+  for (const flow of begun) {
+    for (const [node, direction] of hopsOf(grid, flow)) {
+      const link = 4 * node + direction;
+      if (!senders.has(link)) senders.set(link, new Set());
+      senders.get(link).add(flow.relayed ? node : flow.from);
+    }
+  }
+  const most = [...senders.values()].reduce((so_far, ports) => Math.max(so_far, ports.size), 0);
+  grid.clear();
+  for (const link of earlier) grid.link(link >> 2, link & 3, "#b4bdc9", 0.07);
+  for (const [link, ports] of senders) {
+    grid.link(link >> 2, link & 3, BLUE, 0.08 + 0.2 * (ports.size - 1) / Math.max(most - 1, 1));
+  }
+  for (const flow of begun) {
+    const hops = [...hopsOf(grid, flow)];
+    for (const [node, direction] of flow.detour ? hops : []) {
+      grid.link(node, direction, "#fff", 0.18);
+      grid.link(node, direction, ORANGE, 0.18, {dash: [0.17, 0.08]});
+    }
+    grid.arrowhead(flow.to, hops.at(-1)[1], flow.detour ? ORANGE : BLUE);
+  }
+  grid.drawNodes(schedule.map);
+  if (schedule.root !== null) [[0.36, INK], [0.22, "#fff"], [0.12, INK]].forEach(
+      ring => grid.dot(schedule.root, ...ring));
+  return {flows: begun, most};
+}

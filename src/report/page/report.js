@@ -1,0 +1,141 @@
+// Fills the page. Text from a result only ever becomes text nodes, so it cannot be markup.
+function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
+}
+
+function scaled(amount, units) {
+  const power = Math.min(units.length - 1, Math.floor(Math.log10(Math.max(amount, 1)) / 3));
+  return `${Number((amount / 1000 ** power).toPrecision(3))} ${units[power]}`;
+}
+function time(seconds) { return seconds === 0 ? "0" : scaled(seconds * 1e6, ["µs", "ms", "s"]); }
+function size(bytes) { return scaled(bytes, ["B", "kB", "MB", "GB", "TB"]); }
+function count(number) { return number.toLocaleString("en"); }
+function counted(number, noun) { return `${count(number)} ${noun}${number === 1 ? "" : "s"}`; }
+function times(ratio) { return Number.isFinite(ratio) ? `${ratio.toFixed(2)}×` : "–"; }
+function largest(values) { return values.reduce((most, value) => Math.max(most, value), 0); }
+function quantile(values, share) {
+  return [...values].sort((a, b) => a - b)[Math.ceil(share * values.length) - 1] ?? 0;
+}
+function typicalSeconds(result) { return quantile(result.timesteps.map(one => one.seconds), 0.5); }
+function list(lines) { return element("ul", {}, ...lines.map(line => element("li", {}, line))); }
+
+function key(...entries) {
+  return element("div", {className: "key"}, ...entries.map(([symbol, colour, meaning]) =>
+    element("span", {}, element("b", {style: `color: ${colour}`}, symbol), meaning)));
+}
+const DAMAGE_KEY = [["✕", INK, "dead node"], ["//", INK, "cut link"]];
+
+function summaryPanel(result) {
+  const {timesteps, counts} = result;
+  const tile = (value, meaning, bad) =>
+    element("div", {className: bad ? "tile bad" : "tile"}, element("b", {}, value), meaning);
+  const fault = (number, meaning) => tile(count(number), meaning, number > 0);
+  return [
+    element("p", {}, result.description),
+    element("div", {className: "tiles"},
+      tile(time(typicalSeconds(result)), "median timestep"),
+      tile(times(quantile(timesteps.map(one => one.seconds / one.bound), 0.99)),
+           "the bound, slowest 1%"),
+      fault(counts.link_conflicts, "link conflicts"),
+      tile(count(counts.max_flows_per_link), "most flows on a link", counts.max_flows_per_link > 1),
+      fault(counts.missed_windows, "missed windows"),
+      fault(counts.wrong_results, "wrong results"),
+      fault(counts.split_outcomes, "split outcomes"),
+      fault(counts.order_violations, "breaches of order")),
+    list(result.problems)];
+}
+
+function linksPanel(result, results) {
+  const most = largest(results.flatMap(one => one.links.map(link => link.bytes))) || 1;
+  const grid = new Grid(result.grid);
+  const describe = ({direction, bytes, conflicts, flows}) => `${DIRECTIONS[direction]}: ` +
+    `${size(bytes)}, ${counted(conflicts, "conflict")}, up to ${counted(flows, "flow")}`;
+  drawLoads(grid, result.links, result.damage, most);
+  grid.onHover(node => result.links.filter(link => link.node === node).map(describe));
+  grid.canvas.ariaLabel = "The grid, with the load on each link";
+  const legend = key(["◆", ORANGE, "conflicts"], ...DAMAGE_KEY);
+  const ramp = `background: linear-gradient(90deg, ${[0, 0.5, 1].map(loadColour)})`;
+  legend.prepend(element("span", {}, "0", element("i", {className: "ramp", style: ramp}), size(most)));
+  const busiest = [...result.links].sort((a, b) => b.bytes - a.bytes).slice(0, 1);
+  return [grid.canvas, legend, ...busiest.map(link =>
+    element("p", {}, `Busiest: from ${grid.describe(link.node)}, ${describe(link)}`))];
+}
+
+function timelinePanel(result, results) {
+  if (result.timesteps.length === 0) return [element("p", {}, "No timestep finished.")];
+  const longest = largest(results.flatMap(
+    one => [one.window ?? 0, largest(one.timesteps.map(timestep => timestep.seconds))]));
+  const canvas = element("canvas", {role: "img", ariaLabel: "The time of each timestep"});
+  afterLayout.push(() => drawTimeline(canvas, result, longest));
+  return [element("div", {className: "chart"}, canvas),
+          list(result.events.map(({at, text}) => `Timestep ${Math.floor(at)}: ${text}`))];
+}
+
+function stepsPanel(result, results) {
+  const longest = largest(results.flatMap(one => one.steps.map(step => step.seconds)));
+  const row = (tag, ...cells) => element("tr", {}, ...cells.map(cell => element(tag, {}, cell)));
+  const bar = ({seconds, bound}) => element("div", {className: "bar", style:
+    `width: ${100 * seconds / longest}%; ` +
+    `background: linear-gradient(90deg, ${INK} ${100 * bound / seconds}%, #8db8e8 0)`});
+  return [element("table", {},
+    row("th", "step", "algorithm", "mean", "to bound", "dark: the bound"),
+    ...result.steps.map(step => row("td", step.title, step.algorithms.join(", "),
+                                    time(step.seconds), times(step.seconds / step.bound), bar(step))))];
+}
+
+function describeStage(stage, {flows, most}) {
+  const detours = flows.filter(flow => flow.detour).length;
+  return `${stage === null ? "All stages" : `Stage ${stage}`}: ${counted(flows.length, "flow")} of ` +
+    `up to ${size(largest(flows.map(flow => flow.bytes)))}, up to ${counted(most, "sender")} on a ` +
+    `link${detours > 0 ? `, ${counted(detours, "detour")}` : ""}.`;
+}
+
+function schedulePanel(result) {
+  if (result.schedules.length === 0) return [element("p", {}, "No step moved data.")];
+  const grid = new Grid(result.grid), caption = element("p", {ariaLive: "polite"});
+  const choice = element("select", {ariaLabel: "Collective and map"},
+    ...result.schedules.map(schedule => element("option", {}, schedule.title)));
+  const slider = element("input", {type: "range", min: 0, value: 0, ariaLabel: "Stage"});
+  let shown = [];
+  const show = () => {
+    const schedule = result.schedules[choice.selectedIndex];
+    const stages = [null, ...new Set(schedule.flows.map(flow => flow.stage))].sort((a, b) => a - b);
+    slider.max = stages.length - 1;
+    const drawn = drawStage(grid, schedule, stages[slider.value]);
+    caption.textContent = describeStage(stages[slider.value], drawn);
+    shown = drawn.flows;
+  };
+  const button = (label, by) => element("button", {onclick() { slider.stepUp(by); show(); }}, label);
+  choice.onchange = slider.oninput = show;
+  grid.canvas.ariaLabel = "The grid, with the flows of one stage";
+  grid.onHover(node => shown.filter(flow => flow.from === node).slice(0, 8).map(
+    flow => `sends ${size(flow.bytes)} to node ${flow.to}, ${counted(flow.route.length, "hop")}`));
+  show();
+  return [element("div", {className: "controls"}, choice),
+          element("div", {className: "controls"}, button("Back", -1), slider, button("Next", 1)),
+          caption, grid.canvas,
+          key(["◉", INK, "root"], ["➞", BLUE, "begins now"], ["─", "#8d98a6", "began earlier"],
+              ["╍", ORANGE, "detour"], ...DAMAGE_KEY)];
+}
+
+function compare(results) {
+  const [quick, slow] = [...results].sort((a, b) => typicalSeconds(a) - typicalSeconds(b));
+  return `A timestep of ${slow.label} takes ${times(typicalSeconds(slow) / typicalSeconds(quick))} ` +
+    `as long as one of ${quick.label}.`;
+}
+
+const afterLayout = [];
+const results = JSON.parse(document.getElementById("data").textContent);
+const panels = {summary: summaryPanel, links: linksPanel, timeline: timelinePanel,
+                steps: stepsPanel, schedule: schedulePanel};
+for (const [section, panel] of Object.entries(panels)) {
+  const labelled = results.length > 1 || section === "summary";
+  document.querySelector(`#${section} .panels`).append(...results.map(result => element("div", {},
+    labelled ? element("h3", {}, result.label) : "", ...panel(result, results))));
+}
+afterLayout.forEach(draw => draw());
+if (results.length > 1) document.getElementById("verdict").textContent = compare(results);
+document.title = `${results.map(result => result.label).join(" and ")} · Gridcast`;
+document.body.dataset.drawnMs = Math.round(performance.now());

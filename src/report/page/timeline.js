@@ -1,0 +1,35 @@
+// Timesteps against the bound and the window, with faults and new maps on the same axis.
+function drawTimeline(canvas, result, longest) {
+  const {timesteps, window: deadline, events} = result;
+  const top = 1.2 * longest;
+  const line = (label, data, borderColor, borderDash) => ({
+    type: "line", label, data, borderColor, borderDash, borderWidth: 2, pointRadius: 0,
+    pointStyle: "line", stepped: true});
+  const across = value => [...timesteps.map((timestep, x) => ({x, y: value(timestep)})),
+                           {x: timesteps.length, y: value(timesteps.at(-1))}];
+  const marks = (label, height, pointStyle, colour) => ({
+    type: "scatter", label, pointStyle, pointRadius: 7, backgroundColor: colour, borderColor: "#fff",
+    data: events.filter(event => event.kind === label)
+                .map(({at, text}) => ({x: at, y: height * top, text}))});
+  const datasets = [
+    marks("fault", 0.96, "triangle", ORANGE),
+    marks("new map", 0.9, "rectRot", INK),
+    line("window", deadline === null ? [] : across(() => deadline), ORANGE, [2, 4]),
+    line("bound", across(timestep => timestep.bound), INK, [8, 4]),
+    {...line("timestep", across(timestep => timestep.seconds), BLUE), fill: true,
+     backgroundColor: "#0b5cad26", borderWidth: 3, pointHitRadius: 12},
+  ];
+  const label = ({raw, dataset}) => raw.text ?? `${dataset.label} ${time(raw.y)}`;
+  new Chart(canvas, {
+    data: {datasets: datasets.filter(dataset => dataset.data.length > 0)},
+    options: {
+      animation: false, maintainAspectRatio: false,
+      interaction: {mode: "nearest", intersect: false},
+      plugins: {legend: {position: "bottom", reverse: true, labels: {usePointStyle: true}},
+                tooltip: {callbacks: {label, title: ([{raw}]) => `timestep ${Math.floor(raw.x)}`}}},
+      scales: {x: {type: "linear", min: 0, max: timesteps.length, ticks: {precision: 0},
+                   title: {display: true, text: "timestep"}},
+               y: {min: 0, max: top, ticks: {includeBounds: false, callback: time}}},
+    },
+  });
+}

@@ -1,0 +1,107 @@
+#include "report/result_file.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace gridcast::report {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::uint64_t kMostRanksPerNode = 1024;
+constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 44U;
+
+[[noreturn]] void refuse(const json& value, std::string_view wanted) {
+  const std::string seen = value.is_structured() ? value.type_name() : value.dump(-1, ' ', true);
+  throw std::invalid_argument(fmt::format("{:.40} is not {}", seen, wanted));
+}
+
+double number(const json& value, double least, double most) {
+  if (value.is_number() && value >= least && value <= most) return value;
+  refuse(value, fmt::format("a number from {} to {}", least, most));
+}
+
+template <std::size_t N>
+std::size_t choice(const json& value, const std::array<std::string_view, N>& names) {
+  const auto found = std::ranges::find(names, value.is_string() ? value.get<std::string>() : "");
+  if (found == names.end()) refuse(value, fmt::format("one of {}", fmt::join(names, ", ")));
+  return found - names.begin();
+}
+
+bench::Step read_step(const json& step) {
+  bench::Step read{
+      .op = static_cast<bench::StepOp>(choice(step.at("op"), bench::kOpNames)),
+      .skew = static_cast<std::uint64_t>(
+          std::llround(number(step.at("skew"), 0, 100) / bench::Step::kSkewUnit)),
+      .type = bench::kTypes.at(choice(step.at("type"), bench::kTypeNames)),
+      .over = static_cast<bench::Over>(choice(step.at("over"), bench::kOverNames)),
+      .repeat = static_cast<std::uint32_t>(whole_number(step.at("repeat"), 1, UINT32_MAX))};
+  read.count = whole_number(step.at("bytes"), 0, kMostBytes) / read.element();
+  const json& root = step.at("root");
+  if (root.is_string()) {
+    read.root_rule = root == "zipf" ? bench::RootRule::zipf : bench::RootRule::rotate;
+  } else {
+    read.root = static_cast<Rank>(whole_number(root, 0, INT32_MAX));
+  }
+  return read;
+}
+
+}  // namespace
+
+std::uint64_t whole_number(const json& value, std::uint64_t least, std::uint64_t most) {
+  if (value.is_number_unsigned()) {
+    const auto read = value.get<std::uint64_t>();
+    if (read >= least && read <= most) return read;
+  }
+  refuse(value, fmt::format("a whole number from {} to {}", least, most));
+}
+
+const json& list_at(const json& object, const char* key) {
+  const json& list = object.at(key);
+  if (!list.is_array()) refuse(list, fmt::format("a list of {}", key));
+  return list;
+}
+
+NodeId read_node(const json& value, const Shape& shape) {
+  return node_id(whole_number(value, 0, shape.size() - 1));
+}
+
+Map read_map(const json& damage, const Shape& shape) {
+  Map map(shape);
+  for (const json& ends : list_at(damage, "cut")) {
+    const Link link{read_node(ends.at(0), shape), read_node(ends.at(1), shape)};
+    if (!shape.direction(link.first, link.second)) refuse(ends.at(1), "a neighbour");
+    map.cut(link);
+  }
+  for (const json& node : list_at(damage, "dead")) map.set_live(read_node(node, shape), false);
+  return map;
+}
+
+bench::Workload read_workload(const json& workload) {
+  const json& grid = workload.at("grid");
+  const std::uint64_t rows = whole_number(grid.at("rows"), 1, Shape::kMaxNodes);
+  const std::uint64_t columns = whole_number(grid.at("columns"), 1, Shape::kMaxNodes / rows);
+  const Shape shape{static_cast<int>(rows), static_cast<int>(columns), grid.at("wrap")};
+  const std::chrono::duration<double> latency(number(grid.at("latency_seconds"), 0, 1e6));
+  bench::Workload read{.name = workload.at("name"),
+                       .seed = whole_number(workload.at("seed"), 0, UINT64_MAX),
+                       .map = read_map(grid, shape),
+                       .speed = {number(grid.at("bytes_per_second"), 1e-3, 1e18),
+                                 std::chrono::round<Duration>(latency)},
+                       .ranks_per_node = static_cast<int>(
+                           whole_number(grid.at("ranks_per_node"), 1, kMostRanksPerNode))};
+  for (const json& step : list_at(workload, "steps")) read.steps.push_back(read_step(step));
+  return read;
+}
+
+Algorithms read_algorithms(const json& workload) {
+  Algorithms algorithms;
+  for (const auto& [op, name] : workload.at("algorithms").items()) {
+    algorithms[static_cast<Collective>(choice(op, bench::kOpNames))] = name;
+  }
+  return algorithms;
+}
+
+}  // namespace gridcast::report

@@ -1,0 +1,117 @@
+#include "report/schedule.hpp"
+
+#include "bench/bound.hpp"
+#include "launch/placement.hpp"
+
+namespace gridcast::report {
+namespace {
+
+std::vector<bench::Group> groups(const bench::Workload& workload, bench::Over over) {
+  std::map<std::uint32_t, bench::Group> by_id;
+  for (const NodeId node : workload.map.live_nodes()) {
+    const auto group = bench::Group::holding(static_cast<Rank>(node) * workload.ranks_per_node,
+                                             workload.map.shape(), workload.ranks_per_node, over);
+    by_id.emplace(group.id(), group);
+  }
+  std::vector<bench::Group> all;
+  all.reserve(by_id.size());
+  for (const auto& [id, group] : by_id) all.push_back(group);
+  return all;
+}
+
+// A node's ranks are consecutive, so their blocks make one.
+plan::Problem pose(const bench::Casting& call) {
+  const bench::Step& step = call.step();
+  const std::size_t sides =
+      step.op == bench::StepOp::halo ? kDirections.size() * call.group.ranks_per_node : 1;
+  plan::Problem problem{.collective = step.collective(),
+                        .bytes = step.bytes() * sides,
+                        .element = step.combines() ? step.element() : 1};
+  if (step.rooted()) problem.root = call.group.node(call.root());
+  if (!step.has_blocks()) return problem;
+  const std::vector<std::size_t> counts = call.counts();
+  std::size_t offset = 0;
+  for (const Rank rank : call.members) {
+    if (rank % call.group.ranks_per_node == 0) problem.blocks.push_back({offset, 0});
+    problem.blocks.back().size += counts[rank] * step.element();
+    offset = problem.blocks.back().end();
+  }
+  return problem;
+}
+
+plan::Verdict verify_all(plan::Planner& planner, const plan::Problem& problem) {
+  std::vector<plan::Program> programs;
+  for (const NodeId node : planner.site().members)
+    programs.push_back(planner.program(problem, node));
+  return plan::verify(planner.site(), problem, programs);
+}
+
+// None of the plans borrows a link, so no link gains a second sender.
+void add(plan::Traffic& all, const plan::Traffic& more) {
+  all.flows.insert(all.flows.end(), more.flows.begin(), more.flows.end());
+  all.relayed_bytes += more.relayed_bytes;
+  all.fragments += more.fragments;
+  for (std::size_t node = 0; node < more.nodes.size(); ++node) {
+    all.nodes[node].sent += more.nodes[node].sent;
+    all.nodes[node].received += more.nodes[node].received;
+    for (const Direction direction : kDirections) {
+      plan::Traffic::Link& link = all.nodes[node].links[index(direction)];
+      const plan::Traffic::Link& added = more.nodes[node].links[index(direction)];
+      link = {link.bytes + added.bytes, std::max(link.flows, added.flows)};
+    }
+  }
+}
+
+}  // namespace
+
+Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorithms& algorithms,
+                  bool emulated) {
+  const bench::Script script{.seed = workload.seed, .steps = workload.steps};
+  bench::Bound bound(workload.map, workload.speed);
+  Schedule schedule{.map = workload.map, .step = workload.steps[cue.step]};
+  schedule.verdict.traffic.nodes.resize(workload.map.shape().size());
+  for (const bench::Group& group : groups(workload, schedule.step.over)) {
+    plan::Site site{workload.map, {}, workload.speed, emulated, algorithms};
+    std::vector<Rank> ranks;
+    for (Rank rank = 0; rank < group.size(); ++rank) {
+      if (!workload.map.live(group.node(rank))) continue;
+      ranks.push_back(rank);
+      if (rank % group.ranks_per_node == 0) site.members.push_back(group.node(rank));
+    }
+    const bench::Casting call{script, cue, group, ranks};
+    const plan::Problem problem = pose(call);
+    plan::Planner planner(std::move(site));
+    if (schedule.choice.candidates.empty()) {
+      schedule.choice = planner.explain(problem);
+      if (schedule.step.rooted()) schedule.root = problem.root;
+    }
+    const plan::Verdict verdict = verify_all(planner, problem);
+    add(schedule.verdict.traffic, verdict.traffic);
+    if (schedule.verdict) {
+      schedule.verdict.flaw = verdict.flaw;
+      schedule.verdict.complaint = verdict.complaint;
+    }
+    schedule.verdict.combining_order ^= verdict.combining_order;
+    schedule.bound_seconds = std::max(schedule.bound_seconds, bound.seconds(call));
+  }
+  return schedule;
+}
+
+std::vector<Crossing> crossings(const Schedule& schedule, std::size_t machines) {
+  const Shape& shape = schedule.map.shape();
+  const std::vector<std::size_t> machine = launch::place(shape, machines);
+  std::vector<Crossing> all(machines);
+  for (std::size_t node = 0; node < shape.size(); ++node) {
+    for (const Direction direction : kDirections) {
+      const auto next = shape.neighbour(node_id(node), direction);
+      if (!next || machine[index(*next)] == machine[node]) continue;
+      const std::uint64_t bytes =
+          schedule.verdict.traffic.nodes[node].links[index(direction)].bytes;
+      all[machine[node]].out += bytes;
+      all[machine[index(*next)]].in += bytes;
+    }
+  }
+  return all;
+}
+
+}  // namespace gridcast::report

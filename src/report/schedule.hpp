@@ -1,0 +1,39 @@
+// A step of a workload, planned and verified without running it.
+#pragma once
+
+#include "bench/script.hpp"
+#include "plan/planner.hpp"
+#include "plan/verifier/verifier.hpp"
+
+namespace gridcast::report {
+
+using Algorithms = std::map<Collective, std::string>;
+
+// Where a step runs over rows or columns, all their plans are verified and their traffic is added
+// up, and the other fields are those of the first.
+struct Schedule {
+  Map map;
+  bench::Step step;
+  std::optional<NodeId> root;
+  plan::Choice choice;
+  plan::Verdict verdict;
+  double bound_seconds = 0;
+
+  const plan::Candidate& chosen() const { return choice.candidates.front(); }
+};
+
+// The engine runs no plan for any other step.
+inline bool has_schedule(const bench::Step& step) { return step.moves_data() && step.count > 0; }
+
+// The step's first call in a timestep, on the workload's map.
+Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorithms& algorithms,
+                  bool emulated = true);
+
+// Bytes that enter and leave each machine, over links whose ends lie on two.
+struct Crossing {
+  std::uint64_t in = 0;
+  std::uint64_t out = 0;
+};
+std::vector<Crossing> crossings(const Schedule& schedule, std::size_t machines);
+
+}  // namespace gridcast::report

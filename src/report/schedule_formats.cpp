@@ -1,0 +1,170 @@
+#include "report/schedule_formats.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "observe/wording.hpp"
+
+namespace gridcast::report {
+namespace {
+
+using nlohmann::ordered_json;
+using observe::counted;
+using Flows = std::vector<plan::Traffic::Flow>;
+
+constexpr std::size_t kMostStagesListed = 10;
+constexpr std::size_t kExamples = 4;
+
+std::string size(std::uint64_t bytes) { return observe::short_size(static_cast<double>(bytes)); }
+std::string time(double seconds) {
+  return observe::short_time(
+      std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds)));
+}
+
+Flows shown_flows(const Schedule& schedule, const ScheduleView& view) {
+  Flows flows = schedule.verdict.traffic.flows;
+  if (view.stage) std::erase_if(flows, [&](const auto& flow) { return flow.stage != view.stage; });
+  return flows;
+}
+
+std::string heading(const Schedule& schedule) {
+  const bench::Step& step = schedule.step;
+  std::string text = fmt::format("{} of {}", name_in(bench::kOpNames, step.op), size(step.bytes()));
+  if (step.over != bench::Over::all) {
+    text += fmt::format(" over all {}", name_in(bench::kOverNames, step.over));
+  }
+  if (schedule.root) text += ", rooted at " + schedule.map.shape().describe(*schedule.root) + ",";
+  return fmt::format("{} on the {}\n", text, observe::describe_damage(schedule.map));
+}
+
+std::string choice_text(const Schedule& schedule) {
+  const plan::Candidate& chosen = schedule.chosen();
+  std::string text = fmt::format("Chosen    {}: {}\nWhy       {}\n\n", chosen.algorithm,
+                                 chosen.summary, schedule.choice.reason);
+  constexpr auto kRow = "  {:30}{:>10}{:>9}{:>10}\n";
+  text += fmt::format(kRow, "algorithm", "predicted", "x bound", "packet");
+  for (const plan::Candidate& candidate : schedule.choice.candidates) {
+    if (!candidate.cost) continue;
+    const auto [packet, seconds] = candidate.tuning;
+    const double bound = schedule.bound_seconds;
+    text += fmt::format(kRow, candidate.algorithm, time(seconds),
+                        bound > 0 ? fmt::format("{:.2f}", seconds / bound) : "", size(packet));
+  }
+  return text + fmt::format("  {:30}{:>10}\n", "(the bound)", time(schedule.bound_seconds));
+}
+
+std::string stage_line(std::uint32_t stage, const Flows& flows) {
+  std::vector<std::string> examples;
+  for (const auto& flow : flows | std::views::take(kExamples)) {
+    examples.push_back(fmt::format("{}>{}", index(flow.from), index(flow.to)));
+  }
+  if (flows.size() > kExamples) examples.emplace_back("...");
+  return fmt::format("  stage {:<5}{:>11} of up to {:8}  {}\n", stage,
+                     counted(flows.size(), "flow"),
+                     size(std::ranges::max(flows, {}, &plan::Traffic::Flow::bytes).bytes),
+                     fmt::join(examples, " "));
+}
+
+std::string stages_text(const Flows& flows) {
+  std::map<std::uint32_t, Flows> stages;
+  for (const auto& flow : flows) stages[flow.stage].push_back(flow);
+  std::string text;
+  for (const auto& [stage, begun] : stages | std::views::take(kMostStagesListed)) {
+    text += stage_line(stage, begun);
+  }
+  if (stages.size() <= kMostStagesListed) return text;
+  return text + fmt::format("  and so on, to stage {}. --stage N shows any one.\n",
+                            stages.rbegin()->first);
+}
+
+std::string flows_text(const Flows& flows) {
+  std::string text;
+  for (const auto& flow : flows) {
+    text += fmt::format("  {:>5} > {:<5} {:>8}  {}{}\n", index(flow.from), index(flow.to),
+                        size(flow.bytes), route_text(flow.route), flow.relayed ? " relayed" : "");
+  }
+  return flows.empty() ? "  No flow begins in that stage.\n" : text;
+}
+
+std::string traffic_text(const plan::Traffic& traffic) {
+  const auto [bytes, flows] = traffic.busiest_link();
+  return fmt::format(
+      "Traffic   {}; at most {} through a port and {} over a link; at most {} on "
+      "a link; {} relayed\n",
+      counted(traffic.flows.size(), "flow"), size(traffic.busiest_port()), size(bytes),
+      counted(flows, "sender"), size(traffic.relayed_bytes));
+}
+
+std::string crossing_text(const Schedule& schedule, std::size_t machines) {
+  std::uint64_t total = 0;
+  std::uint64_t most = 0;
+  for (const auto& [in, out] : crossings(schedule, machines)) {
+    total += in;
+    most = std::max({most, in, out});
+  }
+  const double seconds = schedule.chosen().tuning.seconds;
+  return fmt::format(
+      "Machines  {} crosses between {}; the busiest takes or sends {}, so it needs {}/s\n",
+      size(total), counted(machines, "machine"), size(most),
+      observe::short_size(seconds > 0 ? static_cast<double>(most) / seconds : 0));
+}
+
+std::string verdict_text(const plan::Verdict& verdict) {
+  if (verdict) {
+    return "Verified  routes alive, windows bounded, no deadlock, every byte right, and no link "
+           "conflict under any timing\n";
+  }
+  return fmt::format("{:10}{}\n", verdict.flaw == plan::Flaw::link_conflict ? "CONFLICT" : "WRONG",
+                     verdict.complaint);
+}
+
+}  // namespace
+
+std::string schedule_text(const Schedule& schedule, const ScheduleView& view) {
+  const Flows flows = shown_flows(schedule, view);
+  return fmt::format("{}\n{}\n{}\n{}\n{}{}{}", heading(schedule), draw(schedule, flows),
+                     view.stage ? flows_text(flows) : stages_text(flows), choice_text(schedule),
+                     traffic_text(schedule.verdict.traffic),
+                     view.machines > 1 ? crossing_text(schedule, view.machines) : "",
+                     verdict_text(schedule.verdict));
+}
+
+ordered_json schedule_json(const Schedule& schedule, const ScheduleView& view) {
+  const plan::Traffic& traffic = schedule.verdict.traffic;
+  ordered_json all = {{"op", name_in(bench::kOpNames, schedule.step.op)},
+                      {"bytes", schedule.step.bytes()},
+                      {"root", schedule.root ? ordered_json(*schedule.root) : nullptr},
+                      {"algorithm", schedule.chosen().algorithm},
+                      {"reason", schedule.choice.reason},
+                      {"bound_seconds", schedule.bound_seconds},
+                      {"verified", static_cast<bool>(schedule.verdict)},
+                      {"complaint", schedule.verdict.complaint},
+                      {"combining_order", fmt::format("{:016x}", schedule.verdict.combining_order)},
+                      {"max_port_bytes", traffic.busiest_port()},
+                      {"max_link_bytes", traffic.busiest_link().bytes},
+                      {"max_senders_per_link", traffic.busiest_link().flows},
+                      {"relayed_bytes", traffic.relayed_bytes}};
+  for (const plan::Candidate& candidate : schedule.choice.candidates) {
+    if (!candidate.cost) continue;
+    all["candidates"].push_back({{"algorithm", candidate.algorithm},
+                                 {"seconds", candidate.tuning.seconds},
+                                 {"packet_bytes", candidate.tuning.packet_bytes}});
+  }
+  for (const auto& [in, out] : crossings(schedule, view.machines)) {
+    all["machines"].push_back({{"bytes_in", in}, {"bytes_out", out}});
+  }
+  all["flows"] = ordered_json::array();
+  for (const auto& flow : shown_flows(schedule, view)) {
+    all["flows"].push_back({{"from", flow.from},
+                            {"to", flow.to},
+                            {"route", route_text(flow.route)},
+                            {"relayed", flow.relayed},
+                            {"bytes", flow.bytes},
+                            {"stage", flow.stage}});
+  }
+  return all;
+}
+
+}  // namespace gridcast::report
