@@ -49,13 +49,18 @@ std::optional<InletFiles> receive_files(Socket& socket) {
   return files;
 }
 
-// A kernel that lacks one of these options only takes longer to notice a healed partition.
+// A kernel that lacks one of these options is only slower.
 void tune_tcp(Socket& socket, const Settings& settings) {
   constexpr int kLongestRetransmissionWait = 44;  // TCP_RTO_MAX_MS, since Linux 6.15.
   const auto set = [&socket](int option, int value) {
     ::setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof(value));
   };
   set(TCP_NODELAY, 1);
+  // BBR paces a link's bursts at their mean rate, which delays every hop. Reno is always allowed.
+  for (const std::string_view control : {"reno", "cubic"}) {
+    ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, control.data(),
+                 control.size());
+  }
   set(TCP_THIN_LINEAR_TIMEOUTS, 1);
   set(kLongestRetransmissionWait, 1000);
   // By then the node has dropped the link. A new call gets through a healed partition at once,
