@@ -2,7 +2,7 @@
 const INK = "#1b2430", FAINT = "#e3e7ec", BLUE = "#0b5cad", ORANGE = "#c44e00";
 const DIRECTIONS = ["east", "south", "west", "north"];
 const STEPS = [[1, 0], [0, 1], [-1, 0], [0, -1]];
-const CANVAS_PIXELS = 1600;
+const CANVAS_PIXELS = 1600, LANE = 0.13;
 
 class Grid {
   constructor({rows, columns, wrap}) {
@@ -28,7 +28,7 @@ class Grid {
   }
 
   // A point `along` cells from a node, in the lane of the link that leads in `direction`.
-  lane(node, direction, along, aside = 0.13) {
+  lane(node, direction, along, aside = LANE) {
     const [x, y] = this.centre(node), [dx, dy] = STEPS[direction];
     return [x + dx * along * this.cell - dy * aside * this.unit,
             y + dy * along * this.cell + dx * aside * this.unit];
@@ -59,10 +59,10 @@ class Grid {
     }
   }
 
-  arrowhead(node, direction, colour) {
-    const length = 0.36 * this.unit / this.cell;
-    const at = (along, aside) => this.lane(node, direction, -along, aside);
-    this.fill([at(0.25 * length), at(1.4 * length, 0.36), at(1.4 * length, -0.1)], colour);
+  arrowhead(node, direction, colour, scale) {
+    const at = (back, aside) =>
+      this.lane(node, direction, -(0.08 + back * scale) * this.unit / this.cell, LANE + aside * scale);
+    this.fill([at(0, 0), at(0.4, 0.2), at(0.4, -0.2)], colour);
   }
 
   diamond([x, y], radius, colour) {
@@ -149,36 +149,44 @@ function* hopsOf(grid, flow) {
   }
 }
 
-// Returns the most senders that the stage puts on one link.
-function drawStage(grid, schedule, stage) {
-  const earlier = new Set(), senders = new Map();
-  const begun = schedule.flows.filter(flow => stage === null || flow.stage === stage);
-  for (const flow of schedule.flows.filter(flow => flow.stage < stage)) {
-    for (const [node, direction] of hopsOf(grid, flow)) earlier.add(4 * node + direction);
-  }
-  for (const flow of begun) {
+// The bytes and the sending ports of each link that the flows take, by 4 * node + direction.
+function linksOf(grid, flows) {
+  const links = new Map();
+  for (const flow of flows) {
     for (const [node, direction] of hopsOf(grid, flow)) {
-      const link = 4 * node + direction;
-      if (!senders.has(link)) senders.set(link, new Set());
-      senders.get(link).add(flow.relayed ? node : flow.from);
+      const link = links.get(4 * node + direction) ?? {node, direction, bytes: 0, ports: new Set()};
+      link.bytes += flow.bytes;
+      link.ports.add(flow.relayed ? node : flow.from);
+      links.set(4 * node + direction, link);
     }
   }
-  const most = [...senders.values()].reduce((so_far, ports) => Math.max(so_far, ports.size), 0);
+  return [...links.values()];
+}
+
+// A stage of null stands for all. Returns its flows, and the most senders that it puts on a link.
+function drawStage(grid, schedule, stage) {
+  const flows = schedule.flows.filter(flow => stage === null || flow.stage === stage);
+  const links = linksOf(grid, flows), busiest = largest(links.map(link => link.bytes));
   grid.clear();
-  for (const link of earlier) grid.link(link >> 2, link & 3, "#b4bdc9", 0.07);
-  for (const [link, ports] of senders) {
-    grid.link(link >> 2, link & 3, BLUE, 0.08 + 0.2 * (ports.size - 1) / Math.max(most - 1, 1));
+  for (const {node, direction} of linksOf(grid, schedule.flows.filter(flow => flow.stage < stage))) {
+    grid.link(node, direction, "#b4bdc9", 0.07);
   }
-  for (const flow of begun) {
+  for (const {node, direction, bytes} of links) {
+    grid.link(node, direction, BLUE, 0.02 + 0.13 * bytes / busiest);
+  }
+  const heaviest = largest(flows.map(flow => flow.bytes));
+  for (const flow of flows) {
     const hops = [...hopsOf(grid, flow)];
     for (const [node, direction] of flow.detour ? hops : []) {
-      grid.link(node, direction, "#fff", 0.18);
-      grid.link(node, direction, ORANGE, 0.18, {dash: [0.17, 0.08]});
+      grid.link(node, direction, "#fff", 0.2);
+      grid.link(node, direction, ORANGE, 0.2, {dash: [0.17, 0.08]});
     }
-    grid.arrowhead(flow.to, hops.at(-1)[1], flow.detour ? ORANGE : BLUE);
+    grid.arrowhead(flow.to, hops.at(-1)[1], flow.detour ? ORANGE : BLUE,
+                   0.55 + 0.45 * flow.bytes / heaviest);
   }
   grid.drawNodes(schedule.map);
-  if (schedule.root !== null) [[0.36, INK], [0.22, "#fff"], [0.12, INK]].forEach(
-      ring => grid.dot(schedule.root, ...ring));
-  return {flows: begun, most};
+  if (schedule.root !== null) {
+    for (const ring of [[0.36, INK], [0.22, "#fff"], [0.12, INK]]) grid.dot(schedule.root, ...ring);
+  }
+  return {flows, most: largest(links.map(link => link.ports.size))};
 }

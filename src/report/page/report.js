@@ -13,7 +13,7 @@ function time(seconds) { return seconds === 0 ? "0" : scaled(seconds * 1e6, ["µ
 function size(bytes) { return scaled(bytes, ["B", "kB", "MB", "GB", "TB"]); }
 function count(number) { return number.toLocaleString("en"); }
 function counted(number, noun) { return `${count(number)} ${noun}${number === 1 ? "" : "s"}`; }
-function times(ratio) { return Number.isFinite(ratio) ? `${ratio.toFixed(2)}×` : "–"; }
+function times(ratio) { return Number.isFinite(ratio) ? `${ratio.toPrecision(3)}×` : "–"; }
 function largest(values) { return values.reduce((most, value) => Math.max(most, value), 0); }
 function quantile(values, share) {
   return [...values].sort((a, b) => a - b)[Math.ceil(share * values.length) - 1] ?? 0;
@@ -31,19 +31,19 @@ function summaryPanel(result) {
   const {timesteps, counts} = result;
   const tile = (value, meaning, bad) =>
     element("div", {className: bad ? "tile bad" : "tile"}, element("b", {}, value), meaning);
-  const fault = (number, meaning) => tile(count(number), meaning, number > 0);
+  const brief = number => number.toLocaleString("en", number < 1e5 ? {} : {notation: "compact"});
+  const fault = (number, meaning) => tile(brief(number), meaning, number > 0);
   return [
     element("p", {}, result.description),
     element("div", {className: "tiles"},
       tile(time(typicalSeconds(result)), "median timestep"),
-      tile(times(quantile(timesteps.map(one => one.seconds / one.bound), 0.99)),
-           "the bound, slowest 1%"),
+      tile(times(quantile(timesteps.map(one => one.seconds / one.bound), 0.99)), "p99 / bound"),
       fault(counts.link_conflicts, "link conflicts"),
-      tile(count(counts.max_flows_per_link), "most flows on a link", counts.max_flows_per_link > 1),
+      tile(count(counts.max_flows_per_link), "flows on a link", counts.max_flows_per_link > 1),
       fault(counts.missed_windows, "missed windows"),
       fault(counts.wrong_results, "wrong results"),
       fault(counts.split_outcomes, "split outcomes"),
-      fault(counts.order_violations, "breaches of order")),
+      fault(counts.order_violations, "order violations")),
     list(result.problems)];
 }
 
@@ -63,24 +63,24 @@ function linksPanel(result, results) {
     element("p", {}, `Busiest: from ${grid.describe(link.node)}, ${describe(link)}`))];
 }
 
-function timelinePanel(result, results) {
+function timelinePanel(result) {
   if (result.timesteps.length === 0) return [element("p", {}, "No timestep finished.")];
-  const longest = largest(results.flatMap(
-    one => [one.window ?? 0, largest(one.timesteps.map(timestep => timestep.seconds))]));
   const canvas = element("canvas", {role: "img", ariaLabel: "The time of each timestep"});
-  afterLayout.push(() => drawTimeline(canvas, result, longest));
+  afterLayout.push(() => drawTimeline(canvas, result));
   return [element("div", {className: "chart"}, canvas),
+          key(["━", BLUE, "timestep"], ["╌╌", INK, "bound"], ["┈┈", ORANGE, "window"],
+              ["▲", ORANGE, "fault"], ["◆", INK, "new map"]),
           list(result.events.map(({at, text}) => `Timestep ${Math.floor(at)}: ${text}`))];
 }
 
-function stepsPanel(result, results) {
-  const longest = largest(results.flatMap(one => one.steps.map(step => step.seconds)));
+function stepsPanel(result) {
+  const longest = largest(result.steps.map(step => step.seconds));
   const row = (tag, ...cells) => element("tr", {}, ...cells.map(cell => element(tag, {}, cell)));
   const bar = ({seconds, bound}) => element("div", {className: "bar", style:
     `width: ${100 * seconds / longest}%; ` +
     `background: linear-gradient(90deg, ${INK} ${100 * bound / seconds}%, #8db8e8 0)`});
   return [element("table", {},
-    row("th", "step", "algorithm", "mean", "to bound", "dark: the bound"),
+    row("th", "step", "algorithm", "mean", "/ bound", "■ bound, then excess"),
     ...result.steps.map(step => row("td", step.title, step.algorithms.join(", "),
                                     time(step.seconds), times(step.seconds / step.bound), bar(step))))];
 }
@@ -115,9 +115,10 @@ function schedulePanel(result) {
   show();
   return [element("div", {className: "controls"}, choice),
           element("div", {className: "controls"}, button("Back", -1), slider, button("Next", 1)),
-          caption, grid.canvas,
+          grid.canvas,
           key(["◉", INK, "root"], ["➞", BLUE, "begins now"], ["─", "#8d98a6", "began earlier"],
-              ["╍", ORANGE, "detour"], ...DAMAGE_KEY)];
+              ["╍", ORANGE, "detour"], ...DAMAGE_KEY),
+          caption];
 }
 
 function compare(results) {
@@ -128,6 +129,7 @@ function compare(results) {
 
 const afterLayout = [];
 const results = JSON.parse(document.getElementById("data").textContent);
+document.body.className = results.length > 1 ? "pair" : "single";
 const panels = {summary: summaryPanel, links: linksPanel, timeline: timelinePanel,
                 steps: stepsPanel, schedule: schedulePanel};
 for (const [section, panel] of Object.entries(panels)) {

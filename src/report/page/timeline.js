@@ -1,10 +1,10 @@
 // Timesteps against the bound and the window, with faults and new maps on the same axis.
-function drawTimeline(canvas, result, longest) {
+function drawTimeline(canvas, result) {
   const {timesteps, window: deadline, events} = result;
-  const top = 1.2 * longest;
+  const top = 1.2 * largest([deadline ?? 0, ...timesteps.map(timestep => timestep.seconds)]);
   const line = (label, data, borderColor, borderDash) => ({
     type: "line", label, data, borderColor, borderDash, borderWidth: 2, pointRadius: 0,
-    pointStyle: "line", stepped: true});
+    stepped: true});
   const across = value => [...timesteps.map((timestep, x) => ({x, y: value(timestep)})),
                            {x: timesteps.length, y: value(timesteps.at(-1))}];
   const marks = (label, height, pointStyle, colour) => ({
@@ -21,11 +21,11 @@ function drawTimeline(canvas, result, longest) {
   ];
   const label = ({raw, dataset}) => raw.text ?? `${dataset.label} ${time(raw.y)}`;
   new Chart(canvas, {
-    data: {datasets: datasets.filter(dataset => dataset.data.length > 0)},
+    data: {datasets},
     options: {
       animation: false, maintainAspectRatio: false,
       interaction: {mode: "nearest", intersect: false},
-      plugins: {legend: {position: "bottom", reverse: true, labels: {usePointStyle: true}},
+      plugins: {legend: {display: false},
                 tooltip: {callbacks: {label, title: ([{raw}]) => `timestep ${Math.floor(raw.x)}`}}},
       scales: {x: {type: "linear", min: 0, max: timesteps.length, ticks: {precision: 0},
                    title: {display: true, text: "timestep"}},
