@@ -47,10 +47,11 @@ std::string choice_text(const Schedule& schedule) {
   text += fmt::format(kRow, "algorithm", "predicted", "x bound", "packet");
   for (const plan::Candidate& candidate : schedule.choice.candidates) {
     if (!candidate.cost) continue;
-    const auto [packet, seconds] = candidate.tuning;
+    const double seconds = candidate.tuning.seconds;
     const double bound = schedule.bound_seconds;
     text += fmt::format(kRow, candidate.algorithm, time(seconds),
-                        bound > 0 ? fmt::format("{:.2f}", seconds / bound) : "", size(packet));
+                        bound > 0 ? fmt::format("{:.2f}", seconds / bound) : "",
+                        size(candidate.tuning.packet_bytes));
   }
   return text + fmt::format("  {:30}{:>10}\n", "(the bound)", time(schedule.bound_seconds));
 }
