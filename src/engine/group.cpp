@@ -199,6 +199,7 @@ Progress Group::report() {
                     .successes = successes_,
                     .all_prepared = attempt_ && attempt_->prepared(),
                     .root_gone = attempt_ && attempt_->root_gone(),
+                    .is_last = attempt_ && !busy(),
                     .deadline_passed = deadline() <= around_.now};
   std::map<std::uint64_t, std::vector<Rank>> callers;
   for (const Caller& caller : callers_) {
@@ -206,10 +207,14 @@ Progress Group::report() {
       callers[fingerprint(caller.queue.front().call)].push_back(caller.rank);
   }
   for (const auto& [call, ranks] : callers) progress.callers[call] = RankList(ranks);
-  if (progress.all_prepared && first_call().issue->collective == Collective::split) {
-    progress.offspring = family_of(first_call(), *seat_.seating, around_.host.memory());
-  }
   return progress;
+}
+
+std::optional<Family> Group::offspring() const {
+  if (!attempt_ || !attempt_->prepared() || first_call().issue->collective != Collective::split) {
+    return std::nullopt;
+  }
+  return family_of(first_call(), *seat_.seating, around_.host.memory());
 }
 
 void Group::settle(const Progress* verdict) {

@@ -47,6 +47,7 @@ class Group {
 
   // A recovery: report, then settle under the old map, then move to the new one.
   Progress report();
+  std::optional<Family> offspring() const;  // Of a split that is prepared.
   void settle(const Progress* verdict);
   void move_to(const Map& map, const std::vector<NodeId>& admitted, const Progress* verdict);
   void report_isolation(Time frozen_since);

@@ -13,16 +13,19 @@ const Progress* verdict_on(const Tally& verdicts, CommunicatorId id) {
   return found == verdicts.communicators.end() ? nullptr : &found->second;
 }
 
-// A newcomer starts after the collective that its own coming fails.
-void catch_up(Group::Start& start, const membership::Decision& decision, const Tally& verdicts,
+// A newcomer starts after the collective that its own coming fails. Returns false for a
+// communicator that its other members have closed.
+bool catch_up(Group::Start& start, const membership::Decision& decision, const Tally& verdicts,
               bool has_survivors) {
-  if (const Progress* verdict = verdict_on(verdicts, start.id)) {
-    start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
-    start.successes = verdict->successes + (verdict->all_prepared && !verdict->root_gone ? 1 : 0);
-  } else {
-    // Either the split succeeds by this very decision, or nobody knows what numbers were used.
-    start.next = has_survivors ? 1 : static_cast<Sequence>(decision.epoch) << 32U;
+  const Progress* verdict = verdict_on(verdicts, start.id);
+  if (!verdict) {
+    // Nobody knows what numbers were used.
+    start.next = static_cast<Sequence>(decision.epoch) << 32U;
+    return !has_survivors;
   }
+  start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
+  start.successes = verdict->successes + (verdict->all_prepared && !verdict->root_gone ? 1 : 0);
+  return !verdict->all_prepared || !verdict->is_last || start.id == CommunicatorId::world;
 }
 
 }  // namespace
@@ -126,6 +129,11 @@ fabric::Bytes Groups::report() {
   for (const auto& group : groups_) {
     tally.communicators[group->id()] = group->report();
     if (const auto& family = group->family()) tally.families.emplace(family->child(0), *family);
+    if (std::optional<Family> family = group->offspring()) {
+      const auto unborn = std::make_shared<Family>(std::move(*family));
+      for (const Group::Start& child : own_children(unborn)) tally.communicators[child.id] = {};
+      tally.families.emplace(unborn->child(0), *unborn);
+    }
   }
   return fabric::encode(tally);
 }
@@ -183,9 +191,8 @@ void Groups::admit(const membership::Decision& decision, const Map& map, const T
   std::vector<Admitted> welcomes(
       slots, {shape.rows, shape.columns, shape.wrap, static_cast<int>(slots), job_was_running});
   for (Group::Start& start : starts) {
-    if (job_was_running) {
-      catch_up(start, decision, verdicts, std::ranges::any_of(start.roster.expand(), survives));
-    }
+    const bool has_survivors = std::ranges::any_of(start.roster.expand(), survives);
+    if (job_was_running && !catch_up(start, decision, verdicts, has_survivors)) continue;
     for (auto& [slot, opened] : open(start, map).opened()) {
       welcomes[slot].communicators.push_back(std::move(opened));
     }

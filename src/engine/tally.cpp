@@ -39,8 +39,7 @@ bool is_sound(const Family& family, int world_size) {
 }
 
 bool is_sound(const Progress& progress, int world_size) {
-  return (!progress.offspring || is_sound(*progress.offspring, world_size)) &&
-         std::ranges::all_of(progress.callers,
+  return std::ranges::all_of(progress.callers,
                              [&](const auto& call) { return call.second.within(world_size); });
 }
 
@@ -77,12 +76,13 @@ void Tally::add(Tally other) {
 }
 
 void Tally::conclude(bool admits_anyone) {
+  std::erase_if(families, [&](const auto& entry) {
+    const auto parent = communicators.find(entry.second.parent);
+    return parent != communicators.end() && parent->second.next == entry.second.sequence &&
+           !parent->second.all_prepared;
+  });
+  grid_is_shared = grid_is_shared || !families.empty();
   for (auto& [id, progress] : communicators) {
-    if (progress.all_prepared && progress.offspring) {
-      grid_is_shared = true;
-      families.emplace(progress.offspring->child(0), std::move(*progress.offspring));
-    }
-    progress.offspring.reset();
     if (!progress.deadline_passed && progress.callers.size() < 2) progress.callers.clear();
   }
   if (!admits_anyone) families.clear();

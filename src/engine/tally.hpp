@@ -13,20 +13,21 @@ struct Progress {
   bool some_lag = false;  // They are prepared for next - 1, which has succeeded.
   bool all_prepared = false;
   bool root_gone = false;
+  bool is_last = false;  // `next` is the communicator's `leave`.
   bool deadline_passed = false;
   std::map<std::uint64_t, RankList> callers;  // Of `next`, by fingerprint.
-  std::optional<Family> offspring;            // If `next` is a split, and prepared.
 
   auto fields() {
-    return std::tie(next, successes, some_lag, all_prepared, root_gone, deadline_passed, callers,
-                    offspring);
+    return std::tie(next, successes, some_lag, all_prepared, root_gone, is_last, deadline_passed,
+                    callers);
   }
 };
 
 struct Tally {
   bool grid_is_shared = false;
   std::map<CommunicatorId, Progress> communicators;
-  std::map<CommunicatorId, Family> families;  // By their first child.
+  // By their first child. A node that is prepared for a split reports as if it had succeeded.
+  std::map<CommunicatorId, Family> families;
 
   // Empty if the bytes make no sense in a job of this many ranks.
   static Tally decode(const fabric::Bytes& bytes, int world_size);

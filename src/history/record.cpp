@@ -26,14 +26,12 @@ class Walk {
 
   void run() {
     auto start = communicator_.starts.begin();
-    for (const auto& [sequence, collective] : communicator_.collectives) {
+    for (const auto& [sequence, logged] : communicator_.collectives) {
       for (; start != communicator_.starts.end() && start->next <= sequence; ++start) {
         check_start(*start);
       }
       move_to(sequence);
-      for (const Caller& caller : collective.callers) {
-        if (caller.call->name == "leave") leaving_.insert(caller.rank);
-      }
+      const Collective collective = with_standing_calls(logged);
       if (collective.outcome) check(collective, *collective.outcome);
     }
   }
@@ -44,6 +42,19 @@ class Walk {
     if (kept) return;
     breaches_.push_back({promise, fmt::format("{} {}: {}", name_, sequence_,
                                               fmt::format(what, std::forward<Values>(values)...))});
+  }
+
+  // A rank's call is that of its latest life. One that is leaving goes on doing so, whatever fails.
+  Collective with_standing_calls(Collective collective) {
+    std::map<int, Caller> by_rank = leaving_;
+    for (const Caller& caller : collective.callers) {
+      by_rank[caller.rank] = caller;
+      leaving_.erase(caller.rank);
+      if (caller.call->name == "leave") leaving_[caller.rank] = caller;
+    }
+    collective.callers.clear();
+    for (const auto& [rank, caller] : by_rank) collective.callers.push_back(caller);
+    return collective;
   }
 
   // Nothing is known across a collective whose outcome nobody lived to report.
@@ -111,7 +122,6 @@ class Walk {
   Ranks silent_members(const Collective& collective, const Outcome& outcome) const {
     Ranks called;
     for (const Caller& caller : collective.callers) called.push_back(caller.rank);
-    std::ranges::sort(called);
     Ranks silent = without(outcome.members, called);
     std::erase_if(silent,
                   [&](int rank) { return record_.lost.contains(communicator_.roster.at(rank)); });
@@ -127,7 +137,8 @@ class Walk {
       if (holds(outcome.members, caller.rank)) by_call[call].push_back(caller.rank);
     }
     std::vector<Ranks> groups;
-    for (auto& [call, ranks] : by_call) std::ranges::sort(groups.emplace_back(std::move(ranks)));
+    groups.reserve(by_call.size());
+    for (auto& [call, ranks] : by_call) groups.push_back(std::move(ranks));
     std::ranges::stable_sort(groups, std::greater(), &Ranks::size);
     return groups;
   }
@@ -136,8 +147,8 @@ class Walk {
     const Ranks silent = silent_members(collective, outcome);
     expect(silent.empty(), Promise::exactly_once, "it succeeded although {} never called",
            list_text(silent));
-    expect(collective.calls.size() == 1 || factions(collective, outcome).size() == 1,
-           Promise::no_hangs, "it succeeded although the calls disagreed");
+    expect(factions(collective, outcome).size() <= 1, Promise::no_hangs,
+           "it succeeded although the calls disagreed");
     for (const Caller& caller : collective.callers) {
       if (!caller.call->root || !holds(outcome.members, caller.rank)) continue;
       return expect(holds(outcome.members, *caller.call->root), Promise::no_silent_shrinking,
@@ -186,7 +197,7 @@ class Walk {
   std::optional<Ranks> members_;
   std::optional<std::uint64_t> successes_;
   std::map<int, int> departures_;
-  std::set<int> leaving_;
+  std::map<int, Caller> leaving_;
 };
 
 }  // namespace

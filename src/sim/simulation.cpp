@@ -9,7 +9,7 @@ namespace gridcast::sim {
 namespace {
 
 // Far more than any real burst: a job that takes this many steps in no time is spinning.
-constexpr std::uint64_t kMostStepsAtOnce = 20'000'000;
+constexpr std::uint64_t kMostStepsAtOnce = 100'000;
 constexpr std::size_t kMostNodesDescribed = 64;
 
 std::string describe(const engine::Status& status) {
@@ -72,7 +72,8 @@ std::optional<std::string> Simulation::run() {
     const Time next = stage.clock.next();
     if (next > stage.last_progress + stage.setup.patience) return world_->describe_hang("hung");
     steps_at_once = next == now() ? steps_at_once + 1 : 0;
-    if (steps_at_once > kMostStepsAtOnce) return world_->describe_hang("spinning");
+    if (steps_at_once > kMostStepsAtOnce + 1000 * world_->nodes.size())
+      return world_->describe_hang("spinning");
     if (const std::optional<NodeId> node = stage.clock.step()) world_->nodes[index(*node)]->wake();
     world_->replaced.clear();
   }

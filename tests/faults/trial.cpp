@@ -233,7 +233,7 @@ Duration Trial::rest() const {
   if (phases_ < std::max(hurry_until_, least_phases_)) return {};
   const Time now = simulation_.now();
   if (timers_.empty()) return std::clamp<Duration>(4 * (now - last_fault_), 50ms, 4s);
-  return std::clamp<Duration>(*timers_.begin() - now - 300us, 0s, 4s);
+  return std::clamp<Duration>(*timers_.begin() - now - 300us, 20us, 4s);
 }
 
 void Trial::watch_for_end() {
