@@ -14,6 +14,7 @@ Algorithm row_column_algorithm();
 Algorithm snake_algorithm();
 Algorithm ring_algorithm();
 Algorithm halo_algorithm();
+Algorithm direct_algorithm();
 Algorithm naive_algorithm();
 
 std::span<const Algorithm> algorithms() {
@@ -27,6 +28,7 @@ std::span<const Algorithm> algorithms() {
       snake_algorithm(),                       //
       ring_algorithm(),                        //
       halo_algorithm(),                        //
+      direct_algorithm(),                      //
       naive_algorithm(),                       //
   };
   return table;

@@ -66,14 +66,16 @@ Rectangle::Rectangle(const Ground& ground) {
   const auto closes = [&](const std::vector<int>& run, int size) {
     return run.size() == 2 || (shape.wrap && std::ssize(run) == size);
   };
-  const bool is_column = xs->size() == 1;
-  const bool rows_close = is_column ? closes(*ys, shape.rows) : closes(*xs, shape.columns);
+  const std::array closed = {closes(*xs, shape.columns), closes(*ys, shape.rows)};
+  const bool is_tall = 5 * ys->size() > 6 * xs->size();
   std::vector<Line> rows;
-  for (const int y : *ys) {
-    if (!is_column || rows.empty()) rows.push_back({.kind = kind_of(rows_close, rows.size())});
-    for (const int x : *xs) rows.back().nodes.push_back(shape.node(y, x));
+  for (const int across : is_tall ? *xs : *ys) {
+    Line& row = rows.emplace_back(Line{.kind = kind_of(closed[is_tall ? 1 : 0], rows.size())});
+    for (const int along : is_tall ? *ys : *xs) {
+      row.nodes.push_back(is_tall ? shape.node(along, across) : shape.node(across, along));
+    }
   }
-  lattice.emplace(std::move(rows), closes(*ys, shape.rows));
+  lattice.emplace(std::move(rows), closed[is_tall ? 0 : 1]);
 }
 
 }  // namespace gridcast::plan

@@ -23,7 +23,8 @@ struct Lattice {
   Edges column_totals;
 };
 
-// The members as they lie on the grid, if they fill a rectangle of it. A single line is a row.
+// The members as they lie on the grid, if they fill a rectangle of it. A tall one is turned on
+// its side, since short rows cannot hide the depth of long columns.
 // Neighbouring rows turn opposite ways, which leaves a short detour around any one link.
 struct Rectangle {
   explicit Rectangle(const Ground& ground);

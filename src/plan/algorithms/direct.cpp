@@ -1,0 +1,38 @@
+// Scatter in one hop: the root sends each block straight to its owner, through the routers between.
+// The flows share links, but all come from one port. It takes n/B, as the spanning tree does.
+#include "plan/algorithm.hpp"
+#include "plan/nearest_tree.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
+  const auto bytes = static_cast<double>(problem.bytes);
+  return Cost{.port_bytes = bytes,
+              .hops = static_cast<double>(ground.layout<NearestTree>(problem.root).height),
+              .piece_bytes = bytes / static_cast<double>(ground.members().size()),
+              .borrows = true};
+}
+
+void write(Plan& plan) {
+  const NodeId root = plan.problem().root;
+  Plan::LaneWriter sending = plan.lane(root);
+  for (const NodeId owner : farthest_first(plan.ground().layout<NearestTree>(root))) {
+    const Flow flow = plan.flow(root, owner);
+    sending.add({.range = plan.block(owner), .from = {Flow::input}, .to = {flow}});
+    plan.lane(owner).add({.range = plan.block(owner), .from = {flow}, .keep = true});
+  }
+}
+
+}  // namespace
+
+Algorithm direct_algorithm() {
+  return {.name = "direct",
+          .collectives = {Collective::scatter},
+          .summary = "from the root straight to each owner, over borrowed links",
+          .cost = cost,
+          .write = write,
+          .only_when_asked = true};
+}
+
+}  // namespace gridcast::plan
