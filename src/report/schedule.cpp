@@ -6,6 +6,8 @@
 namespace gridcast::report {
 namespace {
 
+constexpr std::size_t kMostBytes = 64e12;
+
 std::vector<bench::Group> groups(const bench::Workload& workload, bench::Over over) {
   std::map<std::uint32_t, bench::Group> by_id;
   for (const NodeId node : workload.map.live_nodes()) {
@@ -66,6 +68,9 @@ void add(plan::Traffic& all, const plan::Traffic& more) {
 
 Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorithms& algorithms,
                   bool emulated) {
+  if (workload.steps[cue.step].bytes() > kMostBytes / workload.processes()) {
+    throw std::invalid_argument("that is over 64 TB on all nodes together, and too long to verify");
+  }
   const bench::Script script{.seed = workload.seed, .steps = workload.steps};
   bench::Bound bound(workload.map, workload.speed);
   Schedule schedule{.map = workload.map, .step = workload.steps[cue.step]};
