@@ -179,6 +179,7 @@ class Walk {
            Promise::no_hangs, "it missed a deadline that nobody set");
     Ranks late = silent_members(collective, outcome);
     for (const Caller& caller : collective.callers) {
+      if (!holds(outcome.members, caller.rank)) continue;
       if (caller.at > collective.first_returned_at) late.push_back(caller.rank);
     }
     std::ranges::sort(late);
