@@ -73,7 +73,7 @@ void Attempt::plan(std::span<const LocalCall> calls) {
   awaits_root_ = ends_at_root(call.collective);
   is_result_root_ = awaits_root_ && buffers.problem().root == seat_.self;
   auto program = seat_.program(label_.check, buffers.problem());
-  if (program->borrows_links && around_.grid_is_shared) lease_ = Lease::wanted;
+  if (program->borrows_links) lease_ = Lease::wanted;
   execution_.emplace(std::move(program), std::move(buffers), label_, seat_.self, around_.router);
 }
 
@@ -129,9 +129,9 @@ bool Attempt::advance() {
 
 void Attempt::advance_lease() {
   const bool is_call_root = !seat_.calls.parent;
-  if (lease_ == Lease::wanted && is_call_root && all_called() && !differ_ &&
-      !around_.router.lent_to()) {
-    begin_clearing();
+  if (lease_ == Lease::wanted && is_call_root && all_called() && !differ_) {
+    if (!around_.grid_is_shared) return on_go();
+    if (!around_.router.lent_to()) begin_clearing();
   }
   if (lease_ != Lease::clearing || children_cleared_ < seat_.calls.children.size() ||
       !around_.router.quiet()) {

@@ -5,10 +5,12 @@
 //   prepared   up the commit tree, from nodes that are matched and hold their output
 //   committed  back down
 //
-// Data does not wait for any of these, unless the plan borrows links on a grid that other
-// communicators share. Then the call root, which is the same node for all that may borrow, lets one
-// collective at a time clear the links: clear_links, links_cleared, go. It does so only once all
-// members have called, so the borrower depends on no program's next move, and always gives back.
+// Data does not wait for any of these, unless the plan borrows links. Then it waits for `go` from
+// the call root, since a rank with another call would run another plan over the same links. If
+// other communicators share the grid, the call root, which is the same node for all that may
+// borrow, first lets one collective at a time clear the links: clear_links, links_cleared. It does
+// so only once all members have called, so the borrower depends on no program's next move, and
+// always gives back.
 #pragma once
 
 #include "engine/execution.hpp"

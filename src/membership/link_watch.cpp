@@ -57,7 +57,8 @@ void LinkWatch::on_heartbeat(Time now) {
     packets_heard_ = router_.packets_heard(direction_);
     last_heard_ = now;
   }
-  // The other end counts the link as up for as long as this one echoes it, even if this one does not.
+  // The other end counts the link as up for as long as this one echoes it, even if this one does
+  // not.
   if (their_session_ != 0 && silent_for(now) >= timeouts_.suspicion) return new_session(now);
   say_hello(now, timeouts_.heartbeat);
 }

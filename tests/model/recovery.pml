@@ -177,7 +177,7 @@ inline on_wave(from) {
 }
 
 inline on_link_news(from) {
-  me.links = me.links ^ bit_of(from);
+  me.links = (kind == link_up -> me.links | bit_of(from) : me.links & ~bit_of(from));
   if :: kind == link_up && me.epoch > 0 -> send(from, decision, me.last) :: else fi;
   if
   :: me.phase != calm || me.standing == member && kind == link_down && across(me.last, self, from) ->
