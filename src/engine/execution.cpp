@@ -120,6 +120,16 @@ bool Execution::can_fire(Index lane) {
 void Execution::wake(Index lane) {
   if (cursors_[lane].queued || !can_fire(lane)) return;
   cursors_[lane].queued = true;
+  enqueue(lane);
+}
+
+bool Execution::is_early(Index lane) {
+  const Duration wait = program_->lanes[lane].pace * cursors_[lane].round;
+  return wait > Duration{} && (started_ == kNever || !router_.has_come(started_ + wait));
+}
+
+void Execution::enqueue(Index lane) {
+  if (is_early(lane)) return early_.push_back(lane);
   const bool needs_port = std::ranges::any_of(
       step_of(lane).sinks, [&](Index sink) { return program_->outlets[sink].peer != self_; });
   (needs_port ? ready_for_port_ : ready_otherwise_).push_back(lane);
@@ -127,6 +137,8 @@ void Execution::wake(Index lane) {
 
 bool Execution::run() {
   work_ = 0;
+  started_ = std::min(started_, router_.now());
+  for (const Index lane : std::exchange(early_, {})) enqueue(lane);
   while (work_ < kWorkPerRun) {
     if (empty_outbox() && !ready_for_port_.empty()) {
       take_turn(pop_front(ready_for_port_));

@@ -57,6 +57,8 @@ class Execution {
   const plan::Step& step_of(Index lane) const;
   bool can_fire(Index lane);
   void wake(Index lane);
+  bool is_early(Index lane);
+  void enqueue(Index lane);
   void take_turn(Index lane);
   void fire(Index lane);
   Payload read(plan::Source source, plan::Range range);
@@ -81,6 +83,8 @@ class Execution {
   std::vector<Cursor> cursors_;
   std::size_t unfinished_lanes_;
 
+  Time started_ = kNever;
+  boost::container::small_vector<Index, 4> early_;  // Ready, but ahead of their pace.
   Queue<Index> ready_for_port_;
   Queue<Index> ready_otherwise_;
   std::vector<Index> unflushed_;

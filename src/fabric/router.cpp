@@ -204,8 +204,12 @@ bool Router::quiet() {
     drain(link);
     quiet_at = std::max(quiet_at, links_[index(link)].out.quiet_at());
   }
-  if (quiet_at <= now_) return true;
-  asked_for_ = std::min(asked_for_, quiet_at);
+  return has_come(quiet_at);
+}
+
+bool Router::has_come(Time moment) {
+  if (moment <= now_) return true;
+  asked_for_ = std::min(asked_for_, moment);
   return false;
 }
 

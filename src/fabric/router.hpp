@@ -23,6 +23,9 @@ class Router {
 
   // From the driver.
   void set_time(Time now) { now_ = now; }
+  Time now() const { return now_; }
+  // If not, advance() will say when to ask again.
+  bool has_come(Time moment);
   void receive(Direction from, Packet packet);
   void change(Direction link, LinkChange change);
   std::optional<Arrival> next_arrival();

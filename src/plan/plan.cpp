@@ -57,9 +57,9 @@ std::size_t Plan::window_for(std::size_t bytes) const {
   return divide_up(bytes, packet_bytes()) + 2;
 }
 
-Plan::LaneWriter Plan::lane(NodeId node, std::size_t rounds) {
+Plan::LaneWriter Plan::lane(NodeId node, std::size_t rounds, Duration pace) {
   if (!shows(node)) return {nullptr, 0};
-  program_.lanes.push_back({.rounds = rounds});
+  program_.lanes.push_back({.rounds = rounds, .pace = pace});
   return {this, program_.lanes.size() - 1};
 }
 

@@ -75,7 +75,7 @@ class Plan {
   Flow local(std::size_t window_packets = kWindowPackets);
   // A window in which a writer can leave this many bytes, whatever its reader is waiting for.
   std::size_t window_for(std::size_t bytes) const;
-  LaneWriter lane(NodeId node, std::size_t rounds = 1);
+  LaneWriter lane(NodeId node, std::size_t rounds = 1, Duration pace = {});
 
   const Demand& demand() const { return demand_; }
   Program finish(std::string_view algorithm, const Routing& routing) &&;

@@ -67,6 +67,9 @@ struct Step {
 struct Lane {
   std::vector<Step> steps;
   std::size_t rounds = 1;
+  // Round r begins no sooner than r times this after the program does. That changes no byte, but
+  // keeps a lane that waits for nobody from filling the port ahead of more urgent ones.
+  Duration pace{};
 };
 
 struct Program {

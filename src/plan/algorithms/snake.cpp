@@ -61,11 +61,12 @@ Cost cost_of(const Snake& snake, const Trips& trips, const Ground& ground, const
   const auto bytes = static_cast<double>(problem.bytes);
   const double share = bytes / trips.shares;
   const double passes = trips.inward && trips.outward ? 2 : 1;
-  const double depth = depth_of(trips.inward) + depth_of(trips.outward);
+  const double inward = depth_of(trips.inward);
+  const double outward = depth_of(trips.outward);
   const Shape& shape = ground.shape();
   return {.port_bytes = passes * bytes * (1 + snake.relays) + (trips.shares > 1 ? share : 0),
-          .depth = depth,
-          .hops = depth + shape.rows + shape.columns,
+          .depth = 1.5 * std::max(inward, outward),
+          .hops = inward + outward + shape.rows + shape.columns,
           .piece_bytes = std::min<double>(share, trips.largest_packet() - problem.element),
           .borrows = true};
 }

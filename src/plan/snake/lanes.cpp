@@ -6,12 +6,22 @@
 namespace gridcast::plan {
 namespace {
 
+// Totals that set out at once would halve the pace of the sums behind them, and the last of those
+// would have both trips still to make. So they wait until the first stops have nearly finished.
+std::size_t lag_of(const Trips& trips, std::size_t rounds) {
+  if (!trips.inward || !trips.outward) return 0;
+  const std::size_t lead = divide_up(std::ranges::max(trips.inward->depths) * 5 / 2, trips.shares);
+  return rounds - std::min(lead, rounds);
+}
+
 class Writer {
  public:
   Writer(Plan& plan, const Snake& snake, const Trips& trips)
       : plan_(plan),
         snake_(snake),
         trips_(trips),
+        deal_(plan.problem(), trips.shares, plan.packet_bytes()),
+        lag_(lag_of(trips, deal_.rounds())),
         window_(std::min(Plan::kWindowPackets, 2 * trips.largest_packet() / plan.packet_bytes())),
         place_(std::ranges::find(snake.chain, plan.shown(), &Stop::node) - snake.chain.begin()) {
     declare_legs();
@@ -27,9 +37,9 @@ class Writer {
                              [&](std::size_t share) { return tracks.depths[share]; });
     const bool is_hub = place_ == snake_.chain.size();
     for (const std::size_t share : deepest_first) {
-      if (is_hub) add(at_hub(share));
-      if (!is_hub && trips_.inward) add(inward(*trips_.inward, share));
-      if (!is_hub && trips_.outward) add(outward(*trips_.outward, share));
+      if (is_hub) write_hub(share);
+      if (!is_hub && trips_.inward) add(deal_.hand(share), inward(*trips_.inward, share));
+      if (!is_hub && trips_.outward) add(lagging(share), outward(*trips_.outward, share));
     }
   }
 
@@ -58,17 +68,27 @@ class Writer {
     }
   }
 
-  Move at_hub(std::size_t share) const {
-    Move move{.range = range_of(share), .from = {Flow::input}, .keep = true};
-    if (trips_.inward) move.from.push_back(strand(leg_in_, share));
-    if (trips_.outward) move.to = {strand(leg_out_, trips_.shares + share)};
-    return move;
+  void write_hub(std::size_t share) {
+    if (!trips_.inward) {
+      plan_.lane(plan_.shown(), deal_.rounds())
+          .add(deal_.hand(share), {.from = {Flow::input},
+                                   .to = {strand(leg_out_, trips_.shares + share)},
+                                   .keep = true});
+      return;
+    }
+    Plan::LaneWriter lane = plan_.lane(plan_.shown(), deal_.rounds() + lag_);
+    Move total{.from = {Flow::input}, .keep = true};
+    if (trips_.inward) total.from.push_back(strand(leg_in_, share));
+    lane.add(deal_.hand(share), total);
+    if (!trips_.outward) return;
+    lane.add(lagging(share),
+             {.from = {Flow::output}, .to = {strand(leg_out_, trips_.shares + share)}});
   }
 
   // A rib begins after the place where the share leaves the chain, and joins the track where it
   // lands.
   Move inward(const Tracks& tracks, std::size_t share) const {
-    Move move{.range = range_of(share), .from = {Flow::input}};
+    Move move{.from = {Flow::input}};
     if (place_ > 0 && !tracks.leaving[place_ - 1][share]) {
       move.from.push_back(strand(leg_in_, share));
     }
@@ -80,7 +100,7 @@ class Writer {
   // A rib forks where the share leaves the chain, and ends before the place where it lands.
   Move outward(const Tracks& tracks, std::size_t share) const {
     const std::size_t number = trips_.shares + share;
-    Move move{.range = range_of(share), .keep = true};
+    Move move{.keep = true};
     move.from = {strand(tracks.landing[place_][share] ? jump_in_ : leg_in_, number)};
     if (tracks.leaving[place_][share]) move.to.push_back(strand(jump_out_, number));
     if (place_ + 1 < snake_.chain.size() && !tracks.landing[place_ + 1][share]) {
@@ -89,19 +109,30 @@ class Writer {
     return move;
   }
 
-  Range range_of(std::size_t share) const {
-    const Problem& problem = plan_.problem();
-    const auto edge = [&](std::size_t before) {
-      return problem.bytes / problem.element * before / trips_.shares * problem.element;
-    };
-    return {edge(share), edge(share + 1) - edge(share)};
+  Duration pace() const {
+    if (!plan_.ground().site().emulated) return {};
+    const std::size_t packet = deal_.hand(0).range.size + 64;
+    return plan_.ground().site().speed.transmission(packet * (trips_.shares + 1));
   }
 
-  void add(const Move& move) { plan_.lane(plan_.shown()).add(move); }
+  Stripe lagging(std::size_t share) const {
+    Stripe stripe = deal_.hand(share);
+    stripe.lag = lag_;
+    return stripe;
+  }
+
+  void add(const Stripe& stripe, const Move& move) {
+    plan_
+        .lane(plan_.shown(), stripe.lag + deal_.rounds(),
+              move.from == Flows{Flow::input} ? pace() : Duration{})
+        .add(stripe, move);
+  }
 
   Plan& plan_;
   const Snake& snake_;
   const Trips& trips_;
+  Deal deal_;
+  std::size_t lag_;  // Of the way out, in rounds.
   std::size_t window_;
   std::size_t place_;  // The hub's is just beyond the chain.
   Flow leg_in_{};
