@@ -1,6 +1,7 @@
 // The foil: the binomial tree of a library that knows nothing of the grid. Members are numbered
 // from the root, and in round k each one that holds the message sends it 2^k further on. Its flows
 // share links, up to 16 at a time on a 32x32 torus, and it is never chosen unless asked for.
+#include <algorithm>
 #include <bit>
 
 #include "plan/algorithm.hpp"
@@ -41,12 +42,14 @@ struct Binomial {
   Edges edges;
 };
 
-// The rounds along a line of k nodes put 1, 2, 4, ... flows on a link: k - 1 in all.
+// The rounds along a line of k nodes put 1, 2, 4, ... flows on a link: k - 1 in all. A message
+// is many packets, as on a real network: with few, flows slip past each other between packets.
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const double turns = ground.shape().rows + ground.shape().columns - 2;
   return Cost{.port_bytes = turns * static_cast<double>(problem.bytes),
               .depth = turns,
               .hops = 2 * turns,
+              .piece_bytes = std::max(static_cast<double>(problem.bytes) / 128, 1024.0),
               .borrows = true};
 }
 
