@@ -1,0 +1,201 @@
+/* Gridcast's C API: the C++ API of gridcast.hpp behind a stable ABI. docs/api.md is the guide.
+ *
+ *   gridcast_comm* world;
+ *   gridcast_join(NULL, &world);
+ *   if (gridcast_allreduce(world, mine, total, n, GRIDCAST_F64, GRIDCAST_SUM) != GRIDCAST_OK)
+ *     puts(gridcast_last_outcome()->message);
+ *   gridcast_free(world);
+ *
+ * Numbers and functions here never change. Structs that the caller fills never change either, and
+ * gridcast_outcome grows only at its end.
+ */
+#ifndef GRIDCAST_GRIDCAST_H
+#define GRIDCAST_GRIDCAST_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+typedef enum gridcast_status {
+  GRIDCAST_OK = 0,
+  /* Outcomes: the same on every live rank. */
+  GRIDCAST_MEMBERSHIP_CHANGED = 1,
+  GRIDCAST_ROOT_GONE = 2,
+  GRIDCAST_MISMATCH = 3,
+  GRIDCAST_DEADLINE_MISSED = 4,
+  /* A map left this node out. See gridcast_rejoin. */
+  GRIDCAST_EVICTED = 5,
+  /* No outcome yet: the call is still open and holds its buffers. */
+  GRIDCAST_ISOLATED = 6,
+  GRIDCAST_PENDING = 7,
+  /* This rank's own trouble. No sequence number was taken. */
+  GRIDCAST_INVALID_ARGUMENT = 8,
+  GRIDCAST_JOIN_FAILED = 9,
+  GRIDCAST_SYSTEM_ERROR = 10
+} gridcast_status;
+
+typedef enum gridcast_collective {
+  GRIDCAST_BROADCAST = 0,
+  GRIDCAST_SCATTER = 1,
+  GRIDCAST_GATHER = 2,
+  GRIDCAST_ALLGATHER = 3,
+  GRIDCAST_REDUCE = 4,
+  GRIDCAST_ALLREDUCE = 5,
+  GRIDCAST_REDUCE_SCATTER = 6,
+  GRIDCAST_BARRIER = 7,
+  GRIDCAST_HALO = 8,
+  GRIDCAST_SPLIT = 9 /* Only in outcomes. */
+} gridcast_collective;
+
+typedef enum gridcast_type {
+  GRIDCAST_BYTE = 0,
+  GRIDCAST_I32 = 1,
+  GRIDCAST_I64 = 2,
+  GRIDCAST_U32 = 3,
+  GRIDCAST_U64 = 4,
+  GRIDCAST_F32 = 5,
+  GRIDCAST_F64 = 6
+} gridcast_type;
+
+typedef enum gridcast_op {
+  GRIDCAST_SUM = 0,
+  GRIDCAST_PROD = 1,
+  GRIDCAST_MIN = 2,
+  GRIDCAST_MAX = 3,
+  GRIDCAST_CUSTOM = 4
+} gridcast_op;
+
+/* The order of a halo's sides. */
+enum { GRIDCAST_EAST = 0, GRIDCAST_SOUTH = 1, GRIDCAST_WEST = 2, GRIDCAST_NORTH = 3 };
+
+typedef struct gridcast_comm gridcast_comm;
+typedef struct gridcast_request gridcast_request;
+
+typedef struct gridcast_ranks {
+  const int* ranks; /* Ascending. */
+  size_t count;
+} gridcast_ranks;
+
+typedef struct gridcast_outcome {
+  gridcast_status status;
+  gridcast_collective collective;
+  uint64_t sequence;
+  gridcast_ranks members; /* Who took part. After a change of members, who will from now on. */
+  gridcast_ranks left;    /* A rank that was restarted both left and came. */
+  gridcast_ranks came;
+  gridcast_ranks culprits; /* Of a mismatch or a missed deadline. */
+  const char* algorithm;
+  const char* message;
+} gridcast_outcome;
+
+/* The whole story behind the status that this thread was given last. It is valid until the thread
+ * next calls a function that returns a status. */
+const gridcast_outcome* gridcast_last_outcome(void);
+
+/* Joins the job that the environment describes. `settings` is NULL, or names and values in turn
+ * and then NULL. The rank leaves when its last communicator and request are freed. */
+gridcast_status gridcast_join(const char* const* settings, gridcast_comm** world);
+void gridcast_free(gridcast_comm* comm);
+
+typedef struct gridcast_grid {
+  int rows;
+  int columns;
+  int wrap;
+  int ranks_per_node;
+} gridcast_grid;
+
+typedef struct gridcast_place {
+  int row;
+  int column;
+  int world_rank;
+} gridcast_place;
+
+int gridcast_rank(const gridcast_comm* comm);
+int gridcast_size(const gridcast_comm* comm); /* Absent ranks included. */
+const char* gridcast_name(const gridcast_comm* comm);
+gridcast_grid gridcast_get_grid(const gridcast_comm* comm);
+gridcast_status gridcast_locate(const gridcast_comm* comm, int rank, gridcast_place* place);
+/* Writes the members to `ranks`, which has room for gridcast_size() of them. Returns how many. */
+int gridcast_members(const gridcast_comm* comm, int* ranks);
+
+/* `count` is the number of elements in the vector, in `mine`, or in one side of a halo. `counts`
+ * gives every rank's block, on all ranks, or is NULL for even blocks. A buffer that only the root
+ * uses may be NULL elsewhere. Input and output may overlap. */
+gridcast_status gridcast_barrier(gridcast_comm* comm);
+gridcast_status gridcast_broadcast(gridcast_comm* comm, void* data, size_t count,
+                                   gridcast_type type, int root);
+gridcast_status gridcast_scatter(gridcast_comm* comm, const void* blocks, void* mine, size_t count,
+                                 gridcast_type type, int root, const size_t* counts);
+gridcast_status gridcast_gather(gridcast_comm* comm, const void* mine, void* blocks, size_t count,
+                                gridcast_type type, int root, const size_t* counts);
+gridcast_status gridcast_allgather(gridcast_comm* comm, const void* mine, void* blocks,
+                                   size_t count, gridcast_type type, const size_t* counts);
+gridcast_status gridcast_reduce(gridcast_comm* comm, const void* mine, void* total, size_t count,
+                                gridcast_type type, gridcast_op op, int root);
+gridcast_status gridcast_allreduce(gridcast_comm* comm, const void* mine, void* total, size_t count,
+                                   gridcast_type type, gridcast_op op);
+gridcast_status gridcast_reduce_scatter(gridcast_comm* comm, const void* blocks, void* mine,
+                                        size_t count, gridcast_type type, gridcast_op op,
+                                        const size_t* counts);
+gridcast_status gridcast_halo(gridcast_comm* comm, const void* to_sides, void* from_sides,
+                              size_t count, gridcast_type type);
+
+/* Sets into[i] = into[i] (op) from[i]. It must be associative and commutative. It runs on the
+ * library's thread, and the data need not be aligned. */
+typedef void (*gridcast_combine)(void* into, const void* from, size_t count, void* context);
+
+/* Any collective, spelled out like gridcast::Call. Zero is the default of every field. */
+typedef struct gridcast_call {
+  gridcast_collective collective;
+  gridcast_type type;
+  gridcast_op op;
+  int root;
+  const void* input;
+  size_t input_bytes;
+  void* output;
+  size_t output_bytes;
+  size_t element_size; /* Only for GRIDCAST_BYTE, where 0 means 1. */
+  const size_t* counts;
+  gridcast_combine combine; /* For GRIDCAST_CUSTOM. */
+  void* context;
+} gridcast_call;
+
+gridcast_status gridcast_run(gridcast_comm* comm, const gridcast_call* call);
+gridcast_status gridcast_start(gridcast_comm* comm, const gridcast_call* call,
+                               gridcast_request** request);
+/* Once the call is closed, these free the request and set it to NULL. */
+gridcast_status gridcast_wait(gridcast_request** request);
+gridcast_status gridcast_test(gridcast_request** request); /* Or GRIDCAST_PENDING. */
+
+/* These are collectives too. `name` is the same on all ranks. `part` becomes NULL after a failure,
+ * and for a negative colour. */
+gridcast_status gridcast_split(gridcast_comm* comm, const char* name, int colour, int key,
+                               gridcast_comm** part);
+gridcast_status gridcast_split_rows(gridcast_comm* comm, const char* name, gridcast_comm** part);
+gridcast_status gridcast_split_columns(gridcast_comm* comm, const char* name, gridcast_comm** part);
+gridcast_status gridcast_duplicate(gridcast_comm* comm, const char* name, gridcast_comm** part);
+
+/* For later calls from this rank. Zero means none. */
+gridcast_status gridcast_set_deadline(gridcast_comm* comm, double seconds);
+/* After a blocking call gave GRIDCAST_ISOLATED: go on waiting, or end this incarnation. */
+gridcast_status gridcast_wait_again(gridcast_comm* comm);
+gridcast_status gridcast_give_up(gridcast_comm* comm);
+/* After GRIDCAST_EVICTED: waits for a map to admit this node. `comm` must still be freed. */
+gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world);
+/* Whether this rank came into a job that was already running. */
+int gridcast_rejoined(const gridcast_comm* comm);
+/* Finds a split again after a restart. `part` becomes NULL if the others no longer hold it. */
+gridcast_status gridcast_reopen(gridcast_comm* comm, const char* name, gridcast_comm** part);
+uint64_t gridcast_next_sequence(const gridcast_comm* comm);
+uint64_t gridcast_successes(const gridcast_comm* comm);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+
+#endif

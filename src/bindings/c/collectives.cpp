@@ -1,0 +1,183 @@
+#include <numeric>
+#include <utility>
+
+#include "boundary.hpp"
+
+namespace gridcast::c {
+namespace {
+
+static_assert(GRIDCAST_BARRIER == int(Collective::barrier) &&
+              GRIDCAST_SPLIT == int(Collective::split) && GRIDCAST_U32 == int(Type::u32) &&
+              GRIDCAST_F64 == int(Type::f64) && GRIDCAST_CUSTOM == int(Op::custom) &&
+              GRIDCAST_NORTH == int(Direction::north));
+
+template <class Enum>
+Enum one_of(unsigned value, Enum highest, const char* what) {
+  if (value <= unsigned(highest)) return Enum(value);
+  throw std::invalid_argument(std::to_string(int(value)) + " is no " + what);
+}
+
+template <class Byte, class Void>
+std::span<Byte> bytes_at(Void* start, std::size_t size, const char* what) {
+  return {static_cast<Byte*>(size == 0 ? start : required(start, what)), size};
+}
+
+Call translate(const Communicator& communicator, const gridcast_call& call) {
+  Call result{
+      .collective = one_of(call.collective, Collective::halo, "gridcast_collective"),
+      .input = bytes_at<const std::byte>(call.input, call.input_bytes, "the input"),
+      .output = bytes_at<std::byte>(call.output, call.output_bytes, "the output"),
+      .type = one_of(call.type, Type::f64, "gridcast_type"),
+      .element_size = call.element_size,
+      .op = one_of(call.op, Op::custom, "gridcast_op"),
+      .root = call.root,
+  };
+  if (call.counts != nullptr) result.counts = {call.counts, std::size_t(communicator.size())};
+  if (call.combine != nullptr) {
+    result.combine = [call](void* into, const void* from, std::size_t count) {
+      call.combine(into, from, count, call.context);
+    };
+  }
+  return result;
+}
+
+// How much of a collective's data one buffer holds.
+enum class Holds { count, count_at_root, all_blocks, all_blocks_at_root, four_sides };
+
+template <class Void>
+struct Buffer {
+  Void* start;
+  Holds holds;
+};
+
+std::size_t times(std::size_t left, std::size_t right) {
+  std::size_t product = 0;
+  if (__builtin_mul_overflow(left, right, &product) || product > PTRDIFF_MAX) {
+    throw std::invalid_argument("a count is too large for any buffer: is it negative?");
+  }
+  return product;
+}
+
+std::size_t elements(Holds holds, const Communicator& communicator, const gridcast_call& call,
+                     std::size_t count) {
+  const bool at_root = holds == Holds::count_at_root || holds == Holds::all_blocks_at_root;
+  if (at_root && communicator.rank() != call.root) return 0;
+  if (holds == Holds::count || holds == Holds::count_at_root) return count;
+  if (holds == Holds::four_sides) return times(count, kDirections.size());
+  if (call.counts == nullptr) return times(count, communicator.size());
+  return std::reduce(call.counts, call.counts + communicator.size());
+}
+
+std::size_t size_of(gridcast_type type) {
+  if (type == GRIDCAST_BYTE) return 1;
+  return type == GRIDCAST_I64 || type == GRIDCAST_U64 || type == GRIDCAST_F64 ? 8 : 4;
+}
+
+gridcast_status run_sized(gridcast_comm* comm, gridcast_call call, std::size_t count,
+                          Buffer<const void> input, Buffer<void> output,
+                          const std::size_t* counts = nullptr) {
+  return guarded([&] {
+    Communicator& communicator = unwrap(comm);
+    call.counts = counts;
+    call.input = input.start;
+    call.output = output.start;
+    call.input_bytes = times(elements(input.holds, communicator, call, count), size_of(call.type));
+    call.output_bytes =
+        times(elements(output.holds, communicator, call, count), size_of(call.type));
+    return communicator.run(translate(communicator, call));
+  });
+}
+
+template <class Poll>
+gridcast_status collect(gridcast_request** request, Poll poll) {
+  try {
+    gridcast_request* open = required(*required(request, "the request"), "the request");
+    const std::optional<Outcome> outcome = poll(open->request);
+    if (!outcome) return remember(GRIDCAST_PENDING, "the collective is still running");
+    if (outcome->error() != Error::isolated) delete std::exchange(*request, nullptr);
+    return remember(*outcome);
+  } catch (...) {
+    return remember_current_exception();
+  }
+}
+
+}  // namespace
+}  // namespace gridcast::c
+
+using namespace gridcast;
+using namespace gridcast::c;
+
+gridcast_status gridcast_run(gridcast_comm* comm, const gridcast_call* call) {
+  return guarded(
+      [&] { return unwrap(comm).run(translate(unwrap(comm), *required(call, "the call"))); });
+}
+
+gridcast_status gridcast_start(gridcast_comm* comm, const gridcast_call* call,
+                               gridcast_request** request) {
+  return guarded([&] {
+    gridcast_request*& result = cleared(request);
+    const Call translated = translate(unwrap(comm), *required(call, "the call"));
+    result = new gridcast_request{unwrap(comm).start(translated)};
+  });
+}
+
+gridcast_status gridcast_wait(gridcast_request** request) {
+  return collect(request, [](Request& open) { return open.wait(); });
+}
+
+gridcast_status gridcast_test(gridcast_request** request) {
+  return collect(request, [](Request& open) { return open.test(); });
+}
+
+gridcast_status gridcast_barrier(gridcast_comm* comm) {
+  return guarded([&] { return unwrap(comm).barrier(); });
+}
+
+gridcast_status gridcast_broadcast(gridcast_comm* comm, void* data, size_t count,
+                                   gridcast_type type, int root) {
+  return run_sized(comm, {GRIDCAST_BROADCAST, type, GRIDCAST_SUM, root}, count,
+                   {data, Holds::count}, {data, Holds::count});
+}
+
+gridcast_status gridcast_scatter(gridcast_comm* comm, const void* blocks, void* mine, size_t count,
+                                 gridcast_type type, int root, const size_t* counts) {
+  return run_sized(comm, {GRIDCAST_SCATTER, type, GRIDCAST_SUM, root}, count,
+                   {blocks, Holds::all_blocks_at_root}, {mine, Holds::count}, counts);
+}
+
+gridcast_status gridcast_gather(gridcast_comm* comm, const void* mine, void* blocks, size_t count,
+                                gridcast_type type, int root, const size_t* counts) {
+  return run_sized(comm, {GRIDCAST_GATHER, type, GRIDCAST_SUM, root}, count, {mine, Holds::count},
+                   {blocks, Holds::all_blocks_at_root}, counts);
+}
+
+gridcast_status gridcast_allgather(gridcast_comm* comm, const void* mine, void* blocks,
+                                   size_t count, gridcast_type type, const size_t* counts) {
+  return run_sized(comm, {GRIDCAST_ALLGATHER, type, GRIDCAST_SUM, 0}, count, {mine, Holds::count},
+                   {blocks, Holds::all_blocks}, counts);
+}
+
+gridcast_status gridcast_reduce(gridcast_comm* comm, const void* mine, void* total, size_t count,
+                                gridcast_type type, gridcast_op op, int root) {
+  return run_sized(comm, {GRIDCAST_REDUCE, type, op, root}, count, {mine, Holds::count},
+                   {total, Holds::count_at_root});
+}
+
+gridcast_status gridcast_allreduce(gridcast_comm* comm, const void* mine, void* total, size_t count,
+                                   gridcast_type type, gridcast_op op) {
+  return run_sized(comm, {GRIDCAST_ALLREDUCE, type, op, 0}, count, {mine, Holds::count},
+                   {total, Holds::count});
+}
+
+gridcast_status gridcast_reduce_scatter(gridcast_comm* comm, const void* blocks, void* mine,
+                                        size_t count, gridcast_type type, gridcast_op op,
+                                        const size_t* counts) {
+  return run_sized(comm, {GRIDCAST_REDUCE_SCATTER, type, op, 0}, count, {blocks, Holds::all_blocks},
+                   {mine, Holds::count}, counts);
+}
+
+gridcast_status gridcast_halo(gridcast_comm* comm, const void* to_sides, void* from_sides,
+                              size_t count, gridcast_type type) {
+  return run_sized(comm, {GRIDCAST_HALO, type, GRIDCAST_SUM, 0}, count,
+                   {to_sides, Holds::four_sides}, {from_sides, Holds::four_sides});
+}

@@ -1,0 +1,119 @@
+#include <algorithm>
+
+#include "boundary.hpp"
+
+namespace gridcast::c {
+namespace {
+
+gridcast_comm* wrap(std::optional<Communicator> communicator) {
+  return communicator ? new gridcast_comm{std::move(*communicator)} : nullptr;
+}
+
+template <class... Arguments>
+gridcast_status split_with(Split (Communicator::*method)(std::string_view, Arguments...),
+                           gridcast_comm* comm, const char* name, gridcast_comm** part,
+                           Arguments... arguments) {
+  return guarded([&] {
+    gridcast_comm*& result = cleared(part);
+    Split split = (unwrap(comm).*method)(required(name, "the name"), arguments...);
+    result = wrap(std::move(split.communicator));
+    return split.outcome;
+  });
+}
+
+}  // namespace
+}  // namespace gridcast::c
+
+using namespace gridcast;
+using namespace gridcast::c;
+
+gridcast_status gridcast_join(const char* const* settings, gridcast_comm** world) {
+  return guarded([&] {
+    gridcast_comm*& result = cleared(world);
+    JoinOptions options;
+    for (; settings != nullptr && settings[0] != nullptr; settings += 2) {
+      options.settings[settings[0]] = required(settings[1], "the last setting's value");
+    }
+    result = wrap(join(options));
+  });
+}
+
+void gridcast_free(gridcast_comm* comm) { delete comm; }
+
+int gridcast_rank(const gridcast_comm* comm) { return comm->communicator.rank(); }
+int gridcast_size(const gridcast_comm* comm) { return comm->communicator.size(); }
+const char* gridcast_name(const gridcast_comm* comm) { return comm->communicator.name().c_str(); }
+
+gridcast_grid gridcast_get_grid(const gridcast_comm* comm) {
+  const Grid grid = comm->communicator.grid();
+  return {grid.rows, grid.columns, grid.wrap, grid.ranks_per_node};
+}
+
+gridcast_status gridcast_locate(const gridcast_comm* comm, int rank, gridcast_place* place) {
+  return guarded([&] {
+    const Position position = unwrap(comm).position(rank);
+    *required(place, "the place") = {position.row, position.column, unwrap(comm).world_rank(rank)};
+  });
+}
+
+int gridcast_members(const gridcast_comm* comm, int* ranks) {
+  return int(std::ranges::copy(comm->communicator.members(), ranks).out - ranks);
+}
+
+gridcast_status gridcast_split(gridcast_comm* comm, const char* name, int colour, int key,
+                               gridcast_comm** part) {
+  return split_with(&Communicator::split, comm, name, part, colour, key);
+}
+
+gridcast_status gridcast_split_rows(gridcast_comm* comm, const char* name, gridcast_comm** part) {
+  return split_with(&Communicator::split_rows, comm, name, part);
+}
+
+gridcast_status gridcast_split_columns(gridcast_comm* comm, const char* name,
+                                       gridcast_comm** part) {
+  return split_with(&Communicator::split_columns, comm, name, part);
+}
+
+gridcast_status gridcast_duplicate(gridcast_comm* comm, const char* name, gridcast_comm** part) {
+  return split_with(&Communicator::duplicate, comm, name, part);
+}
+
+gridcast_status gridcast_set_deadline(gridcast_comm* comm, double seconds) {
+  return guarded([&] {
+    const bool sensible = seconds >= 0 && seconds <= 1e9;
+    if (!sensible) throw std::invalid_argument("a deadline is 0 (none) to 1e9 seconds");
+    const auto deadline =
+        std::chrono::ceil<std::chrono::nanoseconds>(std::chrono::duration<double>(seconds));
+    unwrap(comm).set_deadline(seconds > 0 ? std::optional(deadline) : std::nullopt);
+  });
+}
+
+gridcast_status gridcast_wait_again(gridcast_comm* comm) {
+  return guarded([&] { return unwrap(comm).wait_again(); });
+}
+
+gridcast_status gridcast_give_up(gridcast_comm* comm) {
+  return guarded([&] { unwrap(comm).give_up(); });
+}
+
+gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world) {
+  return guarded([&] {
+    gridcast_comm*& result = cleared(world);
+    result = wrap(unwrap(comm).rejoin());
+  });
+}
+
+int gridcast_rejoined(const gridcast_comm* comm) { return comm->communicator.rejoined(); }
+
+gridcast_status gridcast_reopen(gridcast_comm* comm, const char* name, gridcast_comm** part) {
+  return guarded([&] {
+    gridcast_comm*& result = cleared(part);
+    result = wrap(unwrap(comm).reopen(required(name, "the name")));
+  });
+}
+
+uint64_t gridcast_next_sequence(const gridcast_comm* comm) {
+  return comm->communicator.next_sequence();
+}
+
+uint64_t gridcast_successes(const gridcast_comm* comm) { return comm->communicator.successes(); }

@@ -1,0 +1,329 @@
+! Gridcast for Fortran, over the C API. docs/api.md is the guide.
+!
+!   call gridcast_join(world)
+!   call world%allreduce(mine, total, gridcast_sum, outcome)
+!   if (.not. outcome%ok()) print *, outcome%message
+!   call world%free()
+!
+! A buffer is a scalar or a contiguous array of any type and rank. Ranks count from 0. A call that
+! fails without an `outcome` argument stops the program with the message.
+module gridcast
+  use gridcast_c
+  use gridcast_outcomes
+  implicit none
+  private
+  public :: gridcast_join, gridcast_outcome, gridcast_grid, gridcast_place
+  public :: gridcast_ok, gridcast_membership_changed, gridcast_root_gone, gridcast_mismatch, &
+    gridcast_deadline_missed, gridcast_evicted, gridcast_isolated, gridcast_pending, &
+    gridcast_invalid_argument, gridcast_join_failed, gridcast_system_error
+  public :: gridcast_broadcast, gridcast_scatter, gridcast_gather, gridcast_allgather, &
+    gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
+    gridcast_halo, gridcast_split
+  public :: gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
+
+  ! The last index of a halo's buffers.
+  integer, parameter, public :: gridcast_east = 1, gridcast_south = 2, gridcast_west = 3, &
+    gridcast_north = 4
+
+  ! The buffers of an open request should have the `asynchronous` attribute.
+  type, public :: gridcast_request
+    type(c_ptr), private :: handle = c_null_ptr
+  contains
+    procedure :: wait, test
+  end type
+
+  type, public :: gridcast_comm
+    type(c_ptr) :: handle = c_null_ptr  ! The C API's gridcast_comm*.
+  contains
+    procedure :: is_open, rank => rank_of, size => size_of, members, grid, locate, free
+    procedure :: barrier, broadcast, scatter, gather, allgather, reduce, allreduce, &
+      reduce_scatter, halo
+    procedure :: split, split_rows, split_columns, duplicate
+    procedure :: set_deadline, wait_again, give_up, rejoin, rejoined, reopen, next_sequence, &
+      successes
+  end type
+
+contains
+
+  subroutine gridcast_join(world, outcome)
+    type(gridcast_comm), intent(out) :: world
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call report(c_join(c_null_ptr, world%handle), outcome)
+  end subroutine
+
+  ! The rank leaves the job when its last communicator is freed.
+  subroutine free(comm)
+    class(gridcast_comm), intent(inout) :: comm
+    call c_free(comm%handle)
+    comm%handle = c_null_ptr
+  end subroutine
+
+  logical function is_open(comm)
+    class(gridcast_comm), intent(in) :: comm
+    is_open = c_associated(comm%handle)
+  end function
+
+  type(c_ptr) function opened(comm)
+    class(gridcast_comm), intent(in) :: comm
+    if (.not. comm%is_open()) error stop "gridcast: the communicator is not open"
+    opened = comm%handle
+  end function
+
+  integer function rank_of(comm)
+    class(gridcast_comm), intent(in) :: comm
+    rank_of = c_rank(opened(comm))
+  end function
+
+  integer function size_of(comm)
+    class(gridcast_comm), intent(in) :: comm
+    size_of = c_size(opened(comm))
+  end function
+
+  type(gridcast_grid) function grid(comm)
+    class(gridcast_comm), intent(in) :: comm
+    grid = c_grid(opened(comm))
+  end function
+
+  logical function rejoined(comm)
+    class(gridcast_comm), intent(in) :: comm
+    rejoined = c_rejoined(opened(comm)) /= 0
+  end function
+
+  integer(c_int64_t) function next_sequence(comm)
+    class(gridcast_comm), intent(in) :: comm
+    next_sequence = c_next_sequence(opened(comm))
+  end function
+
+  integer(c_int64_t) function successes(comm)
+    class(gridcast_comm), intent(in) :: comm
+    successes = c_successes(opened(comm))
+  end function
+
+  function members(comm)
+    class(gridcast_comm), intent(in) :: comm
+    integer, allocatable :: members(:), room(:)
+    integer :: count
+    allocate (room(comm%size()))
+    count = c_members(comm%handle, room)
+    members = room(:count)
+  end function
+
+  type(gridcast_place) function locate(comm, rank)
+    class(gridcast_comm), intent(in) :: comm
+    integer, intent(in) :: rank
+    call report(c_locate(comm%handle, rank, locate))
+  end function
+
+  subroutine barrier(comm, outcome, request)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(gridcast_request), intent(out), optional :: request
+    call issue(comm, c_call(gridcast_barrier), outcome, request)
+  end subroutine
+
+  subroutine broadcast(comm, data, root, outcome, request)
+    class(gridcast_comm), intent(in) :: comm
+    type(*), dimension(..), target, intent(inout) :: data
+    integer, intent(in) :: root
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(gridcast_request), intent(out), optional :: request
+    call issue(comm, c_call(gridcast_broadcast, root=root), outcome, request, data, data)
+  end subroutine
+
+  subroutine scatter(comm, blocks, mine, root, counts, outcome, request)
+    class(gridcast_comm), intent(in) :: comm
+    type(*), dimension(..), target, intent(in) :: blocks
+    type(*), dimension(..), target, intent(inout) :: mine
+    integer, intent(in) :: root
+    integer, intent(in), optional :: counts(:)
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(gridcast_request), intent(out), optional :: request
+    call issue(comm, c_call(gridcast_scatter, root=root), outcome, request, blocks, mine, counts)
+  end subroutine
+
+  subroutine gather(comm, mine, blocks, root, counts, outcome, request)
+    class(gridcast_comm), intent(in) :: comm
+    type(*), dimension(..), target, intent(in) :: mine
+    type(*), dimension(..), target, intent(inout) :: blocks
+    integer, intent(in) :: root
+    integer, intent(in), optional :: counts(:)
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(gridcast_request), intent(out), optional :: request
+    call issue(comm, c_call(gridcast_gather, root=root), outcome, request, mine, blocks, counts)
+  end subroutine
+
+  subroutine allgather(comm, mine, blocks, counts, outcome, request)
+    class(gridcast_comm), intent(in) :: comm
+    type(*), dimension(..), target, intent(in) :: mine
+    type(*), dimension(..), target, intent(inout) :: blocks
+    integer, intent(in), optional :: counts(:)
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(gridcast_request), intent(out), optional :: request
+    call issue(comm, c_call(gridcast_allgather), outcome, request, mine, blocks, counts)
+  end subroutine
+
+  subroutine reduce(comm, mine, total, op, root, outcome, request)
+    class(gridcast_comm), intent(in) :: comm
+    type(*), dimension(..), target, intent(in) :: mine
+    type(*), dimension(..), target, intent(inout) :: total
+    integer, intent(in) :: op, root
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(gridcast_request), intent(out), optional :: request
+    call issue(comm, c_call(gridcast_reduce, op=op, root=root), outcome, request, mine, total)
+  end subroutine
+
+  subroutine allreduce(comm, mine, total, op, outcome, request)
+    class(gridcast_comm), intent(in) :: comm
+    type(*), dimension(..), target, intent(in) :: mine
+    type(*), dimension(..), target, intent(inout) :: total
+    integer, intent(in) :: op
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(gridcast_request), intent(out), optional :: request
+    call issue(comm, c_call(gridcast_allreduce, op=op), outcome, request, mine, total)
+  end subroutine
+
+  subroutine reduce_scatter(comm, blocks, mine, op, counts, outcome, request)
+    class(gridcast_comm), intent(in) :: comm
+    type(*), dimension(..), target, intent(in) :: blocks
+    type(*), dimension(..), target, intent(inout) :: mine
+    integer, intent(in) :: op
+    integer, intent(in), optional :: counts(:)
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(gridcast_request), intent(out), optional :: request
+    call issue(comm, c_call(gridcast_reduce_scatter, op=op), outcome, request, blocks, mine, counts)
+  end subroutine
+
+  subroutine halo(comm, to_sides, from_sides, outcome, request)
+    class(gridcast_comm), intent(in) :: comm
+    type(*), dimension(..), target, intent(in) :: to_sides
+    type(*), dimension(..), target, intent(inout) :: from_sides
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(gridcast_request), intent(out), optional :: request
+    call issue(comm, c_call(gridcast_halo), outcome, request, to_sides, from_sides)
+  end subroutine
+
+  ! With `request`, the collective only starts.
+  subroutine issue(comm, what, outcome, request, input, output, counts)
+    class(gridcast_comm), intent(in) :: comm
+    type(c_call), value :: what
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(gridcast_request), intent(out), optional :: request
+    type(*), dimension(..), target, optional :: input, output
+    integer, intent(in), optional :: counts(:)
+    integer(c_size_t), allocatable, target :: wide_counts(:)
+    character(:), allocatable :: flaw
+    if (present(input)) call attach(what, c_describe(input), c_describe(output), flaw)
+    if (present(counts)) then
+      wide_counts = counts
+      if (size(counts) /= comm%size() .or. any(counts < 0)) then
+        flaw = "counts needs one number for each rank, and none negative"
+      else
+        what%counts = c_loc(wide_counts)
+      end if
+    end if
+    if (allocated(flaw)) then
+      call refuse(flaw, outcome)
+    else if (present(request)) then
+      call report(c_start(comm%handle, what, request%handle), outcome)
+    else
+      call report(c_run(comm%handle, what), outcome)
+    end if
+  end subroutine
+
+  subroutine attach(what, input, output, flaw)
+    type(c_call), intent(inout) :: what
+    type(c_buffer), intent(in) :: input, output
+    character(:), allocatable, intent(inout) :: flaw
+    if (input%type /= output%type .or. input%element_size /= output%element_size) then
+      flaw = "the input and the output differ in type or kind"
+    else if (any([input%flaw, output%flaw] == assumed_size)) then
+      flaw = "an assumed-size array has no length: pass a section, such as a(1:n)"
+    else if (any([input%flaw, output%flaw] == strided)) then
+      flaw = "a buffer is not contiguous: copy the section into an array of its own"
+    end if
+    what%type = input%type
+    what%element_size = input%element_size
+    what%input = input%start
+    what%input_bytes = input%bytes
+    what%output = output%start
+    what%output_bytes = output%bytes
+  end subroutine
+
+  subroutine wait(request, outcome)
+    class(gridcast_request), intent(inout) :: request
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call report(c_wait(request%handle), outcome)
+  end subroutine
+
+  ! The status is gridcast_pending while the collective runs.
+  subroutine test(request, outcome)
+    class(gridcast_request), intent(inout) :: request
+    type(gridcast_outcome), intent(out) :: outcome
+    call report(c_test(request%handle), outcome)
+  end subroutine
+
+  subroutine split(comm, name, colour, key, part, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    character(*), intent(in) :: name
+    integer, intent(in) :: colour, key
+    type(gridcast_comm), intent(out) :: part
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call report(c_split(comm%handle, trim(name)//c_null_char, colour, key, part%handle), outcome)
+  end subroutine
+
+  subroutine split_rows(comm, name, part, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    character(*), intent(in) :: name
+    type(gridcast_comm), intent(out) :: part
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call report(c_split_rows(comm%handle, trim(name)//c_null_char, part%handle), outcome)
+  end subroutine
+
+  subroutine split_columns(comm, name, part, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    character(*), intent(in) :: name
+    type(gridcast_comm), intent(out) :: part
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call report(c_split_columns(comm%handle, trim(name)//c_null_char, part%handle), outcome)
+  end subroutine
+
+  subroutine duplicate(comm, name, part, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    character(*), intent(in) :: name
+    type(gridcast_comm), intent(out) :: part
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call report(c_duplicate(comm%handle, trim(name)//c_null_char, part%handle), outcome)
+  end subroutine
+
+  subroutine reopen(comm, name, part, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    character(*), intent(in) :: name
+    type(gridcast_comm), intent(out) :: part
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call report(c_reopen(comm%handle, trim(name)//c_null_char, part%handle), outcome)
+  end subroutine
+
+  subroutine set_deadline(comm, seconds)
+    class(gridcast_comm), intent(in) :: comm
+    real(c_double), intent(in) :: seconds
+    call report(c_set_deadline(comm%handle, seconds))
+  end subroutine
+
+  subroutine wait_again(comm, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call report(c_wait_again(comm%handle), outcome)
+  end subroutine
+
+  subroutine give_up(comm)
+    class(gridcast_comm), intent(in) :: comm
+    call report(c_give_up(comm%handle))
+  end subroutine
+
+  subroutine rejoin(comm, world, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_comm), intent(out) :: world
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call report(c_rejoin(comm%handle, world%handle), outcome)
+  end subroutine
+end module

@@ -1,0 +1,157 @@
+! gridcast.h and describe.c, as Fortran sees them.
+module gridcast_c
+  use, intrinsic :: iso_c_binding
+  implicit none
+
+  enum, bind(c)
+    enumerator :: gridcast_ok = 0, gridcast_membership_changed, gridcast_root_gone, &
+      gridcast_mismatch, gridcast_deadline_missed, gridcast_evicted, gridcast_isolated, &
+      gridcast_pending, gridcast_invalid_argument, gridcast_join_failed, gridcast_system_error
+  end enum
+  enum, bind(c)
+    enumerator :: gridcast_broadcast = 0, gridcast_scatter, gridcast_gather, gridcast_allgather, &
+      gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
+      gridcast_halo, gridcast_split
+  end enum
+  enum, bind(c)
+    enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max
+  end enum
+  enum, bind(c)
+    enumerator :: flawless = 0, strided, assumed_size
+  end enum
+
+  type, bind(c) :: c_ranks
+    type(c_ptr) :: ranks
+    integer(c_size_t) :: count
+  end type
+
+  type, bind(c) :: c_outcome
+    integer(c_int) :: status, collective
+    integer(c_int64_t) :: sequence
+    type(c_ranks) :: members, left, came, culprits
+    type(c_ptr) :: algorithm, message
+  end type
+
+  type, bind(c) :: c_call
+    integer(c_int) :: collective = 0, type = 0, op = 0, root = 0
+    type(c_ptr) :: input = c_null_ptr
+    integer(c_size_t) :: input_bytes = 0
+    type(c_ptr) :: output = c_null_ptr
+    integer(c_size_t) :: output_bytes = 0, element_size = 0
+    type(c_ptr) :: counts = c_null_ptr
+    type(c_funptr) :: combine = c_null_funptr
+    type(c_ptr) :: context = c_null_ptr
+  end type
+
+  type, bind(c) :: c_buffer
+    type(c_ptr) :: start
+    integer(c_size_t) :: bytes, element_size
+    integer(c_int) :: type, flaw
+  end type
+
+  type, bind(c) :: gridcast_grid
+    integer(c_int) :: rows, columns, wrap, ranks_per_node
+  end type
+
+  type, bind(c) :: gridcast_place
+    integer(c_int) :: row, column, world_rank
+  end type
+
+  abstract interface
+    integer(c_int) function of_comm(comm) bind(c)
+      import
+      type(c_ptr), value :: comm
+    end function
+    integer(c_int64_t) function count_of_comm(comm) bind(c)
+      import
+      type(c_ptr), value :: comm
+    end function
+    integer(c_int) function of_request(request) bind(c)
+      import
+      type(c_ptr) :: request
+    end function
+    integer(c_int) function opening(from, comm) bind(c)
+      import
+      type(c_ptr), value :: from
+      type(c_ptr) :: comm
+    end function
+    integer(c_int) function opening_by_name(comm, name, part) bind(c)
+      import
+      type(c_ptr), value :: comm
+      character(kind=c_char) :: name(*)
+      type(c_ptr) :: part
+    end function
+  end interface
+
+  procedure(of_comm), bind(c, name="gridcast_rank") :: c_rank
+  procedure(of_comm), bind(c, name="gridcast_size") :: c_size
+  procedure(of_comm), bind(c, name="gridcast_rejoined") :: c_rejoined
+  procedure(of_comm), bind(c, name="gridcast_wait_again") :: c_wait_again
+  procedure(of_comm), bind(c, name="gridcast_give_up") :: c_give_up
+  procedure(count_of_comm), bind(c, name="gridcast_next_sequence") :: c_next_sequence
+  procedure(count_of_comm), bind(c, name="gridcast_successes") :: c_successes
+  procedure(of_request), bind(c, name="gridcast_wait") :: c_wait
+  procedure(of_request), bind(c, name="gridcast_test") :: c_test
+  procedure(opening), bind(c, name="gridcast_join") :: c_join
+  procedure(opening), bind(c, name="gridcast_rejoin") :: c_rejoin
+  procedure(opening_by_name), bind(c, name="gridcast_split_rows") :: c_split_rows
+  procedure(opening_by_name), bind(c, name="gridcast_split_columns") :: c_split_columns
+  procedure(opening_by_name), bind(c, name="gridcast_duplicate") :: c_duplicate
+  procedure(opening_by_name), bind(c, name="gridcast_reopen") :: c_reopen
+
+  interface
+    type(c_ptr) function c_last_outcome() bind(c, name="gridcast_last_outcome")
+      import
+    end function
+    subroutine c_free(comm) bind(c, name="gridcast_free")
+      import
+      type(c_ptr), value :: comm
+    end subroutine
+    type(gridcast_grid) function c_grid(comm) bind(c, name="gridcast_get_grid")
+      import
+      type(c_ptr), value :: comm
+    end function
+    integer(c_int) function c_locate(comm, rank, place) bind(c, name="gridcast_locate")
+      import
+      type(c_ptr), value :: comm
+      integer(c_int), value :: rank
+      type(gridcast_place) :: place
+    end function
+    integer(c_int) function c_members(comm, ranks) bind(c, name="gridcast_members")
+      import
+      type(c_ptr), value :: comm
+      integer(c_int) :: ranks(*)
+    end function
+    integer(c_int) function c_run(comm, spelled) bind(c, name="gridcast_run")
+      import
+      type(c_ptr), value :: comm
+      type(c_call) :: spelled
+    end function
+    integer(c_int) function c_start(comm, spelled, request) bind(c, name="gridcast_start")
+      import
+      type(c_ptr), value :: comm
+      type(c_call) :: spelled
+      type(c_ptr) :: request
+    end function
+    integer(c_int) function c_split(comm, name, colour, key, part) bind(c, name="gridcast_split")
+      import
+      type(c_ptr), value :: comm
+      character(kind=c_char) :: name(*)
+      integer(c_int), value :: colour, key
+      type(c_ptr) :: part
+    end function
+    integer(c_int) function c_set_deadline(comm, seconds) bind(c, name="gridcast_set_deadline")
+      import
+      type(c_ptr), value :: comm
+      real(c_double), value :: seconds
+    end function
+    type(c_buffer) function c_describe(array) bind(c, name="gridcast_fortran_describe")
+      import
+      type(*), dimension(..) :: array
+    end function
+    integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
+      import
+      type(c_ptr), value :: text
+    end function
+  end interface
+end module

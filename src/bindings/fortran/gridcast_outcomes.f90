@@ -1,0 +1,67 @@
+! How a call ended, copied out of the C API.
+module gridcast_outcomes
+  use gridcast_c
+  implicit none
+
+  type :: gridcast_outcome
+    integer :: status = gridcast_ok, collective = 0
+    integer(c_int64_t) :: sequence = 0
+    integer, allocatable :: members(:), left(:), came(:), culprits(:)
+    character(:), allocatable :: algorithm, message
+  contains
+    procedure :: ok
+  end type
+
+contains
+
+  logical function ok(outcome)
+    class(gridcast_outcome), intent(in) :: outcome
+    ok = outcome%status == gridcast_ok
+  end function
+
+  subroutine report(status, outcome)
+    integer(c_int), intent(in) :: status
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(c_outcome), pointer :: last
+    if (status == gridcast_ok .and. .not. present(outcome)) return
+    call c_f_pointer(c_last_outcome(), last)
+    if (.not. present(outcome)) call refuse(text_at(last%message))
+    outcome%status = status
+    outcome%collective = last%collective
+    outcome%sequence = last%sequence
+    outcome%members = ranks_at(last%members)
+    outcome%left = ranks_at(last%left)
+    outcome%came = ranks_at(last%came)
+    outcome%culprits = ranks_at(last%culprits)
+    outcome%algorithm = text_at(last%algorithm)
+    outcome%message = text_at(last%message)
+  end subroutine
+
+  subroutine refuse(reason, outcome)
+    character(*), intent(in) :: reason
+    type(gridcast_outcome), intent(out), optional :: outcome
+    if (.not. present(outcome)) error stop "gridcast: "//reason
+    allocate (outcome%members(0), outcome%left(0), outcome%came(0), outcome%culprits(0))
+    outcome%status = gridcast_invalid_argument
+    outcome%algorithm = ""
+    outcome%message = reason
+  end subroutine
+
+  function ranks_at(list) result(ranks)
+    type(c_ranks), intent(in) :: list
+    integer :: ranks(list%count)
+    integer(c_int), pointer :: theirs(:)
+    if (list%count == 0) return
+    call c_f_pointer(list%ranks, theirs, [list%count])
+    ranks = theirs
+  end function
+
+  function text_at(start) result(text)
+    type(c_ptr), intent(in) :: start
+    character(:), allocatable :: text
+    character(kind=c_char), pointer :: letters(:)
+    allocate (character(c_strlen(start)) :: text)
+    call c_f_pointer(start, letters, [len(text)])
+    text = transfer(letters, text)
+  end function
+end module

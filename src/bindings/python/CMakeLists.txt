@@ -1,0 +1,23 @@
+find_package(Python 3.9 QUIET COMPONENTS Interpreter Development.Module)
+if(Python_FOUND)
+  find_package(pybind11 QUIET CONFIG)
+endif()
+if(NOT pybind11_FOUND)
+  message(STATUS "Skipping the Python package: Python's headers or pybind11 were not found")
+  return()
+endif()
+
+set(package ${PROJECT_BINARY_DIR}/python/gridcast)
+pybind11_add_module(gridcast_python NO_EXTRAS native.cpp)
+target_link_libraries(gridcast_python PRIVATE gridcast)
+file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/gridcast gridcast/*.py)
+foreach(module ${modules})
+  configure_file(gridcast/${module} ${package}/${module} COPYONLY)
+endforeach()
+
+set(GRIDCAST_PYTHON_DIR lib/python3/dist-packages CACHE STRING "Where to install the Python package")
+file(RELATIVE_PATH libraries /${GRIDCAST_PYTHON_DIR}/gridcast /${CMAKE_INSTALL_LIBDIR})
+set_target_properties(gridcast_python PROPERTIES
+  OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package} INSTALL_RPATH $ORIGIN/${libraries})
+install(TARGETS gridcast_python DESTINATION ${GRIDCAST_PYTHON_DIR}/gridcast)
+install(DIRECTORY gridcast DESTINATION ${GRIDCAST_PYTHON_DIR} FILES_MATCHING PATTERN *.py)

@@ -1,0 +1,20 @@
+"""Gridcast: collectives on NumPy arrays, for clusters wired as a mesh or torus.
+
+    with gridcast.join() as world:
+        try:
+            world.allreduce(mine, total, "sum")
+        except gridcast.MembershipChanged as failure:  # Every live rank is here.
+            print(failure.outcome.left)
+
+docs/api.md is the guide.
+"""
+from ._native import Grid, JoinError, Outcome
+from .communicator import EAST, NORTH, SOUTH, WEST, Communicator, Request, join
+from .failures import (DeadlineMissed, Evicted, Failure, Isolated, MembershipChanged, Mismatch,
+                       RootGone)
+
+__all__ = [
+    "join", "Communicator", "Request", "Outcome", "Grid", "EAST", "SOUTH", "WEST", "NORTH",
+    "JoinError", "Failure", "MembershipChanged", "RootGone", "Mismatch", "DeadlineMissed",
+    "Evicted", "Isolated",
+]

@@ -1,0 +1,35 @@
+"""Checks that an argument is memory that Gridcast can use as it is, since nothing is copied."""
+import numpy
+
+from ._native import Type
+
+
+def _view(buffer, role):
+    if not isinstance(buffer, numpy.ndarray):
+        try:
+            buffer = numpy.asarray(memoryview(buffer))
+        except TypeError:
+            raise TypeError(
+                f"the {role} must be a NumPy array or another buffer, not {type(buffer).__name__}"
+            ) from None
+    if buffer.dtype.hasobject:
+        raise TypeError(f"the {role} holds Python objects, which mean nothing to another process")
+    if not buffer.flags.c_contiguous:
+        raise ValueError(f"the {role} is not C-contiguous: see numpy.ascontiguousarray")
+    return buffer
+
+
+def pair(source, target):
+    """Both as arrays, with their element type. None stands for a buffer that this rank lacks."""
+    if source is None and target is None:
+        raise TypeError("the input and the output cannot both be None")
+    source = None if source is None else _view(source, "input")
+    target = numpy.empty(0, source.dtype) if target is None else _view(target, "output")
+    if source is None:
+        source = numpy.empty(0, target.dtype)
+    if source.dtype != target.dtype:
+        raise TypeError(f"the input is {source.dtype} but the output is {target.dtype}")
+    if not target.flags.writeable:
+        raise ValueError("the output is read-only")
+    name = target.dtype.name if target.dtype.isnative else "byte"
+    return source, target, Type.__members__.get(name, Type.byte)

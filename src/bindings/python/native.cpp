@@ -1,0 +1,138 @@
+// gridcast._native: the C++ API as it is. The package beside it makes it Python's.
+#include <pybind11/chrono.h>
+#include <pybind11/numpy.h>
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include "gridcast/gridcast.hpp"
+
+namespace gridcast::python {
+namespace {
+
+namespace py = pybind11;
+using WithoutGil = py::call_guard<py::gil_scoped_release>;
+
+// Destroying a Request or the last Communicator waits for other ranks.
+struct DeleteWithoutGil {
+  template <class T>
+  void operator()(T* object) const {
+    const py::gil_scoped_release release;
+    delete object;
+  }
+};
+
+// The arrays outlive the request, which is destroyed first.
+struct Held {
+  py::array input;
+  py::array output;
+  std::unique_ptr<Request, DeleteWithoutGil> request;
+};
+
+Held start(Communicator& communicator, Collective collective, const py::array& input,
+           py::array output, Type type, Op op, Rank root, const std::vector<std::size_t>& counts) {
+  const Call call{
+      .collective = collective,
+      .input = {static_cast<const std::byte*>(input.data()), std::size_t(input.nbytes())},
+      .output = {static_cast<std::byte*>(output.mutable_data()), std::size_t(output.nbytes())},
+      .type = type,
+      .element_size = std::size_t(output.itemsize()),
+      .op = op,
+      .root = root,
+      .counts = counts};
+  Held held{input, output, nullptr};
+  {
+    const py::gil_scoped_release release;
+    held.request.reset(new Request(communicator.start(call)));
+  }
+  return held;
+}
+
+void define_words(py::module_& module) {
+  py::enum_<Collective> collectives(module, "Collective");
+  for (int i = 0; i <= int(Collective::halo); ++i) {
+    collectives.value(std::string(name(Collective(i))).c_str(), Collective(i));
+  }
+  py::enum_<Op>(module, "Op")
+      .value("sum", Op::sum)
+      .value("prod", Op::prod)
+      .value("min", Op::min)
+      .value("max", Op::max);
+  py::enum_<Type>(module, "Type")
+      .value("byte", Type::byte)
+      .value("int32", Type::i32)
+      .value("int64", Type::i64)
+      .value("uint32", Type::u32)
+      .value("uint64", Type::u64)
+      .value("float32", Type::f32)
+      .value("float64", Type::f64);
+  py::class_<Grid>(module, "Grid")
+      .def_readonly("rows", &Grid::rows)
+      .def_readonly("columns", &Grid::columns)
+      .def_readonly("wrap", &Grid::wrap)
+      .def_readonly("ranks_per_node", &Grid::ranks_per_node);
+  py::class_<Outcome>(module, "Outcome", "How a collective ended: the same on every live rank.")
+      .def_property_readonly("error", [](const Outcome& it) { return name(it.error()); })
+      .def_property_readonly("collective", [](const Outcome& it) { return name(it.collective()); })
+      .def_property_readonly("sequence", &Outcome::sequence)
+      .def_property_readonly("members", &Outcome::members)
+      .def_property_readonly("left", &Outcome::left)
+      .def_property_readonly("came", &Outcome::came)
+      .def_property_readonly("culprits", &Outcome::culprits)
+      .def_property_readonly("algorithm", &Outcome::algorithm)
+      .def("__bool__", [](const Outcome& it) { return bool(it); })
+      .def("__repr__", &Outcome::message);
+}
+
+template <class... Arguments>
+auto as_pair(Split (Communicator::*method)(Arguments...)) {
+  return [method](Communicator& communicator, Arguments... arguments) {
+    Split split = (communicator.*method)(arguments...);
+    return std::pair(std::move(split.outcome), std::move(split.communicator));
+  };
+}
+
+void define_communicator(py::module_& module) {
+  py::class_<Communicator, std::unique_ptr<Communicator, DeleteWithoutGil>>(module, "Communicator")
+      .def("rank", &Communicator::rank)
+      .def("size", &Communicator::size)
+      .def("members", &Communicator::members)
+      .def("name", &Communicator::name)
+      .def("grid", &Communicator::grid)
+      .def("position",
+           [](const Communicator& it, Rank rank) {
+             return std::pair(it.position(rank).row, it.position(rank).column);
+           })
+      .def("world_rank", &Communicator::world_rank)
+      .def("start", start)
+      .def("split", as_pair(&Communicator::split), WithoutGil())
+      .def("split_rows", as_pair(&Communicator::split_rows), WithoutGil())
+      .def("split_columns", as_pair(&Communicator::split_columns), WithoutGil())
+      .def("duplicate", as_pair(&Communicator::duplicate), WithoutGil())
+      .def("set_deadline", &Communicator::set_deadline)
+      .def("give_up", &Communicator::give_up, WithoutGil())
+      .def("rejoin", &Communicator::rejoin, WithoutGil())
+      .def("rejoined", &Communicator::rejoined)
+      .def("reopen", &Communicator::reopen)
+      .def("next_sequence", &Communicator::next_sequence)
+      .def("successes", &Communicator::successes);
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  define_words(module);
+  define_communicator(module);
+  py::class_<Held>(module, "Request")
+      .def("sequence", [](Held& it) { return it.request->sequence(); })
+      .def(
+          "wait_for",
+          [](Held& it, std::chrono::nanoseconds most) { return it.request->wait_for(most); },
+          WithoutGil());
+  py::register_exception<JoinError>(module, "JoinError");
+  module.def(
+      "join",
+      [](std::map<std::string, std::string> settings) { return join({std::move(settings)}); },
+      WithoutGil());
+}
+
+}  // namespace gridcast::python
