@@ -1,0 +1,26 @@
+# The two MPIs have different ABIs, so the same sources are built once for each.
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+find_package(PkgConfig)
+
+function(gridcast_drop_in host package)
+  if(PKG_CONFIG_FOUND)
+    pkg_check_modules(${host} QUIET IMPORTED_TARGET GLOBAL ${package})
+  endif()
+  if(NOT ${host}_FOUND)
+    message(STATUS "Skipping the drop-in for ${host}: pkg-config does not know ${package}")
+    return()
+  endif()
+  target_compile_definitions(PkgConfig::${host} INTERFACE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+
+  add_library(gridcast_${host} SHARED ${sources})
+  target_link_libraries(gridcast_${host}
+    PRIVATE gridcast PkgConfig::${host} fmt::fmt-header-only Threads::Threads ${CMAKE_DL_LIBS})
+  target_link_options(gridcast_${host} PRIVATE LINKER:--version-script=${exports})
+  set_target_properties(gridcast_${host} PROPERTIES
+    EXPORT_NAME ${host} LINK_DEPENDS ${exports} INSTALL_RPATH $ORIGIN)
+  install(TARGETS gridcast_${host} EXPORT gridcast)
+endfunction()
+
+gridcast_drop_in(openmpi ompi-c)
+gridcast_drop_in(mpich mpich)

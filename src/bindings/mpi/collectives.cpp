@@ -1,0 +1,206 @@
+#include "collectives.hpp"
+
+#include <numeric>
+
+#include "arithmetic.hpp"
+#include "buffer.hpp"
+#include "twins.hpp"
+
+namespace gridcast::mpi {
+namespace {
+
+using Sizes = std::vector<std::size_t>;
+
+// The argument that has a block for each rank.
+class Blocks {
+ public:
+  // On a rank that does not use it.
+  Blocks() = default;
+
+  Blocks(const Communicator& twin, const void* start, MPI_Count count, MPI_Datatype type)
+      : start_(start), type_(count == 0 ? MPI_BYTE : type) {
+    for (Rank rank = 0; rank < twin.size(); ++rank) {
+      pieces_.push_back({rank * count, type_.bytes(count)});
+    }
+  }
+
+  Blocks(const Communicator& twin, const void* start, PerRank counts, PerRank displacements,
+         MPI_Datatype type)
+      : start_(start), type_(type) {
+    for (Rank rank = 0; rank < twin.size(); ++rank) {
+      pieces_.push_back({displacements[rank], type_.bytes(counts[rank])});
+    }
+  }
+
+  Buffer all() const { return {start_, pieces_, type_}; }
+  Buffer of(Rank rank) const { return {start_, {pieces_[rank]}, type_}; }
+
+  Sizes sizes() const {
+    Sizes sizes;
+    for (const Buffer::Piece& piece : pieces_) sizes.push_back(piece.bytes);
+    return sizes;
+  }
+
+  // Whether each block has room for its size. If not, nothing changes.
+  bool shrink_to(const Sizes& sizes) {
+    for (Rank rank = 0; rank < std::ssize(pieces_); ++rank) {
+      if (pieces_[rank].bytes < sizes[rank]) return false;
+    }
+    for (Rank rank = 0; rank < std::ssize(pieces_); ++rank) pieces_[rank].bytes = sizes[rank];
+    return true;
+  }
+
+ private:
+  const void* start_ = nullptr;
+  Datatype type_{MPI_BYTE};
+  std::vector<Buffer::Piece> pieces_;
+};
+
+bool is_root(const Communicator& twin, int root) {
+  require_valid(root >= 0 && root < twin.size());
+  return twin.rank() == root;
+}
+
+void carry(Communicator& twin, Call call, Buffer input, Buffer output) {
+  call.input = input.read();
+  call.output = output.room();
+  complete(twin, call);
+  output.deliver();
+}
+
+Buffer own_block(const Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
+                 const Blocks& blocks) {
+  return mine == MPI_IN_PLACE ? blocks.of(twin.rank()) : Buffer(mine, count, type);
+}
+
+const void* input_of(const void* input, const void* output) {
+  return input == MPI_IN_PLACE ? output : input;
+}
+
+}  // namespace
+
+void barrier(Communicator& twin) { complete(twin, {}); }
+
+void broadcast(Communicator& twin, void* data, MPI_Count count, MPI_Datatype type, int root) {
+  Buffer input;
+  Buffer output;
+  (is_root(twin, root) ? input : output) = Buffer(data, count, type);
+  carry(twin, {.collective = Collective::broadcast, .root = root}, std::move(input),
+        std::move(output));
+}
+
+void scatter(Communicator& twin, const void* blocks, MPI_Count block_count, MPI_Datatype block_type,
+             void* mine, MPI_Count count, MPI_Datatype type, int root) {
+  const bool sends = is_root(twin, root);
+  const Blocks input = sends ? Blocks(twin, blocks, block_count, block_type) : Blocks();
+  carry(twin, {.collective = Collective::scatter, .root = root}, input.all(),
+        sends && mine == MPI_IN_PLACE ? Buffer::sink(input.of(root).size())
+                                      : Buffer(mine, count, type));
+}
+
+// In MPI only the root knows the sizes, so they go first. A receiver whose room is too small still
+// takes part, so that nobody is left waiting.
+void scatter_uneven(Communicator& twin, const void* blocks, PerRank counts, PerRank displacements,
+                    MPI_Datatype block_type, void* mine, MPI_Count count, MPI_Datatype type,
+                    int root) {
+  const bool sends = is_root(twin, root);
+  const bool in_place = sends && mine == MPI_IN_PLACE;
+  const Blocks layout = sends ? Blocks(twin, blocks, counts, displacements, block_type) : Blocks();
+  Buffer input = layout.all();
+  Buffer output = in_place ? Buffer() : Buffer(mine, count, type);
+
+  Sizes sizes = sends ? layout.sizes() : Sizes(twin.size());
+  complete(twin,
+           Communicator::typed(Collective::broadcast, std::span(sizes), std::span(sizes), root));
+
+  const std::size_t size = sizes[twin.rank()];
+  const bool fits = size <= output.size();
+  if (size != output.size()) {
+    output = fits ? Buffer(mine, {{0, size}}, Datatype(type)) : Buffer::sink(size);
+  }
+  carry(twin, {.collective = Collective::scatter, .root = root, .counts = sizes}, std::move(input),
+        std::move(output));
+  if (!fits && !in_place) throw StandardError{MPI_ERR_TRUNCATE};
+}
+
+void gather(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type, void* blocks,
+            MPI_Count block_count, MPI_Datatype block_type, int root) {
+  const bool receives = is_root(twin, root);
+  require_valid(receives || mine != MPI_IN_PLACE);
+  const Blocks output = receives ? Blocks(twin, blocks, block_count, block_type) : Blocks();
+  carry(twin, {.collective = Collective::gather, .root = root},
+        own_block(twin, mine, count, type, output), output.all());
+}
+
+// The senders' sizes count and not the root's, since both hosts let the root offer more room.
+void gather_uneven(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
+                   void* blocks, PerRank counts, PerRank displacements, MPI_Datatype block_type,
+                   int root) {
+  const bool receives = is_root(twin, root);
+  require_valid(receives || mine != MPI_IN_PLACE);
+  Blocks layout = receives ? Blocks(twin, blocks, counts, displacements, block_type) : Blocks();
+  Buffer input = own_block(twin, mine, count, type, layout);
+
+  const std::size_t size = input.size();
+  Sizes sizes(twin.size());
+  complete(twin, Communicator::typed(Collective::allgather, std::span(&size, 1), std::span(sizes)));
+
+  const bool fits = layout.shrink_to(sizes);
+  carry(twin, {.collective = Collective::gather, .root = root, .counts = sizes}, std::move(input),
+        fits ? layout.all() : Buffer::sink(std::reduce(sizes.begin(), sizes.end())));
+  if (!fits) throw StandardError{MPI_ERR_TRUNCATE};
+}
+
+void allgather(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
+               void* blocks, MPI_Count block_count, MPI_Datatype block_type) {
+  const Blocks output(twin, blocks, block_count, block_type);
+  carry(twin, {.collective = Collective::allgather}, own_block(twin, mine, count, type, output),
+        output.all());
+}
+
+void allgather_uneven(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
+                      void* blocks, PerRank counts, PerRank displacements,
+                      MPI_Datatype block_type) {
+  const Blocks output(twin, blocks, counts, displacements, block_type);
+  const Sizes sizes = output.sizes();
+  carry(twin, {.collective = Collective::allgather, .counts = sizes},
+        own_block(twin, mine, count, type, output), output.all());
+}
+
+void reduce(Communicator& twin, const void* mine, void* total, MPI_Count count, MPI_Datatype type,
+            MPI_Op op, int root) {
+  const bool receives = is_root(twin, root);
+  Call call = reduction(Collective::reduce, op, Datatype(type), count);
+  call.root = root;
+  carry(twin, call, Buffer(receives ? input_of(mine, total) : mine, count, type),
+        receives ? Buffer(total, count, type) : Buffer());
+}
+
+void allreduce(Communicator& twin, const void* mine, void* total, MPI_Count count,
+               MPI_Datatype type, MPI_Op op) {
+  carry(twin, reduction(Collective::allreduce, op, Datatype(type), count),
+        Buffer(input_of(mine, total), count, type), Buffer(total, count, type));
+}
+
+void reduce_scatter(Communicator& twin, const void* blocks, void* mine, MPI_Count count,
+                    MPI_Datatype type, MPI_Op op) {
+  carry(twin, reduction(Collective::reduce_scatter, op, Datatype(type), count),
+        Buffer(input_of(blocks, mine), count * twin.size(), type), Buffer(mine, count, type));
+}
+
+void reduce_scatter_uneven(Communicator& twin, const void* blocks, void* mine, PerRank counts,
+                           MPI_Datatype type, MPI_Op op) {
+  const Datatype described(type);
+  MPI_Count total = 0;
+  for (Rank rank = 0; rank < twin.size(); ++rank) total += counts[rank];
+  Call call = reduction(Collective::reduce_scatter, op, described, total);
+  Sizes elements;
+  for (Rank rank = 0; rank < twin.size(); ++rank) {
+    elements.push_back(described.bytes(counts[rank]) / call.element_size);
+  }
+  call.counts = elements;
+  carry(twin, call, Buffer(input_of(blocks, mine), total, type),
+        Buffer(mine, counts[twin.rank()], type));
+}
+
+}  // namespace gridcast::mpi

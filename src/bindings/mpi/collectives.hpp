@@ -1,0 +1,58 @@
+// MPI's collectives as Gridcast's. Each takes MPI's own arguments, and throws Declined before it
+// has communicated, or else an error.
+#pragma once
+
+#include "gridcast/gridcast.hpp"
+#include "host.hpp"
+
+namespace gridcast::mpi {
+
+// An argument with a number for each rank, of any width. It is read only where MPI says it counts.
+class PerRank {
+ public:
+  template <class Number>
+  PerRank(const Number* numbers)  // NOLINT(google-explicit-constructor)
+      : numbers_(numbers), read_([](const void* all, Rank rank) -> MPI_Count {
+          return static_cast<const Number*>(all)[rank];
+        }) {}
+
+  MPI_Count operator[](Rank rank) const {
+    require_valid(numbers_ != nullptr);
+    return read_(numbers_, rank);
+  }
+
+ private:
+  const void* numbers_;
+  MPI_Count (*read_)(const void*, Rank);
+};
+
+void barrier(Communicator& twin);
+void broadcast(Communicator& twin, void* data, MPI_Count count, MPI_Datatype type, int root);
+
+void scatter(Communicator& twin, const void* blocks, MPI_Count block_count, MPI_Datatype block_type,
+             void* mine, MPI_Count count, MPI_Datatype type, int root);
+void scatter_uneven(Communicator& twin, const void* blocks, PerRank counts, PerRank displacements,
+                    MPI_Datatype block_type, void* mine, MPI_Count count, MPI_Datatype type,
+                    int root);
+
+void gather(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type, void* blocks,
+            MPI_Count block_count, MPI_Datatype block_type, int root);
+void gather_uneven(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
+                   void* blocks, PerRank counts, PerRank displacements, MPI_Datatype block_type,
+                   int root);
+
+void allgather(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
+               void* blocks, MPI_Count block_count, MPI_Datatype block_type);
+void allgather_uneven(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
+                      void* blocks, PerRank counts, PerRank displacements, MPI_Datatype block_type);
+
+void reduce(Communicator& twin, const void* mine, void* total, MPI_Count count, MPI_Datatype type,
+            MPI_Op op, int root);
+void allreduce(Communicator& twin, const void* mine, void* total, MPI_Count count,
+               MPI_Datatype type, MPI_Op op);
+void reduce_scatter(Communicator& twin, const void* blocks, void* mine, MPI_Count count,
+                    MPI_Datatype type, MPI_Op op);
+void reduce_scatter_uneven(Communicator& twin, const void* blocks, void* mine, PerRank counts,
+                           MPI_Datatype type, MPI_Op op);
+
+}  // namespace gridcast::mpi

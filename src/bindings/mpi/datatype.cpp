@@ -1,0 +1,91 @@
+#include "datatype.hpp"
+
+#include <vector>
+
+namespace gridcast::mpi {
+namespace {
+
+#if MPI_VERSION >= 4
+// A type that was made with large counts answers only these.
+using Length = MPI_Count;
+#else
+using Length = int;
+#endif
+
+struct Envelope {
+  explicit Envelope(MPI_Datatype type) {
+#if MPI_VERSION >= 4
+    PMPI_Type_get_envelope_c(type, &integers, &addresses, &large_counts, &types, &combiner);
+#else
+    PMPI_Type_get_envelope(type, &integers, &addresses, &types, &combiner);
+#endif
+  }
+
+  bool predefined() const { return types == 0; }
+
+  Length integers = 0;
+  Length addresses = 0;
+  Length large_counts = 0;
+  Length types = 0;
+  int combiner = 0;
+};
+
+// The types that a derived type was made from.
+struct Parts {
+  Parts(MPI_Datatype type, const Envelope& envelope) : types(envelope.types) {
+    std::vector<int> integers(envelope.integers);
+    std::vector<MPI_Aint> addresses(envelope.addresses);
+#if MPI_VERSION >= 4
+    std::vector<MPI_Count> counts(envelope.large_counts);
+    PMPI_Type_get_contents_c(type, envelope.integers, envelope.addresses, envelope.large_counts,
+                             envelope.types, integers.data(), addresses.data(), counts.data(),
+                             types.data());
+#else
+    PMPI_Type_get_contents(type, envelope.integers, envelope.addresses, envelope.types,
+                           integers.data(), addresses.data(), types.data());
+#endif
+  }
+  Parts(const Parts&) = delete;
+  ~Parts() {
+    for (MPI_Datatype& type : types) {
+      if (!Envelope(type).predefined()) PMPI_Type_free(&type);
+    }
+  }
+
+  std::vector<MPI_Datatype> types;
+};
+
+}  // namespace
+
+Datatype::Datatype(MPI_Datatype type) : handle(type) {
+  require_valid(type != MPI_DATATYPE_NULL && type != MPI_Datatype{});
+  MPI_Count lower_bound = 0;
+  PMPI_Type_size_x(type, &size);
+  PMPI_Type_get_extent_x(type, &lower_bound, &extent);
+}
+
+std::size_t Datatype::bytes(MPI_Count count) const {
+  require_valid(count >= 0);
+  return count * size;
+}
+
+bool Datatype::dense() const {
+  if (size != extent) return false;
+  const Envelope envelope(handle);
+  if (envelope.predefined()) return true;
+  return (envelope.combiner == MPI_COMBINER_CONTIGUOUS || envelope.combiner == MPI_COMBINER_DUP) &&
+         Datatype(Parts(handle, envelope).types.front()).dense();
+}
+
+MPI_Datatype Datatype::element() const {
+  const Envelope envelope(handle);
+  if (envelope.predefined()) return handle;
+  const Parts parts(handle, envelope);
+  MPI_Datatype first = Datatype(parts.types.front()).element();
+  for (std::size_t i = 1; i < parts.types.size(); ++i) {
+    if (Datatype(parts.types[i]).element() != first) return MPI_DATATYPE_NULL;
+  }
+  return first;
+}
+
+}  // namespace gridcast::mpi

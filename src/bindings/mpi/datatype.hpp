@@ -1,0 +1,22 @@
+// What the drop-in needs to know of an MPI datatype.
+#pragma once
+
+#include "host.hpp"
+
+namespace gridcast::mpi {
+
+struct Datatype {
+  explicit Datatype(MPI_Datatype type);
+
+  std::size_t bytes(MPI_Count count) const;
+  // Whether an array of it is its packed bytes, in order. Equal size and extent would not prove it.
+  bool dense() const;
+  // The one predefined type that it is made of, or MPI_DATATYPE_NULL.
+  MPI_Datatype element() const;
+
+  MPI_Datatype handle;
+  MPI_Count size = 0;
+  MPI_Count extent = 0;
+};
+
+}  // namespace gridcast::mpi

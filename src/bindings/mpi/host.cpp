@@ -1,0 +1,82 @@
+#include "host.hpp"
+
+#include <mutex>
+
+namespace gridcast::mpi {
+namespace {
+
+// One code, whose text is the latest error's, since MPICH has room for only a few thousand. It has
+// a class of its own because MPICH 4.0 loses the text of a code in a predefined class.
+int code_saying(const std::string& text) {
+  static const int code = [] {
+    int error_class = 0;
+    int added = 0;
+    PMPI_Add_error_class(&error_class);
+    PMPI_Add_error_code(error_class, &added);
+    return added;
+  }();
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  PMPI_Add_error_string(code, ("gridcast: " + text).substr(0, MPI_MAX_ERROR_STRING - 1).c_str());
+  return code;
+}
+
+int code_of_current_exception() {
+  try {
+    throw;
+  } catch (const StandardError& error) {
+    return error.code;
+  } catch (const std::exception& error) {
+    return code_saying(error.what());
+  }
+}
+
+}  // namespace
+
+int raise_current_exception(MPI_Comm comm) {
+  const int code = code_of_current_exception();
+  PMPI_Comm_call_errhandler(comm, code);
+  return code;
+}
+
+MPI_Comm private_world() {
+  static MPI_Comm world = [] {
+    MPI_Comm made = MPI_COMM_NULL;
+    GRIDCAST_HOST(Comm_dup)(MPI_COMM_WORLD, &made);
+    PMPI_Comm_set_errhandler(made, MPI_ERRORS_RETURN);
+    return made;
+  }();
+  return world;
+}
+
+int world_rank() {
+  int rank = 0;
+  PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  return rank;
+}
+
+int world_size() {
+  int size = 0;
+  PMPI_Comm_size(MPI_COMM_WORLD, &size);
+  return size;
+}
+
+std::vector<std::string> host_allgather(const std::string& mine) {
+  int longest = int(mine.size());
+  GRIDCAST_HOST(Allreduce)(MPI_IN_PLACE, &longest, 1, MPI_INT, MPI_MAX, private_world());
+  // A mark after each string tells it from its padding.
+  const int width = longest + 1;
+  std::string padded = mine + '.';
+  padded.resize(width);
+  std::string all(std::size_t(width) * world_size(), '\0');
+  GRIDCAST_HOST(Allgather)
+  (padded.data(), width, MPI_CHAR, all.data(), width, MPI_CHAR, private_world());
+
+  std::vector<std::string> strings;
+  for (std::size_t at = 0; at < all.size(); at += width) {
+    strings.push_back(all.substr(at, all.rfind('.', at + longest) - at));
+  }
+  return strings;
+}
+
+}  // namespace gridcast::mpi

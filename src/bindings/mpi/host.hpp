@@ -1,0 +1,58 @@
+// The line between the drop-in and the host MPI.
+//
+// The hosts' Fortran bindings turn their handles and sentinels into C's, and then call PMPI_X about
+// as often as MPI_X. So the drop-in defines both names, and finds the host's PMPI_X behind its own.
+#pragma once
+
+#include <dlfcn.h>
+
+#pragma GCC visibility push(default)
+#include <mpi.h>
+#pragma GCC visibility pop
+
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+// The host's own function. Those that the drop-in does not define are called by their plain names.
+#define GRIDCAST_HOST(function)                                                            \
+  [] {                                                                                     \
+    static auto* const next =                                                              \
+        reinterpret_cast<decltype(&PMPI_##function)>(dlsym(RTLD_NEXT, "PMPI_" #function)); \
+    return next;                                                                           \
+  }()
+
+// Begins the definition of PMPI_function, which MPI_function is another name for.
+#define GRIDCAST_ENTRY(function)                                                         \
+  extern "C" [[gnu::alias("PMPI_" #function)]] decltype(PMPI_##function) MPI_##function; \
+  extern "C" int PMPI_##function
+
+namespace gridcast::mpi {
+
+// Thrown to leave a call to the host. The reason must hold on all ranks alike, unless the call is
+// an error that the host will report.
+struct Declined {
+  const char* reason;
+};
+
+// Thrown for an error that MPI has a code for.
+struct StandardError {
+  int code;
+};
+
+inline void require_valid(bool arguments_are_valid) {
+  if (!arguments_are_valid) throw Declined{"invalid arguments"};
+}
+
+// Gives the exception in flight to the error handler of `comm`, and returns its code.
+int raise_current_exception(MPI_Comm comm);
+
+// The drop-in's own duplicate of the world. Its first use is collective, and is in MPI_Init.
+MPI_Comm private_world();
+
+int world_rank();
+int world_size();
+// Every rank's string, in rank order, carried by the host.
+std::vector<std::string> host_allgather(const std::string& mine);
+
+}  // namespace gridcast::mpi

@@ -1,0 +1,66 @@
+// MPI_Init and MPI_Finalize, where a rank joins Gridcast and leaves it.
+#include <fmt/format.h>
+
+#include <cstdlib>
+
+#include "joining.hpp"
+#include "summary.hpp"
+#include "twins.hpp"
+
+namespace gridcast::mpi {
+namespace {
+
+// The other MPI's handles would crash the first call. Its library is searched before this one's.
+void require_right_host() {
+#ifdef OPEN_MPI
+  constexpr bool kForOpenMpi = true;
+#else
+  constexpr bool kForOpenMpi = false;
+#endif
+  std::string version(1 << 16, '\0');  // The hosts disagree on how long it may be.
+  int length = 0;
+  PMPI_Get_library_version(version.data(), &length);
+  if (version.starts_with("Open MPI") == kForOpenMpi) return;
+  fmt::print(stderr, "gridcast: this program uses another MPI: load libgridcast_{}.so instead\n",
+             kForOpenMpi ? "mpich" : "openmpi");
+  std::_Exit(2);
+}
+
+template <class Host, class... Arguments>
+int initialize(Host host, Arguments... arguments) {
+  require_right_host();
+  const int code = host(arguments...);
+  if (code != MPI_SUCCESS) return code;
+  if (std::optional<Communicator> world = join_through_host()) open_twins(std::move(*world));
+  return MPI_SUCCESS;
+}
+
+void call_next(const char* name, void* error) {
+  reinterpret_cast<void (*)(void*)>(dlsym(RTLD_NEXT, name))(error);
+}
+
+}  // namespace
+}  // namespace gridcast::mpi
+
+using namespace gridcast::mpi;
+
+GRIDCAST_ENTRY(Init)(int* argc, char*** argv) {
+  return initialize(GRIDCAST_HOST(Init), argc, argv);
+}
+
+GRIDCAST_ENTRY(Init_thread)(int* argc, char*** argv, int required, int* provided) {
+  return initialize(GRIDCAST_HOST(Init_thread), argc, argv, required, provided);
+}
+
+GRIDCAST_ENTRY(Finalize)() {
+  print_summary(twin_of(MPI_COMM_WORLD));
+  close_twins();
+  return GRIDCAST_HOST(Finalize)();
+}
+
+// A Fortran program names none of the functions above, so a linker that keeps only the libraries
+// that are needed would silently drop this one. These give every such program a need.
+extern "C" {
+GRIDCAST_API void mpi_finalize_(void* error) { call_next(__func__, error); }
+GRIDCAST_API void mpi_finalize_f08_(void* error) { call_next(__func__, error); }
+}

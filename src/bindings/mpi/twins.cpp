@@ -1,0 +1,108 @@
+#include "twins.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <mutex>
+
+#include "waiting.hpp"
+
+namespace gridcast::mpi {
+namespace {
+
+struct Twins {
+  int keyval = MPI_KEYVAL_INVALID;
+  std::mutex mutex;
+  std::map<MPI_Comm, Communicator> open;
+};
+
+// Never destroyed: a rank that exits without MPI_Finalize must not wait for the others.
+Twins& twins() {
+  static auto* const all = new Twins;
+  return *all;
+}
+
+// The host calls this however the communicator is freed, and before it reuses the handle.
+int forget(MPI_Comm comm, int /*keyval*/, void* /*value*/, void* /*state*/) {
+  const std::scoped_lock lock(twins().mutex);
+  twins().open.erase(comm);
+  return MPI_SUCCESS;
+}
+
+void adopt(MPI_Comm comm, Communicator twin) {
+  PMPI_Comm_set_attr(comm, twins().keyval, nullptr);
+  const std::scoped_lock lock(twins().mutex);
+  twins().open.emplace(comm, std::move(twin));
+}
+
+// The rank in `parent` of the child's rank 0.
+int colour_of(MPI_Comm child, MPI_Comm parent) {
+  MPI_Group part = MPI_GROUP_NULL;
+  MPI_Group whole = MPI_GROUP_NULL;
+  PMPI_Comm_group(child, &part);
+  PMPI_Comm_group(parent, &whole);
+  const int first = 0;
+  int colour = 0;
+  PMPI_Group_translate_ranks(part, 1, &first, whole, &colour);
+  PMPI_Group_free(&part);
+  PMPI_Group_free(&whole);
+  return colour;
+}
+
+// MPI can neither keep a call open nor report a result that lacks a rank.
+void require_success(Communicator& twin, const Outcome& outcome) {
+  if (outcome.error() == Error::isolated) twin.give_up();
+  if (!outcome) throw std::runtime_error(outcome.message());
+  if (std::ssize(outcome.members()) != twin.size()) {
+    throw std::runtime_error(fmt::format("only {} of the communicator's {} ranks are left",
+                                         outcome.members().size(), twin.size()));
+  }
+}
+
+}  // namespace
+
+void open_twins(Communicator world) {
+  PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, forget, &twins().keyval, nullptr);
+  adopt(MPI_COMM_WORLD, std::move(world));
+}
+
+void close_twins() {
+  std::map<MPI_Comm, Communicator> last;
+  {
+    const std::scoped_lock lock(twins().mutex);
+    last.swap(twins().open);
+  }
+  if (last.empty()) return;
+  run_beside_host([&] {
+    last.clear();
+    return true;
+  });
+}
+
+Communicator* twin_of(MPI_Comm comm) {
+  const std::scoped_lock lock(twins().mutex);
+  const auto found = twins().open.find(comm);
+  return found == twins().open.end() ? nullptr : &found->second;
+}
+
+void make_twin(MPI_Comm parent, MPI_Comm child) {
+  Communicator* twin = twin_of(parent);
+  if (twin == nullptr) return;
+  int colour = -1;
+  int rank = 0;
+  if (child != MPI_COMM_NULL) {
+    colour = colour_of(child, parent);
+    PMPI_Comm_rank(child, &rank);
+  }
+  const std::string name = fmt::format("mpi{}", twin->next_sequence());
+  Split split = run_beside_host([&] { return twin->split(name, colour, rank); });
+  require_success(*twin, split.outcome);
+  if (split.communicator) adopt(child, std::move(*split.communicator));
+}
+
+void complete(Communicator& twin, const Call& call) {
+  Request request = twin.start(call);
+  require_success(twin, wait_beside_host([&](auto pause) { return request.wait_for(pause); }));
+}
+
+}  // namespace gridcast::mpi
