@@ -19,6 +19,7 @@ option(GRIDCAST_TESTS "Build the tests" ON)
 
 include(cmake/Libraries.cmake)
 include(cmake/Layers.cmake)
+include(cmake/PcFiles.cmake)
 
 # Lowest first: a folder may use only those before it.
 foreach(folder grid plan fabric membership engine client observe runtime sim history launch bench report cli)
@@ -26,6 +27,10 @@ foreach(folder grid plan fabric membership engine client observe runtime sim his
     add_subdirectory(src/${folder})
   endif()
 endforeach()
+
+add_subdirectory(src/bindings)
+add_subdirectory(examples)
+include(cmake/Install.cmake)
 
 if(GRIDCAST_TESTS)
   enable_testing()

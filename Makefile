@@ -3,7 +3,7 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 CMAKE_FLAGS ?=
 
-.PHONY: build test run sanitize lint clean packages
+.PHONY: build test run deb sanitize lint clean packages
 
 build: packages
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS)
@@ -24,6 +24,9 @@ lint: build
 run: build
 	$(BUILD)/gridcast bench workloads/stratus-forge.toml --scale auto --json $(BUILD)/result.json
 	$(BUILD)/gridcast report $(BUILD)/result.json -o $(BUILD)/report.html
+
+deb: build
+	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)
 
 packages:
 	@tools/install-packages build

@@ -6,3 +6,12 @@ find_package(nlohmann_json REQUIRED)
 
 add_library(xxhash INTERFACE)
 target_compile_definitions(xxhash INTERFACE XXH_INLINE_ALL)
+
+include(CheckLanguage)
+check_language(Fortran)
+if(CMAKE_Fortran_COMPILER)
+  enable_language(Fortran)
+endif()
+
+# The system's Python is the one that the distribution's NumPy serves.
+set(Python_ROOT_DIR /usr CACHE PATH "Where the Python to build for is installed")

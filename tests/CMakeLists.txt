@@ -1,6 +1,25 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
+# gridcast_script_tests(PREFIX FILE [NAME=VALUE...]) makes a test of each case in a unittest file.
+find_package(Python 3.9 REQUIRED COMPONENTS Interpreter)
+function(gridcast_script_tests prefix script)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${script})
+  file(STRINGS ${script} lines REGEX "^class |^    def test_")
+  set(variables BUILD_DIR=${PROJECT_BINARY_DIR} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests ${ARGN})
+  foreach(line ${lines})
+    if(line MATCHES "^class ([A-Za-z]+)")
+      set(class ${CMAKE_MATCH_1})
+    elseif(line MATCHES "def test_([a-z0-9_]+)")
+      set(name ${prefix}.${class}.${CMAKE_MATCH_1})
+      add_test(NAME ${name} COMMAND Python::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/${script}
+                                    ${class}.test_${CMAKE_MATCH_1})
+      set_tests_properties(${name} PROPERTIES
+                           ENVIRONMENT "${variables}" SKIP_RETURN_CODE 77 PROCESSORS 4 TIMEOUT 900)
+    endif()
+  endforeach()
+endfunction()
+
 file(GLOB suites CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(suite ${suites})
   get_filename_component(folder ${suite} DIRECTORY)

@@ -1,0 +1,46 @@
+// One rank's last two checkpoints. A kill or a power cut at any moment leaves both files whole.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+
+#include "tile.hpp"
+
+namespace ocean {
+
+std::uint64_t digest(std::span<const std::byte> bytes);
+
+class Checkpoints {
+ public:
+  static constexpr int kInterval = 25;  // Steps.
+
+  Checkpoints(std::filesystem::path folder, int rank, Basin basin, int tile_size);
+
+  // `step` is a multiple of kInterval. It replaces the checkpoint before the last.
+  void save(int step, std::span<const Cell> cells) const;
+  // The steps that can be loaded, with 0 for a file that is missing, damaged or another ocean's.
+  std::array<int, 2> steps() const;
+  std::vector<Cell> load(int step) const;
+
+ private:
+  struct Header {
+    std::array<int, 3> shape{};
+    int step = 0;
+    std::uint64_t digest = 0;
+  };
+  struct Contents {
+    int step = 0;
+    std::vector<Cell> cells;
+  };
+
+  std::filesystem::path file(int slot) const;
+  Contents read(int slot) const;
+
+  std::filesystem::path folder_;
+  int rank_;
+  int tile_size_;
+  std::array<int, 3> shape_;
+};
+
+}  // namespace ocean

@@ -1,0 +1,189 @@
+// A shallow-water ocean with a tile on each node, which outlives the death of any node.
+//
+//   gridcast run --grid 3x4 --restarts 9 -- build/examples/ocean_model FOLDER [STEPS [TILE]]
+//
+// FOLDER gets the checkpoints and sea.png. After any failure, all ranks wait until nobody is
+// missing, go back to the newest checkpoint that all of them hold, and compute the same bits again.
+#include <algorithm>
+#include <gridcast/gridcast.hpp>
+#include <iostream>
+#include <thread>
+
+#include "checkpoints.hpp"
+#include "picture.hpp"
+
+namespace ocean {
+namespace {
+
+constexpr gridcast::Rank kRoot = 0;
+
+struct Options {
+  std::filesystem::path folder;
+  int steps = 400;
+  int tile = 96;  // Cells along a side.
+};
+
+struct Interrupted {
+  gridcast::Outcome outcome;
+};
+
+// One attempt to reach the last step.
+class Run {
+ public:
+  Run(gridcast::Communicator world, const Options& options)
+      : world_(std::move(world)),
+        options_(options),
+        basin_{world_.grid().rows * options.tile, world_.grid().columns * options.tile},
+        tile_(basin_, options.tile, world_.position(world_.rank()).row * options.tile,
+              world_.position(world_.rank()).column * options.tile),
+        checkpoints_(options.folder, world_.rank(), basin_, options.tile) {}
+
+  void to_the_end() {
+    int step = newest_common_checkpoint();
+    if (step > 0) tile_.set_cells(checkpoints_.load(step));
+    if (is_root()) std::cout << "starting from step " << step << std::endl;
+    while (step < options_.steps) {
+      advance(step++);
+      // No rank gets here before all have saved the last one, so that one is never lost.
+      if (step % Checkpoints::kInterval == 0) checkpoints_.save(step, tile_.cells());
+      if (step % (4 * Checkpoints::kInterval) == 0 || step == options_.steps) diagnose(step);
+    }
+    require(world_.barrier());  // The picture is written.
+  }
+
+ private:
+  bool is_root() const { return world_.rank() == kRoot; }
+  int tile_cells() const { return options_.tile * options_.tile; }
+
+  void require(gridcast::Outcome outcome) {
+    while (outcome.error() == gridcast::Error::isolated) outcome = world_.wait_again();
+    if (!outcome) throw Interrupted{outcome};
+  }
+
+  // It is the first call of every attempt, so a restarted rank needs no idea where the others are.
+  int newest_common_checkpoint() {
+    const std::array<int, 2> mine = checkpoints_.steps();
+    std::vector<int> all(mine.size() * world_.size());
+    while (true) {
+      require(world_.allgather(std::span(mine), std::span(all)));
+      if (std::ssize(world_.members()) == world_.size()) break;
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
+    int newest = 0;
+    for (const int step : mine) {
+      if (step <= options_.steps && std::ranges::count(all, step) == world_.size()) {
+        newest = std::max(newest, step);
+      }
+    }
+    return newest;
+  }
+
+  void advance(int step) {
+    std::vector<double> tide = is_root() ? basin_.tide(step) : std::vector<double>(basin_.rows);
+    require(world_.broadcast(std::span(tide), kRoot));
+
+    const std::vector<double> winds = is_root() ? winds_by_tile(step) : std::vector<double>();
+    std::vector<double> wind(tile_cells());
+    require(world_.scatter(std::span(winds), std::span(wind), kRoot));
+
+    trade_halo();
+    tile_.move_surface(tide);
+    trade_halo();
+    tile_.accelerate(wind);
+
+    // The tide lets water in and out. Holding the mean level makes every bit depend on this sum.
+    std::array<double, 2> sums = tile_.heights_and_cells();
+    require(world_.allreduce(std::span(sums), std::span(sums), gridcast::Op::sum));
+    tile_.raise(-sums[0] / sums[1]);
+  }
+
+  void trade_halo() {
+    const std::vector<Cell> edges = tile_.edges();
+    std::vector<Cell> halo(edges.size());
+    require(world_.halo(std::span(edges), std::span(halo)));
+    tile_.set_halo(halo);
+  }
+
+  // Where an element of a scattered or gathered field lies in the basin.
+  gridcast::Position place_of(int index) const {
+    const gridcast::Position node = world_.position(index / tile_cells());
+    const int within = index % tile_cells();
+    return {node.row * options_.tile + within / options_.tile,
+            node.column * options_.tile + within % options_.tile};
+  }
+
+  std::vector<double> winds_by_tile(int step) const {
+    std::vector<double> winds(basin_.rows * basin_.columns);
+    for (int i = 0; i < std::ssize(winds); ++i) {
+      const auto [row, column] = place_of(i);
+      winds[i] = basin_.wind(row, column, step);
+    }
+    return winds;
+  }
+
+  void diagnose(int step) {
+    const std::vector<Cell> mine = tile_.cells();
+    std::vector<Cell> by_tile(is_root() ? basin_.rows * basin_.columns : 0);
+    require(world_.gather(std::span(mine), std::span(by_tile), kRoot));
+    if (!is_root()) return;
+
+    std::vector<Cell> cells(by_tile.size());
+    double squares = 0;
+    for (int i = 0; i < std::ssize(cells); ++i) {
+      const auto [row, column] = place_of(i);
+      cells[row * basin_.columns + column] = by_tile[i];
+      squares += by_tile[i].height * by_tile[i].height;
+    }
+    draw(basin_, cells, options_.folder / "sea.png");
+    std::cout << "step " << step << ": variance " << squares / double(cells.size()) << " m^2, bits "
+              << std::hex << digest(std::as_bytes(std::span(cells))) << std::dec << std::endl;
+  }
+
+  gridcast::Communicator world_;
+  Options options_;
+  Basin basin_;
+  Tile tile_;
+  Checkpoints checkpoints_;
+};
+
+Options parse(std::span<char*> words) {
+  Options options;
+  if (words.size() > 1) options.folder = words[1];
+  if (words.size() > 2) options.steps = std::atoi(words[2]);
+  if (words.size() > 3) options.tile = std::atoi(words[3]);
+  if (options.folder.empty() || words.size() > 4 || options.steps < 1 || options.tile < 2 ||
+      options.tile > 512) {
+    throw std::invalid_argument("usage: ocean_model FOLDER [STEPS [TILE, 2 to 512]]");
+  }
+  return options;
+}
+
+void run_despite_faults(gridcast::Communicator& world, const Options& options) {
+  if (world.grid().ranks_per_node != 1) throw std::invalid_argument("it takes one rank a node");
+  while (true) {
+    try {
+      return Run(world, options).to_the_end();
+    } catch (const Interrupted& interrupted) {
+      const gridcast::Outcome& outcome = interrupted.outcome;
+      if (outcome.error() == gridcast::Error::evicted) {
+        world = world.rejoin();
+      } else if (outcome.error() != gridcast::Error::membership_changed) {
+        throw std::runtime_error(outcome.message());
+      } else if (world.rank() == outcome.members().front()) {
+        std::cout << outcome << std::endl;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace ocean
+
+int main(int argc, char** argv) try {
+  const ocean::Options options = ocean::parse(std::span(argv, argc));
+  gridcast::Communicator world = gridcast::join();
+  ocean::run_despite_faults(world, options);
+} catch (const std::exception& error) {
+  std::cerr << "ocean_model: " << error.what() << '\n';
+  return 1;
+}

@@ -1,0 +1,46 @@
+#include "picture.hpp"
+
+#define STB_IMAGE_WRITE_IMPLEMENTATION
+#include <stb/stb_image_write.h>
+
+#include <array>
+#include <cmath>
+
+namespace ocean {
+namespace {
+
+using Colour = std::array<unsigned char, 3>;
+
+constexpr Colour kLand = {196, 176, 128};
+constexpr Colour kTrough = {6, 24, 72};
+constexpr Colour kRest = {28, 112, 168};
+constexpr Colour kCrest = {232, 248, 255};
+
+Colour colour_of(double height, double slope) {
+  const double shade = std::tanh(1.5 * height + 3 * slope);
+  const Colour& extreme = shade > 0 ? kCrest : kTrough;
+  Colour colour{};
+  for (std::size_t i = 0; i < colour.size(); ++i) {
+    colour[i] = static_cast<unsigned char>(std::lerp(kRest[i], extreme[i], std::abs(shade)));
+  }
+  return colour;
+}
+
+}  // namespace
+
+void draw(Basin basin, std::span<const Cell> cells, const std::filesystem::path& file) {
+  std::vector<Colour> pixels(cells.size(), kLand);
+  for (int row = 0; row < basin.rows; ++row) {
+    for (int column = 0; column < basin.columns; ++column) {
+      if (!basin.is_sea(row, column)) continue;
+      const int here = row * basin.columns + column;
+      const int lit_from = basin.is_sea(row - 1, column - 1) ? here - basin.columns - 1 : here;
+      pixels[here] = colour_of(cells[here].height, cells[here].height - cells[lit_from].height);
+    }
+  }
+  if (stbi_write_png(file.c_str(), basin.columns, basin.rows, 3, pixels.data(), 0) == 0) {
+    throw std::runtime_error("cannot write " + file.string());
+  }
+}
+
+}  // namespace ocean

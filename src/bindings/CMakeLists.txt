@@ -1,0 +1,12 @@
+file(GLOB c_api CONFIGURE_DEPENDS c/*.cpp)
+target_sources(gridcast PRIVATE ${c_api})
+target_compile_features(gridcast INTERFACE cxx_std_20)
+add_library(gridcast::gridcast ALIAS gridcast)
+
+if(GRIDCAST_SANITIZE)
+  message(STATUS "Skipping Fortran, Python and MPI: their hosts are not built with sanitizers")
+  return()
+endif()
+add_subdirectory(fortran)
+add_subdirectory(mpi)
+add_subdirectory(python)

@@ -1,0 +1,13 @@
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+add_executable(checks_c checks.c)
+target_link_libraries(checks_c PRIVATE gridcast)
+if(TARGET gridcast_fortran)
+  add_executable(checks_fortran checks.f90)
+  target_link_libraries(checks_fortran PRIVATE gridcast_fortran)
+endif()
+
+gridcast_script_tests(bindings languages_test.py)
+gridcast_script_tests(bindings ocean_test.py)
+if(NOT GRIDCAST_SANITIZE)
+  gridcast_script_tests(bindings installed_test.py)
+endif()

@@ -1,0 +1,123 @@
+/* The C API from a C program, on a 2x3 grid whose dead nodes are restarted. */
+#include <gridcast/gridcast.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define EXPECT(condition) ((condition) ? (void)0 : fail(__LINE__, #condition))
+#define EXPECT_OK(call) EXPECT((call) == GRIDCAST_OK)
+
+static gridcast_comm* world;
+static int rank;
+
+static void fail(int line, const char* condition) {
+  printf("FAILED at line %d: %s: %s\n", line, condition, gridcast_last_outcome()->message);
+  exit(1);
+}
+
+static int is_only(gridcast_ranks list, int one) { return list.count == 1 && list.ranks[0] == one; }
+
+static void blocks_go_out_and_come_back(void) {
+  const size_t counts[6] = {1, 0, 2, 1, 1, 1};
+  const int32_t blocks[6] = {1, 2, 3, 4, 5, 6};
+  int32_t mine[2];
+  int32_t back[6] = {0};
+  const size_t count = counts[rank];
+  EXPECT_OK(
+      gridcast_scatter(world, rank == 1 ? blocks : NULL, mine, count, GRIDCAST_I32, 1, counts));
+  EXPECT_OK(gridcast_gather(world, mine, rank == 5 ? back : NULL, count, GRIDCAST_I32, 5, counts));
+  EXPECT_OK(gridcast_broadcast(world, back, 6, GRIDCAST_I32, 5));
+  EXPECT(memcmp(back, blocks, sizeof back) == 0);
+
+  EXPECT_OK(gridcast_reduce_scatter(world, blocks, mine, 1, GRIDCAST_I32, GRIDCAST_SUM, NULL));
+  EXPECT_OK(gridcast_allgather(world, mine, back, 1, GRIDCAST_I32, NULL));
+  EXPECT(back[0] == 6 && back[5] == 36);
+  EXPECT_OK(
+      gridcast_reduce(world, mine, rank == 0 ? back : NULL, 1, GRIDCAST_I32, GRIDCAST_MAX, 0));
+  EXPECT(back[0] == (rank == 0 ? 36 : 6));
+
+  const int32_t sides[4] = {rank, rank, rank, rank};
+  EXPECT_OK(gridcast_halo(world, sides, back, 1, GRIDCAST_I32));
+  EXPECT(back[GRIDCAST_EAST] == rank / 3 * 3 + (rank + 1) % 3);
+}
+
+static void masked_or(void* into, const void* from, size_t count, void* mask) {
+  for (size_t i = 0; i < count; ++i) {
+    ((char*)into)[i] = (char)((((char*)into)[i] | ((const char*)from)[i]) & *(char*)mask);
+  }
+}
+
+static void a_request_runs_an_operation_of_our_own(void) {
+  char mask = 0x1f;
+  char bits = (char)(1 << rank);
+  const gridcast_call call = {.collective = GRIDCAST_ALLREDUCE,
+                              .op = GRIDCAST_CUSTOM,
+                              .input = &bits,
+                              .input_bytes = 1,
+                              .output = &bits,
+                              .output_bytes = 1,
+                              .combine = masked_or,
+                              .context = &mask};
+  const uint64_t sequence = gridcast_next_sequence(world);
+  gridcast_request* request = NULL;
+  EXPECT_OK(gridcast_start(world, &call, &request));
+  gridcast_status status = gridcast_test(&request);
+  if (status == GRIDCAST_PENDING) status = gridcast_wait(&request);
+  EXPECT(status == GRIDCAST_OK && request == NULL && bits == mask);
+  EXPECT(gridcast_last_outcome()->sequence == sequence);
+  EXPECT(gridcast_wait(&request) == GRIDCAST_INVALID_ARGUMENT);
+}
+
+static void wrong_calls_are_refused_and_take_no_number(void) {
+  const uint64_t sequence = gridcast_next_sequence(world);
+  double x = 0;
+  const gridcast_status refused = GRIDCAST_INVALID_ARGUMENT;
+  EXPECT(gridcast_broadcast(world, NULL, 1, GRIDCAST_F64, 0) == refused);
+  EXPECT(strstr(gridcast_last_outcome()->message, "NULL") != NULL);
+  EXPECT(gridcast_broadcast(world, &x, (size_t)-1, GRIDCAST_F64, 0) == refused);
+  EXPECT(gridcast_broadcast(world, &x, 1, GRIDCAST_F64, 6) == refused);
+  EXPECT(gridcast_broadcast(world, &x, 1, (gridcast_type)7, 0) == refused);
+  EXPECT(gridcast_allreduce(world, &x, &x, 1, GRIDCAST_F64, GRIDCAST_CUSTOM) == refused);
+  EXPECT(gridcast_barrier(NULL) == refused);
+  EXPECT(gridcast_next_sequence(world) == sequence);
+}
+
+static void a_mismatch_names_the_culprit(void) {
+  double x = 0;
+  EXPECT(gridcast_broadcast(world, &x, 1, GRIDCAST_F64, rank == 2) == GRIDCAST_MISMATCH);
+  EXPECT(is_only(gridcast_last_outcome()->culprits, 2));
+}
+
+static void wait_until_all_are_here(void) {
+  while (gridcast_barrier(world) != GRIDCAST_OK || gridcast_last_outcome()->members.count < 6) {
+    const gridcast_outcome* last = gridcast_last_outcome();
+    EXPECT(last->status == GRIDCAST_OK || is_only(last->came, 4));
+  }
+}
+
+int main(void) {
+  const char* const settings[] = {"log", "off", NULL};
+  EXPECT_OK(gridcast_join(settings, &world));
+  rank = gridcast_rank(world);
+  gridcast_comm* row = NULL;
+  if (gridcast_rejoined(world)) {
+    EXPECT_OK(gridcast_reopen(world, "rows", &row));
+  } else {
+    blocks_go_out_and_come_back();
+    a_request_runs_an_operation_of_our_own();
+    wrong_calls_are_refused_and_take_no_number();
+    a_mismatch_names_the_culprit();
+    EXPECT_OK(gridcast_split_rows(world, "rows", &row));
+    if (rank == 4) raise(SIGKILL);
+    EXPECT(gridcast_barrier(world) == GRIDCAST_MEMBERSHIP_CHANGED);
+    EXPECT(is_only(gridcast_last_outcome()->left, 4));
+  }
+  wait_until_all_are_here();
+  gridcast_place place;
+  EXPECT_OK(gridcast_locate(row, 2, &place));
+  EXPECT(place.row == rank / 3 && place.column == 2 && gridcast_size(row) == 3);
+  gridcast_free(row);
+  gridcast_free(world);
+  puts("passed");
+}

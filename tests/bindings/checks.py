@@ -1,0 +1,123 @@
+"""The Python package, on a 2x3 grid whose dead nodes are restarted."""
+import os
+import signal
+import threading
+import time
+import unittest
+import weakref
+
+import numpy
+
+import gridcast
+
+expect = unittest.TestCase()
+world = gridcast.join(log="off")
+rank = world.rank
+
+
+def blocks_go_out_and_come_back():
+    counts = numpy.array([1, 0, 2, 1, 1, 1])
+    blocks = numpy.arange(6, dtype="complex128")
+    mine = numpy.zeros(counts[rank], blocks.dtype)
+    back = numpy.zeros((2, 3), blocks.dtype)
+    world.scatter(blocks if rank == 1 else None, mine, 1, counts)
+    world.gather(mine, back if rank == 5 else None, 5, counts)
+    world.broadcast(back, 5)
+    expect.assertEqual(list(back.flat), list(blocks))
+
+    numbers = numpy.arange(6, dtype="float32")
+    world.reduce_scatter(numbers, numbers[rank:rank + 1])
+    world.allgather(numbers[rank:rank + 1], numbers)
+    world.reduce(numbers, numbers if rank == 0 else None, "max", 0)
+    expect.assertEqual(list(numbers), [0, 6, 12, 18, 24, 30])
+
+    halo = numpy.zeros((4, 2), int)
+    world.halo(numpy.full((4, 2), rank), halo)
+    expect.assertEqual(halo[gridcast.EAST, 0], rank // 3 * 3 + (rank + 1) % 3)
+
+    word = b"ocean" if rank == 0 else bytearray(5)
+    world.broadcast(word, 0)
+    expect.assertEqual(word, b"ocean")
+
+
+def a_request_keeps_its_arrays_alive():
+    mine, total = numpy.ones(100_000), numpy.zeros(100_000)
+    watched = weakref.ref(mine)
+    request = world.allreduce(mine, total, wait=False)
+    del mine
+    expect.assertIsNotNone(watched())
+    expect.assertEqual(request.wait().sequence, request.sequence)
+    expect.assertTrue(request.test() and (total == 6).all())
+
+
+def other_threads_run_during_a_wait():
+    """Rank 0 joins the barrier that its main thread waits for only through another thread."""
+    with world.duplicate("gate") as gate:
+        if rank == 0:
+            opener = threading.Timer(0.2, gate.barrier)
+            opener.start()
+            world.barrier()
+            opener.join()
+        else:
+            gate.barrier()
+            world.barrier()
+
+
+def wrong_buffers_are_refused():
+    good = numpy.zeros(4)
+    for error, words, mine, total in [
+        (TypeError, "not list", [0.0] * 4, good),
+        (TypeError, "float32 but the output is float64", good.astype("float32"), good),
+        (TypeError, "Python objects", good.astype(object), good),
+        (TypeError, "not >f8", good.astype(">f8"), good.astype(">f8")),
+        (ValueError, "not C-contiguous", numpy.zeros(8)[::2], good),
+        (ValueError, "read-only", good, numpy.frombuffer(bytes(32))),
+        (ValueError, "output", good, good[:3]),
+    ]:
+        with expect.assertRaisesRegex(error, words):
+            world.allreduce(mine, total)
+
+
+def failures_are_typed_and_name_ranks():
+    with expect.assertRaises(gridcast.Mismatch) as caught:
+        world.broadcast(numpy.zeros(1), root=int(rank == 2))
+    expect.assertEqual(caught.exception.outcome.culprits, [2])
+
+    with world.duplicate("hurried") as hurried:
+        hurried.set_deadline(0.1)
+        if rank == 3:
+            world.barrier()
+        with expect.assertRaises(gridcast.DeadlineMissed) as caught:
+            hurried.barrier()
+        if rank != 3:
+            world.barrier()
+    expect.assertIn(3, caught.exception.outcome.culprits)
+
+
+def wait_until_all_are_here():
+    while True:
+        try:
+            if len(world.barrier().members) == world.size:
+                return
+            time.sleep(0.01)
+        except gridcast.MembershipChanged as failure:
+            expect.assertEqual(failure.outcome.came, [4])
+
+
+if world.rejoined:
+    row = world.reopen("rows")
+else:
+    blocks_go_out_and_come_back()
+    a_request_keeps_its_arrays_alive()
+    other_threads_run_during_a_wait()
+    wrong_buffers_are_refused()
+    failures_are_typed_and_name_ranks()
+    row = world.split_rows()
+    if rank == 4:
+        os.kill(os.getpid(), signal.SIGKILL)
+    with expect.assertRaises(gridcast.MembershipChanged) as caught:
+        world.barrier()
+    expect.assertEqual(caught.exception.outcome.left, [4])
+wait_until_all_are_here()
+expect.assertEqual(row.position(2), (rank // 3, 2))
+print("passed")

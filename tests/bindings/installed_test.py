@@ -1,0 +1,72 @@
+"""Gridcast as a user gets it: installed or unpacked somewhere, with no build tree in sight."""
+import re
+import sys
+
+from processes import BUILD, SOURCE, ProcessTest, main
+
+
+class Installed(ProcessTest):
+    def install(self):
+        self.execute("cmake", "--install", BUILD, "--prefix", "first place")
+        return (self.folder / "first place").rename(self.folder / "moved")
+
+    def check_sum(self, prefix, *command, **variables):
+        output = self.execute(prefix / "bin/gridcast", "run", "--grid", "1x2", "--", *command,
+                              **variables)
+        self.assertEqual(output, "[0] 2 ranks sum to 3\n")
+
+    def test_the_examples_build_with_the_cmake_package(self):
+        prefix = self.install()
+        self.execute("cmake", "-G", "Ninja", "-S", prefix / "share/doc/gridcast/examples", "-B",
+                     "made", f"-DCMAKE_PREFIX_PATH={prefix}")
+        self.execute("cmake", "--build", "made")
+        for example in (BUILD / "examples").glob("sum_*"):
+            self.check_sum(prefix, self.folder / "made" / example.name)
+
+    def test_the_examples_build_with_pkg_config(self):
+        prefix = self.install()
+        folder = next(prefix.glob("**/pkgconfig"))
+        for compiler, source, package in [
+            ("cc -std=c99 -pedantic -Wall -Werror", "sum.c", "gridcast"),
+            ("c++ -std=c++20 -Wall -Werror", "sum.cpp", "gridcast"),
+            ("gfortran -std=f2018", "sum.f90", "gridcast-fortran"),
+        ]:
+            if not (folder / f"{package}.pc").exists():
+                continue
+            flags = self.execute("pkg-config", "--cflags", "--libs", package, PKG_CONFIG_PATH=folder)
+            self.execute(*compiler.split(), SOURCE / "examples" / source, *flags.split())
+            self.check_sum(prefix, self.folder / "a.out", LD_LIBRARY_PATH=folder.parent)
+
+    def test_the_debian_package_holds_a_working_python_package(self):
+        self.built("python")
+        self.execute("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", self.folder)
+        self.execute("dpkg-deb", "--extract", *self.folder.glob("gridcast_*.deb"), "root")
+        prefix = self.folder / "root/usr"
+        self.check_sum(prefix, sys.executable, SOURCE / "examples/sum.py",
+                       PYTHONPATH=prefix / "lib/python3/dist-packages")
+
+
+class Exports(ProcessTest):
+    def exported(self, library):
+        return self.execute("nm", "--dynamic", "--defined-only", "--demangle",
+                            "--format=just-symbols", self.built(library)).splitlines()
+
+    def test_the_library_exports_all_of_the_c_api(self):
+        header = (SOURCE / "include/gridcast/gridcast.h").read_text()
+        self.assertEqual({name for name in self.exported("libgridcast.so") if "::" not in name},
+                         set(re.findall(r"^\w.* (gridcast_\w+)\(", header, re.M)))
+
+    def test_the_library_exports_no_cpp_but_its_api(self):
+        public = (r"(typeinfo for |typeinfo name for |vtable for )?gridcast::"
+                  r"(Communicator::|Outcome::|Request::|JoinError|join\(|name\(|operator<<)")
+        self.assertEqual([name for name in self.exported("libgridcast.so")
+                          if "::" in name and not re.match(public, name)], [])
+
+    def test_the_drop_ins_export_only_mpi(self):
+        for host in "openmpi", "mpich":
+            names = self.exported(f"libgridcast_{host}.so")
+            self.assertEqual([name for name in names if not re.match("P?MPI_|mpi_", name)], [])
+
+
+if __name__ == "__main__":
+    main()

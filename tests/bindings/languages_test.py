@@ -1,0 +1,46 @@
+"""Each language's example and checks, on real node processes."""
+import sys
+
+from processes import BUILD, SOURCE, ProcessTest, main
+
+
+class Languages(ProcessTest):
+    def on_grid(self, *command, options=()):
+        return self.execute(BUILD / "gridcast", "run", "--grid", "2x3", *options, "--", *command,
+                            PYTHONPATH=BUILD / "python")
+
+    def check_example(self, *command):
+        self.assertEqual(self.on_grid(*command), "[0] 6 ranks sum to 21\n")
+
+    def check_api(self, *command):
+        output = self.on_grid(*command, options=["--restarts", 1])
+        self.assertEqual((output.count("passed"), output.count("restarted")), (6, 1), output)
+
+    def python(self, script):
+        self.built("python")
+        return sys.executable, SOURCE / script
+
+    def test_the_cpp_example_sums(self):
+        self.check_example(self.built("examples/sum_cpp"))
+
+    def test_the_c_example_sums(self):
+        self.check_example(self.built("examples/sum_c"))
+
+    def test_the_fortran_example_sums(self):
+        self.check_example(self.built("examples/sum_fortran"))
+
+    def test_the_python_example_sums(self):
+        self.check_example(*self.python("examples/sum.py"))
+
+    def test_a_c_program_has_every_collective_and_outlives_a_node(self):
+        self.check_api(self.built("tests/checks_c"))
+
+    def test_a_fortran_program_has_every_collective_and_outlives_a_node(self):
+        self.check_api(self.built("tests/checks_fortran"))
+
+    def test_a_python_program_has_every_collective_and_outlives_a_node(self):
+        self.check_api(*self.python("tests/bindings/checks.py"))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,59 @@
+"""The ocean example ends with the same bits, whatever happens to its nodes on the way."""
+import re
+
+from processes import BUILD, ProcessTest, main
+
+
+class Ocean(ProcessTest):
+    def sail(self, folder, *options, grid="2x3", steps=150, tile=16):
+        return self.execute(BUILD / "gridcast", "run", "--grid", grid, *options, "--",
+                            self.built("examples/ocean_model"), folder, steps, tile)
+
+    def ending(self, output):
+        return re.findall(r"step \d+: variance (\S+) m\^2, bits (\w+)", output)[-1]
+
+    def check_same_ending(self, output, **shape):
+        self.assertEqual(self.ending(output), self.ending(self.sail("calm", **shape)), output)
+        self.assertEqual((self.folder / "rough/sea.png").read_bytes(),
+                         (self.folder / "calm/sea.png").read_bytes())
+
+    def test_tiles_and_halos_give_the_sea_that_one_node_computes(self):
+        whole, _ = self.ending(self.sail("whole", grid="1x1", tile=48))
+        tiled, _ = self.ending(self.sail("tiled", grid="3x3"))
+        self.assertGreater(float(whole), 1e-3)
+        self.assertAlmostEqual(float(tiled), float(whole), places=6)
+        self.assertTrue((self.folder / "tiled/sea.png").read_bytes().startswith(b"\x89PNG"))
+
+    def check_kill(self, rank):
+        # Only the first incarnation strikes itself, in its 300th collective, near step 60.
+        once = f'[ $GRIDCAST_RANK = {rank} ] && mkdir struck 2>/dev/null && export $0; exec "$@"'
+        output = self.execute(BUILD / "gridcast", "run", "--grid", "2x3", "--restarts", 1, "--",
+                              "sh", "-c", once, "GRIDCAST_STRIKE=kill:prepared:300",
+                              self.built("examples/ocean_model"), "rough", 150, 16)
+        self.assertIn("starting from step 50", output)
+        self.check_same_ending(output)
+
+    def test_a_killed_node_comes_back_and_the_bits_are_the_same(self):
+        self.check_kill(rank=4)
+
+    def test_even_the_root_may_be_killed(self):
+        self.check_kill(rank=0)
+
+    def test_restarts_at_random_moments_change_no_bit(self):
+        output = self.sail("rough", "--random-faults", 1, "--fault-kinds", "restart", "--fault-gap",
+                           "100ms", "--fault-count", 4, steps=1500)
+        self.assertIn("restart node", output)
+        self.check_same_ending(output, steps=1500)
+
+    def test_a_torn_checkpoint_sends_all_back_to_the_one_before(self):
+        self.sail("rough", steps=100)
+        with open(self.folder / "rough/tile-2.0", "r+b") as newest:
+            newest.seek(1000)
+            newest.write(b"torn")
+        output = self.sail("rough")
+        self.assertIn("starting from step 75", output)
+        self.check_same_ending(output)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,16 @@
+foreach(host openmpi mpich)
+  if(NOT TARGET gridcast_${host})
+    continue()
+  endif()
+  foreach(program random_calls scenes)
+    add_executable(${program}_${host} ${program}.cpp)
+    target_link_libraries(${program}_${host} PRIVATE PkgConfig::${host} Threads::Threads)
+    set_target_properties(${program}_${host} PROPERTIES
+                          RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  endforeach()
+  gridcast_script_tests(${host} drop_in_test.py HOST_MPI=${host})
+endforeach()
+
+if(TARGET gridcast_openmpi)
+  gridcast_script_tests(openmpi debian_programs_test.py HOST_MPI=openmpi)
+endif()

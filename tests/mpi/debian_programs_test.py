@@ -1,0 +1,52 @@
+"""Programs that were written with no thought of Gridcast. Debian builds them for Open MPI."""
+import shutil
+import sys
+from pathlib import Path
+
+from drop_in_test import MpiTest
+from processes import main
+
+
+class DebianPrograms(MpiTest):
+    def hpcc(self):
+        return shutil.which("hpcc") or self.skipTest("hpcc is not installed")
+
+    def test_hpcc_passes_its_own_checks(self):
+        # Each line has its values first. These are a 2x2 job of order 400, and else the defaults.
+        lines = ["", "", "HPL.out", 8, 1, 400, 1, 40, 0, 1, 2, 2, 16.0, 1, 2, 1, 4, 1, 2, 1, 1, 1,
+                 1, 1, 1, 2, 64, 0, 0, 1, 8, "", 0, 100, 0, 40]
+        (self.folder / "hpccinf.txt").write_text("".join(f"{line} \n" for line in lines))
+        taken, _ = self.calls(self.mpirun(self.hpcc()))
+        self.assertGreater(taken, 1000)
+        report = (self.folder / "hpccoutf.txt").read_text()
+        self.assertIn("Success=1", report)
+        self.assertIn("MPIRandomAccess_Errors=0", report)
+        self.assertNotIn("FAILED", report)
+
+    def test_mpi4py_runs_its_benchmarks_and_pickled_collectives(self):
+        if not Path("/usr/lib/python3/dist-packages/mpi4py").exists():
+            self.skipTest("python3-mpi4py is not installed")
+        script = """if True:
+            from mpi4py import MPI, bench
+            world = MPI.COMM_WORLD
+            bench.helloworld(world)
+            bench.ringtest(world, ["--size", "100000", "--loop", "10"])
+            assert world.bcast({"from": world.rank}, root=1) == {"from": 1}
+            words = ["x" * 1000 * rank for rank in range(4)]
+            assert world.scatter(words) == words[world.rank]
+            assert world.allgather(words[world.rank]) == words
+            assert world.gather(world.rank, root=3) == ([0, 1, 2, 3] if world.rank == 3 else None)
+            assert world.allreduce(world.rank) == 6
+        """
+        taken, passed_on = self.calls(self.mpirun(sys.executable, "-c", script))
+        self.assertGreater(taken, 40)
+        self.assertEqual(passed_on, 0)
+
+    def test_the_drop_in_for_the_other_mpi_is_refused(self):
+        self.built("libgridcast_mpich.so")
+        output = self.mpirun(self.hpcc(), drop_in="mpich", succeeds=False)
+        self.assertIn("load libgridcast_openmpi.so instead", output)
+
+
+if __name__ == "__main__":
+    main()

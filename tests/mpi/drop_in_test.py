@@ -1,0 +1,145 @@
+"""MPI programs under their own launcher, with the drop-in for the MPI that $HOST_MPI names."""
+import os
+import re
+
+from processes import BUILD, SOURCE, ProcessTest, main
+
+HOST = os.environ["HOST_MPI"]
+LAUNCHER = {
+    "openmpi": ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none"],
+    "mpich": ["mpirun.mpich"],
+}[HOST]
+# By default both hosts cut messages by their own count of elements, and hang or abort when ranks
+# use different datatypes. MPICH's default reduce also crashes in place on a root other than 0.
+SOUND_ALGORITHMS = {
+    "openmpi": ["--mca", "coll", "^tuned"],
+    "mpich": ["-genv=MPIR_CVAR_DEVICE_COLLECTIVES=none",
+              "-genv=MPIR_CVAR_GATHER_INTRA_ALGORITHM=nb",
+              "-genv=MPIR_CVAR_ALLGATHERV_INTRA_ALGORITHM=brucks"],
+}[HOST]
+
+
+def program(name):
+    return BUILD / "tests" / f"{name}_{HOST}"
+
+
+class MpiTest(ProcessTest):
+    def mpirun(self, *command, ranks=4, drop_in=HOST, options=(), succeeds=True, **settings):
+        settings = {"grid": "2x2", "summary": 1, **settings}
+        variables = [f"GRIDCAST_{name.upper()}={value}" for name, value in settings.items()]
+        if drop_in:
+            variables.append(f"LD_PRELOAD={BUILD}/libgridcast_{drop_in}.so")
+        return self.execute(*LAUNCHER, *options, "-n", ranks, "env", *variables, *command,
+                            succeeds=succeeds)
+
+    def scene(self, name, **arguments):
+        return self.mpirun(program("scenes"), name, **arguments)
+
+    def calls(self, output):
+        """How many the summary says were taken, and passed on."""
+        self.assertIn("with 0 conflicts", output)
+        return tuple(map(int, re.search(r"took (\d+) calls and passed on (\d+)", output).groups()))
+
+
+class Differential(MpiTest):
+    def record(self, seed, name, **arguments):
+        (self.folder / name).mkdir()
+        output = self.mpirun(program("random_calls"), seed, 400, name, **arguments)
+        files = sorted((self.folder / name).iterdir())
+        return output, [f"rank {f.name}: {line}" for f in files for line in f.open()]
+
+    def compare(self, seed, ranks, **settings):
+        _, expected = self.record(seed, "host", ranks=ranks, drop_in=None, options=SOUND_ALGORITHMS)
+        output, got = self.record(seed, "gridcast", ranks=ranks, **settings)
+        self.assertEqual([(a, b) for a, b in zip(got, expected) if a != b][:5], [])
+        self.assertEqual(self.calls(output), (len(expected), 0))
+
+    def test_random_calls_on_a_torus_match_the_host(self):
+        self.compare(seed=1, ranks=6, grid="2x3")
+
+    def test_random_calls_on_real_links_match_the_host(self):
+        self.compare(seed=2, ranks=5, grid="1x5", wrap="off", emulate="off")
+
+    def test_random_calls_with_two_ranks_a_node_match_the_host(self):
+        self.compare(seed=3, ranks=6, grid="3x1")
+
+
+class Calls(MpiTest):
+    def test_pending_sends_progress_inside_a_collective(self):
+        self.assertEqual(self.calls(self.scene("pending_send")), (4, 0))
+
+    def test_threads_use_their_own_communicators_at_once(self):
+        self.assertEqual(self.calls(self.scene("threads")), (240, 0))
+
+    def test_buffers_may_be_absolute_addresses(self):
+        self.assertEqual(self.calls(self.scene("absolute_addresses")), (4, 0))
+
+    def test_ranks_choose_alike_when_their_datatypes_differ(self):
+        self.assertEqual(self.calls(self.scene("spellings"))[1], 0)
+
+    def test_spare_room_is_left_alone_and_too_little_is_an_error(self):
+        self.scene("room")
+
+    def test_the_summary_says_why_calls_went_to_the_host(self):
+        output = self.scene("left_to_the_host")
+        self.assertEqual(self.calls(output), (0, 12))
+        self.assertRegex(output, r"MPI_Allreduce +4 passed on: user-defined operation")
+        self.assertRegex(output, r"MPI_Allreduce +4 passed on: a communicator that")
+        self.assertRegex(output, r"MPI_Scan +4 passed on: Gridcast has no such collective")
+
+
+class Faults(MpiTest):
+    def test_a_mismatch_reaches_the_error_handler_on_every_rank(self):
+        self.scene("handled_mismatch")
+
+    def test_a_mismatch_is_fatal_by_default_and_names_the_rank(self):
+        self.assertRegex(self.scene("mismatch", succeeds=False), r"gridcast: collective.*rank 2")
+
+    def test_a_pause_only_delays(self):
+        self.assertEqual(self.calls(self.scene("pause")), (40, 0))
+
+    def test_a_cut_link_only_delays(self):
+        self.assertEqual(self.calls(self.scene("sums", silent_cut="0-1")), (40, 0))
+
+    def test_after_a_death_no_collective_succeeds(self):
+        # A launcher ends the job as soon as it sees a death, so a shell hides each until the last.
+        hide = '"$0" death; touch ended.$$; until [ $(ls ended.* | wc -l) = 4 ]; do sleep 0.1; done'
+        output = self.mpirun("sh", "-c", hide + "; sleep 1", program("scenes"), succeeds=None)
+        self.assertEqual(re.findall("^(?:succeeded|failed)$", output, re.M), ["failed"] * 9)
+
+
+class Start(MpiTest):
+    def test_without_a_grid_the_host_runs_everything_and_says_so(self):
+        output = self.scene("sums", grid="")
+        self.assertIn("GRIDCAST_GRID is not set", output)
+        self.assertEqual(self.calls(output), (0, 40))
+
+    def test_a_grid_that_does_not_fit_the_job_is_explained(self):
+        self.assertIn("needs 9 ranks", self.scene("sums", grid="3x3", succeeds=False))
+
+    def test_a_malformed_grid_is_explained(self):
+        self.assertIn("ROWSxCOLUMNS", self.scene("sums", grid="square", succeeds=False))
+
+
+class Fortran(MpiTest):
+    def check(self, interface):
+        lenient = ["-fallow-argument-mismatch", "-w"] if interface == "MPIF_H" else []
+        build = [f"mpif90.{HOST}", *lenient, f"-D{interface}", SOURCE / "tests/mpi/every_interface.F90"]
+        self.execute(*build, "-o", "plain")
+        self.assertEqual(self.calls(self.mpirun("./plain")), (32, 0))
+        self.execute(*build, "-o", "linked", f"-L{BUILD}", f"-Wl,--as-needed,-rpath,{BUILD}",
+                     f"-lgridcast_{HOST}")
+        self.assertEqual(self.calls(self.mpirun("./linked", drop_in=None)), (32, 0))
+
+    def test_mpif_h_is_served_preloaded_and_linked(self):
+        self.check("MPIF_H")
+
+    def test_use_mpi_is_served_preloaded_and_linked(self):
+        self.check("USE_MPI")
+
+    def test_use_mpi_f08_is_served_preloaded_and_linked(self):
+        self.check("USE_MPI_F08")
+
+
+if __name__ == "__main__":
+    main()

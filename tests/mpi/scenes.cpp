@@ -1,0 +1,206 @@
+// Plain MPI programs that check their own results. usage: scenes NAME
+#include <mpi.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstdio>
+#include <map>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace {
+
+int rank = 0;
+int size = 0;
+
+void expect(bool holds, const char* what) {
+  if (holds) return;
+  std::fprintf(stderr, "rank %d expected %s\n", rank, what);
+  MPI_Abort(MPI_COMM_WORLD, 1);
+}
+
+void sum_ones(MPI_Comm comm, int count = 1) {
+  std::vector<int> values(count, 1);
+  MPI_Allreduce(MPI_IN_PLACE, values.data(), count, MPI_INT, MPI_SUM, comm);
+  expect(values == std::vector(count, size), "every rank in the sum");
+}
+
+int class_of(int code) {
+  int error_class = 0;
+  MPI_Error_class(code, &error_class);
+  return error_class;
+}
+
+// Rank 1 reaches the collective only once rank 0, already inside it, has pushed the message out.
+void pending_send() {
+  std::vector<int> message(4 << 20, rank);
+  MPI_Datatype every_other = MPI_DATATYPE_NULL;  // Which the receiver cannot fetch by itself.
+  MPI_Type_vector(int(message.size() / 2), 1, 2, MPI_INT, &every_other);
+  MPI_Type_commit(&every_other);
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (rank == 0) MPI_Isend(message.data(), 1, every_other, 1, 0, MPI_COMM_WORLD, &request);
+  if (rank == 1) {
+    MPI_Recv(message.data(), 1, every_other, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    expect(message[message.size() - 2] == 0, "the message");
+  }
+  sum_ones(MPI_COMM_WORLD);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  MPI_Type_free(&every_other);
+}
+
+void mismatch() {
+  std::array<int, 2> data{};
+  MPI_Bcast(data.data(), rank == 2 ? 2 : 1, MPI_INT, 0, MPI_COMM_WORLD);
+}
+
+int handled = MPI_SUCCESS;
+void handle(MPI_Comm* /*comm*/, int* code, ...) { handled = *code; }
+
+void handled_mismatch() {
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  MPI_Comm_create_errhandler(handle, &handler);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, handler);
+  mismatch();
+  std::string text(MPI_MAX_ERROR_STRING, '\0');
+  int length = 0;
+  MPI_Error_string(handled, text.data(), &length);
+  expect(text.find("rank 2") != std::string::npos, "the handler to learn who differed");
+  sum_ones(MPI_COMM_WORLD);
+}
+
+void room_that_differs_from_the_block() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  const std::vector<int> counts(size, 2);
+  const std::vector<int> offsets(size, 0);
+  const std::array blocks = {5, 6};
+  std::array mine = {0, 0, 0};
+  const int code = MPI_Scatterv(blocks.data(), counts.data(), offsets.data(), MPI_INT, mine.data(),
+                                rank == 1 ? 1 : 3, MPI_INT, 0, MPI_COMM_WORLD);
+  expect(class_of(code) == (rank == 1 ? MPI_ERR_TRUNCATE : MPI_SUCCESS), "only rank 1 to be short");
+  expect(mine == (rank == 1 ? std::array{0, 0, 0} : std::array{5, 6, 0}), "no more than the block");
+}
+
+void long_array_of_structs_at_an_absolute_address() {
+  struct Particle {
+    double mass;
+    int kind;
+    int owner;
+    bool operator==(const Particle&) const = default;
+  };
+  constexpr int kCount = 10'000;
+  std::vector<Particle> particles(kCount, {rank + 0.1, rank + 2, rank});
+  std::array<MPI_Aint, 2> addresses{};
+  MPI_Get_address(&particles[0].mass, &addresses[0]);
+  MPI_Get_address(&particles[0].kind, &addresses[1]);
+  MPI_Datatype type = MPI_DATATYPE_NULL;
+  MPI_Type_create_struct(2, std::array{1, 1}.data(), addresses.data(),
+                         std::array<MPI_Datatype, 2>{MPI_DOUBLE, MPI_INT}.data(), &type);
+  MPI_Type_commit(&type);
+  MPI_Bcast(MPI_BOTTOM, kCount, type, 0, MPI_COMM_WORLD);
+  expect(particles == std::vector<Particle>(kCount, {0.1, 2, rank}), "all but the owners");
+  MPI_Type_free(&type);
+}
+
+void one_signature_in_many_spellings() {
+  MPI_Datatype pair = MPI_DATATYPE_NULL;
+  MPI_Type_vector(2, 1, 2, MPI_INT, &pair);
+  MPI_Type_commit(&pair);
+  std::array values = {1, 1, 1};
+  const bool spread = rank == 1;
+  MPI_Allreduce(MPI_IN_PLACE, values.data(), spread ? 1 : 2, spread ? pair : MPI_INT, MPI_SUM,
+                MPI_COMM_WORLD);
+  expect(values == (spread ? std::array{size, 1, size} : std::array{size, size, 1}), "two sums");
+  MPI_Type_free(&pair);
+#if MPI_VERSION >= 4
+  int value = rank;
+  (spread ? MPI_Bcast_c(&value, 1, MPI_INT, 2, MPI_COMM_WORLD)
+          : MPI_Bcast(&value, 1, MPI_INT, 2, MPI_COMM_WORLD));
+  expect(value == 2, "a large-count call to match a plain one");
+#endif
+}
+
+void left_to_the_host() {
+  MPI_Op first_wins = MPI_OP_NULL;
+  const auto keep_first = [](void* from, void* into, int*, MPI_Datatype*) {
+    *static_cast<int*>(into) = *static_cast<int*>(from);
+  };
+  MPI_Op_create(keep_first, 0, &first_wins);
+  int value = rank + 7;
+  MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_INT, first_wins, MPI_COMM_WORLD);
+  expect(value == 7, "rank order for an operation that does not commute");
+  MPI_Scan(MPI_IN_PLACE, &value, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+  expect(value == 7 * (rank + 1), "a prefix sum");
+
+  MPI_Comm later = MPI_COMM_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Comm_idup(MPI_COMM_WORLD, &later, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  sum_ones(later);
+}
+
+void threads() {
+  std::array<MPI_Comm, 3> comms{};
+  for (MPI_Comm& comm : comms) MPI_Comm_dup(MPI_COMM_WORLD, &comm);
+  std::vector<std::jthread> workers;
+  workers.reserve(comms.size());
+  for (MPI_Comm comm : comms) {
+    workers.emplace_back([comm] {
+      for (int i = 0; i < 20; ++i) sum_ones(comm, 1 + 500 * i);
+    });
+  }
+}
+
+void sums() {
+  for (int i = 0; i < 10; ++i) sum_ones(MPI_COMM_WORLD, 100'000);
+}
+
+void pause_for_two_seconds() {
+  if (rank == 1) {
+    const std::string me = std::to_string(getpid());
+    const std::string command = "kill -STOP " + me + "; sleep 2; kill -CONT " + me;
+    expect(std::system(command.c_str()) == 0, "to be paused");
+  }
+  sums();
+}
+
+// Even a program that ignores errors must never be given a sum that lacks a rank as a success.
+void death() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 3) std::raise(SIGKILL);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    int one = 1;
+    const int code = MPI_Allreduce(MPI_IN_PLACE, &one, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+    std::printf("%s\n", code == MPI_SUCCESS ? "succeeded" : "failed");
+  }
+  std::fflush(stdout);
+  _exit(0);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const std::map<std::string, void (*)()> scenes = {
+      {"pending_send", pending_send},
+      {"mismatch", mismatch},
+      {"handled_mismatch", handled_mismatch},
+      {"room", room_that_differs_from_the_block},
+      {"absolute_addresses", long_array_of_structs_at_an_absolute_address},
+      {"spellings", one_signature_in_many_spellings},
+      {"left_to_the_host", left_to_the_host},
+      {"threads", threads},
+      {"sums", sums},
+      {"pause", pause_for_two_seconds},
+      {"death", death},
+  };
+  const auto scene = scenes.at(argv[1]);
+  int provided = 0;
+  MPI_Init_thread(&argc, &argv, scene == threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE,
+                  &provided);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
+  scene();
+  MPI_Finalize();
+}

@@ -1,0 +1,48 @@
+"""What the tests that run whole programs from Python have in common."""
+import os
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+SOURCE = Path(__file__).resolve().parent.parent
+BUILD = Path(os.environ.get("BUILD_DIR", SOURCE / "build")).resolve()
+PATIENCE = 300  # Seconds. It catches hangs, and measures nothing.
+SKIPPED = 77
+
+
+class ProcessTest(unittest.TestCase):
+    def setUp(self):
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.folder = Path(folder.name)
+
+    def built(self, name):
+        if not (BUILD / name).exists():
+            self.skipTest(f"{name} is not part of this build")
+        return BUILD / name
+
+    def start(self, *command, **variables):
+        process = subprocess.Popen(
+            list(map(str, command)), cwd=self.folder, text=True, stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, env={**os.environ, **variables})
+        self.addCleanup(process.stdout.close)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.terminate)
+        return process
+
+    def finish(self, process, succeeds=True):
+        """Returns the rest of what it prints. With succeeds=None, any exit code will do."""
+        output = process.communicate(timeout=PATIENCE)[0]
+        if succeeds is not None:
+            self.assertEqual(process.returncode == 0, succeeds, f"{process.args} said:\n{output}")
+        return output
+
+    def execute(self, *command, succeeds=True, **variables):
+        return self.finish(self.start(*command, **variables), succeeds)
+
+
+def main():
+    result = unittest.main(exit=False).result
+    sys.exit(1 if not result.wasSuccessful() else SKIPPED if result.skipped else 0)
