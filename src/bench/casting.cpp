@@ -20,9 +20,17 @@ std::vector<double> shuffled_zipf(std::size_t count, double exponent, std::uint6
   return weights;
 }
 
+// Rows, or columns, draw the same sizes and roots. Otherwise a different one would be the slowest
+// in each step, and a timestep could finish under the sum of its steps' bounds.
+std::uint64_t cue_key(const Casting& casting) {
+  const Cue& cue = casting.cue;
+  return mix(mix(mix(mix(0, casting.script.seed), cue.timestep), cue.step), cue.repeat);
+}
+
 std::vector<double> member_weights(const Casting& casting) {
   return shuffled_zipf(casting.members.size(),
-                       static_cast<double>(casting.step().skew) * Step::kSkewUnit, ~casting.key());
+                       static_cast<double>(casting.step().skew) * Step::kSkewUnit,
+                       ~cue_key(casting));
 }
 
 // The same ranks are popular throughout a step's life.
@@ -30,15 +38,13 @@ Rank draw_root(const Casting& casting) {
   std::vector<double> below = shuffled_zipf(casting.group.size(), kRootExponent,
                                             mix(~casting.script.seed, casting.cue.step));
   std::partial_sum(below.begin(), below.end(), below.begin());
-  const double drawn = std::ldexp(static_cast<double>(casting.key() >> 11U), -53) * below.back();
+  const double drawn = std::ldexp(static_cast<double>(cue_key(casting) >> 11U), -53) * below.back();
   return static_cast<Rank>(std::ranges::lower_bound(below, drawn) - below.begin());
 }
 
 }  // namespace
 
-std::uint64_t Casting::key() const {
-  return mix(mix(mix(mix(mix(0, script.seed), cue.timestep), cue.step), cue.repeat), group.id());
-}
+std::uint64_t Casting::key() const { return mix(cue_key(*this), group.id()); }
 
 Rank Casting::root() const {
   if (!step().rooted()) return 0;

@@ -24,7 +24,7 @@ struct Casting {
   std::span<const Rank> members;  // Ascending.
 
   const Step& step() const { return script.steps[cue.step]; }
-  // New for every collective.
+  // Of the inputs, and new for every collective.
   std::uint64_t key() const;
   Rank root() const;
   // The elements of each rank's block. The members share the whole vector, and others get none.

@@ -106,7 +106,7 @@ Interval Ledger::place_in_time(const Entry& entry) {
 
 void Ledger::enter_returns(PartNumber number, const PartTally& tally, TimestepResult& timestep) {
   const std::vector<Cue> cues = script_.part(number).cues(timestep.timestep);
-  std::vector<double> bounds(cues.size());
+  std::map<std::uint32_t, std::map<std::uint32_t, double>> bounds;  // By step, then by group.
   timestep.steps[cues.front().step].failures += std::exchange(failures_carried_, 0);
   for (const auto& [call, returned] : tally.returns) {
     if (returned.error != Error::none && returned.cue == Return::kClosing) {
@@ -117,17 +117,19 @@ void Ledger::enter_returns(PartNumber number, const PartTally& tally, TimestepRe
       const Group group = Group::with_id(call.first, map_.shape(), workload_.ranks_per_node);
       const std::vector<Rank> members = group.all_but(tally.absent.at(returned.members));
       const Casting casting{script_, cues.at(returned.cue), group, members};
-      bounds[returned.cue] = std::max(bounds[returned.cue], bound_.seconds(casting));
+      bounds[casting.cue.step][group.id()] += bound_.seconds(casting);
       if (casting.cue.repeat + 1 < casting.step().repeat) continue;
       StepResult& step = timestep.steps[casting.cue.step];
       step.digest += returned.shared_digest + mix(group.id(), returned.own_digests);
       if (group.line == 0) step.root = casting.root();
     }
   }
-  for (std::size_t at = 0; at < cues.size(); ++at) {
-    const Step& step = script_.steps[cues[at].step];
-    timestep.steps[cues[at].step].bound_seconds +=
-        step.op == StepOp::compute ? seconds(step.time) : bounds[at];
+  for (const Part::Run& run : script_.part(number).runs) {
+    const Step& step = script_.steps[run.step];
+    double largest = 0;
+    for (const auto& [group, bound] : bounds[run.step]) largest = std::max(largest, bound);
+    timestep.steps[run.step].bound_seconds +=
+        step.op == StepOp::compute ? run.repeats * seconds(step.time) : largest;
   }
 }
 

@@ -63,10 +63,8 @@ class Stay {
   // False if the node was evicted.
   bool play() {
     try {
-      for (const Over over : {Over::rows, Over::columns}) {
-        if (script_.uses(over)) teams_.emplace(over, Team(open(over), over, diary_));
-      }
-      for (; number_ < script_.length(); ++number_) play_part();
+      const bool job_goes_on = open(Over::rows) && open(Over::columns);
+      for (; job_goes_on && number_ < script_.length(); ++number_) play_part();
       diary_.ended();
       return true;
     } catch (const Evicted&) {
@@ -88,7 +86,9 @@ class Stay {
     return [this](std::string lines) { surroundings_.send({.history = std::move(lines)}); };
   }
 
-  Communicator open(Over over) {
+  // False if the others have already closed the communicator, as they do at the end.
+  bool open(Over over) {
+    if (!script_.uses(over)) return true;
     Communicator& parent = world().communicator();
     const std::string_view name = name_in(kOverNames, over);
     std::optional<Communicator> made;
@@ -103,8 +103,8 @@ class Stay {
     } else {
       made = parent.reopen(name);
     }
-    if (!made) throw std::runtime_error(fmt::format("the communicator \"{}\" is gone", name));
-    return *made;
+    if (made) teams_.emplace(over, Team(*made, over, diary_));
+    return made.has_value();
   }
 
   void play_part() {
@@ -182,10 +182,15 @@ class Stay {
     Team& team = team_for(turn.cue);
     Exercise& exercise = turn.exercise;
     if (!exercise.untouched()) ++tally_.counters.order_violations;
-    if (step.op == StepOp::compute) surroundings_.sleep(exercise.compute_time());
-    if (!step.calls_library()) return;
+    if (!step.calls_library()) return surroundings_.sleep(step.time);
+    Duration computed{};
     while (!turn.success) {
       if (exercise.members() != team.members()) exercise.recast(team.members());
+      // If the slowest rank dies, another takes on its work.
+      if (const Duration due = exercise.compute_time(); due > computed) {
+        surroundings_.sleep(due - computed);
+        computed = due;
+      }
       const Call call = exercise.call();
       const auto make = [&] { return surroundings_.run(team.communicator(), call); };
       const Team::Settled settled = team.attempt(call, make, turn.index, tally_);

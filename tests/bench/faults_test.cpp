@@ -1,0 +1,112 @@
+#include <sstream>
+
+#include "history/checker.hpp"
+#include "rehearsal.hpp"
+
+namespace gridcast::bench {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+
+constexpr const char* kSlowGrid = "shape = '4x4', bandwidth = '10Mbit/s'";
+constexpr const char* kLongSum = "{op = 'allreduce', bytes = '1MB'}";
+
+auto caused_by(const char* kind) { return Field(&Recovery::cause, kind); }
+
+TEST(Workloads, RunOnEveryShapeWithRealBytesAndWithProvenance) {
+  for (const char* grid : {"shape = '1x1'", "shape = '1x1', ranks_per_node = 3", "shape = '1x5'",
+                           "shape = '2x2', ranks_per_node = 2", "shape = '3x5', wrap = false",
+                           "shape = '4x4', dead = [0, 6], cut = [[1, 2]]"}) {
+    for (const std::size_t memory : {std::size_t{0}, SIZE_MAX}) {
+      const Result result = rehearse(workload_text(grid, kEveryCollective), {memory});
+      EXPECT_TRUE(result.promises_held()) << grid;
+      EXPECT_EQ(result.timesteps.size(), 2) << grid;
+    }
+  }
+}
+
+TEST(Faults, AKillFailsOneCollectiveWhichIsIssuedAgain) {
+  const Result result = rehearse(workload_text(
+      kSlowGrid, kLongSum, "{kind = 'kill', timestep = 1, after = '500ms', nodes = [0]}", 3));
+  ASSERT_TRUE(result.promises_held());
+  EXPECT_EQ(result.timesteps[1].steps[0].failures, 1);
+  EXPECT_EQ(result.timesteps[1].live_nodes, 15);
+  EXPECT_GT(result.timesteps[1].seconds, result.timesteps[2].seconds + 0.5);
+  EXPECT_THAT(result.recoveries, ElementsAre(caused_by("kill")));
+  EXPECT_THAT(result.evicted, IsEmpty());
+}
+
+TEST(Faults, ACutAndAHealChangeNoDigest) {
+  const Result calm = rehearse(workload_text(kSlowGrid, kLongSum, "", 12));
+  const Result cut = rehearse(workload_text(kSlowGrid, kLongSum,
+                                            "{kind = 'cut', timestep = 0, links = [[0, 1]]}, "
+                                            "{kind = 'heal', timestep = 4, links = [[0, 1]]}",
+                                            12));
+  EXPECT_THAT(cut.recoveries, ElementsAre(caused_by("cut"), caused_by("heal")));
+  for (std::size_t at = 0; at < calm.timesteps.size(); ++at) {
+    EXPECT_EQ(digests(cut.timesteps.at(at)), digests(calm.timesteps[at]));
+  }
+  EXPECT_NE(digests(calm.timesteps[0]), digests(calm.timesteps[1]));
+}
+
+TEST(Faults, ALongPauseEvictsTheSleeperWhoThenRejoins) {
+  const Result result = rehearse(workload_text(
+      kSlowGrid, kLongSum, "{kind = 'pause', timestep = 0, nodes = [5], duration = '6s'}", 6));
+  EXPECT_TRUE(result.promises_held());
+  EXPECT_THAT(result.evicted, ElementsAre(node_id(5)));
+  EXPECT_EQ(result.timesteps.back().live_nodes, 16);
+}
+
+// A restarted row finds its communicator reset, and later newcomers must still find their place.
+TEST(Faults, RestartedRanksPickUpWhereTheOthersAreWheneverTheyCome) {
+  const char* grid = "shape = '4x3', bandwidth = '10Mbit/s', ranks_per_node = 2";
+  const Result calm = rehearse(workload_text(grid, kEveryCollective, "", 8));
+  for (int delay = 0; delay < 400; delay += 23) {
+    const std::string faults = fmt::format(
+        "{{kind = 'kill', timestep = 1, nodes = [0, 1, 2]}}, "
+        "{{kind = 'restart', timestep = 2, after = '{0}ms', nodes = [0, 2]}}, "
+        "{{kind = 'restart', timestep = 4, after = '{0}ms', nodes = [1, 7]}}",
+        delay);
+    Production production = produce(workload_text(grid, kEveryCollective, faults, 8));
+    std::stringstream history;
+    production.script.keeps_history = true;
+    production.history = &history;
+    const Result result = run_simulated(production);
+    ASSERT_TRUE(result.promises_held()) << delay;
+    EXPECT_THAT(result.evicted, IsEmpty());
+    EXPECT_EQ(digests(result.timesteps.back()), digests(calm.timesteps.back())) << delay;
+    history::Checker checker;
+    for (std::string line; std::getline(history, line);) checker.read(line);
+    EXPECT_THAT(checker.breaches(), IsEmpty()) << delay;
+  }
+}
+
+TEST(Chronicle, ARecoveryBetweenTimestepsIsChargedToTheNext) {
+  const auto at = [](int second) { return Time(std::chrono::seconds(second)); };
+  Chronicle chronicle({});
+  chronicle.timed(0, {at(10), at(15)});
+  chronicle.timed(1, {at(20), at(25)});
+  chronicle.struck({.at = at(16)});
+  chronicle.installed(Epoch{2}, {at(17), at(18)});
+  Result result{.timesteps = {{.timestep = 0, .seconds = 5}, {.timestep = 1, .seconds = 5}}};
+  chronicle.conclude(result);
+  EXPECT_EQ(result.timesteps[0].seconds, 5);
+  EXPECT_EQ(result.timesteps[1].seconds, 7);
+  EXPECT_EQ(result.recoveries.at(0).timestep, 1);
+  EXPECT_EQ(result.recoveries.at(0).seconds, 2);
+}
+
+TEST(Ledger, TrustsNoOtherMachinesClock) {
+  const auto at = [](int second) { return Time(std::chrono::seconds(second)); };
+  const Production production = produce(workload_text("shape = '1x2'", "{op = 'barrier'}", "", 1));
+  Chronicle chronicle({});
+  Ledger ledger(production.workload, production.script, 0, chronicle, production.progress);
+  ledger.add(0, {.timings = {{0, {{at(10), at(12)}}}}, .closers = 2, .closed = 1}, at(13));
+  ledger.add(0, {.timings = {{1, {{at(9000), at(9003)}}}}, .closers = 2, .closed = 1}, at(14));
+  EXPECT_EQ(ledger.conclude().timesteps.at(0).seconds, 3);
+}
+
+}  // namespace
+}  // namespace gridcast::bench
