@@ -6,6 +6,7 @@
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
 #include "launch/event_log.hpp"
+#include "observe/story.hpp"
 #include "runtime/settings.hpp"
 
 namespace gridcast::cli {
@@ -98,6 +99,18 @@ class Run : public launch::Observer {
     fmt::print(stderr, "gridcast: {:.2f} s: {}\n", elapsed.count(), news);
   }
 
+  // Temporary state folders are about to go, and the flight recordings with them.
+  void begin_story() const {
+    const auto lines =
+        observe::tell_story(observe::load_recordings({&launcher_.state(), 1}).readable);
+    for (std::size_t line = 0; line < std::min(lines.size(), kFailuresTold); ++line) {
+      fmt::print(stderr, "gridcast: {}\n", lines[line]);
+    }
+    if (lines.size() > kFailuresTold) {
+      fmt::print(stderr, "gridcast: for the whole story, use --state and then `gridcast story`\n");
+    }
+  }
+
   int conclude(const launch::Ending& ending) const {
     if (ending.signal != 0) return kBySignal + ending.signal;
     const auto fail = [this](int code, const std::string& reason) {
@@ -106,6 +119,7 @@ class Run : public launch::Observer {
     };
     const int code = ending.trouble().empty() ? 0 : fail(1, ending.trouble());
     if (failures_ > 0) {
+      if (options_.job.state.empty() && launcher_.reports()) begin_story();
       return fail(first_failure_.first,
                   fmt::format("{} rank{} failed; first, {}", failures_, failures_ > 1 ? "s" : "",
                               first_failure_.second));

@@ -254,6 +254,7 @@ Launcher::~Launcher() = default;
 std::size_t Launcher::machines() const { return parts_->layout().machines.size(); }
 std::size_t Launcher::machine() const { return parts_->layout().self; }
 const std::vector<NodeId>& Launcher::nodes() const { return parts_->share().nodes(); }
+const std::filesystem::path& Launcher::state() const { return parts_->share().state(); }
 bool Launcher::reports() const { return parts_->reports(); }
 Ending Launcher::run() { return parts_->run(); }
 void Launcher::strike(const Fault& fault) { parts_->strike(fault); }

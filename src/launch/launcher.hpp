@@ -65,6 +65,7 @@ class Launcher {
   bool reports() const;
   // This machine's, without the dead.
   const std::vector<NodeId>& nodes() const;
+  const std::filesystem::path& state() const;  // Holds their state folders.
 
   // Returns once no machine in reach has a process left. Pending timers are dropped.
   // Throws std::invalid_argument, with nothing started, if the machines were given different jobs.

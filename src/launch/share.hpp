@@ -17,6 +17,7 @@ class Share {
         const runtime::SettingTexts& files, Observer& observer);
 
   const std::vector<NodeId>& nodes() const { return numbers_; }
+  const std::filesystem::path& state() const { return disks_.root(); }
   bool idle() const { return running_ == 0; }
   // Whether any process has exited with 0, so that the job is coming to its end.
   bool finishing() const { return finishing_; }

@@ -64,6 +64,11 @@ TEST_F(LiveJob, TheStoryTellsWhoDiedAndWhatFailed) {
                             HasSubstr("failed with membership_changed; rank V on node V")));
 }
 
+TEST_F(LiveJob, AFailedJobTellsItsStoryBeforeItsTemporaryFolderGoes) {
+  EXPECT_THAT(examine("", "kill -KILL $(<pid.$V); await 'gridcast story tmp 2>&1 | grep -q fail'"),
+              HasSubstr("failed with membership_changed"));
+}
+
 TEST_F(LiveJob, AHealthyJobIsQuietAndSavesNoRecording) {
   EXPECT_EQ(examine("--state state", "true"), "");
   EXPECT_EQ(run("gridcast story state").code, 2);

@@ -75,11 +75,16 @@ struct Proof {
   Program first;  // Of the first member.
 };
 
-inline Proof prove(const Site& site, const Problem& problem) {
+inline std::vector<Program> programs_for(const Site& site, const Problem& problem) {
   Planner planner(site);
   std::vector<Program> programs;
   programs.reserve(site.members.size());
-  for (const NodeId member : site.members) programs.push_back(planner.program(problem, member));
+  for (const NodeId node : site.members) programs.push_back(planner.program(problem, node));
+  return programs;
+}
+
+inline Proof prove(const Site& site, const Problem& problem) {
+  const std::vector<Program> programs = programs_for(site, problem);
   return {verify(site, problem, programs), programs.front()};
 }
 
