@@ -48,6 +48,23 @@ plan::Verdict verify_all(plan::Planner& planner, const plan::Problem& problem) {
   return plan::verify(planner.site(), problem, programs);
 }
 
+// An algorithm may have dozens of channels over the same links, which to a reader are one flow.
+std::vector<plan::Traffic::Flow> merged(const std::vector<plan::Traffic::Flow>& flows) {
+  std::vector<plan::Traffic::Flow> all;
+  std::map<std::tuple<NodeId, std::string, bool>, std::size_t> places;
+  for (const plan::Traffic::Flow& flow : flows) {
+    const auto [place, is_new] =
+        places.try_emplace({flow.from, flow.route.bytes(), flow.relayed}, all.size());
+    if (is_new) {
+      all.push_back(flow);
+    } else {
+      all[place->second].bytes += flow.bytes;
+      all[place->second].stage = std::min(all[place->second].stage, flow.stage);
+    }
+  }
+  return all;
+}
+
 // None of the plans borrows a link, so no link gains a second sender.
 void add(plan::Traffic& all, const plan::Traffic& more) {
   all.flows.insert(all.flows.end(), more.flows.begin(), more.flows.end());
@@ -99,6 +116,7 @@ Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorit
     schedule.verdict.combining_order ^= verdict.combining_order;
     schedule.bound_seconds = std::max(schedule.bound_seconds, bound.seconds(call));
   }
+  schedule.verdict.traffic.flows = merged(schedule.verdict.traffic.flows);
   return schedule;
 }
 

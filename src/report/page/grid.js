@@ -12,15 +12,19 @@ class Grid {
     this.canvas = Object.assign(document.createElement("canvas"), {
       className: "grid", role: "img", width: CANVAS_PIXELS, height: Math.ceil(rows * this.cell)});
     this.pen = this.canvas.getContext("2d");
+    this.neighbours = Array.from({length: this.size}, (_, node) =>
+      STEPS.map(step => this.beyond(node, step)));
   }
 
   place(node) { return [node % this.columns, Math.floor(node / this.columns)]; }
   centre(node) { return this.place(node).map(at => (at + 0.5) * this.cell); }
   describe(node) { return `node ${node} at (${this.place(node).reverse()})`; }
 
-  neighbour(node, direction) {
+  neighbour(node, direction) { return this.neighbours[node][direction]; }
+
+  beyond(node, step) {
     const sides = [this.columns, this.rows];
-    const at = this.place(node).map((from, axis) => from + STEPS[direction][axis]);
+    const at = this.place(node).map((from, axis) => from + step[axis]);
     const inside = (to, axis) => (to >= 0 && to < sides[axis]) || (this.wrap && sides[axis] > 2);
     if (!at.every(inside)) return null;
     const [column, row] = at.map((to, axis) => (to + sides[axis]) % sides[axis]);
@@ -51,10 +55,10 @@ class Grid {
   }
 
   // In two halves, so that a wrap link leaves by one edge and comes in by the other.
-  link(node, direction, colour, width, {dash, aside} = {}) {
+  link(node, direction, colour, width, dash) {
     const next = this.neighbour(node, direction);
     for (const [from, along] of [[node, 0.5], [next, -0.5]]) {
-      const ends = [0, along].map(at => this.lane(from, direction, at, aside));
+      const ends = [0, along].map(at => this.lane(from, direction, at));
       this.stroke(ends, colour, width, dash);
     }
   }
@@ -78,11 +82,14 @@ class Grid {
   }
 
   clear() {
+    const {rows, columns, cell} = this;
+    const span = side => this.wrap && side > 2 ? [0, side * cell] : [cell / 2, (side - 0.5) * cell];
     this.pen.clearRect(0, 0, this.canvas.width, this.canvas.height);
-    for (let node = 0; node < this.size; node++) {
-      for (const direction of [0, 1]) {
-        if (this.neighbour(node, direction) !== null) this.link(node, direction, FAINT, 0, {aside: 0});
-      }
+    for (let row = 0; row < rows; row++) {
+      this.stroke(span(columns).map(x => [x, (row + 0.5) * cell]), FAINT, 0);
+    }
+    for (let column = 0; column < columns; column++) {
+      this.stroke(span(rows).map(y => [(column + 0.5) * cell, y]), FAINT, 0);
     }
   }
 
@@ -179,7 +186,7 @@ function drawStage(grid, schedule, stage) {
     const hops = [...hopsOf(grid, flow)];
     for (const [node, direction] of flow.detour ? hops : []) {
       grid.link(node, direction, "#fff", 0.2);
-      grid.link(node, direction, ORANGE, 0.2, {dash: [0.17, 0.08]});
+      grid.link(node, direction, ORANGE, 0.2, [0.17, 0.08]);
     }
     grid.arrowhead(flow.to, hops.at(-1)[1], flow.detour ? ORANGE : BLUE,
                    0.55 + 0.45 * flow.bytes / heaviest);
