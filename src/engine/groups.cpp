@@ -61,6 +61,7 @@ void Groups::on_packet(fabric::Packet packet) {
 
 Groups::Needs Groups::advance() {
   Needs needs;
+  if (ending_ != Ending::none) return needs;
   if (frozen_since_) {
     for (const auto& group : groups_) group->report_isolation(*frozen_since_);
     return needs;

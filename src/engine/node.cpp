@@ -153,7 +153,9 @@ bool Node::Parts::hopeless() const {
   if (!frozen) return false;
   return around_.awake - *frozen >= config_.timeouts.isolation ||
          std::ranges::all_of(kDirections, [&](Direction link) {
-           return !agreement_.map().across(config_.node, link) ||
+           // A link that the map has cut may have healed.
+           const std::optional<NodeId> neighbour = config_.first_map.across(config_.node, link);
+           return !neighbour || !agreement_.map().live(*neighbour) ||
                   agreement_.neighbours().state(link) == membership::LinkState::gone;
          });
 }

@@ -116,7 +116,7 @@ void Agreement::recover() {
 void Agreement::between_collectives() {
   if (standing_ != Standing::member) return;
   for (const Direction link : {Direction::east, Direction::south}) {
-    if (map_.is_cut(self_, link) && neighbours_.state(link) == LinkState::up) recover();
+    if (map_.is_cut(self_, link) && neighbours_.trusted(link)) recover();
   }
 }
 

@@ -94,9 +94,7 @@ void LinkWatch::set_gone() {
 }
 
 LinkState LinkWatch::state(Time now) const {
-  if (up_) {
-    return they_distrust_ || now < up_since_ + back_off_ ? LinkState::on_probation : LinkState::up;
-  }
+  if (up_) return now < up_since_ + back_off_ ? LinkState::on_probation : LinkState::up;
   if (gone_) return LinkState::gone;
   return silent_for(now) >= timeouts_.suspicion ? LinkState::silent : LinkState::down;
 }

@@ -27,6 +27,8 @@ class LinkWatch {
 
   bool up() const { return up_; }
   LinkState state(Time now) const;
+  // By both ends, so that a decision asked for now will take the link back.
+  bool trusted(Time now) const { return state(now) == LinkState::up && !they_distrust_; }
   Duration silent_for(Time now) const { return now - last_heard_; }
   // Counts the times that the link went down or up, or its neighbour was found gone.
   std::uint64_t changes() const { return changes_; }

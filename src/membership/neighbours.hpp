@@ -35,6 +35,7 @@ class Neighbours {
   void flood(const Message& message, std::optional<Direction> except);
 
   bool up(Direction link) const { return watches_[index(link)] && watches_[index(link)]->up(); }
+  bool trusted(Direction link) const { return up(link) && watches_[index(link)]->trusted(awake_); }
   Directions up_links() const;
   LinkState state(Direction link) const;
   Duration silent_for(Direction link) const;

@@ -59,6 +59,7 @@ std::optional<engine::Status> Incarnation::status() const {
 void Incarnation::transmit(Direction direction, fabric::Packet packet, Time needed_by) {
   if (killed_ || packets_left_ == 0) return;
   --packets_left_;
+  if (stage_.setup.tamper) stage_.setup.tamper(packet);
   stage_.network.carry(node_, direction, std::move(packet), needed_by);
 }
 

@@ -32,7 +32,8 @@ struct Setup {
   Duration delay{};   // A connection holds what it carries for up to this long.
   // The job counts as hung once no call has finished on any rank for this long.
   Duration patience = std::chrono::seconds(200);
-  engine::Memory* memory = nullptr;  // Real bytes unless given.
+  engine::Memory* memory = nullptr;             // Real bytes unless given.
+  std::function<void(fabric::Packet&)> tamper;  // May change each packet as it is sent.
 };
 
 // What a rank's program has in place of an operating system. Its own code takes no time, so a loop

@@ -9,3 +9,11 @@ target_link_libraries(fault-schedules PRIVATE fault_schedules nlohmann_json::nlo
 
 add_executable(random-client random_client_main.cpp)
 target_link_libraries(random-client PRIVATE random_client gridcast_runtime)
+
+add_library(real_trial STATIC real_trial.cpp)
+target_link_libraries(real_trial PUBLIC gridcast_launch gridcast_history)
+target_compile_definitions(real_trial PRIVATE GRIDCAST_RANDOM_CLIENT="$<TARGET_FILE:random-client>")
+add_dependencies(real_trial random-client)
+
+add_executable(process-faults processes_main.cpp)
+target_link_libraries(process-faults PRIVATE real_trial)

@@ -12,6 +12,7 @@ class Surroundings {
 
   virtual Communicator join() = 0;
   virtual std::chrono::steady_clock::time_point now() = 0;
+  virtual bool shares_clock() const { return false; }  // With all other ranks.
   virtual void sleep(std::chrono::nanoseconds duration) = 0;
   virtual void write(const std::string& line) = 0;
 

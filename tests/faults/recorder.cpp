@@ -20,6 +20,10 @@ std::int64_t nanoseconds(Surroundings& surroundings) {
   return surroundings.now().time_since_epoch().count();
 }
 
+std::string time_field(Surroundings& surroundings) {
+  return surroundings.shares_clock() ? fmt::format(" at={}", nanoseconds(surroundings)) : "";
+}
+
 bool is_outcome(const std::optional<Outcome>& answer) {
   return answer && answer->error() != Error::isolated;
 }
@@ -55,8 +59,8 @@ Channel Recorder::opened(Communicator communicator) {
 }
 
 void Recorder::called(const Channel& on, std::string_view fields) {
-  write("called", fmt::format("comm={} seq={} {} at={}", on.name, on.communicator.next_sequence(),
-                              fields, nanoseconds(surroundings_)));
+  write("called", fmt::format("comm={} seq={} {}{}", on.name, on.communicator.next_sequence(),
+                              fields, time_field(surroundings_)));
 }
 
 void Recorder::returned(const Channel& on, const Outcome& outcome, std::string_view fields) {
@@ -66,9 +70,9 @@ void Recorder::returned(const Channel& on, const Outcome& outcome, std::string_v
               : fmt::format(" left={} came={} culprits={}", list_text(outcome.left()),
                             list_text(outcome.came()), list_text(outcome.culprits()));
   write("returned",
-        fmt::format("comm={} seq={} error={} members={}{}{} at={}", on.name, outcome.sequence(),
+        fmt::format("comm={} seq={} error={} members={}{}{}{}", on.name, outcome.sequence(),
                     kErrorNames.at(static_cast<int>(outcome.error())), list_text(outcome.members()),
-                    who, fields, nanoseconds(surroundings_)));
+                    who, fields, time_field(surroundings_)));
 }
 
 void Recorder::consider_giving_up(Channel& on, const Outcome& isolated) {

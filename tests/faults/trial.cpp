@@ -43,17 +43,18 @@ class Trial::Rank final : public Surroundings {
 
   Communicator join() override {
     Communicator world = process_.join();
-    const std::size_t ranks = trial_.setup_.first_map.live_count() * trial_.setup_.ranks_per_node;
-    if (++trial_.joined_ == ranks && trial_.on_start_) trial_.on_start_();
+    trial_.joined(node_, world.rejoined());
     return world;
   }
   Time now() override { return process_.now(); }
+  bool shares_clock() const override { return true; }
   void sleep(Duration duration) override { process_.sleep(duration); }
   void write(const std::string& line) override { trial_.record(line); }
 
   bool votes_to_stop(const Communicator& world) override {
     trial_.phases_ = std::max(trial_.phases_, ++phases_);
-    return trial_.may_stop(world);
+    trial_.last_members_ = world.members();
+    return trial_.may_stop();
   }
   void rest() override { sleep(trial_.rest()); }
   bool gives_up() override {
@@ -95,6 +96,18 @@ void Trial::record(const std::string& line) {
   if (const auto algorithm = fields.find("algorithm"); algorithm && !algorithm->empty()) {
     verdict_.tally[fmt::format("runs.with.{}", *algorithm)] = 1;
   }
+}
+
+// Nothing on disk is trusted, so a job whose nodes have all been restarted is a new job.
+void Trial::joined(NodeId node, bool job_was_running) {
+  const std::size_t ranks = setup_.first_map.live_count() * setup_.ranks_per_node;
+  if (++joins_ == ranks && on_start_) on_start_();
+  if (joins_ > ranks && !job_was_running && in_job_.empty()) {
+    verdict_.add(checker_);
+    checker_ = {};
+    reassess();
+  }
+  if (running(node)) in_job_.insert(node);
 }
 
 void Trial::observe(NodeId node, const membership::Event& event) {
@@ -155,6 +168,7 @@ void Trial::kill(NodeId node, Death death) {
   if (death == Death::amid_sending) simulation_.kill_after(node, random_.below(4));
   if (!damage_.in_main_part(node)) excuse(node);
   wakes_.erase(node);
+  in_job_.erase(node);
   damage_.set_away(node, true);
   reassess();
 }
@@ -210,6 +224,7 @@ void Trial::reset(Link link) {
 
 void Trial::refused(NodeId node) {
   if (!dead_.insert(node).second) return;
+  in_job_.erase(node);
   const bool had_time = simulation_.now() - last_fault_ > 3 * setup_.timeouts.suspicion;
   if (damage_.majority_survives() && damage_.in_main_part(node) && had_time && !agreed_to_stop_) {
     verdict_.complaints.push_back(fmt::format("node {} was in reach, and refused", index(node)));
@@ -218,13 +233,12 @@ void Trial::refused(NodeId node) {
   reassess();
 }
 
-bool Trial::may_stop(const Communicator& world) const {
+bool Trial::may_stop() const {
   if (faults_to_come_ > 0 || phases_ < least_phases_) return false;
   if (!damage_.majority_survives()) return true;
-  const std::vector<gridcast::Rank> members = world.members();
   return std::ranges::all_of(setup_.first_map.live_nodes(), [&](NodeId node) {
     const auto first = static_cast<gridcast::Rank>(index(node) * setup_.ranks_per_node);
-    return !damage_.in_main_part(node) || std::ranges::binary_search(members, first);
+    return !damage_.in_main_part(node) || std::ranges::binary_search(last_members_, first);
   });
 }
 
@@ -249,17 +263,12 @@ Verdict Trial::run() {
   if (const std::optional<std::string> complaint = simulation_.run()) {
     verdict_.complaints.push_back(*complaint);
   }
-  for (const history::Breach& breach : checker_.breaches()) {
-    verdict_.complaints.push_back(breach.describe());
-  }
+  verdict_.add(checker_);
   if (damage_.majority_survives()) {
     verdict_.tally["runs.with_a_sure_majority"] = 1;
     if (!agreed_to_stop_)
       verdict_.complaints.emplace_back("nothing succeeded after the last fault");
   }
-  for (const auto& [error, count] : checker_.outcomes())
-    verdict_.tally["outcomes." + error] = count;
-  verdict_.tally["results_compared_with_earlier_bits"] = checker_.repeated_results();
   verdict_.tally["packets"] = simulation_.packets_carried();
   return verdict_;
 }

@@ -6,19 +6,11 @@
 
 #include "client.hpp"
 #include "damage.hpp"
-#include "history/checker.hpp"
 #include "sim/random.hpp"
 #include "sim/simulation.hpp"
+#include "verdict.hpp"
 
 namespace gridcast::faults {
-
-using Tally = std::map<std::string, std::size_t>;
-
-struct Verdict {
-  std::vector<std::string> complaints;
-  Tally tally;
-  std::uint64_t fingerprint = 0;  // Of every line of the history, with its time.
-};
 
 enum class Death : std::uint8_t { kill, power_off, amid_sending };
 
@@ -31,6 +23,7 @@ class Trial {
   history::Checker& checker() { return checker_; }
   const Damage& damage() const { return damage_; }
   bool running(NodeId node) const { return !dead_.contains(node); }
+  const std::vector<gridcast::Rank>& last_members() const { return last_members_; }
   std::size_t phases() const { return phases_; }
 
   // Once every rank is in the first map.
@@ -58,12 +51,13 @@ class Trial {
 
   void tell(const std::string& line);
   void record(const std::string& line);
+  void joined(NodeId node, bool job_was_running);
   void observe(NodeId node, const membership::Event& event);
   void striking(const std::string& kind, const std::string& where);
   void excuse(NodeId node);
   void reassess();
   void refused(NodeId node);
-  bool may_stop(const Communicator& world) const;
+  bool may_stop() const;
   Duration rest() const;
   void watch_for_end();
 
@@ -77,11 +71,13 @@ class Trial {
   std::function<void()> on_start_;
 
   std::set<NodeId> dead_;
+  std::set<NodeId> in_job_;
   std::map<NodeId, Time> wakes_;  // Of the nodes in long pauses.
   std::set<std::pair<NodeId, std::uint64_t>> open_collectives_;
   std::set<NodeId> recovering_;
   std::multiset<Time> timers_;
-  std::size_t joined_ = 0;
+  std::vector<gridcast::Rank> last_members_;  // Of the world, at the latest vote.
+  std::size_t joins_ = 0;
   std::size_t faults_to_come_ = 0;
   std::size_t phases_ = 0;
   std::size_t least_phases_ = 1;

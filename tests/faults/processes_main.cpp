@@ -1,0 +1,37 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "real_trial.hpp"
+
+int main(int count, char** arguments) {
+  using namespace gridcast;
+  faults::RealTrial trial{.faults = 20};
+  std::string grid = "4x4";
+  bool mesh = false;
+  int gap = 500;
+  std::vector<std::pair<std::string, std::string>> settings;
+
+  CLI::App command("Strikes random faults at real processes under load, and checks their history.");
+  command.add_option("--grid", grid)->check([](const std::string& text) {
+    return Shape::parse(text, true) ? "" : "not like 4x4";
+  });
+  command.add_flag("--mesh", mesh);
+  command.add_option("--ranks-per-node", trial.ranks_per_node);
+  command.add_option("--set", settings, "A setting's name and value");
+  command.add_option("--most-bytes", trial.most_bytes, "In one call");
+  command.add_option("--faults", trial.faults, "Not counting their repairs");
+  command.add_option("--gap", gap, "Mean milliseconds between faults");
+  command.add_option("--seed", trial.mix.seed);
+  command.add_option("--history", trial.history, "A file to keep the history in");
+  CLI11_PARSE(command, count, arguments);
+  trial.shape = Shape::parse(grid, !mesh).value_or(Shape());
+  trial.settings = {settings.begin(), settings.end()};
+  trial.mix.mean_gap = std::chrono::milliseconds(gap);
+
+  const faults::Verdict verdict = run(trial);
+  for (const auto& [what, times] : verdict.tally) fmt::print("{:>8} {}\n", times, what);
+  for (const std::string& complaint : verdict.complaints) fmt::print("{}\n", complaint);
+  fmt::print("{} complaints\n", verdict.complaints.size());
+  return verdict.complaints.empty() ? 0 : 1;
+}

@@ -1,0 +1,130 @@
+#include "real_trial.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <fstream>
+
+namespace gridcast::faults {
+namespace {
+
+using launch::FaultKind;
+using namespace std::chrono_literals;
+
+constexpr Duration kPatience = 90s;
+
+class Referee final : public launch::Observer {
+ public:
+  explicit Referee(const RealTrial& trial)
+      : trial_(trial),
+        ranks_(trial.shape.size() * trial.ranks_per_node),
+        stop_file_(std::filesystem::temp_directory_path() /
+                   fmt::format("gridcast-stop-{}", getpid())),
+        faults_(Map(trial.shape), trial.mix, trial.faults),
+        launcher_({.map = Map(trial.shape),
+                   .ranks_per_node = trial.ranks_per_node,
+                   .program = {GRIDCAST_RANDOM_CLIENT, std::to_string(trial.mix.seed),
+                               std::to_string(trial.most_bytes), stop_file_},
+                   .settings = trial.settings},
+                  *this) {
+    if (!trial.history.empty()) history_.open(trial.history);
+  }
+
+  Verdict run() {
+    watch_for_hang();
+    launcher_.run();
+    if (!std::filesystem::remove(stop_file_)) {
+      verdict_.complaints.emplace_back("the job did not come through all its faults");
+    }
+    verdict_.add(checker_);
+    return verdict_;
+  }
+
+  void wrote(const launch::Process& process, launch::Stream stream,
+             std::string_view line) override {
+    if (stream == launch::Stream::error) return record(fmt::format("# {}: {}", process.rank, line));
+    record(line);
+    progressed_ = progressed_ || line.starts_with("returned");
+    if (!line.starts_with("opened") || line.find(" comm=world ") == std::string_view::npos) return;
+    if (!dead_.contains(process.node)) admitted_.insert(process.rank);
+    if (admitted_.size() == ranks_ && !std::exchange(striking_, true)) strike_next();
+    stop_if_whole();
+  }
+
+  void ended(const launch::Process& process, const launch::Exit& exit) override {
+    admitted_.erase(process.rank);
+    if (exit.expected || (exit.code == 0 && exit.signal == 0)) return;
+    verdict_.complaints.push_back(fmt::format("rank {} ended by itself, with code {} and signal {}",
+                                              process.rank, exit.code, exit.signal));
+  }
+
+ private:
+  void record(std::string_view line) {
+    if (history_.is_open()) history_ << line << '\n';
+    if (!line.starts_with('#')) checker_.read(line);
+  }
+
+  void strike_next() {
+    const std::optional<launch::TimedFault> next = faults_.next();
+    if (!next) {
+      // The last victims' lines may still be on their way.
+      return launcher_.after(1s, [this] {
+        faults_over_ = true;
+        stop_if_whole();
+      });
+    }
+    launcher_.after(next->after, [this, fault = next->fault] {
+      account_for(fault);
+      launcher_.strike(fault);
+      strike_next();
+    });
+  }
+
+  void account_for(const launch::Fault& fault) {
+    record("# " + fault.describe());
+    std::string_view kind = launch::kFaultKindNames.at(static_cast<std::size_t>(fault.kind));
+    if (fault.kind == FaultKind::kill || fault.kind == FaultKind::restart) {
+      const NodeId node = fault.nodes.front();
+      const auto first = static_cast<Rank>(index(node) * trial_.ranks_per_node);
+      if (dead_.erase(node) == 0) {
+        record(fmt::format("struck ranks={}-{}", first, first + trial_.ranks_per_node - 1));
+      } else {
+        kind = "restart_of_the_dead";
+      }
+      if (fault.kind == FaultKind::kill) dead_.insert(node);
+    }
+    ++verdict_.tally[fmt::format("faults.{}", kind)];
+  }
+
+  void stop_if_whole() {
+    if (faults_over_ && admitted_.size() == ranks_) std::ofstream(stop_file_).put('\n');
+  }
+
+  void watch_for_hang() {
+    launcher_.after(kPatience, [this] {
+      if (std::exchange(progressed_, false)) return watch_for_hang();
+      verdict_.complaints.emplace_back("no call returned for a minute and a half");
+      launcher_.stop();
+    });
+  }
+
+  const RealTrial& trial_;
+  std::size_t ranks_;
+  std::filesystem::path stop_file_;
+  launch::RandomFaults faults_;
+  launch::Launcher launcher_;
+  history::Checker checker_;
+  std::ofstream history_;
+  Verdict verdict_;
+  std::set<Rank> admitted_;
+  std::set<NodeId> dead_;
+  bool striking_ = false;
+  bool faults_over_ = false;
+  bool progressed_ = false;
+};
+
+}  // namespace
+
+Verdict run(const RealTrial& trial) { return Referee(trial).run(); }
+
+}  // namespace gridcast::faults

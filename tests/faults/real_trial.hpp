@@ -1,0 +1,21 @@
+// The random client on real processes, struck with real signals, and its history checked.
+#pragma once
+
+#include "launch/launcher.hpp"
+#include "verdict.hpp"
+
+namespace gridcast::faults {
+
+struct RealTrial {
+  Shape shape;
+  int ranks_per_node = 1;
+  std::map<std::string, std::string> settings;
+  std::size_t most_bytes = 64 << 10;
+  launch::FaultMix mix;  // Its seed is the program's too.
+  std::size_t faults = 0;
+  std::filesystem::path history;  // Where to keep it, if anywhere.
+};
+
+Verdict run(const RealTrial& trial);
+
+}  // namespace gridcast::faults

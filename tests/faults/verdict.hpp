@@ -1,0 +1,23 @@
+// What a trial found, and what it covered.
+#pragma once
+
+#include "history/checker.hpp"
+
+namespace gridcast::faults {
+
+using Tally = std::map<std::string, std::size_t>;
+
+struct Verdict {
+  std::vector<std::string> complaints;
+  Tally tally;
+  std::uint64_t fingerprint = 0;  // Of every line of a simulated history, with its time.
+
+  void add(const history::Checker& checker) {
+    for (const history::Breach& breach : checker.breaches())
+      complaints.push_back(breach.describe());
+    for (const auto& [error, count] : checker.outcomes()) tally["outcomes." + error] += count;
+    tally["results_compared_with_earlier_bits"] += checker.repeated_results();
+  }
+};
+
+}  // namespace gridcast::faults

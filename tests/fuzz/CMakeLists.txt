@@ -1,0 +1,13 @@
+# tools/fuzz builds these, with the whole library instrumented.
+if(CMAKE_CXX_FLAGS MATCHES fuzzer-no-link)
+  foreach(target wire node)
+    add_executable(fuzz-${target} ${target}.cpp)
+    target_link_options(fuzz-${target} PRIVATE -fsanitize=fuzzer)
+  endforeach()
+else()
+  foreach(target wire node)
+    add_library(fuzz-${target} OBJECT ${target}.cpp)
+  endforeach()
+endif()
+target_link_libraries(fuzz-wire PRIVATE gridcast_runtime)
+target_link_libraries(fuzz-node PRIVATE gridcast_sim)
