@@ -38,6 +38,21 @@ Duration patience_for(const Production& production) {
          longest_fault;
 }
 
+void note_substitutes(const Production& production, Result& result) {
+  std::set<std::string> notices;
+  for (const TimestepResult& timestep : result.timesteps) {
+    for (std::size_t at = 0; at < timestep.steps.size(); ++at) {
+      const Collective collective = production.script.steps[at].collective();
+      const auto asked = production.algorithms.find(collective);
+      const std::string& used = timestep.steps[at].algorithm;
+      if (asked == production.algorithms.end() || asked->second == used || used == "none") continue;
+      notices.insert(
+          fmt::format("{} ran as {} where {} could not", name(collective), used, asked->second));
+    }
+  }
+  result.notices.insert(result.notices.end(), notices.begin(), notices.end());
+}
+
 void abridge(std::vector<std::string>& messages) {
   if (messages.size() <= kMostMessages) return;
   const std::size_t more = messages.size() - kMostMessages;
@@ -166,6 +181,7 @@ Result Conductor::conclude(Venue venue) {
     result.notices.push_back(
         fmt::format("the job ended before a fault was due: {}", scheduled->fault.describe()));
   }
+  note_substitutes(production_, result);
   abridge(result.problems);
   abridge(result.notices);
   return result;

@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
 #include <ctime>
-#include <fstream>
 #include <thread>
 
+#include "bench/host.hpp"
 #include "bench/rank_program.hpp"
 #include "bench/real_job.hpp"
 #include "runtime/settings.hpp"
@@ -43,17 +43,6 @@ class RankProcess final : public Surroundings {
 };
 
 }  // namespace
-
-ProcessMemory process_memory() {
-  ProcessMemory memory;
-  std::ifstream status("/proc/self/status");
-  for (std::string line; std::getline(status, line);) {
-    const auto bytes = [&] { return std::stoull(line.substr(line.find(':') + 1)) * 1024; };
-    if (line.starts_with("VmHWM:")) memory.peak = bytes();
-    if (line.starts_with("RssFile:") || line.starts_with("RssShmem:")) memory.shared += bytes();
-  }
-  return memory;
-}
 
 void run_rank_process(std::string_view script_line) {
   const std::optional<Script> script = script_from_line(script_line);

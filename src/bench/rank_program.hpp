@@ -31,12 +31,6 @@ class Surroundings {
   virtual void send(Report report) = 0;
 };
 
-struct ProcessMemory {
-  std::size_t peak = 0;
-  std::size_t shared = 0;  // Files and shared memory, as of now.
-};
-ProcessMemory process_memory();
-
 inline Grid grid_of(const Shape& shape, std::size_t ranks_per_node) {
   return {shape.rows, shape.columns, shape.wrap, static_cast<int>(ranks_per_node)};
 }

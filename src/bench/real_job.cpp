@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "bench/host.hpp"
 #include "launch/capacity.hpp"
 #include "launch/launcher.hpp"
 #include "runtime/quantities.hpp"
@@ -51,13 +52,15 @@ class RealJob final : public launch::Observer, public Controls {
 
   Result run() {
     if (launcher_.machines() > 1) publish_regularly();
+    const HostLoad load;
     const launch::Ending ending = launcher_.run();
     if (ending.signal != 0) throw Interrupted{ending.signal};
     if (!ending.never_came.empty()) throw std::runtime_error(ending.trouble());
     if (!ending.lost.empty()) conductor_.hear({.notices = {ending.trouble()}});
     return conductor_.conclude({.processes = production_.workload.processes(),
                                 .machines = launcher_.machines(),
-                                .cores = launch::available_cores()});
+                                .cores = launch::available_cores(),
+                                .others_share = load.others_share()});
   }
 
   Time now() const override { return std::chrono::steady_clock::now(); }

@@ -8,6 +8,8 @@ namespace {
 
 constexpr double kBusy = 0.6;
 constexpr double kSlow = 1.1;
+constexpr double kFarTooSlow = 5;
+constexpr double kShortCall = 2e-3;  // Seconds, by its bound.
 
 std::map<int, MemoryPeak> memory_by_node(const Loads& loads, int ranks_per_node) {
   std::map<int, MemoryPeak> nodes;
@@ -55,7 +57,12 @@ Figures::Figures(const Workload& workload, const Result& result) {
   if (venue.simulated || timed == 0) return;
   const std::size_t cores = std::min(venue.cores * venue.machines, venue.processes);
   busy_share = seconds(result.counters.cpu) / timed / static_cast<double>(cores);
-  cpu_bound = busy_share > kBusy && ratio_at(0.5).value_or(0) > kSlow;
+  double calls = 0;
+  for (const Step& step : workload.steps) calls += step.repeat;
+  const bool short_calls = result.timesteps.front().bound_seconds() / calls < kShortCall;
+  const double ratio = ratio_at(0.5).value_or(0);
+  cpu_bound = (busy_share + venue.others_share > kBusy && ratio > kSlow) ||
+              (short_calls && ratio > kFarTooSlow);
 }
 
 std::optional<double> Figures::ratio_at(double quantile) const {

@@ -63,7 +63,8 @@ struct Venue {
   std::string transport;
   std::size_t processes = 0;
   std::size_t machines = 1;
-  std::size_t cores = 1;  // Of each machine.
+  std::size_t cores = 1;    // Of each machine.
+  double others_share = 0;  // Of this machine's cores, which other programs took during the run.
   std::map<Collective, std::string> algorithms;
   std::set<std::uint32_t> steps_without_bits;  // Their payloads were replaced by provenance.
 };
@@ -94,7 +95,7 @@ struct Figures {
   MemoryPeak largest_node;
   std::size_t most_beyond_buffers = 0;  // That any node held.
   double busy_share = 0;                // Of the cores, during the timed parts.
-  bool cpu_bound = false;
+  bool cpu_bound = false;  // The cores were too few, or calls so short that wake-ups dominate.
 
   Figures(const Workload& workload, const Result& result);
   // By nearest rank.

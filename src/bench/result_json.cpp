@@ -137,8 +137,10 @@ Json head_json(const Workload& workload, const Result& result, Time origin) {
   return {
       {"nodes", workload.map.shape().size()},
       {"processes", venue.processes},
+      {"ranks", workload.processes()},
       {"machines", venue.machines},
       {"cores", venue.cores},
+      {"other_programs_cpu_share", venue.others_share},
       {"scale", workload.scale},
       {"simulated", venue.simulated},
       {"emulated", venue.emulated},

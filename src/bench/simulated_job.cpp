@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <ctime>
-#include <numeric>
 
+#include "bench/host.hpp"
 #include "bench/provenance_store.hpp"
 #include "bench/rank_program.hpp"
 #include "sim/simulation.hpp"
@@ -47,9 +47,8 @@ class SimulatedJob final : public Controls {
   Result run() {
     if (const auto complaint = simulation_.run()) conductor_.hear({.problems = {*complaint}});
     conductor_.hear({.loads = {.memory = {{0, {process_memory().peak}}}}});
-    return conductor_.conclude({.simulated = true,
-                                .processes = production_.workload.processes(),
-                                .steps_without_bits = steps_without_bits_});
+    return conductor_.conclude(
+        {.simulated = true, .processes = 1, .steps_without_bits = steps_without_bits_});
   }
 
   Time now() const override { return simulation_.now(); }

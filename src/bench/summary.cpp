@@ -71,12 +71,16 @@ void print_recoveries(const Result& result) {
 }
 
 void print_host(const Workload& workload, const Result& result, const Figures& figures) {
+  constexpr double kWorthMention = 0.1;
   if (result.venue.simulated) return fmt::print("Times are virtual.\n");
   fmt::print("largest node: {}{}; CPU: {:.1f} s a timestep, {:.0f}% of the cores\n",
              short_size(static_cast<double>(figures.largest_node.resident)),
              workload.scale > 1 ? " (scaled, so it says nothing about full size)" : "",
              seconds(result.counters.cpu) / static_cast<double>(result.timesteps.size()),
              100 * figures.busy_share);
+  if (result.venue.others_share > kWorthMention) {
+    fmt::print("Other programs took {:.0f}% of the cores.\n", 100 * result.venue.others_share);
+  }
   if (!figures.cpu_bound) return;
   fmt::print(
       "The host's CPU, and not the links, set these times. For the links' own, use --simulate; "
