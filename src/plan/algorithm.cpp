@@ -10,6 +10,7 @@ Algorithm tree_algorithm();
 Algorithm scatter_collect_overlapped_algorithm();
 Algorithm scatter_collect_algorithm();
 Algorithm fences_algorithm();
+Algorithm quartered_fences_algorithm();
 Algorithm row_column_algorithm();
 Algorithm snake_algorithm();
 Algorithm ring_algorithm();
@@ -24,6 +25,7 @@ std::span<const Algorithm> algorithms() {
       scatter_collect_overlapped_algorithm(),  //
       scatter_collect_algorithm(),             //
       fences_algorithm(),                      //
+      quartered_fences_algorithm(),            //
       row_column_algorithm(),                  //
       snake_algorithm(),                       //
       ring_algorithm(),                        //

@@ -113,10 +113,14 @@ TEST(RowCommunicators, NeedNoRelayOnATorusOrAMesh) {
   }
 }
 
-TEST(Fences, HoldTheirRailsLeadOnToriOfAnyProportions) {
-  for (const Shape shape : {Shape{2, 6}, Shape{9, 3}, Shape{8, 24}, Shape{36, 12}, Shape{30, 30}}) {
-    const Site site = asking_for(whole(shape), Collective::reduce, "fences");
-    EXPECT_EQ(prove_right(site, Collective::reduce, kLong).first.algorithm, "fences");
+TEST(Fences, ReduceAtFullRateOnToriOfAnyProportions) {
+  for (const std::string_view algorithm : {"fences", "quartered-fences"}) {
+    for (const Shape shape : {Shape{4, 4}, Shape{9, 5}, Shape{4, 60}, Shape{37, 12}}) {
+      const Site site = asking_for(whole(shape), Collective::reduce, algorithm);
+      const Proof proof = prove_right(site, Collective::reduce, kLong, node_id(6));
+      EXPECT_EQ(proof.first.algorithm, algorithm);
+      EXPECT_LT(port_load(proof, kLong), 1.001) << algorithm << " on " << shape.describe();
+    }
   }
 }
 

@@ -1,0 +1,62 @@
+#include "plan/tree_pair.hpp"
+
+#include <algorithm>
+
+namespace gridcast::plan {
+namespace {
+
+// How far a node may run ahead of its parent. With less, a late wake-up stalls both trees. With
+// more, early bytes delay the first results. A window must hold it.
+constexpr std::size_t lead_in_rounds(std::size_t hops) { return hops * 3 / 2; }
+
+}  // namespace
+
+TreePair::TreePair(const Ground& ground, NodeId root, Edges (*lay_tree)(const Facing&))
+    : root_(root) {
+  for (std::size_t tree = 0; tree < trees_.size(); ++tree) {
+    trees_[tree] = lay_tree({Torus(ground, root), tree == 1});
+    parents_[tree].resize(ground.shape().size());
+    for (const Edge& edge : trees_[tree]) parents_[tree][index(edge.child)] = edge.parent;
+  }
+}
+
+std::size_t TreePair::depth(std::size_t tree, NodeId node) const {
+  std::size_t hops = 0;
+  for (; node != root_; node = parents_[tree][index(node)]) ++hops;
+  return hops;
+}
+
+// A leaf of a reduction always has bytes ready, and would crowd out those that the root is waiting
+// for. So a node takes both trees in turn, in one lane, and leads in the one where it is deeper.
+void TreePair::write(Plan& plan) const {
+  const Deal deal(plan.problem(), trees_.size(), plan.packet_bytes());
+  if (plan.problem().collective == Collective::broadcast) {
+    for (std::size_t tree = 0; tree < trees_.size(); ++tree) {
+      const Move move = broadcast_move(flows_down(plan, trees_[tree]));
+      plan.lane(plan.shown(), deal.rounds()).add(deal.hand(tree), move);
+    }
+    return;
+  }
+  const std::array leads = {lead_in_rounds(depth(0, plan.shown())),
+                            lead_in_rounds(depth(1, plan.shown()))};
+  const auto [least, most] = std::ranges::minmax(leads);
+  Plan::LaneWriter lane = plan.lane(plan.shown(), deal.rounds() + most - least);
+  for (std::size_t tree = 0; tree < trees_.size(); ++tree) {
+    Stripe pieces = deal.hand(tree);
+    pieces.lag = most - leads[tree];
+    lane.add(pieces, reduce_move(flows_up(plan, trees_[tree])));
+  }
+}
+
+// The two trees' packets meet at ports, so a hop costs more than one packet's time.
+Cost tree_pair_cost(const Problem& problem, std::size_t height) {
+  const bool reduces = problem.collective == Collective::reduce;
+  const auto bytes = static_cast<double>(problem.bytes);
+  return {.port_bytes = bytes,
+          .depth = (reduces ? 2 : 1.25) * static_cast<double>(height),
+          .hops = static_cast<double>(height),
+          .piece_bytes = bytes / 2,
+          .borrows = reduces};
+}
+
+}  // namespace gridcast::plan
