@@ -14,7 +14,7 @@ constexpr double kSecondsToHandlePacket = 10e-6;
 // Small packets make pipelines quick, and use up the host's CPU, which all the nodes of an emulated
 // grid share. So each pays a toll that grows with the grid.
 double toll_bytes(const Shape& shape) {
-  return std::clamp(2.5 * static_cast<double>(shape.size()), 192.0, 4096.0);
+  return std::max(2.5 * static_cast<double>(shape.size()), 192.0);
 }
 
 // Minimizes port_bytes * toll / packet + depth * packet.

@@ -14,11 +14,6 @@
 namespace gridcast::plan {
 namespace {
 
-constexpr std::size_t kMostShares = 256;  // Strands of a flow.
-constexpr std::size_t kLeastWindow = 2;
-// Beside the ring's strands, a node may read from its column and from the way back.
-constexpr std::size_t kOtherWindows = 2 * Plan::kWindowPackets;
-
 struct Layout {
   Layout(const Ground& ground, NodeId root, bool forked = false) {
     const Torus torus(ground, root);
@@ -72,54 +67,72 @@ const Layout& layout_for(const Plan& plan) {
   return ground.layout<Layout>(problem.root);
 }
 
-// Each share is a lane of its own, so no lane waits on itself around a ring, and a late node delays
-// only those behind it.
-void write(Plan& plan) {
-  const Torus torus(plan.ground(), plan.problem().root);
-  const Layout& layout = layout_for(plan);
-  const std::size_t width = torus.width();
-  const std::size_t window =
-      std::clamp((kMaxWindowBytes / plan.packet_bytes() - kOtherWindows) / width, kLeastWindow,
-                 Plan::kWindowPackets);
-  const Fork column = flows_down(plan, layout.columns);
-  const Fork ring = flows_down(plan, layout.rings, window);
-  const Fork way_back = flows_down(plan, layout.returns);
-  const Deal deal(plan.problem(), width, plan.packet_bytes());
-
-  if (!column.parent) {
-    Plan::LaneWriter lane = plan.lane(plan.shown(), deal.rounds());
-    for (std::size_t share = 0; share < width; ++share) {
-      lane.add(deal.hand(share), broadcast_move({.children = {column.children[share]}}));
-    }
-    return;
+// Shares go round in bands, each with a lane of its own, so that a late share holds up few others.
+// A band that has crossed the seam of the ring changes lanes. So no lane waits on itself around the
+// ring, and a late node delays only those behind it.
+class Bands {
+ public:
+  Bands(std::size_t shares, std::size_t packet_bytes) {
+    constexpr std::size_t kMost = 64;
+    constexpr std::size_t kOtherWindows = 3;  // The column, the way back, and the band at the seam.
+    const std::size_t windows = kMaxWindowBytes / (Plan::kWindowPackets * packet_bytes);
+    size_ = divide_up(shares, std::clamp(windows, kOtherWindows + 1, kMost) - kOtherWindows);
   }
+
+  std::size_t lane(std::size_t share, std::size_t column) const {
+    return 2 * (share / size_) + (share > column ? 1 : 0);
+  }
+
+ private:
+  std::size_t size_;
+};
+
+void circulate(Plan& plan, const Deal& deal, const Fork& column, const Fork& ring,
+               const Fork& way_back) {
+  const Torus torus(plan.ground(), plan.problem().root);
+  const std::size_t width = torus.width();
+  const Bands bands(width, plan.packet_bytes());
+  const std::size_t first = way_back.parent ? 1 : 0;
   const std::size_t here = torus.east(plan.shown());
-  const bool in_row_0 = way_back.parent.has_value();
-  const std::size_t next = in_row_0 && here + 1 == width ? 1 : (here + 1) % width;
+  const std::size_t previous = here == first ? width - 1 : here - 1;
+  const std::size_t next = here == width - 1 ? first : here + 1;
+
+  std::optional<Plan::LaneWriter> lane;
   for (std::size_t share = 0; share < width; ++share) {
-    Fork fork = share == here ? column : Fork{strand(ring.parent.value_or(Flow{}), share)};
-    if (share == 0 && in_row_0) {
-      fork = way_back;
-    } else if (share != next) {
-      fork.children.push_back(strand(ring.children.front(), share));
-    }
+    Fork fork = column;
+    if (share != here) fork = {strand(ring.parent.value_or(Flow{}), bands.lane(share, previous))};
+    if (share != next) fork.children.push_back(strand(ring.children[0], bands.lane(share, here)));
     if (share == 0 && !way_back.children.empty()) fork.children.push_back(way_back.children[0]);
-    plan.lane(plan.shown(), deal.rounds()).add(deal.hand(share), broadcast_move(fork));
+    if (!lane || share == first || bands.lane(share, here) != bands.lane(share - 1, here)) {
+      lane = plan.lane(plan.shown(), deal.rounds());
+    }
+    lane->add(deal.hand(share), broadcast_move(share < first ? way_back : fork));
+  }
+}
+
+void write(Plan& plan) {
+  const Layout& layout = layout_for(plan);
+  const Fork column = flows_down(plan, layout.columns);
+  const Fork ring = flows_down(plan, layout.rings);
+  const Fork way_back = flows_down(plan, layout.returns);
+  const Deal deal(plan.problem(), plan.ground().shape().columns, plan.packet_bytes());
+  if (column.parent) return circulate(plan, deal, column, ring, way_back);
+
+  Plan::LaneWriter lane = plan.lane(plan.shown(), deal.rounds());
+  for (std::size_t share = 0; share < column.children.size(); ++share) {
+    lane.add(deal.hand(share), broadcast_move({.children = {column.children[share]}}));
   }
 }
 
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const Shape& shape = ground.shape();
-  const std::size_t width = shape.columns;
-  if (!Torus::fits(ground) || !ground.may_borrow()) return std::nullopt;
-  if (!shape.rows_are_rings() || width > kMostShares) return std::nullopt;
-  const std::size_t piece = std::min(divide_up(problem.bytes, width),
-                                     kMaxWindowBytes / (width * kLeastWindow + kOtherWindows));
+  if (!Torus::fits(ground) || !shape.rows_are_rings() || !ground.may_borrow()) return std::nullopt;
+  const auto bytes = static_cast<double>(problem.bytes);
   const double depth = shape.rows + shape.columns;
-  return Cost{.port_bytes = static_cast<double>(problem.bytes),
+  return Cost{.port_bytes = bytes,
               .depth = depth,
               .hops = depth + shape.columns,
-              .piece_bytes = static_cast<double>(piece),
+              .piece_bytes = bytes / shape.columns,
               .borrows = true};
 }
 
