@@ -17,3 +17,5 @@ add_dependencies(real_trial random-client)
 
 add_executable(process-faults processes_main.cpp)
 target_link_libraries(process-faults PRIVATE real_trial)
+
+gridcast_tests(faults USES fault_schedules real_trial)

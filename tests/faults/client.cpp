@@ -65,8 +65,10 @@ Split ask_to_split(const Step& step, Communicator& parent) {
 // From one admission until the vote to stop, or an eviction.
 class Life {
  public:
-  Life(const Script& script, Surroundings& surroundings, const Communicator& world)
-      : script_(script), surroundings_(surroundings), recorder_(surroundings, world.rank()) {
+  Life(const Script& script, Surroundings& surroundings, const Communicator& world, int rejoins)
+      : script_(script),
+        surroundings_(surroundings),
+        recorder_(surroundings, world.rank(), rejoins) {
     channels_[0] = recorder_.opened(world);
   }
 
@@ -173,9 +175,10 @@ class Life {
 }  // namespace
 
 Ending run_client(const Script& script, Surroundings& surroundings) {
+  int rejoins = 0;
   try {
     for (std::optional<Communicator> world = surroundings.join();; world = world->rejoin()) {
-      Life life(script, surroundings, *world);
+      Life life(script, surroundings, *world, rejoins++);
       if (life.run()) world.reset();
       life.end();
       if (!world) return Ending::left;

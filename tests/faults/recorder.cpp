@@ -12,10 +12,6 @@ namespace {
 using history::list_text;
 using namespace std::chrono_literals;
 
-constexpr std::array kErrorNames = {"none",     "membership_changed", "root_gone",
-                                    "mismatch", "deadline_missed",    "evicted",
-                                    "isolated"};
-
 std::int64_t nanoseconds(Surroundings& surroundings) {
   return surroundings.now().time_since_epoch().count();
 }
@@ -35,10 +31,11 @@ Recorder::Flight::Flight(const Channel& channel, const Recipe& recipe, bool in_p
       sequence(channel.communicator.next_sequence()),
       specimen(recipe, channel.communicator, in_place) {}
 
-Recorder::Recorder(Surroundings& surroundings, Rank world_rank)
+Recorder::Recorder(Surroundings& surroundings, Rank world_rank, int rejoins)
     : surroundings_(surroundings),
       world_rank_(world_rank),
-      identity_(fmt::format("rank={} life={:x}", world_rank, nanoseconds(surroundings))),
+      identity_(
+          fmt::format("rank={} life={:x}.{}", world_rank, nanoseconds(surroundings), rejoins)),
       random_(sim::scramble(world_rank, nanoseconds(surroundings))) {}
 
 void Recorder::write(std::string_view kind, std::string_view fields) {
@@ -71,8 +68,8 @@ void Recorder::returned(const Channel& on, const Outcome& outcome, std::string_v
                             list_text(outcome.came()), list_text(outcome.culprits()));
   write("returned",
         fmt::format("comm={} seq={} error={} members={}{}{}{}", on.name, outcome.sequence(),
-                    kErrorNames.at(static_cast<int>(outcome.error())), list_text(outcome.members()),
-                    who, fields, time_field(surroundings_)));
+                    name(outcome.error()), list_text(outcome.members()), who, fields,
+                    time_field(surroundings_)));
 }
 
 void Recorder::consider_giving_up(Channel& on, const Outcome& isolated) {

@@ -17,7 +17,7 @@ struct Channel {
 
 class Recorder {
  public:
-  Recorder(Surroundings& surroundings, Rank world_rank);
+  Recorder(Surroundings& surroundings, Rank world_rank, int rejoins);
 
   bool evicted() const { return evicted_; }
   sim::Random& random() { return random_; }

@@ -43,12 +43,13 @@ bool has_root(Collective collective) {
          collective == Collective::gather || collective == Collective::reduce;
 }
 
-Script::Script(std::uint64_t seed, std::size_t most_bytes) : seed_(seed), most_bytes_(most_bytes) {
+Script::Script(std::uint64_t seed, std::size_t most_bytes, Twists twists)
+    : seed_(seed), most_bytes_(most_bytes) {
   Random random(seed);
   splits_ = random.below(kCommunicators);
   world_calls_ = splits_ + random.between(2, 6);
   percent_nonblocking_ = random.pick(std::array{0, 30, 80});
-  percent_twisted_ = random.pick(std::array{0, 5, 20});
+  percent_twisted_ = twists == Twists::none ? 0 : random.pick(std::array{0, 5, 20});
 }
 
 Recipe Script::recipe(std::uint64_t number) const {

@@ -23,6 +23,8 @@ enum class Task : std::uint8_t { call, split, vote_on_stopping };
 enum class Partition : std::uint8_t { rows, columns, duplicate, node_colours, rank_colours };
 enum class Twist : std::uint8_t { none, mismatch, deadline };
 
+enum class Twists : std::uint8_t { none, some };
+
 struct Step {
   Task task = Task::call;
   std::size_t communicator = 0;  // 0 is the world, and the rest last for one phase.
@@ -42,7 +44,7 @@ class Script {
  public:
   static constexpr std::size_t kCommunicators = 3;
 
-  Script(std::uint64_t seed, std::size_t most_bytes);
+  Script(std::uint64_t seed, std::size_t most_bytes, Twists twists = Twists::some);
 
   // The world's calls in each phase are equally many, and the last is the vote.
   std::vector<Step> phase(std::size_t number) const;

@@ -107,7 +107,7 @@ void Trial::joined(NodeId node, bool job_was_running) {
     checker_ = {};
     reassess();
   }
-  if (running(node)) in_job_.insert(node);
+  in_job_.insert(node);
 }
 
 void Trial::observe(NodeId node, const membership::Event& event) {
@@ -168,7 +168,6 @@ void Trial::kill(NodeId node, Death death) {
   if (death == Death::amid_sending) simulation_.kill_after(node, random_.below(4));
   if (!damage_.in_main_part(node)) excuse(node);
   wakes_.erase(node);
-  in_job_.erase(node);
   damage_.set_away(node, true);
   reassess();
 }
@@ -177,6 +176,7 @@ void Trial::restart(NodeId node) {
   kill(node, Death::kill);
   striking("restart", std::to_string(index(node)));
   dead_.erase(node);
+  in_job_.erase(node);
   simulation_.restart(node);
   damage_.set_away(node, false);
   reassess();
@@ -224,7 +224,6 @@ void Trial::reset(Link link) {
 
 void Trial::refused(NodeId node) {
   if (!dead_.insert(node).second) return;
-  in_job_.erase(node);
   const bool had_time = simulation_.now() - last_fault_ > 3 * setup_.timeouts.suspicion;
   if (damage_.majority_survives() && damage_.in_main_part(node) && had_time && !agreed_to_stop_) {
     verdict_.complaints.push_back(fmt::format("node {} was in reach, and refused", index(node)));

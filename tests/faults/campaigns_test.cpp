@@ -1,0 +1,50 @@
+// A share of the two campaigns that docs/testing.md describes.
+#include <gmock/gmock.h>
+
+#include "real_trial.hpp"
+#include "schedule.hpp"
+
+namespace gridcast::faults {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+class SeededSchedules : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(SeededSchedules, KeepEveryPromise) {
+  for (std::uint64_t seed = GetParam() * 250; seed < (GetParam() + 1) * 250; ++seed) {
+    EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Share, SeededSchedules, testing::Range<std::uint64_t>(0, 4));
+
+TEST(SeededSchedule, ReplaysExactly) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    EXPECT_EQ(run_schedule(seed).fingerprint, run_schedule(seed).fingerprint);
+  }
+}
+
+void expect_every_promise_kept(RealTrial trial) {
+  trial.mix.mean_gap = 400ms;
+  trial.faults = 12;
+  Verdict verdict = run(trial);
+  EXPECT_THAT(verdict.complaints, IsEmpty());
+  EXPECT_GT(verdict.tally["outcomes.none"], 0U);
+  EXPECT_GT(verdict.tally["outcomes.membership_changed"], 0U);
+}
+
+TEST(RealProcesses, KeepEveryPromiseOverSharedMemory) {
+  expect_every_promise_kept({.shape = {4, 4}, .mix = {.seed = 1}});
+}
+
+TEST(RealProcesses, KeepEveryPromiseOverTcpWithTwoRanksANode) {
+  expect_every_promise_kept({.shape = {3, 3, false},
+                             .ranks_per_node = 2,
+                             .settings = {{"transport", "tcp"}},
+                             .mix = {.seed = 2}});
+}
+
+}  // namespace
+}  // namespace gridcast::faults

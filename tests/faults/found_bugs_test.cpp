@@ -1,0 +1,94 @@
+// Each of these failed once. journal/checking.md tells how. They sweep over moments, so that they
+// go on meeting their bug when the timing of the core changes.
+#include "scenario.hpp"
+
+namespace gridcast::faults {
+namespace {
+
+using testing::SizeIs;
+
+TEST(FoundBug, AReturningNodeIsNotGivenACommunicatorThatTheOthersHaveClosed) {
+  sim::Simulation simulation({.first_map = Map({2, 2})}, [](sim::Process& process) {
+    Communicator world = process.join();
+    if (world.rejoined()) {
+      EXPECT_FALSE(world.reopen("rows").has_value());
+      return;
+    }
+    std::optional<Communicator> row = world.split_rows().communicator;
+    if (world.rank() < 2) row.reset();
+    process.sleep(2s);
+  });
+  simulation.after(1s, [&] { simulation.restart(node_id(0)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+TEST(FoundBug, ALinkCutOneWayWhileItComesUpStallsNobody) {
+  for (Duration after = 0us; after < 400us; after += 10us) {
+    for (const Link& way : {link(0, 1), link(1, 0)}) {
+      Scenario job({1, 3});
+      job.later(1s, [&] { job.restart(node_id(0)); });
+      job.later(1s + after, [&] { job.cut(way, true); });
+      job.play();
+    }
+  }
+}
+
+TEST(FoundBug, CallsThatDisagreeNeverMeetOnALink) {
+  const sim::Setup setup{.first_map = Map({1, 8}), .algorithms = {{Collective::broadcast, "tree"}}};
+  sim::Simulation simulation(setup, [](sim::Process& process) {
+    Communicator world = process.join();
+    std::vector<double> data(1 << 14);
+    EXPECT_EQ(world.broadcast(std::span(data), world.rank()).error(), Error::mismatch);
+    for (const Statistics::Link& link : world.statistics().links) EXPECT_EQ(link.conflicts, 0U);
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+TEST(FoundBug, TakingBackALinkCostsOneDecisionAndNoStormOfThem) {
+  for (Duration after = 0ms; after < 200ms; after += 25ms) {
+    Scenario job({3, 3});
+    job.later(1s + after / 2, [&] { job.pause(node_id(1), 300ms + after); });
+    job.later(2s + after, [&] { job.reset(link(0, 1)); });
+    job.later(4s, [] {});
+    job.play();
+    EXPECT_THAT(job.reached(Point::decided, 1s), SizeIs(2));
+  }
+}
+
+TEST(FoundBug, ANodeAdmittedJustAsTheJobEndsDoesNotCrash) {
+  for (Duration after = 0us; after < 1ms; after += 10us) {
+    sim::Simulation simulation({.first_map = Map({3, 3})}, [](sim::Process& process) {
+      try {
+        Communicator world = process.join();
+        std::vector<double> data(1 << 10);
+        if (world.rejoined()) world.halo(std::span(data), std::span(data));
+        process.sleep(sim::kStart + 1s + 500us - process.now());
+      } catch (const JoinError&) {
+        EXPECT_EQ(process.incarnation(), 1);
+      }
+    });
+    simulation.after(500ms, [&] { simulation.kill(node_id(4)); });
+    simulation.after(1s + after, [&] { simulation.restart(node_id(4)); });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+  }
+}
+
+TEST(FoundBug, ALeavingNodeStaysForThoseItCanReachOverAHealedLink) {
+  sim::Simulation simulation({.first_map = Map({1, 4})}, [](sim::Process& process) {
+    const Communicator world = process.join();
+    if (world.rank() != 2) process.sleep(20s);
+  });
+  simulation.after(1s, [&] { simulation.cut(link(1, 2)); });
+  simulation.after(10s, [&] {
+    simulation.heal(link(1, 2));
+    simulation.kill(node_id(3));
+  });
+  simulation.after(15s, [&] {
+    EXPECT_THAT(simulation.status(node_id(0)).value_or(engine::Status()).dead,
+                testing::ElementsAre(node_id(3)));
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace gridcast::faults

@@ -1,0 +1,87 @@
+#include "scenario.hpp"
+
+namespace gridcast::faults {
+namespace {
+
+using testing::AnyOf;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+using testing::SizeIs;
+
+// Cuts a 4x4 mesh between two columns at 1 s, and heals it at 20 s.
+void partition_after(Scenario& job, int column) {
+  for (int west = column; west < 16; west += 4) {
+    job.later(1s, [&job, west] { job.cut(link(west, west + 1), false); });
+    job.later(20s, [&job, west] { job.heal(link(west, west + 1)); });
+  }
+}
+
+TEST(Cuts, SilentOrOneWayFailNothing) {
+  for (const bool one_way : {false, true}) {
+    Scenario job({4, 4});
+    job.at(Point::started, [&](NodeId) { job.cut(link(5, 6), one_way); });
+    EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
+  }
+}
+
+TEST(Cuts, TwoHalvesWorkOverOneLink) {
+  for (std::uint64_t seed = 0; seed < 5; ++seed) {
+    Scenario job({4, 4, false}, seed);
+    job.at(Point::started, [&](NodeId) {
+      for (const int west : {1, 5, 9}) job.cut(link(west, west + 1), false);
+    });
+    job.run_at_least(10);
+    EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
+  }
+}
+
+TEST(Cuts, AnEvenSplitWaitsAndGoesOnAfterAHeal) {
+  Scenario job({4, 4, false});
+  partition_after(job, 1);
+  EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
+  EXPECT_THAT(job.reached(Point::installed, 1s, 20s), IsEmpty());
+  EXPECT_THAT(job.reached(Point::committed, 5s, 20s), IsEmpty());
+  EXPECT_THAT(job.reached(Point::committed, 20s), Not(IsEmpty()));
+}
+
+TEST(Cuts, AMinorityNeverProceedsAndLearnsThatItWasEvicted) {
+  Scenario job({4, 4, false});
+  partition_after(job, 0);
+  job.play();
+  EXPECT_THAT(job.reached(Point::committed, 5s, 20s), Not(IsEmpty()));
+  EXPECT_THAT(job.reached(Point::committed, 5s, 20s), Each(Not(AnyOf(0, 4, 8, 12))));
+  EXPECT_THAT(job.reached(Point::evicted, 20s), ElementsAre(0, 4, 8, 12));
+  EXPECT_THAT(job.last_members(), SizeIs(16));
+}
+
+TEST(Cuts, AHealedLinkCarriesDataAgain) {
+  Scenario job({1, 4});
+  const auto node_one = [&] {
+    return job.simulation().status(node_id(1)).value_or(engine::Status());
+  };
+  std::uint64_t carried = 0;
+  job.later(1s, [&] { job.cut(link(1, 2), false); });
+  job.later(10s, [&] {
+    EXPECT_THAT(node_one().cuts, ElementsAre(link(1, 2)));
+    carried = node_one().neighbours.at(0).sent.data_bytes;
+    job.heal(link(1, 2));
+  });
+  job.later(30s, [&] {
+    EXPECT_THAT(node_one().cuts, IsEmpty());
+    EXPECT_GT(node_one().neighbours.at(0).sent.data_bytes, carried);
+  });
+  job.play();
+}
+
+TEST(Cuts, AFlappingLinkIsKeptOutForLongerEachTime) {
+  Scenario job({3, 3});
+  for (int flap = 1; flap <= 30; ++flap) job.later(flap * 2s, [&] { job.reset(link(0, 1)); });
+  EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
+  EXPECT_THAT(job.reached(Point::decided, 1s, 10s), Not(IsEmpty()));
+  EXPECT_THAT(job.reached(Point::decided, 10s, 60s), IsEmpty());
+}
+
+}  // namespace
+}  // namespace gridcast::faults

@@ -1,0 +1,71 @@
+// A Trial with faults that are written out by hand. Every promise is checked in each.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "trial.hpp"
+
+namespace gridcast::faults {
+
+using membership::Point;
+using namespace std::chrono_literals;
+
+inline Link link(int from, int to) { return {node_id(from), node_id(to)}; }
+
+class Scenario : public Trial {
+ public:
+  explicit Scenario(const Shape& shape, std::uint64_t seed = 0)
+      : Trial({.first_map = Map(shape), .seed = seed}, Script(seed, 8 << 10, Twists::none),
+              nullptr) {
+    simulation().observe([this](NodeId node, const membership::Event& event) {
+      events_.push_back({simulation().now() - sim::kStart, node, event.point});
+    });
+  }
+
+  // Strikes at the first node to reach `point` after the first map, and after the last such strike.
+  void at(Point point, std::function<void(NodeId)> fault) {
+    const bool is_awaited = point != Point::leaving;
+    if (is_awaited) expect_fault();
+    ambushes_.push_back({point, [this, is_awaited, fault = std::move(fault)](NodeId node) {
+                           fault(node);
+                           if (is_awaited) fault_done();
+                         }});
+  }
+
+  Tally play() {
+    on_start([this] { started_ = true; });
+    simulation().observe([this](NodeId node, const membership::Event& event) {
+      if (!started_ || sprung_ == ambushes_.size() || ambushes_[sprung_].first != event.point)
+        return;
+      ambushes_[sprung_++].second(node);
+    });
+    const Verdict verdict = run();
+    EXPECT_THAT(verdict.complaints, testing::IsEmpty());
+    EXPECT_EQ(sprung_, ambushes_.size());
+    return verdict.tally;
+  }
+
+  // The nodes that reached `point` between two times.
+  std::multiset<int> reached(Point point, Duration from = 0s, Duration to = Duration::max()) const {
+    std::multiset<int> nodes;
+    for (const Seen& event : events_) {
+      if (event.point != point || event.time < from || event.time > to) continue;
+      nodes.insert(static_cast<int>(event.node));
+    }
+    return nodes;
+  }
+
+ private:
+  struct Seen {
+    Duration time;
+    NodeId node{};
+    Point point{};
+  };
+
+  std::vector<Seen> events_;
+  std::vector<std::pair<Point, std::function<void(NodeId)>>> ambushes_;  // One after another.
+  std::size_t sprung_ = 0;
+  bool started_ = false;
+};
+
+}  // namespace gridcast::faults

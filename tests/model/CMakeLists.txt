@@ -1,0 +1,7 @@
+find_program(SPIN spin)
+if(SPIN)
+  add_test(NAME model.HoldsOnALineOfThreeWithTwoFaults
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model 1 3 0 2)
+  add_test(NAME model.HoldsOnTwoByTwoWithOneFault
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model 2 2 0 1)
+endif()

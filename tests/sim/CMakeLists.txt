@@ -1,0 +1,1 @@
+gridcast_tests(sim USES gridcast_sim)
