@@ -26,6 +26,11 @@ the fork leaves free. The way back doubles what crosses between rows, which at f
 crosses between machines. So columns fork only where that saves over 1.4% of the time: at scale 10,
 and not at full size.
 
+A lane for each share does not scale. On 128x128, the windows of 128 lanes held packets to 62 kB and
+took a credit for each, and the simulation was still in its first broadcast after eight minutes. Shares
+now go in as many bands as have room for full windows. At full size on 32x32, credits fell from 1.23
+to 0.50 million, and the time rose from 1.027 to 1.030.
+
 Fences stays for what overlapped cannot do. It borrows no link, so it serves with emulation off.
 
 ## Wrong guesses
@@ -47,4 +52,4 @@ link, along the row and again down the columns: 62 n/B.
 
 With 25 packets to the message, the links counted only 15 flows. The queue at the busiest link grows
 by just one packet in sixteen, so some sender was always absent from it. With 100 packets they
-counted 16, and the time rose to 60.4. `naive` now sends 128.
+counted 16, and the time rose to 60.4. `naive` now sends 128, and takes 60.9, or 6.1 times `tree`.
