@@ -1,4 +1,4 @@
-// A whole, healthy torus, turned so that a root is at its origin.
+// A whole torus, turned so that a root is at its origin.
 #pragma once
 
 #include "plan/ground.hpp"
@@ -7,12 +7,15 @@ namespace gridcast::plan {
 
 class Torus {
  public:
-  // Two nodes are a ring as well: the way round is the link back.
-  static bool fits(const Ground& ground) {
+  // Whether every node of a torus is a member. Two nodes are a ring as well: the way round is the
+  // link back.
+  static bool is_full(const Ground& ground) {
     const Shape& shape = ground.shape();
     const auto is_ring = [&](int size) { return size == 2 || (shape.wrap && size > 2); };
-    return is_ring(shape.rows) && is_ring(shape.columns) &&
-           ground.members().size() == shape.size() && ground.map() == Map(shape);
+    return is_ring(shape.rows) && is_ring(shape.columns) && ground.members().size() == shape.size();
+  }
+  static bool is_healthy(const Ground& ground) {
+    return is_full(ground) && ground.map() == Map(ground.shape());
   }
 
   Torus(const Ground& ground, NodeId origin) : shape_(ground.shape()), origin_(origin) {}

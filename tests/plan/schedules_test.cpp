@@ -32,6 +32,17 @@ TEST(Choice, OfALongBroadcastIsOverlappedScatterCollectFromAnyRoot) {
   }
 }
 
+TEST(Choice, OfTheMainJobStepsAroundACutWithoutRelaying) {
+  for (const Link& cut : {Link{node_id(70), node_id(71)}, Link{node_id(70), node_id(86)}}) {
+    Site site = whole(kTorus);
+    site.map.cut(cut);
+    const Proof broadcast = prove_right(site, Collective::broadcast, kLong);
+    EXPECT_EQ(broadcast.first.algorithm, "scatter-collect-overlapped");
+    EXPECT_EQ(broadcast.verdict.traffic.relayed_bytes, 0);
+    EXPECT_EQ(prove_right(site, Collective::allreduce, kLong).verdict.traffic.relayed_bytes, 0);
+  }
+}
+
 TEST(Choice, OfAShortCollectiveBorrowsNoLink) {
   for (const Collective collective : kPlanned) {
     EXPECT_FALSE(prove_right(whole(kTorus), collective, 1).first.borrows_links);

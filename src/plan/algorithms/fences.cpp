@@ -32,7 +32,7 @@ struct Fences : TreePair {
 };
 
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  if (!Torus::fits(ground)) return std::nullopt;
+  if (!Torus::is_healthy(ground)) return std::nullopt;
   return tree_pair_cost(problem, ground.shape().rows + ground.shape().columns);
 }
 

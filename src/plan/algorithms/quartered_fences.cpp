@@ -45,7 +45,7 @@ struct QuarteredFences : TreePair {
 
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const Shape& shape = ground.shape();
-  if (!Torus::fits(ground) || !ground.may_borrow()) return std::nullopt;
+  if (!Torus::is_healthy(ground) || !ground.may_borrow()) return std::nullopt;
   if (std::min(shape.rows, shape.columns) < kShortestSide) return std::nullopt;
   Cost cost = tree_pair_cost(problem, (shape.rows + shape.columns) / 2 + 2 * kQuarters.size());
   cost.hops += 2 * (shape.rows + shape.columns);

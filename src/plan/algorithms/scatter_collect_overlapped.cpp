@@ -53,6 +53,21 @@ struct ForkedLayout : Layout {
   ForkedLayout(const Ground& ground, NodeId root) : Layout(ground, root, true) {}
 };
 
+// Without forks the links west and north are idle, and mostly suffice for detours around cuts.
+struct Detours {
+  Detours(const Ground& ground, NodeId root) {
+    const Problem any;
+    Plan plan(ground, any, 1, root);
+    const auto& layout = ground.layout<Layout>(root);
+    for (const Edges* edges : {&layout.columns, &layout.rings, &layout.returns}) {
+      flows_down(plan, *edges);
+    }
+    exist = Routing(ground.map(), plan.demand(), true).relayed_flows() == 0;
+  }
+
+  bool exist = false;
+};
+
 // The way back to row 0 doubles what crosses between rows, and so between machines. That pays only
 // where the columns' depth is a real part of the time.
 bool forks(const Shape& shape, std::size_t bytes, std::size_t packet_bytes) {
@@ -62,7 +77,7 @@ bool forks(const Shape& shape, std::size_t bytes, std::size_t packet_bytes) {
 const Layout& layout_for(const Plan& plan) {
   const Ground& ground = plan.ground();
   const Problem& problem = plan.problem();
-  if (forks(ground.shape(), problem.bytes, plan.packet_bytes()))
+  if (Torus::is_healthy(ground) && forks(ground.shape(), problem.bytes, plan.packet_bytes()))
     return ground.layout<ForkedLayout>(problem.root);
   return ground.layout<Layout>(problem.root);
 }
@@ -124,9 +139,20 @@ void write(Plan& plan) {
   }
 }
 
+// Detours go right round the torus, and take a while to find. They are sought only for a long
+// message and a few cuts.
+bool gets_past_cuts(const Ground& ground, const Problem& problem) {
+  constexpr std::size_t kMostCuts = 8;
+  if (Torus::is_healthy(ground)) return true;
+  const LinkSpeed& speed = ground.site().speed;
+  return speed.transmission(problem.bytes) > ground.shape().columns * speed.latency &&
+         ground.map().cuts().size() <= kMostCuts && ground.layout<Detours>(problem.root).exist;
+}
+
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const Shape& shape = ground.shape();
-  if (!Torus::fits(ground) || !shape.rows_are_rings() || !ground.may_borrow()) return std::nullopt;
+  const bool fits = Torus::is_full(ground) && shape.rows_are_rings() && ground.may_borrow();
+  if (!fits || !gets_past_cuts(ground, problem)) return std::nullopt;
   const auto bytes = static_cast<double>(problem.bytes);
   const double depth = shape.rows + shape.columns;
   return Cost{.port_bytes = bytes,
