@@ -23,8 +23,9 @@ Flow strand(Flow flow, std::size_t number) {
   return static_cast<Flow>(tag);
 }
 
-Plan::Plan(const Ground& ground, const Problem& problem, std::size_t packet_bytes, NodeId shown)
-    : ground_(ground), problem_(problem), shown_(shown) {
+Plan::Plan(const Ground& ground, const Problem& problem, std::size_t packet_bytes, NodeId shown,
+           const Routing* routing)
+    : ground_(ground), problem_(problem), shown_(shown), routing_(routing) {
   program_.packet_bytes = packet_bytes;
 }
 
@@ -44,7 +45,15 @@ Flow Plan::flow(NodeId from, NodeId to, Route route, std::size_t window_packets)
 Flow Plan::light_flow(NodeId from, NodeId to, std::size_t window_packets) {
   const Flow light = flow(from, to, window_packets);
   demand_.flows.back().light = true;
+  if (is_courier_of(light)) windows_[light] = window_packets * packet_bytes();
   return light;
+}
+
+bool Plan::is_courier_of(Flow light) const {
+  if (routing_ == nullptr) return false;
+  const std::optional<std::size_t> other =
+      routing_->way(static_cast<std::size_t>(light)).goes_on_with;
+  return other && shows(demand_.flows[*other].from);
 }
 
 Flow Plan::local(std::size_t window_packets) {
@@ -110,13 +119,17 @@ std::uint32_t Plan::end_of(Flow flow, Ends& known, std::vector<ChannelEnd>& ends
 Program Plan::finish(std::string_view algorithm, const Routing& routing) && {
   for (ChannelEnd& inlet : program_.inlets) {
     if (inlet.tag >= kFirstLocal) continue;
-    inlet.peer = demand_.flows[without_strand(inlet.tag)].from;
-    inlet.route = routing.way(without_strand(inlet.tag)).route.reversed();
+    std::size_t flow = without_strand(inlet.tag);
+    if (shows(demand_.flows[flow].to)) flow = routing.way(flow).goes_on_with.value_or(flow);
+    inlet.peer = demand_.flows[flow].from;
+    inlet.route = routing.way(flow).route.reversed();
   }
   for (ChannelEnd& outlet : program_.outlets) {
     if (outlet.tag >= kFirstLocal) continue;
-    outlet.peer = demand_.flows[without_strand(outlet.tag)].to;
-    const Way& way = routing.way(without_strand(outlet.tag));
+    std::size_t flow = without_strand(outlet.tag);
+    if (!shows(demand_.flows[flow].from)) flow = routing.way(flow).goes_on_with.value_or(flow);
+    const Way& way = routing.way(flow);
+    outlet.peer = way.goes_on_with ? demand_.flows[*way.goes_on_with].from : demand_.flows[flow].to;
     outlet.route = way.route;
     outlet.relayed = way.relayed;
   }

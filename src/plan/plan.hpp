@@ -54,7 +54,9 @@ class Plan {
     std::size_t lane_;
   };
 
-  Plan(const Ground& ground, const Problem& problem, std::size_t packet_bytes, NodeId shown);
+  // A plan whose routing has couriers must be written again, once that routing is known.
+  Plan(const Ground& ground, const Problem& problem, std::size_t packet_bytes, NodeId shown,
+       const Routing* routing = nullptr);
 
   const Ground& ground() const { return ground_; }
   const Problem& problem() const { return problem_; }
@@ -69,8 +71,10 @@ class Plan {
   Flow flow(NodeId from, NodeId to, std::size_t window_packets = kWindowPackets);
   // The same, over links of the algorithm's choice if it can have them (see Routing).
   Flow flow(NodeId from, NodeId to, Route route, std::size_t window_packets = kWindowPackets);
-  // One that gives way to the others where links are scarce.
+  // One that gives way to the others where links are scarce, and may even need a courier.
   Flow light_flow(NodeId from, NodeId to, std::size_t window_packets = kWindowPackets);
+  // If so, the shown node needs a lane for each strand in use, that both reads and writes it.
+  bool is_courier_of(Flow light) const;
   // Between two lanes of the shown node. No other node need declare it.
   Flow local(std::size_t window_packets = kWindowPackets);
   // A window in which a writer can leave this many bytes, whatever its reader is waiting for.
@@ -89,6 +93,7 @@ class Plan {
   const Ground& ground_;
   const Problem& problem_;
   NodeId shown_;
+  const Routing* routing_;
   Demand demand_;
   std::unordered_map<Flow, std::size_t> windows_;  // Of the flows that touch the shown node.
   std::int32_t locals_ = 0;

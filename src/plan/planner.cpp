@@ -103,11 +103,13 @@ Program Planner::program(const Problem& problem, NodeId member) {
   GRIDCAST_ASSERT(problem.bytes > 0 && state_->real.is_member(member));
   Decision& decision = state_->decide(problem);
   const Bid& bid = decision.bid;
-  Plan plan(state_->ground(problem), problem, bid.tuning.packet_bytes, member);
+  Plan plan(state_->ground(problem), problem, bid.tuning.packet_bytes, member,
+            decision.routing ? &*decision.routing : nullptr);
   bid.algorithm->write(plan);
   if (!decision.routing) {
     const bool borrow = bid.cost && bid.cost->borrows && state_->real.may_borrow();
     decision.routing.emplace(site().map, plan.demand(), borrow);
+    if (decision.routing->has_couriers()) return program(problem, member);
   }
   return std::move(plan).finish(bid.algorithm->name, *decision.routing);
 }

@@ -96,7 +96,25 @@ class Router {
     };
     std::optional<Route> route = wiring_.cheapest_route(flows_[flow].from, flows_[flow].to, toll);
     GRIDCAST_ASSERT(route);
-    seize(flow, std::move(*route), true);
+    bool takes_back = false;
+    wiring_.follow(flows_[flow].from, *route, [&](NodeId tail, Direction hop) {
+      takes_back |= rivals_toll(tail, tail, hop) == kTollForHeavyFlow;
+    });
+    if (!takes_back || !find_courier(flow)) seize(flow, std::move(*route), true);
+  }
+
+  // Only one port can send into a dead end. If the light flow had the last link, the heavy one
+  // would have to be relayed.
+  bool find_courier(std::size_t flow) {
+    Demand::Ends& ends = flows_[flow];
+    const auto heavy = std::ranges::find_if(flows_, [&](const Demand::Ends& other) {
+      return !other.light && other.to == ends.to && other.from != ends.from;
+    });
+    if (!ends.light || ways_[flow].goes_on_with || heavy == flows_.end()) return false;
+    ways_[flow].goes_on_with = heavy - flows_.begin();
+    ends.to = heavy->from;
+    waiting_.push_back(flow);
+    return true;
   }
 
   NodeId port(std::size_t flow, NodeId tail) const {
@@ -143,12 +161,11 @@ class Router {
       auto& flows = links_[link_index(tail, hop)].flows;
       flows.erase(std::ranges::find(flows, flow));
     });
-    ways_[flow] = {};
     waiting_.push_back(flow);
   }
 
   Wiring wiring_;
-  const std::vector<Demand::Ends>& flows_;
+  std::vector<Demand::Ends> flows_;
   bool borrow_;
   std::vector<Way> ways_;
   std::vector<LinkState> links_;
@@ -161,6 +178,7 @@ class Router {
 Routing::Routing(const Map& map, const Demand& demand, bool borrow)
     : ways_(Router(map, demand, borrow).route()) {
   for (const Way& way : ways_) {
+    has_couriers_ |= way.goes_on_with.has_value();
     relayed_flows_ += way.relayed ? 1 : 0;
     borrows_links_ |= !way.relayed && way.route.hops() > 1;
   }

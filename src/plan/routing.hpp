@@ -1,6 +1,7 @@
 // Gives each flow its links, so that no two ports ever send over the same one.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "grid/map.hpp"
@@ -24,6 +25,9 @@ struct Demand {
 struct Way {
   Route route;
   bool relayed = false;
+  // A light flow that cannot reach its end goes only as far as the sender of this other flow, its
+  // courier. That node sends it on over the other flow's way.
+  std::optional<std::size_t> goes_on_with;
 };
 
 // In order of preference, a flow takes: the route that was chosen for it, if that is alive and
@@ -36,11 +40,13 @@ class Routing {
 
   const Way& way(std::size_t flow) const { return ways_[flow]; }
   bool borrows_links() const { return borrows_links_; }
+  bool has_couriers() const { return has_couriers_; }
   std::size_t relayed_flows() const { return relayed_flows_; }
 
  private:
   std::vector<Way> ways_;
   bool borrows_links_ = false;
+  bool has_couriers_ = false;
   std::size_t relayed_flows_ = 0;
 };
 

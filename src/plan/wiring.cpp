@@ -1,11 +1,23 @@
 #include "plan/wiring.hpp"
 
 #include <queue>
+#include <tuple>
 
 namespace gridcast::plan {
+namespace {
+
+std::size_t fewest_hops(const Shape& shape, NodeId from, NodeId to) {
+  const auto along = [&](int offset, int size) {
+    return shape.wrap ? std::min(std::abs(offset), size - std::abs(offset)) : std::abs(offset);
+  };
+  return along(shape.row(from) - shape.row(to), shape.rows) +
+         along(shape.column(from) - shape.column(to), shape.columns);
+}
+
+}  // namespace
 
 Wiring::Wiring(const Map& map) : shape_(map.shape()), heads_(shape_.size() * kDirections.size()) {
-  for (std::size_t i = 0; i < heads_.size(); ++i) heads_[i] = node_id(i / kDirections.size());
+  for (std::size_t i = 0; i < heads_.size(); ++i) heads_[i] = tail_of(i);
   for (std::size_t i = 0; i < shape_.size(); ++i) {
     for (const Direction direction : {Direction::east, Direction::south}) {
       const std::optional<NodeId> head = map.across(node_id(i), direction);
@@ -23,15 +35,22 @@ std::optional<Direction> Wiring::direction(NodeId from, NodeId to) const {
   return std::nullopt;
 }
 
+// A* (Hart, Nilsson and Raphael, 1968). Of equal prospects, the one that has come furthest goes
+// first.
 std::optional<Route> Wiring::cheapest_route(NodeId from, NodeId to, const Toll& toll) const {
-  using Reached = std::pair<std::size_t, NodeId>;
+  using Reached = std::tuple<std::size_t, std::size_t, NodeId>;  // The prospect, and the hops left.
   std::vector<std::size_t> costs(shape_.size(), SIZE_MAX);
   std::vector<Direction> way_back(shape_.size());
   std::priority_queue<Reached, std::vector<Reached>, std::greater<>> frontier;
   costs[index(from)] = 0;
-  frontier.emplace(0, from);
-  while (!frontier.empty() && frontier.top().second != to) {
-    const auto [cost, node] = frontier.top();
+  const auto reach = [&](NodeId node) {
+    const std::size_t left = fewest_hops(shape_, node, to);
+    frontier.emplace(costs[index(node)] + left, left, node);
+  };
+  reach(from);
+  while (!frontier.empty() && std::get<NodeId>(frontier.top()) != to) {
+    const auto [prospect, left, node] = frontier.top();
+    const std::size_t cost = prospect - left;
     frontier.pop();
     if (cost > costs[index(node)]) continue;
     for (const Direction hop : kDirections) {
@@ -41,7 +60,7 @@ std::optional<Route> Wiring::cheapest_route(NodeId from, NodeId to, const Toll& 
       if (!price || costs[index(*next)] <= cost + *price) continue;
       costs[index(*next)] = cost + *price;
       way_back[index(*next)] = opposite(hop);
-      frontier.emplace(cost + *price, *next);
+      reach(*next);
     }
   }
   if (frontier.empty()) return std::nullopt;

@@ -14,6 +14,7 @@ namespace gridcast::plan {
 constexpr std::size_t link_index(NodeId tail, Direction direction) {
   return index(tail) * kDirections.size() + index(direction);
 }
+constexpr NodeId tail_of(std::size_t link) { return node_id(link / kDirections.size()); }
 
 class Wiring {
  public:
@@ -39,7 +40,7 @@ class Wiring {
     return true;
   }
 
-  // What a hop costs, or nothing if it is forbidden.
+  // What a hop costs, which is at least 1, or nothing if it is forbidden.
   using Toll = std::function<std::optional<std::size_t>(NodeId tail, Direction)>;
   std::optional<Route> cheapest_route(NodeId from, NodeId to, const Toll& toll) const;
 

@@ -1,8 +1,6 @@
-// Long broadcast, reduce and allreduce on any connected map. The whole vector follows one chain
-// through the members, and each of its c shares takes its own shortcuts from row to row (see
-// snake/tracks.hpp). A port carries (1 + 1/c) n each way, and a 32x32 grid is about 100 deep.
-#include "plan/snake/snake.hpp"
-
+// Long broadcast, reduce and allreduce on any connected map. The whole vector goes round rings that
+// run along the rows and step around holes, and each of its c shares jumps from row to row on a
+// track of its own (see snake/). A port carries at most (1 + 1/c) n each way.
 #include <algorithm>
 
 #include "plan/algorithm.hpp"
@@ -11,98 +9,133 @@
 namespace gridcast::plan {
 namespace {
 
-constexpr std::array<std::size_t, 9> kShareCounts = {1, 4, 8, 12, 16, 20, 24, 28, kMostShares};
+constexpr std::array<std::size_t, 5> kShareCounts = {8, 16, 24, 28, kMostShares};
 // A vector that leaves its port within this many latencies is not worth laying a snake for.
 constexpr int kShortestInLatencies = 4;
 // Rows tend to share a machine, so a snake along the columns must be this much better.
 constexpr double kColumnsHandicap = 1.05;
+// Packets on a ring often wait for one that has jumped in.
+constexpr double kPacketTimesPerStage = 1.5;
 
-Current current_of(Collective collective) {
-  if (collective == Collective::allreduce) return Current::both;
-  return collective == Collective::broadcast ? Current::from_hub : Current::to_hub;
+using Itineraries = std::vector<Itinerary>;
+
+// The shares' origins are spread evenly over `starts`, which follow one another on a ring.
+void add_itineraries(const Wiring& wiring, const std::shared_ptr<const Snake>& snake,
+                     const std::vector<NodeId>& starts, Collective collective, Itineraries& all) {
+  const auto course = [&](NodeId start, Trip trip, bool is_needed) {
+    return is_needed ? std::make_shared<Course>(snake->course(wiring, start, trip)) : nullptr;
+  };
+  const auto inward = course(starts.back(), Trip::inward, collective != Collective::broadcast);
+  const auto outward = course(starts.front(), Trip::outward, collective != Collective::reduce);
+  for (const std::size_t shares : kShareCounts) {
+    Itinerary itinerary{snake};
+    for (std::size_t share = 0; share < shares; ++share) {
+      itinerary.origins.push_back(starts[share * starts.size() / shares]);
+    }
+    const auto lay = [&](const std::shared_ptr<Course>& along, std::optional<Journey>& journey) {
+      if (!along) return true;
+      if (auto tracks = lay_tracks(*along, itinerary.origins))
+        journey = {along, std::move(*tracks)};
+      return journey.has_value();
+    };
+    if (lay(inward, itinerary.inward) && lay(outward, itinerary.outward)) {
+      all.push_back(std::move(itinerary));
+    }
+  }
 }
 
-struct Option {
-  std::size_t snake = 0;
-  Trips trips;
-};
+// Origins that lie side by side in the middle ring keep every port busy from the start.
+std::vector<NodeId> starts_without_root(const Snake& snake) {
+  const Ring& ring = snake.rings()[snake.rings().size() / 2];
+  std::vector<NodeId> starts(std::min<std::size_t>(ring.size(), 2 * snake.frame().columns()));
+  std::ranges::transform(ring.begin(), ring.begin() + std::ssize(starts), starts.begin(),
+                         &Stop::node);
+  return starts;
+}
 
-struct Options {
-  Options(const Ground& ground, Current current, NodeId root)
-      : snakes(lay_snakes(ground, current, root)) {
-    for (std::size_t snake = 0; snake < snakes.size(); ++snake) {
-      for (const std::size_t shares : kShareCounts) {
-        all.push_back({snake, Trips(snakes[snake], current, shares)});
+double depth_of(const std::optional<Journey>& journey) {
+  return journey ? static_cast<double>(journey->tracks.depth) : 0;
+}
+
+// About as shallow as a healthy mesh allows, with the most shares, so other snakes need not be
+// tried.
+bool is_good_enough(const Itinerary& itinerary, const Shape& shape) {
+  const int depth = shape.rows + shape.columns + 2 * std::min(shape.rows, shape.columns);
+  return itinerary.shares() == kMostShares &&
+         std::max(depth_of(itinerary.inward), depth_of(itinerary.outward)) <= depth;
+}
+
+template <Collective Kind>
+struct ItinerariesFor : Itineraries {
+  explicit ItinerariesFor(const Ground& ground, std::optional<NodeId> root = {}) {
+    if (ground.members().size() != ground.own_map().live_count()) return;
+    const Wiring wiring(ground.own_map());
+    for (const Lie lie : {Lie::rows, Lie::columns}) {
+      for (const Coil coil : {Coil::stacked, Coil::single}) {
+        const auto snake = std::make_shared<const Snake>(wiring, ground.members(), lie, coil);
+        add_itineraries(wiring, snake, root ? std::vector{*root} : starts_without_root(*snake),
+                        Kind, *this);
+        if (!empty() && is_good_enough(back(), ground.shape())) return;
       }
     }
   }
-
-  std::vector<Snake> snakes;
-  std::vector<Option> all;
 };
 
-template <Current Way>
-struct OptionsFor : Options {
-  explicit OptionsFor(const Ground& ground, NodeId root = {}) : Options(ground, Way, root) {}
-};
-
-const Options& options_for(const Ground& ground, const Problem& problem) {
-  const Current current = current_of(problem.collective);
-  if (current == Current::both) return ground.layout<OptionsFor<Current::both>>();
-  if (current == Current::to_hub) return ground.layout<OptionsFor<Current::to_hub>>(problem.root);
-  return ground.layout<OptionsFor<Current::from_hub>>(problem.root);
+const Itineraries& itineraries(const Ground& ground, const Problem& problem) {
+  switch (problem.collective) {
+    case Collective::broadcast:
+      return ground.layout<ItinerariesFor<Collective::broadcast>>(problem.root);
+    case Collective::reduce:
+      return ground.layout<ItinerariesFor<Collective::reduce>>(problem.root);
+    default:
+      return ground.layout<ItinerariesFor<Collective::allreduce>>();
+  }
 }
 
-double depth_of(const std::optional<Tracks>& tracks) {
-  return tracks ? static_cast<double>(std::ranges::max(tracks->depths)) : 0;
-}
-
-Cost cost_of(const Snake& snake, const Trips& trips, const Ground& ground, const Problem& problem) {
+Cost cost_of(const Itinerary& itinerary, const Ground& ground, const Problem& problem) {
   const auto bytes = static_cast<double>(problem.bytes);
-  const double share = bytes / trips.shares;
-  const double passes = trips.inward && trips.outward ? 2 : 1;
-  const double inward = depth_of(trips.inward);
-  const double outward = depth_of(trips.outward);
-  const Shape& shape = ground.shape();
-  return {.port_bytes = passes * bytes * (1 + snake.relays) + (trips.shares > 1 ? share : 0),
-          .depth = 1.5 * std::max(inward, outward),
-          .hops = inward + outward + shape.rows + shape.columns,
-          .piece_bytes = std::min<double>(share, trips.largest_packet() - problem.element),
+  const double share = bytes / itinerary.shares();
+  const double trips = itinerary.inward && itinerary.outward ? 2 : 1;
+  const double relays = ground.may_borrow() ? 0 : itinerary.snake->most_passing();
+  const double inward = depth_of(itinerary.inward);
+  const double outward = depth_of(itinerary.outward);
+  return {.port_bytes = trips * (bytes * (1 + relays) + share),
+          .depth = kPacketTimesPerStage * std::max(inward, outward),
+          .hops = inward + outward,
+          .piece_bytes = std::min<double>(share, itinerary.largest_packet() - problem.element),
           .borrows = true};
 }
 
-const Option& best(const Options& options, const Ground& ground, const Problem& problem) {
-  std::vector<double> seconds;
-  for (const Option& option : options.all) {
-    const Snake& snake = options.snakes[option.snake];
-    const Cost cost = cost_of(snake, option.trips, ground, problem);
-    const double handicap = snake.lie == Lie::rows ? 1 : kColumnsHandicap;
-    seconds.push_back(handicap * tune(cost, ground.site(), problem).score);
+const Itinerary* best(const Ground& ground, const Problem& problem) {
+  const Itinerary* best = nullptr;
+  double lowest = 0;
+  for (const Itinerary& itinerary : itineraries(ground, problem)) {
+    const double handicap = itinerary.snake->frame().lie() == Lie::rows ? 1 : kColumnsHandicap;
+    const double score =
+        handicap * tune(cost_of(itinerary, ground, problem), ground.site(), problem).score;
+    if (best != nullptr && score >= lowest) continue;
+    best = &itinerary;
+    lowest = score;
   }
-  return options.all[std::ranges::min_element(seconds) - seconds.begin()];
+  return best;
 }
 
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const LinkSpeed& speed = ground.site().speed;
   if (speed.transmission(problem.bytes) < kShortestInLatencies * speed.latency) return std::nullopt;
-  const Options& options = options_for(ground, problem);
-  if (options.all.empty()) return std::nullopt;
-  const Option& option = best(options, ground, problem);
-  return cost_of(options.snakes[option.snake], option.trips, ground, problem);
+  const Itinerary* itinerary = best(ground, problem);
+  return itinerary ? std::optional(cost_of(*itinerary, ground, problem)) : std::nullopt;
 }
 
-void write(Plan& plan) {
-  const Options& options = options_for(plan.ground(), plan.problem());
-  const Option& option = best(options, plan.ground(), plan.problem());
-  write_snake(plan, options.snakes[option.snake], option.trips);
-}
+void write(Plan& plan) { write_lanes(plan, *best(plan.ground(), plan.problem())); }
 
 }  // namespace
 
 Algorithm snake_algorithm() {
   return {.name = "snake",
           .collectives = {Collective::broadcast, Collective::reduce, Collective::allreduce},
-          .summary = "one chain through any map, with shortcuts for each share of the vector",
+          .summary =
+              "rings that step around holes, and a track across them for each share of the vector",
           .cost = cost,
           .write = write};
 }

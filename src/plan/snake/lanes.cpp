@@ -1,160 +1,158 @@
 #include "plan/snake/lanes.hpp"
 
 #include <algorithm>
-#include <numeric>
+
+#include "plan/tree.hpp"
 
 namespace gridcast::plan {
 namespace {
 
-// Totals that set out at once would halve the pace of the sums behind them, and the last of those
-// would have both trips still to make. So they wait until the first stops have nearly finished.
-std::size_t lag_of(const Trips& trips, std::size_t rounds) {
-  if (!trips.inward || !trips.outward) return 0;
-  const std::size_t lead = divide_up(std::ranges::max(trips.inward->depths) * 5 / 2, trips.shares);
+// Allows for what a packet carries besides its payload.
+constexpr std::size_t kWireOverhead = 64;
+
+// On a single ring, totals that set out at once would halve the pace of the sums behind them, and
+// the last of those would have two deep trips still to make. So they wait for most of the sums.
+std::size_t rounds_of_lag(const Itinerary& itinerary, std::size_t rounds) {
+  if (!itinerary.inward || itinerary.snake->rings().size() > 1) return 0;
+  const std::size_t lead = divide_up(2 * itinerary.inward->tracks.depth, itinerary.shares());
   return rounds - std::min(lead, rounds);
 }
 
+// The shown node's flows on one trip, named as the course sees them.
+struct Junction {
+  NodeId ahead{};
+  Flow from_behind{};
+  Flow to_ahead{};
+  Flow landing{};
+  Flow leaving{};
+};
+
 class Writer {
  public:
-  Writer(Plan& plan, const Snake& snake, const Trips& trips)
+  Writer(Plan& plan, const Itinerary& itinerary)
       : plan_(plan),
-        snake_(snake),
-        trips_(trips),
-        deal_(plan.problem(), trips.shares, plan.packet_bytes()),
-        lag_(lag_of(trips, deal_.rounds())),
-        window_(std::min(Plan::kWindowPackets, 2 * trips.largest_packet() / plan.packet_bytes())),
-        place_(std::ranges::find(snake.chain, plan.shown(), &Stop::node) - snake.chain.begin()) {
-    declare_legs();
-    declare_jumps();
+        itinerary_(itinerary),
+        deal_(plan.problem(), itinerary.shares(), plan.packet_bytes()),
+        lag_(rounds_of_lag(itinerary, deal_.rounds())),
+        window_(
+            std::min(Plan::kWindowPackets, 2 * itinerary.largest_packet() / plan.packet_bytes())) {
+    for (const Ring& ring : itinerary.snake->rings()) declare_legs(ring);
+    if (itinerary.inward) declare_jumps(*itinerary.inward, Trip::inward, inward_);
+    if (itinerary.outward) declare_jumps(*itinerary.outward, Trip::outward, outward_);
   }
 
-  // Lanes first take the port in the order in which they are written.
-  void write() {
-    const Tracks& tracks = trips_.outward ? *trips_.outward : *trips_.inward;
-    std::vector<std::size_t> deepest_first(trips_.shares);
-    std::iota(deepest_first.begin(), deepest_first.end(), 0);
-    std::ranges::stable_sort(deepest_first, std::greater<>(),
-                             [&](std::size_t share) { return tracks.depths[share]; });
-    const bool is_hub = place_ == snake_.chain.size();
-    for (const std::size_t share : deepest_first) {
-      if (is_hub) write_hub(share);
-      if (!is_hub && trips_.inward) add(deal_.hand(share), inward(*trips_.inward, share));
-      if (!is_hub && trips_.outward) add(lagging(share), outward(*trips_.outward, share));
+  void write(std::size_t share) {
+    Stripe stripe = deal_.hand(share);
+    const auto lane = [&](std::size_t lag, Duration pace) {
+      return plan_.lane(plan_.shown(), deal_.rounds() + lag, pace);
+    };
+    std::optional<Fork> down;
+    if (itinerary_.outward) down = fork(*itinerary_.outward, outward_, share);
+    if (itinerary_.inward) {
+      const Fork up = fork(*itinerary_.inward, inward_, share);
+      const bool turns = down && !up.parent;
+      Plan::LaneWriter sums = lane(turns ? lag_ : 0, up.children.empty() ? pace() : Duration{});
+      sums.add(stripe, reduce_move(up));
+      if (turns) {
+        stripe.lag = lag_;
+        if (!down->children.empty())
+          sums.add(stripe, {.from = {Flow::output}, .to = down->children});
+        return;
+      }
     }
+    if (down) lane(0, {}).add(stripe, broadcast_move(*down));
   }
 
  private:
-  void declare_legs() {
-    const Tour& chain = snake_.chain;
-    for (std::size_t place = 0; place <= chain.size(); ++place) {
-      const Stop& from = place == 0 ? snake_.hub : chain[place - 1];
-      const NodeId to = place == chain.size() ? snake_.hub.node : chain[place].node;
-      if (from.leg.empty()) continue;
-      const Flow leg = plan_.flow(from.node, to, from.leg, window_);
-      if (plan_.shows(from.node)) leg_out_ = leg;
-      if (plan_.shows(to)) leg_in_ = leg;
+  void declare_legs(const Ring& ring) {
+    const auto is_used = [&](const std::optional<Journey>& journey, NodeId ahead) {
+      return journey && journey->tracks.landing[index(ahead)].count() < itinerary_.shares();
+    };
+    for (std::size_t place = 0; place < ring.size(); ++place) {
+      const NodeId from = ring[place].node;
+      const NodeId to = ring[place + 1 < ring.size() ? place + 1 : 0].node;
+      if (!is_used(itinerary_.inward, from) && !is_used(itinerary_.outward, to)) continue;
+      const Flow leg = plan_.flow(from, to, ring[place].leg, window_);
+      if (plan_.shows(from)) {
+        inward_.from_behind = leg;
+        outward_.to_ahead = strand(leg, kMostShares);
+      }
+      if (plan_.shows(to)) {
+        inward_.to_ahead = leg;
+        outward_.from_behind = strand(leg, kMostShares);
+      }
     }
   }
 
-  void declare_jumps() {
-    for (std::size_t place = 0; place < snake_.chain.size(); ++place) {
-      const auto uses = [&](const auto& tracks) { return tracks && tracks->leaving[place].any(); };
-      if (!uses(trips_.inward) && !uses(trips_.outward)) continue;
-      const NodeId from = snake_.chain[place].node;
-      const NodeId to = snake_.chain[snake_.jumps[place]].node;
-      const Flow jump = plan_.light_flow(from, to, window_);
-      if (plan_.shows(from)) jump_out_ = jump;
-      if (plan_.shows(to)) jump_in_ = jump;
+  void declare_jumps(const Journey& journey, Trip trip, Junction& junction) {
+    junction.ahead = journey.course->ahead[index(plan_.shown())];
+    for (const NodeId node : plan_.ground().members()) {
+      if (journey.tracks.leaving[index(node)].none()) continue;
+      const NodeId target = journey.course->jumps[index(node)];
+      const Flow jump = trip == Trip::outward ? plan_.light_flow(node, target, window_)
+                                              : plan_.light_flow(target, node, window_);
+      if (plan_.shows(node)) junction.leaving = jump;
+      if (plan_.shows(target)) junction.landing = jump;
+      if (plan_.is_courier_of(jump)) carry(jump, journey.tracks.leaving[index(node)]);
     }
   }
 
-  void write_hub(std::size_t share) {
-    if (!trips_.inward) {
+  void carry(Flow jump, ShareSet shares) {
+    for (std::size_t share = 0; share < itinerary_.shares(); ++share) {
+      if (!shares[share]) continue;
+      const Flow carried = strand(jump, share);
       plan_.lane(plan_.shown(), deal_.rounds())
-          .add(deal_.hand(share), {.from = {Flow::input},
-                                   .to = {strand(leg_out_, trips_.shares + share)},
-                                   .keep = true});
-      return;
+          .add(deal_.hand(share), {.from = {carried}, .to = {carried}});
     }
-    Plan::LaneWriter lane = plan_.lane(plan_.shown(), deal_.rounds() + lag_);
-    Move total{.from = {Flow::input}, .keep = true};
-    if (trips_.inward) total.from.push_back(strand(leg_in_, share));
-    lane.add(deal_.hand(share), total);
-    if (!trips_.outward) return;
-    lane.add(lagging(share),
-             {.from = {Flow::output}, .to = {strand(leg_out_, trips_.shares + share)}});
   }
 
-  // A rib begins after the place where the share leaves the chain, and joins the track where it
-  // lands.
-  Move inward(const Tracks& tracks, std::size_t share) const {
-    Move move{.from = {Flow::input}};
-    if (place_ > 0 && !tracks.leaving[place_ - 1][share]) {
-      move.from.push_back(strand(leg_in_, share));
+  // The track comes before the rib, since more waits for it.
+  Fork fork(const Journey& journey, const Junction& at, std::size_t share) const {
+    const Tracks& tracks = journey.tracks;
+    const std::size_t here = index(plan_.shown());
+    Fork fork;
+    if (!plan_.shows(itinerary_.origins[share])) {
+      fork.parent = strand(tracks.landing[here][share] ? at.landing : at.from_behind, share);
     }
-    if (tracks.landing[place_][share]) move.from.push_back(strand(jump_in_, share));
-    move.to = {strand(tracks.leaving[place_][share] ? jump_out_ : leg_out_, share)};
-    return move;
+    if (tracks.leaving[here][share]) fork.children.push_back(strand(at.leaving, share));
+    if (!tracks.landing[index(at.ahead)][share])
+      fork.children.push_back(strand(at.to_ahead, share));
+    return fork;
   }
 
-  // A rib forks where the share leaves the chain, and ends before the place where it lands.
-  Move outward(const Tracks& tracks, std::size_t share) const {
-    const std::size_t number = trips_.shares + share;
-    Move move{.keep = true};
-    move.from = {strand(tracks.landing[place_][share] ? jump_in_ : leg_in_, number)};
-    if (tracks.leaving[place_][share]) move.to.push_back(strand(jump_out_, number));
-    if (place_ + 1 < snake_.chain.size() && !tracks.landing[place_ + 1][share]) {
-      move.to.push_back(strand(leg_out_, number));
-    }
-    return move;
-  }
-
+  // Ribs that ran ahead would keep every port full, and make each stage of a track wait for them.
+  // This is what the busiest port takes for a round. Only emulated links have a speed that is
+  // known.
   Duration pace() const {
-    if (!plan_.ground().site().emulated) return {};
-    const std::size_t packet = deal_.hand(0).range.size + 64;
-    return plan_.ground().site().speed.transmission(packet * (trips_.shares + 1));
-  }
-
-  Stripe lagging(std::size_t share) const {
-    Stripe stripe = deal_.hand(share);
-    stripe.lag = lag_;
-    return stripe;
-  }
-
-  void add(const Stripe& stripe, const Move& move) {
-    plan_
-        .lane(plan_.shown(), stripe.lag + deal_.rounds(),
-              move.from == Flows{Flow::input} ? pace() : Duration{})
-        .add(stripe, move);
+    const Site& site = plan_.ground().site();
+    if (!site.emulated) return {};
+    const std::size_t packet = deal_.hand(0).range.size + kWireOverhead;
+    return site.speed.transmission(packet * (itinerary_.shares() + 1));
   }
 
   Plan& plan_;
-  const Snake& snake_;
-  const Trips& trips_;
+  const Itinerary& itinerary_;
   Deal deal_;
-  std::size_t lag_;  // Of the way out, in rounds.
+  std::size_t lag_;
   std::size_t window_;
-  std::size_t place_;  // The hub's is just beyond the chain.
-  Flow leg_in_{};
-  Flow leg_out_{};
-  Flow jump_in_{};
-  Flow jump_out_{};
+  Junction inward_;
+  Junction outward_;
 };
 
 }  // namespace
 
-Trips::Trips(const Snake& snake, Current current, std::size_t share_count) : shares(share_count) {
-  if (current != Current::from_hub) inward = lay_tracks_inward(snake.jumps, shares);
-  if (current != Current::to_hub) outward = lay_tracks_outward(snake.jumps, shares);
+std::size_t Itinerary::largest_packet() const {
+  const auto inlets = [&](const std::optional<Journey>& journey) {
+    return journey ? shares() + 1 + journey->tracks.fullest_jump : 0;
+  };
+  return kMaxWindowBytes / (2 * (inlets(inward) + inlets(outward)));
 }
 
-std::size_t Trips::largest_packet() const {
-  const std::size_t inlets = (inward ? shares + 1 : 0) + (outward ? shares : 0);
-  return kMaxWindowBytes / (2 * inlets);
-}
-
-void write_snake(Plan& plan, const Snake& snake, const Trips& trips) {
-  Writer(plan, snake, trips).write();
+// Lanes first take the port in the order in which they are written, and the last share rides
+// furthest before it jumps.
+void write_lanes(Plan& plan, const Itinerary& itinerary) {
+  Writer writer(plan, itinerary);
+  for (std::size_t share = itinerary.shares(); share-- > 0;) writer.write(share);
 }
 
 }  // namespace gridcast::plan

@@ -1,61 +1,115 @@
+// One pass along each arm, in which every jump goes to the shares that have fallen furthest behind.
+// Where jumps are scarce the shares just ride on, so a hostile map costs depth and nothing else.
 #include "plan/snake/tracks.hpp"
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace gridcast::plan {
 namespace {
 
-std::size_t furthest_behind(ShareSet riding, const std::vector<std::size_t>& skipped) {
-  std::size_t last = std::countr_zero(riding.to_ulong());
-  for (auto rest = riding.to_ulong(); rest != 0; rest &= rest - 1) {
-    const std::size_t share = std::countr_zero(rest);
-    if (skipped[share] < skipped[last]) last = share;
+class Layer {
+ public:
+  Layer(const Course& course, const Arm& arm, std::span<const NodeId> origins, Tracks& tracks)
+      : course_(course), arm_(arm), tracks_(tracks), shares_(origins.size()) {
+    for (std::size_t share = 0; share < origins.size(); ++share) {
+      const auto entered = std::ranges::find(arm.places, origins[share]) - arm.places.begin();
+      const auto head_start = std::ranges::count(origins.first(share), origins[share]);
+      shares_[share] = {entered, entered + head_start};
+    }
   }
-  return last;
-}
+
+  // A share that has not left a ring by its last place goes round again, as far as where it came
+  // in.
+  bool lay_ring(std::ptrdiff_t begin, std::ptrdiff_t end) {
+    end_ = end;
+    length_ = end - begin;
+    for (std::ptrdiff_t place = begin; place < end; ++place) {
+      riding_ |= landing(place);
+      offer_jump(place, place);
+    }
+    if (end == std::ssize(arm_.places)) {
+      for (const Share& share : shares_) close_ring(share);
+      return true;
+    }
+    for (std::ptrdiff_t place = begin; place < end && riding_.any(); ++place) {
+      if ((riding_ & landing(place)).any()) return false;
+      if (arm_.jumps[place] >= end) offer_jump(place, place + length_);
+    }
+    return true;
+  }
+
+ private:
+  struct Share {
+    std::ptrdiff_t entered = 0;  // The place where it first landed in its latest ring.
+    std::ptrdiff_t skipped = 0;  // Its depth at a place that it rides past is this much less.
+  };
+
+  ShareSet& landing(std::size_t place) { return tracks_.landing[index(arm_.places[place])]; }
+
+  void offer_jump(std::size_t place, std::ptrdiff_t unrolled) {
+    const std::ptrdiff_t target = arm_.jumps[place];
+    if (target == 0 || riding_.none()) return;
+    const std::size_t node = index(arm_.places[place]);
+    ShareSet& leaving = tracks_.leaving[node];
+    // The port is spared whatever lands just ahead.
+    std::size_t room = tracks_.landing[index(course_.ahead[node])].count() + 1 - leaving.count();
+    for (; room > 0 && riding_.any(); --room) {
+      const std::size_t number = furthest_behind();
+      Share& share = shares_[number];
+      if (target < end_) {
+        reach(target - 1 - share.skipped);
+      } else {
+        close_ring(share);
+        share.entered = target;
+      }
+      share.skipped += target - unrolled - 1;
+      riding_.reset(number);
+      leaving.set(number);
+    }
+    landing(target) |= leaving;
+    tracks_.fullest_jump = std::max(tracks_.fullest_jump, leaving.count());
+  }
+
+  std::size_t furthest_behind() const {
+    std::size_t last = std::countr_zero(riding_.to_ulong());
+    for (auto rest = riding_.to_ulong(); rest != 0; rest &= rest - 1) {
+      const std::size_t share = std::countr_zero(rest);
+      if (shares_[share].skipped < shares_[last].skipped) last = share;
+    }
+    return last;
+  }
+
+  void close_ring(const Share& share) { reach(share.entered + length_ - 1 - share.skipped); }
+  void reach(std::ptrdiff_t depth) {
+    tracks_.depth = std::max<std::ptrdiff_t>(tracks_.depth, depth);
+  }
+
+  const Course& course_;
+  const Arm& arm_;
+  Tracks& tracks_;
+  std::vector<Share> shares_;
+  ShareSet riding_;
+  std::ptrdiff_t end_ = 0;  // Of the present ring.
+  std::ptrdiff_t length_ = 0;
+};
 
 }  // namespace
 
-// One pass along the chain. Where jumps are scarce the shares just ride on, so a hostile map costs
-// depth and nothing else.
-Tracks lay_tracks_outward(const Jumps& jumps, std::size_t shares) {
-  const std::size_t places = jumps.size();
-  Tracks tracks{std::vector<ShareSet>(places), std::vector<ShareSet>(places),
-                std::vector<std::size_t>(shares)};
-  std::vector<std::size_t> skipped(shares);
-  ShareSet riding = ShareSet().set() >> (kMostShares - shares);
-  for (std::size_t place = 0; shares > 1 && place < places; ++place) {
-    riding |= tracks.landing[place];
-    const std::size_t target = jumps[place];
-    if (target == 0) continue;
-    // The port is spared whatever lands at the next place.
-    for (std::size_t room = tracks.landing[place + 1].count() + 1; room > 0 && riding.any();
-         --room) {
-      const std::size_t share = furthest_behind(riding, skipped);
-      tracks.depths[share] = std::max(tracks.depths[share], target - skipped[share]);
-      skipped[share] += target - place - 1;
-      riding.reset(share);
-      tracks.leaving[place].set(share);
+std::optional<Tracks> lay_tracks(const Course& course, std::span<const NodeId> origins) {
+  const std::size_t nodes = course.ahead.size();
+  Tracks tracks{std::vector<ShareSet>(nodes), std::vector<ShareSet>(nodes)};
+  for (std::size_t share = 0; share < origins.size(); ++share) {
+    tracks.landing[index(origins[share])].set(share);
+  }
+  for (const Arm& arm : course.arms) {
+    Layer layer(course, arm, origins, tracks);
+    std::size_t begin = 0;
+    for (const std::size_t end : arm.ring_ends) {
+      if (!layer.lay_ring(std::exchange(begin, end), end)) return std::nullopt;
     }
-    tracks.landing[target] = tracks.leaving[place];
   }
-  for (std::size_t share = 0; share < shares; ++share) {
-    tracks.depths[share] = std::max(tracks.depths[share], places - skipped[share]);
-  }
-  return tracks;
-}
-
-Tracks lay_tracks_inward(const Jumps& jumps, std::size_t shares) {
-  const std::size_t last = jumps.size() - 1;
-  Jumps mirrored(jumps.size());
-  for (std::size_t place = 0; place <= last; ++place) {
-    if (jumps[place] != 0) mirrored[last - jumps[place]] = last - place;
-  }
-  Tracks tracks = lay_tracks_outward(mirrored, shares);
-  std::swap(tracks.leaving, tracks.landing);
-  std::ranges::reverse(tracks.leaving);
-  std::ranges::reverse(tracks.landing);
   return tracks;
 }
 

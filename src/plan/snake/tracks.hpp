@@ -1,32 +1,31 @@
-// Makes a long chain shallow, without giving any port much more to do.
+// Spreads a vector over a course in few stages, without giving any port much more to do.
 //
-// The vector is split into equal shares. Each has a track from the chain's first place to its last,
-// which rides the chain or jumps ahead. The places that a jump skips are a rib. They still pass the
-// share along the chain: away from the track in a broadcast, and into it in a reduction.
+// The vector is split into equal shares. Each has a track from its origin to the end of each arm,
+// which rides the rings or jumps. The places that the track misses are ribs. They get the share
+// along their ring, from wherever the track last left it.
 #pragma once
 
 #include <bitset>
-#include <cstdint>
-#include <vector>
+#include <span>
+
+#include "plan/snake/course.hpp"
 
 namespace gridcast::plan {
 
 inline constexpr std::size_t kMostShares = 32;
 using ShareSet = std::bitset<kMostShares>;
 
-// For each place in the chain, the later one that it can send to directly, or 0. No two are alike.
-using Jumps = std::vector<std::uint32_t>;
-
+// A node passes every share to the one ahead, but for those that land there.
 struct Tracks {
-  std::vector<ShareSet> leaving;  // By place.
-  std::vector<ShareSet> landing;
-  std::vector<std::size_t> depths;  // By share: the most places that its bytes pass.
+  std::vector<ShareSet> leaving;  // By node.
+  std::vector<ShareSet> landing;  // A share also lands at its origin.
+  // The most places that the last bytes pass, if one origin sends its shares from last to first.
+  std::size_t depth = 0;
+  std::size_t fullest_jump = 0;  // In shares.
 };
 
-// For a broadcast from the first place. No place sends more than the vector and one share, and each
-// receives just the vector. A single share never jumps.
-Tracks lay_tracks_outward(const Jumps& jumps, std::size_t shares);
-// The mirror image, for a reduction to the last place.
-Tracks lay_tracks_inward(const Jumps& jumps, std::size_t shares);
+// `origins` holds a node of the first ring for each share. No node then sends more than the vector
+// and one share. Nothing if too few jumps lead to some ring.
+std::optional<Tracks> lay_tracks(const Course& course, std::span<const NodeId> origins);
 
 }  // namespace gridcast::plan

@@ -1,0 +1,53 @@
+// The order in which a share can spread from its origin over some rings, and the jumps on offer.
+//
+// A reduction is a broadcast run backwards. Its course is laid against the rings, and its bytes
+// then flow against the course.
+#pragma once
+
+#include <optional>
+
+#include "plan/snake/rings.hpp"
+
+namespace gridcast::plan {
+
+enum class Trip : std::uint8_t { inward, outward };
+
+// Rings that follow one another, beginning with the origins' own.
+struct Arm {
+  std::vector<NodeId> places;
+  std::vector<std::size_t> ring_ends;
+  // For each place, a later one in the same ring or the next that is a neighbour, or 0.
+  std::vector<std::uint32_t> jumps;
+};
+
+struct Course {
+  std::vector<Arm> arms;  // Two where the rings reach both north and south from the first.
+  // By node, and the node itself where there is none. No two nodes jump to the same one.
+  std::vector<NodeId> ahead;
+  std::vector<NodeId> jumps;
+};
+
+class Snake {
+ public:
+  Snake(const Wiring& wiring, const std::vector<NodeId>& members, Lie lie, Coil coil);
+
+  const Frame& frame() const { return frame_; }
+  const std::vector<Ring>& rings() const { return rings_; }
+  // The most legs that pass through one member, which must relay them unless links may be borrowed.
+  std::size_t most_passing() const { return most_passing_; }
+
+  Course course(const Wiring& wiring, NodeId start, Trip trip) const;
+
+ private:
+  Arm arm(NodeId start, Trip trip, Direction onward) const;
+  void find_jumps(const Wiring& wiring, Trip trip, Direction onward, Arm& arm,
+                  Course& course) const;
+
+  Frame frame_;
+  std::vector<Ring> rings_;
+  std::vector<std::size_t> ring_of_;  // By node.
+  std::vector<NodeId> senders_;       // By link: whose leg takes it, or else its tail.
+  std::size_t most_passing_ = 0;
+};
+
+}  // namespace gridcast::plan

@@ -1,0 +1,148 @@
+#include "proofs.hpp"
+
+namespace gridcast::plan::proofs {
+namespace {
+
+constexpr std::array kSnaking = {Collective::broadcast, Collective::reduce, Collective::allreduce};
+constexpr std::size_t kElements = 1 << 20;
+
+struct Figures {
+  Verdict verdict;
+  double load = 0;           // On the busiest port, as a ratio to the bound.
+  std::uint32_t stages = 0;  // Of one trip.
+};
+
+Figures prove_long(const Site& site, Collective collective, NodeId root) {
+  const Problem problem = problem_on(site, collective, kElements, root);
+  const Proof proof = prove(asking_for(site, collective, "snake"), problem);
+  EXPECT_EQ(proof.first.algorithm, "snake");
+  EXPECT_TRUE(proof.verdict) << proof.verdict.complaint;
+  const Traffic& traffic = proof.verdict.traffic;
+  const std::size_t trips = collective == Collective::allreduce ? 2 : 1;
+  Figures figures{proof.verdict, 1.0 * traffic.busiest_port() / (trips * problem.bytes)};
+  for (const Traffic::Flow& flow : traffic.flows)
+    figures.stages = std::max(figures.stages, flow.stage);
+  figures.stages /= trips;
+  return figures;
+}
+
+NodeId any_member(const Site& site, Random& random) {
+  return site.members[random() % site.members.size()];
+}
+
+Map without(Shape shape, bool (*is_dead)(int row, int column)) {
+  Map map(shape);
+  for (const NodeId node : map.live_nodes()) {
+    map.set_live(node, !is_dead(shape.row(node), shape.column(node)));
+  }
+  return map;
+}
+
+void expect_shallow_at_full_rate(const Map& map, std::uint32_t most_stages, Random& random) {
+  const Site site = whole(map);
+  for (const Collective collective : kSnaking) {
+    SCOPED_TRACE(name(collective));
+    const Figures figures = prove_long(site, collective, any_member(site, random));
+    EXPECT_LT(figures.load, 1.07);
+    EXPECT_LE(figures.stages, most_stages);
+  }
+}
+
+TEST(Snake, LoadsNoPortWithMoreThanOneShareExtraHoweverManyNodesAreDead) {
+  Random random(1);
+  for (int trial = 0; trial < 150; ++trial) {
+    SCOPED_TRACE(trial);
+    const Shape shape{1 + static_cast<int>(random() % 14), 2 + static_cast<int>(random() % 13),
+                      trial % 2 == 0};
+    const Site site = whole(damaged(Map(shape), random() % (shape.size() / 3 + 1), 0, random));
+    for (const Collective collective : kSnaking) {
+      const Figures figures = prove_long(site, collective, any_member(site, random));
+      EXPECT_LT(figures.load, 1.13);
+      EXPECT_EQ(figures.verdict.traffic.relayed_bytes, 0);
+    }
+  }
+}
+
+TEST(Snake, CombinesInTheSameOrderHoweverManyLinksAreCut) {
+  Random random(2);
+  for (int trial = 0; trial < 100; ++trial) {
+    SCOPED_TRACE(trial);
+    const Shape shape{2 + static_cast<int>(random() % 9), 2 + static_cast<int>(random() % 9),
+                      trial % 2 == 0};
+    const Map uncut = damaged(Map(shape), random() % (shape.size() / 4), 0, random);
+    const Site site = whole(damaged(uncut, 0, random() % shape.size(), random));
+    const NodeId root = any_member(site, random);
+    for (const Collective collective : {Collective::reduce, Collective::allreduce}) {
+      EXPECT_EQ(prove_long(site, collective, root).verdict.combining_order,
+                prove_long(whole(uncut), collective, root).verdict.combining_order);
+    }
+    EXPECT_LT(prove_long(site, Collective::broadcast, root).load, 1.13);
+  }
+}
+
+// Next to a mesh's corner, one cut makes a dead end that two ports must both send into.
+TEST(Snake, NeverRelaysTheWholeVectorRoundOneCut) {
+  for (const bool wrap : {true, false}) {
+    const Map healthy({8, 8, wrap});
+    for (const NodeId node : healthy.live_nodes()) {
+      for (const Direction direction : {Direction::east, Direction::south}) {
+        if (!healthy.across(node, direction)) continue;
+        Map map = healthy;
+        map.cut(node, direction);
+        EXPECT_LT(prove_long(whole(map), Collective::allreduce, node).load, 1.3)
+            << map.shape().describe(node) << ", " << name(direction) << ", "
+            << map.shape().describe();
+      }
+    }
+  }
+}
+
+TEST(Snake, IsShallowOnTheMainJobsGridWithScatteredDamage) {
+  Random random(3);
+  expect_shallow_at_full_rate(damaged(Map({32, 32}), 10, 10, random), 110, random);
+  expect_shallow_at_full_rate(damaged(Map({32, 32, false}), 10, 0, random), 150, random);
+  expect_shallow_at_full_rate(damaged(Map({32, 32}), 102, 0, random), 250, random);
+}
+
+// A hundred rows to cross, and 32 shares to draw apart five at a time.
+TEST(Snake, IsShallowOnNarrowMeshes) {
+  Random random(4);
+  expect_shallow_at_full_rate(Map({5, 100, false}), 160, random);
+  expect_shallow_at_full_rate(Map({100, 5, false}), 160, random);
+}
+
+TEST(Snake, IsShallowOnHostileMaps) {
+  Random random(5);
+  const Shape torus{24, 24};
+  const Shape mesh{24, 24, false};
+  const std::vector<std::pair<std::string, Map>> maps = {
+      {"a dead row", without(torus, [](int row, int) { return row == 9; })},
+      {"a dead column", without(torus, [](int, int column) { return column == 9; })},
+      {"a dead block",
+       without(torus, [](int row, int column) { return row / 8 == 1 && column / 8 == 1; })},
+      {"north and south joined by one link",
+       without(mesh, [](int row, int column) { return row == 11 && column != 15; })},
+      {"east and west joined by one link",
+       without(mesh, [](int row, int column) { return column == 11 && row != 15; })},
+      {"dead ends", without(mesh, [](int row, int column) { return row < 4 && column % 2 == 1; })},
+  };
+  for (const auto& [description, map] : maps) {
+    SCOPED_TRACE(description);
+    expect_shallow_at_full_rate(map, map.live_count() * 2 / 5, random);
+  }
+}
+
+TEST(Choice, OfTheMainJobsLongCollectivesIsTheSnakeOnceANodeIsDead) {
+  Map map({32, 32});
+  map.set_live(node_id(530), false);
+  Site site = whole(map);
+  site.speed.bytes_per_second /= 10;
+  Planner planner(site);
+  for (const Collective collective : kSnaking) {
+    const Problem problem = problem_on(site, collective, 1'600'000, node_id(0));
+    EXPECT_EQ(planner.explain(problem).candidates.front().algorithm, "snake");
+  }
+}
+
+}  // namespace
+}  // namespace gridcast::plan::proofs
