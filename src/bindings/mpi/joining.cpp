@@ -8,6 +8,7 @@
 #include <thread>
 #include <utility>
 
+#include "host.hpp"
 #include "summary.hpp"
 #include "waiting.hpp"
 

@@ -9,22 +9,22 @@
 #include <future>
 #include <optional>
 
-#include "host.hpp"
-
 namespace gridcast::mpi {
 
-// Calls `wait_for(pause)` until it gives something, and the host in between. The pauses grow,
-// because ranks may outnumber cores and a long collective needs those cores.
+// Lets the host move what it can, and says whether that seems to have been anything.
+bool nudge_host();
+
+// Calls `wait_for(pause)` until it gives something, and the host in between. Pauses are long unless
+// the host is at work, because ranks may outnumber cores and the collective needs those cores.
 template <class WaitFor>
 auto wait_beside_host(WaitFor wait_for) {
   using std::chrono::microseconds;
-  constexpr microseconds kLongestPause{4000};
-  constexpr int kTagThatNobodySends = 1;
-  for (microseconds pause{250};; pause = std::min(pause * 5 / 4, kLongestPause)) {
+  constexpr microseconds kShortest{20};
+  constexpr microseconds kFirst{1000};
+  constexpr microseconds kLongest{4000};
+  for (microseconds pause = kFirst;;) {
     if (auto result = wait_for(pause)) return std::move(*result);
-    int found = 0;
-    // On a communicator of one rank, MPICH would answer without making progress.
-    PMPI_Iprobe(MPI_ANY_SOURCE, kTagThatNobodySends, private_world(), &found, MPI_STATUS_IGNORE);
+    pause = nudge_host() ? kShortest : std::min(2 * pause, kLongest);
   }
 }
 
