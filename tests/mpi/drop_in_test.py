@@ -101,11 +101,19 @@ class Faults(MpiTest):
     def test_a_cut_link_only_delays(self):
         self.assertEqual(self.calls(self.scene("sums", silent_cut="0-1")), (40, 0))
 
-    def test_after_a_death_no_collective_succeeds(self):
+    def results_of_survivors(self, scene, **settings):
         # A launcher ends the job as soon as it sees a death, so a shell hides each until the last.
-        hide = '"$0" death; touch ended.$$; until [ $(ls ended.* | wc -l) = 4 ]; do sleep 0.1; done'
-        output = self.mpirun("sh", "-c", hide + "; sleep 1", program("scenes"), succeeds=None)
-        self.assertEqual(re.findall("^(?:succeeded|failed)$", output, re.M), ["failed"] * 9)
+        hide = """exec 2>/dev/null; "$0" "$1"; touch ended.$$
+                  until [ $(ls ended.* | wc -l) = 4 ]; do sleep 0.1; done; sleep 1"""
+        output = self.mpirun("sh", "-c", hide, program("scenes"), scene, succeeds=None, **settings)
+        return re.findall("^(?:succeeded|failed)$", output, re.M)
+
+    def test_after_a_death_no_collective_succeeds(self):
+        self.assertEqual(self.results_of_survivors("death"), ["failed"] * 9)
+
+    def test_without_a_majority_calls_fail_and_do_not_hang(self):
+        results = self.results_of_survivors("two_deaths", isolation_timeout="1s")
+        self.assertEqual(results, ["failed"] * 6)
 
 
 class Start(MpiTest):

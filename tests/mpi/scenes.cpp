@@ -166,14 +166,16 @@ void pause_for_two_seconds() {
 }
 
 // Even a program that ignores errors must never be given a sum that lacks a rank as a success.
+template <int kSurvivors>
 void death() {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Barrier(MPI_COMM_WORLD);
-  if (rank == 3) std::raise(SIGKILL);
+  if (rank >= kSurvivors) std::raise(SIGKILL);
   for (int attempt = 0; attempt < 3; ++attempt) {
     int one = 1;
     const int code = MPI_Allreduce(MPI_IN_PLACE, &one, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
-    std::printf("%s\n", code == MPI_SUCCESS ? "succeeded" : "failed");
+    // In one write, or the ranks' lines would run together.
+    std::fputs(code == MPI_SUCCESS ? "succeeded\n" : "failed\n", stdout);
   }
   std::fflush(stdout);
   _exit(0);
@@ -193,7 +195,8 @@ int main(int argc, char** argv) {
       {"threads", threads},
       {"sums", sums},
       {"pause", pause_for_two_seconds},
-      {"death", death},
+      {"death", death<3>},
+      {"two_deaths", death<2>},
   };
   const auto scene = scenes.at(argv[1]);
   int provided = 0;

@@ -37,7 +37,7 @@ Reduction built_in_or(Op op, Operation operation) {
 template <class T>
 Found additive(MPI_Op op) {
   // Short integers would be promoted to int, which must not overflow.
-  using Wide = std::conditional_t<std::is_integral_v<T>, std::uint64_t, T>;
+  using Wide = std::conditional_t<sizeof(T) < sizeof(int), unsigned, T>;
   if (op == MPI_SUM) return built_in_or<T>(Op::sum, [](T a, T b) { return T(Wide(a) + Wide(b)); });
   if (op == MPI_PROD)
     return built_in_or<T>(Op::prod, [](T a, T b) { return T(Wide(a) * Wide(b)); });

@@ -49,9 +49,19 @@ int colour_of(MPI_Comm child, MPI_Comm parent) {
   return colour;
 }
 
-// MPI can neither keep a call open nor report a result that lacks a rank.
-void require_success(Communicator& twin, const Outcome& outcome) {
+// MPI cannot keep a call open.
+Outcome closed(Communicator& twin, Outcome outcome) {
   if (outcome.error() == Error::isolated) twin.give_up();
+  return outcome;
+}
+
+Outcome outcome_of(Communicator& twin, const Call& call) {
+  Request request = twin.start(call);
+  return closed(twin, wait_beside_host([&](auto pause) { return request.wait_for(pause); }));
+}
+
+// Nor can it report a result that lacks a rank.
+void require_success(const Communicator& twin, const Outcome& outcome) {
   if (!outcome) throw std::runtime_error(outcome.message());
   if (std::ssize(outcome.members()) != twin.size()) {
     throw std::runtime_error(fmt::format("only {} of the communicator's {} ranks are left",
@@ -73,10 +83,9 @@ void close_twins() {
     last.swap(twins().open);
   }
   if (last.empty()) return;
-  run_beside_host([&] {
-    last.clear();
-    return true;
-  });
+  // The host is served until all ranks are here, and not while they leave: MPICH over UCX's TCP
+  // hangs if one rank polls while another is already finalizing.
+  outcome_of(last.at(MPI_COMM_WORLD), {.collective = Collective::barrier});
 }
 
 Communicator* twin_of(MPI_Comm comm) {
@@ -96,13 +105,12 @@ void make_twin(MPI_Comm parent, MPI_Comm child) {
   }
   const std::string name = fmt::format("mpi{}", twin->next_sequence());
   Split split = run_beside_host([&] { return twin->split(name, colour, rank); });
-  require_success(*twin, split.outcome);
+  require_success(*twin, closed(*twin, split.outcome));
   if (split.communicator) adopt(child, std::move(*split.communicator));
 }
 
 void complete(Communicator& twin, const Call& call) {
-  Request request = twin.start(call);
-  require_success(twin, wait_beside_host([&](auto pause) { return request.wait_for(pause); }));
+  require_success(twin, outcome_of(twin, call));
 }
 
 }  // namespace gridcast::mpi
