@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sched.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -46,6 +48,12 @@ std::vector<std::string> environment(const std::map<std::string, std::string>& v
   ::dup2(outputs[1], STDERR_FILENO);
   ::close_range(STDERR_FILENO + 1, ~0U, 0);
   if (!command.full_folder.empty()) fill_disk(command.full_folder.c_str());
+  if (command.fixed_addresses) ::personality(ADDR_NO_RANDOMIZE);
+  if (command.core) {
+    cpu_set_t cores{};
+    CPU_SET(*command.core, &cores);
+    ::sched_setaffinity(0, sizeof(cores), &cores);
+  }
   for (int signal = 1; signal < NSIG; ++signal) std::signal(signal, SIG_DFL);
   sigset_t none;
   ::sigemptyset(&none);

@@ -28,7 +28,10 @@ struct Job {
   std::map<std::string, std::string> settings;  // For every rank, by the names in the table.
   Cluster cluster;
   std::filesystem::path state;  // Holds the nodes' state folders. Empty: temporary.
-  int restarts = 0;             // How often each node is restarted if it dies by itself.
+  // Gives up address space randomization if the job stays on loopback. Processes that share a core
+  // then share its branch predictions too, which saves a tenth of the CPU.
+  bool fixed_addresses = false;
+  int restarts = 0;  // How often each node is restarted if it dies by itself.
 };
 
 }  // namespace gridcast::launch

@@ -6,6 +6,8 @@
 #include <bit>
 #include <csignal>
 
+#include "launch/cores.hpp"
+
 namespace gridcast::launch {
 namespace {
 
@@ -53,12 +55,15 @@ Share::Share(asio::io_context& io, const Job& job, const Layout& layout, const S
   runtime::SettingTexts texts = files;
   texts["state"] = disks_.root();
   texts.merge(common_settings(job, layout));
-  runtime::read_settings(texts);  // So that a bad one is said once, and not by every process.
+  // Read here too, so that a bad one is said once, and not by every process.
+  const auto cores = choose_cores(layout.ranks.size(), runtime::read_settings(texts));
   command_ = {find_program(job.program.at(0)), job.program, runtime::as_variables(texts)};
+  command_.fixed_addresses = job.fixed_addresses && !texts.contains("listen") &&
+                             layout.addresses.front().main.host.starts_with("127.");
 
   for (std::size_t at = 0; at < layout.ranks.size(); ++at) {
     const NodeId number = node_id(layout.ranks[at] / job.ranks_per_node);
-    nodes_[number].slots.push_back({{layout.ranks[at], number}, at});
+    nodes_[number].slots.push_back({{layout.ranks[at], number}, at, cores[at]});
     nodes_[number].restarts_left = job.restarts;
   }
 }
@@ -82,6 +87,7 @@ void Share::start(NodeId number, Node& node, Disk disk) {
     for (auto& [name, value] : runtime::as_variables(own)) command.variables[name] = value;
     // Only the terminal's foreground group may read it.
     command.reads_input = slot.process.rank == 0 && ::isatty(STDIN_FILENO) == 0;
+    command.core = slot.core;
     slot.child = std::make_unique<Child>(io_, command, [this, &slot](Stream stream, auto line) {
       observer_.wrote(slot.process, stream, line);
     });

@@ -37,6 +37,7 @@ class Share {
   struct Slot {
     Process process;
     std::size_t group = 0;  // Its place in Scratch::groups().
+    std::optional<int> core;
     std::unique_ptr<Child> child;
     bool doomed = false;
   };

@@ -41,21 +41,33 @@ Driver::Driver(Job& job, Poller& poller, Inbox& inbox)
       switchboard_(job, poller, *this),
       links_(settings_, poller, switchboard_) {}
 
-void Driver::run() {
+void Driver::start() {
   if (!gather_ranks()) return;
-  engine::Node& node = node_.emplace(config_of(settings_), static_cast<Host&>(*this), clock_now());
+  node_.emplace(config_of(settings_), static_cast<Host&>(*this), clock_now());
   switchboard_.open_lines();
-  for (Time until; !stopping_ && !node.finished();) {
-    poller_.wait(ranks_.has_orders() ? Time() : until);
-    poller_.run_tasks();
-    if (stopping_) break;
-    for (auto& [slot, order] : ranks_.take_orders()) command(slot, std::move(order));
-    links_.deliver(node);
-    until = links_.settle(node.advance(clock_now()));
-    if (std::exchange(map_unsaved_, false)) {
-      folder_.write_text("map.toml", map_text(settings_, node.status()));
-    }
+}
+
+void Driver::wait_and_work(Time latest) {
+  poller_.wait(std::min(next_work_, latest));
+  poller_.run_tasks();
+  work();
+}
+
+void Driver::work() {
+  if (!node_ || stopping_) return;
+  for (auto& [slot, order] : ranks_.take_orders()) command(slot, std::move(order));
+  links_.deliver(*node_);
+  const Time now = clock_now();
+  const Time wanted = node_->advance(now);
+  if (std::exchange(wanted_, wanted) != wanted) rounded_ = round_up_wait(wanted, now);
+  next_work_ = links_.settle(rounded_);
+  if (ranks_.has_orders()) next_work_ = Time();
+  if (std::exchange(map_unsaved_, false)) {
+    folder_.write_text("map.toml", map_text(settings_, node_->status()));
   }
+}
+
+void Driver::finish() {
   ranks_.dismiss();
   links_.hang_up();
 }

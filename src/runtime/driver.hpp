@@ -1,4 +1,4 @@
-// Runs one node on real sockets and a real clock. Only the progress thread touches the node.
+// Runs one node on real sockets and a real clock. One thread at a time makes all the calls.
 #pragma once
 
 #include "runtime/flight_recorder.hpp"
@@ -13,9 +13,16 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   // The first rank's notices go to `inbox`.
   Driver(Job& job, Poller& poller, Inbox& inbox);
 
-  // The progress thread's whole life.
-  void run();
-  // These are for tasks posted to the poller.
+  // Waits for the node's further ranks, and makes the node.
+  void start();
+  bool running() const { return node_ && !stopping_ && !node_->finished(); }
+  // Does what is due.
+  void work();
+  void wait_and_work(Time latest);
+  // Has the poller's file show when there is work again, for whichever thread drives next.
+  void set_alarm() { poller_.wake_at(running() ? next_work_ : Time()); }
+  void finish();
+
   void command(engine::Slot slot, engine::Command command);
   void stop() { stopping_ = true; }
 
@@ -48,6 +55,9 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   Links links_;
   std::optional<engine::Node> node_;
   std::map<Direction, std::string> troubles_;
+  Time wanted_;  // By the node. It is rounded once, so that the alarm stays as it is.
+  Time rounded_;
+  Time next_work_;
   std::size_t strike_passes_ = 0;
   bool admitted_ = false;
   bool map_unsaved_ = false;

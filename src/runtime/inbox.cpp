@@ -10,6 +10,11 @@ void Inbox::put(engine::Notice notice) {
   filled_.notify_one();
 }
 
+bool Inbox::empty() {
+  const std::lock_guard lock(mutex_);
+  return notices_.empty();
+}
+
 std::optional<engine::Notice> Inbox::take(Time latest) {
   std::unique_lock lock(mutex_);
   const auto filled = [this] { return !notices_.empty(); };

@@ -14,6 +14,8 @@ class Inbox {
   void put(engine::Notice notice);
   std::optional<engine::Notice> take(Time latest);
 
+  bool empty();
+
  private:
   std::mutex mutex_;
   std::condition_variable filled_;

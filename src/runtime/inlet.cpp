@@ -106,12 +106,14 @@ std::optional<InletWriter::Lease> InletWriter::lease(std::size_t size) {
 // The writer stores `written` and then loads `reader_wakes`, and the reader does the reverse, all
 // sequentially consistent. So either the reader sees the frame, or the writer sees its real plan.
 void InletWriter::wake_reader_by(Time time) {
+  const Time now = clock_now();
+  time = round_up_wait(time, now);
   const std::uint64_t read = inlet_->read.load();
   if (read == written_ || inlet_->reader_wakes.load() <= time) return;
   if (read < alarm_covers_ && alarm_time_ <= time) return;
   alarm_time_ = time;
   alarm_covers_ = written_;
-  if (time <= clock_now()) {
+  if (time <= now + kShortWait) {
     ring(files_.bell);
   } else {
     set_alarm(files_.alarm, time);

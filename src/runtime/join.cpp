@@ -20,13 +20,18 @@ class RankEndpoint final : public client::Endpoint {
 
   void post(engine::Command command) override { node_->post(std::move(command)); }
   std::optional<engine::Notice> receive(bool wait) override {
-    return inbox_->take(wait ? kNever : Time());
+    return wait ? receive_by(kNever) : inbox_->take(Time());
   }
   std::optional<engine::Notice> receive_within(Duration timeout) override {
-    return inbox_->take(clock_now() + timeout);
+    return receive_by(clock_now() + timeout);
   }
 
  private:
+  std::optional<engine::Notice> receive_by(Time latest) {
+    node_->help_until(latest);
+    return inbox_->take(latest);
+  }
+
   const pid_t owner_ = ::getpid();
   std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
   std::unique_ptr<WayToNode> node_;

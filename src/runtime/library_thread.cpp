@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 
-#include <cfenv>
 #include <csignal>
 
 namespace gridcast::runtime {
@@ -29,7 +28,7 @@ std::thread start_library_thread(const char* name, std::function<void()> body) {
   const SignalsBlocked blocked;
   return std::thread([name, body = std::move(body)] {
     pthread_setname_np(pthread_self(), name);
-    std::fesetenv(FE_DFL_ENV);
+    const StandardArithmetic arithmetic;
     body();
   });
 }

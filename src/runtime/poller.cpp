@@ -3,7 +3,16 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
+#include <bit>
+
 namespace gridcast::runtime {
+
+Time round_up_wait(Time time, Time now) {
+  constexpr Duration kCoarsest(1 << 19);
+  if (time == kNever || time <= now + 4 * kShortWait) return time;
+  const Duration step(std::bit_floor<std::uint64_t>(std::min((time - now) / 4, kCoarsest).count()));
+  return time + (step - time.time_since_epoch() % step) % step;
+}
 
 Descriptor make_alarm() {
   return Descriptor(checked(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create"));
@@ -38,14 +47,19 @@ int Poller::Watch::control(int operation) {
   return ::epoll_ctl(poller_, operation, file_, &event);
 }
 
+void Poller::wake_at(Time time) {
+  if (time <= clock_now()) return ring(bell_);
+  if (std::exchange(alarm_time_, time) != time) set_alarm(alarm_, time);
+}
+
 void Poller::wait(Time until) {
-  const bool sleep = until > clock_now();
-  if (sleep && std::exchange(alarm_time_, until) != until) set_alarm(alarm_, until);
+  const bool sleep = until > clock_now() + kShortWait;
+  if (sleep) wake_at(until);
   std::array<epoll_event, 32> events;
   int count = 0;
   do {
     count = ::epoll_wait(epoll_.get(), events.data(), events.size(), sleep ? -1 : 0);
-  } while (count < 0 && errno == EINTR);
+  } while (count < 0 ? errno == EINTR : count == 0 && clock_now() < until);
   for (const epoll_event& event : std::span(events).first(checked(count, "epoll_wait"))) {
     static_cast<Watch*>(event.data.ptr)->fired_ = true;
   }
@@ -53,15 +67,16 @@ void Poller::wait(Time until) {
 
 void Poller::post(std::function<void()> task) {
   std::unique_lock lock(mutex_);
-  const bool first = tasks_.empty();
+  const bool first = !has_tasks_.exchange(true);
   tasks_.push_back(std::move(task));
   lock.unlock();
   if (first) ring(bell_);
 }
 
 void Poller::run_tasks() {
-  if (!bell_watch_.take_fired()) return;
+  if (!has_tasks_) return;
   std::unique_lock lock(mutex_);
+  has_tasks_ = false;
   const std::vector<std::function<void()>> tasks = std::exchange(tasks_, {});
   lock.unlock();
   for (const std::function<void()>& task : tasks) task();

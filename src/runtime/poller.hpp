@@ -17,6 +17,13 @@ namespace gridcast::runtime {
 
 inline Time clock_now() { return std::chrono::steady_clock::now(); }
 
+// Setting a timer and sleeping on it costs about this much CPU, so shorter waits are spent awake.
+inline constexpr Duration kShortWait = std::chrono::microseconds(25);
+
+// `time`, or later by at most a quarter of the wait, and on a round number. Timers of a machine's
+// nodes then fall together and share an interrupt, which halves the cost of a wake-up.
+Time round_up_wait(Time time, Time now);
+
 // Both of these wake a Poller from any process that holds them, and never need to be read.
 Descriptor make_alarm();
 Descriptor make_bell();
@@ -49,6 +56,9 @@ class Poller {
 
   // Returns at `until`, or sooner if a watched file or a task is ready.
   void wait(Time until);
+  // Makes the poller's own file readable by then, for another poller that watches it.
+  void wake_at(Time time);
+  const Descriptor& file() const { return epoll_; }
 
   // From any thread. Tasks run in order, in run_tasks().
   void post(std::function<void()> task);
@@ -62,6 +72,7 @@ class Poller {
   Watch bell_watch_{*this, bell_, Watch::kEachSignal};
   Time alarm_time_ = kNever;
 
+  std::atomic<bool> has_tasks_ = false;
   std::mutex mutex_;
   std::vector<std::function<void()>> tasks_;
 };

@@ -149,6 +149,11 @@ constexpr std::array kTable = std::to_array<Setting>({
      read_timeout<&Timeouts::start>},
     {"transport", "auto", "`tcp`, or `auto`: shared memory between emulated nodes on one machine.",
      read_transport},
+    {"pin", "auto",
+     "Whether the launcher pins processes to cores. `auto`: 16 or more a core, if idle.",
+     [](Settings& into, Text text) {
+       if (text != "auto") into.pin = parse_switch(text);
+     }},
     {"addresses", "", "The file that says where each node listens.",
      [](Settings& into, Text text) { into.addresses = text; }},
     {"key-file", "", "The file that holds the job's secret: 16 bytes or more.",

@@ -11,6 +11,8 @@ class WayToNode {
  public:
   virtual ~WayToNode() = default;
   virtual void post(engine::Command command) = 0;
+  // The program has nothing to do until a notice comes, or until `latest`.
+  virtual void help_until(Time /*latest*/) {}
 };
 
 // A node's first rank, which hosts the node on a progress thread.
