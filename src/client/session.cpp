@@ -26,10 +26,11 @@ bool holds_whole_nodes(const std::vector<Rank>& roster, int ranks_per_node) {
 
 }  // namespace
 
-Session::~Session() {
+void Session::leave() noexcept {
   try {
+    if (endpoint_->abandoned()) return;
     Lock lock(mutex_);
-    if (ended_ || endpoint_->abandoned()) return;
+    if (ended_ || !open_calls_.empty()) return;
     endpoint_->post(Ask::leave);
     wait_until(lock, std::nullopt, [] { return false; });
   } catch (...) {  // NOLINT(bugprone-empty-catch): only an abandoned endpoint throws.
@@ -39,7 +40,9 @@ Session::~Session() {
 // Returns whether `done` came true. Once the node has ended, nothing more can.
 template <class Done>
 bool Session::wait_until(Lock& lock, std::optional<Duration> timeout, Done done) {
-  const Time until = timeout ? std::chrono::steady_clock::now() + *timeout : kNever;
+  constexpr Duration kLongest = Duration::max() / 2;  // So that no clock overflows.
+  const Time until =
+      timeout ? std::chrono::steady_clock::now() + std::min(*timeout, kLongest) : kNever;
   while (!done() && !ended_) {
     if (timeout) timeout = std::max(Duration{}, until - std::chrono::steady_clock::now());
     if (!receiving_) {

@@ -14,7 +14,10 @@ class Session {
   explicit Session(std::unique_ptr<Endpoint> endpoint) : endpoint_(std::move(endpoint)) {}
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
-  ~Session();
+  ~Session() { leave(); }
+
+  // Waits for the other ranks to leave too. With a call still open, it does nothing.
+  void leave() noexcept;
 
   // These two return the world, or throw JoinError.
   std::shared_ptr<Standing> admission();

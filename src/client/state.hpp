@@ -84,6 +84,7 @@ struct Access {
   static Outcome outcome(std::shared_ptr<const Report> report);
   static Request request(std::shared_ptr<Pending> pending);
   static Communicator communicator(std::shared_ptr<Handle> handle);
+  static const Handle& handle(const Communicator& communicator) { return *communicator.handle_; }
   static Pending& pending(const Request& request) { return *request.pending_; }
 };
 

@@ -19,7 +19,8 @@ Algorithm direct_algorithm();
 Algorithm naive_algorithm();
 
 std::span<const Algorithm> algorithms() {
-  static const std::vector<Algorithm> table = {
+  // Never destroyed, since a node may still be planning while its process exits.
+  static const auto& table = *new std::vector<Algorithm>{
       spanning_tree_algorithm(),               //
       tree_algorithm(),                        //
       scatter_collect_overlapped_algorithm(),  //

@@ -1,4 +1,5 @@
 #include "client/endpoint.hpp"
+#include "client/leave_at_exit.hpp"
 #include "runtime/poller.hpp"
 #include "runtime/way_to_node.hpp"
 
@@ -56,5 +57,8 @@ std::unique_ptr<client::Endpoint> open_endpoint(const JoinOptions& options) {
 }  // namespace gridcast::runtime
 
 gridcast::Communicator gridcast::join(const JoinOptions& options) {
-  return client::open_world(runtime::open_endpoint(options));
+  Communicator world = client::open_world(runtime::open_endpoint(options));
+  // Another launcher's ranks may be waiting for this one elsewhere, and it must see the exit.
+  if (!options.exchange) client::leave_at_exit(world);
+  return world;
 }

@@ -35,6 +35,11 @@ class Languages(ProcessTest):
     def test_a_c_program_has_every_collective_and_outlives_a_node(self):
         self.check_api(self.built("tests/checks_c"))
 
+    def test_a_program_that_exits_without_freeing_leaves_and_does_not_die(self):
+        output = self.on_grid(self.built("tests/forgetful_c"),
+                              options=["--ranks-per-node", 2, "--no-labels"])
+        self.assertEqual(output, "met\n" * 12)
+
     def test_a_fortran_program_has_every_collective_and_outlives_a_node(self):
         self.check_api(self.built("tests/checks_fortran"))
 
