@@ -26,7 +26,7 @@ class Output {
   void split_at(std::size_t offset);
   void join_to_previous(std::size_t at);
 
-  // Disjoint and ascending. Plans write near the end or extend a piece, so a vector is quickest.
+  // Disjoint and ascending. For most plans a vector is quicker than a tree: journal/verifier.md.
   std::vector<Written> written_;
 };
 
