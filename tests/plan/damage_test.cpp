@@ -12,8 +12,8 @@ struct Figures {
   std::uint32_t stages = 0;  // Of one trip.
 };
 
-Figures prove_long(const Site& site, Collective collective, NodeId root) {
-  const Problem problem = problem_on(site, collective, kElements, root);
+Figures prove_long(const Site& site, Collective collective, NodeId root, Random* skew = nullptr) {
+  const Problem problem = problem_on(site, collective, kElements, root, skew);
   const Proof proof = prove(asking_for(site, collective, "snake"), problem);
   EXPECT_EQ(proof.first.algorithm, "snake");
   EXPECT_TRUE(proof.verdict) << proof.verdict.complaint;
@@ -80,6 +80,19 @@ TEST(Snake, CombinesInTheSameOrderHoweverManyLinksAreCut) {
   }
 }
 
+TEST(Snake, GathersAndDealsUnevenBlocksAtNearlyFullRate) {
+  Random random(6);
+  for (int trial = 0; trial < 40; ++trial) {
+    SCOPED_TRACE(trial);
+    const std::size_t cuts = trial % 4 < 2 ? 0 : 40;
+    const Site site = whole(damaged(Map({9, 10, trial % 2 == 0}), 1 + random() % 12, cuts, random));
+    for (const Collective collective : {Collective::allgather, Collective::reduce_scatter}) {
+      const Figures figures = prove_long(site, collective, {}, &random);
+      EXPECT_TRUE(cuts > 0 || figures.load < 2.1) << figures.load;
+    }
+  }
+}
+
 // Next to a mesh's corner, one cut makes a dead end that two ports must both send into.
 TEST(Snake, NeverRelaysTheWholeVectorRoundOneCut) {
   for (const bool wrap : {true, false}) {
@@ -142,6 +155,14 @@ TEST(Choice, OfTheMainJobsLongCollectivesIsTheSnakeOnceANodeIsDead) {
     const Problem problem = problem_on(site, collective, 1'600'000, node_id(0));
     EXPECT_EQ(planner.explain(problem).candidates.front().algorithm, "snake");
   }
+}
+
+TEST(Choice, OfALongSumOnAMeshHasDetoursToSpare) {
+  Map map({16, 16, false});
+  map.cut(node_id(100), Direction::east);
+  const Site site = whole(map);
+  const Problem problem = problem_on(site, Collective::allreduce, kElements, node_id(0));
+  EXPECT_LT(prove(site, problem).verdict.traffic.busiest_port(), 2.2 * problem.bytes);
 }
 
 }  // namespace

@@ -7,10 +7,19 @@
 namespace gridcast::plan {
 namespace {
 
+// Open rows use their links both ways, so one cut doubles the time, and a sum may not change its
+// algorithm for a cut. This makes a mesh's sums take the snake, which is no slower.
+constexpr double kRiskOfRelay = 1.25;
+
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const std::optional<Lattice>& lattice = ground.layout<Rectangle>().lattice;
   if (!lattice) return std::nullopt;
-  return bucket_cost(*lattice, ground, problem);
+  Cost buckets = bucket_cost(*lattice, ground, problem);
+  const bool has_no_spare_links = lattice->height() > 1 && !lattice->rows.front().closed();
+  if (problem.collective == Collective::allreduce && has_no_spare_links && ground.may_borrow()) {
+    buckets.port_bytes *= kRiskOfRelay;
+  }
+  return buckets;
 }
 
 void write(Plan& plan) {

@@ -53,11 +53,13 @@ Snake::Snake(const Wiring& wiring, const std::vector<NodeId>& members, Lie lie, 
 Course Snake::course(const Wiring& wiring, NodeId start, Trip trip) const {
   Course course{.ahead = std::vector<NodeId>(ring_of_.size())};
   for (std::size_t node = 0; node < ring_of_.size(); ++node) course.ahead[node] = node_id(node);
-  course.jumps = course.ahead;
+  course.behind = course.jumps = course.jumpers = course.ahead;
   for (const Ring& ring : rings_) {
     const std::vector<NodeId> nodes = nodes_of(ring, trip);
     for (std::size_t i = 0; i < nodes.size(); ++i) {
-      course.ahead[index(nodes[i])] = nodes[i + 1 < nodes.size() ? i + 1 : 0];
+      const NodeId next = nodes[i + 1 < nodes.size() ? i + 1 : 0];
+      course.ahead[index(nodes[i])] = next;
+      course.behind[index(next)] = nodes[i];
     }
   }
   const Direction usual = trip == Trip::outward ? Direction::south : Direction::north;
@@ -116,6 +118,7 @@ void Snake::find_jumps(const Wiring& wiring, Trip trip, Direction onward, Arm& a
       if (!is_useful) continue;
       arm.jumps[from] = std::exchange(free_places[index(*peer)], 0);
       course.jumps[index(node)] = *peer;
+      course.jumpers[index(*peer)] = node;
     }
   }
 }

@@ -24,7 +24,9 @@ struct Course {
   std::vector<Arm> arms;  // Two where the rings reach both north and south from the first.
   // By node, and the node itself where there is none. No two nodes jump to the same one.
   std::vector<NodeId> ahead;
+  std::vector<NodeId> behind;
   std::vector<NodeId> jumps;
+  std::vector<NodeId> jumpers;
 };
 
 class Snake {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "plan/tree.hpp"
+#include "plan/snake/junction.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -10,149 +10,168 @@ namespace {
 // Allows for what a packet carries besides its payload.
 constexpr std::size_t kWireOverhead = 64;
 
-// On a single ring, totals that set out at once would halve the pace of the sums behind them, and
-// the last of those would have two deep trips still to make. So they wait for most of the sums.
-std::size_t rounds_of_lag(const Itinerary& itinerary, std::size_t rounds) {
-  if (!itinerary.inward || itinerary.snake->rings().size() > 1) return 0;
-  const std::size_t lead = divide_up(2 * itinerary.inward->tracks.depth, itinerary.shares());
-  return rounds - std::min(lead, rounds);
-}
-
-// The shown node's flows on one trip, named as the course sees them.
-struct Junction {
-  NodeId ahead{};
-  Flow from_behind{};
-  Flow to_ahead{};
-  Flow landing{};
-  Flow leaving{};
+// The part of one member's block that lies in a share.
+struct Piece {
+  NodeId owner{};
+  Range range;
 };
 
 class Writer {
  public:
   Writer(Plan& plan, const Itinerary& itinerary)
       : plan_(plan),
+        problem_(plan.problem()),
         itinerary_(itinerary),
-        deal_(plan.problem(), itinerary.shares(), plan.packet_bytes()),
-        lag_(rounds_of_lag(itinerary, deal_.rounds())),
+        share_bytes_(piece_size(problem_.bytes, itinerary.shares(), problem_.element)),
+        rounds_(divide_up(share_bytes_, plan.packet_bytes())),
         window_(
-            std::min(Plan::kWindowPackets, 2 * itinerary.largest_packet() / plan.packet_bytes())) {
-    for (const Ring& ring : itinerary.snake->rings()) declare_legs(ring);
-    if (itinerary.inward) declare_jumps(*itinerary.inward, Trip::inward, inward_);
-    if (itinerary.outward) declare_jumps(*itinerary.outward, Trip::outward, outward_);
-  }
+            std::min(Plan::kWindowPackets, 2 * itinerary.largest_packet() / plan.packet_bytes())) {}
 
-  void write(std::size_t share) {
-    Stripe stripe = deal_.hand(share);
-    const auto lane = [&](std::size_t lag, Duration pace) {
-      return plan_.lane(plan_.shown(), deal_.rounds() + lag, pace);
+  // Lanes first take the port in the order in which they are written, and the last share rides
+  // furthest before it jumps.
+  void write() {
+    const Legs legs(plan_, itinerary_, window_);
+    const auto junction = [&](const std::optional<Journey>& journey, Trip trip) {
+      std::optional<Junction> made;
+      if (journey)
+        run_errands(made.emplace(plan_, itinerary_, *journey, trip, legs, window_), trip);
+      return made;
     };
-    std::optional<Fork> down;
-    if (itinerary_.outward) down = fork(*itinerary_.outward, outward_, share);
-    if (itinerary_.inward) {
-      const Fork up = fork(*itinerary_.inward, inward_, share);
-      const bool turns = down && !up.parent;
-      Plan::LaneWriter sums = lane(turns ? lag_ : 0, up.children.empty() ? pace() : Duration{});
-      sums.add(stripe, reduce_move(up));
-      if (turns) {
-        stripe.lag = lag_;
-        if (!down->children.empty())
-          sums.add(stripe, {.from = {Flow::output}, .to = down->children});
-        return;
+    const std::optional<Junction> in = junction(itinerary_.inward, Trip::inward);
+    const std::optional<Junction> out = junction(itinerary_.outward, Trip::outward);
+    for (std::size_t share = itinerary_.shares(); share-- > 0;) {
+      if (in && out) {
+        there_and_back(share, *in, *out);
+      } else if (in) {
+        reduce(share, in->fork(share));
+      } else if (out) {
+        lane().add(stripe(share), broadcast_move(out->fork(share)));
       }
     }
-    if (down) lane(0, {}).add(stripe, broadcast_move(*down));
   }
 
  private:
-  void declare_legs(const Ring& ring) {
-    const auto is_used = [&](const std::optional<Journey>& journey, NodeId ahead) {
-      return journey && journey->tracks.landing[index(ahead)].count() < itinerary_.shares();
-    };
-    for (std::size_t place = 0; place < ring.size(); ++place) {
-      const NodeId from = ring[place].node;
-      const NodeId to = ring[place + 1 < ring.size() ? place + 1 : 0].node;
-      if (!is_used(itinerary_.inward, from) && !is_used(itinerary_.outward, to)) continue;
-      const Flow leg = plan_.flow(from, to, ring[place].leg, window_);
-      if (plan_.shows(from)) {
-        inward_.from_behind = leg;
-        outward_.to_ahead = strand(leg, kMostShares);
+  void there_and_back(std::size_t share, const Junction& in, const Junction& out) {
+    const Fork up = in.fork(share);
+    const Fork down = out.fork(share);
+    if (problem_.collective == Collective::allreduce) return allreduce(share, up, down);
+    const Flow turn = plan_.local(window_);  // Used only at the origin.
+    if (problem_.collective == Collective::allgather) {
+      gather(share, in, up.parent.value_or(turn));
+      lane(down.parent ? Duration{} : pace()).add(stripe(share), broadcast_move(down, turn));
+    } else {
+      reduce(share, {up.parent.value_or(turn), up.children});
+      scatter(share, out, down.parent.value_or(turn));
+    }
+  }
+
+  void reduce(std::size_t share, const Fork& up) {
+    lane(up.children.empty() ? pace() : Duration{}).add(stripe(share), reduce_move(up));
+  }
+
+  void allreduce(std::size_t share, const Fork& up, const Fork& down) {
+    if (up.parent) {
+      reduce(share, up);
+      lane().add(stripe(share), broadcast_move(down));
+      return;
+    }
+    Stripe totals = stripe(share);
+    totals.lag = rounds_of_lag();
+    Plan::LaneWriter origin = plan_.lane(plan_.shown(), rounds_ + totals.lag);
+    origin.add(stripe(share), reduce_move(up));
+    if (!down.children.empty()) origin.add(totals, {.from = {Flow::output}, .to = down.children});
+  }
+
+  void gather(std::size_t share, const Junction& in, Flow sink) {
+    Plan::LaneWriter lane = plan_.lane(plan_.shown());
+    for (const auto& [owner, range] : pieces(share)) {
+      const std::optional<NodeId> child = in.toward(share, plan_.shown(), owner);
+      if (!child) continue;
+      const Flow source = plan_.shows(owner) ? Flow::input : in.flow_to(share, *child);
+      lane.add({.range = range, .from = {source}, .to = {sink}});
+    }
+  }
+
+  void scatter(std::size_t share, const Junction& out, Flow source) {
+    Plan::LaneWriter lane = plan_.lane(plan_.shown());
+    for (const auto& [owner, range] : pieces(share)) {
+      const std::optional<NodeId> child = out.toward(share, plan_.shown(), owner);
+      if (!child) continue;
+      Move move{.range = range, .from = {source}, .keep = plan_.shows(owner)};
+      if (!move.keep) move.to = {out.flow_to(share, *child)};
+      lane.add(move);
+    }
+  }
+
+  void run_errands(const Junction& junction, Trip trip) {
+    const bool carries_blocks =
+        problem_.collective ==
+        (trip == Trip::inward ? Collective::allgather : Collective::reduce_scatter);
+    for (const Junction::Errand& errand : junction.errands()) {
+      for (std::size_t share = 0; share < itinerary_.shares(); ++share) {
+        if (!errand.shares[share]) continue;
+        const Move pass{.from = {strand(errand.flow, share)}, .to = {strand(errand.flow, share)}};
+        if (!carries_blocks) {
+          lane().add(stripe(share), pass);
+          continue;
+        }
+        Plan::LaneWriter lane = plan_.lane(plan_.shown());
+        for (const auto& [owner, range] : pieces(share)) {
+          if (junction.toward(share, errand.target, owner)) lane.add({range}, pass);
+        }
       }
-      if (plan_.shows(to)) {
-        inward_.to_ahead = leg;
-        outward_.from_behind = strand(leg, kMostShares);
-      }
     }
   }
 
-  void declare_jumps(const Journey& journey, Trip trip, Junction& junction) {
-    junction.ahead = journey.course->ahead[index(plan_.shown())];
-    for (const NodeId node : plan_.ground().members()) {
-      if (journey.tracks.leaving[index(node)].none()) continue;
-      const NodeId target = journey.course->jumps[index(node)];
-      const Flow jump = trip == Trip::outward ? plan_.light_flow(node, target, window_)
-                                              : plan_.light_flow(target, node, window_);
-      if (plan_.shows(node)) junction.leaving = jump;
-      if (plan_.shows(target)) junction.landing = jump;
-      if (plan_.is_courier_of(jump)) carry(jump, journey.tracks.leaving[index(node)]);
+  Range range_of(std::size_t share) const {
+    const std::size_t offset = std::min(share * share_bytes_, problem_.bytes);
+    return {offset, std::min(share_bytes_, problem_.bytes - offset)};
+  }
+  Stripe stripe(std::size_t share) const {
+    return slices(range_of(share), rounds_, problem_.element);
+  }
+  Plan::LaneWriter lane(Duration pace = {}) { return plan_.lane(plan_.shown(), rounds_, pace); }
+
+  std::vector<Piece> pieces(std::size_t share) const {
+    const Range whole = range_of(share);
+    const std::vector<Range>& blocks = problem_.blocks;
+    std::vector<Piece> found;
+    auto block = std::ranges::upper_bound(blocks, whole.offset, {}, &Range::end);
+    for (; block != blocks.end() && block->offset < whole.end(); ++block) {
+      const std::size_t offset = std::max(block->offset, whole.offset);
+      found.push_back({plan_.ground().members()[block - blocks.begin()],
+                       {offset, std::min(block->end(), whole.end()) - offset}});
     }
+    return found;
   }
 
-  void carry(Flow jump, ShareSet shares) {
-    for (std::size_t share = 0; share < itinerary_.shares(); ++share) {
-      if (!shares[share]) continue;
-      const Flow carried = strand(jump, share);
-      plan_.lane(plan_.shown(), deal_.rounds())
-          .add(deal_.hand(share), {.from = {carried}, .to = {carried}});
-    }
+  // On a single ring, totals that set out at once would halve the pace of the sums behind them, and
+  // the last of those would have two deep trips still to make. So they wait for most of the sums.
+  std::size_t rounds_of_lag() const {
+    if (itinerary_.snake->rings().size() > 1) return 0;
+    const std::size_t lead = divide_up(2 * depth_of(itinerary_.inward), itinerary_.shares());
+    return rounds_ - std::min(lead, rounds_);
   }
 
-  // The track comes before the rib, since more waits for it.
-  Fork fork(const Journey& journey, const Junction& at, std::size_t share) const {
-    const Tracks& tracks = journey.tracks;
-    const std::size_t here = index(plan_.shown());
-    Fork fork;
-    if (!plan_.shows(itinerary_.origins[share])) {
-      fork.parent = strand(tracks.landing[here][share] ? at.landing : at.from_behind, share);
-    }
-    if (tracks.leaving[here][share]) fork.children.push_back(strand(at.leaving, share));
-    if (!tracks.landing[index(at.ahead)][share])
-      fork.children.push_back(strand(at.to_ahead, share));
-    return fork;
-  }
-
-  // Ribs that ran ahead would keep every port full, and make each stage of a track wait for them.
-  // This is what the busiest port takes for a round. Only emulated links have a speed that is
-  // known.
+  // What the busiest port takes for a round. Lanes that ran ahead of it would keep every port full,
+  // and make each stage of a track wait for them. Only emulated links have a speed that is known.
   Duration pace() const {
     const Site& site = plan_.ground().site();
     if (!site.emulated) return {};
-    const std::size_t packet = deal_.hand(0).range.size + kWireOverhead;
+    const std::size_t packet = stripe(0).range.size + kWireOverhead;
     return site.speed.transmission(packet * (itinerary_.shares() + 1));
   }
 
   Plan& plan_;
+  const Problem& problem_;
   const Itinerary& itinerary_;
-  Deal deal_;
-  std::size_t lag_;
+  std::size_t share_bytes_;
+  std::size_t rounds_;
   std::size_t window_;
-  Junction inward_;
-  Junction outward_;
 };
 
 }  // namespace
 
-std::size_t Itinerary::largest_packet() const {
-  const auto inlets = [&](const std::optional<Journey>& journey) {
-    return journey ? shares() + 1 + journey->tracks.fullest_jump : 0;
-  };
-  return kMaxWindowBytes / (2 * (inlets(inward) + inlets(outward)));
-}
-
-// Lanes first take the port in the order in which they are written, and the last share rides
-// furthest before it jumps.
-void write_lanes(Plan& plan, const Itinerary& itinerary) {
-  Writer writer(plan, itinerary);
-  for (std::size_t share = itinerary.shares(); share-- > 0;) writer.write(share);
-}
+void write_lanes(Plan& plan, const Itinerary& itinerary) { Writer(plan, itinerary).write(); }
 
 }  // namespace gridcast::plan

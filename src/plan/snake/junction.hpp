@@ -1,0 +1,48 @@
+// The shown node's flows on one trip of an itinerary. Share s takes strand s of each.
+#pragma once
+
+#include "plan/snake/itinerary.hpp"
+#include "plan/tree.hpp"
+
+namespace gridcast::plan {
+
+// Both trips go the same way round the rings, so they share the legs.
+struct Legs {
+  Legs(Plan& plan, const Itinerary& itinerary, std::size_t window);
+
+  Flow in{};
+  Flow out{};
+};
+
+class Junction {
+ public:
+  // A jump that the shown node is the courier of.
+  struct Errand {
+    Flow flow{};
+    NodeId target{};
+    ShareSet shares;
+  };
+
+  Junction(Plan& plan, const Itinerary& itinerary, const Journey& journey, Trip trip,
+           const Legs& legs, std::size_t window);
+
+  const std::vector<Errand>& errands() const { return errands_; }
+  // The shown node's place in the tree of one share.
+  Fork fork(std::size_t share) const;
+  // The first step from `node` down that tree to `member`: `node` itself if they are the same, and
+  // nothing if `member` is not below it.
+  std::optional<NodeId> toward(std::size_t share, NodeId node, NodeId member) const;
+  Flow flow_to(std::size_t share, NodeId child) const;
+
+ private:
+  const std::vector<NodeId>& origins_;
+  const Journey& journey_;
+  NodeId shown_;
+  Flow behind_;
+  Flow ahead_;
+  Flow landing_{};
+  Flow leaving_{};
+  std::vector<Errand> errands_;
+};
+
+}  // namespace gridcast::plan
