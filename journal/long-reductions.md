@@ -27,6 +27,8 @@ I had alternated the columns to leave short detours around cuts. 8x8 showed the 
 With all columns alike, ten random cuts still cost nothing (1.017, three placements).
 
 A 146x7 torus took 2.29, since rows of 7 cannot hide columns of 146. Turned on its side, it takes 1.02.
+On 128x128 at full size, one-way columns were 254 packets deep and took 1.131. Columns longer than 48
+now work from both ends, and it takes 1.001.
 
 On a mesh, rows pass data both ways and borrow nothing. There is no cycle to stall, and more lag only
 hurts: 1.094 with one packet a piece and a lag of 2, against 1.162 with three and 4.

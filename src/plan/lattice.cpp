@@ -10,14 +10,17 @@ Line::Kind kind_of(bool closed, std::size_t number) {
   return number % 2 == 0 ? Line::Kind::forward : Line::Kind::backward;
 }
 
-// A ring keeps to its one direction, and an open line works from both ends to the middle.
+// A line works from both ends to the middle. A ring keeps to its one direction, which leaves links
+// for detours, unless it is so long that the rows could not hide twice its length.
 void add_trees(const Line& column, Edges& sums, Edges& totals) {
   const std::vector<NodeId>& nodes = column.nodes;
-  const std::size_t root = column.closed() ? nodes.size() - 1 : nodes.size() / 2;
+  constexpr std::size_t kLongestOneWay = 48;
+  const bool one_way = column.closed() && nodes.size() <= kLongestOneWay;
+  const std::size_t root = one_way ? nodes.size() - 1 : nodes.size() / 2;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     if (i == root) continue;
     sums.push_back({nodes[i < root ? i + 1 : i - 1], nodes[i]});
-    totals.push_back(column.closed() ? Edge{nodes[i == 0 ? root : i - 1], nodes[i]} : sums.back());
+    totals.push_back(one_way ? Edge{nodes[i == 0 ? root : i - 1], nodes[i]} : sums.back());
   }
 }
 

@@ -51,6 +51,14 @@ TEST(Plans, AreRightOnLongThinTori) {
   expect_every_collective_right(whole(Shape{3, 40}), random);
 }
 
+TEST(Plans, AreRightOnATorusWideEnoughForBandsAndTwoWayColumns) {
+  const Site site = whole(Shape{49, 66});
+  for (const Collective collective : {Collective::broadcast, Collective::allreduce}) {
+    const Verdict verdict = prove(site, problem_on(site, collective, 500'001, node_id(99))).verdict;
+    EXPECT_TRUE(verdict) << verdict.complaint;
+  }
+}
+
 TEST(Plans, AreRightOnDamagedMaps) {
   Random random(3);
   for (int trial = 0; trial < 60; ++trial) {
