@@ -25,7 +25,7 @@ bool catch_up(Group::Start& start, const membership::Decision& decision, const T
   }
   start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
   start.successes = verdict->successes + (verdict->all_prepared && !verdict->root_gone ? 1 : 0);
-  return !verdict->all_prepared || !verdict->is_last || start.id == CommunicatorId::world;
+  return !verdict->all_prepared || !verdict->is_last;
 }
 
 }  // namespace
@@ -193,7 +193,8 @@ void Groups::admit(const membership::Decision& decision, const Map& map, const T
       slots, {shape.rows, shape.columns, shape.wrap, static_cast<int>(slots), job_was_running});
   for (Group::Start& start : starts) {
     const bool has_survivors = std::ranges::any_of(start.roster.expand(), survives);
-    if (job_was_running && !catch_up(start, decision, verdicts, has_survivors)) continue;
+    const bool is_open = !job_was_running || catch_up(start, decision, verdicts, has_survivors);
+    if (!is_open && start.family) continue;
     for (auto& [slot, opened] : open(start, map).opened()) {
       welcomes[slot].communicators.push_back(std::move(opened));
     }

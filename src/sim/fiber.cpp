@@ -70,9 +70,7 @@ void Fiber::begin() {
                outside_ = std::move(outside);
                entered_stack(nullptr, &outer_stack_.bottom, &outer_stack_.size);
                body_();
-               // Frames of Boost's are still live, so the sanitizer must not free their storage.
-               static thread_local void* kept = nullptr;
-               leaving_stack(&kept, outer_stack_.bottom, outer_stack_.size);
+               leaving_stack(nullptr, outer_stack_.bottom, outer_stack_.size);
                return std::move(outside_);
              }};
 }

@@ -1,7 +1,5 @@
 #include "damage.hpp"
 
-#include <algorithm>
-
 namespace gridcast::faults {
 namespace {
 
@@ -34,7 +32,7 @@ std::set<NodeId> Damage::part_around(NodeId start) const {
     edge.pop_back();
     for (const Direction direction : kDirections) {
       const std::optional<NodeId> next = first_map_.across(node, direction);
-      if (!next || away_.contains(*next) || cuts_.contains(std::minmax(node, *next))) continue;
+      if (!next || away_.contains(*next) || is_cut({node, *next})) continue;
       if (part.insert(*next).second) edge.push_back(*next);
     }
   }

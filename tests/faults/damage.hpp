@@ -1,6 +1,7 @@
 // The tester's own account of the faults so far, and so of whom the promises still protect.
 #pragma once
 
+#include <algorithm>
 #include <set>
 
 #include "grid/map.hpp"
@@ -17,6 +18,7 @@ class Damage {
   // Returns the nodes that have dropped out of the main part of the grid since the last call.
   std::vector<NodeId> reassess();
 
+  bool is_cut(Link link) const { return cuts_.contains(std::minmax(link.first, link.second)); }
   bool in_main_part(NodeId node) const { return main_part_.contains(node); }
   bool never_out(NodeId node) const { return never_out_.contains(node); }
   // Those that were never out are a majority of the first map, and so of every map.

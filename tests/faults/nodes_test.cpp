@@ -64,6 +64,14 @@ TEST(Pauses, BeyondTheTimeoutEvictTheSleeperWhichLearnsSoAndReturns) {
   EXPECT_THAT(job.last_members(), SizeIs(16));
 }
 
+TEST(Pauses, OfAWholeMachineEvictNobodyHoweverLong) {
+  Scenario job({4, 4});
+  job.at(Point::delivered, [&](NodeId) {
+    for (int node = 0; node < 16; ++node) job.simulation().pause(node_id(node), 60s + node * 50ms);
+  });
+  EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
+}
+
 TEST(Pauses, ACrashDuringOneEvictsOnlyTheDead) {
   for (const Death death : {Death::kill, Death::power_off}) {
     Scenario job({4, 4});

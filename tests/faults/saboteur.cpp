@@ -15,9 +15,10 @@ constexpr std::array kOfRecoveries = {link_down, link_up,  frozen,   frozen,  re
                                       proposed,  accepted, accepted, decided, decided,  installed,
                                       installed, admitted, evicted,  isolated};
 
-// Short pauses overlap or lie well apart, since a chain of them may hide a node for the timeout.
-constexpr Duration kPauseWindow = 2s;
-constexpr Duration kBetweenPauseWindows = 2s;
+// Short pauses and partitions overlap or lie well apart, since a chain of them may hide a node for
+// the whole timeout.
+constexpr Duration kHidingWindow = 2s;
+constexpr Duration kBetweenHidingWindows = 2s;
 
 }  // namespace
 
@@ -31,12 +32,17 @@ Saboteur::Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t see
   trial_.simulation().observe(
       [this](NodeId node, const membership::Event& event) { observe(node, event.point); });
   trial_.expect_fault();
-  trial_.on_start([this] { lie_in_wait(); });
+  if (random_.percent(92)) {
+    trial_.on_start([this] { lie_in_wait(); });
+  } else {
+    in_recovery_ = true;  // The one that makes the first map.
+    lie_in_wait();
+  }
 }
 
 Point Saboteur::draw_point() {
-  return has_struck_ && random_.percent(65) ? random_.pick(kOfRecoveries)
-                                            : random_.pick(kOfCollectives);
+  return in_recovery_ && random_.percent(65) ? random_.pick(kOfRecoveries)
+                                             : random_.pick(kOfCollectives);
 }
 
 void Saboteur::lie_in_wait() {
@@ -62,6 +68,7 @@ void Saboteur::lie_in_wait() {
 }
 
 void Saboteur::observe(NodeId node, Point point) {
+  if (point == admitted) admitted_.insert(node);
   if (!ambush_ || ambush_->point != point || ambush_->to_let_pass-- > 0) return;
   if (random_.percent(25)) {
     ambush_.reset();
@@ -75,7 +82,7 @@ bool Saboteur::spring(NodeId node) {
   ambush_.reset();
   bool struck = false;
   for (int tries = 0; tries < 10 && !struck; ++tries) struck = strike(node);
-  has_struck_ = has_struck_ || struck;
+  in_recovery_ = in_recovery_ || struck;
   if (!at_shutdown_) lie_in_wait();
   return struck;
 }
@@ -86,9 +93,9 @@ bool Saboteur::strike(NodeId node) {
   if (kind < 30) return kill({node});
   if (kind < 35) return kill(block_at(node));
   if (kind < 45) return restart(node);
-  if (kind < 55) return pause_briefly(node);
-  if (kind < 63) return pause_for_long(node);
-  if (kind < 73) return cut(links_around(block_at(node)));
+  if (kind < 60) return hide_briefly(random_.percent(50) ? block_at(node) : std::vector{node});
+  if (kind < 67) return pause_for_long(node);
+  if (kind < 75) return cut(links_around(block_at(node)));
   if (links.empty()) return false;
   if (kind < 88) return cut({random_.pick(links)});
   if (kind < 93) return flap(random_.pick(links), random_.between(2, 5));
@@ -113,17 +120,25 @@ bool Saboteur::kill(const std::vector<NodeId>& nodes) {
 }
 
 bool Saboteur::restart(NodeId node) {
-  if (!allows({node}, {})) return false;
+  Damage then = trial_.damage();
+  then.set_away(node, true);
+  if (!survivable(then)) return false;
   trial_.restart(node);
   return true;
 }
 
-bool Saboteur::pause_briefly(NodeId node) {
+bool Saboteur::hide_briefly(const std::vector<NodeId>& nodes) {
   const Time now = trial_.simulation().now();
-  if (now > pauses_began_ + kPauseWindow + kBetweenPauseWindows) pauses_began_ = now;
-  const Duration longest = pauses_began_ + kPauseWindow - now;
-  if (longest <= 0s || !trial_.running(node)) return false;
-  trial_.pause(node, random_.percent(50) ? longest : some_time(longest));
+  if (now > hiding_began_ + kHidingWindow + kBetweenHidingWindows) hiding_began_ = now;
+  const Duration longest = hiding_began_ + kHidingWindow - now;
+  if (longest <= 0s || !trial_.running(nodes.front())) return false;
+  const Duration duration = random_.percent(50) ? longest : some_time(longest);
+  const std::vector<Link> links = links_around(nodes);
+  if (links.empty() || random_.percent(60)) {
+    for (const NodeId node : nodes) trial_.pause(node, duration);
+  } else {
+    for (const Link& link : links) trial_.cut_briefly(link, random_.percent(20), duration);
+  }
   return true;
 }
 
@@ -160,6 +175,11 @@ bool Saboteur::allows(const std::vector<NodeId>& away, const std::vector<Link>& 
   Damage then = trial_.damage();
   for (const NodeId node : away) then.set_away(node, true);
   for (const Link& link : cuts) then.set_cut(link, true);
+  // The first map needs every node.
+  return admitted_.size() == nodes_.size() ? survivable(then) : then.reassess().empty();
+}
+
+bool Saboteur::survivable(Damage then) const {
   const bool nobody_out = then.reassess().empty();
   if (malice_ == Malice::harmless) return nobody_out;
   return malice_ == Malice::unbounded || then.majority_survives();

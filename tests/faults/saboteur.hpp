@@ -6,7 +6,7 @@
 namespace gridcast::faults {
 
 enum class Malice : std::uint8_t {
-  harmless,  // Cuts that leave the grid connected, resets and short pauses.
+  harmless,  // Cuts that leave the grid connected, resets, and short pauses and partitions.
   minority,  // Anything that a majority is sure to survive.
   unbounded,
 };
@@ -33,12 +33,13 @@ class Saboteur {
   bool strike(NodeId node);
   bool kill(const std::vector<NodeId>& nodes);
   bool restart(NodeId node);
-  bool pause_briefly(NodeId node);
+  bool hide_briefly(const std::vector<NodeId>& nodes);
   bool pause_for_long(NodeId node);
   bool cut(const std::vector<Link>& links);
   bool flap(Link link, int times);
 
   bool allows(const std::vector<NodeId>& away, const std::vector<Link>& cuts) const;
+  bool survivable(Damage then) const;
   std::vector<NodeId> block_at(NodeId corner);
   std::vector<Link> links_around(const std::vector<NodeId>& nodes) const;
   Duration some_time(Duration longest);
@@ -50,10 +51,11 @@ class Saboteur {
   sim::Random random_;
   int faults_left_;
   std::optional<Ambush> ambush_;
-  bool has_struck_ = false;
+  bool in_recovery_ = false;  // Or likely to be soon.
+  std::set<NodeId> admitted_;
   bool at_shutdown_ = false;
   std::size_t ambushes_ = 0;
-  Time pauses_began_;
+  Time hiding_began_;
   Tally points_struck_;
 };
 

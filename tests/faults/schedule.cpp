@@ -98,7 +98,9 @@ Verdict run_schedule(std::uint64_t seed, std::ostream* story) {
   const sim::Setup setup = draw_setup(seed, random);
   if (story) *story << describe(setup);
   const std::size_t ranks = setup.first_map.shape().size() * setup.ranks_per_node;
-  const std::size_t all_bytes = random.pick(std::array{32 << 10, 256 << 10, 256 << 10, 2 << 20});
+  const std::size_t all_bytes =
+      random.percent(1) ? 32 << 20
+                        : random.pick(std::array{32 << 10, 256 << 10, 256 << 10, 2 << 20});
   const Script script(seed, std::max<std::size_t>(all_bytes / ranks, 1 << 10));
   const Malice malice = random.pick(std::array{Malice::harmless, Malice::minority, Malice::minority,
                                                Malice::minority, Malice::unbounded});

@@ -102,7 +102,7 @@ void Trial::record(const std::string& line) {
 void Trial::joined(NodeId node, bool job_was_running) {
   const std::size_t ranks = setup_.first_map.live_count() * setup_.ranks_per_node;
   if (++joins_ == ranks && on_start_) on_start_();
-  if (joins_ > ranks && !job_was_running && in_job_.empty()) {
+  if (!job_was_running && in_job_.empty() && !damage_.majority_survives()) {
     verdict_.add(checker_);
     checker_ = {};
     reassess();
@@ -208,6 +208,15 @@ void Trial::cut(Link link, bool one_way) {
   simulation_.cut(link, one_way);
   damage_.set_cut(link, true);
   reassess();
+}
+
+void Trial::cut_briefly(Link link, bool one_way, Duration duration) {
+  if (damage_.is_cut(link)) return;
+  striking("brief_cut", fmt::format("{} for {} us", describe(link), duration.count() / 1000));
+  simulation_.cut(link, one_way);
+  later(duration, [this, link] {
+    if (!damage_.is_cut(link)) simulation_.heal(link);
+  });
 }
 
 void Trial::heal(Link link) {

@@ -41,6 +41,8 @@ class Trial {
   void restart(NodeId node);
   void pause(NodeId node, Duration duration);
   void cut(Link link, bool one_way);
+  // For less than the timeout, which excuses nothing even if it splits the grid.
+  void cut_briefly(Link link, bool one_way, Duration duration);
   void heal(Link link);
   void reset(Link link);
 
