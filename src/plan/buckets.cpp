@@ -12,15 +12,23 @@ struct Pace {
 };
 // A ring has one piece in flight on each link. Were that one packet, every late wake-up would stall
 // the whole ring. An open line has no such cycle, and fills sooner with small pieces.
-constexpr Pace kRingPace{.piece_packets = 3, .lag = 3, .window = 10};
+constexpr std::size_t kRingPiecePackets = 3;
 constexpr Pace kOpenPace{.piece_packets = 1, .lag = 2, .window = 6};
+
+// Columns are what crosses between machines, with delays far beyond a link's latency. So a ring
+// lags by as much as its six windows can hold, which costs it nothing.
+Pace ring_pace(std::size_t packet_bytes) {
+  const std::size_t window = std::min<std::size_t>(18, kMaxWindowBytes / (6 * packet_bytes));
+  return {.piece_packets = kRingPiecePackets, .lag = window / kRingPiecePackets, .window = window};
+}
+
 // Of one round's blocks of one column. A node has up to eleven windows of this size.
 constexpr std::size_t kLargestPiece = 512 << 10;
 
 // Rows reduce-scatter each round's pieces. Each column sums its piece and hands the total back,
 // and the rows collect it a few rounds later. Every element is summed once, so all get its bits.
 void allreduce(Plan& plan, const Lattice& lattice) {
-  const Pace pace = lattice.rows.front().closed() ? kRingPace : kOpenPace;
+  const Pace pace = lattice.rows.front().closed() ? ring_pace(plan.packet_bytes()) : kOpenPace;
   const Deal deal(plan.problem(), lattice.width(), pace.piece_packets * plan.packet_bytes());
   Shares pieces;
   for (std::size_t column = 0; column < lattice.width(); ++column) {
@@ -143,7 +151,7 @@ double line_load(const Line& line) {
 // Pieces are split into packets for a ring's sake, unless they are tiny already.
 double largest_packet(double piece) {
   constexpr double kTiny = 2048;
-  return std::max(piece / kRingPace.piece_packets, std::min(piece, kTiny));
+  return std::max(piece / kRingPiecePackets, std::min(piece, kTiny));
 }
 
 Cost allreduce_cost(const Lattice& lattice, double bytes) {
