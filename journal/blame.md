@@ -42,7 +42,8 @@ With emulation off nothing times a link's transmissions, so a slow real link is 
 A file mapped into memory would survive SIGKILL, but would put the disk on every collective's path.
 So the tape is in memory, and another thread saves it. A failed call is held back for up to 50 ms for
 that, since programs often exit on one. Faults have loops of their own on the tape: with one loop, a
-second of short sums would push out the fault.
+second of short sums would push out the fault. We had not foreseen that an evicted rank which keeps
+calling does the same, and filled the story with its failures, so those now count as routine.
 
 The main job at scale 10, timed alternately on an idle 32-core machine, four runs of five timesteps:
 

@@ -13,6 +13,9 @@ struct Moment : membership::Event {
   auto fields() { return std::tie(point, epoch, subject, number, detail, at); }
 };
 
+// An evicted node fails every call, however many its program makes, and the eviction says it all.
+inline bool is_news(Error error) { return error != Error::none && error != Error::evicted; }
+
 // One rank's call. Until it returns, `outcome` holds only the communicator and the sequence.
 struct Call {
   engine::Slot slot = 0;

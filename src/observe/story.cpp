@@ -95,7 +95,7 @@ void add_reports(const Recording& recording, std::vector<Report>& reports) {
                        std::move(what)});
   }
   for (const Call& call : recording.calls) {
-    if (!call.returned || call.outcome.error == Error::none) continue;
+    if (!call.returned || !is_news(call.outcome.error)) continue;
     reports.push_back({recording.since_1970(*call.returned), recording.rank(call.slot), "rank",
                        describe_failure(recording, call)});
   }

@@ -30,7 +30,7 @@ Tape::Tape(Recording blank, std::size_t length)
 }
 
 void Tape::observe(const membership::Event& event, Time now) {
-  (event.point < membership::Point::failed ? routine_ : incidents_).push_back({event, now});
+  (event.point <= membership::Point::failed ? routine_ : incidents_).push_back({event, now});
 }
 
 void Tape::issued(engine::Slot slot, const engine::Issue& issue, Time now) {
@@ -50,7 +50,7 @@ void Tape::finished(engine::Slot slot, const engine::Finished& outcome, Time now
   call->returned = now;
   call->outcome = outcome;
   call->outcome.created.reset();
-  if (outcome.error == Error::none) return;
+  if (!is_news(outcome.error)) return;
   failures_.push_back(std::move(*call));
   calls_.erase(std::prev(call.base()));
 }

@@ -46,6 +46,7 @@ void FlightRecorder::observe(const membership::Event& event) {
   // A lost link may be all that this node ever sees of a fault that ends the job.
   const bool lost_link = event.point == Point::link_down && event.epoch > Epoch{0};
   if (!leaving_ && (new_map || lost_link)) save({});
+  if (event.point == Point::evicted) save(kDiskPatience);
 }
 
 void FlightRecorder::command(engine::Slot slot, const engine::Command& command) {
@@ -56,7 +57,7 @@ void FlightRecorder::command(engine::Slot slot, const engine::Command& command) 
 void FlightRecorder::notice(engine::Slot slot, const engine::Notice& notice) {
   if (const auto* finished = std::get_if<engine::Finished>(&notice)) {
     tape_.finished(slot, *finished, clock_now());
-    if (finished->error != Error::none) save(kDiskPatience);
+    if (observe::is_news(finished->error)) save(kDiskPatience);
   } else if (const auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     for (const engine::Opened& communicator : admitted->communicators) tape_.opened(communicator);
   } else if (std::holds_alternative<engine::Isolated>(notice) ||

@@ -36,12 +36,13 @@ void make_call(Tape& tape, const engine::Finished& outcome, Time at) {
   tape.finished(0, outcome, at + 1ms);
 }
 
-TEST(Tape, StaysBoundedAndKeepsAFaultThroughAFloodOfSuccesses) {
+TEST(Tape, StaysBoundedAndKeepsAFaultThroughAFloodOfOtherCalls) {
   Tape tape = tape_of(0);
   tape.observe({Point::link_down, Epoch{1}, 1}, kBegan + 1s);
   make_call(tape, {.error = Error::membership_changed, .left = engine::RankList({1})}, kBegan + 2s);
   for (Sequence sequence = 1; sequence < 100'000; ++sequence) {
-    make_call(tape, {.sequence = sequence}, kBegan + 2s + sequence * 5ms);
+    const Error error = sequence % 2 == 0 ? Error::none : Error::evicted;
+    make_call(tape, {.sequence = sequence, .error = error}, kBegan + 2s + sequence * 5ms);
   }
   const Recording recording = tape.recording(kBegan + 1h);
   EXPECT_LT(fabric::encode(recording).size(), 2000);
