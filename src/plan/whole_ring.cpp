@@ -1,5 +1,7 @@
 #include "plan/whole_ring.hpp"
 
+#include <algorithm>
+
 #include "grid/paths.hpp"
 
 namespace gridcast::plan {
@@ -25,6 +27,7 @@ WholeRing::WholeRing(const Ground& ground) {
   for (const Edge& edge : chain.edges) {
     ring.nodes.push_back(edge.child);
     ring.routes.push_back(edge.route);
+    longest_leg = std::max(longest_leg, edge.route.hops());
   }
   ring.routes.emplace_back();
   const int way_back = Paths(ground.map(), start).distance(ring.nodes.back());

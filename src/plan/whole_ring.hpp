@@ -21,6 +21,7 @@ struct WholeRing {
 
   Lattice lattice;
   std::size_t hops = 0;
+  std::size_t longest_leg = 0;  // In hops.
   bool joins_neighbours = true;
 };
 

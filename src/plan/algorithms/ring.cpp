@@ -1,5 +1,7 @@
 // The safety net for long messages: a chain or a ring through all p members, in the order of a
 // depth-first walk. It shares no link on any connected map and runs at full rate, but is p deep.
+#include <algorithm>
+
 #include "plan/algorithm.hpp"
 #include "plan/buckets.hpp"
 #include "plan/whole_ring.hpp"
@@ -18,10 +20,18 @@ Cost with_relays(Cost cost, const Ground& ground, bool joins_neighbours, std::si
   return cost;
 }
 
+// The whole ring moves one window in the time that its longest leg takes there and back.
+double wait_for_credit(const WholeRing& ring, const Cost& cost, const LinkSpeed& speed) {
+  const double window = Plan::kWindowPackets * cost.piece_bytes / speed.bytes_per_second;
+  const std::chrono::duration<double> round_trip = 2 * ring.longest_leg * speed.latency;
+  return std::max(1.0, round_trip.count() / window);
+}
+
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   if (!has_root(problem)) {
     const auto& ring = ground.layout<WholeRing>();
-    const Cost buckets = bucket_cost(ring.lattice, ground, problem);
+    Cost buckets = bucket_cost(ring.lattice, ground, problem);
+    buckets.port_bytes *= wait_for_credit(ring, buckets, ground.site().speed);
     return with_relays(buckets, ground, ring.joins_neighbours, ring.hops);
   }
   const auto& chain = ground.layout<Chain>(problem.root);
