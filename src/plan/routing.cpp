@@ -28,10 +28,14 @@ class Router {
         borrow_(borrow),
         ways_(flows_.size()),
         links_(wiring_.links()),
-        relaying_(map.shape().size()) {
+        loads_(map.shape().size()) {
+    for (const Demand::Ends& ends : flows_) {
+      if (!ends.light) loads_[index(ends.from)] += kTollForHeavyFlow;
+    }
+    full_load_ = std::ranges::max(loads_);
     for (const auto& [flow, route] : demand.chosen) {
       const bool works = wiring_.follow(flows_[flow].from, route, [](NodeId, Direction) {});
-      if (works) take(flow, route, !borrow);
+      if (works && borrow) take(flow, route, false);
     }
     for (const bool light : {false, true}) {
       for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
@@ -91,8 +95,9 @@ class Router {
   void take_relay(std::size_t flow) {
     const auto toll = [&](NodeId tail, Direction hop) {
       const std::size_t fights = links_[link_index(tail, hop)].fights;
-      return 1 + relaying_[index(tail)] +
-             kTollForRelay * rivals_toll(tail, tail, hop) * (1 + fights);
+      const std::size_t load = std::max(loads_[index(tail)] + toll_for(flow), full_load_);
+      const std::size_t overload = (load - full_load_) / kTollForLightFlow;
+      return 1 + overload * overload + kTollForRelay * rivals_toll(tail, tail, hop) * (1 + fights);
     };
     std::optional<Route> route = wiring_.cheapest_route(flows_[flow].from, flows_[flow].to, toll);
     GRIDCAST_ASSERT(route);
@@ -152,7 +157,7 @@ class Router {
     way.route = std::move(route);
     wiring_.follow(flows_[flow].from, way.route, [&](NodeId tail, Direction hop) {
       links_[link_index(tail, hop)].flows.push_back(flow);
-      if (way.relayed && tail != flows_[flow].from) relaying_[index(tail)] += toll_for(flow);
+      if (way.relayed && tail != flows_[flow].from) loads_[index(tail)] += toll_for(flow);
     });
   }
 
@@ -169,7 +174,8 @@ class Router {
   bool borrow_;
   std::vector<Way> ways_;
   std::vector<LinkState> links_;
-  std::vector<std::size_t> relaying_;  // By node: the tolls of the flows that it relays.
+  std::vector<std::size_t> loads_;  // By node: the tolls of the flows that it sends or relays.
+  std::size_t full_load_ = 0;  // The most before any relay. Ports with less have time to spare.
   std::deque<std::size_t> waiting_;
 };
 

@@ -145,6 +145,25 @@ TEST(Snake, IsShallowOnHostileMaps) {
   }
 }
 
+TEST(Snake, SpreadsItsRelaysWhereLinksCannotBeBorrowed) {
+  Map map({12, 12});
+  map.set_live(node_id(65), false);
+  map.cut(node_id(20), Direction::east);
+  Site site = whole(map);
+  site.emulated = false;
+  for (const Collective collective : kSnaking) {
+    EXPECT_LT(prove_long(site, collective, node_id(0)).load, 1.6);
+  }
+}
+
+TEST(Snake, RelaysThroughANodeThatIsNoMemberAtNoCost) {
+  Site site = whole(Shape{12, 12});
+  std::erase(site.members, node_id(65));
+  for (const Collective collective : kSnaking) {
+    EXPECT_LT(prove_long(site, collective, node_id(0)).load, 1.07);
+  }
+}
+
 TEST(Choice, OfTheMainJobsLongCollectivesIsTheSnakeOnceANodeIsDead) {
   Map map({32, 32});
   map.set_live(node_id(530), false);

@@ -13,13 +13,20 @@ namespace {
 constexpr int kShortestInLatencies = 4;
 // Rows tend to share a machine, so a snake along the columns must be this much better.
 constexpr double kColumnsHandicap = 1.05;
+constexpr std::size_t kMembersForEachRelay = 32;
 // Packets on a ring often wait for one that has jumped in.
 constexpr double kPacketTimesPerStage = 1.5;
+
+// In vectors through the busiest port. A leg is spread over two ways, unless others crowd them.
+double relays_of(const Snake& snake, const Ground& ground) {
+  const bool is_crowded = snake.passings() * kMembersForEachRelay > ground.members().size();
+  return snake.most_passing() / (is_crowded ? 1.0 : 2.0);
+}
 
 Cost cost_of(const Itinerary& itinerary, const Ground& ground, const Problem& problem) {
   const auto bytes = static_cast<double>(problem.bytes);
   const double share = bytes / itinerary.shares();
-  const double relays = ground.may_borrow() ? 0 : itinerary.snake->most_passing();
+  const double relays = ground.may_borrow() ? 0 : relays_of(*itinerary.snake, ground);
   const auto inward = static_cast<double>(depth_of(itinerary.inward));
   const auto outward = static_cast<double>(depth_of(itinerary.outward));
   Cost cost{.port_bytes = bytes * (1 + relays) + share,

@@ -43,7 +43,9 @@ Snake::Snake(const Wiring& wiring, const std::vector<NodeId>& members, Lie lie, 
       ring_of_[index(stop.node)] = ring;
       wiring.follow(stop.node, stop.leg, [&](NodeId tail, Direction hop) {
         senders_[link_index(tail, hop)] = stop.node;
-        if (tail != stop.node) most_passing_ = std::max(most_passing_, ++passing[index(tail)]);
+        if (tail == stop.node) return;
+        ++passings_;
+        most_passing_ = std::max(most_passing_, ++passing[index(tail)]);
       });
     }
   }

@@ -1,8 +1,15 @@
 #include "plan/snake/junction.hpp"
 
 namespace gridcast::plan {
+namespace {
+
+// Divides evenly between the two or three ways that there are around a hole.
+constexpr std::size_t kPartsOfRelayedLeg = 6;
+
+}  // namespace
 
 Legs::Legs(Plan& plan, const Itinerary& itinerary, std::size_t window) {
+  const bool borrows = plan.ground().may_borrow();
   const auto is_used = [&](const std::optional<Journey>& journey, NodeId ahead) {
     return journey && journey->tracks.landing[index(ahead)].count() < itinerary.shares();
   };
@@ -11,9 +18,11 @@ Legs::Legs(Plan& plan, const Itinerary& itinerary, std::size_t window) {
       const NodeId from = ring[place].node;
       const NodeId to = ring[place + 1 < ring.size() ? place + 1 : 0].node;
       if (!is_used(itinerary.inward, from) && !is_used(itinerary.outward, to)) continue;
-      const Flow leg = plan.flow(from, to, ring[place].leg, window);
-      if (plan.shows(from)) out = leg;
-      if (plan.shows(to)) in = leg;
+      for (std::size_t part = 0; part < (borrows ? 1 : kPartsOfRelayedLeg); ++part) {
+        const Flow leg = plan.flow(from, to, borrows ? ring[place].leg : Route(), window);
+        if (plan.shows(from)) out.push_back(leg);
+        if (plan.shows(to)) in.push_back(leg);
+      }
     }
   }
 }
@@ -23,8 +32,9 @@ Junction::Junction(Plan& plan, const Itinerary& itinerary, const Journey& journe
     : origins_(itinerary.origins),
       journey_(journey),
       shown_(plan.shown()),
-      behind_(trip == Trip::outward ? strand(legs.in, kMostShares) : legs.out),
-      ahead_(trip == Trip::outward ? strand(legs.out, kMostShares) : legs.in) {
+      trip_(trip),
+      behind_(trip == Trip::outward ? legs.in : legs.out),
+      ahead_(trip == Trip::outward ? legs.out : legs.in) {
   for (const NodeId node : plan.ground().members()) {
     const ShareSet shares = journey.tracks.leaving[index(node)];
     if (shares.none()) continue;
@@ -43,10 +53,11 @@ Fork Junction::fork(std::size_t share) const {
   const NodeId ahead = journey_.course->ahead[index(shown_)];
   Fork fork;
   if (shown_ != origins_[share]) {
-    fork.parent = strand(tracks.landing[index(shown_)][share] ? landing_ : behind_, share);
+    fork.parent =
+        tracks.landing[index(shown_)][share] ? strand(landing_, share) : along(behind_, share);
   }
   if (tracks.leaving[index(shown_)][share]) fork.children.push_back(strand(leaving_, share));
-  if (!tracks.landing[index(ahead)][share]) fork.children.push_back(strand(ahead_, share));
+  if (!tracks.landing[index(ahead)][share]) fork.children.push_back(along(ahead_, share));
   return fork;
 }
 
@@ -60,7 +71,12 @@ std::optional<NodeId> Junction::toward(std::size_t share, NodeId node, NodeId me
 }
 
 Flow Junction::flow_to(std::size_t share, NodeId child) const {
-  return strand(journey_.tracks.landing[index(child)][share] ? leaving_ : ahead_, share);
+  return journey_.tracks.landing[index(child)][share] ? strand(leaving_, share)
+                                                      : along(ahead_, share);
+}
+
+Flow Junction::along(const Flows& leg, std::size_t share) const {
+  return strand(leg[share % leg.size()], trip_ == Trip::outward ? kMostShares + share : share);
 }
 
 }  // namespace gridcast::plan

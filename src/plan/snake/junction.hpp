@@ -7,11 +7,12 @@
 namespace gridcast::plan {
 
 // Both trips go the same way round the rings, so they share the legs.
+// Where a leg may have to be relayed it is several flows, which routing spreads over several ways.
 struct Legs {
   Legs(Plan& plan, const Itinerary& itinerary, std::size_t window);
 
-  Flow in{};
-  Flow out{};
+  Flows in;
+  Flows out;
 };
 
 class Junction {
@@ -35,11 +36,14 @@ class Junction {
   Flow flow_to(std::size_t share, NodeId child) const;
 
  private:
+  Flow along(const Flows& leg, std::size_t share) const;
+
   const std::vector<NodeId>& origins_;
   const Journey& journey_;
   NodeId shown_;
-  Flow behind_;
-  Flow ahead_;
+  Trip trip_;
+  const Flows& behind_;
+  const Flows& ahead_;
   Flow landing_{};
   Flow leaving_{};
   std::vector<Errand> errands_;
