@@ -2,7 +2,12 @@
 
 namespace gridcast::bench {
 
+Epoch Gauges::admitted(const Statistics& now) {
+  return seen_ = now.maps.empty() ? Epoch{} : now.maps.back().epoch;
+}
+
 void Gauges::read(const Statistics& now, NodeId node, PartTally& tally, Loads& loads) {
+  if (now.maps.empty()) return;
   for (const Direction direction : kDirections) {
     const Statistics::Link& link = now.links.at(index(direction));
     const Statistics::Link& before = last_.links.at(index(direction));

@@ -1,4 +1,5 @@
-// Turns a node's running totals into what has changed since they were last reported.
+// Turns a node's running totals into what has changed since they were last reported. A node that
+// has ended, as one may that comes in while the others leave, gives empty totals.
 #pragma once
 
 #include "bench/tally.hpp"
@@ -8,7 +9,7 @@ namespace gridcast::bench {
 class Gauges {
  public:
   // The map that admits a node is no recovery of its own.
-  Epoch admitted(const Statistics& now) { return seen_ = now.maps.back().epoch; }
+  Epoch admitted(const Statistics& now);
   void read(const Statistics& now, NodeId node, PartTally& tally, Loads& loads);
 
  private:

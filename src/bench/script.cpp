@@ -11,35 +11,11 @@ namespace {
 constexpr std::size_t kRankBudget = 1'000'000'000;
 constexpr std::size_t kNodeBudget = 1'600'000'000;
 constexpr std::size_t kLeastBudget = 8'000'000;
+constexpr std::size_t kMostCalls = 4096;  // So that reports stay small, whatever the repeats.
 constexpr std::size_t kBookkeeping = 600;
 
 std::size_t group_size(const Workload& workload, const Step& step) {
   return Group{workload.map.shape(), workload.ranks_per_node, step.over}.size();
-}
-
-std::vector<Part> divide(const Workload& workload, bool steps_apart) {
-  const std::size_t budget = std::min(std::max(kRankBudget / workload.scale, kLeastBudget),
-                                      kNodeBudget / workload.ranks_per_node);
-  std::vector<Part> parts;
-  std::size_t room = 0;
-  for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
-    const Step& step = workload.steps[number];
-    const Footprint call = footprint(step, group_size(workload, step));
-    const std::size_t cost = call.each_rank + call.root_extra;
-    if (steps_apart) room = 0;
-    for (std::uint32_t done = 0; done < step.repeat;) {
-      if (room < cost) {
-        parts.emplace_back();
-        room = std::max(budget, cost);
-      }
-      const auto repeats =
-          static_cast<std::uint32_t>(std::min<std::size_t>(step.repeat - done, room / cost));
-      parts.back().runs.push_back({number, done, repeats});
-      room -= repeats * cost;
-      done += repeats;
-    }
-  }
-  return parts;
 }
 
 }  // namespace
@@ -58,8 +34,36 @@ bool Script::uses(Over over) const {
   return std::ranges::any_of(steps, [&](const Step& step) { return step.over == over; });
 }
 
+void Script::divide() {
+  std::size_t room = 0;
+  for (std::uint32_t number = 0; number < steps.size(); ++number) {
+    const std::size_t cost = call_costs.at(number);
+    if (steps_apart) room = 0;
+    for (std::uint32_t done = 0; done < steps[number].repeat;) {
+      if (room < cost) {
+        parts.emplace_back();
+        room = std::max(part_budget, cost);
+      }
+      const auto repeats = static_cast<std::uint32_t>(
+          std::min<std::size_t>(steps[number].repeat - done, room / cost));
+      parts.back().runs.push_back({number, done, repeats});
+      room -= repeats * cost;
+      done += repeats;
+    }
+  }
+}
+
 Script write_script(const Workload& workload, bool steps_apart) {
-  Script script{workload.seed, workload.timesteps, workload.steps, divide(workload, steps_apart)};
+  Script script{workload.seed, workload.timesteps, workload.steps};
+  script.steps_apart = steps_apart;
+  script.part_budget = std::min(std::max(kRankBudget / workload.scale, kLeastBudget),
+                                kNodeBudget / workload.ranks_per_node);
+  for (const Step& step : workload.steps) {
+    const Footprint call = footprint(step, group_size(workload, step));
+    script.call_costs.push_back(
+        std::max(call.each_rank + call.root_extra, script.part_budget / kMostCalls));
+  }
+  script.divide();
   for (const ScheduledFault& fault : workload.faults) script.announced.push_back(fault.timestep);
   script.announced.push_back(0);
   std::ranges::sort(script.announced);

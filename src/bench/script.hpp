@@ -22,12 +22,10 @@ struct Part {
     std::uint32_t step = 0;
     std::uint32_t first_repeat = 0;
     std::uint32_t repeats = 0;
-    auto fields() { return std::tie(step, first_repeat, repeats); }
   };
   std::vector<Run> runs;
 
   std::vector<Cue> cues(std::uint32_t timestep) const;
-  auto fields() { return std::tie(runs); }
 };
 
 // Counts parts through the whole job.
@@ -37,16 +35,24 @@ struct Script {
   std::uint64_t seed = 0;
   std::uint32_t timesteps = 0;
   std::vector<Step> steps;
-  std::vector<Part> parts;               // Of each timestep.
   std::vector<std::uint32_t> announced;  // Timesteps whose beginning sets off a fault. Ascending.
   bool keeps_history = false;
+  bool steps_apart = false;
+  std::size_t part_budget = 0;
+  std::vector<std::size_t> call_costs;  // By step, against that budget.
+  std::vector<Part> parts;              // Of each timestep. There may be too many to send.
 
+  // Works out `parts` from the rest.
+  void divide();
   PartNumber length() const { return PartNumber{timesteps} * parts.size(); }
   std::uint32_t timestep(PartNumber number) const { return number / parts.size(); }
   const Part& part(PartNumber number) const { return parts[number % parts.size()]; }
   bool uses(Over over) const;
 
-  auto fields() { return std::tie(seed, timesteps, steps, parts, announced, keeps_history); }
+  auto fields() {
+    return std::tie(seed, timesteps, steps, announced, keeps_history, steps_apart, part_budget,
+                    call_costs);
+  }
 };
 
 // With `steps_apart`, no part holds two steps, so that links' counts can be put down to one.

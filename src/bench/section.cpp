@@ -10,8 +10,8 @@ namespace gridcast::bench {
 namespace {
 
 [[noreturn]] void refuse_at(const toml::source_region& where, std::string_view why) {
-  throw std::invalid_argument(fmt::format("{}:{}: {} (line {})", where.path ? *where.path : "",
-                                          where.begin.line, why, where.begin.line));
+  throw std::invalid_argument(
+      fmt::format("{}:{}: {}", where.path ? *where.path : "", where.begin.line, why));
 }
 
 }  // namespace

@@ -103,6 +103,10 @@ void Report::add(Report more) {
 std::string to_line(const Report& report) { return printable(fabric::encode(report)); }
 std::string to_line(const Script& script) { return printable(fabric::encode(script)); }
 std::optional<Report> report_from_line(std::string_view line) { return from_line<Report>(line); }
-std::optional<Script> script_from_line(std::string_view line) { return from_line<Script>(line); }
+std::optional<Script> script_from_line(std::string_view line) {
+  std::optional<Script> script = from_line<Script>(line);
+  if (script) script->divide();
+  return script;
+}
 
 }  // namespace gridcast::bench

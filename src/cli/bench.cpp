@@ -10,7 +10,6 @@
 #include "cli/bench_options.hpp"
 #include "cli/commands.hpp"
 #include "launch/capacity.hpp"
-#include "plan/algorithm.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -33,16 +32,6 @@ bench::WorkloadAtScale workload_source(const BenchOptions& options) {
   };
 }
 
-void check_algorithms(const std::map<Collective, std::string>& algorithms) {
-  for (const auto& [collective, algorithm] : algorithms) {
-    const std::vector<std::string_view> known = plan::algorithm_names(collective);
-    if (std::ranges::count(known, algorithm) > 0) continue;
-    throw std::invalid_argument(
-        fmt::format("--algorithm: {} has no algorithm \"{}\"; it has {}", name(collective),
-                    algorithm, known.empty() ? "none" : fmt::format("{}", fmt::join(known, ", "))));
-  }
-}
-
 std::string transport_name(const runtime::Settings& settings, const bench::Venue& venue) {
   if (venue.simulated) return "simulated";
   if (!venue.emulated || settings.transport == runtime::Transport::tcp) return "tcp";
@@ -63,7 +52,6 @@ class Bench {
         scale_(options.scale ? *options.scale : bench::fitting_scale(source_, machine_)) {
     production_.workload = source_(scale_);
     settings_ = runtime::read_settings(settings_for_the_workload());
-    check_algorithms(settings_.algorithms);
     const bool naive = std::ranges::any_of(
         settings_.algorithms, [](const auto& asked) { return asked.second == "naive"; });
     production_.script = bench::write_script(production_.workload, naive || sweeping());

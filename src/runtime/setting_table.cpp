@@ -85,6 +85,9 @@ void read_algorithms(Settings& into, Text text) {
       throw std::invalid_argument(fmt::format("\"{}\" is not like broadcast=fences", item));
     }
     const auto collective = static_cast<Collective>(choose(sides[0], kCollectives));
+    if (plan::algorithm_names(collective).empty()) {
+      throw std::invalid_argument(fmt::format("a {} has no algorithms to choose from", sides[0]));
+    }
     choose(sides[1], plan::algorithm_names(collective));
     into.algorithms[collective] = sides[1];
   }

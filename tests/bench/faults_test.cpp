@@ -1,5 +1,6 @@
 #include <sstream>
 
+#include "bench/gauges.hpp"
 #include "history/checker.hpp"
 #include "rehearsal.hpp"
 
@@ -81,6 +82,16 @@ TEST(Faults, RestartedRanksPickUpWhereTheOthersAreWheneverTheyCome) {
     for (std::string line; std::getline(history, line);) checker.read(line);
     EXPECT_THAT(checker.breaches(), IsEmpty()) << delay;
   }
+}
+
+TEST(Gauges, ANodeThatHasEndedReportsNothing) {
+  Gauges gauges;
+  PartTally tally;
+  Loads loads;
+  gauges.read({.relayed_bytes = 9, .maps = {{Epoch{1}}}}, {}, tally, loads);
+  gauges.admitted({});
+  gauges.read({}, {}, tally, loads);
+  EXPECT_EQ(tally.counters.relayed_bytes, 9);
 }
 
 TEST(Chronicle, ARecoveryBetweenTimestepsIsChargedToTheNext) {

@@ -93,6 +93,16 @@ TEST(Script, TheMainJobsStepsRunBackToBackAtAnyScale) {
   }
 }
 
+TEST(Script, ManyShortRepeatsTakeNoMoreMemoryThanAFew) {
+  const auto memory = [](int repeats) {
+    const Production production = produce(workload_text(
+        "shape = '2x2'", fmt::format("{{op = 'allreduce', bytes = '8B', repeat = {}}}", repeats)));
+    EXPECT_LT(to_line(production.script).size(), 100);
+    return buffer_bytes(production.workload, production.script, 1);
+  };
+  EXPECT_EQ(memory(100'000'000), memory(10'000));
+}
+
 TEST(Script, ManyLargeRepeatsStayWithinANodesMemory) {
   const Production production =
       produce(workload_text("shape = '2x2'", "{op = 'allreduce', bytes = '128MB', repeat = 50}"));
