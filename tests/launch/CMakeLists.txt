@@ -1,3 +1,4 @@
 gridcast_tests(launch USES gridcast_launch)
-add_dependencies(launch_tests gridcast_command)
-target_compile_definitions(launch_tests PRIVATE GRIDCAST_BUILD="${PROJECT_BINARY_DIR}")
+add_dependencies(launch_tests gridcast_command random-client check-history)
+target_compile_definitions(launch_tests PRIVATE GRIDCAST_BUILD="${PROJECT_BINARY_DIR}"
+                                                GRIDCAST_SOURCE="${PROJECT_SOURCE_DIR}")

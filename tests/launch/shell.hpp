@@ -35,9 +35,10 @@ class Shell : public testing::Test {
     return {WEXITSTATUS(status), {std::istreambuf_iterator<char>(in), {}}};
   }
 
+  std::string port() const { return fmt::format("--port {}", 10000 + draw_ / 254 % 9000); }
   // The options of one machine among `hosts`.
   std::string among(const std::string& hosts) const {
-    return fmt::format("--hosts {} --key-file key --port {}", hosts, 10000 + draw_ / 254 % 9000);
+    return fmt::format("--hosts {} --key-file key {}", hosts, port());
   }
 
  private:
