@@ -1,6 +1,8 @@
 find_library(SODIUM_ARCHIVE libsodium.a REQUIRED)
 gridcast_layer(runtime USES gridcast_client gridcast_observe fmt::fmt-header-only Threads::Threads
                ${SODIUM_ARCHIVE})
+# Asio 1.22 does not find Clang's coroutines by itself.
+target_compile_definitions(gridcast_runtime PUBLIC ASIO_HAS_CO_AWAIT ASIO_HAS_STD_COROUTINE)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS "-O3;-mavx2")
   set_source_files_properties(checksum_avx512.cpp PROPERTIES COMPILE_OPTIONS "-O3;-mavx512f;-Wno-uninitialized")

@@ -90,7 +90,7 @@ class Switchboard::Desk {
     return settings_.shape.neighbour(settings_.node(), side).value_or(settings_.node());
   }
 
-  void report(Direction side, std::string why, bool hopeless) {
+  void report(Direction side, const std::string& why, bool hopeless) {
     poller_.post([=, this] { listener_.line_trouble(side, why, hopeless); });
   }
 

@@ -86,6 +86,15 @@ TEST(Frames, TimesMoveToTheReceiversClock) {
   EXPECT_EQ(got.at(0).tail, Time(100500ms));
 }
 
+TEST(Waits, AreNeverCutShortAndGrowByAQuarterAtMost) {
+  const Time now(123456789ns);
+  for (Duration wait = 1ns; wait < 1h; wait = wait * 3 / 2 + 1ns) {
+    const Duration rounded = round_up_wait(now + wait, now) - now;
+    EXPECT_GE(rounded, wait);
+    EXPECT_LE(rounded, wait + std::min<Duration>(wait / 4, 525us));
+  }
+}
+
 InletFiles duplicate(const InletFiles& files) {
   return {Descriptor(dup(files.memory.get())), Descriptor(dup(files.alarm.get())),
           Descriptor(dup(files.bell.get()))};

@@ -94,6 +94,27 @@ TEST(Processes, OneProcessNeedsNoSettings) {
   EXPECT_EQ(alone.wait(), 0);
 }
 
+TEST(Processes, NodeWorksWhileItsProgramDoesSomethingElse) {
+  HandStartedJob job("1x3", {{"wrap", "false"}});
+  job.start_the_rest();
+  EXPECT_THAT(job.all_do("sum 10"), Each("right"));
+  for (auto& [rank, process] : job.ranks) process.tell(rank == 1 ? "start 0" : "barrier 0");
+  EXPECT_THAT(job.hear_all(), testing::ElementsAre("right", "started", "right"));
+}
+
+TEST(Processes, ForkedChildLeavesItsParentsNodeAlone) {
+  HandStartedJob job("1x2", {{"ranks-per-node", "2"}});
+  job.start_the_rest();
+  EXPECT_THAT(job.all_do("fork 0"), Each("forked"));
+  EXPECT_THAT(job.all_do("sum 1000"), Each("right"));
+}
+
+TEST(Processes, ProgramsRoundingModeChangesNoBit) {
+  HandStartedJob job("2x2");
+  job.start_the_rest();
+  EXPECT_THAT(job.all_do("round-up 0"), Each("right"));
+}
+
 TEST(Processes, ExchangeReplacesAddressesAndKey) {
   HandStartedJob job("2x2", {{"ranks-per-node", "2"}});
   for (Rank rank = 0; rank < 8; ++rank) {

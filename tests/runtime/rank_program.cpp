@@ -1,6 +1,14 @@
 // A rank for tests, which does as its standard input says and answers each line with one line:
 //   sum COUNT | custom COUNT | broadcast BYTES  ->  "right", "wrong", or the outcome's message
+//   barrier 0                                   ->  likewise
+//   start 0                                     ->  "started", and the rank never looks again
+//   fork 0                                      ->  "forked", once a child has returned from main
+//   round-up 0                                   ->  "right" if the program's rounding is not used
 // With a folder as its argument, it joins through an exchange made of files there.
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cfenv>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
@@ -39,6 +47,14 @@ std::string broadcast(Communicator& world, std::size_t bytes) {
   return verdict(outcome, right);
 }
 
+// Rounding upward would make the sum greater than 1.
+std::string tiny_sum(Communicator& world) {
+  std::array value = {world.rank() == 0 ? 1.0 : 1e-30};
+  std::fesetround(FE_UPWARD);
+  const auto outcome = world.allreduce(std::span(value), std::span(value), gridcast::Op::sum);
+  return verdict(outcome, value[0] == 1.0 && std::fegetround() == FE_UPWARD);
+}
+
 std::vector<std::string> exchange_files(const std::string& prefix, const std::string& mine) {
   const std::string own = prefix + std::getenv("GRIDCAST_RANK");
   std::ofstream(own + ".draft") << mine;
@@ -63,12 +79,23 @@ int main(int argc, char** argv) try {
   }
   Communicator world = gridcast::join(options);
   std::cout << (world.rejoined() ? "rejoined" : "joined") << std::endl;
+  std::optional<gridcast::Request> neglected;
   std::string verb;
-  for (std::size_t size = 0; std::cin >> verb >> size;) {
-    const auto add = gridcast::custom<std::int64_t>(std::plus());
-    std::cout << (verb == "broadcast" ? broadcast(world, size)
-                                      : sum(world, size, verb == "sum" ? gridcast::Op::sum : add))
-              << std::endl;
+  for (std::size_t size = 0; std::cin >> verb >> size; std::cout << std::endl) {
+    if (verb == "sum") std::cout << sum(world, size, gridcast::Op::sum);
+    if (verb == "custom") std::cout << sum(world, size, gridcast::custom<long>(std::plus()));
+    if (verb == "broadcast") std::cout << broadcast(world, size);
+    if (verb == "barrier") std::cout << verdict(world.barrier(), true);
+    if (verb == "round-up") std::cout << tiny_sum(world);
+    if (verb == "start") {
+      neglected = world.start({});
+      std::cout << "started";
+    }
+    if (verb == "fork") {
+      if (fork() == 0) return 0;
+      wait(nullptr);
+      std::cout << "forked";
+    }
   }
   return 0;
 } catch (const gridcast::JoinError& error) {
