@@ -97,10 +97,12 @@ void Chronicle::conclude(Result& result) const {
     if (strike.fault.kind != FaultKind::pause) continue;
     stalls.push_back({strike.at, strike.at + std::min(strike.fault.duration, timeouts_.suspicion)});
   }
+  // Another machine may have struck a moment before this one noted the strike.
+  const std::chrono::milliseconds skew(result.venue.machines > 1 ? 100 : 0);
   Time previous{};
   for (const auto& [epoch, when] : installs_) {
-    const Strike* cause = cause_of(std::exchange(previous, when.from), when.from);
-    const Time from = cause != nullptr ? cause->at : when.from;
+    const Strike* cause = cause_of(std::exchange(previous, when.from + skew), when.from + skew);
+    const Time from = cause != nullptr ? std::min(cause->at, when.from) : when.from;
     const std::string_view kind =
         cause != nullptr ? name_in(launch::kFaultKindNames, cause->fault.kind) : "unknown";
     result.recoveries.push_back(

@@ -166,8 +166,8 @@ void Conductor::give_up(std::string problem) {
 
 Result Conductor::conclude(Venue venue) {
   Result result = ledger_.conclude();
-  chronicle_.conclude(result);
   result.venue = std::move(venue);
+  chronicle_.conclude(result);
   result.venue.emulated = production_.emulated;
   result.venue.algorithms = production_.algorithms;
   result.loads = std::move(rest_.loads);

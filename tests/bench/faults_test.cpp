@@ -109,6 +109,16 @@ TEST(Chronicle, ARecoveryBetweenTimestepsIsChargedToTheNext) {
   EXPECT_EQ(result.recoveries.at(0).seconds, 2);
 }
 
+TEST(Chronicle, AMapMayComeJustBeforeThisMachineNotesAnothersStrike) {
+  const auto at = [](int ms) { return Time(std::chrono::milliseconds(ms)); };
+  Chronicle chronicle({});
+  chronicle.installed(Epoch{2}, {at(1000), at(1002)});
+  chronicle.struck({.at = at(1005)});
+  Result result{.venue = {.machines = 2}};
+  chronicle.conclude(result);
+  EXPECT_EQ(result.recoveries.at(0).cause, "kill");
+}
+
 TEST(Ledger, TrustsNoOtherMachinesClock) {
   const auto at = [](int second) { return Time(std::chrono::seconds(second)); };
   const Production production = produce(workload_text("shape = '1x2'", "{op = 'barrier'}", "", 1));
