@@ -56,6 +56,26 @@ TEST(Cuts, AMinorityNeverProceedsAndLearnsThatItWasEvicted) {
   EXPECT_THAT(job.last_members(), SizeIs(16));
 }
 
+// The first leader is cut off with a vote that nobody else has. The second is cut off just as it
+// has decided otherwise and told its own ranks, and the first comes back.
+TEST(Cuts, AnOldLeadersVoteCannotUndoADecision) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Scenario job({3, 3}, seed);
+    std::vector<Link> around_leader;
+    const auto cut_off_instead = [&](NodeId leader) {
+      for (const Link& healed : std::exchange(around_leader, {})) job.heal(healed);
+      for (const Direction side : kDirections) {
+        around_leader.emplace_back(leader, Shape{3, 3}.neighbour(leader, side).value_or(leader));
+        job.cut(around_leader.back(), false);
+      }
+    };
+    job.at(Point::started, [&](NodeId) { job.reset(link(0, 1)); });
+    job.at(Point::proposed, cut_off_instead);
+    job.at(Point::decided, cut_off_instead);
+    job.play();
+  }
+}
+
 TEST(Cuts, AHealedLinkCarriesDataAgain) {
   Scenario job({1, 4});
   const auto node_one = [&] {

@@ -94,6 +94,16 @@ TEST(Restarts, ANodeReturnsUnderItsOldRanksWhereverItWasStruck) {
   }
 }
 
+TEST(Restarts, ANewIncarnationHasNoVote) {
+  Scenario job({2, 2});
+  job.at(Point::prepared, [&](NodeId) {
+    job.restart(node_id(0));
+    job.restart(node_id(1));
+  });
+  job.play();
+  EXPECT_THAT(job.reached(Point::decided), SizeIs(1));
+}
+
 TEST(Shutdown, NeverLooksLikeACrash) {
   Scenario job({4, 4});
   job.play();

@@ -28,6 +28,7 @@ Saboteur::Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t see
       nodes_(map_.live_nodes()),
       malice_(malice),
       random_(seed),
+      hunts_leaders_(random_.percent(10)),
       faults_left_(random_.between(1, random_.percent(20) ? 8 : 4)) {
   trial_.simulation().observe(
       [this](NodeId node, const membership::Event& event) { observe(node, event.point); });
@@ -41,6 +42,7 @@ Saboteur::Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t see
 }
 
 Point Saboteur::draw_point() {
+  if (hunts_leaders_ && in_recovery_) return random_.pick(std::array{proposed, decided});
   return in_recovery_ && random_.percent(65) ? random_.pick(kOfRecoveries)
                                              : random_.pick(kOfCollectives);
 }
@@ -89,7 +91,8 @@ bool Saboteur::spring(NodeId node) {
 
 bool Saboteur::strike(NodeId node) {
   const std::vector<Link> links = links_around({node});
-  const std::size_t kind = random_.below(100);
+  const std::size_t kind = random_.below(hunts_leaders_ && random_.percent(70) ? 8 : 100);
+  if (kind < 8) return cut_off_instead(node);
   if (kind < 30) return kill({node});
   if (kind < 35) return kill(block_at(node));
   if (kind < 45) return restart(node);
@@ -158,6 +161,15 @@ bool Saboteur::cut(const std::vector<Link>& links) {
     trial_.cut(inward ? Link(link.second, link.first) : link, random_.percent(percent_one_way));
     if (heals) trial_.later(lasts, [this, link] { trial_.heal(link); });
   }
+  return true;
+}
+
+// A leader that is cut off keeps a vote that others lack, and brings it back at the worst moment.
+bool Saboteur::cut_off_instead(NodeId node) {
+  const std::vector<Link> links = links_around({node});
+  if (links.empty() || !allows({}, links)) return false;
+  for (const Link& link : std::exchange(around_last_cut_off_, links)) trial_.heal(link);
+  for (const Link& link : links) trial_.cut(link, false);
   return true;
 }
 

@@ -36,6 +36,7 @@ class Saboteur {
   bool hide_briefly(const std::vector<NodeId>& nodes);
   bool pause_for_long(NodeId node);
   bool cut(const std::vector<Link>& links);
+  bool cut_off_instead(NodeId node);
   bool flap(Link link, int times);
 
   bool allows(const std::vector<NodeId>& away, const std::vector<Link>& cuts) const;
@@ -49,12 +50,14 @@ class Saboteur {
   std::vector<NodeId> nodes_;
   Malice malice_;
   sim::Random random_;
+  bool hunts_leaders_;
   int faults_left_;
   std::optional<Ambush> ambush_;
   bool in_recovery_ = false;  // Or likely to be soon.
   std::set<NodeId> admitted_;
   bool at_shutdown_ = false;
   std::size_t ambushes_ = 0;
+  std::vector<Link> around_last_cut_off_;
   Time hiding_began_;
   Tally points_struck_;
 };

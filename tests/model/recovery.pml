@@ -141,6 +141,9 @@ inline settle(chosen, before) {
 inline install(number, chosen, from) {
   assert(decided[number] == 0 || decided[number] == chosen);  /* One map. */
   decided[number] = chosen;
+  /* A minority never proceeds. */
+  assert(number == 1 ||
+         2 * count(live_in(chosen) & ~new_in(chosen)) > count(live_in(decided[number - 1])));
   kind = (number == me.epoch + 1 && has(live_in(chosen) & ~new_in(chosen), self));
   voters = live_in(me.last);
   me.epoch = number; me.last = chosen;
