@@ -190,7 +190,10 @@ void Agreement::report() {
     return;
   }
   wave_->phase = Phase::stalled;
-  const Assessment assessment = assess(map_, epoch(), wave_->findings);
+  std::erase_if(left_out_at_, [&](const auto& node) {
+    return neighbours_.awake() - node.second >= timeouts_.suspicion;
+  });
+  const Assessment assessment = assess(map_, epoch(), wave_->findings, left_out_at_);
   wave_->has_quorum = assessment.has_quorum;
   if (!assessment.missing.empty() || !missing_since_.empty()) note_missing(assessment.missing);
 }
@@ -237,6 +240,9 @@ void Agreement::accept(const Decision& decision) {
 void Agreement::install(const Decision& decision, std::optional<Direction> from) {
   const bool is_next =
       static_cast<std::uint32_t>(decision.epoch) == static_cast<std::uint32_t>(epoch()) + 1;
+  for (const NodeId node : decision.dead) {
+    if (map_.live(node)) left_out_at_[node] = neighbours_.awake();
+  }
   last_ = decision;
   map_ = map_of(decision, map_.shape());
   wave_.reset();

@@ -95,6 +95,7 @@ class Agreement {
   std::set<Ballot> answered_as_joiner_;
   std::optional<Decision> last_;
   Map map_;
+  std::map<NodeId, Time> left_out_at_;
   bool ended_ = false;
 
   // These last until the next decision.

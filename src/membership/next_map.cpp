@@ -24,7 +24,8 @@ Map without_bad_links(Map map, const Findings& findings, LinkState worst_kept) {
 
 }  // namespace
 
-Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings) {
+Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
+                  const std::map<NodeId, Time>& lately_left_out) {
   const Shape& shape = last.shape();
   const Map answered = those_who_answered(shape, findings);
   const bool is_first = last_epoch == Epoch{};
@@ -39,7 +40,7 @@ Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings) {
   const auto given_up = [&](NodeId node) {
     const auto neighbours = std::ranges::count_if(kDirections, [&](Direction direction) {
       const auto neighbour = shape.neighbour(node, direction);
-      return neighbour && last.live(*neighbour);
+      return neighbour && (last.live(*neighbour) || lately_left_out.contains(*neighbour));
     });
     return gone[index(node)] || silent_links[index(node)] == neighbours;
   };

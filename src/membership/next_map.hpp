@@ -13,7 +13,9 @@ struct Assessment {
   std::vector<NodeId> missing;
 };
 
-Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings);
+// A node that was left out within the timeout may have been the way to its neighbours until then.
+Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
+                  const std::map<NodeId, Time>& lately_left_out);
 
 // Everything of a decision but its origin and its verdicts.
 Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings);

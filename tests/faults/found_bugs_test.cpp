@@ -90,5 +90,23 @@ TEST(FoundBug, ALeavingNodeStaysForThoseItCanReachOverAHealedLink) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+// On a ring, node 0 is cut off and a proposal leaves it out. Before that is decided, node 0 comes
+// back and becomes the only way to node 1.
+TEST(FoundBug, ANodeIsNotEvictedTheMomentThatItsOnlyWayIs) {
+  for (std::uint64_t seed = 0; seed < 5; ++seed) {
+    Scenario job({1, 7}, seed);
+    job.at(Point::started, [&](NodeId) {
+      job.cut(link(6, 0), false);
+      job.cut(link(0, 1), false);
+    });
+    job.at(Point::proposed, [&](NodeId) {
+      job.heal(link(6, 0));
+      job.heal(link(0, 1));
+      job.simulation().cut(link(1, 2));
+    });
+    job.play();
+  }
+}
+
 }  // namespace
 }  // namespace gridcast::faults
