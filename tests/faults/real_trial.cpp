@@ -44,6 +44,7 @@ class Referee final : public launch::Observer {
              std::string_view line) override {
     if (stream == launch::Stream::error) return record(fmt::format("# {}: {}", process.rank, line));
     record(line);
+    last_lines_[process.rank] = line;
     progressed_ = progressed_ || line.starts_with("returned");
     if (!line.starts_with("opened") || line.find(" comm=world ") == std::string_view::npos) return;
     if (!dead_.contains(process.node)) admitted_.insert(process.rank);
@@ -104,6 +105,7 @@ class Referee final : public launch::Observer {
     launcher_.after(kPatience, [this] {
       if (std::exchange(progressed_, false)) return watch_for_hang();
       verdict_.complaints.emplace_back("no call returned for a minute and a half");
+      for (const auto& [rank, line] : last_lines_) verdict_.complaints.push_back("last: " + line);
       launcher_.stop();
     });
   }
@@ -116,6 +118,7 @@ class Referee final : public launch::Observer {
   history::Checker checker_;
   std::ofstream history_;
   Verdict verdict_;
+  std::map<Rank, std::string> last_lines_;
   std::set<Rank> admitted_;
   std::set<NodeId> dead_;
   bool striking_ = false;
