@@ -8,6 +8,7 @@
 #include <chrono>
 #include <future>
 #include <optional>
+#include <utility>
 
 namespace gridcast::mpi {
 
@@ -20,11 +21,17 @@ template <class WaitFor>
 auto wait_beside_host(WaitFor wait_for) {
   using std::chrono::microseconds;
   constexpr microseconds kShortest{20};
-  constexpr microseconds kFirst{1000};
-  constexpr microseconds kLongest{4000};
-  for (microseconds pause = kFirst;;) {
-    if (auto result = wait_for(pause)) return std::move(*result);
-    pause = nudge_host() ? kShortest : std::min(2 * pause, kLongest);
+  constexpr microseconds kSecondLook{100};
+  constexpr microseconds kLongest{16'000};
+  microseconds pause{1000};
+  // Cold caches look like work too, so it takes two looks in a row to shorten the pause.
+  for (bool worked = false;;) {
+    if (auto result = wait_for(worked ? std::min(pause, kSecondLook) : pause)) {
+      return std::move(*result);
+    }
+    const bool worked_before = std::exchange(worked, nudge_host());
+    if (!worked) pause = std::min(2 * pause, kLongest);
+    if (worked && worked_before) pause = kShortest;
   }
 }
 
