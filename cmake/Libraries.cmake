@@ -15,3 +15,6 @@ endif()
 
 # The system's Python is the one that the distribution's NumPy serves.
 set(Python_ROOT_DIR /usr CACHE PATH "Where the Python to build for is installed")
+
+# Asio chooses its allocator by which standard headers came before it, so files would disagree.
+add_compile_definitions(ASIO_DISABLE_STD_ALIGNED_ALLOC)
