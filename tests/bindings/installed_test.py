@@ -33,7 +33,8 @@ class Installed(ProcessTest):
         ]:
             if not (folder / f"{package}.pc").exists():
                 continue
-            flags = self.execute("pkg-config", "--cflags", "--libs", package, PKG_CONFIG_PATH=folder)
+            flags = self.execute("pkg-config", "--cflags", "--libs", package,
+                                 PKG_CONFIG_PATH=folder)
             self.execute(*compiler.split(), SOURCE / "examples" / source, *flags.split())
             self.check_sum(prefix, self.folder / "a.out", LD_LIBRARY_PATH=folder.parent)
 

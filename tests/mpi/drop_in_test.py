@@ -132,7 +132,8 @@ class Start(MpiTest):
 class Fortran(MpiTest):
     def check(self, interface):
         lenient = ["-fallow-argument-mismatch", "-w"] if interface == "MPIF_H" else []
-        build = [f"mpif90.{HOST}", *lenient, f"-D{interface}", SOURCE / "tests/mpi/every_interface.F90"]
+        build = [f"mpif90.{HOST}", *lenient, f"-D{interface}",
+                 SOURCE / "tests/mpi/every_interface.F90"]
         self.execute(*build, "-o", "plain")
         self.assertEqual(self.calls(self.mpirun("./plain")), (32, 0))
         self.execute(*build, "-o", "linked", f"-L{BUILD}", f"-Wl,--as-needed,-rpath,{BUILD}",

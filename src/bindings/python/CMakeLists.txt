@@ -15,7 +15,7 @@ foreach(module ${modules})
   configure_file(gridcast/${module} ${package}/${module} COPYONLY)
 endforeach()
 
-set(GRIDCAST_PYTHON_DIR lib/python3/dist-packages CACHE STRING "Where to install the Python package")
+set(GRIDCAST_PYTHON_DIR lib/python3/dist-packages CACHE STRING "Where the Python package goes")
 file(RELATIVE_PATH libraries /${GRIDCAST_PYTHON_DIR}/gridcast /${CMAKE_INSTALL_LIBDIR})
 set_target_properties(gridcast_python PROPERTIES
   OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package} INSTALL_RPATH $ORIGIN/${libraries})

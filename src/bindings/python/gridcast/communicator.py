@@ -129,7 +129,7 @@ class Communicator:
         return native and Communicator(native)
 
     def set_deadline(self, seconds):
-        """Later calls raise DeadlineMissed everywhere if still open after this long. None: never."""
+        """Later calls raise DeadlineMissed everywhere if open for this long. None: never."""
         self._handle().set_deadline(None if seconds is None else float(seconds))
 
     def give_up(self):
