@@ -1,5 +1,7 @@
 #include "report/schedule.hpp"
 
+#include <ctime>
+
 #include "bench/bound.hpp"
 #include "launch/placement.hpp"
 
@@ -39,6 +41,12 @@ plan::Problem pose(const bench::Casting& call) {
     offset = problem.blocks.back().end();
   }
   return problem;
+}
+
+double time_planning(const plan::Site& site, const plan::Problem& problem) {
+  const std::clock_t start = std::clock();
+  plan::Planner(site).program(problem, site.members.front());
+  return static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
 }
 
 plan::Verdict verify_all(plan::Planner& planner, const plan::Problem& problem) {
@@ -104,6 +112,7 @@ Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorit
     const plan::Problem problem = pose(call);
     plan::Planner planner(std::move(site));
     if (schedule.choice.candidates.empty()) {
+      schedule.planning_seconds = time_planning(planner.site(), problem);
       schedule.choice = planner.explain(problem);
       if (schedule.step.rooted()) schedule.root = problem.root;
     }

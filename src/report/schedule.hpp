@@ -18,6 +18,7 @@ struct Schedule {
   plan::Choice choice;
   plan::Verdict verdict;
   double bound_seconds = 0;
+  double planning_seconds = 0;  // Of one node's CPU, the first time on this map.
 
   const plan::Candidate& chosen() const { return choice.candidates.front(); }
 };

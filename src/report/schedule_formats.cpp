@@ -140,6 +140,7 @@ ordered_json schedule_json(const Schedule& schedule, const ScheduleView& view) {
                       {"algorithm", schedule.chosen().algorithm},
                       {"reason", schedule.choice.reason},
                       {"bound_seconds", schedule.bound_seconds},
+                      {"planning_seconds", schedule.planning_seconds},
                       {"verified", static_cast<bool>(schedule.verdict)},
                       {"complaint", schedule.verdict.complaint},
                       {"combining_order", fmt::format("{:016x}", schedule.verdict.combining_order)},
