@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/prctl.h>
 
 #include <asio/co_spawn.hpp>
@@ -56,6 +57,9 @@ class FurtherRank final : public WayToNode {
   }
 
   void post(engine::Command command) override { send(std::move(command)); }
+  // The node may write the next call's output as soon as it has sent this one's outcome. A program
+  // that has seen those bytes must not be told that this call is still open.
+  void help_until(Time /*latest*/) override { catch_up(); }
 
  private:
   void send(const ToNode& message) {
@@ -63,26 +67,45 @@ class FurtherRank final : public WayToNode {
     line_.send(message);
   }
 
+  bool has_news(int milliseconds) const {
+    pollfd socket{.fd = line_.socket().get(), .events = POLLIN};
+    return ::poll(&socket, 1, milliseconds) > 0;
+  }
+
+  // Returns whether the node may say more.
+  bool catch_up() {
+    const std::lock_guard lock(hearing_);
+    while (listening_ && has_news(0)) hear();
+    return listening_;
+  }
+
   void listen() {
-    while (std::optional<ToRank> message = line_.receive<ToRank>()) {
-      if (auto* const request = std::get_if<PleaseCombine>(&*message)) {
-        const Combine& combine = *reinterpret_cast<const Combine*>(request->combine);
-        combine(request->left.data(), request->right.data(), request->count);
-        send(std::move(request->left));
-        continue;
-      }
+    while (catch_up()) has_news(-1);
+  }
+
+  void hear() {
+    std::optional<ToRank> message = line_.receive<ToRank>();
+    if (!message) {
+      if (!closing_) die_with_node(settings_, "its node's first rank has ended");
+      listening_ = false;
+    } else if (auto* const request = std::get_if<PleaseCombine>(&*message)) {
+      const StandardArithmetic arithmetic;
+      const Combine& combine = *reinterpret_cast<const Combine*>(request->combine);
+      combine(request->left.data(), request->right.data(), request->count);
+      send(std::move(request->left));
+    } else {
       auto& notice = std::get<engine::Notice>(*message);
-      const bool last = is_last(notice);
+      listening_ = !is_last(notice);
       inbox_.put(std::move(notice));
-      if (last) return;
     }
-    if (!closing_) die_with_node(settings_, "its node's first rank has ended");
   }
 
   Settings settings_;
   RankLine line_;
   Inbox& inbox_;
   std::mutex sending_;
+  std::mutex hearing_;
+  bool listening_ = true;
   std::atomic<bool> closing_ = false;
   std::thread thread_;
 };
