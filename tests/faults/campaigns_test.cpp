@@ -46,5 +46,10 @@ TEST(RealProcesses, KeepEveryPromiseOverTcpWithTwoRanksANode) {
                              .mix = {.seed = 2}});
 }
 
+// This seed's program is mostly nonblocking calls, whose buffers it watches while they are open.
+TEST(FoundBug, AFurtherRankSeesNoByteOfACallWhileTheOneBeforeIsOpen) {
+  expect_every_promise_kept({.shape = {4, 5, false}, .ranks_per_node = 2, .mix = {.seed = 3003}});
+}
+
 }  // namespace
 }  // namespace gridcast::faults
