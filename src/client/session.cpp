@@ -85,7 +85,8 @@ void Session::on_notice(engine::Notice notice) {
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     admitted_ = std::move(*admitted);
   } else if (auto* counted = std::get_if<engine::Counted>(&notice)) {
-    counts_.push_back(std::move(*counted));
+    latest_count_ = std::move(*counted);
+    ++counts_heard_;
   } else {
     if (const auto* refused = std::get_if<engine::Refused>(&notice)) refusal_ = refused->reason;
     ended_ = true;
@@ -211,11 +212,12 @@ void Session::issue(Pending& pending, engine::Issue call) {
 
 std::shared_ptr<const Report> Session::await(Pending& pending, std::optional<Duration> timeout) {
   Lock lock(mutex_);
-  if (!wait_until(lock, timeout, [&] { return pending.outcome || pending.isolated; }))
-    return nullptr;
-  // A majority may have come back since the node last complained.
-  wait_until(lock, Duration{}, [&] { return pending.outcome != nullptr; });
-  if (pending.outcome) return pending.outcome;
+  wait_until(lock, timeout, [&] { return pending.outcome || pending.isolated; });
+  // The node may have sent the outcome and begun a later call, whose bytes the caller could see.
+  // And a majority may have come back since the node last complained.
+  const bool has_successor = pending.standing->next > pending.report.sequence + 1;
+  if (!pending.outcome && (has_successor || pending.isolated)) catch_up(lock);
+  if (pending.outcome || !pending.isolated) return pending.outcome;
   pending.isolated = false;
   auto report = std::make_shared<Report>(pending.report);
   report->error = Error::isolated;
@@ -243,13 +245,18 @@ void Session::give_up() {
   wait_until(lock, std::nullopt, [&] { return open_calls_.empty(); });
 }
 
+// Notices come in order, so the answer to any question follows all that the node had said before.
+void Session::catch_up(Lock& lock) {
+  if (ended_) return;
+  const std::uint64_t question = ++counts_asked_;
+  endpoint_->post(Ask::statistics);
+  wait_until(lock, std::nullopt, [&] { return counts_heard_ >= question; });
+}
+
 Statistics Session::statistics() {
   Lock lock(mutex_);
-  if (!ended_) endpoint_->post(Ask::statistics);
-  if (!wait_until(lock, std::nullopt, [&] { return !counts_.empty(); })) return {};
-  const engine::Counted counted = std::move(counts_.front());
-  counts_.pop_front();
-
+  catch_up(lock);
+  const engine::Counted& counted = latest_count_;
   Statistics statistics{.relayed_bytes = counted.relayed_bytes};
   std::ranges::copy(counted.links, statistics.links.begin());
   for (const auto& [epoch, installed] : counted.maps) statistics.maps.push_back({epoch, installed});

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <mutex>
 
 #include "client/state.hpp"
@@ -44,6 +43,7 @@ class Session {
   template <class Done>
   bool wait_until(Lock& lock, std::optional<Duration> timeout, Done done);
   std::optional<engine::Notice> receive(Lock& lock, std::optional<Duration> timeout);
+  void catch_up(Lock& lock);
   void on_notice(engine::Notice notice);
   void conclude(Pending& pending, engine::Finished finished);
   std::shared_ptr<Standing> admission(Lock& lock);
@@ -60,7 +60,9 @@ class Session {
   std::string refusal_;
   std::optional<engine::Admitted> admitted_;
   std::map<std::pair<engine::CommunicatorId, Sequence>, Pending*> open_calls_;
-  std::deque<engine::Counted> counts_;
+  std::uint64_t counts_asked_ = 0;
+  std::uint64_t counts_heard_ = 0;
+  engine::Counted latest_count_;
 };
 
 }  // namespace gridcast::client
