@@ -36,7 +36,8 @@ std::string explain(const client::Report& report) {
           "failed: {} made a different call (operation, size, type or root), or left",
           named(report.culprits));
     case Error::deadline_missed:
-      if (report.culprits.empty()) return "failed: all had called, but the deadline passed";
+      if (report.culprits.empty())
+        return "failed: all had called in good time, but the deadline passed";
       return fmt::format("failed: the deadline passed before {} called", named(report.culprits));
     case Error::evicted:
       return "has no outcome here: this node is no longer in the map; rejoin() or exit";

@@ -69,7 +69,7 @@ void Group::issue(Slot slot, Issue call) {
   GRIDCAST_ASSERT(caller && !caller->closing && call.sequence == caller->issued);
   ++caller->issued;
   const Time deadline = call.deadline ? around_.now + *call.deadline : kNever;
-  caller->queue.push_back({std::move(call), deadline, around_.awake});
+  caller->queue.push_back({std::move(call), deadline, around_.awake, around_.awake});
   hand_out_failures();
 }
 
@@ -194,17 +194,22 @@ Time Group::deadline() const {
   return first;
 }
 
-Progress Group::report() {
+Progress Group::report(Time frozen_since) {
   Progress progress{.next = next_,
                     .successes = successes_,
                     .all_prepared = attempt_ && attempt_->prepared(),
                     .root_gone = attempt_ && attempt_->root_gone(),
-                    .is_last = attempt_ && !busy(),
-                    .deadline_passed = deadline() <= around_.now};
+                    .is_last = attempt_ && !busy()};
   std::map<std::uint64_t, std::vector<Rank>> callers;
   for (const Caller& caller : callers_) {
-    if (!caller.queue.empty())
-      callers[fingerprint(caller.queue.front().call)].push_back(caller.rank);
+    if (caller.queue.empty()) continue;
+    const Queued& first = caller.queue.front();
+    callers[fingerprint(first.call)].push_back(caller.rank);
+    const Duration age = frozen_since - first.issued;
+    progress.latest_caller = std::min(progress.latest_caller, {age, caller.rank});
+    if (first.deadline <= around_.now) {
+      progress.missed_deadline = std::max(progress.missed_deadline, first.call.deadline);
+    }
   }
   for (const auto& [call, ranks] : callers) progress.callers[call] = RankList(ranks);
   return progress;

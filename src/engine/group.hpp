@@ -46,7 +46,7 @@ class Group {
   bool has_ended() const { return ended_; }
 
   // A recovery: report, then settle under the old map, then move to the new one.
-  Progress report();
+  Progress report(Time frozen_since);
   std::optional<Family> offspring() const;  // Of a split that is prepared.
   void settle(const Progress* verdict);
   void move_to(const Map& map, const std::vector<NodeId>& admitted, const Progress* verdict);
@@ -59,7 +59,8 @@ class Group {
   struct Queued {
     Issue call;
     Time deadline = kNever;
-    Time waiting_since;  // On the awake clock.
+    Time issued;         // On the awake clock,
+    Time waiting_since;  // as is this: when it was issued, or last reported as isolated.
   };
   struct Caller {
     Slot slot = 0;

@@ -128,7 +128,7 @@ void Groups::freeze() {
 fabric::Bytes Groups::report() {
   Tally tally{.grid_is_shared = around_.grid_is_shared};
   for (const auto& group : groups_) {
-    tally.communicators[group->id()] = group->report();
+    tally.communicators[group->id()] = group->report(frozen_since_.value());
     if (const auto& family = group->family()) tally.families.emplace(family->child(0), *family);
     if (std::optional<Family> family = group->offspring()) {
       const auto unborn = std::make_shared<Family>(std::move(*family));

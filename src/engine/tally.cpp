@@ -27,7 +27,8 @@ void add_progress(Progress& all, Progress other) {
   }
   all.some_lag = all.some_lag || other.some_lag;
   all.all_prepared = all.all_prepared && other.all_prepared;
-  all.deadline_passed = all.deadline_passed || other.deadline_passed;
+  all.missed_deadline = std::max(all.missed_deadline, other.missed_deadline);
+  all.latest_caller = std::min(all.latest_caller, other.latest_caller);
   for (const auto& [call, ranks] : other.callers) {
     all.callers[call] = united(all.callers[call], ranks);
   }
@@ -83,7 +84,7 @@ void Tally::conclude(bool admits_anyone) {
   });
   grid_is_shared = grid_is_shared || !families.empty();
   for (auto& [id, progress] : communicators) {
-    if (!progress.deadline_passed && progress.callers.size() < 2) progress.callers.clear();
+    if (!progress.missed_deadline && progress.callers.size() < 2) progress.callers.clear();
   }
   if (!admits_anyone) families.clear();
 }
@@ -97,7 +98,10 @@ std::optional<Failure> failure_in(const Progress& verdict, const RankList& membe
     return Failure{.error = Error::mismatch,
                    .culprits = without(members, most_common(verdict.callers))};
   }
-  if (!verdict.deadline_passed) return std::nullopt;
+  if (!verdict.missed_deadline) return std::nullopt;
+  // A rank can be late and still call before the recovery reaches it.
+  const auto [age, latest] = verdict.latest_caller;
+  if (late.empty() && age <= *verdict.missed_deadline / 2) late = RankList({latest});
   return Failure{.error = Error::deadline_missed, .culprits = late};
 }
 

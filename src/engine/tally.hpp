@@ -13,13 +13,15 @@ struct Progress {
   bool some_lag = false;  // They are prepared for next - 1, which has succeeded.
   bool all_prepared = false;
   bool root_gone = false;
-  bool is_last = false;  // `next` is the communicator's `leave`.
-  bool deadline_passed = false;
+  bool is_last = false;                       // `next` is the communicator's `leave`.
+  std::optional<Duration> missed_deadline;    // How long it was.
   std::map<std::uint64_t, RankList> callers;  // Of `next`, by fingerprint.
+  // The last of them to call, and how long before its node froze.
+  std::pair<Duration, Rank> latest_caller{Duration::max(), 0};
 
   auto fields() {
-    return std::tie(next, successes, some_lag, all_prepared, root_gone, is_last, deadline_passed,
-                    callers);
+    return std::tie(next, successes, some_lag, all_prepared, root_gone, is_last, missed_deadline,
+                    callers, latest_caller);
   }
 };
 

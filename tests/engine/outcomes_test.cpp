@@ -40,6 +40,17 @@ TEST(Outcome, AMissedDeadlineNamesTheLateRankEvenToItself) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+TEST(Outcome, AMissedDeadlineNamesARankThatCallsJustBeforeTheRecoveryReachesIt) {
+  sim::Simulation simulation(kGrid, [](sim::Process& process) {
+    Communicator world = process.join();
+    world.set_deadline(50ms);
+    if (world.rank() == 7) process.sleep(49ms);
+    Values data(1'000'000);
+    EXPECT_THAT(world.broadcast(std::span(data), 0).culprits(), ElementsAre(7));
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
 TEST(Outcome, ADeathFailsOneCallWithItsInputIntactAndTheNextRunsWithoutTheDead) {
   sim::Simulation simulation(kGrid, [&](sim::Process& process) {
     Communicator world = process.join();
