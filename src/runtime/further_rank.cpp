@@ -57,9 +57,7 @@ class FurtherRank final : public WayToNode {
   }
 
   void post(engine::Command command) override { send(std::move(command)); }
-  // The node may write the next call's output as soon as it has sent this one's outcome. A program
-  // that has seen those bytes must not be told that this call is still open.
-  void help_until(Time /*latest*/) override { catch_up(); }
+  void collect_notices() override { catch_up(); }
 
  private:
   void send(const ToNode& message) {

@@ -21,9 +21,12 @@ class RankEndpoint final : public client::Endpoint {
 
   void post(engine::Command command) override { node_->post(std::move(command)); }
   std::optional<engine::Notice> receive(bool wait) override {
-    return wait ? receive_by(kNever) : inbox_->take(Time());
+    if (wait) return receive_by(kNever);
+    node_->collect_notices();
+    return inbox_->take(Time());
   }
   std::optional<engine::Notice> receive_within(Duration timeout) override {
+    node_->collect_notices();
     return receive_by(clock_now() + timeout);
   }
 

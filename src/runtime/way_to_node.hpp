@@ -13,6 +13,9 @@ class WayToNode {
   virtual void post(engine::Command command) = 0;
   // The program has nothing to do until a notice comes, or until `latest`.
   virtual void help_until(Time /*latest*/) {}
+  // Brings in all that the node has said. It may write a call's output as soon as it has sent the
+  // outcome before, and a program that has seen those bytes must not hear that it is still open.
+  virtual void collect_notices() {}
 };
 
 // A node's first rank, which hosts the node on a progress thread.

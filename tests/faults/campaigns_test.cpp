@@ -47,7 +47,7 @@ TEST(RealProcesses, KeepEveryPromiseOverTcpWithTwoRanksANode) {
 }
 
 // This seed's program is mostly nonblocking calls, whose buffers it watches while they are open.
-TEST(FoundBug, AFurtherRankSeesNoByteOfACallWhileTheOneBeforeIsOpen) {
+TEST(RealProcesses, AFurtherRankSeesNoByteOfACallWhileTheOneBeforeIsOpen) {
   expect_every_promise_kept({.shape = {4, 5, false}, .ranks_per_node = 2, .mix = {.seed = 3003}});
 }
 
