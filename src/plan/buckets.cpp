@@ -178,11 +178,12 @@ Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
   const double largest = problem.blocks.empty()
                              ? bytes / width
                              : static_cast<double>(largest_column(lattice, ground, problem.blocks));
-  // A column that holds more than its share goes along the rows as a pipeline.
+  // A column that holds more than its share goes along the rows as a pipeline. Even blocks have no
+  // depth on paper, but measure as if they had some.
   const double unevenness = 1 - bytes / width / largest;
   return {.port_bytes = line_load(lattice.rows.front()) * bytes +
                         line_load(lattice.columns.front()) * largest,
-          .depth = (lattice.rows.front().closed() ? 0 : width / 2) + unevenness * hops + 4,
+          .depth = (lattice.rows.front().closed() ? 0 : width / 2) + (0.25 + unevenness) * hops,
           .hops = hops,
           .piece_bytes = largest_packet(largest),
           .borrows = true};

@@ -50,13 +50,12 @@ void TreePair::write(Plan& plan) const {
 
 // The two trees' packets meet at ports, so a hop costs more than one packet's time.
 Cost tree_pair_cost(const Problem& problem, std::size_t height) {
-  const bool reduces = problem.collective == Collective::reduce;
   const auto bytes = static_cast<double>(problem.bytes);
   return {.port_bytes = bytes,
-          .depth = (reduces ? 2 : 1.25) * static_cast<double>(height),
+          .depth = 1.25 * static_cast<double>(height),
           .hops = static_cast<double>(height),
           .piece_bytes = bytes / 2,
-          .borrows = reduces};
+          .borrows = problem.collective == Collective::reduce};
 }
 
 }  // namespace gridcast::plan
