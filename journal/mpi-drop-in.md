@@ -4,13 +4,13 @@
 
 `tools/mpi_timestep.cpp`, unchanged, at scale 10 on the kernel's torus at 100 Mbit/s, with only
 `GRIDCAST_GRID` and `GRIDCAST_EMULATE=off` set. The bound is 4.7 s. No run had a wrong byte. The machine
-was shared, with load averages of 10 to 330 on 32 cores.
+was shared, with load averages of 10 to 360 on 32 cores.
 
 | | seconds a timestep | one 8-byte sum, in ms |
 | --- | --- | --- |
 | 8x8, Open MPI alone | 43.8, 44.0 | 1.2, 6.0 |
 | 8x8, Open MPI with the drop-in | 4.79 to 4.88 (**9.0 times faster**) | 1.3 to 8.9 |
-| 8x8, MPICH with the drop-in | 4.79 to 4.80 | 1.6 to 1.7 |
+| 8x8, MPICH with the drop-in | 4.79 to 4.81 | 1.6 to 2.1 |
 | 16x16, Open MPI with the drop-in, load near 100 | 4.83 to 4.89 | 5.2 to 6.1 |
 | 16x16, earlier runs, load 90 to 280 | 5.1 to 8.4 | 5.6 to 82 |
 
