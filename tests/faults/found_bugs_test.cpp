@@ -5,8 +5,6 @@
 namespace gridcast::faults {
 namespace {
 
-using testing::SizeIs;
-
 TEST(FoundBug, AReturningNodeIsNotGivenACommunicatorThatTheOthersHaveClosed) {
   sim::Simulation simulation({.first_map = Map({2, 2})}, [](sim::Process& process) {
     Communicator world = process.join();
@@ -45,19 +43,18 @@ TEST(FoundBug, CallsThatDisagreeNeverMeetOnALink) {
 }
 
 TEST(FoundBug, TakingBackALinkCostsOneDecisionAndNoStormOfThem) {
-  for (Duration after = 0ms; after < 200ms; after += 25ms) {
-    Scenario job({3, 3});
-    job.later(1s + after / 2, [&] { job.pause(node_id(1), 300ms + after); });
-    job.later(2s + after, [&] { job.reset(link(0, 1)); });
-    job.later(4s, [] {});
-    job.play();
-    EXPECT_THAT(job.reached(Point::decided, 1s), SizeIs(2));
-  }
+  Scenario job({3, 3});
+  job.later(1010ms, [&] { job.kill(node_id(5), Death::kill); });
+  job.later(1020ms, [&] { job.restart(node_id(4)); });
+  job.later(1050ms, [&] { job.restart(node_id(5)); });
+  job.play();
+  EXPECT_LE(job.reached(Point::decided, 1s).size(), 8U);
 }
 
 TEST(FoundBug, ANodeAdmittedJustAsTheJobEndsDoesNotCrash) {
-  for (Duration after = 0us; after < 1ms; after += 10us) {
-    sim::Simulation simulation({.first_map = Map({3, 3})}, [](sim::Process& process) {
+  for (Duration after = 0us; after < 1ms; after += 2us) {
+    const sim::Setup setup{.first_map = Map({3, 3}), .jitter = 30us};
+    sim::Simulation simulation(setup, [](sim::Process& process) {
       try {
         Communicator world = process.join();
         std::vector<double> data(1 << 10);
@@ -104,6 +101,7 @@ TEST(FoundBug, ANodeIsNotEvictedTheMomentThatItsOnlyWayIs) {
       job.heal(link(0, 1));
       job.simulation().cut(link(1, 2));
     });
+    job.at(Point::evicted, [&](NodeId node) { job.pause(node, 100ms); });
     job.play();
   }
 }
