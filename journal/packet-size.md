@@ -1,0 +1,39 @@
+# Packet size
+
+## The problem
+
+Large packets make every pipeline slow to fill. Small ones use up the CPU, which 1,024 emulated nodes
+share, and then wake-ups come late. The planner must choose without asking the host, because all
+nodes must agree and a sum's bits follow from the choice.
+
+## The rule
+
+Each packet pays a toll of 2.5 bytes for each node of the grid, and the size minimizes tolls plus
+depth. I set the toll to give the 32 kB that an earlier prototype liked. A toll in *time* was the
+first idea, but one that gives 32 kB at scale 10 gives over 256 kB at full size, which is 6% in depth.
+The toll first had a cap of 4,096 bytes. Without it, 128x128 sends 38 million packets, which is what
+lets it be simulated in under ten minutes.
+
+## Real processes
+
+1,024 processes at scale 10 on an idle 32-core AMD EPYC virtual machine. One run each, so differences
+of 0.02 mean little. Ratios are medians, to the bound.
+
+| toll | broadcast's packet | broadcast | allreduce | timesteps | CPU a timestep |
+| --- | --- | --- | --- | --- | --- |
+| × 0.5 | 23 kB | 1.117 | 1.047 | 1.169, 1.082, 1.077, 1.076 | 103 s |
+| × 1 (the host took the CPU away for 37 s) | 32 kB | 1.191 | 1.142 | 1.233, 1.167, 1.139, 1.146 | 121 s |
+| × 2 | 45 kB | 1.135 | 1.069 | 1.137, 1.089, 1.097, 1.105 | 86 s |
+
+The curve is flat, so the toll stayed. Each collective alone, at 12.8 MB:
+
+| toll | broadcast | reduce | allgather | reduce-scatter | scatter | gather | halo |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| × 0.4 | 1.244 | 1.769 | 1.152 | 1.234 | 1.010 | 1.020 | 1.067 |
+| × 1 | 1.200 | 1.544 | 1.321 | 1.387 | 1.007 | 1.034 | 1.055 |
+| × 2.5 | 1.200 | 1.387 | 1.205 | 1.460 | 1.006 | 1.046 | 1.060 |
+
+Two guesses were wrong. Allgather and reduce-scatter have no depth, and took 1.003 in simulation, so
+I gave them 90 kB packets. Real processes wanted half of that. And the reduce is the deepest, so I
+gave it the smallest, 20 kB. But a node's lead is counted in packets, and small ones leave it too
+little time to wake late in. The estimates now give 46 kB and 26 kB.
