@@ -1,5 +1,6 @@
-// The exchange with the four neighbours. All nodes send east first, then south, west and north, so
-// each port receives from one neighbour at a time.
+// The exchange with the four neighbours. Each side has a lane of its own, and they take turns at
+// the port. One side after another is as good on a torus, but wherever a node lacks a side it gets
+// a step ahead, and two neighbours then send into one port while others idle.
 #include "plan/algorithm.hpp"
 
 namespace gridcast::plan {
@@ -13,17 +14,14 @@ std::optional<Cost> cost(const Ground& /*ground*/, const Problem& problem) {
 void write(Plan& plan) {
   const Ground& ground = plan.ground();
   const std::size_t side = plan.problem().bytes / 4;
-  Plan::LaneWriter sending = plan.lane(plan.shown());
   for (const Direction direction : kDirections) {
     const Range quarter{index(direction) * side, side};
     for (const NodeId member : ground.members()) {
       const auto neighbour = ground.shape().neighbour(member, direction);
       if (!neighbour || !ground.is_member(*neighbour)) continue;
       const Flow flow = plan.flow(member, *neighbour);
-      if (plan.shows(member)) sending.add({.range = quarter, .from = {Flow::input}, .to = {flow}});
-      if (auto lane = plan.lane(*neighbour)) {
-        lane.add({.range = quarter, .from = {flow}, .keep = true});
-      }
+      plan.lane(member).add({.range = quarter, .from = {Flow::input}, .to = {flow}});
+      plan.lane(*neighbour).add({.range = quarter, .from = {flow}, .keep = true});
     }
   }
 }
@@ -33,7 +31,7 @@ void write(Plan& plan) {
 Algorithm halo_algorithm() {
   return {.name = "neighbours",
           .collectives = {Collective::halo},
-          .summary = "one side after another, straight to each neighbour",
+          .summary = "all sides at once, straight to each neighbour",
           .cost = cost,
           .write = write};
 }
