@@ -51,9 +51,7 @@ std::optional<InletFiles> receive_files(Socket& socket) {
 
 // A kernel that lacks one of these options is only slower.
 void tune_tcp(Socket& socket, const Settings& settings) {
-  constexpr int kLongestRetransmissionWait = 44;   // TCP_RTO_MAX_MS, since Linux 6.15.
-  constexpr int kShortestRetransmissionWait = 45;  // TCP_RTO_MIN_US, likewise.
-  constexpr int kLongestAckDelay = 46;             // TCP_DELACK_MAX_US, likewise.
+  constexpr int kLongestRetransmissionWait = 44;  // TCP_RTO_MAX_MS, since Linux 6.15.
   const auto set = [&socket](int option, int value) {
     ::setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof(value));
   };
@@ -65,9 +63,6 @@ void tune_tcp(Socket& socket, const Settings& settings) {
   }
   set(TCP_THIN_LINEAR_TIMEOUTS, 1);
   set(kLongestRetransmissionWait, 1000);
-  // One lost segment holds up a whole pipeline, so the usual 200 ms is too long.
-  set(kShortestRetransmissionWait, 12'000);
-  set(kLongestAckDelay, 8'000);
   // By then the node has dropped the link. A new call gets through a healed partition at once,
   // where TCP would back off for minutes.
   const Duration hopeless = settings.timeouts.suspicion + 2 * settings.timeouts.heartbeat;
