@@ -252,7 +252,9 @@ bool Trial::may_stop() const {
 
 // Ranks sleep through the quiet times, and are at work again just before the next fault.
 Duration Trial::rest() const {
-  if (phases_ < std::max(hurry_until_, least_phases_)) return {};
+  if (phases_ < hurry_until_) return {};
+  if (phases_ < least_phases_)
+    return 1us;  // With emulation off, the phases themselves take no time.
   const Time now = simulation_.now();
   if (timers_.empty()) return std::clamp<Duration>(4 * (now - last_fault_), 50ms, 4s);
   return std::clamp<Duration>(*timers_.begin() - now - 300us, 20us, 4s);
