@@ -121,21 +121,22 @@ Layout::Layout(const Job& job) : addresses(read_wiring(job)) {
     if (job.cluster.first_port == 0) addresses = runtime::loopback_addresses(nodes);
   }
 
-  // Every launcher and node has a port of its own, so that a host may be listed twice.
+  // Each launcher has a port of its own, and each host's nodes have the ports after all those.
   const std::size_t first_port = job.cluster.first_port == 0 ? kFirstPort : job.cluster.first_port;
   machines = list_machines(hosts, task ? task->count : hosts.size(), first_port);
-  const std::size_t first_node_port = first_port + machines.size();
   self = find_self(hosts, job.cluster, task);
   listen_everywhere = on_loopback(machines[self]) && !std::ranges::all_of(machines, on_loopback);
 
   const std::vector<std::size_t> machine_of = share_out(job, hosts, addresses, machines.size());
+  std::map<std::string, std::size_t> ports_taken;
   for (std::size_t node = addresses.size(); node < nodes; ++node) {
-    if (first_node_port + node > UINT16_MAX) {
-      throw std::invalid_argument(fmt::format("the job needs {} ports from --port {} up",
-                                              machines.size() + nodes, first_port));
+    const std::string& host = machines[machine_of[node * job.ranks_per_node]].address.host;
+    const std::size_t port = first_port + machines.size() + ports_taken[host]++;
+    if (port > UINT16_MAX) {
+      throw std::invalid_argument(
+          fmt::format("--port {} leaves too few ports above it", first_port));
     }
-    addresses.push_back({{machines[machine_of[node * job.ranks_per_node]].address.host,
-                          static_cast<std::uint16_t>(first_node_port + node)}});
+    addresses.push_back({{host, static_cast<std::uint16_t>(port)}});
   }
   for (std::size_t rank = 0; rank < machine_of.size(); ++rank) {
     if (machine_of[rank] == self && job.map.live(node_id(rank / job.ranks_per_node))) {
