@@ -1,0 +1,131 @@
+// One call's memory: its input and its output, at any alignment and overlap, between guard bytes.
+#pragma once
+
+#include <zlib.h>
+
+#include <bit>
+#include <cstring>
+#include <span>
+
+#include "script.hpp"
+
+namespace audit {
+
+inline std::uint32_t digest(std::span<const std::byte> bytes) {
+  return crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
+}
+
+template <class Lane>
+void add_lanes(void* into, const void* from, std::size_t lanes) {
+  for (std::size_t at = 0; at < lanes * sizeof(Lane); at += sizeof(Lane)) {
+    Lane left;
+    Lane right;
+    std::memcpy(&left, static_cast<std::byte*>(into) + at, sizeof(Lane));
+    std::memcpy(&right, static_cast<const std::byte*>(from) + at, sizeof(Lane));
+    left += right;
+    std::memcpy(static_cast<std::byte*>(into) + at, &left, sizeof(Lane));
+  }
+}
+
+class Arena {
+ public:
+  struct Region {
+    std::size_t at = 0;
+    std::size_t bytes = 0;
+  };
+
+  Arena(const Step& step, Rank rank, int size, Dice dice) : step_(step) {
+    for (Rank each = 0; each < size && step.uneven != 0; ++each)
+      counts_.push_back(step.block(each));
+    measure(rank, size);
+    in_.at = kGuard + dice.below(8);
+    out_.at = in_.at + in_.bytes + kGuard + dice.below(8);
+    if (dice.one_in(3)) overlap(dice);
+    memory_.assign(std::max(in_.at + in_.bytes, out_.at + out_.bytes) + kGuard, kBlank);
+    fill(mix(step.salt + mix(rank)));
+    blank_output_ = digest(output());
+  }
+
+  gridcast::Call call() {
+    const Element& element = *step_.element;
+    const auto add = element.lane_bytes == 1 ? add_lanes<std::uint8_t> : add_lanes<std::uint32_t>;
+    gridcast::Combine combine = [add, &element](void* into, const void* from, std::size_t count) {
+      add(into, from, count * element.lanes);
+    };
+    // Communicator::broadcast() passes its one buffer as both.
+    const bool both = step_.collective == Collective::broadcast && memory_.size() % 2 == 0;
+    const std::span<std::byte> vector = in_.bytes != 0 ? input() : output();
+    return {.collective = step_.collective,
+            .input = both ? vector : input(),
+            .output = both ? vector : output(),
+            .type = element.type,
+            .element_size = element.bytes(),
+            .op = element.op,
+            .combine = element.op == Op::custom ? combine : nullptr,
+            .root = step_.has_root() ? step_.root : 0,
+            .counts = step_.has_blocks() ? gridcast::Counts(counts_) : gridcast::Counts()};
+  }
+
+  Region in() const { return in_; }
+  Region out() const { return out_; }
+  std::span<std::byte> all() { return memory_; }
+  std::span<std::byte> input() { return all().subspan(in_.at, in_.bytes); }
+  std::span<std::byte> output() { return all().subspan(out_.at, out_.bytes); }
+  bool output_touched() { return digest(output()) != blank_output_; }
+
+ private:
+  static constexpr std::size_t kGuard = 32;
+  static constexpr std::byte kBlank{0xa5};
+
+  void measure(Rank rank, int size) {
+    const std::size_t vector = step_.count * step_.element->bytes();
+    const std::size_t mine = step_.block(rank) * step_.element->bytes();
+    std::size_t whole = 0;
+    for (Rank each = 0; each < size; ++each) whole += step_.block(each) * step_.element->bytes();
+    const std::size_t root = rank == step_.root ? 1 : 0;
+    const std::array<std::array<std::size_t, 2>, 9> by_collective = {{
+        {root * vector, (1 - root) * vector},
+        {root * whole, mine},
+        {mine, root * whole},
+        {mine, whole},
+        {vector, root * vector},
+        {vector, vector},
+        {whole, mine},
+        {0, 0},
+        {4 * vector, 4 * vector},
+    }};
+    in_.bytes = by_collective.at(static_cast<std::size_t>(step_.collective))[0];
+    out_.bytes = by_collective.at(static_cast<std::size_t>(step_.collective))[1];
+  }
+
+  void overlap(Dice& dice) {
+    out_.at = in_.at;
+    if (dice.one_in(2)) return;
+    if (dice.one_in(2)) {
+      out_.at += dice.below(in_.bytes + 1);
+    } else {
+      in_.at += dice.below(out_.bytes + 1);
+    }
+  }
+
+  void fill(std::uint64_t key) {
+    const Element& element = *step_.element;
+    for (std::size_t lane = 0; lane < in_.bytes / element.lane_bytes; ++lane) {
+      std::uint64_t word = (key | 1) * (lane + 1);
+      word ^= word >> 29;
+      if (element.op == Op::prod) word |= 1;
+      if (element.type == Type::f64) word = (word >> 12) | std::bit_cast<std::uint64_t>(1.0);
+      if (element.type == Type::f32) word = std::bit_cast<std::uint32_t>(float(1 + word % 256));
+      std::memcpy(&input()[lane * element.lane_bytes], &word, element.lane_bytes);
+    }
+  }
+
+  Step step_;
+  std::vector<std::size_t> counts_;
+  Region in_;
+  Region out_;
+  std::vector<std::byte> memory_;
+  std::uint32_t blank_output_ = 0;
+};
+
+}  // namespace audit

@@ -1,0 +1,8 @@
+#pragma once
+
+namespace audit {
+
+// From now on, TCP flips a bit, loses bytes or is reset every few seconds. Each is put on record.
+void spoil_wires(int record_file);
+
+}  // namespace audit

@@ -1,0 +1,246 @@
+// Makes one communicator's calls, and records what goes in and what comes back. It judges nothing.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <thread>
+
+#include "arena.hpp"
+#include "line.hpp"
+
+namespace audit {
+
+using gridcast::Communicator;
+using gridcast::Error;
+using gridcast::Outcome;
+using gridcast::Sequence;
+using namespace std::chrono_literals;
+
+enum class WhenIsolated { wait, give_up };
+
+class Caller {
+ public:
+  Caller(Communicator comm, Script script, int file, WhenIsolated when_isolated)
+      : comm_(std::move(comm)),
+        id_(comm_.name() + "@" + std::to_string(comm_.world_rank(0))),
+        script_(script),
+        file_(file),
+        when_isolated_(when_isolated),
+        dice_(mix(script.seed) + comm_.rank()) {
+    script_.seed += digest(std::as_bytes(std::span(id_)));
+    script_.size = comm_.size();
+    Line(file_, "open")("comm", id_)("rank", comm_.rank())("ranks", runs(world_ranks(comm_)))(
+        "members", runs(comm_.members()))("seq", next())("successes", comm_.successes());
+  }
+  Caller(const Caller&) = delete;
+  ~Caller() {
+    drain();
+    while (!returned_.empty()) retire();
+  }
+
+  Communicator& comm() { return comm_; }
+  const Script& script() const { return script_; }
+  Sequence next() const { return comm_.next_sequence(); }
+  bool evicted() const { return evicted_; }
+
+  // Blocks, or leaves up to three calls open, as this rank alone chooses.
+  void call(const Step& agreed) {
+    const bool deviant = agreed.deviant == comm_.rank();
+    const Step step = deviant ? deviate(agreed, comm_.size(), Dice(next())) : agreed;
+    auto open = std::make_unique<Open>(next(), step, comm_, Dice(dice_.below(~0ULL)));
+    if (step.late == comm_.rank()) std::this_thread::sleep_for(3 * kDeadline);
+    if (step.idle || step.idler == comm_.rank()) std::this_thread::sleep_for(kIdle);
+    if (dice_.one_in(32)) call_wrongly();
+    const bool blocking = step.late < 0 && dice_.one_in(2);
+    if (blocking && dice_.one_in(2)) drain();
+    record_issue(*open);
+    if (blocking) {
+      const Outcome outcome =
+          settle(comm_.run(open->arena.call()), [&] { return comm_.wait_again(); });
+      for (const auto& earlier : open_) earlier->overtaken = !closed(earlier->request->test());
+      drain();
+      record_return(std::move(open), outcome);
+      return;
+    }
+    if (step.late >= 0) comm_.set_deadline(kDeadline);
+    open->request = comm_.start(open->arena.call());
+    open->started = now_ns();
+    comm_.set_deadline(std::nullopt);
+    open_.push_back(std::move(open));
+    for (const auto depth = dice_.below(4); open_.size() > depth;) finish_oldest();
+  }
+
+  // Whether every member said yes. Only a success over `needed` ranks or more counts.
+  bool vote(bool yes, std::size_t needed) {
+    drain();
+    std::array<std::int32_t, 1> ballot = {yes ? 1 : 0};
+    const Sequence sequence = next();
+    Line(file_, "issue")("comm", id_)("seq", sequence)("op", "vote")("yes", yes);
+    const Outcome outcome = settle(comm_.allreduce(std::span(ballot), std::span(ballot), Op::min),
+                                   [&] { return comm_.wait_again(); });
+    Line line(file_, "return");
+    describe(line("yes", ballot[0]), sequence, outcome);
+    return outcome && ballot[0] == 1 && outcome.members().size() >= needed;
+  }
+
+  // The name says how: "rows", "columns", "twin", or else by colours and keys that `salt` draws.
+  std::optional<Communicator> split(const std::string& name, std::uint64_t salt) {
+    drain();
+    Dice dice(mix(salt) + comm_.rank());
+    const int colour = static_cast<int>(dice.below(7)) / 3 - (dice.one_in(8) ? 3 : 0);
+    const int key = static_cast<int>(dice.below(5)) - 2;
+    const Sequence sequence = next();
+    Line(file_, "issue")("comm", id_)("seq", sequence)("op", "split")("name", name)(
+        "colour", colour)("key", key);
+    gridcast::Split split = name == "rows"      ? comm_.split_rows()
+                            : name == "columns" ? comm_.split_columns()
+                            : name == "twin"    ? comm_.duplicate(name)
+                                                : comm_.split(name, colour, key);
+    const Outcome outcome = settle(split.outcome, [&] { return comm_.wait_again(); });
+    if (outcome && !split.outcome) split.communicator = comm_.reopen(name);
+    Line line(file_, "return");
+    line("part", runs(split.communicator ? world_ranks(*split.communicator) : std::vector<Rank>()));
+    describe(line, sequence, outcome);
+    return split.communicator;
+  }
+
+  void drain() {
+    while (!open_.empty()) finish_oldest();
+  }
+
+ private:
+  static constexpr std::chrono::nanoseconds kDeadline = 100ms;
+  static constexpr std::chrono::nanoseconds kIdle = 700ms;
+  static constexpr std::size_t kWatched = 4;
+
+  struct Open {
+    Open(Sequence number, const Step& what, const Communicator& comm, Dice dice)
+        : sequence(number), step(what), arena(what, comm.rank(), comm.size(), dice) {}
+    Sequence sequence;
+    Step step;
+    Arena arena;
+    std::optional<gridcast::Request> request;
+    std::int64_t started = 0;
+    bool overtaken = false;  // A later call had data or an outcome while this one was open.
+  };
+
+  static bool closed(const std::optional<Outcome>& outcome) {
+    return outcome && outcome->error() != Error::isolated;
+  }
+
+  static std::vector<Rank> world_ranks(const Communicator& comm) {
+    std::vector<Rank> ranks;
+    for (Rank rank = 0; rank < comm.size(); ++rank) ranks.push_back(comm.world_rank(rank));
+    return ranks;
+  }
+
+  template <class WaitAgain>
+  Outcome settle(Outcome outcome, WaitAgain wait_again) {
+    while (outcome.error() == Error::isolated) {
+      Line(file_, "isolated")("comm", id_)("seq", outcome.sequence());
+      if (when_isolated_ == WhenIsolated::give_up) comm_.give_up();
+      outcome = wait_again();
+    }
+    return outcome;
+  }
+
+  // Looks at the later calls first, so that what it sees there came before the oldest's test().
+  void finish_oldest() {
+    Open& oldest = *open_.front();
+    std::optional<Outcome> outcome;
+    for (auto patience = 200us; !outcome && open_.size() > 1 && patience < 5s; patience *= 2) {
+      const bool later = open_[1]->arena.output_touched() || closed(open_[1]->request->test());
+      outcome = oldest.request->test();
+      oldest.overtaken |= later && !closed(outcome);
+      if (!outcome) outcome = oldest.request->wait_for(patience);
+    }
+    const auto wait = [&] { return oldest.request->wait(); };
+    const Outcome last = settle(outcome ? *outcome : wait(), wait);
+    record_return(std::move(open_.front()), last);
+    open_.pop_front();
+  }
+
+  void call_wrongly() {
+    std::array<double, 2> two{};
+    const Sequence before = next();
+    bool threw = false;
+    try {
+      comm_.allreduce(std::span(two), std::span(two).first(1), Op::sum);
+    } catch (const std::invalid_argument&) {
+      threw = true;
+    }
+    Line(file_, "wrong_call")("comm", id_)("threw", threw)("numbers_taken", next() - before);
+  }
+
+  void record_issue(Open& open) {
+    const Step& step = open.step;
+    const auto region = [](Arena::Region each) { return std::array{each.at, each.bytes}; };
+    Line(file_, "issue")("comm", id_)("seq", open.sequence)("op", name(step.collective))(
+        "element", step.element->name)("count", step.count)("uneven", step.uneven)(
+        "salt", step.salt)("root", step.has_root() ? step.root : -1)("deviant", step.deviant)(
+        "deadline", step.late < 0 ? 0 : kDeadline.count())("in", region(open.arena.in()))(
+        "out", region(open.arena.out()))("arena", open.arena.all().size())(
+        "input", digest(open.arena.input()));
+  }
+
+  void record_return(std::unique_ptr<Open> open, const Outcome& outcome) {
+    {
+      Line line(file_, "return");
+      Arena& arena = open->arena;
+      line("arena", digest(arena.all()))("input", digest(arena.input()));
+      line("output", digest(arena.output()))("overtaken", open->overtaken)("started",
+                                                                           open->started);
+      if (outcome && open->step.element == kElements.data())
+        line("moments", moments(arena.output()));
+      describe(line, open->sequence, outcome);
+    }
+    open->request.reset();
+    returned_.push_back(std::move(open));
+    if (returned_.size() > kWatched) retire();
+  }
+
+  // A rounded sum cannot be checked by digest. One lost or doubled input moves these by 1 or more.
+  static std::array<double, 2> moments(std::span<const std::byte> output) {
+    std::array<long double, 2> sums{};
+    for (std::size_t index = 0; index < output.size() / sizeof(double); ++index) {
+      double value = 0;
+      std::memcpy(&value, &output[index * sizeof(double)], sizeof(double));
+      if (!std::isfinite(value)) return {-1, -1};
+      sums[0] += value;
+      sums[1] += value * static_cast<double>(index % 251);
+    }
+    return {static_cast<double>(sums[0]), static_cast<double>(sums[1])};
+  }
+
+  void describe(Line& line, Sequence sequence, const Outcome& outcome) {
+    evicted_ |= outcome.error() == Error::evicted;
+    line("comm", id_)("seq", sequence)("numbered", outcome.sequence());
+    line("error", outcome ? "none" : name(outcome.error()))("op", name(outcome.collective()));
+    line("members", runs(outcome.members()))("left", runs(outcome.left()));
+    line("came", runs(outcome.came()))("culprits", runs(outcome.culprits()));
+    line("algorithm", outcome.algorithm());
+    const gridcast::Statistics statistics = comm_.statistics();
+    std::uint64_t conflicts = 0;
+    for (const auto& link : statistics.links) conflicts += link.conflicts;
+    line("conflicts", conflicts)("cuts", statistics.cut_links);
+    line("epoch", statistics.maps.empty() ? 0 : static_cast<int>(statistics.maps.back().epoch));
+  }
+
+  void retire() {
+    Open& old = *returned_.front();
+    Line(file_, "later")("comm", id_)("seq", old.sequence)("arena", digest(old.arena.all()));
+    returned_.pop_front();
+  }
+
+  Communicator comm_;
+  std::string id_;
+  Script script_;
+  int file_;
+  WhenIsolated when_isolated_;
+  Dice dice_;
+  std::deque<std::unique_ptr<Open>> open_;
+  std::deque<std::unique_ptr<Open>> returned_;
+  bool evicted_ = false;
+};
+
+}  // namespace audit

@@ -1,0 +1,167 @@
+// A rank that keeps several communicators busy, each from its own thread, and comes back after an
+// eviction or a restart. usage: client FOLDER KEY=VALUE...  (job.py explains the keys.)
+#include <fcntl.h>
+#include <sys/time.h>
+
+#include <atomic>
+#include <cfenv>
+#include <csignal>
+#include <filesystem>
+#include <map>
+
+#include "bad_wire.hpp"
+#include "caller.hpp"
+
+namespace audit {
+namespace {
+
+constexpr Sequence kVoteEvery = 8;
+constexpr Sequence kCallsOfABriefSplit = 3;
+
+struct Options {
+  std::filesystem::path folder;
+  std::map<std::string, std::string> values;
+
+  std::string text(const std::string& key) const {
+    return values.contains(key) ? values.at(key) : "";
+  }
+  std::uint64_t number(const std::string& key) const {
+    return values.contains(key) ? std::stoull(values.at(key)) : 0;
+  }
+};
+
+class Incarnation {
+ public:
+  Incarnation(const Communicator& world, const Options& options, int file)
+      : options_(options), file_(file), world_(caller(world, true)) {
+    std::istringstream names(options.text("splits"));
+    for (std::string name; std::getline(names, name, ',');) lasting_.push_back(name);
+  }
+
+  // False if it was evicted.
+  bool run() {
+    for (const std::string& name : lasting_) start_thread(world_->comm().reopen(name));
+    finish_brief_splits();
+    while (!world_->evicted() && world_->comm().successes() < lasting_.size()) {
+      start_thread(world_->split(lasting_[world_->comm().successes()], options_.number("seed")));
+    }
+    while (!world_->evicted() && !stopping_) step_world();
+    world_->drain();
+    if (options_.values.contains("die_at_end") &&
+        options_.number("die_at_end") == Sequence(world_->comm().rank())) {
+      std::raise(SIGKILL);
+    }
+    threads_.clear();
+    return !world_->evicted();
+  }
+
+ private:
+  std::unique_ptr<Caller> caller(const Communicator& comm, bool is_world) const {
+    const std::string name = comm.name();
+    const Script script{.seed = options_.number("seed"),
+                        .most_bytes = options_.number("bytes"),
+                        .misuse_odds = options_.number("misuse"),
+                        .split_odds = is_world ? options_.number("brief_splits") : 0,
+                        .idle_odds = options_.number("idle"),
+                        .halos = is_world || name.ends_with("rows") || name.ends_with("columns")};
+    const auto policy = options_.number("give_up") ? WhenIsolated::give_up : WhenIsolated::wait;
+    return std::make_unique<Caller>(comm, script, file_, policy);
+  }
+
+  void step_world() {
+    const Sequence sequence = world_->next();
+    if (sequence % kVoteEvery == 0) {
+      const bool enough =
+          sequence >= options_.number("calls") && std::filesystem::exists(options_.folder / "stop");
+      stopping_ = world_->vote(enough, options_.number("survivors"));
+      return;
+    }
+    const Step step = world_->script().step(sequence);
+    if (step.collective != Collective::split) return world_->call(step);
+    use_briefly(world_->split("brief" + std::to_string(sequence), step.salt));
+  }
+
+  // The others may have been in the middle of one when this rank died.
+  void finish_brief_splits() {
+    for (Sequence sequence = 0; sequence < world_->next(); ++sequence) {
+      if (world_->script().step(sequence).collective != Collective::split) continue;
+      use_briefly(world_->comm().reopen("brief" + std::to_string(sequence)));
+    }
+  }
+
+  // The mask is for one that lost all its members, and starts again from a high number.
+  void use_briefly(const std::optional<Communicator>& comm) {
+    if (!comm) return;
+    const auto brief = caller(*comm, false);
+    while (!brief->evicted() && (brief->next() & 0xffffffff) < kCallsOfABriefSplit) {
+      brief->call(brief->script().step(brief->next()));
+    }
+  }
+
+  void start_thread(const std::optional<Communicator>& comm) {
+    if (!comm) return;
+    threads_.emplace_back([this, part = caller(*comm, false)] {
+      while (!part->evicted()) {
+        if (part->next() % kVoteEvery != 0) {
+          part->call(part->script().step(part->next()));
+        } else if (part->vote(stopping_, 0)) {
+          return;
+        }
+      }
+    });
+  }
+
+  const Options& options_;
+  int file_;
+  std::unique_ptr<Caller> world_;
+  std::vector<std::string> lasting_;
+  std::atomic<bool> stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+// What a program may do to its own process: interrupt system calls, and change its arithmetic.
+void begin_nuisances() {
+  struct sigaction action {};
+  action.sa_handler = [](int) {};
+  ::sigaction(SIGALRM, &action, nullptr);
+  const itimerval often{.it_interval = {0, 700}, .it_value = {0, 700}};
+  ::setitimer(ITIMER_REAL, &often, nullptr);
+  std::fesetround(FE_UPWARD);
+}
+
+int take_part(const Options& options, const std::string& rank) {
+  int start = 0;
+  const auto path = [&] {
+    return options.folder / (rank + "." + std::to_string(start) + ".jsonl");
+  };
+  while (std::filesystem::exists(path())) ++start;
+  const int file = ::open(path().c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
+  gridcast::JoinOptions join;
+  const std::string strike = options.text("strike." + rank + "." + std::to_string(start));
+  if (!strike.empty()) join.settings["strike"] = strike;
+  try {
+    for (Communicator world = gridcast::join(join);; world = world.rejoin()) {
+      Line(file, "joined")("rejoined", world.rejoined());
+      if (options.number("nuisances")) begin_nuisances();
+      if (options.number("bad_wires")) spoil_wires(file);
+      if (Incarnation(world, options, file).run()) break;
+    }
+  } catch (const gridcast::JoinError& error) {
+    Line(file, "refused")("message", error.what());
+    return 1;
+  }
+  Line{file, "left"};
+  return 0;
+}
+
+}  // namespace
+}  // namespace audit
+
+int main(int argc, char** argv) {
+  audit::Options options{.folder = argv[1], .values = {}};
+  for (const std::string argument : std::span(argv + 2, argc - 2)) {
+    const std::size_t equals = argument.find('=');
+    options.values[argument.substr(0, equals)] = argument.substr(equals + 1);
+  }
+  return audit::take_part(options, std::getenv("GRIDCAST_RANK"));
+}

@@ -1,0 +1,156 @@
+// What each rank calls. A call follows from the seed, the communicator and the sequence number
+// alone, so a rank that comes back needs nothing but next_sequence(). model.py mirrors the inputs.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <cstdint>
+#include <gridcast/gridcast.hpp>
+#include <string_view>
+#include <vector>
+
+namespace audit {
+
+using gridcast::Collective;
+using gridcast::Op;
+using gridcast::Rank;
+using gridcast::Type;
+
+// The finalizer of SplitMix64.
+inline std::uint64_t mix(std::uint64_t x) {
+  x += 0x9e3779b97f4a7c15;
+  x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;
+  x = (x ^ (x >> 27)) * 0x94d049bb133111eb;
+  return x ^ (x >> 31);
+}
+
+class Dice {
+ public:
+  explicit Dice(std::uint64_t seed) : state_(seed) {}
+  std::uint64_t below(std::uint64_t limit) { return (state_ = mix(state_)) % limit; }
+  bool one_in(std::uint64_t odds) { return odds != 0 && below(odds) == 0; }
+
+ private:
+  std::uint64_t state_;
+};
+
+struct Element {
+  std::string_view name;
+  Type type;
+  Op op;
+  std::size_t lane_bytes;
+  std::size_t lanes;
+  std::size_t bytes() const { return lane_bytes * lanes; }
+};
+
+// `rounded` is the only one whose bits depend on the order of combining. The two custom ones have
+// sizes that divide no packet.
+inline constexpr std::array kElements = {
+    Element{"rounded", Type::f64, Op::sum, 8, 1},   Element{"u64_sum", Type::u64, Op::sum, 8, 1},
+    Element{"i64_sum", Type::i64, Op::sum, 8, 1},   Element{"u32_prod", Type::u32, Op::prod, 4, 1},
+    Element{"i32_min", Type::i32, Op::min, 4, 1},   Element{"f32_sum", Type::f32, Op::sum, 4, 1},
+    Element{"f64_max", Type::f64, Op::max, 8, 1},   Element{"u8x3", Type::byte, Op::custom, 1, 3},
+    Element{"u32x5", Type::byte, Op::custom, 4, 5},
+};
+
+struct Step {
+  Collective collective = Collective::barrier;
+  const Element* element = &kElements[1];
+  std::size_t count = 0;     // Elements in the vector, in an even block or in a halo's side.
+  std::uint64_t uneven = 0;  // Seeds the blocks' sizes. 0: even.
+  std::uint64_t salt = 0;    // Seeds the inputs.
+  Rank root = 0;
+  Rank deviant = -1;  // Makes another call than the rest.
+  bool idle = false;  // Everyone first does nothing for a while, so that changes pile up.
+  Rank idler = -1;    // The same, for one rank.
+  Rank late = -1;     // Calls after the others' deadline.
+
+  bool has_blocks() const {
+    return collective == Collective::scatter || collective == Collective::gather ||
+           collective == Collective::allgather || collective == Collective::reduce_scatter;
+  }
+  bool has_root() const {
+    return collective == Collective::scatter || collective == Collective::gather ||
+           collective == Collective::broadcast || collective == Collective::reduce;
+  }
+  std::size_t block(Rank rank) const {
+    if (uneven == 0) return count;
+    const std::uint64_t draw = mix(uneven + rank);
+    return draw % 4 == 0 ? 0 : (draw >> 8) % (2 * count + 1);
+  }
+};
+
+struct Script {
+  std::uint64_t seed = 0;
+  std::size_t most_bytes = 0;
+  std::uint64_t misuse_odds = 0;  // Of a deviant rank, and of a late one. 0: never.
+  std::uint64_t split_odds = 0;
+  std::uint64_t idle_odds = 0;
+  int size = 0;
+  bool halos = false;
+
+  Step step(gridcast::Sequence sequence) const {
+    Dice dice(mix(seed) + sequence);
+    if (dice.one_in(split_odds)) return {.collective = Collective::split, .salt = sequence};
+    Step step = dice.one_in(5) ? recurring_sum(dice) : any_step(dice);
+    if (dice.one_in(misuse_odds)) {
+      step.deviant = static_cast<Rank>(dice.below(size));
+    } else if (dice.one_in(misuse_odds)) {
+      step.late = static_cast<Rank>(dice.below(size));
+    }
+    step.idle = dice.one_in(idle_odds);
+    if (dice.one_in(idle_odds)) step.idler = static_cast<Rank>(dice.below(size));
+    return step;
+  }
+
+ private:
+  // One of a few float sums, which come back under every map so that their bits can be compared.
+  Step recurring_sum(Dice& dice) const {
+    constexpr std::array kSums = {Collective::allreduce, Collective::allreduce, Collective::reduce,
+                                  Collective::reduce_scatter};
+    Step step{.collective = kSums[dice.below(4)], .element = kElements.data(), .root = size / 3};
+    const std::size_t bytes = dice.one_in(2) ? most_bytes / 2 : 512;
+    step.count = 1 + bytes / 8 / (step.has_blocks() ? size : 1);
+    return step;
+  }
+
+  Step any_step(Dice& dice) const {
+    Step step{.collective = static_cast<Collective>(dice.below(halos ? 9 : 8)),
+              .element = &kElements[1 + dice.below(kElements.size() - 1)],
+              .salt = dice.below(1ULL << 48),
+              .root = static_cast<Rank>(dice.below(size))};
+    const auto most = static_cast<double>(most_bytes);
+    const auto bytes =
+        dice.one_in(3) ? dice.below(most_bytes)
+                       : static_cast<std::size_t>(std::pow(most, double(dice.below(100)) / 100));
+    const std::size_t parts = step.has_blocks()                     ? size
+                              : step.collective == Collective::halo ? 4
+                                                                    : 1;
+    step.count = dice.one_in(16) ? 0 : 1 + bytes / step.element->bytes() / parts;
+    if (step.has_blocks() && dice.one_in(2)) step.uneven = 1 + dice.below(1ULL << 48);
+    return step;
+  }
+};
+
+// The step with exactly one thing changed, as a program with a bug would call it.
+inline Step deviate(Step step, int size, Dice dice) {
+  const std::uint64_t way = dice.below(4);
+  const bool reduces = step.collective == Collective::allreduce;
+  if (step.collective == Collective::barrier) {
+    step.collective = Collective::allreduce;
+  } else if (way == 0 && step.has_root() && size > 1) {
+    step.root = (step.root + 1) % size;
+  } else if (way == 1 && step.uneven == 0) {
+    ++step.count;
+  } else if (way == 2 && reduces && step.element == &kElements[1]) {
+    step.element = &kElements[2];
+  } else if (way == 2 && reduces) {
+    step.element = &kElements[1];
+  } else {
+    step.collective = Collective::barrier;
+  }
+  return step;
+}
+
+}  // namespace audit

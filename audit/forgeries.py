@@ -1,0 +1,128 @@
+"""Shows that every check can fail: each forgery doctors a sound record, and its check must object."""
+import dataclasses
+
+import checks
+
+
+def _success(record, op="allreduce", rounded=False):
+    return next(each for each in record.with_outcome("none")
+                if len(each.decided) > 2 and each.decided[0].issue["op"] == op and
+                each.decided[0].issue.get("count", 1) > 0 and
+                (each.decided[0].issue.get("element") == "rounded") == rounded)
+
+
+def _a_result(record, **which):
+    return _success(record, **which).decided[1].result
+
+
+def _all_say(collective, **fields):
+    for call in collective.decided:
+        call.result.update(fields)
+
+
+def _a_failure(record):
+    """One with an output of its own."""
+    return next(call for call in filter(checks.has_buffers, record.returned()) if call.error != "none"
+                and call.issue["out"][0] > sum(call.issue["in"])).result
+
+
+def _a_change(record, field):
+    return next(each for each in record.with_outcome("membership_changed")
+                if each.outcome[field] and each.outcome["comm"] == "world@0" and each.outcome["seq"])
+
+
+def _succeed_before_a_call(record):
+    _success(record).decided[1].issue["time"] += 10**12
+
+
+def _drop_an_input(record):
+    each = _success(record)
+    _all_say(each, members=tuple(rank for rank in each.outcome["members"] if rank != each.decided[-1].rank))
+    each.decided.pop()
+
+
+def _double_a_float(record):
+    _a_result(record, rounded=True)["moments"][0] += 1
+
+
+def _lose_the_root(record):
+    each = _success(record, "broadcast")
+    _all_say(each, members=tuple(set(each.outcome["members"]) - {each.decided[0].issue["root"]}))
+
+
+def _blame_the_wrong_rank(record):
+    each = _success(record)
+    each.decided[0].issue["count"] += 1
+    _all_say(each, error="mismatch", culprits=(each.decided[1].rank,))
+
+
+def _miss_a_deadline(record, blames):
+    each = _success(record)
+    for call in each.calls:
+        call.issue["deadline"] = 1
+    each.decided[0].result["started"] = 1
+    _all_say(each, error="deadline_missed", culprits=(each.decided[0].rank,) if blames else ())
+
+
+def _go_on_without_a_majority(record):
+    record.scenario = dataclasses.replace(record.scenario, stalls=True)
+    record.events.append({"event": "kill", "time_ns": 0})
+
+
+def _scenario(record, **fields):
+    record.scenario = dataclasses.replace(record.scenario, **fields)
+
+
+def _add(record, event, **fields):
+    record.lines[event].append({"life": (0, 0, 1), "time": 0, "comm": "world@0", **fields})
+
+
+FORGERIES = (
+    (checks.one_outcome, lambda r: _a_result(r).update(error="root_gone")),
+    (checks.one_outcome, lambda r: _a_result(r).update(members=(0, 1))),
+    (checks.all_called, _succeed_before_a_call),
+    (checks.exact_result, lambda r: _a_result(r).update(arena=0)),
+    (checks.exact_result, _drop_an_input),
+    (checks.exact_result, _double_a_float),
+    (checks.splits_as_asked, lambda r: _a_result(r, op="split").update(part=(1, 0, 1))),
+    (checks.nothing_partial, lambda r: _a_failure(r).update(input=-1)),
+    (checks.nothing_partial, lambda r: _a_failure(r).update(arena=0)),
+    (checks.buffers_given_back, lambda r: _success(r).decided[0].__dict__.update(later={"arena": 0})),
+    (checks.same_bits, lambda r: _a_result(r, rounded=True).update(output=0)),
+    (checks.order, lambda r: _a_result(r).update(overtaken=1)),
+    (checks.order, lambda r: _a_result(r).update(numbered=-1)),
+    (checks.order, lambda r: _a_result(r).update(error="evicted")),
+    (checks.no_silent_change, lambda r: _all_say(_a_change(r, "left"), error="none", left=(), came=())),
+    (checks.no_silent_change, lambda r: _all_say(_a_change(r, "came"), came=(0,))),
+    (checks.root_gone, _lose_the_root),
+    (checks.root_gone, lambda r: _all_say(_success(r, "broadcast"), error="root_gone")),
+    (checks.mismatch_named, lambda r: _success(r).decided[0].issue.update(count=-1)),
+    (checks.mismatch_named, _blame_the_wrong_rank),
+    (checks.late_named, lambda r: _miss_a_deadline(r, blames=False)),
+    (checks.late_named, lambda r: _miss_a_deadline(r, blames=True)),
+    (checks.only_delays, lambda r: _scenario(r, strikes={})),
+    (checks.one_map, lambda r: _a_result(r).update(cuts=[[7, 8]] * 2)),
+    (checks.no_conflicts, lambda r: _a_result(r).update(conflicts=1)),
+    (checks.majority_needed, _go_on_without_a_majority),
+    (checks.majority_needed, lambda r: _add(r, "isolated")),
+    (checks.admission, lambda r: _add(r, "open", seq=1, successes=7)),
+    (checks.admission, lambda r: _add(r, "joined", rejoined=0)),
+    (checks.wrong_calls_throw, lambda r: _add(r, "wrong_call", threw=1, numbers_taken=1)),
+    (checks.claims_hold, lambda r: _add(r, "claim", what="", got=1, due=2)),
+    (checks.no_hang, lambda r: r.__dict__.update(ending="hung")),
+    (checks.no_hang, lambda r: r.events.append({"event": "end", "node": 0, "rank": 0, "signal": 11})),
+    (checks.no_hang, lambda r: r.lines["left"].clear()),
+    (checks.reached_its_aim, lambda r: _scenario(r, expects=("isolated",))),
+)
+
+
+def unnoticed(read_record):
+    """The checks that let a forgery pass, or have none. The record needs a death and a return."""
+    yield from (check.__name__ for check in set(checks.CHECKS) - {check for check, _ in FORGERIES})
+    sound = read_record()
+    before = {check: set(check(sound)) for check in checks.CHECKS}
+    for check, doctor in FORGERIES:
+        record = read_record()
+        doctor(record)
+        if not set(check(record)) - before[check]:
+            yield check.__name__

@@ -1,0 +1,174 @@
+"""A scenario, and how it is played on real processes."""
+import contextlib
+import dataclasses
+import json
+import os
+import pathlib
+import signal
+import subprocess
+import time
+
+
+@dataclasses.dataclass
+class Scenario:
+    name: str
+    rows: int
+    columns: int
+    ranks_per_node: int = 1
+    wrap: bool = True
+    settings: dict = dataclasses.field(default_factory=dict)
+    faults: list = dataclasses.field(default_factory=list)  # The launcher's [[fault]] tables.
+    # By node, where each of its starts in turn is struck, such as "kill:prepared:30".
+    strikes: dict = dataclasses.field(default_factory=dict)
+    signals: tuple = ()  # (seconds, rank, signal), for one process and not its whole node.
+    nap_seconds: float = 0  # How long a `stop` strike lasts.
+    cut_off: tuple = ()  # Nodes that may be evicted although nothing kills them.
+    gone: tuple = ()  # Nodes that are not there at the end.
+    expects: tuple = ()  # What must be on record, or else the scenario has missed its aim.
+    stalls: bool = False  # No majority is left, for good.
+    exit_code: int = 0  # The launcher's. It counts a rank that kills itself as a failure.
+    dies_at_end: int = None  # A rank that is killed instead of leaving.
+    isolation_seconds: int = 30
+    gives_up: bool = False  # When isolated, instead of waiting again.
+    seed: int = 1
+    most_bytes: int = 400_000
+    calls: int = 24  # The least number on the world.
+    splits: str = "rows,odd"  # Lasting communicators. Each has a thread of its own.
+    brief_splits: int = 12  # One world call in so many makes a communicator for three calls.
+    misuse: int = 0  # One call in so many has a deviant rank, and one a late rank.
+    idle: int = 0  # Before one call in so many all ranks idle, and before another, one rank.
+    nuisances: bool = False  # A fast timer signal, and rounding upward in the callers' threads.
+    bad_wires: bool = False
+    corner: bool = False  # Run the program of this name in client/corners.cpp instead.
+    patience: int = 60  # Seconds after the last fault, before the job counts as hung.
+
+    @property
+    def processes(self):
+        return self.rows * self.columns * self.ranks_per_node
+
+    @property
+    def survivors(self):
+        return self.processes - len(self.gone) * self.ranks_per_node
+
+    @property
+    def exposed(self):
+        killed = {node for fault in self.faults if fault["kind"] in ("kill", "restart")
+                  for node in fault["nodes"]}
+        killed |= {node for node, points in self.strikes.items() if "kill" in "".join(points)}
+        if self.dies_at_end is not None:
+            killed.add(self.dies_at_end // self.ranks_per_node)
+        return killed | set(self.cut_off)
+
+    def arithmetic(self):
+        steering = [self.settings.get(key) for key in ("bandwidth", "latency", "emulate", "algorithms")]
+        return self.rows, self.columns, self.ranks_per_node, self.wrap, *steering
+
+    def neighbour(self, node, step):
+        place = []
+        for at, by, length in zip(divmod(node, self.columns), step, (self.rows, self.columns)):
+            if not 0 <= at + by < length and not (self.wrap and length > 2):
+                return None
+            place.append((at + by) % length)
+        return place[0] * self.columns + place[1]
+
+    def command(self, gridcast, clients, folder):
+        flags = {"grid": f"{self.rows}x{self.columns}", "ranks-per-node": self.ranks_per_node,
+                 "wrap": str(self.wrap).lower(), "state": folder / "state",
+                 "isolation-timeout": f"{self.isolation_seconds}s", "event-log": folder / "events",
+                 "restarts": max(map(len, self.strikes.values()), default=0), **self.settings}
+        if self.faults:
+            flags["faults"] = folder / "faults.toml"
+            flags["faults"].write_text("".join(
+                "[[fault]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in fault.items())
+                for fault in self.faults))
+        keys = {"seed": self.seed, "bytes": self.most_bytes, "calls": self.calls,
+                "splits": self.splits, "brief_splits": self.brief_splits, "misuse": self.misuse,
+                "idle": self.idle, "survivors": self.survivors, "give_up": int(self.gives_up),
+                "nuisances": int(self.nuisances), "bad_wires": int(self.bad_wires)}
+        if self.dies_at_end is not None:
+            keys["die_at_end"] = self.dies_at_end
+        for node, points in self.strikes.items():
+            for start, point in enumerate(points):
+                keys[f"strike.{node * self.ranks_per_node}.{start}"] = point
+        program = [clients / "client", folder, *(f"{key}={value}" for key, value in keys.items())]
+        if self.corner:
+            program = [clients / "corners", folder, self.name]
+        return [gridcast, "run", *(f"--{key}={value}" for key, value in flags.items()), "--", *program]
+
+
+def _events(folder):
+    path = folder / "events"
+    lines = path.read_text().splitlines(keepends=True) if path.exists() else []
+    return [json.loads(line) for line in lines if line.endswith("\n")]
+
+
+def _wake_sleepers(scenario, events, asleep):
+    for event in events:
+        if event["event"] == "start" and event["node"] in scenario.strikes:
+            try:
+                stat = pathlib.Path(f"/proc/{event['pid']}/stat").read_text()
+            except OSError:
+                continue
+            if stat.rpartition(") ")[2].startswith("T"):
+                since = asleep.setdefault(event["pid"], time.monotonic())
+                if time.monotonic() - since >= scenario.nap_seconds:
+                    os.kill(event["pid"], signal.SIGCONT)
+                    del asleep[event["pid"]]
+
+
+def _send_due_signals(pending, events):
+    pids = {event["rank"]: event["pid"] for event in events if event["event"] == "start"}
+    while pending and events and time.monotonic() > events[0]["time_ns"] / 1e9 + pending[0][0]:
+        _, rank, number = pending.pop(0)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pids[rank], number)
+
+
+def _watch(scenario, launcher, folder):
+    """Lets the clients stop once the faults are over, and says how the job ended."""
+    calm_since, asleep, signals = None, {}, sorted(scenario.signals)
+    while launcher.poll() is None:
+        time.sleep(0.1)
+        events = _events(folder)
+        _send_due_signals(signals, events)
+        if scenario.nap_seconds:
+            _wake_sleepers(scenario, events, asleep)
+        struck = sum(event["event"] not in ("start", "end") for event in events)
+        if calm_since is None and struck >= len(scenario.faults) and not signals:
+            calm_since = time.monotonic()
+        calm = time.monotonic() - calm_since if calm_since else -1
+        if calm > (1 if scenario.faults else 0):
+            (folder / "stop").touch()
+        if calm > scenario.patience:
+            return "stalled" if scenario.stalls else "hung"
+    return launcher.returncode
+
+
+def _all_end_soon(pids, folder):
+    def runs(pid):
+        try:
+            return bytes(folder) in pathlib.Path(f"/proc/{pid}/cmdline").read_bytes()
+        except OSError:
+            return False
+    for _ in range(300):
+        if not any(map(runs, pids)):
+            return True
+        time.sleep(0.1)
+    return False
+
+
+def play(scenario, gridcast, clients, folder):
+    folder.mkdir(parents=True)
+    with open(folder / "output", "w") as output:
+        launcher = subprocess.Popen(scenario.command(gridcast, clients, folder),
+                                    stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+        try:
+            ending = _watch(scenario, launcher, folder)
+            if ending == "hung":
+                subprocess.run([gridcast, "status", folder / "state"], stdout=output, stderr=output)
+        finally:
+            launcher.kill()
+            launcher.wait()
+    if not _all_end_soon([event["pid"] for event in _events(folder) if event["event"] == "start"], folder):
+        ending = "processes left behind"
+    (folder / "ending").write_text(json.dumps(ending))

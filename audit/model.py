@@ -1,0 +1,121 @@
+"""What each collective must give, worked out from the API's documents with NumPy."""
+import functools
+
+import numpy as np
+
+BLANK = 0xA5
+MASK = 2**64 - 1
+# The type of a lane, lanes in an element, and the operation.
+ELEMENTS = {
+    "rounded": (np.float64, 1, np.add), "u64_sum": (np.uint64, 1, np.add),
+    "i64_sum": (np.int64, 1, np.add), "u32_prod": (np.uint32, 1, np.multiply),
+    "i32_min": (np.int32, 1, np.minimum), "f32_sum": (np.float32, 1, np.add),
+    "f64_max": (np.float64, 1, np.maximum), "u8x3": (np.uint8, 3, np.add),
+    "u32x5": (np.uint32, 5, np.add),
+}
+EAST_SOUTH_WEST_NORTH = ((0, 1), (1, 0), (0, -1), (-1, 0))
+
+
+def mix(x):
+    x = (x + 0x9E3779B97F4A7C15) & MASK
+    x = ((x ^ (x >> 30)) * 0xBF58476D1CE4E5B9) & MASK
+    x = ((x ^ (x >> 27)) * 0x94D049BB133111EB) & MASK
+    return x ^ (x >> 31)
+
+
+def input_of(call):
+    """The bytes that client/arena.hpp made. The record's digest of them confirms it."""
+    issue = call.issue
+    lane, _, operation = ELEMENTS[issue["element"]]
+    words = np.arange(1, issue["in"][1] // np.dtype(lane).itemsize + 1, dtype=np.uint64)
+    words *= np.uint64(mix((issue["salt"] + mix(call.rank)) & MASK) | 1)
+    words ^= words >> np.uint64(29)
+    if operation is np.multiply:
+        words |= np.uint64(1)
+    if lane is np.float64:
+        return ((words >> np.uint64(12)) | np.float64(1).view(np.uint64)).view(np.uint8)
+    if lane is np.float32:
+        words = (words & np.uint64(255)) + np.uint64(1)
+    return words.astype(lane).view(np.uint8)
+
+
+def arena_before(call, sent):
+    arena = np.full(call.issue["arena"], BLANK, np.uint8)
+    region(arena, call, "in")[:] = sent
+    return arena
+
+
+def region(arena, call, which):
+    at, size = call.issue[which]
+    return arena[at:at + size]
+
+
+def moments(vector):
+    wide = vector.astype(np.longdouble)
+    return float(wide.sum()), float((wide * (np.arange(len(wide)) % 251)).sum())
+
+
+class Success:
+    """The right result of one collective over the members that its outcome names."""
+
+    def __init__(self, collective, scenario):
+        self.scenario = scenario
+        self.issue = collective.decided[0].issue
+        self.world_ranks = collective.decided[0].comm["ranks"]
+        self.sent = {rank: input_of(collective.by_rank[rank])
+                     for rank in collective.outcome["members"]}
+        self.lane, lanes, self.operation = ELEMENTS[self.issue["element"]]
+        self.element_bytes = np.dtype(self.lane).itemsize * lanes
+
+    @functools.cached_property
+    def edges(self):
+        count, uneven = self.issue["count"], self.issue["uneven"]
+        sizes = [count] * len(self.world_ranks)
+        if uneven:
+            draws = (mix(uneven + rank) for rank in range(len(sizes)))
+            sizes = [(draw >> 8) % (2 * count + 1) if draw % 4 else 0 for draw in draws]
+        return (np.cumsum([0] + sizes) * self.element_bytes).tolist()
+
+    def block(self, rank):
+        return slice(self.edges[rank], self.edges[rank + 1])
+
+    @functools.cached_property
+    def combined(self):
+        vectors = (each.view(self.lane) for each in self.sent.values())
+        return functools.reduce(self.operation, vectors).view(np.uint8)
+
+    @functools.cached_property
+    def gathered(self):
+        whole, present = np.zeros(self.edges[-1], np.uint8), np.zeros(self.edges[-1], bool)
+        for rank, sent in self.sent.items():
+            whole[self.block(rank)] = sent
+            present[self.block(rank)] = True
+        return whole, present
+
+    def deliver(self, rank, output):
+        op, root = self.issue["op"], self.issue["root"]
+        if op == "barrier" or len(output) == 0:
+            return
+        if op == "broadcast":
+            output[:] = self.sent[root]
+        elif op == "scatter":
+            output[:] = self.sent[root][self.block(rank)]
+        elif op in ("gather", "allgather"):
+            np.copyto(output, self.gathered[0], where=self.gathered[1])
+        elif op == "halo":
+            self.deliver_halo(rank, output.reshape(4, -1))
+        else:
+            output[:] = self.combined[self.block(rank) if op == "reduce_scatter" else slice(None)]
+
+    @functools.cached_property
+    def member_at(self):
+        return {self.world_ranks[rank]: rank for rank in self.sent}
+
+    def deliver_halo(self, rank, sides):
+        node, place = divmod(self.world_ranks[rank], self.scenario.ranks_per_node)
+        for side, step in enumerate(EAST_SOUTH_WEST_NORTH):
+            other = self.scenario.neighbour(node, step)
+            if other is not None:
+                peer = self.member_at.get(other * self.scenario.ranks_per_node + place)
+                if peer is not None:
+                    sides[side] = self.sent[peer].reshape(4, -1)[(side + 2) % 4]

@@ -1,0 +1,107 @@
+"""Reads what the clients and the launcher wrote down, and pairs each call with its outcome."""
+import collections
+import dataclasses
+import functools
+import json
+
+NO_OUTCOME = (None, "evicted")
+
+
+@functools.lru_cache(maxsize=4096)
+def _expand(edges):
+    return tuple(rank for at in range(0, len(edges), 2) for rank in range(*edges[at:at + 2]))
+
+
+def _read(path):
+    for text in path.read_text().splitlines(keepends=True):
+        if text.endswith("\n"):  # A SIGKILL may cut the last line short.
+            line = json.loads(text)
+            for key in line.keys() & {"ranks", "members", "left", "came", "culprits", "part"}:
+                line[key] = _expand(tuple(line[key]))
+            yield line
+
+
+@dataclasses.dataclass(eq=False)
+class Call:
+    life: tuple  # World rank, start of the process, and joins within it.
+    comm: dict  # The line that opened its communicator.
+    issue: dict
+    result: dict = None
+    later: dict = None
+
+    @property
+    def rank(self):
+        return self.comm["rank"]
+
+    @property
+    def error(self):
+        return self.result and self.result["error"]
+
+    def __str__(self):
+        return (f"{self.issue['comm']} #{self.issue['seq']} ({self.issue['op']}) at rank {self.rank}"
+                f" in {self.life[0]}.{self.life[1]}.jsonl")
+
+
+@dataclasses.dataclass(eq=False)
+class Collective:
+    """All calls with one number on one communicator."""
+    calls: list = dataclasses.field(default_factory=list)
+
+    @functools.cached_property
+    def decided(self):
+        decided = [call for call in self.calls if call.error not in NO_OUTCOME]
+        return sorted(decided, key=lambda call: call.result["time"])
+
+    @property
+    def outcome(self):
+        return self.decided[0].result
+
+    @functools.cached_property
+    def by_rank(self):
+        """Of a rank's calls, the one that had an outcome, or else the last before anyone's."""
+        early = [call for call in self.calls if call.issue["time"] < self.outcome["time"]]
+        early.sort(key=lambda call: call.issue["time"])
+        return {call.rank: call for call in early + self.decided}
+
+    def __str__(self):
+        return str(self.decided[0])
+
+
+class Record:
+    def __init__(self, folder, scenario, ending):
+        self.scenario = scenario
+        self.ending = ending
+        self.events = list(_read(folder / "events"))
+        self.calls = []
+        self.lines = collections.defaultdict(list)  # The other lines, by event.
+        for path in sorted(folder.glob("*.jsonl")):
+            self._add_process(path)
+        everything = collections.defaultdict(Collective)
+        for call in self.calls:
+            everything[call.issue["comm"], call.issue["seq"]].calls.append(call)
+        self.decided = {key: each for key, each in sorted(everything.items()) if each.decided}
+
+    def _add_process(self, path):
+        rank, start = map(int, path.stem.split("."))
+        joins, comms, calls = 0, {}, {}
+        for line in _read(path):
+            event, key = line["event"], (line.get("comm"), line.get("seq"))
+            joins += event == "joined"
+            line["life"] = (rank, start, joins)
+            if event == "issue":
+                calls[key] = Call(line["life"], comms[line["comm"]], line)
+                self.calls.append(calls[key])
+            elif event == "return":
+                calls[key].result = line
+            elif event == "later":
+                calls[key].later = line
+            else:
+                self.lines[event].append(line)
+            if event == "open":
+                comms[line["comm"]] = line
+
+    def with_outcome(self, *errors):
+        return [each for each in self.decided.values() if each.outcome["error"] in errors]
+
+    def returned(self):
+        return [call for call in self.calls if call.result]
