@@ -5,10 +5,12 @@ import checks
 
 
 def _success(record, op="allreduce", rounded=False):
+    """One that has a successor, and in whose result every input shows."""
+    elements = ("rounded",) if rounded else (None, "u64_sum", "i64_sum", "f32_sum", "u32x5")
     return next(each for each in record.with_outcome("none")
-                if len(each.decided) > 2 and each.decided[0].issue["op"] == op and
-                each.decided[0].issue.get("count", 1) > 0 and
-                (each.decided[0].issue.get("element") == "rounded") == rounded)
+                if len(each.decided) > 2 and "brief" not in each.outcome["comm"] and
+                (issue := each.decided[0].issue)["op"] == op and issue.get("count", 1) > 0 and
+                issue.get("element") in elements)
 
 
 def _a_result(record, **which):

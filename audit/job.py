@@ -1,4 +1,5 @@
 """A scenario, and how it is played on real processes."""
+import collections
 import contextlib
 import dataclasses
 import json
@@ -7,6 +8,8 @@ import pathlib
 import signal
 import subprocess
 import time
+
+LAST_FAULT = 60  # Seconds. A job that has not reached its strikes by then is stuck.
 
 
 @dataclasses.dataclass
@@ -51,6 +54,10 @@ class Scenario:
         return self.processes - len(self.gone) * self.ranks_per_node
 
     @property
+    def restarts(self):
+        return self.settings.get("restarts", max(map(len, self.strikes.values()), default=0))
+
+    @property
     def exposed(self):
         killed = {node for fault in self.faults if fault["kind"] in ("kill", "restart")
                   for node in fault["nodes"]}
@@ -75,7 +82,7 @@ class Scenario:
         flags = {"grid": f"{self.rows}x{self.columns}", "ranks-per-node": self.ranks_per_node,
                  "wrap": str(self.wrap).lower(), "state": folder / "state",
                  "isolation-timeout": f"{self.isolation_seconds}s", "event-log": folder / "events",
-                 "restarts": max(map(len, self.strikes.values()), default=0), **self.settings}
+                 "restarts": self.restarts, **self.settings}
         if self.faults:
             flags["faults"] = folder / "faults.toml"
             flags["faults"].write_text("".join(
@@ -126,7 +133,7 @@ def _send_due_signals(pending, events):
 
 def _watch(scenario, launcher, folder):
     """Lets the clients stop once the faults are over, and says how the job ended."""
-    calm_since, asleep, signals = None, {}, sorted(scenario.signals)
+    began, calm_since, asleep, signals = time.monotonic(), None, {}, sorted(scenario.signals)
     while launcher.poll() is None:
         time.sleep(0.1)
         events = _events(folder)
@@ -134,12 +141,16 @@ def _watch(scenario, launcher, folder):
         if scenario.nap_seconds:
             _wake_sleepers(scenario, events, asleep)
         struck = sum(event["event"] not in ("start", "end") for event in events)
-        if calm_since is None and struck >= len(scenario.faults) and not signals:
+        starts = collections.Counter(event["rank"] for event in events if event["event"] == "start")
+        armed = scenario.restarts and any(
+            starts[node * scenario.ranks_per_node] <= "".join(points).count("kill")
+            for node, points in scenario.strikes.items())
+        if calm_since is None and struck >= len(scenario.faults) and not signals and not armed:
             calm_since = time.monotonic()
         calm = time.monotonic() - calm_since if calm_since else -1
         if calm > (1 if scenario.faults else 0):
             (folder / "stop").touch()
-        if calm > scenario.patience:
+        if calm > scenario.patience or time.monotonic() - began > scenario.patience + LAST_FAULT:
             return "stalled" if scenario.stalls else "hung"
     return launcher.returncode
 

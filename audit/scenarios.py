@@ -163,12 +163,13 @@ SMALL = [
              faults=storm(seed, [0, 6, 15], [(1, 2), (9, 13), (8, 11)], [4, 10, 13], 9))
     for seed, ranks, settings in ((20, 1, SLOW), (21, 2, TCP), (22, 3, SLOW))
 ] + [
-    Scenario(f"struck-{seed}", 3, 4, ranks, settings=settings, seed=seed, calls=250, expects=CHANGES,
+    # Mismatches and missed deadlines keep recoveries coming, for the strikes inside them.
+    Scenario(f"struck-{seed}", 3, 4, ranks, settings=settings, seed=seed, misuse=40, expects=CHANGES,
              strikes={
-                 first: kills("committed:25", "admitted:1", "prepared:9", "installed:2", "proposed:1"),
-                 5: kills("accepted:2", "delivered:11", "reported:2", "borrowed:2", "failed:2"),
-                 10: kills("decided:3", "link_up:2", "matched:17", "frozen:2", "link_down:1")})
-    for seed, ranks, first, settings in ((23, 1, 0, SLOW), (24, 2, 11, TCP))
+                 0: kills("committed:25", "admitted:1", "prepared:9", "installed:2", "proposed:1"),
+                 5: kills("accepted:2", "delivered:11", "reported:2", "borrowed:1", "failed:2"),
+                 3: kills("link_down:1", "decided:3", "link_up:2", "matched:17", "frozen:2")})
+    for seed, ranks, settings in ((23, 1, SLOW), (24, 2, TCP))
 ]
 
 

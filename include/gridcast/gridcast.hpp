@@ -277,7 +277,7 @@ struct JoinOptions {
 
 // Joins the job that the environment describes, and returns once a map holds this node. The rank
 // leaves when its last Communicator and Request are destroyed, or else at exit(0) unless it joined
-// through an exchange. Any other end is a death. Throws JoinError.
+// through an exchange or has a call open. Any other end is a death. Throws JoinError.
 GRIDCAST_API Communicator join(const JoinOptions& options = {});
 
 }  // namespace gridcast
