@@ -3,6 +3,16 @@ gridcast_layer(runtime USES gridcast_client gridcast_observe fmt::fmt-header-onl
                ${SODIUM_ARCHIVE})
 # Asio 1.22 does not find Clang's coroutines by itself.
 target_compile_definitions(gridcast_runtime PUBLIC ASIO_HAS_CO_AWAIT ASIO_HAS_STD_COROUTINE)
+
+# Every node plans for itself, so nodes built from different sources must not share a job.
+file(GLOB_RECURSE protocol CONFIGURE_DEPENDS ../grid/*pp ../plan/*pp ../fabric/*pp
+     ../membership/*pp ../engine/*pp)
+add_custom_command(OUTPUT sources.hpp DEPENDS ${protocol} VERBATIM
+  COMMAND sh -c "cat \"$@\" | sha256sum | xargs printf '#define GRIDCAST_SOURCES \"%.12s\"%.0s\\n' >$0"
+          sources.hpp ${protocol})
+target_sources(gridcast_runtime PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/sources.hpp)
+target_include_directories(gridcast_runtime PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS "-O3;-mavx2")
   set_source_files_properties(checksum_avx512.cpp PROPERTIES COMPILE_OPTIONS "-O3;-mavx512f;-Wno-uninitialized")

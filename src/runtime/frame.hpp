@@ -52,6 +52,10 @@ class FrameReader {
 
   // Gives nothing if it needs more bytes, or once it is broken.
   std::optional<fabric::Packet> next(Time origin);
+  // How many more bytes next() needs, if it has seen a header. Otherwise 0.
+  std::size_t missing() const {
+    return unfinished_frame_ > 0 ? unfinished_frame_ - (end_ - begin_) : 0;
+  }
   bool broken() const { return broken_; }
 
  private:

@@ -18,6 +18,8 @@ constexpr std::size_t kSlots = 64;
 // the node keeps them, the sender finds room for any frame once the receiver has looked.
 constexpr std::size_t kLendableBytes = 8 << 20;
 constexpr long kMostLoans = 32;
+// Touched beforehand, since a first touch is slow enough to hold up a pipeline.
+constexpr std::size_t kUsualBytes = 128 << 10;
 constexpr std::size_t kArenaBytes = kLendableBytes + kMaxBodyBytes;
 
 struct alignas(kCacheLine) Slot {
@@ -45,6 +47,7 @@ std::shared_ptr<Inlet> map_inlet(const Descriptor& memory) {
   void* const address =
       ::mmap(nullptr, sizeof(Inlet), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
   checked(address == MAP_FAILED ? -1 : 0, "mmap");
+  ::madvise(address, kUsualBytes, MADV_POPULATE_WRITE);
   return {static_cast<Inlet*>(address), [](Inlet* inlet) { ::munmap(inlet, sizeof(Inlet)); }};
 }
 

@@ -8,6 +8,7 @@
 #include "runtime/checksum.hpp"
 #include "runtime/machine.hpp"
 #include "runtime/quantities.hpp"
+#include "sources.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -104,7 +105,8 @@ Terms Job::terms() const {
   for (const auto& [collective, algorithm] : settings.algorithms) {
     algorithms += fmt::format("{}={} ", name(collective), algorithm);
   }
-  return {{"grid", settings.shape.describe()},
+  return {{"version", GRIDCAST_SOURCES},
+          {"grid", settings.shape.describe()},
           {"ranks-per-node", std::to_string(settings.ranks_per_node)},
           {"emulate", settings.emulate ? "true" : "false"},
           {"bandwidth", rate_text(settings.speed.bytes_per_second)},
@@ -120,9 +122,9 @@ std::optional<std::string> Job::disagreement(const Terms& theirs, const std::str
   for (const auto& [setting, mine] : terms()) {
     const auto found = theirs.find(setting);
     if (found != theirs.end() && found->second == mine) continue;
-    return fmt::format(
-        "the setting `{}` must be the same everywhere, but rank {} has {} and {} has {}", setting,
-        settings.rank, mine, who, found == theirs.end() ? "none" : found->second);
+    return fmt::format("`{}` must be the same everywhere, but rank {} has {} and {} has {}",
+                       setting, settings.rank, mine, who,
+                       found == theirs.end() ? "none" : found->second);
   }
   return std::nullopt;
 }

@@ -47,6 +47,7 @@ class TcpConnection final : public Connection {
       if (reader_.broken()) return false;
       if (static_cast<std::size_t>(count) < space.size()) break;
     }
+    sleep_through(reader_.missing());
     return true;
   }
 
@@ -67,6 +68,13 @@ class TcpConnection final : public Connection {
   static constexpr std::size_t kMostParts = 32;
 
   Time origin() const { return line_.same_clock ? Time() : clock_now(); }
+
+  // A long frame comes in many segments, and only its last is worth a wake-up.
+  void sleep_through(std::size_t bytes) {
+    const int mark = static_cast<int>(std::clamp<std::size_t>(bytes, 1, 1 << 16));
+    if (std::exchange(low_water_mark_, mark) == mark) return;
+    ::setsockopt(line_.socket.get(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof(mark));
+  }
 
   void gather(std::span<const std::byte> bytes) {
     gathered_.insert(gathered_.end(), bytes.begin(), bytes.end());
@@ -114,6 +122,7 @@ class TcpConnection final : public Connection {
   fabric::Bytes gathered_;
   std::deque<Payload> backlog_;
   std::size_t backlog_bytes_ = 0;
+  int low_water_mark_ = 1;
   bool broken_ = false;
 };
 
