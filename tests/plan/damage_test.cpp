@@ -80,7 +80,7 @@ TEST(Snake, CombinesInTheSameOrderHoweverManyLinksAreCut) {
   }
 }
 
-TEST(Snake, GathersAndDealsUnevenBlocksAtNearlyFullRate) {
+TEST(Snake, GathersAndDealsUnevenBlocksWithoutPassingAPortMoreThanTwice) {
   Random random(6);
   for (int trial = 0; trial < 40; ++trial) {
     SCOPED_TRACE(trial);
