@@ -160,6 +160,7 @@ void Groups::install(const membership::Decision& decision, const Map& map) {
   around_.grid_is_shared = verdicts.grid_is_shared;
   if (recent_maps_.size() == kRecentMaps) recent_maps_.erase(recent_maps_.begin());
   recent_maps_.emplace_back(decision.epoch, around_.now);
+  cuts_ = decision.cuts;
   if (groups_.empty()) return admit(decision, map, verdicts);
 
   // Communicators that a settled split adds have nothing to settle, but do change maps.

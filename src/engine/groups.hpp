@@ -28,6 +28,7 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   // On the awake clock.
   std::optional<Time> frozen_since() const { return frozen_since_; }
   const std::vector<std::pair<Epoch, Time>>& recent_maps() const { return recent_maps_; }
+  const std::vector<Link>& cuts() const { return cuts_; }  // Of the last of those maps.
   std::vector<Status::Open> status() const;
 
   void freeze() override;
@@ -56,6 +57,7 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   bool just_finished_ = false;
   Ending ending_ = Ending::none;
   std::vector<std::pair<Epoch, Time>> recent_maps_;
+  std::vector<Link> cuts_;
 };
 
 }  // namespace gridcast::engine

@@ -185,7 +185,7 @@ void Node::Parts::finish(const std::string& refusal) {
 Counted Node::Parts::counted() const {
   Counted counted{.relayed_bytes = router_.relayed_bytes(),
                   .maps = groups_.recent_maps(),
-                  .cuts = agreement_.map().cuts()};
+                  .cuts = groups_.cuts()};
   for (const Direction link : kDirections) counted.links.push_back({router_.counters(link)});
   return counted;
 }
