@@ -208,7 +208,8 @@ Progress Group::report(Time frozen_since) {
     const Duration age = frozen_since - first.issued;
     progress.latest_caller = std::min(progress.latest_caller, {age, caller.rank});
     if (first.deadline <= around_.now) {
-      progress.missed_deadline = std::max(progress.missed_deadline, first.call.deadline);
+      const std::optional halfway(age - first.call.deadline.value() / 2);
+      progress.missed_deadline = std::max(progress.missed_deadline, halfway);
     }
   }
   for (const auto& [call, ranks] : callers) progress.callers[call] = RankList(ranks);

@@ -101,7 +101,7 @@ std::optional<Failure> failure_in(const Progress& verdict, const RankList& membe
   if (!verdict.missed_deadline) return std::nullopt;
   // A rank can be late and still call before the recovery reaches it.
   const auto [age, latest] = verdict.latest_caller;
-  if (late.empty() && age <= *verdict.missed_deadline / 2) late = RankList({latest});
+  if (late.empty() && age < *verdict.missed_deadline) late = RankList({latest});
   return Failure{.error = Error::deadline_missed, .culprits = late};
 }
 

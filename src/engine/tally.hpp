@@ -13,8 +13,9 @@ struct Progress {
   bool some_lag = false;  // They are prepared for next - 1, which has succeeded.
   bool all_prepared = false;
   bool root_gone = false;
-  bool is_last = false;                       // `next` is the communicator's `leave`.
-  std::optional<Duration> missed_deadline;    // How long it was.
+  bool is_last = false;  // `next` is the communicator's `leave`.
+  // If a deadline has passed: how long before the freeze half of it had gone.
+  std::optional<Duration> missed_deadline;
   std::map<std::uint64_t, RankList> callers;  // Of `next`, by fingerprint.
   // The last of them to call, and how long before its node froze.
   std::pair<Duration, Rank> latest_caller{Duration::max(), 0};

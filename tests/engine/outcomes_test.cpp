@@ -51,6 +51,22 @@ TEST(Outcome, AMissedDeadlineNamesARankThatCallsJustBeforeTheRecoveryReachesIt) 
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+TEST(Outcome, ADeadlineThatPassesDuringARecoveryBlamesNobodyWhoCalledInTime) {
+  sim::Simulation simulation(kGrid, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator alone = world.split("alone", world.rank()).communicator.value();
+    if (world.rank() != 0) return;
+    simulation.pause(node_id(3), 1s);
+    simulation.reset({node_id(0), node_id(1)});
+    process.sleep(100ms);
+    alone.set_deadline(100ms);
+    const Outcome barrier = alone.barrier();
+    EXPECT_EQ(barrier.error(), Error::deadline_missed);
+    EXPECT_THAT(barrier.culprits(), ElementsAre());
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
 TEST(Outcome, ADeathFailsOneCallWithItsInputIntactAndTheNextRunsWithoutTheDead) {
   sim::Simulation simulation(kGrid, [&](sim::Process& process) {
     Communicator world = process.join();
