@@ -22,8 +22,12 @@ from R and *prepared* is counted toward R's antipode A, the count travels with t
 as the word reaches A. *Committed* then spreads from A, and the next collective's *called* wave, which
 starts farthest from R, follows right behind it. On a mesh the middle serves as both roots.
 
-Data never waits for the waves. A receiver holds at most a window for a call that it has not made, and
-drops data whose fingerprint is not its own.
+Data was never to wait for the waves. A receiver holds at most a window for a call that it has not made, and
+drops data whose fingerprint is not its own. That was one step too far: fault schedules showed two
+mismatched calls, each conflict-free by itself, meeting on a borrowed link. A plan that borrows now
+waits for the first two waves.
+
+Simulated on `short-sums.toml`, a sum takes 2.06 crossings and a broadcast from a drawn root 2.06.
 
 ## Every failure is a decision
 
