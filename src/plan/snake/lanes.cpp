@@ -9,6 +9,9 @@ namespace {
 
 // Allows for what a packet carries besides its payload.
 constexpr std::size_t kWireOverhead = 64;
+// Sums at full pace would pile up in the windows once totals share the ports. At half pace, the
+// ports would idle until then.
+constexpr std::size_t kPercentPaceBesideTotals = 140;
 
 // The part of one member's block that lies in a share.
 struct Piece {
@@ -147,8 +150,9 @@ class Writer {
 
   // On a single ring, totals that set out at once would halve the pace of the sums behind them, and
   // the last of those would have two deep trips still to make. So they wait for most of the sums.
+  bool holds_totals_back() const { return itinerary_.snake->rings().size() == 1; }
   std::size_t rounds_of_lag() const {
-    if (itinerary_.snake->rings().size() > 1) return 0;
+    if (!holds_totals_back()) return 0;
     const std::size_t lead = divide_up(2 * depth_of(itinerary_.inward), itinerary_.shares());
     return rounds_ - std::min(lead, rounds_);
   }
@@ -158,8 +162,10 @@ class Writer {
   Duration pace() const {
     const Site& site = plan_.ground().site();
     if (!site.emulated) return {};
-    const std::size_t packet = stripe(0).range.size + kWireOverhead;
-    return site.speed.transmission(packet * (itinerary_.shares() + 1));
+    const bool meets_totals = problem_.collective == Collective::allreduce && !holds_totals_back();
+    const std::size_t shares = itinerary_.shares();
+    const std::size_t packets = meets_totals ? shares * kPercentPaceBesideTotals / 100 : shares + 1;
+    return site.speed.transmission(packets * (stripe(0).range.size + kWireOverhead));
   }
 
   Plan& plan_;
