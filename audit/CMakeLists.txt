@@ -3,6 +3,7 @@ find_package(Python 3.9 REQUIRED COMPONENTS Interpreter)
 # The clients are built as a user's would be, so they cannot load a sanitized library.
 if(NOT GRIDCAST_SANITIZE)
   add_test(NAME audit.promises_hold_while_nodes_are_killed_and_forgeries_are_caught
-           COMMAND ${Python_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/run --build ${PROJECT_BINARY_DIR}
-                   --out ${CMAKE_CURRENT_BINARY_DIR}/quick quick-* subtle-mismatches colliding-names)
+           COMMAND ${Python_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/run
+                   --build ${PROJECT_BINARY_DIR} --out ${CMAKE_CURRENT_BINARY_DIR}/quick
+                   quick-* subtle-mismatches colliding-names)
 endif()

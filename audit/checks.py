@@ -75,7 +75,8 @@ def _part(call, split, scenario):
             return {"rows": row, "columns": column, "twin": 0}[name]
         return tuple(rank for rank in everyone if line(rank) == line(call.life[0]))
     asked = ((split.by_rank[rank].issue, rank) for rank in split.outcome["members"])
-    alike = [(issue["key"], rank) for issue, rank in asked if issue["colour"] == call.issue["colour"]]
+    alike = [(issue["key"], rank) for issue, rank in asked
+             if issue["colour"] == call.issue["colour"]]
     return tuple(everyone[rank] for _, rank in sorted(alike) if call.issue["colour"] >= 0)
 
 
@@ -187,7 +188,8 @@ def late_named(record):
         if not deadline or each.outcome["time"] < expiry:
             yield f"{each} missed a deadline that had not passed"
         starts = [call.result["started"] for call in each.decided if call.result.get("started")]
-        if not culprits and any(call.issue["time"] > min(starts) + deadline for call in each.decided):
+        last = max(call.issue["time"] for call in each.decided)
+        if not culprits and starts and last > min(starts) + deadline:
             yield f"{each} had a late rank, and names nobody"
         # When all have called and it is still open, the last may be named for the second half.
         in_time = expiry - deadline / 2 if len(culprits) == 1 else expiry
@@ -226,8 +228,8 @@ def majority_needed(record):
     struck = [event["time_ns"] for event in record.events if event["event"] in ("kill", "cut")]
     struck += [record.events[0]["time_ns"] + at * 1e9 for at, _, _ in record.scenario.signals]
     if record.scenario.stalls:
-        for each in record.decided.values():
-            if each.outcome["comm"] == "world@0" and each.decided[0].issue["time"] > struck[0] + 1e9:
+        for (comm, _), each in record.decided.items():
+            if comm == "world@0" and each.decided[0].issue["time"] > struck[0] + 1e9:
                 yield f"{each} had an outcome without a majority"
     for line in record.lines["isolated"]:
         if not struck or line["time"] < struck[0] + 0.9e9 * record.scenario.isolation_seconds:
@@ -279,8 +281,10 @@ def no_hang(record):
 
 
 def reached_its_aim(record):
-    seen = {call.error for call in record.calls} | {key for key in record.lines if record.lines[key]}
-    for wanted in sorted({"claim" if record.scenario.corner else "none", *record.scenario.expects} - seen):
+    seen = {call.error for call in record.calls}
+    seen |= {event for event, lines in record.lines.items() if lines}
+    basic = "claim" if record.scenario.corner else "none"
+    for wanted in sorted({basic, *record.scenario.expects} - seen):
         yield f"the scenario never produced `{wanted}`"
 
 

@@ -1,4 +1,4 @@
-"""Shows that every check can fail: each forgery doctors a sound record, and its check must object."""
+"""Shows that every check can fail: each forgery doctors a record, and its check must object."""
 import dataclasses
 
 import checks
@@ -24,13 +24,15 @@ def _all_say(collective, **fields):
 
 def _a_failure(record):
     """One with an output of its own."""
-    return next(call for call in filter(checks.has_buffers, record.returned()) if call.error != "none"
+    return next(call for call in filter(checks.has_buffers, record.returned())
+                if call.error != "none"
                 and call.issue["out"][0] > sum(call.issue["in"])).result
 
 
 def _a_change(record, field):
     return next(each for each in record.with_outcome("membership_changed")
-                if each.outcome[field] and each.outcome["comm"] == "world@0" and each.outcome["seq"])
+                if each.outcome[field] and each.outcome["comm"] == "world@0" and
+                each.outcome["seq"])
 
 
 def _succeed_before_a_call(record):
@@ -39,8 +41,8 @@ def _succeed_before_a_call(record):
 
 def _drop_an_input(record):
     each = _success(record)
-    _all_say(each, members=tuple(rank for rank in each.outcome["members"] if rank != each.decided[-1].rank))
-    each.decided.pop()
+    dropped = each.decided.pop().rank
+    _all_say(each, members=tuple(rank for rank in each.outcome["members"] if rank != dropped))
 
 
 def _double_a_float(record):
@@ -94,7 +96,8 @@ FORGERIES = (
     (checks.order, lambda r: _a_result(r).update(overtaken=1)),
     (checks.order, lambda r: _a_result(r).update(numbered=-1)),
     (checks.order, lambda r: _a_result(r).update(error="evicted")),
-    (checks.no_silent_change, lambda r: _all_say(_a_change(r, "left"), error="none", left=(), came=())),
+    (checks.no_silent_change, lambda r: _all_say(_a_change(r, "left"), error="none", left=(),
+                                                 came=())),
     (checks.no_silent_change, lambda r: _all_say(_a_change(r, "came"), came=(0,))),
     (checks.root_gone, _lose_the_root),
     (checks.root_gone, lambda r: _all_say(_success(r, "broadcast"), error="root_gone")),
@@ -112,7 +115,8 @@ FORGERIES = (
     (checks.wrong_calls_throw, lambda r: _add(r, "wrong_call", threw=1, numbers_taken=1)),
     (checks.claims_hold, lambda r: _add(r, "claim", what="", got=1, due=2)),
     (checks.no_hang, lambda r: r.__dict__.update(ending="hung")),
-    (checks.no_hang, lambda r: r.events.append({"event": "end", "node": 0, "rank": 0, "signal": 11})),
+    (checks.no_hang, lambda r: r.events.append({"event": "end", "node": 0, "rank": 0,
+                                                "signal": 11})),
     (checks.no_hang, lambda r: r.lines["left"].clear()),
     (checks.reached_its_aim, lambda r: _scenario(r, expects=("isolated",))),
 )

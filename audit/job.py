@@ -67,7 +67,8 @@ class Scenario:
         return killed | set(self.cut_off)
 
     def arithmetic(self):
-        steering = [self.settings.get(key) for key in ("bandwidth", "latency", "emulate", "algorithms")]
+        steering = [self.settings.get(key) for key in ("bandwidth", "latency", "emulate",
+                                                       "algorithms")]
         return self.rows, self.columns, self.ranks_per_node, self.wrap, *steering
 
     def neighbour(self, node, step):
@@ -86,7 +87,8 @@ class Scenario:
         if self.faults:
             flags["faults"] = folder / "faults.toml"
             flags["faults"].write_text("".join(
-                "[[fault]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in fault.items())
+                "[[fault]]\n" + "".join(f"{key} = {json.dumps(value)}\n"
+                                        for key, value in fault.items())
                 for fault in self.faults))
         keys = {"seed": self.seed, "bytes": self.most_bytes, "calls": self.calls,
                 "splits": self.splits, "brief_splits": self.brief_splits, "misuse": self.misuse,
@@ -100,7 +102,8 @@ class Scenario:
         program = [clients / "client", folder, *(f"{key}={value}" for key, value in keys.items())]
         if self.corner:
             program = [clients / "corners", folder, self.name]
-        return [gridcast, "run", *(f"--{key}={value}" for key, value in flags.items()), "--", *program]
+        return [gridcast, "run", *(f"--{key}={value}" for key, value in flags.items()), "--",
+                *program]
 
 
 def _events(folder):
@@ -180,6 +183,7 @@ def play(scenario, gridcast, clients, folder):
         finally:
             launcher.kill()
             launcher.wait()
-    if not _all_end_soon([event["pid"] for event in _events(folder) if event["event"] == "start"], folder):
+    pids = [event["pid"] for event in _events(folder) if event["event"] == "start"]
+    if not _all_end_soon(pids, folder):
         ending = "processes left behind"
     (folder / "ending").write_text(json.dumps(ending))

@@ -38,8 +38,8 @@ class Call:
         return self.result and self.result["error"]
 
     def __str__(self):
-        return (f"{self.issue['comm']} #{self.issue['seq']} ({self.issue['op']}) at rank {self.rank}"
-                f" in {self.life[0]}.{self.life[1]}.jsonl")
+        return (f"{self.issue['comm']} #{self.issue['seq']} ({self.issue['op']})"
+                f" at rank {self.rank} in {self.life[0]}.{self.life[1]}.jsonl")
 
 
 @dataclasses.dataclass(eq=False)

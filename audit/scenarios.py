@@ -52,7 +52,7 @@ def inward(links):
 
 
 def storm(seed, victims, links, sleepers, seconds):
-    """Faults that come faster than recoveries end. No node depends on `victims` and `links` alone."""
+    """Faults faster than recoveries. No node may depend on `victims` and `links` alone."""
     dice, faults, at = random.Random(seed), [], 3
     while at < 3 + seconds:
         kind = dice.choice(("restart", "restart", "cut", "pause"))
@@ -60,7 +60,8 @@ def storm(seed, victims, links, sleepers, seconds):
             faults += restart(at, *dice.sample(victims, dice.randint(1, 2)),
                               disk=dice.choice(("kept", "empty", "stale", "corrupt")))
         elif kind == "cut":
-            faults += cut(at, dice.choice((0.005, 0.05, 0.5)), [dice.choice(links)], dice.random() < 0.5)
+            faults += cut(at, dice.choice((0.005, 0.05, 0.5)), [dice.choice(links)],
+                          dice.random() < 0.5)
         else:
             faults += pause(at, dice.choice((0.01, 0.1, 0.4)), dice.choice(sleepers))
         at += dice.choice((0.002, 0.01, 0.03, 0.2, 0.6))
@@ -73,7 +74,8 @@ def kills(*points):
 
 # Its faults follow the job's progress, and no timeout can fire, so no clock decides its result.
 QUICK = [
-    Scenario(f"quick-{name}", 3, 3, ranks, calls=100, most_bytes=60_000, patience=600, splits=splits,
+    Scenario(f"quick-{name}", 3, 3, ranks, calls=100, most_bytes=60_000, patience=600,
+             splits=splits,
              settings={"transport": name, "suspicion-timeout": "600s"}, isolation_seconds=600,
              strikes={1: kills("prepared:20", "admitted:1", "delivered:15"),
                       5: kills("frozen:1", "committed:12")},
@@ -91,56 +93,71 @@ SMALL = [
         pause(14, 1.8, 3, 4, 15))),
     Scenario("bits-on-a-tree", 4, 4, seed=3, calls=200, splits="rows,columns,odd", settings={
         **SLOW, "cut": ",".join(f"{node}-{(node + 4) % 16}" for node in range(16) if node % 4)}),
-    Scenario("restarts", 4, 4, settings=TCP, seed=4, gone=(0,), expects=(*CHANGES, "root_gone"), faults=(
+    Scenario("restarts", 4, 4, settings=TCP, seed=4, gone=(0,), expects=(*CHANGES, "root_gone"),
+             faults=(
         kill(3, 0) + restart(4, 5, disk="empty") + restart(4.01, 6, disk="stale") + kill(5, 9, 10) +
         restart(7, 9, disk="corrupt") + restart(7.003, 10) + restart(8, 12, 13, 14, 15) +
         restart(10, 5) + restart(10.05, 5) + restart(10.1, 5))),
     Scenario("death-during-a-pause", 3, 4, 2, settings=SLOW, seed=5, expects=CHANGES, faults=(
-        pause(3, 1.8, 0) + restart(3.2, 1) + pause(7, 1.8, 5, 6) + restart(7.001, 9, disk="stale"))),
+        pause(3, 1.8, 0) + restart(3.2, 1) + pause(7, 1.8, 5, 6) +
+        restart(7.001, 9, disk="stale"))),
     Scenario("long-pauses", 3, 4, 3, settings=SLOW, seed=6, cut_off=(0, 6, 7), expects=EVICTS,
              faults=pause(3, 5, 0) + pause(10, 3.05, 6) + pause(10.1, 3.3, 7)),
     Scenario("partition", 4, 4, settings=TCP, seed=7, cut_off=TOP, isolation_seconds=2,
              expects=(*EVICTS, "isolated"), faults=cut(3, 11, border(4, 4, TOP))),
     Scenario("partition-and-give-up", 4, 4, 2, settings=SLOW, seed=8, cut_off=TOP, gives_up=True,
-             isolation_seconds=5, expects=(*EVICTS, "isolated"), faults=cut(3, 12, border(4, 4, TOP))),
+             isolation_seconds=5, expects=(*EVICTS, "isolated"),
+             faults=cut(3, 12, border(4, 4, TOP))),
     Scenario("deaf-and-mute", 4, 4, settings=SLOW, seed=9, cut_off=(0, 10), expects=EVICTS, faults=(
         cut(3, 9, border(4, 4, [0]), True) + cut(3.5, 9, inward(border(4, 4, [10])), True))),
     Scenario("even-halves", 4, 4, settings=SLOW, seed=10, isolation_seconds=2, cut_off=range(16),
              expects=("isolated",), faults=cut(3, 9, border(4, 4, range(8)))),
     Scenario("majority-lost", 3, 4, settings=SLOW, seed=11, isolation_seconds=2, stalls=True,
              patience=10, expects=("isolated",),
-             faults=pause(2.9, 0.5, *range(12)) + kill(3, *range(6)) + restart(5, *range(6), disk="stale")),
+             faults=pause(2.9, 0.5, *range(12)) + kill(3, *range(6)) +
+             restart(5, *range(6), disk="stale")),
     Scenario("shrinking-line", 1, 7, wrap=False, settings=TCP, seed=12, gone=(0, 1, 4, 5, 6),
              expects=CHANGES, splits="odd",
              faults=kill(2, 5, 6) + kill(9, 0) + kill(10, 1) + kill(11, 4)),
-    Scenario("damaged-mesh", 4, 5, 2, wrap=False, seed=13, gone=(7, 13), cut_off=(0,), expects=EVICTS,
+    Scenario("damaged-mesh", 4, 5, 2, wrap=False, seed=13, gone=(7, 13), cut_off=(0,),
+             expects=EVICTS,
              settings={**SLOW, "dead": "7,13", "cut": "10-11"}, splits="rows,columns,odd",
              faults=kill(3, 1, 5) + restart(10, 1, 5) + restart(12, 19)),
     Scenario("unpaced", 3, 5, 2, seed=14, settings={"emulate": "false"}, most_bytes=2_000_000,
              expects=CHANGES, faults=storm(14, [0, 8], [(1, 2), (11, 6)], [3, 14], 5)),
     Scenario("long-vectors", 4, 4, seed=15, most_bytes=12_000_000, splits="twin", expects=CHANGES,
              faults=cut(3, 0, [(0, 4)]) + restart(8, 6) + cut(10, 0.1, [(2, 3)])),
-    Scenario("death-at-the-end", 3, 3, 2, settings=SLOW, seed=16, dies_at_end=9, splits="", calls=60,
+    Scenario("death-at-the-end", 3, 3, 2, settings=SLOW, seed=16, dies_at_end=9, splits="",
+             calls=60,
              exit_code=137),
-    Scenario("misuse-under-faults", 4, 4, 2, settings=SLOW, seed=17, misuse=25, expects=MISUSE + CHANGES,
+    Scenario("misuse-under-faults", 4, 4, 2, settings=SLOW, seed=17, misuse=25, expects=MISUSE +
+             CHANGES,
              faults=restart(4, 3) + restart(6, 8, 9) + cut(7, 0.1, [(0, 1)]) + restart(9, 0)),
+    Scenario("deadlines-in-slow-recoveries", 1, 7, seed=40, misuse=6, splits="columns,odd",
+             cut_off=(5,), expects=MISUSE,
+             settings={**SLOW, "heartbeat": "50ms", "suspicion-timeout": "1s"},
+             faults=[fault for turn in range(4) for fault in pause(2 + 2 * turn, 1.5, 5)]),
     Scenario("stopped-in-commit", 3, 4, settings=SLOW, seed=18, calls=200, nap_seconds=4.5,
              cut_off=(0, 5, 10), expects=EVICTS,
-             strikes={0: ["stop:prepared:40"], 5: ["stop:committed:120"], 10: ["stop:delivered:200"]}),
+             strikes={0: ["stop:prepared:40"], 5: ["stop:committed:120"],
+                      10: ["stop:delivered:200"]}),
     Scenario("stopped-in-recovery", 3, 4, settings=TCP, seed=19, calls=150, nap_seconds=4.5,
              cut_off=(0, 5, 11), expects=EVICTS,
              strikes={2: kills("matched:30", "started:30", "prepared:30"), 0: ["stop:accepted:2"],
                       5: ["stop:installed:3"], 11: ["stop:frozen:6"]}),
     Scenario("nuisances", 3, 4, 2, settings=TCP, seed=25, nuisances=True, expects=CHANGES,
              faults=restart(3, 4) + cut(4, 0.1, [(0, 1)])),
-    Scenario("one-process-killed", 3, 4, 3, settings={**SLOW, "restarts": 2}, seed=26, cut_off=(1, 6),
-             expects=CHANGES, signals=((3, 4, SIGKILL), (5, 18, SIGKILL), (7, 5, SIGKILL), (9, 0, SIGCONT))),
+    Scenario("one-process-killed", 3, 4, 3, settings={**SLOW, "restarts": 2}, seed=26,
+             cut_off=(1, 6),
+             expects=CHANGES, signals=((3, 4, SIGKILL), (5, 18, SIGKILL), (7, 5, SIGKILL),
+                                       (9, 0, SIGCONT))),
     Scenario("one-process-stopped", 3, 4, 3, settings=SLOW, seed=27, cut_off=(6,), expects=EVICTS,
              isolation_seconds=2, gives_up=True,
              signals=((3, 18, SIGSTOP), (10, 18, SIGCONT), (11, 4, SIGSTOP), (15, 4, SIGCONT))),
     Scenario("everyone-paused", 3, 4, 2, settings=SLOW, seed=28, cut_off=range(12),
              faults=pause(3, 5, *range(12)) + pause(9, 4, *range(7))),
-    Scenario("two-nodes", 1, 2, 3, settings=SLOW, seed=29, isolation_seconds=1, expects=("isolated",),
+    Scenario("two-nodes", 1, 2, 3, settings=SLOW, seed=29, isolation_seconds=1,
+             expects=("isolated",),
              faults=cut(2, 6, [(0, 1)]) + pause(10, 5, 1)),
     Scenario("evicted-with-cuts", 3, 4, settings=SLOW, seed=34, cut_off=(5,), expects=EVICTS,
              faults=pause(2, 5, 5) + cut(2, 0, [(0, 3)])),
@@ -149,12 +166,16 @@ SMALL = [
     Scenario("rolling-restart", 3, 4, 2, settings=SLOW, seed=36, expects=CHANGES,
              faults=[fault for node in range(24) for fault in restart(2 + node * 0.3, node % 12)]),
     Scenario("restarts-at-the-start", 4, 4, 2, settings=SLOW, seed=37, faults=[
-        fault for turn in range(30) for fault in restart(0.01 + turn * 0.01, (0, 5, 10, 15)[turn % 4])]),
-    Scenario("deaths-while-leaving", 3, 4, 2, settings={**SLOW, "restarts": 0}, seed=38, exit_code=137,
+        fault for turn in range(30) for fault in restart(0.01 + turn * 0.01,
+                                                         (0, 5, 10, 15)[turn % 4])]),
+    Scenario("deaths-while-leaving", 3, 4, 2, settings={**SLOW, "restarts": 0}, seed=38,
+             exit_code=137,
              gone=(0, 6), strikes={0: kills("leaving:1"), 6: kills("leaving:1")}),
-    Scenario("changes-pile-up", 3, 4, 2, settings=SLOW, seed=39, idle=6, splits="rows,columns,odd,twin",
+    Scenario("changes-pile-up", 3, 4, 2, settings=SLOW, seed=39, idle=6,
+             splits="rows,columns,odd,twin",
              expects=CHANGES, faults=[fault for turn in range(60)
-                                      for fault in restart(2 + turn * 0.15, (0, 1, 2, 3, 6)[turn * turn % 7 % 5])]),
+                                      for fault in restart(2 + turn * 0.15,
+                                                           (0, 1, 2, 3, 6)[turn * turn % 7 % 5])]),
     Scenario("one-node", 1, 1, 5, seed=32, calls=300, misuse=60),
     Scenario("ring", 5, 1, 2, settings=SLOW, seed=33, expects=CHANGES,
              faults=restart(2, 0) + restart(4, 2) + cut(6, 0, [(3, 4)])),
@@ -164,7 +185,8 @@ SMALL = [
     for seed, ranks, settings in ((20, 1, SLOW), (21, 2, TCP), (22, 3, SLOW))
 ] + [
     # Mismatches and missed deadlines keep recoveries coming, for the strikes inside them.
-    Scenario(f"struck-{seed}", 3, 4, ranks, settings=settings, seed=seed, misuse=40, expects=CHANGES,
+    Scenario(f"struck-{seed}", 3, 4, ranks, settings=settings, seed=seed, misuse=40,
+             expects=CHANGES,
              strikes={
                  0: kills("committed:25", "admitted:1", "prepared:9", "installed:2", "proposed:1"),
                  5: kills("accepted:2", "delivered:11", "reported:2", "borrowed:1", "failed:2"),
@@ -179,8 +201,10 @@ def chaos(seed):
     job = Scenario(f"chaos-{seed}", *dice.choice(((3, 3), (3, 5), (4, 4), (2, 7), (6, 3), (5, 5))),
                    ranks_per_node=dice.choice((1, 1, 2)), wrap=dice.random() < 0.7, seed=seed,
                    splits=dice.choice(("", "twin", "rows,columns", "odd,rows")),
-                   most_bytes=dice.choice((5_000, 300_000, 1_500_000)), misuse=dice.choice((0, 0, 60)),
-                   brief_splits=dice.choice((0, 4, 12)), isolation_seconds=1, idle=(0, 15)[seed % 2])
+                   most_bytes=dice.choice((5_000, 300_000, 1_500_000)),
+                   misuse=dice.choice((0, 0, 60)),
+                   brief_splits=dice.choice((0, 4, 12)), isolation_seconds=1,
+                   idle=(0, 15)[seed % 2])
     job.settings = {**SLOW, "transport": dice.choice(("auto", "tcp")), "heartbeat": "50ms",
                     "suspicion-timeout": "400ms", "emulate": dice.choice(("true", "true", "false"))}
     if algorithms := dice.choice(ALGORITHMS):
@@ -188,7 +212,8 @@ def chaos(seed):
     job.cut_off = nodes = range(job.rows * job.columns)
     victim = dice.choice(nodes)
     for at in sorted(dice.uniform(1.5, 7) for _ in range(20)):
-        some, seconds = dice.sample(nodes, dice.randint(1, 3)), dice.choice((0.05, 0.35, 0.45, 0.9, 1.5))
+        some, seconds = dice.sample(nodes, dice.randint(1, 3)), dice.choice((0.05, 0.35, 0.45, 0.9,
+                                                                             1.5))
         links = border(job.rows, job.columns, some, job.wrap)
         job.faults += dice.choice((
             restart(at, victim), pause(at, seconds, *some), cut(at, seconds, links),
@@ -215,7 +240,8 @@ CORNERS = [
         "far-behind": {"ranks_per_node": 2},
         "memory-during-a-wait": {"rows": 1, "ranks_per_node": 2},
         "beyond-four-gigabytes": {"rows": 1, "columns": 2, "settings": {"emulate": "false"}},
-        "exit-with-a-call-open": {"ranks_per_node": 2, "gone": (1,), "cut_off": (1,), "exit_code": 137},
+        "exit-with-a-call-open": {"ranks_per_node": 2, "gone": (1,), "cut_off": (1,),
+                                  "exit_code": 137},
         "missing-node": {"settings": {"start-timeout": "4s"}},
     }.items()
 ]
@@ -228,7 +254,8 @@ LARGE = [
                  kill(14, 530) + restart(16, 0, 1023, disk="stale") + pause(18, 1.5, 300) +
                  cut(21, 0, [(40, 41), (600, 632)]) + pause(21, 11, 77))),
     Scenario("1024-ranks-on-tcp", 16, 16, 4, settings={**CROWDED, "transport": "tcp"}, seed=31,
-             most_bytes=200_000, cut_off=(17, 18), expects=EVICTS, splits="odd", patience=90, faults=(
+             most_bytes=200_000, cut_off=(17, 18), expects=EVICTS, splits="odd", patience=90,
+             faults=(
                  restart(9, *range(32, 48), disk="empty") + cut(12, 16, border(16, 16, [17, 18])) +
                  cut(12, 0, [(200, 201)], one_way=True))),
 ]
