@@ -29,6 +29,10 @@ def restart(at, *nodes, disk="kept"):
     return _fault("restart", at, nodes=nodes, disk=disk)
 
 
+def restarts(at, gap, nodes):
+    return [fault for turn, node in enumerate(nodes) for fault in restart(at + turn * gap, node)]
+
+
 def pause(at, seconds, *nodes):
     # The empty pause marks the end, so that the job does not stop before it.
     return (_fault("pause", at, nodes=nodes, duration=f"{round(seconds * 1000)}ms") +
@@ -74,12 +78,11 @@ def kills(*points):
 
 # Its faults follow the job's progress, and no timeout can fire, so no clock decides its result.
 QUICK = [
-    Scenario(f"quick-{name}", 3, 3, ranks, calls=100, most_bytes=60_000, patience=600,
-             splits=splits,
+    Scenario(f"quick-{name}", 3, 3, ranks, calls=100, most_bytes=60_000, splits=splits,
              settings={"transport": name, "suspicion-timeout": "600s"}, isolation_seconds=600,
              strikes={1: kills("prepared:20", "admitted:1", "delivered:15"),
                       5: kills("frozen:1", "committed:12")},
-             expects=CHANGES)
+             expects=CHANGES, patience=600)
     for name, ranks, splits in (("auto", 2, "rows,odd"), ("tcp", 1, "columns,twin"))
 ]
 
@@ -94,10 +97,10 @@ SMALL = [
     Scenario("bits-on-a-tree", 4, 4, seed=3, calls=200, splits="rows,columns,odd", settings={
         **SLOW, "cut": ",".join(f"{node}-{(node + 4) % 16}" for node in range(16) if node % 4)}),
     Scenario("restarts", 4, 4, settings=TCP, seed=4, gone=(0,), expects=(*CHANGES, "root_gone"),
-             faults=(
-        kill(3, 0) + restart(4, 5, disk="empty") + restart(4.01, 6, disk="stale") + kill(5, 9, 10) +
-        restart(7, 9, disk="corrupt") + restart(7.003, 10) + restart(8, 12, 13, 14, 15) +
-        restart(10, 5) + restart(10.05, 5) + restart(10.1, 5))),
+             faults=(kill(3, 0) + restart(4, 5, disk="empty") + restart(4.01, 6, disk="stale") +
+                     kill(5, 9, 10) + restart(7, 9, disk="corrupt") + restart(7.003, 10) +
+                     restart(8, 12, 13, 14, 15) + restart(9, 2, disk="full") +
+                     restart(10, 5) + restart(10.05, 5) + restart(10.1, 5))),
     Scenario("death-during-a-pause", 3, 4, 2, settings=SLOW, seed=5, expects=CHANGES, faults=(
         pause(3, 1.8, 0) + restart(3.2, 1) + pause(7, 1.8, 5, 6) +
         restart(7.001, 9, disk="stale"))),
@@ -120,18 +123,16 @@ SMALL = [
              expects=CHANGES, splits="odd",
              faults=kill(2, 5, 6) + kill(9, 0) + kill(10, 1) + kill(11, 4)),
     Scenario("damaged-mesh", 4, 5, 2, wrap=False, seed=13, gone=(7, 13), cut_off=(0,),
-             expects=EVICTS,
              settings={**SLOW, "dead": "7,13", "cut": "10-11"}, splits="rows,columns,odd",
-             faults=kill(3, 1, 5) + restart(10, 1, 5) + restart(12, 19)),
+             expects=EVICTS, faults=kill(3, 1, 5) + restart(10, 1, 5) + restart(12, 19)),
     Scenario("unpaced", 3, 5, 2, seed=14, settings={"emulate": "false"}, most_bytes=2_000_000,
              expects=CHANGES, faults=storm(14, [0, 8], [(1, 2), (11, 6)], [3, 14], 5)),
     Scenario("long-vectors", 4, 4, seed=15, most_bytes=12_000_000, splits="twin", expects=CHANGES,
              faults=cut(3, 0, [(0, 4)]) + restart(8, 6) + cut(10, 0.1, [(2, 3)])),
     Scenario("death-at-the-end", 3, 3, 2, settings=SLOW, seed=16, dies_at_end=9, splits="",
-             calls=60,
-             exit_code=137),
-    Scenario("misuse-under-faults", 4, 4, 2, settings=SLOW, seed=17, misuse=25, expects=MISUSE +
-             CHANGES,
+             calls=60, exit_code=137),
+    Scenario("misuse-under-faults", 4, 4, 2, settings=SLOW, seed=17, misuse=25,
+             expects=MISUSE + CHANGES,
              faults=restart(4, 3) + restart(6, 8, 9) + cut(7, 0.1, [(0, 1)]) + restart(9, 0)),
     Scenario("deadlines-in-slow-recoveries", 1, 7, seed=40, misuse=6, splits="columns,odd",
              cut_off=(5,), expects=MISUSE,
@@ -148,34 +149,28 @@ SMALL = [
     Scenario("nuisances", 3, 4, 2, settings=TCP, seed=25, nuisances=True, expects=CHANGES,
              faults=restart(3, 4) + cut(4, 0.1, [(0, 1)])),
     Scenario("one-process-killed", 3, 4, 3, settings={**SLOW, "restarts": 2}, seed=26,
-             cut_off=(1, 6),
-             expects=CHANGES, signals=((3, 4, SIGKILL), (5, 18, SIGKILL), (7, 5, SIGKILL),
-                                       (9, 0, SIGCONT))),
+             cut_off=(1, 6), expects=CHANGES,
+             signals=((3, 4, SIGKILL), (5, 18, SIGKILL), (7, 5, SIGKILL))),
     Scenario("one-process-stopped", 3, 4, 3, settings=SLOW, seed=27, cut_off=(6,), expects=EVICTS,
              isolation_seconds=2, gives_up=True,
              signals=((3, 18, SIGSTOP), (10, 18, SIGCONT), (11, 4, SIGSTOP), (15, 4, SIGCONT))),
     Scenario("everyone-paused", 3, 4, 2, settings=SLOW, seed=28, cut_off=range(12),
              faults=pause(3, 5, *range(12)) + pause(9, 4, *range(7))),
     Scenario("two-nodes", 1, 2, 3, settings=SLOW, seed=29, isolation_seconds=1,
-             expects=("isolated",),
-             faults=cut(2, 6, [(0, 1)]) + pause(10, 5, 1)),
+             expects=("isolated",), faults=cut(2, 6, [(0, 1)]) + pause(10, 5, 1)),
     Scenario("evicted-with-cuts", 3, 4, settings=SLOW, seed=34, cut_off=(5,), expects=EVICTS,
              faults=pause(2, 5, 5) + cut(2, 0, [(0, 3)])),
     Scenario("bad-wires", 4, 4, settings=TCP, seed=35, bad_wires=True, expects=("spoiled",),
              faults=pause(10, 0.1, 0)),
     Scenario("rolling-restart", 3, 4, 2, settings=SLOW, seed=36, expects=CHANGES,
-             faults=[fault for node in range(24) for fault in restart(2 + node * 0.3, node % 12)]),
-    Scenario("restarts-at-the-start", 4, 4, 2, settings=SLOW, seed=37, faults=[
-        fault for turn in range(30) for fault in restart(0.01 + turn * 0.01,
-                                                         (0, 5, 10, 15)[turn % 4])]),
+             faults=restarts(2, 0.3, [*range(12)] * 2)),
+    Scenario("restarts-at-the-start", 4, 4, 2, settings=SLOW, seed=37,
+             faults=restarts(0.01, 0.01, [0, 5, 10, 15] * 8)),
     Scenario("deaths-while-leaving", 3, 4, 2, settings={**SLOW, "restarts": 0}, seed=38,
-             exit_code=137,
-             gone=(0, 6), strikes={0: kills("leaving:1"), 6: kills("leaving:1")}),
+             exit_code=137, gone=(0, 6), strikes={0: kills("leaving:1"), 6: kills("leaving:1")}),
     Scenario("changes-pile-up", 3, 4, 2, settings=SLOW, seed=39, idle=6,
-             splits="rows,columns,odd,twin",
-             expects=CHANGES, faults=[fault for turn in range(60)
-                                      for fault in restart(2 + turn * 0.15,
-                                                           (0, 1, 2, 3, 6)[turn * turn % 7 % 5])]),
+             splits="rows,columns,odd,twin", expects=CHANGES,
+             faults=restarts(2, 0.15, [0, 1, 6, 2, 2, 6, 1] * 9)),
     Scenario("one-node", 1, 1, 5, seed=32, calls=300, misuse=60),
     Scenario("ring", 5, 1, 2, settings=SLOW, seed=33, expects=CHANGES,
              faults=restart(2, 0) + restart(4, 2) + cut(6, 0, [(3, 4)])),
