@@ -3,8 +3,8 @@
  * whose two ends learn of a change at different times. The commit's four waves are reduced to what
  * they let a node know. A leader may stop waiting for missing nodes at any moment.
  *
- * -DROWS, -DCOLUMNS and -DWRAP choose the grid, and -DFAULTS how many crashes, restarts, cuts, heals
- * and deadlines may happen, at any moments. The assertions are the promises. */
+ * -DROWS, -DCOLUMNS and -DWRAP choose the grid, and -DFAULTS how many crashes, restarts, cuts,
+ * heals and deadlines may happen, at any moments. The assertions are the promises. */
 
 #define N (ROWS * COLUMNS)
 #define EPOCHS (2 * FAULTS + 4)
@@ -67,7 +67,8 @@ inline send(to, what, content) {
   :: has(me.links & working[self], to) ->
      assert(nfull(wire(self, to)));
      if
-     :: what == findings -> wire(self, to)!what, me.epoch, me.ballot, content, me.found_ballot, me.found_vote
+     :: what == findings ->
+        wire(self, to)!what, me.epoch, me.ballot, content, me.found_ballot, me.found_vote
      :: what == decision -> wire(self, to)!what, me.epoch, 0, content, 0, 0
      :: else -> wire(self, to)!what, me.epoch, me.ballot, content, 0, 0
      fi
@@ -116,7 +117,12 @@ inline set_link(a, b, news) {
   if :: nodes[b].standing != dead -> wire(a, b)!news, 0, 0, 0, 0, 0 :: else fi
 }
 
-inline drain(from, to) { do :: nempty(wire(from, to)) -> wire(from, to)?_, _, _, _, _, _ :: empty(wire(from, to)) -> break od }
+inline drain(from, to) {
+  do
+  :: nempty(wire(from, to)) -> wire(from, to)?_, _, _, _, _, _
+  :: empty(wire(from, to)) -> break
+  od
+}
 
 inline end_life() {
   me.standing = dead; me.links = 0; me.epoch = 0; me.last = 0; me.outcome = missed_it;
@@ -183,7 +189,8 @@ inline on_link_news(from) {
   me.links = (kind == link_up -> me.links | bit_of(from) : me.links & ~bit_of(from));
   if :: kind == link_up && me.epoch > 0 -> send(from, decision, me.last) :: else fi;
   if
-  :: me.phase != calm || me.standing == member && kind == link_down && across(me.last, self, from) ->
+  :: me.phase != calm ||
+     me.standing == member && kind == link_down && across(me.last, self, from) ->
      lead()
   :: else
   fi
@@ -249,7 +256,8 @@ end:
 
   :: d_step { may_fail && at_work -> faults++; lead(); skip }  /* A deadline passes. */
   :: d_step { may_fail && me.standing != dead -> faults++; end_life(); skip }
-  :: d_step { may_fail && me.standing == dead -> faults++; me.standing = joiner; me.life = lives; lives++ }
+  :: d_step { may_fail && me.standing == dead ->
+              faults++; me.standing = joiner; me.life = lives; lives++ }
   od
 }
 
@@ -262,19 +270,22 @@ end:
   :: d_step { self < other && may_fail && has(working[self], other) ->
               faults++; cuts[self] = cuts[self] | bit_of(other);
               drain(self, other); drain(other, self); set_link(self, other, link_down); skip }
-  :: d_step { may_fail && has(cuts[self], other) -> faults++; cuts[self] = cuts[self] ^ bit_of(other) }
+  :: d_step { may_fail && has(cuts[self], other) ->
+              faults++; cuts[self] = cuts[self] ^ bit_of(other) }
   od
 }
 
-/* Wherever a majority of the latest map can reach each other, all in reach are members that have
- * an outcome, and no recovery is left over. */
+/* Wherever nodes in reach of each other are a majority of the latest map that any of them has heard
+ * of, they are all members that have an outcome, and no recovery is left over. */
 inline check_for_hangs(start) {
   reach = bit_of(start);
   each(i) { each(j) { reach = reach | (has(reach, j) -> working[j] : 0) } };
   epoch = 1;
-  do :: decided[epoch + 1] != 0 -> epoch++ :: else -> break od;
+  each(i) { epoch = (has(reach, i) && nodes[i].epoch > epoch -> nodes[i].epoch : epoch) };
   voters = 0;
-  each(i) { voters = voters + (has(reach & live_in(decided[epoch]), i) && nodes[i].standing == member) };
+  each(i) {
+    voters = voters + (has(reach & live_in(decided[epoch]), i) && nodes[i].standing == member)
+  };
   each(i) {
     assert(2 * voters <= count(live_in(decided[epoch])) || !has(reach, i) ||
            nodes[i].standing == member && nodes[i].phase == calm && nodes[i].outcome != open)

@@ -21,7 +21,8 @@ TEST(Simulation, ReportsAHangWithWhatEachNodeWaitsFor) {
 }
 
 TEST(Simulation, ReportsAnExceptionThatLeavesAProgram) {
-  Simulation simulation({.first_map = Map()}, [](Process&) { throw std::runtime_error("oh dear"); });
+  Simulation simulation({.first_map = Map()},
+                        [](Process&) { throw std::runtime_error("oh dear"); });
   EXPECT_THAT(simulation.run(), Optional(HasSubstr("rank 0 threw: oh dear")));
 }
 
