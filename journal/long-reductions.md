@@ -49,7 +49,7 @@ waiting for queued at each of 64 hops.
 | 64 rounds ahead | 1.33, and 1.39 late |
 
 A fixed lead also failed on thin tori (1.59 on 7x146), and I could not prove it free of deadlock.
-Now a node leads its parent by a round and a half in every tree, which any window can hold.
+Now a node leads its parent by the same lead, under two rounds, in every tree, which any window can hold.
 
 What is left is depth, and fences leave half of all links idle. `quartered-fences` runs fences in
 each quarter of the torus and joins the quarters over those links: 36 deep instead of 64.
@@ -58,10 +58,11 @@ each quarter of the torus and joins the quarters over those links: 36 deep inste
 | --- | --- | --- | --- |
 | `fences` | 1.176 | 1.192 | 1.355 |
 | quartered, leading by 1 round a hop | 1.095 | 1.131 | 1.551 |
-| **quartered, by 1.5** | **1.125** | **1.141** | **1.278** |
+| quartered, by 1.5 | 1.125 | 1.141 | 1.278 |
 | quartered, by 2 | 1.159 | 1.167 | 1.254 |
 | in six or nine tiles | 1.63 | | |
 
+Real processes settled the lead at 1.75 ([packet-size.md](packet-size.md)).
 More tiles ran out of idle links and relayed. The same quarters did nothing for a broadcast (1.110
 against 1.081). Overlapped scatter/collect has no mirror image: its deal would become 31 senders on
 one link. So reduce stays the farthest from its bound.

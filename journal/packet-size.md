@@ -36,4 +36,32 @@ The curve is flat, so the toll stayed. Each collective alone, at 12.8 MB:
 Two guesses were wrong. Allgather and reduce-scatter have no depth, and took 1.003 in simulation, so
 I gave them 90 kB packets. Real processes wanted half of that. And the reduce is the deepest, so I
 gave it the smallest, 20 kB. But a node's lead is counted in packets, and small ones leave it too
-little time to wake late in. The estimates now give 46 kB and 26 kB.
+little time to wake late in.
+
+## A second sweep, with sizes set by hand
+
+The main job, two runs of four timesteps each. The first timestep, with its cold memory, is apart.
+
+| packet | first timestep | the rest | CPU a timestep |
+| --- | --- | --- | --- |
+| 27 kB | 1.116, 1.127 | 1.063 to 1.077 | 85, 88 s |
+| 33 kB | 1.124, 1.127 | 1.068 to 1.087 | 84, 88 s |
+| 44 kB | 1.143, 1.143 | 1.089 to 1.094 | 79, 80 s |
+
+Larger packets save little CPU on this machine, so no size reaches 60 s and keeps the time.
+
+| packet | piece of a ring | allgather | reduce-scatter | reduce's lead a hop | reduce |
+| --- | --- | --- | --- | --- | --- |
+| 25 kB | 400 kB | 1.111 | 1.104 | 2 rounds | 1.415 |
+| 38 kB | 400 kB | 1.138 | 1.141 | 2 rounds | 1.383 |
+| 50 kB | 200 kB | 1.271 | 1.378 | 1.5 rounds | 1.543 |
+| 33 kB | 133 kB | 1.214 | 1.288 | paced by the clock | 1.558 |
+| 25 kB | 133 kB | 1.211 | 1.353 | paced by the clock | 1.525 |
+| 25 kB | 67 kB | 1.261 | 1.336 | 2.5 rounds | 1.467 |
+
+I had thought that large pieces overflowed the caches. They are the better choice: what counts is the
+time that a ring has in hand. Allgather and reduce-scatter now get 33 kB packets and whole pieces.
+The reduce gets 26 kB and a lead of 1.75 rounds, which lies between the settings measured.
+
+**The reduce misses its aim of 1.20 on real processes**, at about 1.4, though it meets it in simulation.
+Its trees are the deepest, every port is full, and so no late wake-up is ever made up.

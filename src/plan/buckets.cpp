@@ -181,12 +181,13 @@ Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
   // A column that holds more than its share goes along the rows as a pipeline. Even blocks have no
   // depth on paper, but measure as if they had some.
   const double unevenness = 1 - bytes / width / largest;
-  return {.port_bytes = line_load(lattice.rows.front()) * bytes +
-                        line_load(lattice.columns.front()) * largest,
-          .depth = (lattice.rows.front().closed() ? 0 : width / 2) + (0.25 + unevenness) * hops,
-          .hops = hops,
-          .piece_bytes = largest_packet(largest),
-          .borrows = true};
+  return {
+      .port_bytes =
+          line_load(lattice.rows.front()) * bytes + line_load(lattice.columns.front()) * largest,
+      .depth = (lattice.rows.front().closed() ? 0 : width / 2) + std::max(0.5, unevenness) * hops,
+      .hops = hops,
+      .piece_bytes = largest_packet(largest),
+      .borrows = true};
 }
 
 void write_buckets(Plan& plan, const Lattice& lattice) {

@@ -13,6 +13,7 @@ namespace gridcast::plan {
 namespace {
 
 constexpr double kFavour = 1.05;
+constexpr std::size_t kTinyBytes = 256;
 constexpr std::size_t kDecisionsKept = 4;
 
 struct Bid {
@@ -28,16 +29,32 @@ std::string_view asked_for(const Site& site, Collective collective) {
   return asked == site.algorithms.end() ? std::string_view() : asked->second;
 }
 
+// Laying out the rivals for each new root would take longer than such a collective does. So the
+// first algorithm in the table, which can run anywhere, takes it unopposed.
+bool is_unopposed(const Site& site, const Problem& problem) {
+  return problem.bytes <= kTinyBytes && asked_for(site, problem.collective).empty();
+}
+
+const Algorithm& first_for(Collective collective) {
+  return *std::ranges::find_if(algorithms(),
+                               [&](const Algorithm& a) { return a.serves(collective); });
+}
+
+Bid bid_of(const Algorithm& algorithm, const Ground& ground, const Problem& problem) {
+  const std::optional<Cost> cost = algorithm.cost(ground, problem);
+  return {&algorithm, cost, cost ? tune(*cost, ground.site(), problem) : Tuning()};
+}
+
 // The winner first, and then the rest from the cheapest.
 std::vector<Bid> collect_bids(const Ground& ground, const Problem& problem) {
   std::vector<Bid> bids;
   for (const Algorithm& algorithm : algorithms()) {
-    if (!algorithm.serves(problem.collective)) continue;
-    const std::optional<Cost> cost = algorithm.cost(ground, problem);
-    bids.push_back({&algorithm, cost, cost ? tune(*cost, ground.site(), problem) : Tuning()});
+    if (algorithm.serves(problem.collective)) bids.push_back(bid_of(algorithm, ground, problem));
   }
   std::ranges::stable_sort(bids, {}, &Bid::score);
-  const std::string_view asked = asked_for(ground.site(), problem.collective);
+  const std::string_view asked = is_unopposed(ground.site(), problem)
+                                     ? first_for(problem.collective).name
+                                     : asked_for(ground.site(), problem.collective);
   const auto winner = std::ranges::min_element(bids, {}, [&](const Bid& bid) {
     return std::tuple(!bid.cost, bid.algorithm->name != asked, bid.algorithm->only_when_asked,
                       bid.score() / (bid.algorithm->favoured ? kFavour : 1));
@@ -45,6 +62,11 @@ std::vector<Bid> collect_bids(const Ground& ground, const Problem& problem) {
   GRIDCAST_ASSERT(winner != bids.end() && winner->cost);
   std::rotate(bids.begin(), winner, winner + 1);
   return bids;
+}
+
+Bid winning_bid(const Ground& ground, const Problem& problem) {
+  if (!is_unopposed(ground.site(), problem)) return collect_bids(ground, problem).front();
+  return bid_of(first_for(problem.collective), ground, problem);
 }
 
 std::string reason_for(const std::vector<Bid>& bids, std::string_view asked) {
@@ -85,7 +107,7 @@ struct Planner::State {
     const auto known = std::ranges::find(decisions, problem, &Decision::problem);
     if (known != decisions.end()) return *known;
     if (decisions.size() == kDecisionsKept) decisions.pop_back();
-    decisions.push_front({problem, collect_bids(ground(problem), problem).front()});
+    decisions.push_front({problem, winning_bid(ground(problem), problem)});
     return decisions.front();
   }
 };
@@ -117,6 +139,7 @@ Program Planner::program(const Problem& problem, NodeId member) {
 Choice Planner::explain(const Problem& problem) {
   const std::vector<Bid> bids = collect_bids(state_->ground(problem), problem);
   Choice choice{.reason = reason_for(bids, asked_for(site(), problem.collective))};
+  if (is_unopposed(site(), problem)) choice.reason = "so short a message is not worth a contest";
   for (const Bid& bid : bids) {
     choice.candidates.push_back(
         {bid.algorithm->name, bid.algorithm->summary, bid.cost, bid.tuning});

@@ -7,7 +7,7 @@ namespace {
 
 // How far a node may run ahead of its parent. With less, a late wake-up stalls both trees. With
 // more, early bytes delay the first results. A window must hold it.
-constexpr std::size_t lead_in_rounds(std::size_t hops) { return hops * 3 / 2; }
+constexpr std::size_t lead_in_rounds(std::size_t hops) { return hops * 7 / 4; }
 
 }  // namespace
 
