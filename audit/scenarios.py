@@ -138,6 +138,11 @@ SMALL = [
              cut_off=(5,), expects=MISUSE,
              settings={**SLOW, "heartbeat": "50ms", "suspicion-timeout": "1s"},
              faults=[fault for turn in range(4) for fault in pause(2 + 2 * turn, 1.5, 5)]),
+    Scenario("deadlines-behind-cuts", 3, 3, seed=41, misuse=4, cut_off=range(9), expects=MISUSE,
+             settings={**SLOW, "heartbeat": "50ms", "suspicion-timeout": "400ms"},
+             splits="rows,columns,odd",
+             faults=[fault for node in range(9)
+                     for fault in cut(1 + 1.2 * node, 0.5, border(3, 3, [node]))]),
     Scenario("stopped-in-commit", 3, 4, settings=SLOW, seed=18, calls=200, nap_seconds=4.5,
              cut_off=(0, 5, 10), expects=EVICTS,
              strikes={0: ["stop:prepared:40"], 5: ["stop:committed:120"],
