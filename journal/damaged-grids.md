@@ -102,3 +102,21 @@ each leg into six flows that take different ways brings one dead node to 1.38 on
 1% dead the ways cross, and it is 1.5 to 2.3. Rings of neighbours alone cannot do it: the grid is
 a chessboard, and deaths leave its colours unequal. The many trees above could, and are the next thing
 to try.
+
+## On real processes
+
+The virtual clock has no CPU, and 32 cores do. On an idle AMD machine a damaged timestep costs about
+107 of the 150 CPU seconds that there are, and 134 with 10% dead, where a byte makes 1.3 hops a stage.
+I expected larger packets to help, and they barely do: the cost is mostly in the bytes. Three timesteps
+in turn, on one map of each kind:
+
+| | 10 dead, 10 cuts | the same on a mesh | 10% dead |
+| --- | --- | --- | --- |
+| as planned | 1.23 1.14 1.20 | 1.36 1.29 1.33 | 1.37 1.40 1.31 |
+| packets 1.4 times as large | 1.24 1.17 1.19 | 1.32 1.27 1.28 | 1.33 1.28 1.29 |
+| 1.9 times | 1.26 1.22 1.20 | 1.36 1.33 1.28 | 1.38 1.34 1.36 |
+| windows as large as memory allows | 1.26 1.24 1.18 | 1.38 1.25 1.24 | 1.46 1.41 1.31 |
+
+The first timestep is the slowest, since every node plans and first touches its windows. An
+allreduce's sums at full pace pile up once the totals share the ports: a node grew to 46 MB against 38.
+They now go at 1.4 times that period, which costs one or two percent of a simulated allreduce.
