@@ -21,6 +21,8 @@ class Endpoint {
   virtual std::optional<engine::Notice> receive_within(Duration /*timeout*/) {
     return receive(false);
   }
+  // After the last notice: returns once no thread of the driver runs.
+  virtual void hang_up() {}
 
   // Clears the output of a call that failed.
   virtual void zero(std::span<std::byte> bytes) {

@@ -30,9 +30,11 @@ void Session::leave() noexcept {
   try {
     if (endpoint_->abandoned()) return;
     Lock lock(mutex_);
-    if (ended_ || !open_calls_.empty()) return;
-    endpoint_->post(Ask::leave);
+    if (!open_calls_.empty()) return;
+    if (!ended_) endpoint_->post(Ask::leave);
     wait_until(lock, std::nullopt, [] { return false; });
+    // At exit, the statics that the node uses are destroyed next.
+    endpoint_->hang_up();
   } catch (...) {  // NOLINT(bugprone-empty-catch): only an abandoned endpoint throws.
   }
 }

@@ -15,7 +15,10 @@ class FirstRank final : public WayToNode {
         driver_(std::make_unique<Driver>(job_, poller_, inbox)),
         thread_(start_library_thread("gridcast-node", [this] { keep_driving(); })) {}
 
-  ~FirstRank() override {
+  ~FirstRank() override { hang_up(); }
+
+  void hang_up() override {
+    if (!thread_.joinable()) return;
     poller_.post([this] { driver_->stop(); });
     thread_.join();
   }

@@ -29,6 +29,7 @@ class RankEndpoint final : public client::Endpoint {
     node_->collect_notices();
     return receive_by(clock_now() + timeout);
   }
+  void hang_up() override { node_->hang_up(); }
 
  private:
   std::optional<engine::Notice> receive_by(Time latest) {

@@ -16,6 +16,8 @@ class WayToNode {
   // Brings in all that the node has said. It may write a call's output as soon as it has sent the
   // outcome before, and a program that has seen those bytes must not hear that it is still open.
   virtual void collect_notices() {}
+  // Stops the node, if this rank hosts it, and waits until it has closed its links.
+  virtual void hang_up() {}
 };
 
 // A node's first rank, which hosts the node on a progress thread.
