@@ -42,8 +42,7 @@ class Encoder {
   void put(const std::string& value) { put_raw(std::as_bytes(std::span(value))); }
   template <Message T>
   void put(const T& message) {
-    std::apply([&](const auto&... field) { (put(field), ...); },
-               const_cast<T&>(message).fields());
+    std::apply([&](const auto&... field) { (put(field), ...); }, const_cast<T&>(message).fields());
   }
   template <class A, class B>
   void put(const std::pair<A, B>& pair) {

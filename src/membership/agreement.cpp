@@ -310,6 +310,7 @@ void Agreement::say_farewell() {
 
 std::vector<NodeId> Agreement::missing() const {
   std::vector<NodeId> nodes;
+  nodes.reserve(missing_since_.size());
   for (const auto& [node, since] : missing_since_) nodes.push_back(node);
   return nodes;
 }
