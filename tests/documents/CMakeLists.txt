@@ -1,0 +1,4 @@
+# The documents build programs as a user would, and those cannot load a sanitized library.
+if(NOT GRIDCAST_SANITIZE)
+  gridcast_script_tests(documents documents_test.py)
+endif()

@@ -1,0 +1,50 @@
+"""A block fenced as `sh` must run as it stands. Commands that are slow or need a cluster are
+indented instead."""
+import os
+import re
+
+from processes import BUILD, SOURCE, ProcessTest, main
+
+README = SOURCE / "README.md"
+PAGES = sorted((SOURCE / "docs").glob("*.md"))
+
+
+def blocks(page, language):
+    return re.findall(rf"^```{language}\n(.*?)^```", page.read_text(), re.M | re.S)
+
+
+class Documents(ProcessTest):
+    def setUp(self):
+        """Lays out a built checkout in which commands may write."""
+        super().setUp()
+        (self.folder / "build").mkdir()
+        for entry in BUILD.iterdir():
+            if entry.name.startswith(("lib", "gridcast", "examples")):
+                (self.folder / "build" / entry.name).symlink_to(entry)
+        for name in "examples", "include", "tools", "workloads":
+            (self.folder / name).symlink_to(SOURCE / name)
+
+    def run_commands(self, page):
+        # Building and testing is what led here.
+        script = re.sub(r"^(make |build/tests/).*", "", "".join(blocks(page, "sh")), flags=re.M)
+        return self.execute("bash", "-exo", "pipefail", "-c", script,
+                            PATH=f"{BUILD}:{os.environ['PATH']}",
+                            OMPI_ALLOW_RUN_AS_ROOT="1", OMPI_ALLOW_RUN_AS_ROOT_CONFIRM="1")
+
+    def test_the_commands_of_the_readme_run(self):
+        self.built("libgridcast_openmpi.so")
+        output = self.run_commands(README)
+        self.assertIn("6 ranks sum to 21", output)
+        self.assertRegex(output, r"took \d+ calls and passed on 0")
+
+    def test_the_commands_of_the_other_pages_run(self):
+        for page in PAGES:
+            with self.subTest(page.name):
+                self.run_commands(page)
+
+    def test_the_first_program_is_the_one_that_is_built(self):
+        self.assertIn(blocks(README, "cpp")[0], (SOURCE / "examples/sum.cpp").read_text())
+
+
+if __name__ == "__main__":
+    main()
