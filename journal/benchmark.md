@@ -61,7 +61,7 @@ went from 10.4 to 10.6 MB. The largest node's peak over all 200,000, and 135 new
 Some 7,000 drawn workloads ran in the simulator and 1,370 on processes (1x1 to 6x6, meshes, dead
 roots, up to 3 ranks a node, every step and fault), with their histories checked.
 
-- **Steps that finished under their bound**, in 33 of 2,200. We had taken the largest bound among
+- **Steps that finished under their bound**, in 32 of 2,200. We had taken the largest bound among
   rows for each repeat and summed those; rows do not wait for each other, so it must be the largest
   of the sums. Rows also drew different skews, so that a different row was slowest in each step. And
   a skewed `compute` came out short when its slowest rank was killed. All three were the benchmark's.
