@@ -15,12 +15,12 @@ constexpr std::string_view kFirstLine = "gridcast flight recording 1\n";
 constexpr std::string_view kExtension = ".flight";
 constexpr std::size_t kIncarnationsKept = 4;
 
-void forget_old_incarnations(const fs::path& folder) {
+void forget_old_incarnations(const fs::path& folder, std::size_t kept) {
   std::set<fs::path> files;
   for (const fs::path& file : fs::directory_iterator(folder)) {
     if (file.extension() == kExtension) files.insert(file);
   }
-  while (files.size() > kIncarnationsKept) fs::remove(files.extract(files.begin()).value());
+  while (files.size() > kept) fs::remove(files.extract(files.begin()).value());
 }
 
 // The codec checks lengths. These are the values that readers go on to use as indices.
@@ -78,7 +78,7 @@ void save(const Recording& recording, const fs::path& node_folder) {
   out.close();
   if (!out) throw std::runtime_error("cannot write " + draft.string());
   fs::rename(draft, (node_folder / name).concat(kExtension));
-  forget_old_incarnations(node_folder);
+  forget_old_incarnations(node_folder, recording.forgets_incidents ? 1 : kIncarnationsKept);
 }
 
 Recordings load_recordings(std::span<const fs::path> folders) {

@@ -47,6 +47,7 @@ struct Recording {
   std::vector<Moment> moments;  // Oldest first, as are the calls.
   std::vector<Call> calls;
   std::vector<Burst> bursts;
+  bool forgets_incidents = false;  // Its loop of them has come round. This is not saved.
 
   Duration since_1970(Time time) const { return time.time_since_epoch() + calendar_offset; }
   Rank rank(engine::Slot slot) const {
@@ -63,8 +64,8 @@ struct Recording {
 // When the earliest of them began, since 1970.
 Duration first_start(std::span<const Recording> recordings);
 
-// Replaces the incarnation's last recording in its node's folder, which keeps a few incarnations.
-// Throws std::runtime_error if the disk refuses.
+// Replaces the incarnation's last recording in its node's folder, which keeps a few incarnations
+// until the running nodes have forgotten their time. Throws std::runtime_error if the disk refuses.
 void save(const Recording& recording, const std::filesystem::path& node_folder);
 
 struct Recordings {

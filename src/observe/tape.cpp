@@ -80,6 +80,7 @@ void Tape::transmitted(Direction direction, Time begin, Time end, std::size_t by
 Recording Tape::recording(Time now) const {
   Recording all = blank_;
   all.taken = now;
+  all.forgets_incidents = incidents_.full();
   append(all.moments, routine_);
   append(all.moments, incidents_);
   std::ranges::stable_sort(all.moments, {}, &Moment::at);
