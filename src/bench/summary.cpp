@@ -56,7 +56,7 @@ void print_recoveries(const Result& result) {
   constexpr std::size_t kMostListed = 12;
   if (result.recoveries.size() > kMostListed) {
     const Recovery longest = std::ranges::max(result.recoveries, {}, &Recovery::seconds);
-    fmt::print("{} new maps; the slowest came {} after a {}\n", result.recoveries.size(),
+    fmt::print("{} new maps; the slowest took {} (cause: {})\n", result.recoveries.size(),
                time_text(longest.seconds), longest.cause);
   } else {
     for (const Recovery& recovery : result.recoveries) {

@@ -82,6 +82,20 @@ TEST(Recording, KeepsAFewIncarnationsAndSetsADamagedFileAside) {
   std::filesystem::remove_all(folder);
 }
 
+TEST(Recording, DropsEarlierIncarnationsOnceItsOwnIncidentsComeRound) {
+  const std::filesystem::path folder = testing::TempDir() + "aged-" + std::to_string(getpid());
+  Tape tape = tape_of(2);
+  Recording earlier = tape.recording(kBegan);
+  earlier.began -= 1s;
+  save(earlier, folder);
+  for (int map = 0; map < 2000; ++map) tape.observe({.point = Point::installed}, kBegan);
+  save(tape.recording(kBegan), folder);
+  const Recordings found = load_recordings({&folder, 1});
+  ASSERT_EQ(found.readable.size(), 1);
+  EXPECT_EQ(found.readable[0].began, kBegan);
+  std::filesystem::remove_all(folder);
+}
+
 TEST(Trace, PutsCallsThatOverlapOnTracksOfTheirOwn) {
   Tape tape = tape_of(0);
   tape.issued(0, {.sequence = 0}, kBegan);
