@@ -120,6 +120,7 @@ void Share::strike(const Fault& fault) {
       continue;
     }
     kill(node);
+    node.crashed = false;
     node.restart = fault.kind == FaultKind::restart ? std::optional(fault.disk) : std::nullopt;
     if (node.restart && !node.running()) start(number, node, fault.disk);
   }
@@ -159,6 +160,7 @@ void Share::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   finishing_ = finishing_ || clean;
   if (!clean && !exit.expected && !finishing_ && node.restarts_left > 0) {
     --node.restarts_left;
+    node.crashed = true;
     node.restart = Disk::kept;
     kill(node);
   }
@@ -189,7 +191,9 @@ void Share::end_latecomers() {
       const std::optional<engine::Status>& status = replies[at].status;
       Node& node = nodes_.at(questions[at].node);
       node.times_unadmitted = status && !status->member ? node.times_unadmitted + 1 : 0;
-      if (node.times_unadmitted == kTimesAsked) kill(node);
+      if (node.times_unadmitted != kTimesAsked) continue;
+      // A crash that was never made good is the job's failure.
+      node.crashed ? node.signal(SIGKILL) : kill(node);
     }
   });
 }

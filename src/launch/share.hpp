@@ -47,6 +47,7 @@ class Share {
     int restarts_left = 0;
     int pauses = 0;
     int times_unadmitted = 0;
+    bool crashed = false;         // Its last death was no fault of the launcher's.
     std::optional<Disk> restart;  // Due once its processes have ended.
 
     bool running() const;
