@@ -6,7 +6,7 @@ namespace gridcast::observe {
 namespace {
 
 constexpr std::size_t kPointsPerCollective = 6;
-constexpr std::size_t kIncidents = 1024;
+constexpr std::size_t kIncidents = 256;  // Some sixty new maps.
 constexpr std::size_t kFailures = 64;
 constexpr std::size_t kNames = 256;
 // A link that rests for less than this counts as busy throughout.
