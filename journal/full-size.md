@@ -3,7 +3,19 @@
 `stratus-forge.toml` at scale 1: 1,024 processes, a row on each of 32
 [virtual machines](../results/machines/README.md) of 8 cores and 32 GB. The bound is 4.73 s.
 
-RESULTS
+**It is right, fits and has a good median, but misses the tail that was asked for** (a p99 within 1.15
+and no missed window). The largest grid that held it is 4x32, on 4 machines. Each row is 100
+timesteps, with every byte right, no link conflict and at most 616 MB a node:
+
+| grid | machines | median / bound | p99 | worst | missed windows |
+| --- | --- | --- | --- | --- | --- |
+| 2x32 | 2 | 1.023 | 1.078 | 1.092 | 0 |
+| 4x32 | 4 | 1.029 | 1.107 | 1.128 | 0 |
+| 8x32 | 8 | 1.045 | 1.395 | 1.397 | 4 |
+| 16x32 | 16 | 1.072 | 1.581 | 1.664 | 7 |
+| 32x32, first run | 32 | 1.092 | 1.780 | 2.186 | 7 |
+
+In the first run's worst timestep, links were dropped and came back, with nobody evicted.
 
 ## How it got there
 

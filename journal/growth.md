@@ -19,7 +19,7 @@ The results are in `results/growth`, and `benchmarks/plot-growth` draws them.
 Every byte was right at every size, with no link conflict. The last row has 512 processes on each
 8-core machine, and spent 1,018 core-seconds a timestep: 4 s of all 256 cores, against a bound of 4.7.
 So it says more about the hosts than about the schedules. Its planner also chose `snake` for the
-allreduce, which took 5.6 s.
+allreduce, which took 5.6 s. 4,096 processes also ran correctly on one busy 32-core machine, at scale 200.
 
 ## What would break next
 
@@ -40,4 +40,5 @@ job, which 16,384 nodes could not fit under a firewall's 16,384. Each host now h
 
 ## The soak
 
-SOAK
+`tools/soak` runs `workloads/soak.toml`, which is 200,000 collectives on 256 processes, with a random
+fault every 5 s, on one 8-core machine. It compares the last quarter of the run with the second.
