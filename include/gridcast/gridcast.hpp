@@ -77,7 +77,7 @@ class GRIDCAST_API Request {
 // Any collective, spelled out. Communicator's typed methods fill one in.
 //
 // A rank's block in a whole vector follows those of all lower ranks, absent ones included.
-// `input` and `output` may overlap in any way, at the cost of one copy of the input.
+// `input` and `output` may overlap in any way, at the cost of one copy of the smaller.
 //
 //   collective      input                     output
 //   broadcast       the vector (root)         the vector (not the root)

@@ -2,7 +2,6 @@
 
 #include "client/checked_call.hpp"
 #include "client/session.hpp"
-#include "fabric/payload.hpp"
 
 namespace gridcast {
 namespace {
@@ -16,33 +15,12 @@ engine::Address address_of(const void* pointer) {
   return reinterpret_cast<engine::Address>(pointer);
 }
 
-// The bytes of the output that are also input.
-std::span<std::byte> overlap(std::span<const std::byte> input, std::span<std::byte> output) {
-  const engine::Address begin = std::max(address_of(input.data()), address_of(output.data()));
-  const engine::Address end =
-      std::min(address_of(input.data()) + input.size(), address_of(output.data()) + output.size());
-  if (begin >= end) return {};
-  return output.subspan(begin - address_of(output.data()), end - begin);
-}
-
 Request post(Handle& handle, std::shared_ptr<Pending> pending, engine::Issue call) {
   pending->session = handle.session;
   pending->standing = handle.standing;
   call.deadline = handle.deadline;
   handle.session->issue(*pending, std::move(call));
   return Access::request(std::move(pending));
-}
-
-// The node's copy of an input that the output will overwrite. It also puts that input back if the
-// call fails, and lets an aborted call run again.
-engine::Address preserve(Pending& pending, std::span<const std::byte> input) {
-  const std::span<std::byte> shared = overlap(input, pending.output);
-  if (shared.empty()) return address_of(input.data());
-  pending.scratch = std::make_unique_for_overwrite<std::byte[]>(input.size());
-  fabric::copy_bytes(input, pending.scratch.get());
-  pending.overlapped_input = shared;
-  pending.overlapped_copy = pending.scratch.get() + (shared.data() - input.data());
-  return address_of(pending.scratch.get());
 }
 
 std::optional<Communicator> adopt(Handle& parent, std::string_view name,
@@ -71,11 +49,10 @@ Split split_by(Handle& handle, SplitBy by, std::string_view name, engine::SplitC
   engine::Issue call{.collective = Collective::split, .name = std::string(name), .split_by = by};
   auto pending = std::make_shared<Pending>();
   if (by == SplitBy::colour) {
-    pending->scratch = std::make_unique<std::byte[]>((handle.identity().size + 1) * sizeof choice);
-    std::memcpy(pending->scratch.get(), &choice, sizeof choice);
+    pending->choices.assign(handle.identity().size + 1, choice);
     call.element = sizeof choice;
     call.count = 1;
-    call.input = address_of(pending->scratch.get());
+    call.input = address_of(pending->choices.data());
     call.output = call.input + sizeof choice;
   }
   return await_blocking(handle, post(handle, std::move(pending), std::move(call)));
@@ -121,10 +98,11 @@ Rank Communicator::world_rank(Rank rank) const {
 Request Communicator::start(const Call& call) {
   client::CheckedCall checked = client::check(call, handle_->identity());
   auto pending = std::make_shared<Pending>();
-  pending->output = checked.output;
+  pending->buffers = {checked.input, checked.output,
+                      [this] { return handle_->session->take_spare(); }};
   pending->combine = call.combine;
-  checked.issue.input = preserve(*pending, checked.input);
-  checked.issue.output = address_of(checked.output.data());
+  checked.issue.input = address_of(pending->buffers.node_input().data());
+  checked.issue.output = address_of(pending->buffers.node_output().data());
   checked.issue.combine = address_of(&pending->combine);
   return post(*handle_, std::move(pending), std::move(checked.issue));
 }

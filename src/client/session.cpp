@@ -115,12 +115,9 @@ void Session::conclude(Pending& pending, engine::Finished finished) {
   if (report.error == Error::none) {
     ++standing.successes;
     pending.created = std::move(finished.created);
-  } else {
-    endpoint_->zero(pending.output);
-    std::copy_n(pending.overlapped_copy, pending.overlapped_input.size(),
-                pending.overlapped_input.begin());
   }
-  pending.scratch.reset();
+  Scratch used = pending.buffers.settle(report.error == Error::none, *endpoint_);
+  if (used.size > spare_.size) spare_ = std::move(used);
   pending.outcome = std::make_shared<Report>(report);
 }
 
@@ -199,6 +196,11 @@ void Session::close(const Identity& communicator) {
 Standing Session::snapshot(const Standing& standing) {
   const Lock lock(mutex_);
   return standing;
+}
+
+Scratch Session::take_spare() {
+  const Lock lock(mutex_);
+  return std::exchange(spare_, {});
 }
 
 void Session::issue(Pending& pending, engine::Issue call) {

@@ -29,6 +29,7 @@ class Session {
   void close(const Identity& communicator);
   Standing snapshot(const Standing& standing);
 
+  Scratch take_spare();
   void issue(Pending& pending, engine::Issue call);
   // With no timeout, it always returns a report. One that says `isolated` leaves the call open.
   std::shared_ptr<const Report> await(Pending& pending, std::optional<Duration> timeout);
@@ -60,6 +61,7 @@ class Session {
   std::string refusal_;
   std::optional<engine::Admitted> admitted_;
   std::map<std::pair<engine::CommunicatorId, Sequence>, Pending*> open_calls_;
+  Scratch spare_;
   std::uint64_t counts_asked_ = 0;
   std::uint64_t counts_heard_ = 0;
   engine::Counted latest_count_;

@@ -1,7 +1,7 @@
 // What lies behind the public API's Outcome, Request and Communicator.
 #pragma once
 
-#include "client/endpoint.hpp"
+#include "client/call_buffers.hpp"
 
 namespace gridcast::client {
 
@@ -53,10 +53,8 @@ struct Pending {
   std::shared_ptr<Session> session;
   std::shared_ptr<Standing> standing;
   Report report;
-  std::span<std::byte> output;
-  std::unique_ptr<std::byte[]> scratch;        // A copy of the input, or a split's choices.
-  std::span<std::byte> overlapped_input;       // To put back after a failure,
-  const std::byte* overlapped_copy = nullptr;  // from here in `scratch`.
+  CallBuffers buffers;
+  std::vector<engine::SplitChoice> choices;  // A split's input, and then its output.
   Combine combine;
 
   bool isolated = false;

@@ -67,6 +67,23 @@ TEST(Outcome, ADeadlineThatPassesDuringARecoveryBlamesNobodyWhoCalledInTime) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+TEST(Outcome, AnOutputThatStraddlesItsInputsEndIsZeroedOnlyOutsideIt) {
+  simulate(kGrid, [](Communicator& world) {
+    const auto blocks = static_cast<std::size_t>(world.size()) * 2;
+    Values data(blocks + 1, 1.0);
+    const auto sum = [&](Op op) {
+      return world.reduce_scatter(std::span(data).first(blocks), std::span(data).last(2), op);
+    };
+    Values expected = data;
+    expected.back() = 0;
+    EXPECT_FALSE(sum(world.rank() == 3 ? Op::max : Op::sum));
+    EXPECT_EQ(data, expected);
+    expected[blocks - 1] = expected[blocks] = world.size();
+    EXPECT_TRUE(sum(Op::sum));
+    EXPECT_EQ(data, expected);
+  });
+}
+
 TEST(Outcome, ADeathFailsOneCallWithItsInputIntactAndTheNextRunsWithoutTheDead) {
   sim::Simulation simulation(kGrid, [&](sim::Process& process) {
     Communicator world = process.join();

@@ -1,0 +1,58 @@
+#include "client/call_buffers.hpp"
+
+#include <algorithm>
+
+#include "fabric/payload.hpp"
+
+namespace gridcast::client {
+namespace {
+
+std::span<std::byte> overlap(std::span<const std::byte> input, std::span<std::byte> output) {
+  const auto in = reinterpret_cast<engine::Address>(input.data());
+  const auto out = reinterpret_cast<engine::Address>(output.data());
+  const engine::Address begin = std::max(in, out);
+  const engine::Address end = std::min(in + input.size(), out + output.size());
+  if (begin >= end) return {};
+  return output.subspan(begin - out, end - begin);
+}
+
+}  // namespace
+
+CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> output,
+                         const std::function<Scratch()>& take_spare)
+    : input_(input),
+      output_(output),
+      shared_(overlap(input, output)),
+      node_input_(input),
+      node_output_(output) {
+  if (shared_.empty()) return;
+  const std::size_t size = std::min(input.size(), output.size());
+  scratch_ = take_spare();
+  if (scratch_.size < size) scratch_ = {std::make_unique_for_overwrite<std::byte[]>(size), size};
+  const std::span stand_in(scratch_.bytes.get(), size);
+  // Such an output is one block, all of which the node writes.
+  if (output.size() < input.size()) {
+    node_output_ = stand_in;
+  } else {
+    fabric::copy_bytes(input, stand_in.data());
+    node_input_ = stand_in;
+  }
+}
+
+Scratch CallBuffers::settle(bool success, Endpoint& endpoint) {
+  if (success) {
+    if (node_output_.data() != output_.data()) fabric::copy_bytes(node_output_, output_.data());
+  } else if (shared_.empty()) {
+    endpoint.zero(output_);
+  } else {
+    endpoint.zero({output_.data(), shared_.data()});
+    endpoint.zero({shared_.data() + shared_.size(), output_.data() + output_.size()});
+    if (node_input_.data() != input_.data()) {
+      fabric::copy_bytes(node_input_.subspan(shared_.data() - input_.data(), shared_.size()),
+                         shared_.data());
+    }
+  }
+  return std::move(scratch_);
+}
+
+}  // namespace gridcast::client

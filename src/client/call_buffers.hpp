@@ -1,0 +1,37 @@
+// Gives the node an input and an output that never overlap, whatever the caller's do. The input
+// then stays whole, so that an aborted call can run again and a failed one leaves it as it was.
+#pragma once
+
+#include "client/endpoint.hpp"
+
+namespace gridcast::client {
+
+// Memory that is touched for the first time is slow, so a rank hands this from call to call.
+struct Scratch {
+  std::unique_ptr<std::byte[]> bytes;
+  std::size_t size = 0;
+};
+
+// Of two buffers that overlap, the smaller gets a stand-in.
+class CallBuffers {
+ public:
+  CallBuffers() = default;
+  CallBuffers(std::span<const std::byte> input, std::span<std::byte> output,
+              const std::function<Scratch()>& take_spare);
+
+  std::span<const std::byte> node_input() const { return node_input_; }
+  std::span<std::byte> node_output() const { return node_output_; }
+
+  // Leaves the caller's buffers as the outcome promises, and gives back the stand-in's memory.
+  Scratch settle(bool success, Endpoint& endpoint);
+
+ private:
+  std::span<const std::byte> input_;
+  std::span<std::byte> output_;
+  std::span<std::byte> shared_;  // The bytes of the output that are also input.
+  std::span<const std::byte> node_input_;
+  std::span<std::byte> node_output_;
+  Scratch scratch_;
+};
+
+}  // namespace gridcast::client
