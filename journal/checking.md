@@ -1,0 +1,112 @@
+# Checking the promises
+
+[docs/testing.md](../docs/testing.md) says what the checks are. This is what they found. The checker
+and the random client were written from the design and the public header, before the core existed, by
+someone who did not write it. All times are from a 32-core machine that was busy with other work, at a
+load of 50 to 370.
+
+## What was run, at commit 310ce5e
+
+**100,000 seeded schedules, with no failure**, in 643 s on 7 cores. 1,000 were on 16x16 or more. 88,214
+struck an open collective and 52,227 a recovery; 91,732 kept a sure majority, and so had to finish a
+collective after their last fault. Each of the 19 named points was struck, from 704 times (`evicted`)
+to 26,740 (`prepared`). They held 4.4 million successes, 134,051 changes of members, 87,860 missed
+deadlines and 83,475 mismatches. 831,281 results were compared, bit for bit, with a run without faults.
+
+**1,000 random faults on real processes, with no complaint**, 100 of them on 32x32: 310 cuts, 245
+kills, 231 restarts and 214 pauses, and then their 555 repairs. They spanned 68,186 successes, over
+shared memory and TCP, with one to three ranks a node. Only 225 of those were on 32x32.
+
+**Spin** finds no error in any state of these:
+
+| grid | faults | states |
+| --- | --- | --- |
+| line of 3 | 3 | 3,664,331 |
+| ring of 3 | 2 | 26,928,580 |
+| line of 4 | 2 | 2,788,401 |
+| 2x2 | 1 | 87,429 |
+
+@MODEL@ The model has one collective, and reduces the commit's waves to what they
+let a node know.
+
+**libFuzzer**, under ASan and UBSan. @WIRE@ `Node::receive` has had
+922,000, at an earlier commit, and not 10 million: each input is a whole job of three nodes, about 200 a second. There, a
+forged packet may stop a node at an assertion, since neighbours that hold the key are trusted.
+
+## Bugs found
+
+Each has a test that was seen to fail without its fix, except 9, which the fuzzer keeps. No schedule
+ever returned a wrong byte.
+
+| | found by | what went wrong | fix |
+| --- | --- | --- | --- |
+| 1 | 3 of the first 300 schedules | A returning node was given a communicator that the others had closed, and hung in it. "No verdict" meant both *closed* and *born by this decision*. | A node that is prepared for a split reports its children as if born. |
+| 2 | 1 in 3,000 | A link cut one way during its handshake stayed up at one end for ever, and every recovery waited on it. | The end that never came up times out too. |
+| 3 | 1 in 3,000 | Ranks whose calls disagreed ran different plans over borrowed links: a conflict. | Such plans wait until all calls are known to match. It costs them two waves. |
+| 4 | 2 in 20,000 | The two ends of a link disagreed about its probation until the next heartbeat, and one asked for thousands of decisions meanwhile. | Each end reports only its own view. |
+| 5 | 1 in 20,000 | A node admitted as the job ended sent data through a closed router, and hit an assertion. | Nothing advances once the job has ended. |
+| 6 | 1 in 20,000 | A leaving node whose mapped links were gone left at once, though a cut link had healed, and cost the others their majority. | It counts cut links too. |
+| 7 | 1 in 20,000, once schedules hunted leaders | A node was evicted 10 ms after it was last in reach, because its only way was through a node that an old vote had just evicted. | A neighbour that was lately left out counts as not yet silent. |
+| 8 | real processes, 9 of 75 short jobs | On a node's further rank, `test()` said that N was open while N+1's bytes had landed. N's outcome was still in the socket. | `test()` drains the socket first. |
+| 9 | the fuzzer | The fix for 1 could admit a node with no world, given a verdict that made no sense. | The world is always given. |
+
+**One hang is not proved explained.** A real job on a 4x5 mesh stopped for good after its 150 faults,
+and its history had not been kept. The client was relinked, with changed plans, at the time that it
+stopped, so restarted ranks were of another build. Its seed has passed twice since, and 75 short jobs
+like it never hung. A hang now prints each rank's last line.
+
+## Where the tests were wrong
+
+- The checker took a rank's call from a life that had since died, took `leave` for one call when it
+  stands until it succeeds, and expected an evicted rank among the late. About 45 of 3,000 schedules
+  were false alarms of these kinds.
+- A job whose nodes have all been restarted is a new job, with numbers from 0. So is it a start-up error,
+  and no breach, if a node dies before the first map has reached the others.
+- With one node, or with emulation off, collectives take no virtual time, and a busy client looked
+  like a core that spins. The client now rests for at least a microsecond.
+- The model first demanded progress from any majority of the latest *decided* map. On a line of 4, Spin
+  killed one end, let the leader decide on the other three, and cut it off before it told anyone. The
+  two that were left were a majority of a map that they could not know of. No protocol could go on, so
+  the demand is now on the latest map that they have heard of, and the limit is documented.
+
+## Planted bugs
+
+`tools/plant-bugs`. A number is the first seed that failed.
+
+| bug | verifier | engine's tests | scenarios | schedules | Spin |
+| --- | --- | --- | --- | --- | --- |
+| Double count: a tree node adds its input twice | caught | caught | caught | 1, promise 3 | |
+| Double count: an in-place call reads what it has summed | | missed | caught | 3, promise 3 | |
+| Early success: prepared without its data | | caught | caught | 0, promise 3 | caught |
+| Early success: a verdict needs only one prepared | | missed | assertion | 2, assertion | caught |
+| Stale vote: a restarted node counts toward the majority | | missed | caught | 61, promise 7 | caught |
+| Stale vote: an older one outranks a newer | | missed | caught | 558, promise 1 | **missed** |
+| A vote is left out of the report | | missed | caught | 17, promise 1 | caught |
+| Shared link: a tree does not wait for its far send | caught | missed | missed | 1,162, promise 7 | |
+| Shared link: a plan borrows without clearing the grid | | caught | missed | 2, promise 7 | |
+
+At first, **every check missed the older vote outranking the newer**, 30,000 schedules included. It
+needs a leader that is cut off with a vote of its own, and returns just as another is cut off with a
+decision. Independent random faults almost never do that, and the model's three faults are too few.
+A tenth of the schedules now hunt leaders in that way, and the first run with them found bug 7. The
+model and the scenarios also missed the restarted voter at first, until each said outright that a
+minority never proceeds.
+
+## The simulator's speed
+
+One timestep of the main job on 128x128, at full size, in 14 GB:
+
+| plans | heap | virtual time over the bound | wall | CPU |
+| --- | --- | --- | --- | --- |
+| first version | | stopped unfinished | over 11 min | |
+| shares circulated in bands | huge pages | 1.234 | 350 s | 331 s |
+| the same | ordinary | | 442 s | 420 s |
+| at 310ce5e | ordinary | **1.180** | **571 s** | 506 s |
+
+The guess was that the queue of events would be the limit, so each node has one alarm in a 4-ary heap.
+It takes 3% of the time. The profile is flat, and looks like cache misses: every wake-up meets a node
+that 16,383 others have pushed out of the cache. Huge pages stay a tip, since glibc takes them only from
+the environment.
+
+Provenance could have been a tree of operations for each range. It is a sum of the inputs' marks and a
+hash of the order instead, which takes constant time and space for each packet.
