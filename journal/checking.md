@@ -24,18 +24,18 @@ shared memory and TCP, with one to three ranks a node. Only 225 of those were on
 | line of 3 | 3 | 3,664,331 |
 | ring of 3 | 2 | 26,928,580 |
 | line of 4 | 2 | 2,788,401 |
-| 2x2 | 1 | 87,429 |
+| 2x2 | 2 | 74,624,808 |
 
-@MODEL@ The model has one collective, and reduces the commit's waves to what they
-let a node know.
+The model has one collective, and reduces the commit's waves to what they let a node know.
 
-**libFuzzer**, under ASan and UBSan. @WIRE@ `Node::receive` has had
-922,000, at an earlier commit, and not 10 million: each input is a whole job of three nodes, about 200 a second. There, a
-forged packet may stop a node at an assertion, since neighbours that hold the key are trusted.
+**libFuzzer**, under ASan and UBSan. The wire parsers survived 10 million inputs, twice, in about 200 s.
+`Node::receive` has had only 922,000, at an earlier commit: each input is a whole job of three nodes,
+about 200 a second. There, a forged packet may stop a node at an assertion, since neighbours that hold
+the key are trusted.
 
 ## Bugs found
 
-Each has a test that was seen to fail without its fix, except 9, which the fuzzer keeps. No schedule
+Each has a test that was seen to fail without its fix, except 9, which has only the fuzzer. No schedule
 ever returned a wrong byte.
 
 | | found by | what went wrong | fix |
