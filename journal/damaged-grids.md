@@ -120,3 +120,26 @@ in turn, on one map of each kind:
 The first timestep is the slowest, since every node plans and first touches its windows. An
 allreduce's sums at full pace pile up once the totals share the ports: a node grew to 46 MB against 38.
 They now go at 1.4 times that period, which costs one or two percent of a simulated allreduce.
+
+## Where it stands
+
+The main job at scale 10 from a random root, by `benchmarks/damaged-grids`. The real figures are the
+slower of two timesteps on that AMD machine, where the healthy torus then took 1.12 to 1.13. They were
+taken before the sums were slowed, and on fewer maps than the aim names.
+
+| grid | aim | simulated: median, worst (maps) | real processes |
+| --- | --- | --- | --- |
+| 32x32 mesh | 1.20 | 1.109, 1.110 (6) | 1.160, 1.156 |
+| odd shapes, tori and meshes | 1.20 | 1.062, 1.190 (12) | |
+| 1 dead, 1 cut | | 1.072, 1.075 (2) | 1.159, 1.177 |
+| 10 dead, 10 cuts | worst 1.25 | 1.106, 1.111 (20) | 1.232, 1.197, 1.244 |
+| the same on a mesh | | 1.117, 1.136 (6) | 1.310, 1.277, 1.343 |
+| 10% dead | median 1.5 | 1.150, 1.206 (6) | 1.343, 1.342, 1.412, 1.329 |
+| dead rows, blocks and ends; halves joined by one link | | 1.135, 1.198 (6) | |
+
+The worst odd shape is an 8x128 mesh, whose length alone is 128 stages. A 4x256 mesh broadcasts at
+1.27 and sums at 1.37. Holding its totals back did not help.
+
+One node plans the four collectives in 3.1 ms with 1% dead (worst of 20: 3.5), and 3.4 ms with 10%
+(4.2). The latter was 5.1 (6.1) until snakes along the columns were no longer tried on every map, which
+cost the map of dead ends 0.02.

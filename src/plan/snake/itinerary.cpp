@@ -45,25 +45,28 @@ std::vector<NodeId> starts_without_root(const Snake& snake) {
   return starts;
 }
 
-// About as shallow as a healthy mesh allows, so that other snakes need not be tried.
-bool is_good_enough(const Itinerary& itinerary, const Shape& shape) {
+// Within this many times what a healthy mesh allows, and with the most shares.
+bool is_shallow(const Itinerary& itinerary, const Shape& shape, std::size_t times) {
   const std::size_t depth = shape.rows + shape.columns + 2 * std::min(shape.rows, shape.columns);
   return itinerary.shares() == kMostShares &&
-         std::max(depth_of(itinerary.inward), depth_of(itinerary.outward)) <= depth;
+         std::max(depth_of(itinerary.inward), depth_of(itinerary.outward)) <= times * depth;
 }
 
 template <Collective Kind>
 struct ItinerariesFor : Itineraries {
   explicit ItinerariesFor(const Ground& ground, std::optional<NodeId> root = {}) {
     if (ground.members().size() != ground.own_map().live_count()) return;
+    const Shape& shape = ground.shape();
     const Wiring wiring(ground.own_map());
     for (const Lie lie : {Lie::rows, Lie::columns}) {
       for (const Coil coil : {Coil::stacked, Coil::single}) {
         const auto snake = std::make_shared<const Snake>(wiring, ground.members(), lie, coil);
         add_itineraries(wiring, snake, root ? std::vector{*root} : starts_without_root(*snake),
                         Kind, *this);
-        if (!empty() && is_good_enough(back(), ground.shape())) return;
+        if (!empty() && is_shallow(back(), shape, 1)) return;
       }
+      // Columns then stand to gain too little to be worth laying out.
+      if (shape.columns <= shape.rows && is_shallow(back(), shape, 2)) return;
     }
   }
 };
