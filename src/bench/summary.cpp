@@ -79,7 +79,8 @@ void print_host(const Workload& workload, const Result& result, const Figures& f
              seconds(result.counters.cpu) / static_cast<double>(result.timesteps.size()),
              100 * figures.busy_share);
   if (result.venue.others_share > kWorthMention) {
-    fmt::print("Other programs took {:.0f}% of the cores.\n", 100 * result.venue.others_share);
+    fmt::print("Other programs took {:.0f}% of the whole machine.\n",
+               100 * result.venue.others_share);
   }
   if (!figures.cpu_bound) return;
   fmt::print(
