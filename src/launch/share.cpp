@@ -50,7 +50,7 @@ Share::Share(asio::io_context& io, const Job& job, const Layout& layout, const S
       errands_(io, layout.addresses, runtime::Key::read(files.at("key-file"))),
       cuts_(errands_, [this](NodeId number) {
         const auto found = nodes_.find(number);
-        return found != nodes_.end() && found->second.running() && found->second.pauses == 0;
+        return found != nodes_.end() && found->second.running() && !found->second.paused();
       }) {
   runtime::SettingTexts texts = files;
   texts["state"] = disks_.root();
@@ -99,12 +99,13 @@ void Share::start(NodeId number, Node& node, Disk disk) {
   ++node.starts;
   node.times_unadmitted = 0;
   node.restart.reset();
-  if (node.pauses > 0) node.signal(SIGSTOP);
+  if (node.paused()) node.signal(SIGSTOP);
   for (const Slot& slot : node.slots) observer_.started(slot.process);
 }
 
 void Share::kill(Node& node) {
   for (Slot& slot : node.slots) slot.doomed = true;
+  node.wakes_at = {};
   node.signal(SIGKILL);
 }
 
@@ -115,7 +116,7 @@ void Share::strike(const Fault& fault) {
     if (!nodes_.contains(number)) continue;
     Node& node = nodes_.at(number);
     if (fault.kind == FaultKind::pause) {
-      ++node.pauses;
+      node.wakes_at = std::max(node.wakes_at, std::chrono::steady_clock::now() + fault.duration);
       node.signal(SIGSTOP);
       continue;
     }
@@ -129,7 +130,7 @@ void Share::strike(const Fault& fault) {
 void Share::resume(const Fault& pause) {
   for (const NodeId number : pause.nodes) {
     const auto found = nodes_.find(number);
-    if (found != nodes_.end() && --found->second.pauses == 0) found->second.signal(SIGCONT);
+    if (found != nodes_.end() && !found->second.paused()) found->second.signal(SIGCONT);
   }
 }
 

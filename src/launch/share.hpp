@@ -45,12 +45,13 @@ class Share {
     std::vector<Slot> slots;
     int starts = 0;
     int restarts_left = 0;
-    int pauses = 0;
+    Time wakes_at{};  // From its longest pause, which a kill ends.
     int times_unadmitted = 0;
     bool crashed = false;         // Its last death was no fault of the launcher's.
     std::optional<Disk> restart;  // Due once its processes have ended.
 
     bool running() const;
+    bool paused() const { return std::chrono::steady_clock::now() < wakes_at; }
     void signal(int number);
   };
 

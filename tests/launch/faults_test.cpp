@@ -88,6 +88,23 @@ TEST(Pause, StopsTheProcessAndThenWakesIt) {
   EXPECT_GE(script.times[1] - script.times[0], 300ms);
 }
 
+TEST(Pause, DoesNotHoldTheProcessThatReplacesTheSleeper) {
+  struct Replacing : Observer {
+    void wrote(const Process& process, Stream /*stream*/, std::string_view /*line*/) override {
+      replacement_ran = process.start > 0;
+      if (replacement_ran) return launcher.stop();
+      launcher.strike({.kind = FaultKind::pause, .nodes = {node_id(0)}, .duration = 1h});
+      launcher.strike(restart(Disk::kept));
+      launcher.after(30s, [this] { launcher.stop(); });
+    }
+    bool replacement_ran = false;
+    Launcher launcher{{.map = Map({1, 1}), .program = {"sh", "-c", "sleep 0.2; echo; sleep 9999"}},
+                      *this};
+  } job;
+  job.launcher.run();
+  EXPECT_TRUE(job.replacement_ran);
+}
+
 std::vector<std::string> drawn(std::uint64_t seed) {
   RandomFaults faults(Map({4, 4}), {.seed = seed}, 50);
   std::vector<std::string> all;
