@@ -13,6 +13,17 @@ bool used_naive(const PartTally& tally) {
                              [](const auto& step) { return step.second.algorithm == "naive"; });
 }
 
+// A call may have run under either map, so its bound must count on whatever worked in one of them.
+Map best_of(const Map& one, const Map& other) {
+  Map best(one.shape());
+  for (const NodeId node : one.dead_nodes()) best.set_live(node, other.live(node));
+  const std::vector<Link> other_cuts = other.cuts();
+  for (const Link& link : one.cuts()) {
+    if (std::ranges::count(other_cuts, link) > 0) best.cut(link);
+  }
+  return best;
+}
+
 }  // namespace
 
 Ledger::Ledger(const Workload& workload, const Script& script, std::size_t machine,
@@ -68,9 +79,9 @@ void Ledger::settle(PartNumber number, const Entry& entry) {
     step.wrong_results += tally.counters.wrong_results;
     step.link_conflicts += tally.counters.link_conflicts;
   }
+  enter_map(tally, timestep);
   enter_returns(number, tally, timestep);
   enter_departures(entry);
-  enter_map(tally, timestep);
   progress_(number, timestep);
 }
 
@@ -144,7 +155,7 @@ void Ledger::enter_departures(const Entry& entry) {
 }
 
 void Ledger::enter_map(const PartTally& tally, TimestepResult& timestep) {
-  map_ = Map(map_.shape());
+  const Map before = std::exchange(map_, Map(map_.shape()));
   for (const Link& link : tally.cuts) map_.cut(link);
   for (const auto& [call, returned] : tally.returns) {
     if (returned.cue != Return::kClosing || returned.error != Error::none) continue;
@@ -152,7 +163,7 @@ void Ledger::enter_map(const PartTally& tally, TimestepResult& timestep) {
       map_.set_live(node_id(rank / workload_.ranks_per_node), false);
     }
   }
-  bound_.set_map(map_);
+  bound_.set_map(best_of(before, map_));
   timestep.live_nodes = map_.live_count();
   timestep.epoch = tally.epoch;
   if (tally.epoch > result_.maps.back().epoch) {

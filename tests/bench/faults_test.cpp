@@ -52,6 +52,18 @@ TEST(Faults, ACutAndAHealChangeNoDigest) {
   EXPECT_NE(digests(calm.timesteps[0]), digests(calm.timesteps[1]));
 }
 
+TEST(Faults, AHealedLinkShortensTheBoundOfTheTimestepInWhichItReturns) {
+  const Result result =
+      rehearse(workload_text("shape = '1x3', latency = '5ms'", "{op = 'barrier', repeat = 20}",
+                             "{kind = 'cut', timestep = 0, links = [[0, 1]]}, "
+                             "{kind = 'heal', timestep = 2, links = [[0, 1]]}",
+                             12));
+  ASSERT_THAT(result.recoveries, ElementsAre(caused_by("cut"), caused_by("heal")));
+  const double whole = result.timesteps.back().bound_seconds();
+  EXPECT_DOUBLE_EQ(result.timesteps[1].bound_seconds(), 2 * whole);
+  EXPECT_DOUBLE_EQ(result.timesteps.at(result.maps.back().timestep).bound_seconds(), whole);
+}
+
 TEST(Faults, ALongPauseEvictsTheSleeperWhoThenRejoins) {
   const Result result = rehearse(workload_text(
       kSlowGrid, kLongSum, "{kind = 'pause', timestep = 0, nodes = [5], duration = '6s'}", 6));
