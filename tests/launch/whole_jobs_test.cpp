@@ -78,8 +78,8 @@ TEST_F(WholeJob, AFaultFilesCutReachesTheNodesAndItsHealToo) {
 TEST_F(WholeJob, ANodeRestartedTooLateIsEndedAndCountsAsFailed) {
   const Result result = run(R"sh(gridcast run --grid 3x3 --restarts 1 -- bash -c '
       if [ $GRIDCAST_RANK != 4 ]; then random-client 1 1000 ./stop && touch over; exit; fi
-      [ -e stop ] || { GRIDCAST_STRIKE=kill:committed:3 random-client 1 1000 ./stop; touch stop; exit 1; }
-      await test -e over; exec random-client 1 1000 ./stop' > history)sh");
+      [ -e died ] || { GRIDCAST_STRIKE=kill:committed:3 random-client 1 1000 ./stop; touch died; exit 1; }
+      touch stop; await test -e over; exec random-client 1 1000 ./stop' > history)sh");
   EXPECT_EQ(result.code, 128 + SIGKILL) << result.output;
   EXPECT_THAT(result.output, HasSubstr("1 rank failed; first, rank 4"));
 }
