@@ -35,8 +35,8 @@ inline void MPI_Bcast(double* data, std::size_t count, double, int root, MPI_Com
   require(world->broadcast(std::span(data, count), root));
 }
 
-inline void MPI_Scatter(double* blocks, std::size_t count, double, double* mine, std::size_t, double,
-                        int root, MPI_Comm) {
+inline void MPI_Scatter(double* blocks, std::size_t count, double, double* mine, std::size_t,
+                        double, int root, MPI_Comm) {
   const std::size_t all = world->rank() == root ? count * world->size() : 0;
   require(world->scatter(std::span(blocks, all), std::span(mine, count), root));
 }
