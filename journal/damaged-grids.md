@@ -137,6 +137,9 @@ taken before the sums were slowed, and on fewer maps than the aim names.
 | 10% dead | median 1.5 | 1.150, 1.206 (6) | 1.343, 1.342, 1.412, 1.329 |
 | dead rows, blocks and ends; halves joined by one link | | 1.135, 1.198 (6) | |
 
+On a machine that other work kept overloaded, the first timestep of 17 maps with 10 dead and 10 cuts
+had a median of 1.20 and a worst of 1.33, and five were over 1.25. So that aim is not yet shown.
+
 The worst odd shape is an 8x128 mesh, whose length alone is 128 stages. A 4x256 mesh broadcasts at
 1.27 and sums at 1.37. Holding its totals back did not help.
 
