@@ -18,17 +18,21 @@ std::vector<int> allowed_cores() {
   return cores;
 }
 
-// Whether there is soon a moment at which this thread is the only one that can run. The load
-// averages would not do: they remember the last job for minutes.
+// In hundredths of a second.
+long user_time_of_all_programs() {
+  std::string label;
+  long normal = 0;
+  long nice = 0;
+  std::ifstream("/proc/stat") >> label >> normal >> nice;
+  return normal + nice;
+}
+
+// Whether programs use under half a core. The load average would not do: it remembers the last job,
+// and counts the kernel's threads that are still freeing that job's memory.
 bool machine_is_idle() {
-  for (int look = 0; look < 10; ++look) {
-    double average = 0;
-    int runnable = 0;
-    std::ifstream("/proc/loadavg") >> average >> average >> average >> runnable;
-    if (runnable == 1) return true;
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
-  return false;
+  const long before = user_time_of_all_programs();
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  return user_time_of_all_programs() - before < 10;
 }
 
 }  // namespace
