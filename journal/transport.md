@@ -66,7 +66,24 @@ was the kernel reprogramming timers for waits of 20 us. Now a wait under 25 us r
 is spent awake, and a thread that waits for a collective drives the node itself, which saves the
 two wake-ups between it and the progress thread.
 
-FINAL
+Afterwards `short-sums.toml` took 5.7 ms a sum on Xeon, with other programs on 40% of the cores. On
+EPYC it took 9.3 ms pinned, 9.5 unpinned and 11.4 over TCP, and 11.0 on another host.
+Open MPI as shipped took 17.1 ms on EPYC ([peers.md](peers.md)).
+
+## Where it stands
+
+`gridcast bench workloads/stratus-forge.toml --scale 10`, with the packet sizes chosen later:
+
+| machine | CPU seconds a timestep | timesteps over the bound |
+| --- | --- | --- |
+| Xeon, unpinned, half taken by other programs | 54 | 1.100 1.080 1.233 1.180 |
+| EPYC, pinned | 93 | 1.133 1.082 1.075 1.093 1.082 |
+| EPYC, unpinned, the same host | 124 | 1.112 1.099 1.167 1.109 1.091 |
+| EPYC, TCP | 165 | 1.439 1.395 |
+
+A plain program with the same steps took 71 and 75 on Xeon a few minutes after the 54. So 60 is met on
+some Xeon runs and missed on EPYC. There is one wake-up a data packet, and longer packets cost
+pipeline depth that the 1.10 does not have. What is left is to make a wake-up touch less memory.
 
 ## When a neighbour is gone, and when it is back
 
