@@ -86,3 +86,5 @@ suite, 25 seeds of 1,000 calls, on six shapes with up to six ranks a node, showe
 - It has run on at most 256 ranks, in network namespaces of one machine.
 - Both launchers end a job when a rank dies, so the test of a death hides it behind a shell. Its first
   form relied on `-disable-auto-cleanup`, under which MPICH's launcher killed the survivors anyway.
+  An independent check planted four bugs: a sum that lacks a rank counts as a success on all ranks, or
+  on one; a failure is swallowed; a survivor crashes. The test caught each, under both MPIs.
