@@ -122,6 +122,10 @@ SMALL = [
     Scenario("shrinking-line", 1, 7, wrap=False, settings=TCP, seed=12, gone=(0, 1, 4, 5, 6),
              expects=CHANGES, splits="odd",
              faults=kill(2, 5, 6) + kill(9, 0) + kill(10, 1) + kill(11, 4)),
+    # Nobody sees node 6 die, so the map that would leave it out still waits when 0 and 1 die too.
+    Scenario("deaths-behind-a-death", 1, 7, wrap=False, seed=12, splits="odd", stalls=True,
+             settings={**TCP, "suspicion-timeout": "8s"}, isolation_seconds=2, patience=15,
+             expects=("isolated",), faults=kill(2, 5, 6) + kill(3, 0) + kill(4, 1)),
     Scenario("damaged-mesh", 4, 5, 2, wrap=False, seed=13, gone=(7, 13), cut_off=(0,),
              settings={**SLOW, "dead": "7,13", "cut": "10-11"}, splits="rows,columns,odd",
              expects=EVICTS, faults=kill(3, 1, 5) + restart(10, 1, 5) + restart(12, 19)),
@@ -151,6 +155,10 @@ SMALL = [
              cut_off=(0, 5, 11), expects=EVICTS,
              strikes={2: kills("matched:30", "started:30", "prepared:30"), 0: ["stop:accepted:2"],
                       5: ["stop:installed:3"], 11: ["stop:frozen:6"]}),
+    Scenario("stopped-in-start-up", 3, 4, settings=TCP, seed=19, calls=150, nap_seconds=4.5,
+             cut_off=(0, 5, 11), expects=CHANGES,
+             strikes={2: kills("matched:30", "started:30", "prepared:30"), 0: ["stop:accepted:1"],
+                      5: ["stop:installed:1"], 11: ["stop:frozen:1"]}),
     Scenario("nuisances", 3, 4, 2, settings=TCP, seed=25, nuisances=True, expects=CHANGES,
              faults=restart(3, 4) + cut(4, 0.1, [(0, 1)])),
     Scenario("one-process-killed", 3, 4, 3, settings={**SLOW, "restarts": 2}, seed=26,
@@ -183,6 +191,11 @@ SMALL = [
     Scenario(f"storm-{seed}", 4, 4, ranks, settings=settings, seed=seed, expects=CHANGES,
              faults=storm(seed, [0, 6, 15], [(1, 2), (9, 13), (8, 11)], [4, 10, 13], 9))
     for seed, ranks, settings in ((20, 1, SLOW), (21, 2, TCP), (22, 3, SLOW))
+] + [
+    # The first map waits for a stopped node. Only once others hold it can the node be left out.
+    Scenario(f"stopped-at-first-{point}", 3, 4, settings=TCP, seed=19, calls=60, nap_seconds=4.5,
+             cut_off=(5,), strikes={5: [f"stop:{point}:1"]})
+    for point in ("frozen", "reported", "accepted", "installed", "admitted")
 ] + [
     # Mismatches and missed deadlines keep recoveries coming, for the strikes inside them.
     Scenario(f"struck-{seed}", 3, 4, ranks, settings=settings, seed=seed, misuse=40,
