@@ -201,9 +201,7 @@ Status Node::Parts::status() const {
                 .successes = around_.successes,
                 .failures = around_.failures,
                 .relayed_bytes = router_.relayed_bytes()};
-  for (std::size_t i = 0; i < map.shape().size(); ++i) {
-    if (!map.live(node_id(i))) status.dead.push_back(node_id(i));
-  }
+  status.dead = map.dead_nodes();
   const membership::Neighbours& neighbours = agreement_.neighbours();
   for (const Direction link : kDirections) {
     if (const auto node = map.shape().neighbour(config_.node, link)) {

@@ -61,10 +61,8 @@ Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings) {
   if (!map.connected()) map = without_bad_links(answered, findings, LinkState::on_probation);
 
   Decision decision{.epoch = static_cast<Epoch>(static_cast<std::uint32_t>(last_epoch) + 1),
+                    .dead = map.dead_nodes(),
                     .cuts = map.cuts()};
-  for (std::size_t i = 0; i < map.shape().size(); ++i) {
-    if (!map.live(node_id(i))) decision.dead.push_back(node_id(i));
-  }
   if (last_epoch != Epoch{}) {
     decision.admitted = findings.joiners;
     std::ranges::sort(decision.admitted);
