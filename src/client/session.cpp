@@ -24,6 +24,20 @@ bool holds_whole_nodes(const std::vector<Rank>& roster, int ranks_per_node) {
   return std::ranges::all_of(ranks_on, [&](auto node) { return node.second == ranks_per_node; });
 }
 
+// No program can hold a parent that has been closed, so the world stands in for it. The world's own
+// children stay later in the list, and so win a clash of names.
+void adopt_orphans(std::vector<engine::Opened>& all) {
+  const auto is_orphan = [&](const engine::Opened& child) {
+    return std::ranges::count(all, child.parent, &engine::Opened::id) == 0;
+  };
+  auto place = all.begin() + 1;
+  for (auto child = place; child != all.end(); ++child) {
+    if (!is_orphan(*child)) continue;
+    child->parent = engine::CommunicatorId::world;
+    std::rotate(place++, child, child + 1);
+  }
+}
+
 }  // namespace
 
 void Session::leave() noexcept {
@@ -31,6 +45,7 @@ void Session::leave() noexcept {
     if (endpoint_->abandoned()) return;
     Lock lock(mutex_);
     if (!open_calls_.empty()) return;
+    leaving_ = true;
     if (!ended_) endpoint_->post(Ask::leave);
     wait_until(lock, std::nullopt, [] { return false; });
     // At exit, the statics that the node uses are destroyed next.
@@ -85,6 +100,7 @@ void Session::on_notice(engine::Notice notice) {
     const auto call = open_calls_.find({isolated->communicator, isolated->sequence});
     if (call != open_calls_.end()) call->second->isolated = true;
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
+    adopt_orphans(admitted->communicators);
     admitted_ = std::move(*admitted);
   } else if (auto* counted = std::get_if<engine::Counted>(&notice)) {
     latest_count_ = std::move(*counted);
@@ -204,7 +220,9 @@ Scratch Session::take_spare() {
 }
 
 void Session::issue(Pending& pending, engine::Issue call) {
-  const Lock lock(mutex_);
+  Lock lock(mutex_);
+  // Other threads run on during exit(), but the node takes no call after the rank's last.
+  wait_until(lock, std::nullopt, [&] { return !leaving_; });
   const Identity& communicator = *pending.standing->identity;
   call.communicator = communicator.id;
   call.sequence = pending.standing->next++;

@@ -57,6 +57,7 @@ class Session {
 
   int incarnation_ = 0;
   bool evicted_ = false;
+  bool leaving_ = false;
   bool ended_ = false;  // The node will say no more.
   std::string refusal_;
   std::optional<engine::Admitted> admitted_;

@@ -20,6 +20,21 @@ TEST(FoundBug, AReturningNodeIsNotGivenACommunicatorThatTheOthersHaveClosed) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+TEST(FoundBug, AReturningNodeFindsACommunicatorWhoseParentWasClosed) {
+  sim::Simulation simulation({.first_map = Map({2, 2})}, [](sim::Process& process) {
+    Communicator world = process.join();
+    std::optional<Communicator> row =
+        world.rejoined() ? world.reopen("rows")
+                         : world.duplicate("brief").communicator->split_rows().communicator;
+    ASSERT_TRUE(row.has_value());
+    if (!world.rejoined()) process.sleep(2s);
+    EXPECT_TRUE(row->barrier() || row->barrier() || row->barrier());  // Its going, its coming.
+    EXPECT_EQ(row->members().size(), 2U);
+  });
+  simulation.after(1s, [&] { simulation.restart(node_id(0)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
 TEST(FoundBug, ALinkCutOneWayWhileItComesUpStallsNobody) {
   for (Duration after = 0us; after < 400us; after += 10us) {
     for (const Link& way : {link(0, 1), link(1, 0)}) {

@@ -102,6 +102,16 @@ TEST(Processes, NodeWorksWhileItsProgramDoesSomethingElse) {
   EXPECT_THAT(job.hear_all(), testing::ElementsAre("right", "started", "right"));
 }
 
+TEST(Processes, ACallFromAnotherThreadDoesNotCrashARankThatIsExiting) {
+  HandStartedJob job("1x2", {{"isolation-timeout", "1s"}});
+  job.start_the_rest();
+  job.ranks.at(0).tell("straggle 100");
+  EXPECT_EQ(job.ranks.at(0).hear(), "straggling");
+  job.ranks.at(0).dismiss();
+  std::this_thread::sleep_for(std::chrono::milliseconds(400));
+  EXPECT_THAT(job.finish(), Each(0));
+}
+
 TEST(Processes, ForkedChildLeavesItsParentsNodeAlone) {
   HandStartedJob job("1x2", {{"ranks-per-node", "2"}});
   job.start_the_rest();

@@ -3,11 +3,13 @@
 //   barrier 0                                   ->  likewise
 //   start 0                                     ->  "started", and the rank never looks again
 //   fork 0                                      ->  "forked", once a child has returned from main
-//   round-up 0                                   ->  "right" if the program's rounding is not used
+//   straggle MILLISECONDS                       ->  "straggling"; a thread calls that late in exit
+//   round-up 0                                  ->  "right" if the program's rounding is not used
 // With a folder as its argument, it joins through an exchange made of files there.
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cfenv>
 #include <filesystem>
 #include <fstream>
@@ -68,6 +70,16 @@ std::vector<std::string> exchange_files(const std::string& prefix, const std::st
   return all;
 }
 
+void straggle(Communicator world, std::chrono::milliseconds delay) {
+  static std::atomic<bool> exiting = false;
+  std::atexit([] { exiting = true; });
+  std::thread([world = std::move(world), delay]() mutable {
+    while (!exiting) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    std::this_thread::sleep_for(delay);
+    std::ignore = world.barrier();
+  }).detach();
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
@@ -90,6 +102,10 @@ int main(int argc, char** argv) try {
     if (verb == "start") {
       neglected = world.start({});
       std::cout << "started";
+    }
+    if (verb == "straggle") {
+      straggle(world, std::chrono::milliseconds(size));
+      std::cout << "straggling";
     }
     if (verb == "fork") {
       if (fork() == 0) return 0;
