@@ -69,6 +69,30 @@ like it never hung. A hang now prints each rank's last line.
   two that were left were a majority of a map that they could not know of. No protocol could go on, so
   the demand is now on the latest map that they have heard of, and the limit is documented.
 
+## An independent check of the corrected tests
+
+Someone who wrote neither the tests nor the system judged each change that followed a failure.
+
+| change | verdict |
+| --- | --- |
+| The audit's `late_named` | The system was at fault, and the promise was narrowed, openly: behind a cut or a pause a late rank may go unnamed. The check had become looser still, since one cut excused a whole job. It now holds until the first cut or pause. |
+| `shrinking-line`, kills spaced out | Sound. Close together they lose the majority, by the stated limit. That case is back as `deaths-behind-a-death`, which must stall and report `isolated`. |
+| `exit-with-a-call-open` expects a death | Sound, and as strict: both ranks must be named as gone, and a success must be whole. |
+| `stopped-in-recovery`, strikes moved later | Sound, and it hid nothing. The first map waits for a stopped node, and once others hold that map the node is evicted and returns. `stopped-in-start-up` and `stopped-at-first-*` now show that. |
+| Exit code 137 where a rank kills itself | Sound. Every other process's exit is still checked on its own. |
+| The checker: latest life, standing `leave`, only members late | Sound. Each follows a promise's wording. |
+| The schedules: a new job after all restart, no lasting fault before admission, clients that rest | Sound. A new job is accepted only when no majority survived. A lasting fault at start-up is left to `missing-node`. |
+| The model's demand for progress | Sound, and no safety assertion was touched. It is also stricter in one way: a majority of an older map must now go on. |
+| `KilledNodeIsKnownGoneAndComesBack` | Sound. A newcomer starts after the collective that its coming fails. The others must now say `came`, where any failure did before. |
+
+Reading the code then found two bugs that no campaign had. Each has a test that failed before its fix.
+
+- A returning rank was admitted to a communicator whose parent had been closed, and had no way to
+  `reopen()` it, so the others waited for ever. The world now stands in for the parent. Keeping parents
+  open was the other choice, but a chain of short-lived splits would then never be freed.
+- A call from another thread, while `exit(0)` waited for the other ranks, hit an assertion. It now
+  waits, and gets `evicted`.
+
 ## Planted bugs
 
 `tools/plant-bugs`. A number is the first seed that failed.
