@@ -65,3 +65,12 @@ The reduce gets 26 kB and a lead of 1.75 rounds, which lies between the settings
 
 **The reduce misses its aim of 1.20 on real processes**, at about 1.4, though it meets it in simulation.
 Its trees are the deepest, every port is full, and so no late wake-up is ever made up.
+
+## The first timestep
+
+It is the slowest, so in a short run it is the p99. On an idle Xeon it took 1.083 against 1.058, with
+60 ms more in the broadcast, 85 in the gather and 55 in the sum. Every node plans for itself, which
+takes 4 ms for the four steps and touches about 500 new pages, and 32 nodes share a core. The profile
+of that planning is flat, but its largest source of page faults was the router's tables, so flows that
+all join neighbours now skip them. That took 10 to 25 ms off the first gather in two pairs of runs, and
+was within the noise everywhere else.

@@ -128,7 +128,7 @@ Program Plan::finish(std::string_view algorithm, const Routing& routing) && {
     if (outlet.tag >= kFirstLocal) continue;
     std::size_t flow = without_strand(outlet.tag);
     if (!shows(demand_.flows[flow].from)) flow = routing.way(flow).goes_on_with.value_or(flow);
-    const Way& way = routing.way(flow);
+    const Way way = routing.way(flow);
     outlet.peer = way.goes_on_with ? demand_.flows[*way.goes_on_with].from : demand_.flows[flow].to;
     outlet.route = way.route;
     outlet.relayed = way.relayed;

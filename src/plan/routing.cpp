@@ -179,10 +179,31 @@ class Router {
   std::deque<std::size_t> waiting_;
 };
 
+// Flows between neighbours have nothing to negotiate. That is most plans, including those made
+// afresh for each new root or set of block sizes. Empty if any flow needs more.
+std::vector<std::optional<Direction>> hops_between_neighbours(const Map& map,
+                                                              const Demand& demand) {
+  if (!demand.chosen.empty()) return {};
+  std::vector<std::optional<Direction>> hops;
+  hops.reserve(demand.flows.size());
+  for (const Demand::Ends& ends : demand.flows) {
+    const std::optional<Direction> hop = map.shape().direction(ends.from, ends.to);
+    if (ends.from != ends.to && (!hop || map.is_cut(ends.from, *hop))) return {};
+    hops.push_back(hop);
+  }
+  return hops;
+}
+
 }  // namespace
 
+Way Routing::way(std::size_t flow) const {
+  if (hops_.empty()) return ways_[flow];
+  return {.route = hops_[flow] ? Route(*hops_[flow]) : Route()};
+}
+
 Routing::Routing(const Map& map, const Demand& demand, bool borrow)
-    : ways_(Router(map, demand, borrow).route()) {
+    : hops_(hops_between_neighbours(map, demand)) {
+  if (hops_.empty()) ways_ = Router(map, demand, borrow).route();
   for (const Way& way : ways_) {
     has_couriers_ |= way.goes_on_with.has_value();
     relayed_flows_ += way.relayed ? 1 : 0;

@@ -38,12 +38,14 @@ class Routing {
  public:
   Routing(const Map& map, const Demand& demand, bool borrow);
 
-  const Way& way(std::size_t flow) const { return ways_[flow]; }
+  Way way(std::size_t flow) const;
   bool borrows_links() const { return borrows_links_; }
   bool has_couriers() const { return has_couriers_; }
   std::size_t relayed_flows() const { return relayed_flows_; }
 
  private:
+  // Either the one hop of each flow, if all are between neighbours, or the way of each.
+  std::vector<std::optional<Direction>> hops_;
   std::vector<Way> ways_;
   bool borrows_links_ = false;
   bool has_couriers_ = false;
