@@ -157,10 +157,11 @@ std::shared_ptr<Standing> Session::admission(Lock& lock) {
 
 std::shared_ptr<Standing> Session::rejoin() {
   Lock lock(mutex_);
+  // This lets go of the lock, so it comes first: of two threads, only one may rejoin.
+  if (evicted_) wait_until(lock, std::nullopt, [&] { return open_calls_.empty(); });
   if (!evicted_ && !ended_) {
     throw std::invalid_argument("rejoin() is for a rank whose call has returned `evicted`");
   }
-  wait_until(lock, std::nullopt, [&] { return open_calls_.empty(); });
   ++incarnation_;
   evicted_ = false;
   admitted_.reset();
