@@ -5,7 +5,7 @@
 
 **It is right, fits and has a good median, but misses the tail that was asked for** (a p99 within 1.15
 and no missed window). The largest grid that held it is 4x32, on 4 machines. Each row is 100
-timesteps, with every byte right, no link conflict and at most 616 MB a node:
+timesteps, with every byte right, no link conflict and at most 617 MB a node:
 
 | grid | machines | median / bound | p99 | worst | missed windows |
 | --- | --- | --- | --- | --- | --- |
@@ -14,8 +14,14 @@ timesteps, with every byte right, no link conflict and at most 616 MB a node:
 | 8x32 | 8 | 1.045 | 1.395 | 1.397 | 4 |
 | 16x32 | 16 | 1.072 | 1.581 | 1.664 | 7 |
 | 32x32, first run | 32 | 1.092 | 1.780 | 2.186 | 7 |
+| 32x32, second run | 32 | 1.123 | 1.647 | 1.746 | 23 |
 
 In the first run's worst timestep, links were dropped and came back, with nobody evicted.
+
+I have not explained why the second run missed more windows. Plain TCP stalled about as often as before
+(48 times in 45 s, against 41). But two of the machines differed, the code was newer, and only the first
+run had the quick retransmission described below. To settle that, alternate the two on one set of
+machines, with whole timesteps: my comparison had only broadcasts, and only 14 of each.
 
 ## How it got there
 
@@ -78,5 +84,10 @@ no conflict, and `check-history` found no breach in the 289 collectives of the 1
 | Split 16 to 16 for 10 s, then healed | 22.6 | 7.3 s beyond the split itself. Nobody evicted and no failure. |
 | A machine destroyed | 12.0, then 6.4 to 8.0 on 992 nodes | 6.7 s: it fell silent, so the timeout ran. |
 | Its replacement, with an empty disk | 13.2 | 7.9 s, with 4 maps and 3 failed calls. |
+
+The same faults at the same times, on later code, again gave no breach (297 collectives) and the same
+last digest. The timesteps that they struck took 7.1 (pause), 8.9 (power loss), 10.7 (return), 16.0 and
+7.0 (cut off and healed), 18.0 (split), 11.9 (destroyed) and 12.4 s (replaced). Healthy ones were slower
+too, at 5.3 to 7.1 s.
 
 With a whole row gone, timesteps miss the 6 s window.
