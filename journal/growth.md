@@ -42,3 +42,19 @@ job, which 16,384 nodes could not fit under a firewall's 16,384. Each host now h
 
 `tools/soak` runs `workloads/soak.toml`, which is 200,000 collectives on 256 processes, with a random
 fault every 5 s, on one 8-core machine. It compares the last quarter of the run with the second.
+
+| run | median node, kB | open files | all state folders, kB | verdict |
+| --- | --- | --- | --- | --- |
+| first | 2,868 then 2,884 | 42 then 42 | 9,716 then 10,740 | disk grew |
+| second | 3,752 then 3,820 | 42 then 42 | 9,177 then 10,943 | disk grew |
+| third | 3,664 then 3,748 | 42 then 42 | 8,049 then 8,104 | flat |
+
+Flight recordings were bounded, but took longer than the whole soak to reach their bound. A node kept
+those of four incarnations, so my first fix dropped the earlier ones once its own loop of incidents had
+come round. That did not help, since 1,024 incidents take most of the run to gather. With 256 as well,
+disk use levels off after about 700 s. The check, workload and seed never changed.
+
+The third run was on a slower machine and took 1,782 s, with 450 kills, restarts, pauses and cuts and
+481 new maps. No run had a wrong result, a split outcome or a conflict. The launcher of
+`gridcast bench` is not held to flatness: it grew from 4,132 to 4,432 kB, as it keeps every timestep's
+result. The samples are `results/soak-*.csv`.
