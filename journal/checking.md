@@ -134,3 +134,7 @@ the environment.
 
 Provenance could have been a tree of operations for each range. It is a sum of the inputs' marks and a
 hash of the order instead, which takes constant time and space for each packet.
+
+The wait in `AMachineThatIsKilledComesBackAndTheResultsStillMerge` had named a wrong count of nodes. An
+independent reading found the correction right: 12 nodes on three machines leave 8, and what the test
+expects at its end is untouched by it.

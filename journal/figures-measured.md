@@ -1,5 +1,7 @@
 # Figures from the benchmark
 
+[scorecard.md](scorecard.md) has later runs of most of these.
+
 `benchmarks/figures` reproduces these, and `-- --simulate` gives their virtual times. Unless a row
 says otherwise, they are from commit `6e96cee` on real processes, on an otherwise idle virtual machine
 with 32 cores of an AMD EPYC whose host had other tenants. Ratios are to the bound. Every run exited
@@ -78,8 +80,9 @@ the ports in a second, with less time than the main job's to spread their packet
 A sum in place first copies its input into fresh memory, which is 13 GB on one host. We tried asking
 for huge pages for that copy. At full size on 4x8 it cut an allreduce in place from 2.31-2.35 s to
 2.21-2.24 s, against 2.10 s out of place. But with 1,024 processes on a busy machine a reduce-scatter
-in place took 6.3 s and 3.3 s with them, and 1.9 s and 2.4 s without, so it was left out. Keeping the
-copy's memory between calls, and copying only a reduce-scatter's own block, are untried.
+in place took 6.3 s and 3.3 s with them, and 1.9 s and 2.4 s without, so it was left out. A rank now keeps
+the copy's memory between calls, and a reduce-scatter stands in for its own block instead. That took the
+reduce-scatter in place from 2.37 to 1.11 on Xeon. The allreduce's first call still takes 1.32.
 
 ## Short collectives
 

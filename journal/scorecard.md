@@ -1,0 +1,101 @@
+# What was asked for, and what was measured
+
+Ratios are to the bound, on 1,024 real processes at scale 10, unless a row says otherwise. **Bold** is a
+miss. No run had a wrong result or a split outcome, nor a link conflict except under `naive`.
+
+Two kinds of 32-core virtual machine were used, and the host's CPU often decides. *Xeon* figures are
+from commit `50bbcdd` on an idle machine, one run each, and the code has not changed since. *EPYC* figures
+are from the earlier commits that the linked pages name: a timestep costs about twice the CPU there.
+
+## Speed
+
+| | asked | Xeon | EPYC | simulated |
+| --- | --- | --- | --- | --- |
+| Main job, p99 | 1.10, no missed window | 10 timesteps: **1.111** first, then 1.064 to 1.072 | see below | 1.042 |
+| the same over TCP | to be shown | 1.104 first, then 1.063 to 1.066 | 1.40 to 1.44 | |
+| the same from other roots | 1.20 | 1.114, 1.123 | | 1.042 |
+| CPU seconds a timestep | 60 | 47 (75 over TCP) | **93** | |
+| 32x32 mesh, 3 roots | 1.20 | 1.154 to 1.162 | 1.16 | 1.11 |
+| Odd tori, 6 shapes | 1.20 | 1.02 to 1.14 | | |
+| Odd meshes, 6 shapes | 1.20 | 1.03, 1.17, 1.19, **1.21, 1.22, 1.30** | | at most 1.19 |
+| 1% dead and 10 cuts, worst of 20 | 1.25 | 1.198, but see below | 1.244 (3 maps) | 1.111 |
+| 10% dead, median | 1.5 | 1.243 (5 maps) | 1.343 (4 maps) | 1.150 |
+| Alone at 128 MB: scatter, gather, allreduce, halo | 1.20 | 1.01, 1.03, 1.05, 1.09 | 1.01, 1.04, 1.11, **1.22** | at most 1.02 |
+| allgather, reduce-scatter | 1.20 | 1.13, 1.11 | 1.10 to 1.14 | 1.00 |
+| broadcast, reduce | 1.20 | 1.17, **1.22** | 1.20 to **1.26**, **1.4** | 1.09, 1.17 |
+| in place: broadcast, reduce, allreduce | 1.20 | **1.21, 1.24, 1.32** (a first call) | | |
+| 4 ranks a node, rows and columns | 1.35 | 1.04 to 1.08 | 1.07 to 1.12 | 1.015 |
+| `short-sums.toml` | 3.25 simulated | a sum 5.8 ms, a broadcast 7.2 ms | a sum 9.3 ms | 2.06 |
+| A sum on the 32x32 kernel grid | Open MPI's | | 14.6 to 16.5 ms, against 17.1 | |
+| Planning a damaged map | 4.7 ms | 3.5 ms; 4.2 at 10% dead | | |
+| Against Open MPI as shipped: 8x8, 16x16, 32x32 | 5 times | 9.1, over 8.4 | **4.6** at 32x32 | |
+| Against it hand-tuned: 8x8, 32x32 | within 3%, ahead | 4.80 s against 4.99 | 10.6 s against 15 to 17 | |
+| `naive` over `tree` | 4, with 16 flows | | 5.9, with 16 | 6.1 |
+| Emulated `naive` against `MPI_Ssend` | 15% | 1% | | |
+| Simulator against real, long collectives | 10% | 3% for the main job | 1 to 9%; **40 to 75%** on `one-broadcast.toml` | |
+| The cost of observing | 1% | | none seen | |
+
+The rows for other roots, meshes and damage each time a job's *first* timestep, which is its slowest.
+Of the 20 damaged placements, 17 took 1.150 to 1.188. Three in a row took 1.61, 1.42 and 1.29 while
+other work may have been running, and 1.176, 1.198 and 1.175 when repeated on a machine seen to be idle.
+The kernel-grid, planning and emulator rows are from [peers.md](peers.md),
+[damaged-grids.md](damaged-grids.md) and [figures-measured.md](figures-measured.md), at earlier commits.
+
+Pinning processes to cores is the default on an idle machine, and is a trade. On Xeon it cut the CPU from
+64 s to 48, and slowed timesteps from 1.078, 1.060, 1.057 to 1.114, 1.073, 1.075. On EPYC it helped both.
+
+## Faults
+
+| | asked | measured |
+| --- | --- | --- |
+| Cost of a pause, kill, cut, restart | 2.5, 6, 6, 6 s | 1.94, 1.26, 3.95, 0.97 s on Xeon; nobody evicted |
+| A new map after a kill | 0.5 s | 0.22 s on Xeon, 0.36 and 0.42 on EPYC |
+| Memory with pauses, 4x8 at full size | 64 MB beyond the buffers | 25 MB |
+| Seeded schedules; real faults | 100,000; 1,000 | No failure in either: [checking.md](checking.md) |
+| Spin; planted bugs | holds; 4 caught | Holds on 3 and 4 nodes; 9 of 9 caught |
+| Fuzzing | 10 million inputs | Done for the wire parsers; 922,000 for a whole node |
+
+## Size
+
+| | asked | measured |
+| --- | --- | --- |
+| Full size on 4x8 | 1.6, and 2 GB a node | 1.030, and 612 MB |
+| Full size on 32 machines, 100 timesteps | p99 1.15, no missed window | Median 1.09 and 1.12; **p99 1.78 and 1.65; 7 and 23 missed**. Holds at 4x32. The machines' network stalls by itself: [full-size.md](full-size.md) |
+| 4,096 processes | correct | Correct, at 1.26. So were 16,384. |
+| 128x128 simulated at full size | 1.25, in 10 minutes | 1.180, in 478 and 571 s on a busy machine |
+| Soak of 200,000 collectives | flat | Flat on the third run, after two fixes to disk use |
+| MPI drop-in on the 8x8 kernel grid | 5 times | 9.0 |
+
+## Weak, missing or untested
+
+Speed:
+
+- The first timestep is 2 to 5% slower than the rest: every node plans, in cold memory.
+- Rows and columns around dead nodes relay, at 2 to 11 times their bound. A broadcast from the middle of
+  a mesh's row takes twice it. With emulation off, damage costs 1.4 to 4 times.
+- Very heavy damage (a fifth of the nodes, with cuts) can cost a sum 6 times its bound.
+- Short collectives are slower than Open MPI's on grids of 16x16 and less.
+- At full size, a timestep with a whole row gone misses its window.
+- Tall grids sum along columns first, against the order that was decided, and so send far more between
+  machines. `tree` is never the cheapest short schedule: `spanning-tree` is chosen instead.
+
+Behaviour:
+
+- Naming a late rank is best effort if it calls before a delayed recovery reaches it. By reading, a rank
+  that called in time and was then paused might be named.
+- A long pause inside a job's very last collective leaves that node alone, and `bench` calls it a hang.
+- A process that exits with a call open may destroy that call's buffers while its node still reads them.
+- A stopped first rank blocks its node's other ranks, in `test()` too. A stopped further rank blocks its
+  node during a custom reduction.
+- Deadlines or mismatches that come faster than a long collective runs will starve it.
+- A lost machine's nodes are listed as `evicted`, and a killed rank's counts for that timestep are lost.
+- One hang of real processes was never explained. It probably mixed two builds, which now refuse each
+  other.
+- The MPI drop-in leaves nonblocking collectives and user-defined operations to the host. Fortran and
+  Python have no custom operations. Slow links are found only under emulation.
+
+Not tested: a trace in Perfetto itself (only its structure); Slurm, `mpirun`, real wiring, the drop-in,
+`status` and `story` across machines; IPv6; a kernel that refuses cross-memory attach; callers on several
+threads under faults. The campaign on real processes and the faults on 32 machines predate the last few
+fixes. In the code, `Standing`, `Ledger`, `Group` and `Report` each name different things in different
+layers.
