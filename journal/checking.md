@@ -138,3 +138,9 @@ hash of the order instead, which takes constant time and space for each packet.
 The wait in `AMachineThatIsKilledComesBackAndTheResultsStillMerge` had named a wrong count of nodes. An
 independent reading found the correction right: 12 nodes on three machines leave 8, and what the test
 expects at its end is untouched by it.
+
+## After the last fix
+
+All three checks were repeated at `85f0bb0`. The independent audit found no breach, at up to 1,024
+processes, and caught all 35 forged records. None of 100,000 seeded schedules failed. 1,000 random
+faults on real processes drew no complaint; the 100 on 32x32 spanned 3,599 successes.

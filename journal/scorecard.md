@@ -11,10 +11,10 @@ are from the earlier commits that the linked pages name: a timestep costs about 
 
 | | asked | Xeon | EPYC | simulated |
 | --- | --- | --- | --- | --- |
-| Main job, p99 | 1.10, no missed window | 10 timesteps: **1.111** first, then 1.064 to 1.072 | see below | 1.042 |
+| Main job, p99 | 1.10, no missed window | 10 timesteps: **1.111** first, then 1.064 to 1.072 | 300 timesteps: **p99 1.143**, median 1.070, none missed | 1.042 |
 | the same over TCP | to be shown | 1.104 first, then 1.063 to 1.066 | 1.40 to 1.44 | |
 | the same from other roots | 1.20 | 1.114, 1.123 | | 1.042 |
-| CPU seconds a timestep | 60 | 47 (75 over TCP) | **93** | |
+| CPU seconds a timestep | 60 | 47 (75 over TCP) | **76 to 85** | |
 | 32x32 mesh, 3 roots | 1.20 | 1.154 to 1.162 | 1.16 | 1.11 |
 | Odd tori, 6 shapes | 1.20 | 1.02 to 1.14 | | |
 | Odd meshes, 6 shapes | 1.20 | 1.03, 1.17, 1.19, **1.21, 1.22, 1.30** | | at most 1.19 |
@@ -41,6 +41,19 @@ other work may have been running, and 1.176, 1.198 and 1.175 when repeated on a 
 The kernel-grid, planning and emulator rows are from [peers.md](peers.md),
 [damaged-grids.md](damaged-grids.md) and [figures-measured.md](figures-measured.md), at earlier commits.
 
+The 300 timesteps are three runs of 100 at `b3d275b`, five small commits before the last, timed
+alternately with `baseline` on an idle EPYC machine whose host had other tenants:
+
+| run | median | first timestep | maximum | missed windows | `baseline`'s three timesteps before it |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1.072 | 1.170 | 1.170 | 0 | 1.342, 1.342, 1.369 |
+| 2 | 1.069 | 1.142 | 1.173 | 0 | 1.250, 1.212, 1.241 |
+| 3 | 1.070 | 1.125 | 1.125 | 0 | 1.163, 1.143, 1.203 |
+
+Eight of the 300 were over 1.10, where three are allowed. Five were among a run's first four timesteps.
+The other three, all in run 2, were not traced. No single run of 300 was made, and most changes were
+not timed against their parents three times over.
+
 Pinning processes to cores is the default on an idle machine, and is a trade. On Xeon it cut the CPU from
 64 s to 48, and slowed timesteps from 1.078, 1.060, 1.057 to 1.114, 1.073, 1.075. On EPYC it helped both.
 
@@ -51,7 +64,7 @@ Pinning processes to cores is the default on an idle machine, and is a trade. On
 | Cost of a pause, kill, cut, restart | 2.5, 6, 6, 6 s | 1.94, 1.26, 3.95, 0.97 s on Xeon; nobody evicted |
 | A new map after a kill | 0.5 s | 0.22 s on Xeon, 0.36 and 0.42 on EPYC |
 | Memory with pauses, 4x8 at full size | 64 MB beyond the buffers | 25 MB |
-| Seeded schedules; real faults | 100,000; 1,000 | No failure in either: [checking.md](checking.md) |
+| Seeded schedules; real faults | 100,000; 1,000 | No failure in either, on the final code too: [checking.md](checking.md) |
 | Spin; planted bugs | holds; 4 caught | Holds on 3 and 4 nodes; 9 of 9 caught |
 | Fuzzing | 10 million inputs | Done for the wire parsers; 922,000 for a whole node |
 
@@ -70,7 +83,7 @@ Pinning processes to cores is the default on an idle machine, and is a trade. On
 
 Speed:
 
-- The first timestep is 2 to 5% slower than the rest: every node plans, in cold memory.
+- The first timestep is 2 to 9% slower than the rest: every node plans, in cold memory.
 - Rows and columns around dead nodes relay, at 2 to 11 times their bound. A broadcast from the middle of
   a mesh's row takes twice it. With emulation off, damage costs 1.4 to 4 times.
 - Very heavy damage (a fifth of the nodes, with cuts) can cost a sum 6 times its bound.
@@ -96,6 +109,6 @@ Behaviour:
 
 Not tested: a trace in Perfetto itself (only its structure); Slurm, `mpirun`, real wiring, the drop-in,
 `status` and `story` across machines; IPv6; a kernel that refuses cross-memory attach; callers on several
-threads under faults. The campaign on real processes and the faults on 32 machines predate the last few
-fixes. In the code, `Standing`, `Ledger`, `Group` and `Report` each name different things in different
+threads under faults. The faults on 32 machines predate the last few fixes.
+In the code, `Standing`, `Ledger`, `Group` and `Report` each name different things in different
 layers.
