@@ -11,7 +11,7 @@ are from the earlier commits that the linked pages name: a timestep costs about 
 
 | | asked | Xeon | EPYC | simulated |
 | --- | --- | --- | --- | --- |
-| Main job, p99 | 1.10, no missed window | 10 timesteps: **1.111** first, then 1.064 to 1.072 | 300 timesteps: **p99 1.143**, median 1.070, none missed | 1.042 |
+| Main job, p99 | 1.10, no missed window | 80 timesteps: **1.112** first, then 1.062 to 1.088 | 300 timesteps: **p99 1.143**, median 1.070, none missed | 1.042 |
 | the same over TCP | to be shown | 1.104 first, then 1.063 to 1.066 | 1.40 to 1.44 | |
 | the same from other roots | 1.20 | 1.114, 1.123 | | 1.042 |
 | CPU seconds a timestep | 60 | 47 (75 over TCP) | **76 to 85** | |
