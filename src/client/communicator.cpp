@@ -72,7 +72,9 @@ Communicator Access::communicator(std::shared_ptr<Handle> handle) {
 }
 
 Communicator client::open_world(std::unique_ptr<Endpoint> endpoint) {
-  auto session = std::make_shared<Session>(std::move(endpoint));
+  const std::shared_ptr<Session> session(new Session(std::move(endpoint)), [](Session* last) {
+    if (!last->inherited()) delete last;
+  });
   return Access::communicator(std::make_shared<Handle>(session, session->admission()));
 }
 

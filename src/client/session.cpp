@@ -42,7 +42,7 @@ void adopt_orphans(std::vector<engine::Opened>& all) {
 
 void Session::leave() noexcept {
   try {
-    if (endpoint_->abandoned()) return;
+    if (inherited() || endpoint_->abandoned()) return;
     Lock lock(mutex_);
     if (!open_calls_.empty()) return;
     leaving_ = true;
@@ -170,7 +170,8 @@ std::shared_ptr<Standing> Session::rejoin() {
 }
 
 bool Session::rejoined() {
-  const Lock lock(mutex_);
+  std::optional<Lock> lock;
+  if (!inherited()) lock.emplace(mutex_);
   return admitted_ && admitted_->job_was_running;
 }
 
@@ -204,6 +205,7 @@ std::shared_ptr<Standing> Session::reopen(const Identity& parent, std::string_vi
 }
 
 void Session::close(const Identity& communicator) {
+  if (inherited()) return;
   const Lock lock(mutex_);
   if (communicator.id != engine::CommunicatorId::world && is_current(communicator)) {
     endpoint_->post(engine::Close{communicator.id});
@@ -211,6 +213,7 @@ void Session::close(const Identity& communicator) {
 }
 
 Standing Session::snapshot(const Standing& standing) {
+  if (inherited()) return standing;
   const Lock lock(mutex_);
   return standing;
 }
@@ -249,6 +252,7 @@ std::shared_ptr<const Report> Session::await(Pending& pending, std::optional<Dur
 }
 
 void Session::abandon(Pending& pending) noexcept {
+  if (inherited()) return;
   try {
     while (!endpoint_->abandoned() && await(pending, std::nullopt)->error == Error::isolated) {
       give_up();

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "client/process_mutex.hpp"
 #include "client/state.hpp"
 
 namespace gridcast::client {
@@ -14,6 +15,10 @@ class Session {
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session() { leave(); }
+
+  // Whether this is a forked child's copy. It is never destroyed. What would reach the node then
+  // throws, or does nothing if destructors call it.
+  bool inherited() const { return mutex_.inherited(); }
 
   // Waits for the other ranks to leave too. With a call still open, it does nothing.
   void leave() noexcept;
@@ -39,7 +44,7 @@ class Session {
   Statistics statistics();
 
  private:
-  using Lock = std::unique_lock<std::mutex>;
+  using Lock = ProcessMutex::Lock;
 
   template <class Done>
   bool wait_until(Lock& lock, std::optional<Duration> timeout, Done done);
@@ -51,7 +56,7 @@ class Session {
   bool is_current(const Identity& communicator) const;
 
   std::unique_ptr<Endpoint> endpoint_;
-  std::mutex mutex_;
+  ProcessMutex mutex_;
   std::condition_variable news_;
   bool receiving_ = false;
 

@@ -5,6 +5,7 @@
 #include <asio/co_spawn.hpp>
 #include <asio/use_future.hpp>
 
+#include "runtime/forks.hpp"
 #include "runtime/handshake.hpp"
 #include "runtime/library_thread.hpp"
 #include "runtime/poller.hpp"
@@ -89,7 +90,8 @@ class FurtherRank final : public WayToNode {
     } else if (auto* const request = std::get_if<PleaseCombine>(&*message)) {
       const StandardArithmetic arithmetic;
       const Combine& combine = *reinterpret_cast<const Combine*>(request->combine);
-      combine(request->left.data(), request->right.data(), request->count);
+      run_users_operation(
+          [&] { combine(request->left.data(), request->right.data(), request->count); });
       send(std::move(request->left));
     } else {
       auto& notice = std::get<engine::Notice>(*message);

@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "runtime/forks.hpp"
+
 namespace gridcast::runtime {
 
 using engine::Address;
@@ -64,7 +66,12 @@ void FurtherRanks::write(Slot slot, Address address, const Payload& payload) {
 
 Payload FurtherRanks::combine(Slot slot, const engine::Issue& call, const Payload& left,
                               const Payload& right) {
-  if (slot == 0 || call.op != Op::custom) return LocalMemory::combine(slot, call, left, right);
+  if (call.op != Op::custom) return LocalMemory::combine(slot, call, left, right);
+  if (slot == 0) {
+    Payload result;
+    run_users_operation([&] { result = LocalMemory::combine(slot, call, left, right); });
+    return result;
+  }
   const auto copy = [](const Payload& payload) {
     return fabric::Bytes(payload.bytes().begin(), payload.bytes().end());
   };

@@ -8,6 +8,8 @@
 #include <asio/use_awaitable.hpp>
 #include <asio/write.hpp>
 
+#include "runtime/forks.hpp"
+
 namespace gridcast::runtime {
 namespace {
 
@@ -30,8 +32,8 @@ asio::mutable_buffer buffer_of(T& plain) {
 }
 
 Task<std::error_code> try_connect(Socket& socket, Protocol::endpoint place, Duration patience) {
-  socket = Socket(socket.get_executor(), place.protocol());
-  ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+  socket = Socket(socket.get_executor(), place.protocol(),
+                  open_socket(place.protocol().family()).release());
   const Deadline deadline(socket, patience);
   std::error_code error;
   co_await socket.async_connect(place, asio::redirect_error(use_awaitable, error));

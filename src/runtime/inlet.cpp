@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "runtime/forks.hpp"
+
 namespace gridcast::runtime {
 
 using fabric::Packet;
@@ -47,6 +49,7 @@ std::shared_ptr<Inlet> map_inlet(const Descriptor& memory) {
   void* const address =
       ::mmap(nullptr, sizeof(Inlet), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
   checked(address == MAP_FAILED ? -1 : 0, "mmap");
+  ::madvise(address, sizeof(Inlet), MADV_DONTFORK);
   ::madvise(address, kUsualBytes, MADV_POPULATE_WRITE);
   return {static_cast<Inlet*>(address), [](Inlet* inlet) { ::munmap(inlet, sizeof(Inlet)); }};
 }
@@ -64,7 +67,8 @@ struct Loan final : fabric::Block {
 }  // namespace
 
 InletFiles InletFiles::make() {
-  Descriptor memory(checked(::memfd_create("gridcast-link", MFD_CLOEXEC), "memfd_create"));
+  const auto create = [] { return ::memfd_create("gridcast-link", MFD_CLOEXEC); };
+  Descriptor memory(checked(close_on_fork(create), "memfd_create"));
   checked(::ftruncate(memory.get(), sizeof(Inlet)), "ftruncate");
   return {std::move(memory), make_alarm(), make_bell()};
 }

@@ -10,20 +10,14 @@ class RankEndpoint final : public client::Endpoint {
  public:
   explicit RankEndpoint(Job job) {
     const auto start = job.settings.slot() == 0 ? host_node : attach_to_node;
-    node_ = start(std::move(job), *inbox_);
+    node_ = start(std::move(job), inbox_);
   }
-
-  // A forked child has the parent's sockets and none of its threads, and must leave both alone.
-  ~RankEndpoint() override {
-    if (abandoned()) std::ignore = std::pair(node_.release(), inbox_.release());
-  }
-  bool abandoned() const override { return ::getpid() != owner_; }
 
   void post(engine::Command command) override { node_->post(std::move(command)); }
   std::optional<engine::Notice> receive(bool wait) override {
     if (wait) return receive_by(kNever);
     node_->collect_notices();
-    return inbox_->take(Time());
+    return inbox_.take(Time());
   }
   std::optional<engine::Notice> receive_within(Duration timeout) override {
     node_->collect_notices();
@@ -34,11 +28,10 @@ class RankEndpoint final : public client::Endpoint {
  private:
   std::optional<engine::Notice> receive_by(Time latest) {
     node_->help_until(latest);
-    return inbox_->take(latest);
+    return inbox_.take(latest);
   }
 
-  const pid_t owner_ = ::getpid();
-  std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
+  Inbox inbox_;
   std::unique_ptr<WayToNode> node_;
 };
 

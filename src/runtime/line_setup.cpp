@@ -5,6 +5,8 @@
 #include <asio/use_awaitable.hpp>
 #include <cstring>
 
+#include "runtime/forks.hpp"
+
 namespace gridcast::runtime {
 namespace {
 
@@ -46,6 +48,7 @@ std::optional<InletFiles> receive_files(Socket& socket) {
   }
   InletFiles files{Descriptor(numbers[0]), Descriptor(numbers[1]), Descriptor(numbers[2])};
   if (!files.bell) throw std::system_error(asio::error::connection_reset, "sharing memory");
+  close_on_fork([&] { return files.memory.get(); });
   return files;
 }
 

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <thread>
 
+#include "runtime/forks.hpp"
 #include "runtime/job.hpp"
 
 namespace gridcast::runtime {
@@ -14,7 +15,7 @@ namespace {
 // A restarted node may find its predecessor still dying, so an address in use is tried for a while.
 Descriptor bind_and_listen(const sockaddr* address, socklen_t size) {
   constexpr int kTries = 150;
-  Descriptor socket(checked(::socket(address->sa_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  Descriptor socket = open_socket(address->sa_family);
   const int on = 1;
   ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof(on));
   for (int tries = 1; ::bind(socket.get(), address, size) != 0; ++tries) {

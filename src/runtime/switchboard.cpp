@@ -11,6 +11,7 @@
 #include <list>
 #include <set>
 
+#include "runtime/forks.hpp"
 #include "runtime/library_thread.hpp"
 #include "runtime/line_setup.hpp"
 #include "runtime/log.hpp"
@@ -167,15 +168,17 @@ class Switchboard::Desk {
     socklen_t size = sizeof(family);
     ::getsockopt(listening.get(), SOL_SOCKET, SO_DOMAIN, &family, &size);
     Acceptor acceptor(context_, Protocol(family, 0), listening.release());
+    acceptor.non_blocking(true);
     for (;;) {
-      const auto socket = std::make_shared<Socket>(context_);
-      std::error_code error;
-      co_await acceptor.async_accept(*socket, asio::redirect_error(asio::use_awaitable, error));
-      if (error) {
-        co_await pause_for(50ms);
+      co_await acceptor.async_wait(Acceptor::wait_read, asio::use_awaitable);
+      // Asio's own accept would leave a moment in which a child inherits the socket.
+      const int accepted = close_on_fork(
+          [&] { return ::accept4(acceptor.native_handle(), nullptr, nullptr, SOCK_CLOEXEC); });
+      if (accepted < 0) {
+        if (errno != EAGAIN) co_await pause_for(50ms);
         continue;
       }
-      ::fcntl(socket->native_handle(), F_SETFD, FD_CLOEXEC);
+      const auto socket = std::make_shared<Socket>(context_, Protocol(family, 0), accepted);
       if (family != AF_UNIX) make_room_for(socket);
       spawn(take_call(socket));
     }

@@ -40,6 +40,10 @@ class Languages(ProcessTest):
                               options=["--ranks-per-node", 2, "--no-labels"])
         self.assertEqual(output, "met\n" * 12)
 
+    def test_a_python_programs_children_leave_the_job_alone(self):
+        output = self.on_grid(*self.python("tests/bindings/children.py"), options=["--no-labels"])
+        self.assertEqual(output, "passed\n" * 6)
+
     def test_a_fortran_program_has_every_collective_and_outlives_a_node(self):
         self.check_api(self.built("tests/checks_fortran"))
 

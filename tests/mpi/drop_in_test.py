@@ -68,6 +68,11 @@ class Calls(MpiTest):
     def test_pending_sends_progress_inside_a_collective(self):
         self.assertEqual(self.calls(self.scene("pending_send")), (4, 0))
 
+    def test_a_forked_child_is_refused_and_leaves_the_job_alone(self):
+        output = self.scene("fork")
+        self.assertIn("forked child", output)
+        self.assertEqual(self.calls(output), (40, 0))
+
     def test_threads_use_their_own_communicators_at_once(self):
         self.assertEqual(self.calls(self.scene("threads")), (240, 0))
 

@@ -1,5 +1,6 @@
 // Plain MPI programs that check their own results. usage: scenes NAME
 #include <mpi.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -165,6 +166,23 @@ void pause_for_two_seconds() {
   sums();
 }
 
+// The default error handler would have the child end the whole job.
+void forked_child() {
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+  const pid_t child = fork();
+  if (child == 0) {
+    const bool refused =
+        MPI_Barrier(copy) != MPI_SUCCESS && MPI_Comm_dup(MPI_COMM_WORLD, &copy) != MPI_SUCCESS;
+    MPI_Finalize();
+    _exit(refused ? 0 : 1);
+  }
+  int status = 1;
+  waitpid(child, &status, 0);
+  expect(status == 0, "a child's calls to be refused");
+  sums();
+}
+
 // Even a program that ignores errors must never be given a sum that lacks a rank as a success.
 template <int kSurvivors>
 void death() {
@@ -195,6 +213,7 @@ int main(int argc, char** argv) {
       {"threads", threads},
       {"sums", sums},
       {"pause", pause_for_two_seconds},
+      {"fork", forked_child},
       {"death", death<3>},
       {"two_deaths", death<2>},
   };

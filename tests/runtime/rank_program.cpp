@@ -3,9 +3,16 @@
 //   barrier 0                                   ->  likewise
 //   start 0                                     ->  "started", and the rank never looks again
 //   fork 0                                      ->  "forked", once a child has returned from main
+//   fork-late MILLISECONDS                      ->  "forked" at once; the child returns that late
+//   fork-and-stay 0                             ->  likewise; the child stays until input ends
+//   fork-and-call 0                             ->  what a barrier throws in a child
+//   fork-amid-threads COUNT                     ->  "forked", once so many children have ended
+//   fork-in-operation COUNT                     ->  as sum; a child returns from the operation
+//   split 0                                     ->  "right", and the rank keeps its row
 //   straggle MILLISECONDS                       ->  "straggling"; a thread calls that late in exit
 //   round-up 0                                  ->  "right" if the program's rounding is not used
 // With a folder as its argument, it joins through an exchange made of files there.
+#include <poll.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -16,6 +23,7 @@
 #include <iostream>
 #include <numeric>
 #include <thread>
+#include <utility>
 
 #include "gridcast/gridcast.hpp"
 
@@ -80,6 +88,57 @@ void straggle(Communicator world, std::chrono::milliseconds delay) {
   }).detach();
 }
 
+void fork_and_stay() {
+  if (fork() != 0) return;
+  pollfd input{.fd = STDIN_FILENO, .events = POLLRDHUP};
+  poll(&input, 1, -1);
+  _exit(0);
+}
+
+void fork_and_call(Communicator& world) {
+  if (const pid_t child = fork(); child != 0) return void(waitpid(child, nullptr, 0));
+  try {
+    std::cout << world.barrier();
+  } catch (const std::logic_error& error) {
+    std::cout << error.what();
+  }
+  std::exit(0);
+}
+
+// Returns true in each child. The threads hold the library's locks for much of the time.
+bool fork_amid_threads(const Communicator& world, std::size_t children) {
+  std::atomic<bool> done = false;
+  std::array<std::thread, 3> threads;
+  for (std::thread& thread : threads) {
+    thread = std::thread([&] {
+      while (!done) std::ignore = world.statistics();
+    });
+  }
+  for (; children > 0; --children) {
+    const pid_t child = fork();
+    if (child == 0) {
+      for (std::thread& absent : threads) std::construct_at(&absent);
+      return true;
+    }
+    waitpid(child, nullptr, 0);
+  }
+  done = true;
+  for (std::thread& thread : threads) thread.join();
+  return false;
+}
+
+// Adds, but the first time it forks, and the child returns to the library with a wrong sum.
+gridcast::Reduction forking_addition() {
+  return gridcast::custom<long>([](long left, long right) {
+    static bool forked = false;
+    if (std::exchange(forked, true)) return left + right;
+    const pid_t child = fork();
+    if (child == 0) return 0L;
+    waitpid(child, nullptr, 0);
+    return left + right;
+  });
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
@@ -92,6 +151,7 @@ int main(int argc, char** argv) try {
   Communicator world = gridcast::join(options);
   std::cout << (world.rejoined() ? "rejoined" : "joined") << std::endl;
   std::optional<gridcast::Request> neglected;
+  std::optional<Communicator> row;
   std::string verb;
   for (std::size_t size = 0; std::cin >> verb >> size; std::cout << std::endl) {
     if (verb == "sum") std::cout << sum(world, size, gridcast::Op::sum);
@@ -110,7 +170,23 @@ int main(int argc, char** argv) try {
     if (verb == "fork") {
       if (fork() == 0) return 0;
       wait(nullptr);
+    }
+    if (verb == "fork-late" && fork() == 0) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(size));
+      return 0;
+    }
+    if (verb == "fork-and-stay") fork_and_stay();
+    if (verb == "fork-amid-threads" && fork_amid_threads(world, size)) return 0;
+    if (verb == "fork-and-call") {
+      fork_and_call(world);
+    } else if (verb == "fork-in-operation") {
+      std::cout << sum(world, size, forking_addition());
+    } else if (verb.starts_with("fork")) {
       std::cout << "forked";
+    }
+    if (verb == "split") {
+      row = world.split_rows().communicator;
+      std::cout << (row ? "right" : "wrong");
     }
   }
   return 0;

@@ -12,6 +12,7 @@ template <class Host>
 struct Offer {
   template <class Take, class... Arguments>
   int operator()(Take take, MPI_Comm comm, Arguments... arguments) const {
+    if (in_forked_child()) return refuse_forked_child();
     Communicator* twin = twin_of(comm);
     const char* reason = "a communicator that Gridcast does not serve";
     try {

@@ -7,6 +7,7 @@ namespace {
 // Every constructor takes the parent first and gives the child last.
 template <class Host, class... Arguments>
 int construct(Host host, MPI_Comm parent, MPI_Comm* child, Arguments... arguments) {
+  if (gridcast::mpi::in_forked_child()) return gridcast::mpi::refuse_forked_child();
   const int code = host(parent, arguments..., child);
   if (code != MPI_SUCCESS) return code;
   try {

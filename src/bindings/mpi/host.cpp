@@ -1,9 +1,14 @@
 #include "host.hpp"
 
+#include <unistd.h>
+
+#include <cstdio>
 #include <mutex>
 
 namespace gridcast::mpi {
 namespace {
+
+pid_t rank_process = 0;
 
 // One code, whose text is the latest error's, since MPICH has room for only a few thousand. It has
 // a class of its own because MPICH 4.0 loses the text of a code in a predefined class.
@@ -32,6 +37,15 @@ int code_of_current_exception() {
 }
 
 }  // namespace
+
+bool in_forked_child() { return rank_process != 0 && rank_process != ::getpid(); }
+
+void note_this_process_is_the_rank() { rank_process = ::getpid(); }
+
+int refuse_forked_child() {
+  std::fputs("gridcast: a forked child cannot make its parent's MPI calls\n", stderr);
+  return MPI_ERR_OTHER;
+}
 
 int raise_current_exception(MPI_Comm comm) {
   const int code = code_of_current_exception();

@@ -44,6 +44,12 @@ inline void require_valid(bool arguments_are_valid) {
   if (!arguments_are_valid) throw Declined{"invalid arguments"};
 }
 
+// Whether this process was forked from a rank. It shares the rank's connections to the host too.
+bool in_forked_child();
+void note_this_process_is_the_rank();
+// Says so, and returns an error code. An error handler would end the parent's job.
+int refuse_forked_child();
+
 // Gives the exception in flight to the error handler of `comm`, and returns its code.
 int raise_current_exception(MPI_Comm comm);
 

@@ -24,6 +24,7 @@ Twins& twins() {
 
 // The host calls this however the communicator is freed, and before it reuses the handle.
 int forget(MPI_Comm comm, int /*keyval*/, void* /*value*/, void* /*state*/) {
+  if (in_forked_child()) return MPI_SUCCESS;  // The mutex may have been held at the fork.
   const std::scoped_lock lock(twins().mutex);
   twins().open.erase(comm);
   return MPI_SUCCESS;
