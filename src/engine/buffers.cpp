@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
-#include <numeric>
 
+#include "engine/problem.hpp"
 #include "engine/roles.hpp"
 #include "grid/invariant.hpp"
 
@@ -41,8 +41,7 @@ void extend(std::vector<Extent>& mapping, const Extent& more) {
 std::vector<std::size_t> block_offsets(const Issue& call, std::size_t ranks) {
   std::vector<std::size_t> offsets(ranks + 1);
   for (std::size_t rank = 0; rank < ranks; ++rank) {
-    const std::size_t count = call.counts.empty() ? call.count : call.counts[rank];
-    offsets[rank + 1] = offsets[rank] + count * call.element;
+    offsets[rank + 1] = offsets[rank] + block_bytes(call, static_cast<Rank>(rank));
   }
   return offsets;
 }
@@ -50,15 +49,10 @@ std::vector<std::size_t> block_offsets(const Issue& call, std::size_t ranks) {
 }  // namespace
 
 Buffers::Buffers(const Seating& seating, std::span<const LocalCall> calls, Memory& memory)
-    : memory_(memory), first_(calls.front()) {
-  const Issue& call = *first_.issue;
-  problem_.collective =
-      call.collective == Collective::split ? Collective::allgather : call.collective;
-  problem_.element = reduces(call.collective) ? call.element : std::gcd(call.element, 8U);
-  problem_.root = has_root(call.collective) ? seating.node_of(call.root) : seating.nodes().front();
+    : memory_(memory), first_(calls.front()), problem_(problem_of(*first_.issue, seating)) {
   if (has_blocks(problem_.collective)) {
     map_blocks(seating, calls);
-  } else if (call.collective == Collective::halo) {
+  } else if (problem_.collective == Collective::halo) {
     map_sides(calls);
   } else {
     map_vectors(calls);
@@ -66,7 +60,6 @@ Buffers::Buffers(const Seating& seating, std::span<const LocalCall> calls, Memor
 }
 
 void Buffers::map_vectors(std::span<const LocalCall> calls) {
-  problem_.bytes = first_.issue->count * first_.issue->element;
   const Range all{0, problem_.bytes};
   for (const auto& [slot, rank, call] : calls) {
     const Role role = role_of(call->collective, rank == call->root);
@@ -80,13 +73,10 @@ void Buffers::map_blocks(const Seating& seating, std::span<const LocalCall> call
   const auto size_of = [&](Rank rank) { return offsets[rank + 1] - offsets[rank]; };
 
   std::vector<std::size_t> places(offsets.size());
-  std::optional<NodeId> last_node;
+  std::size_t place = 0;
   for (const Rank rank : seating.by_node) {
-    if (seating.node_of(rank) != last_node) problem_.blocks.push_back({problem_.bytes, 0});
-    last_node = seating.node_of(rank);
-    places[rank] = problem_.bytes;
-    problem_.blocks.back().size += size_of(rank);
-    problem_.bytes += size_of(rank);
+    places[rank] = place;
+    place += size_of(rank);
   }
 
   const auto add = [&](std::vector<Mapping>& mappings, Holds holds, const LocalCall& call,
@@ -115,12 +105,12 @@ void Buffers::map_sides(std::span<const LocalCall> calls) {
   std::ranges::sort(by_slot, {}, &LocalCall::slot);
   Mapping& input = inputs_.emplace_back();
   Mapping& output = outputs_.emplace_back();
+  Range range{0, side};
   for (const Direction travel : kDirections) {
     for (const auto& [slot, rank, call] : by_slot) {
-      const Range range{problem_.bytes, side};
       input.push_back({range, slot, call->input + index(travel) * side});
       output.push_back({range, slot, call->output + index(opposite(travel)) * side});
-      problem_.bytes += side;
+      range.offset += side;
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "bench/bound.hpp"
+#include "engine/problem.hpp"
 #include "launch/placement.hpp"
 
 namespace gridcast::report {
@@ -23,24 +24,22 @@ std::vector<bench::Group> groups(const bench::Workload& workload, bench::Over ov
   return all;
 }
 
-// A node's ranks are consecutive, so their blocks make one.
-plan::Problem pose(const bench::Casting& call) {
-  const bench::Step& step = call.step();
-  const std::size_t sides =
-      step.op == bench::StepOp::halo ? kDirections.size() * call.group.ranks_per_node : 1;
-  plan::Problem problem{.collective = step.collective(),
-                        .bytes = step.bytes() * sides,
-                        .element = step.combines() ? step.element() : 1};
-  if (step.rooted()) problem.root = call.group.node(call.root());
-  if (!step.has_blocks()) return problem;
-  const std::vector<std::size_t> counts = call.counts();
-  std::size_t offset = 0;
-  for (const Rank rank : call.members) {
-    if (rank % call.group.ranks_per_node == 0) problem.blocks.push_back({offset, 0});
-    problem.blocks.back().size += counts[rank] * step.element();
-    offset = problem.blocks.back().end();
+engine::RankList roster_of(const bench::Group& group) {
+  std::vector<Rank> world_ranks(group.size());
+  for (Rank rank = 0; rank < group.size(); ++rank) {
+    world_ranks[rank] =
+        static_cast<Rank>(group.node(rank)) * group.ranks_per_node + rank % group.ranks_per_node;
   }
-  return problem;
+  return engine::RankList(world_ranks);
+}
+
+engine::Issue issue_of(const bench::Casting& call) {
+  const bench::Step& step = call.step();
+  return {.collective = step.collective(),
+          .element = step.element(),
+          .root = call.root(),
+          .count = step.count,
+          .counts = step.has_blocks() ? call.counts() : std::vector<std::size_t>()};
 }
 
 double time_planning(const plan::Site& site, const plan::Problem& problem) {
@@ -100,17 +99,18 @@ Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorit
   bench::Bound bound(workload.map, workload.speed);
   Schedule schedule{.map = workload.map, .step = workload.steps[cue.step]};
   schedule.verdict.traffic.nodes.resize(workload.map.shape().size());
+  const engine::NodeConfig config{
+      .first_map = workload.map,
+      .ranks_per_node = static_cast<engine::Slot>(workload.ranks_per_node),
+      .emulated = emulated,
+      .speed = workload.speed,
+      .algorithms = algorithms};
   for (const bench::Group& group : groups(workload, schedule.step.over)) {
-    plan::Site site{workload.map, {}, workload.speed, emulated, algorithms};
-    std::vector<Rank> ranks;
-    for (Rank rank = 0; rank < group.size(); ++rank) {
-      if (!workload.map.live(group.node(rank))) continue;
-      ranks.push_back(rank);
-      if (rank % group.ranks_per_node == 0) site.members.push_back(group.node(rank));
-    }
+    engine::Seating seating(config, config.first_map, roster_of(group));
+    const std::vector<Rank> ranks = seating.members.expand();
     const bench::Casting call{script, cue, group, ranks};
-    const plan::Problem problem = pose(call);
-    plan::Planner planner(std::move(site));
+    const plan::Problem problem = engine::problem_of(issue_of(call), seating);
+    plan::Planner& planner = seating.planner;
     if (schedule.choice.candidates.empty()) {
       schedule.planning_seconds = time_planning(planner.site(), problem);
       schedule.choice = planner.explain(problem);

@@ -40,6 +40,14 @@ TEST_F(PlanCommand, PlansRowsTogetherWithSeveralRanksOnANode) {
             "[3,true,35]\n");
 }
 
+// A broadcast does not look into its elements, but the engine still splits it only between them.
+TEST_F(PlanCommand, SplitsAVectorWhereTheEngineDoes) {
+  EXPECT_EQ(run("gridcast plan --grid 1x3 --bytes 80kB --algorithm scatter-collect --json |"
+                "jq -c '[.[0].flows[].bytes % 8] | unique'")
+                .output,
+            "[0]\n");
+}
+
 TEST_F(PlanCommand, CountsTheBytesThatCrossBetweenMachines) {
   EXPECT_EQ(run("gridcast plan --grid 4x1 --wrap false --bytes 1MB --machines 2 --json "
                 "--algorithm spanning-tree | jq -c '.[0].machines | map([.bytes_in, .bytes_out])'")

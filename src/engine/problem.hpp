@@ -1,0 +1,17 @@
+// Turns a call into the problem that the planner is given. `gridcast plan` uses this too, so that
+// the plan which it proves is the one that runs.
+#pragma once
+
+#include "engine/seating.hpp"
+
+namespace gridcast::engine {
+
+// Blocks lie in the order of Seating::by_node, so a node's ranks share one, and absent ranks have
+// none. The call's root is live.
+plan::Problem problem_of(const Issue& call, const Seating& seating);
+
+inline std::size_t block_bytes(const Issue& call, Rank rank) {
+  return (call.counts.empty() ? call.count : call.counts[rank]) * call.element;
+}
+
+}  // namespace gridcast::engine
