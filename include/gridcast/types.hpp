@@ -78,6 +78,9 @@ struct Statistics {
   };
 
   std::array<Link, 4> links;  // Outgoing, by Direction.
+  // Only an emulated link has a queue of ours to count at. Otherwise its conflicts, max_flows and
+  // busy are not measured, and mean nothing.
+  bool emulated = false;
   std::uint64_t relayed_bytes = 0;
   std::vector<NewMap> maps;                   // The latest few, oldest first.
   std::vector<std::array<int, 2>> cut_links;  // Of the latest map, as pairs of nodes.

@@ -19,6 +19,11 @@ Json list(const Items& items, Describe describe) {
 
 Json or_null(std::optional<double> number) { return number ? Json(*number) : Json(); }
 
+// Only emulated links can count conflicts and flows.
+Json if_measured(const Venue& venue, std::uint64_t count) {
+  return venue.emulated ? Json(count) : Json();
+}
+
 Json links_json(const std::vector<Link>& links) {
   return list(links, [](const Link& link) { return Json::array({link.first, link.second}); });
 }
@@ -117,7 +122,7 @@ Json map_json(const MapInUse& used) {
           {"cut", links_json(used.map.cuts())}};
 }
 
-Json loads_json(const Loads& loads, const Shape& shape) {
+Json loads_json(const Loads& loads, const Shape& shape, const Venue& venue) {
   return list(loads.links, [&](const auto& entry) -> Json {
     const auto& [node, direction] = entry.first;
     const LinkLoad& load = entry.second;
@@ -125,8 +130,8 @@ Json loads_json(const Loads& loads, const Shape& shape) {
             {"direction", name(direction)},
             {"to", shape.neighbour(node, direction).value_or(node)},
             {"data_bytes", load.data_bytes},
-            {"conflicts", load.conflicts},
-            {"max_flows", load.max_flows},
+            {"conflicts", if_measured(venue, load.conflicts)},
+            {"max_flows", if_measured(venue, load.max_flows)},
             {"busy_seconds", seconds(load.busy)}};
   });
 }
@@ -150,8 +155,8 @@ Json head_json(const Workload& workload, const Result& result, Time origin) {
       {"order_violations", result.counters.order_violations},
       {"partial_outputs", result.counters.partial_outputs},
       {"evicted", result.evicted},
-      {"link_conflicts", result.counters.link_conflicts},
-      {"max_flows_per_link", figures.max_flows_per_link},
+      {"link_conflicts", if_measured(venue, result.counters.link_conflicts)},
+      {"max_flows_per_link", if_measured(venue, figures.max_flows_per_link)},
       {"relayed_bytes", result.counters.relayed_bytes},
       {"missed_windows", figures.missed_windows},
       {"peak_node_rss_bytes", figures.largest_node.resident},
@@ -169,7 +174,7 @@ Json head_json(const Workload& workload, const Result& result, Time origin) {
        list(result.recoveries, [&](const auto& one) { return recovery_json(one, origin); })},
       {"faults", list(result.strikes, [&](const auto& one) { return strike_json(one, origin); })},
       {"maps", list(result.maps, map_json)},
-      {"links", loads_json(result.loads, workload.map.shape())}};
+      {"links", loads_json(result.loads, workload.map.shape(), venue)}};
 }
 
 std::string text(const Json& json) {

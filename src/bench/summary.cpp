@@ -70,6 +70,12 @@ void print_recoveries(const Result& result) {
              observe::listed_nodes({result.evicted.begin(), result.evicted.end()}));
 }
 
+std::string conflicts_text(const Result& result, const Figures& figures) {
+  if (!result.venue.emulated) return observe::kNotMeasured;
+  return fmt::format("{}, with at most {} on a link", result.counters.link_conflicts,
+                     counted(figures.max_flows_per_link, "flow"));
+}
+
 void print_host(const Workload& workload, const Result& result, const Figures& figures) {
   constexpr double kWorthMention = 0.1;
   if (result.venue.simulated) return fmt::print("Times are virtual.\n");
@@ -133,8 +139,7 @@ void print_summary(const Workload& workload, const Result& result) {
   if (workload.window) {
     fmt::print("missed windows: {} of {}\n", figures.missed_windows, result.timesteps.size());
   }
-  fmt::print("link conflicts: {}, with at most {} on a link; relayed: {}\n",
-             result.counters.link_conflicts, counted(figures.max_flows_per_link, "flow"),
+  fmt::print("link conflicts: {}; relayed: {}\n", conflicts_text(result, figures),
              short_size(static_cast<double>(result.counters.relayed_bytes)));
   fmt::print("wrong results: {}, split outcomes: {}, order violations: {}\n",
              result.counters.wrong_results, result.split_outcomes,

@@ -8,7 +8,7 @@ namespace {
 constexpr std::size_t kMostSizes = 1000;
 constexpr auto kSize = "{:>12} {:>12} {:>6} {:>6} {:>5}";
 constexpr auto kHalf = "  {:>11} {:>8} {:>8} {:>7} {:>6}";
-constexpr auto kTail = "  {:>9}  {}\n";
+constexpr auto kTail = "  {:>12}  {}\n";
 
 // Each size has any warm-up, then a step out of place, then one in place.
 std::size_t steps_a_size(const Sweep& sweep) { return sweep.warm_ups > 0 ? 3 : 2; }
@@ -36,7 +36,8 @@ void print_half(const Workload& workload, const Step& step, const StepResult& re
              fmt::format("{:.1f}", 100 * share), result.wrong_results);
 }
 
-void print_row(const Workload& workload, const TimestepResult& timestep, std::size_t in_place) {
+void print_row(const Workload& workload, const TimestepResult& timestep, std::size_t in_place,
+               bool emulated) {
   const Step& step = workload.steps[in_place];
   const StepResult& apart = timestep.steps[in_place - 1];
   const StepResult& together = timestep.steps[in_place];
@@ -46,7 +47,10 @@ void print_row(const Workload& workload, const TimestepResult& timestep, std::si
              step.rooted() ? step.root : -1);
   print_half(workload, step, apart);
   print_half(workload, step, together);
-  fmt::print(kTail, apart.link_conflicts + together.link_conflicts, apart.algorithm);
+  fmt::print(kTail,
+             emulated ? std::to_string(apart.link_conflicts + together.link_conflicts)
+                      : observe::kNotMeasured,
+             apart.algorithm);
   std::fflush(stdout);
 }
 
@@ -101,13 +105,13 @@ Workload Sweep::workload(const runtime::Settings& grid, std::size_t scale) const
   return made;
 }
 
-Progress Sweep::printer(const Workload& workload, const Script& script) const {
+Progress Sweep::printer(const Workload& workload, const Script& script, bool emulated) const {
   print_head();
-  return [&](PartNumber number, const TimestepResult& timestep) {
+  return [&, emulated](PartNumber number, const TimestepResult& timestep) {
     const Part::Run& run = script.part(number).runs.back();
     const Step& done = workload.steps[run.step];
     if (done.in_place && run.first_repeat + run.repeats == done.repeat) {
-      print_row(workload, timestep, run.step);
+      print_row(workload, timestep, run.step, emulated);
     }
   };
 }

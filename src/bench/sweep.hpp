@@ -18,7 +18,7 @@ struct Sweep {
   // One timestep, whose steps must be kept apart. Throws std::invalid_argument.
   Workload workload(const runtime::Settings& grid, std::size_t scale) const;
   // Prints the table's head at once, and a row as each size is done.
-  Progress printer(const Workload& workload, const Script& script) const;
+  Progress printer(const Workload& workload, const Script& script, bool emulated) const;
   void print_foot(const Workload& workload, const Result& result) const;
 };
 

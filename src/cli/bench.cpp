@@ -122,8 +122,9 @@ class Bench {
     }
     if (sweeping()) fmt::print("# ");
     bench::print_heading(workload, options_.simulate);
-    production_.progress = sweeping() ? options_.sweep.printer(workload, production_.script)
-                                      : bench::timestep_printer(workload, production_.script);
+    production_.progress =
+        sweeping() ? options_.sweep.printer(workload, production_.script, production_.emulated)
+                   : bench::timestep_printer(workload, production_.script);
     production_.on_strike = bench::print_strike;
   }
 

@@ -148,11 +148,12 @@ struct Counted {
   };
 
   std::vector<LinkCount> links;
+  bool emulated = false;
   std::uint64_t relayed_bytes = 0;
   std::vector<std::pair<Epoch, Time>> maps;
   std::vector<std::pair<NodeId, NodeId>> cuts;
 
-  auto fields() { return std::tie(links, relayed_bytes, maps, cuts); }
+  auto fields() { return std::tie(links, emulated, relayed_bytes, maps, cuts); }
 };
 
 // The node is done, and all its ranks may exit.

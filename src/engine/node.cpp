@@ -183,7 +183,8 @@ void Node::Parts::finish(const std::string& refusal) {
 }
 
 Counted Node::Parts::counted() const {
-  Counted counted{.relayed_bytes = router_.relayed_bytes(),
+  Counted counted{.emulated = config_.emulated,
+                  .relayed_bytes = router_.relayed_bytes(),
                   .maps = groups_.recent_maps(),
                   .cuts = groups_.cuts()};
   for (const Direction link : kDirections) counted.links.push_back({router_.counters(link)});
@@ -193,6 +194,7 @@ Counted Node::Parts::counted() const {
 Status Node::Parts::status() const {
   const Map& map = agreement_.map();
   Status status{.node = config_.node,
+                .emulated = config_.emulated,
                 .epoch = agreement_.epoch(),
                 .member = agreement_.standing() == Standing::member,
                 .recovering = agreement_.recovering(),

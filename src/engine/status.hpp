@@ -33,6 +33,7 @@ struct Status {
   };
 
   NodeId node{};
+  bool emulated = false;  // Otherwise its links count no conflicts.
   Epoch epoch{};
   bool member = false;
   bool recovering = false;
@@ -45,8 +46,8 @@ struct Status {
   std::uint64_t relayed_bytes = 0;
 
   auto fields() {
-    return std::tie(node, epoch, member, recovering, dead, cuts, neighbours, communicators,
-                    successes, failures, relayed_bytes);
+    return std::tie(node, emulated, epoch, member, recovering, dead, cuts, neighbours,
+                    communicators, successes, failures, relayed_bytes);
   }
 };
 

@@ -67,6 +67,11 @@ class Examination {
 
   void hear(const Status& status) {
     ++found_.answered;
+    if (status.emulated) {
+      std::uint64_t conflicts = found_.link_conflicts.value_or(0);
+      for (const Status::Neighbour& end : status.neighbours) conflicts += end.sent.conflicts;
+      found_.link_conflicts = conflicts;
+    }
     if (!status.member) return;
     found_.recovering += status.recovering ? 1 : 0;
     if (status.epoch > found_.epoch) adopt_map(status);

@@ -44,9 +44,10 @@ struct Diagnosis {
   Epoch epoch{};
   std::size_t answered = 0;
   std::size_t recovering = 0;
-  std::vector<NodeId> unanswered_but_heard;  // By a neighbour, so they still run.
-  std::vector<Progress> collectives;         // The longest running first.
-  std::vector<LinkRate> links;               // Those that have carried data, the slowest first.
+  std::vector<NodeId> unanswered_but_heard;     // By a neighbour, so they still run.
+  std::vector<Progress> collectives;            // The longest running first.
+  std::vector<LinkRate> links;                  // Those that have carried data, the slowest first.
+  std::optional<std::uint64_t> link_conflicts;  // Nothing with emulation off.
   std::vector<Culprit> culprits;
 };
 

@@ -16,6 +16,7 @@ struct Metric {
   std::string_view name;
   std::string_view help;
   double (*value)(const Of&);
+  bool needs_emulation = false;
 };
 
 constexpr std::array<Metric<Status>, 5> kNodeMetrics = {{
@@ -41,8 +42,9 @@ constexpr std::array<Metric<End>, 5> kLinkMetrics = {{
      [](const End& end) -> double { return end.sent.data_bytes; }},
     {"link_busy_seconds_total", "Spent sending data.",
      [](const End& end) { return seconds(end.sent.busy); }},
-    {"link_conflicts_total", "Data packets that met another sender's.",
-     [](const End& end) -> double { return end.sent.conflicts; }},
+    {"link_conflicts_total",
+     "Data packets that met another sender's. Not measured with emulation off.",
+     [](const End& end) -> double { return end.sent.conflicts; }, true},
 }};
 
 class Exposition {
@@ -88,13 +90,14 @@ std::string status_metrics(const Survey& survey, const Diagnosis& diagnosis) {
     out.add(label(node), status ? 1 : 0);
     if (status) nodes.push_back(&*status);
   }
-  for (const auto& [name, help, value] : kNodeMetrics) {
+  for (const auto& [name, help, value, needs_emulation] : kNodeMetrics) {
     out.begin(name, help);
     for (const Status* status : nodes) out.add(label(status->node), value(*status));
   }
-  for (const auto& [name, help, value] : kLinkMetrics) {
+  for (const auto& [name, help, value, needs_emulation] : kLinkMetrics) {
     out.begin(name, help);
     for (const Status* status : nodes) {
+      if (needs_emulation && !status->emulated) continue;
       for (const End& end : status->neighbours) {
         out.add(fmt::format(R"({},neighbour="{}")", label(status->node), index(end.node)),
                 value(end));

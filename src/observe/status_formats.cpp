@@ -65,6 +65,9 @@ std::string status_text(const Diagnosis& diagnosis) {
                    return fmt::format("link {}>{} at {}/s", index(rate.link.first),
                                       index(rate.link.second), short_size(rate.bytes_per_second));
                  }) +
+         fmt::format(
+             "{:12}{}\n", "Conflicts",
+             diagnosis.link_conflicts ? std::to_string(*diagnosis.link_conflicts) : kNotMeasured) +
          section("To blame", diagnosis.culprits, std::mem_fn(&Culprit::evidence));
 }
 
@@ -82,7 +85,9 @@ std::string status_json(const Diagnosis& diagnosis) {
                       {"unanswered_but_heard", diagnosis.unanswered_but_heard},
                       {"collectives", ordered_json::array()},
                       {"slowest_links", ordered_json::array()},
+                      {"link_conflicts", nullptr},
                       {"culprits", ordered_json::array()}};
+  if (diagnosis.link_conflicts) all["link_conflicts"] = *diagnosis.link_conflicts;
   for (const Progress& progress : diagnosis.collectives) {
     all["collectives"].push_back({{"communicator", progress.communicator},
                                   {"sequence", progress.sequence},

@@ -8,6 +8,9 @@
 
 namespace gridcast::observe {
 
+// For conflicts with emulation off. Nothing could have counted one, so 0 would claim too much.
+inline constexpr const char* kNotMeasured = "not measured";
+
 std::string counted(std::size_t count, std::string_view noun);  // "1 node", "3 nodes"
 std::string short_time(Duration time);                          // "20 us", "1.52 s"
 std::string short_size(double bytes);                           // "256 MB"

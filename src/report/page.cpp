@@ -73,10 +73,18 @@ class PageData {
     return text + '.';
   }
 
+  // With emulation off, links count neither conflicts nor flows.
+  json if_measured(const json& count) const {
+    return result_.at("emulated").get<bool>() ? json(whole_number(count, 0, UINT64_MAX)) : json();
+  }
+
   json counts() const {
     json all;
-    for (const char* key : {"link_conflicts", "max_flows_per_link", "missed_windows",
-                            "wrong_results", "split_outcomes", "order_violations"}) {
+    for (const char* key : {"link_conflicts", "max_flows_per_link"}) {
+      all[key] = if_measured(result_.at(key));
+    }
+    for (const char* key :
+         {"missed_windows", "wrong_results", "split_outcomes", "order_violations"}) {
       all[key] = whole_number(result_.at(key), 0, UINT64_MAX);
     }
     return all;
@@ -128,8 +136,8 @@ class PageData {
       all.push_back({{"node", node},
                      {"direction", *direction},
                      {"bytes", link.at("data_bytes").get<double>()},
-                     {"conflicts", link.at("conflicts").get<double>()},
-                     {"flows", link.at("max_flows").get<double>()}});
+                     {"conflicts", if_measured(link.at("conflicts"))},
+                     {"flows", if_measured(link.at("max_flows"))}});
     }
     return all;
   }

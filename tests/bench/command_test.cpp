@@ -51,6 +51,18 @@ TEST_F(BenchCommand, WritesEveryFieldOfTheFormat) {
   EXPECT_GT(all.at("peak_node_rss_bytes"), 5'120'000);
 }
 
+TEST_F(BenchCommand, ClaimsNoCountOfConflictsWithEmulationOff) {
+  const std::string text = workload_text("shape = '2x2'", "{op = 'broadcast', bytes = '1MB'}");
+  ASSERT_EQ(run("w.toml --emulate false", text), 0) << output();
+  EXPECT_THAT(output(), HasSubstr("link conflicts: not measured"));
+  EXPECT_TRUE(result().at("link_conflicts").is_null());
+  EXPECT_TRUE(result().at("max_flows_per_link").is_null());
+  EXPECT_TRUE(result().at("links").at(0).at("conflicts").is_null());
+
+  ASSERT_EQ(run("--op allreduce -b 8 -e 8 --grid 2x2 --emulate false"), 0) << output();
+  EXPECT_THAT(output(), HasSubstr("not measured"));
+}
+
 TEST_F(BenchCommand, GivesTheSameBitsOnProcessesAsInASimulation) {
   const std::string text = workload_text("shape = '2x3', ranks_per_node = 2", kEveryCollective);
   ASSERT_EQ(run("w.toml", text), 0) << output();

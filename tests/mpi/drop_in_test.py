@@ -35,9 +35,9 @@ class MpiTest(ProcessTest):
     def scene(self, name, **arguments):
         return self.mpirun(program("scenes"), name, **arguments)
 
-    def calls(self, output):
+    def calls(self, output, emulated=True):
         """How many the summary says were taken, and passed on."""
-        self.assertIn("with 0 conflicts", output)
+        self.assertIn("with 0 conflicts" if emulated else "conflicts not measured", output)
         return tuple(map(int, re.search(r"took (\d+) calls and passed on (\d+)", output).groups()))
 
 
@@ -52,7 +52,7 @@ class Differential(MpiTest):
         _, expected = self.record(seed, "host", ranks=ranks, drop_in=None, options=SOUND_ALGORITHMS)
         output, got = self.record(seed, "gridcast", ranks=ranks, **settings)
         self.assertEqual([(a, b) for a, b in zip(got, expected) if a != b][:5], [])
-        self.assertEqual(self.calls(output), (len(expected), 0))
+        self.assertEqual(self.calls(output, "emulate" not in settings), (len(expected), 0))
 
     def test_random_calls_on_a_torus_match_the_host(self):
         self.compare(seed=1, ranks=6, grid="2x3")

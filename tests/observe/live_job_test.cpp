@@ -46,6 +46,18 @@ TEST_F(LiveJob, StatusTellsNothingWithoutTheKey) {
               AllOf(HasSubstr("no node answers"), HasSubstr("code 1\n"), Not(HasSubstr("torus"))));
 }
 
+TEST_F(LiveJob, StatusCountsConflictsOnlyUnderEmulation) {
+  const std::string script =
+      R"(gridcast status; gridcast status --json; gridcast status --prometheus)";
+  EXPECT_THAT(examine("--emulate false", script),
+              AllOf(HasSubstr("Conflicts   not measured"), HasSubstr(R"("link_conflicts": null)"),
+                    Not(HasSubstr("conflicts_total{"))));
+  run("rm stop pid.*");
+  EXPECT_THAT(examine("", script),
+              AllOf(HasSubstr("Conflicts   0"), HasSubstr(R"("link_conflicts": 0)"),
+                    HasSubstr("conflicts_total{")));
+}
+
 TEST_F(LiveJob, MetricsPassPromtool) {
   // Its package starts a server, so only CI installs it.
   if (run("command -v promtool").code != 0) GTEST_SKIP() << "promtool is not installed";

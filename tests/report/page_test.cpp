@@ -39,6 +39,13 @@ TEST_F(Page, ShowsLoadsFaultsMapsAndDetoursWithoutTheNetwork) {
                     HasSubstr("node 0 at (0,0)\neast: "), Not(HasSubstr("CONSOLE"))));
 }
 
+TEST_F(Page, ClaimsNoCountOfConflictsWithEmulationOff) {
+  bench("result.json", "--emulate false");
+  EXPECT_THAT(visit("result.json"),
+              AllOf(ContainsRegex("not measured\\s+link conflicts"), Not(HasSubstr("0 conflicts")),
+                    Not(HasSubstr("CONSOLE"))));
+}
+
 TEST_F(Page, PutsTwoResultsSideBySide) {
   bench("ours.json");
   bench("naive.json", "--algorithm broadcast=naive");

@@ -76,10 +76,13 @@ void print_summary(const Communicator* world) {
   if (world_rank() != 0) return;
   Totals totals;
   for (const std::string& report : reports) add(totals, report);
+  const std::string conflicts = world != nullptr && world->statistics().emulated
+                                    ? fmt::format(" with {} conflicts", totals.conflicts)
+                                    : "; conflicts not measured";
   std::string text = fmt::format(
       "gridcast: took {} calls and passed on {}, over all {} ranks; "
-      "its links carried {} bytes with {} conflicts\n",
-      totals.taken, totals.passed_on, reports.size(), totals.bytes, totals.conflicts);
+      "its links carried {} bytes{}\n",
+      totals.taken, totals.passed_on, reports.size(), totals.bytes, conflicts);
   for (const auto& [what, calls] : totals.calls) {
     const auto& [function, reason] = what;
     text += fmt::format("gridcast:   MPI_{:<22} {:>10} {}\n", function, calls,

@@ -25,13 +25,15 @@ function key(...entries) {
   return element("div", {className: "key"}, ...entries.map(([symbol, colour, meaning]) =>
     element("span", {}, element("b", {style: `color: ${colour}`}, symbol), meaning)));
 }
+const NOT_MEASURED = "not measured";  // Conflicts and flows, with emulation off.
 const DAMAGE_KEY = [["✕", INK, "dead node"], ["//", INK, "cut link"]];
 
 function summaryPanel(result) {
   const {timesteps, counts} = result;
   const tile = (value, meaning, bad) =>
     element("div", {className: bad ? "tile bad" : "tile"}, element("b", {}, value), meaning);
-  const brief = number => number.toLocaleString("en", number < 1e5 ? {} : {notation: "compact"});
+  const brief = number => number === null ? NOT_MEASURED :
+    number.toLocaleString("en", number < 1e5 ? {} : {notation: "compact"});
   const fault = (number, meaning) => tile(brief(number), meaning, number > 0);
   return [
     element("p", {}, result.description),
@@ -39,7 +41,7 @@ function summaryPanel(result) {
       tile(time(typicalSeconds(result)), "median timestep"),
       tile(times(quantile(timesteps.map(one => one.seconds / one.bound), 0.99)), "p99 / bound"),
       fault(counts.link_conflicts, "link conflicts"),
-      tile(count(counts.max_flows_per_link), "flows on a link", counts.max_flows_per_link > 1),
+      tile(brief(counts.max_flows_per_link), "flows on a link", counts.max_flows_per_link > 1),
       fault(counts.missed_windows, "missed windows"),
       fault(counts.wrong_results, "wrong results"),
       fault(counts.split_outcomes, "split outcomes"),
@@ -51,7 +53,8 @@ function linksPanel(result, results) {
   const most = largest(results.flatMap(one => one.links.map(link => link.bytes))) || 1;
   const grid = new Grid(result.grid);
   const describe = ({direction, bytes, conflicts, flows}) => `${DIRECTIONS[direction]}: ` +
-    `${size(bytes)}, ${counted(conflicts, "conflict")}, up to ${counted(flows, "flow")}`;
+    `${size(bytes)}, ` + (conflicts === null ? `conflicts ${NOT_MEASURED}` :
+                          `${counted(conflicts, "conflict")}, up to ${counted(flows, "flow")}`);
   drawLoads(grid, result.links, result.damage, most);
   grid.onHover(node => result.links.filter(link => link.node === node).map(describe));
   grid.canvas.ariaLabel = "The grid, with the load on each link";
