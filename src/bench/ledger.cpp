@@ -13,6 +13,14 @@ bool used_naive(const PartTally& tally) {
                              [](const auto& step) { return step.second.algorithm == "naive"; });
 }
 
+// A rank that dies before it reports takes its times with it. The others see that as a failure,
+// unless it dies after the closing barrier.
+bool lacks_a_rank(const PartTally& tally) {
+  return tally.closed < tally.closers || std::ranges::any_of(tally.returns, [](const auto& call) {
+           return !call.second.left.empty();
+         });
+}
+
 // A call may have run under either map, so its bound must count on whatever worked in one of them.
 Map best_of(const Map& one, const Map& other) {
   Map best(one.shape());
@@ -75,6 +83,7 @@ void Ledger::settle(PartNumber number, const Entry& entry) {
   for (const auto& [index, timing] : tally.steps) {
     StepResult& step = timestep.steps.at(index);
     step.seconds += seconds(timing.slowest);
+    step.lacks_a_time = step.lacks_a_time || lacks_a_rank(tally);
     step.algorithm = timing.algorithm.empty() ? "none" : timing.algorithm;
     step.wrong_results += tally.counters.wrong_results;
     step.link_conflicts += tally.counters.link_conflicts;

@@ -10,6 +10,7 @@ constexpr double kBusy = 0.6;
 constexpr double kSlow = 1.1;
 constexpr double kFarTooSlow = 5;
 constexpr double kShortCall = 2e-3;  // Seconds, by its bound.
+constexpr double kRounding = 1e-9;   // Of a sum of seconds.
 
 std::map<int, MemoryPeak> memory_by_node(const Loads& loads, int ranks_per_node) {
   std::map<int, MemoryPeak> nodes;
@@ -28,10 +29,21 @@ double TimestepResult::bound_seconds() const {
   return sum;
 }
 
+std::uint64_t Result::steps_under_their_bound() const {
+  if (!venue.emulated) return 0;
+  std::uint64_t count = 0;
+  for (const TimestepResult& timestep : timesteps) {
+    count += std::ranges::count_if(timestep.steps, [](const StepResult& step) {
+      return !step.lacks_a_time && step.seconds < step.bound_seconds * (1 - kRounding);
+    });
+  }
+  return count;
+}
+
 bool Result::promises_held() const {
   return counters.wrong_results == 0 && counters.order_violations == 0 &&
          counters.partial_outputs == 0 && split_outcomes == 0 && forbidden_conflicts == 0 &&
-         problems.empty();
+         steps_under_their_bound() == 0 && problems.empty();
 }
 
 Figures::Figures(const Workload& workload, const Result& result) {

@@ -17,7 +17,8 @@ struct StepResult {
   double bound_seconds = 0;
   std::uint64_t failures = 0;
   std::uint64_t digest = 0;
-  Rank root = 0;  // The last one.
+  Rank root = 0;              // The last one.
+  bool lacks_a_time = false;  // A rank left meanwhile, and may have been the slowest.
   // Of the parts that the step ran in, so they are its own only if steps are kept apart.
   std::uint64_t wrong_results = 0;
   std::uint64_t link_conflicts = 0;
@@ -83,6 +84,8 @@ struct Result {
   std::vector<std::string> problems;  // A hang, a crash, ...
   std::vector<std::string> notices;
 
+  // Only a fault in the emulator lets a step do that. Real links may be faster than was declared.
+  std::uint64_t steps_under_their_bound() const;
   bool promises_held() const;
 };
 

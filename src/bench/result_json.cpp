@@ -154,6 +154,7 @@ Json head_json(const Workload& workload, const Result& result, Time origin) {
       {"split_outcomes", result.split_outcomes},
       {"order_violations", result.counters.order_violations},
       {"partial_outputs", result.counters.partial_outputs},
+      {"steps_under_their_bound", result.steps_under_their_bound()},
       {"evicted", result.evicted},
       {"link_conflicts", if_measured(venue, result.counters.link_conflicts)},
       {"max_flows_per_link", if_measured(venue, figures.max_flows_per_link)},

@@ -157,7 +157,8 @@ void print_verdict(const Result& result) {
       {result.split_outcomes, "split outcome"},
       {result.counters.order_violations, "order violation"},
       {result.counters.partial_outputs, "partial output"},
-      {result.forbidden_conflicts, "link conflict"}};
+      {result.forbidden_conflicts, "link conflict"},
+      {result.steps_under_their_bound(), "impossibly fast step"}};
   for (const auto& [count, noun] : breaches) {
     if (count > 0) fmt::print(stderr, "gridcast: a promise broke: {}\n", counted(count, noun));
   }

@@ -9,6 +9,12 @@ namespace {
 
 bool is_routed(const Packet& packet) { return packet.kind >= Kind::control; }
 
+// The control lane waits for no port and counts no conflicts, so a collective's bytes must never
+// ride in it. Only agreement needs more than a label.
+bool may_carry_its_payload(const Packet& packet) {
+  return packet.payload.size == 0 || (packet.kind != Kind::hello && packet.kind != Kind::control);
+}
+
 Direction take_hop(Packet& packet) {
   const Direction hop = packet.route.front();
   packet.route.pop_front();
@@ -33,6 +39,7 @@ void Router::receive(Direction from, Packet packet) {
   if (packet.number != link.next_in) change(from, LinkChange::lost_packets);
   link.next_in = packet.number + 1;
   if (!emulated_) packet.head = packet.tail = now_;
+  if (!may_carry_its_payload(packet)) return change(from, LinkChange::lost_packets);
   if (packet.kind <= Kind::relayed && leads_somewhere(packet.route)) route(from, std::move(packet));
 }
 
@@ -115,6 +122,7 @@ Time Router::advance() {
 }
 
 void Router::send_control(Packet packet, Duration patience) {
+  GRIDCAST_ASSERT(packet.kind < Kind::data && may_carry_its_payload(packet));
   packet.epoch = epoch_;
   packet.source = packet.port = self_;
   packet.head = packet.tail = now_;

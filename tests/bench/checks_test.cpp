@@ -114,6 +114,16 @@ TEST(Checks, CallAJobWithoutAMajorityHung) {
   EXPECT_EQ(result.timesteps.size(), 1);
 }
 
+TEST(Checks, CatchAnEmulatedStepThatBeatsItsBound) {
+  Result result = rehearse(workload_text("shape = '3x3'", "{op = 'halo', bytes = '1MB'}"));
+  EXPECT_TRUE(result.promises_held());
+  StepResult& step = result.timesteps.back().steps.front();
+  step.seconds = 0.999 * step.bound_seconds;
+  EXPECT_FALSE(result.promises_held());
+  result.venue.emulated = false;
+  EXPECT_TRUE(result.promises_held());
+}
+
 TEST(Checks, ForgiveConflictsOnlyUnderNaive) {
   Production production =
       produce(workload_text("shape = '8x8'", "{op = 'broadcast', bytes = '1MB'}"));

@@ -151,6 +151,19 @@ TEST(Emulator, ALateRouterMakesUpTwoPacketsAndNoMore) {
   expect_takes(fabric.run({{0, east(2)}}), 5ms + (100 - 2) * kPacket + 20us);
 }
 
+TEST(Emulator, NoPayloadEntersTheControlLane) {
+  Fabric fabric({1, 2});
+  for (const Kind kind : {Kind::hello, Kind::control, Kind::data}) {
+    EXPECT_DEATH(
+        fabric.routers[0].send_control({.kind = kind, .route = east(1), .payload = {.size = 1}}),
+        "may_carry_its_payload");
+  }
+  fabric.routers[1].receive(Direction::west,
+                            {.kind = Kind::control, .epoch = Epoch{1}, .payload = {.size = 1}});
+  const Arrival arrival = fabric.routers[1].next_arrival().value();
+  EXPECT_TRUE(std::holds_alternative<LinkChange>(arrival.what));
+}
+
 TEST(Emulator, ASlowLinkSetsThePaceOfTheWholeRoute) {
   Fabric fabric({1, 4, false});
   fabric.routers[1].set_link_share(Direction::east, 0.1);
