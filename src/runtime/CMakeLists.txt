@@ -1,6 +1,7 @@
 find_library(SODIUM_ARCHIVE libsodium.a REQUIRED)
+find_library(CRYPTO_ARCHIVE libcrypto.a REQUIRED)
 gridcast_layer(runtime USES gridcast_client gridcast_observe fmt::fmt-header-only Threads::Threads
-               ${SODIUM_ARCHIVE})
+               ${SODIUM_ARCHIVE} ${CRYPTO_ARCHIVE} ${CMAKE_DL_LIBS})
 # Asio 1.22 does not find Clang's coroutines by itself.
 target_compile_definitions(gridcast_runtime PUBLIC ASIO_HAS_CO_AWAIT ASIO_HAS_STD_COROUTINE)
 

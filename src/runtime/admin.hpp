@@ -29,7 +29,7 @@ struct SlowLink {
   auto fields() { return std::tie(direction, percent_of_bandwidth); }
 };
 
-// Flips one bit of the next data packet that the node sends that way, after its checksum is made.
+// Flips one bit of the next data packet that the node sends that way, after its check is made.
 struct CorruptPacket {
   Direction direction{};
   auto fields() { return std::tie(direction); }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fabric/packet.hpp"
+#include "runtime/frame_cipher.hpp"
 #include "runtime/poller.hpp"
 
 namespace gridcast::runtime {
@@ -24,6 +25,8 @@ struct Line {
   bool same_clock = false;
   InletFiles own;  // These two are empty for TCP.
   InletFiles neighbours;
+  FrameKey outgoing_key;  // These two are for TCP alone.
+  FrameKey incoming_key;
 };
 
 class Connection {

@@ -17,7 +17,7 @@ using asio::use_awaitable;
 using fabric::Bytes;
 
 struct Opening {
-  std::array<char, 8> protocol = {'g', 'r', 'i', 'd', 'c', 's', 't', '1'};
+  std::array<char, 8> protocol = {'g', 'r', 'i', 'd', 'c', 's', 't', '2'};
   Digest nonce{};
 };
 
@@ -76,6 +76,10 @@ Bytes Handshake::transcript(Role signer, std::span<const std::byte> message) con
   return bytes;
 }
 
+Digest Handshake::secret(Role sender) const {
+  return key_.derive("frames", transcript(sender, {}));
+}
+
 Task<> Handshake::send(Bytes message) {
   Seal seal{static_cast<std::uint32_t>(message.size()), key_.sign(transcript(role_, message))};
   const std::array<asio::const_buffer, 2> parts = {buffer_of(seal), asio::buffer(message)};
@@ -91,7 +95,7 @@ Task<Bytes> Handshake::receive() {
   if (seal.size > (callee ? kLongestGreeting : kLongestAnswer)) throw Stranger("it sent garbage");
   Bytes message(seal.size);
   co_await asio::async_read(socket_, asio::buffer(message), use_awaitable);
-  const Bytes expected = transcript(callee ? Role::caller : Role::callee, message);
+  const Bytes expected = transcript(other_role(), message);
   if (key_.signed_it(expected, std::as_bytes(std::span(seal.signature)))) co_return message;
   if (callee) {
     // A blank seal tells the caller that the keys differ, and gives it nothing to test guesses on.
@@ -101,11 +105,15 @@ Task<Bytes> Handshake::receive() {
   throw Stranger("it holds another key");
 }
 
+Task<Bytes> Handshake::greet(const Greeting& greeting) {
+  co_await trade_nonces();
+  co_await send(fabric::encode(greeting));
+  co_return co_await receive();
+}
+
 Task<Bytes> greet(Socket& socket, const Key& key, const Greeting& greeting) {
   Handshake handshake(socket, key, Handshake::Role::caller);
-  co_await handshake.trade_nonces();
-  co_await handshake.send(fabric::encode(greeting));
-  co_return co_await handshake.receive();
+  co_return co_await handshake.greet(greeting);
 }
 
 Deadline::Deadline(Socket& socket, Duration patience)

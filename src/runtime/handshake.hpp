@@ -1,6 +1,9 @@
 // How every connection begins. Both ends send a fresh nonce. The caller sends one message and the
 // callee one answer, each signed with the job's key together with both nonces and the signer's
 // role, so that none can be replayed or reflected. Nothing is decoded before its signature is good.
+//
+// That proves who is at the far end, but not that nobody sits in between. So a link goes on with
+// keys that are made from the job's key and both nonces, one for each direction.
 #pragma once
 
 // Asio 1.22 uses std::exchange without including it.
@@ -70,6 +73,12 @@ class Handshake {
   Task<> trade_nonces();
   Task<> send(fabric::Bytes message);
   Task<fabric::Bytes> receive();
+  // The caller's whole part.
+  Task<fabric::Bytes> greet(const Greeting& greeting);
+
+  // Secrets for the rest of this connection, once nonces are traded.
+  Digest outgoing_secret() const { return secret(role_); }
+  Digest incoming_secret() const { return secret(other_role()); }
 
   template <class T>
   static T understand(const fabric::Bytes& message) {
@@ -79,6 +88,8 @@ class Handshake {
   }
 
  private:
+  Role other_role() const { return role_ == Role::caller ? Role::callee : Role::caller; }
+  Digest secret(Role sender) const;
   fabric::Bytes transcript(Role signer, std::span<const std::byte> message) const;
 
   Socket& socket_;
@@ -87,7 +98,7 @@ class Handshake {
   std::array<Digest, 2> nonces_{};  // By Role.
 };
 
-// The caller's whole part.
+// For a caller that needs only the answer.
 Task<fabric::Bytes> greet(Socket& socket, const Key& key, const Greeting& greeting);
 
 // Closes a socket that takes too long, which fails whatever waits on it.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "runtime/checksum.hpp"
 #include "runtime/forks.hpp"
 
 namespace gridcast::runtime {
@@ -26,10 +27,26 @@ constexpr std::size_t kArenaBytes = kLendableBytes + kMaxBodyBytes;
 
 struct alignas(kCacheLine) Slot {
   FrameHeader header;
+  std::uint64_t check;
   std::uint32_t offset;
   std::uint32_t lease;
   std::array<std::byte, 96> short_body;
 };
+
+// Against accidents alone, so it needs no key: only processes of the same user reach an inlet.
+std::uint64_t check_frame(const FrameHeader& header, std::span<const std::byte> payload,
+                          std::span<const std::byte> route) {
+  return checksum(payload) ^ std::rotl(checksum(route), 1) ^
+         std::rotl(checksum(std::as_bytes(std::span(&header, 1))), 2);
+}
+
+// A body is the payload, which so starts on a cache line, and then the route.
+std::optional<Packet> open_frame(const Slot& slot, const Payload& body) {
+  const Payload payload = body.slice(0, slot.header.payload_size);
+  const std::span<const std::byte> route = body.bytes().subspan(payload.size);
+  if (slot.check != check_frame(slot.header, payload.bytes(), route)) return std::nullopt;
+  return slot.header.packet(route, payload, Time());
+}
 
 }  // namespace
 
@@ -90,6 +107,7 @@ bool InletWriter::write(const Packet& packet, bool corrupt) {
   }
   fabric::copy_bytes(route_bytes(packet), fabric::copy_bytes(packet.payload.bytes(), body));
   slot.header = FrameHeader::of(packet, Time());
+  slot.check = check_frame(slot.header, packet.payload.bytes(), route_bytes(packet));
   if (corrupt && size > 0) body[size / 2] ^= std::byte{1};
   inlet_->written.store(++written_);
   return true;
@@ -146,14 +164,14 @@ std::optional<Packet> InletReader::read_one() {
   // A copy, so that nothing can change between its check and its use.
   const Slot slot = inlet_->slots[read_ % kSlots];
   const std::size_t size = slot.header.body_size();
-  if (!slot.header.sound()) return std::nullopt;
+  if (!slot.header.possible()) return std::nullopt;
   if (size <= slot.short_body.size()) {
-    return slot.header.open(Payload::view(std::span(slot.short_body).first(size)), Time());
+    return open_frame(slot, Payload::view(std::span(slot.short_body).first(size)));
   }
   if (slot.offset + size > kArenaBytes) return std::nullopt;
   const auto loan = std::make_shared<Loan>(inlet_, slot.lease);
   const bool lend = slot.offset + size <= kLendableBytes && inlet_.use_count() <= kMostLoans;
-  return slot.header.open({lend ? loan : nullptr, inlet_->arena.data(), slot.offset, size}, Time());
+  return open_frame(slot, {lend ? loan : nullptr, inlet_->arena.data(), slot.offset, size});
 }
 
 bool InletReader::rest_until(Time time) {

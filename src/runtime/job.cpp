@@ -114,6 +114,7 @@ Terms Job::terms() const {
           {"dead", shortened(nodes_text(std::vector(dead.begin(), dead.end())))},
           {"cut", shortened(links_text(map.cuts()))},
           {"algorithms", shortened(algorithms)},
+          {"encrypt", settings.encrypt ? "true" : "false"},
           {"heartbeat", time_text(settings.timeouts.heartbeat)},
           {"suspicion-timeout", time_text(settings.timeouts.suspicion)}};
 }

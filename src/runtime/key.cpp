@@ -60,6 +60,18 @@ bool Key::signed_it(std::span<const std::byte> message,
          crypto_auth_verify(chars(signature), chars(message), message.size(), bytes_.data()) == 0;
 }
 
+// Keyed BLAKE2b, where signatures are HMAC-SHA-512, so that no signed message can reveal one.
+Digest Key::derive(std::string_view purpose, std::span<const std::byte> context) const {
+  std::array<unsigned char, crypto_generichash_blake2b_PERSONALBYTES> personal{};
+  GRIDCAST_ASSERT(purpose.size() <= personal.size());
+  std::memcpy(personal.data(), purpose.data(), purpose.size());
+  Digest secret{};
+  crypto_generichash_blake2b_salt_personal(secret.data(), secret.size(), chars(context),
+                                           context.size(), bytes_.data(), bytes_.size(), nullptr,
+                                           personal.data());
+  return secret;
+}
+
 Digest random_digest() {
   start_sodium();
   Digest digest{};

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <filesystem>
 #include <span>
+#include <string_view>
 
 namespace gridcast::runtime {
 
@@ -19,6 +20,9 @@ class Key {
 
   Digest sign(std::span<const std::byte> message) const;
   bool signed_it(std::span<const std::byte> message, std::span<const std::byte> signature) const;
+  // A new secret, unrelated to any signature and to that of any other purpose or context. A purpose
+  // has at most 16 characters.
+  Digest derive(std::string_view purpose, std::span<const std::byte> context) const;
 
  private:
   Digest bytes_{};

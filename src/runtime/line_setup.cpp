@@ -78,7 +78,8 @@ bool is_local(const Socket& socket) {
   return socket.local_endpoint().protocol().family() == AF_UNIX;
 }
 
-Task<Line> set_up_line(Socket& socket, bool same_clock, const Settings& settings) {
+Task<Line> set_up_line(Socket& socket, const Handshake& handshake, bool same_clock,
+                       const Settings& settings) {
   Line line{.same_clock = same_clock};
   if (is_local(socket)) {
     line.own = InletFiles::make();
@@ -90,6 +91,8 @@ Task<Line> set_up_line(Socket& socket, bool same_clock, const Settings& settings
     line.neighbours = std::move(*theirs);
   } else {
     tune_tcp(socket, settings);
+    line.outgoing_key = {handshake.outgoing_secret(), settings.encrypt};
+    line.incoming_key = {handshake.incoming_secret(), settings.encrypt};
   }
   line.socket = Descriptor(socket.release());
   co_return line;

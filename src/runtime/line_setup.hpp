@@ -8,7 +8,9 @@ namespace gridcast::runtime {
 
 bool is_local(const Socket& socket);
 
-// Over a unix socket, both ends trade the files of their inlets. TCP is tuned for a link.
-Task<Line> set_up_line(Socket& socket, bool same_clock, const Settings& settings);
+// Over a unix socket, both ends trade the files of their inlets. TCP is tuned for a link, and
+// gets its keys.
+Task<Line> set_up_line(Socket& socket, const Handshake& handshake, bool same_clock,
+                       const Settings& settings);
 
 }  // namespace gridcast::runtime

@@ -152,6 +152,9 @@ constexpr std::array kTable = std::to_array<Setting>({
      read_timeout<&Timeouts::start>},
     {"transport", "auto", "`tcp`, or `auto`: shared memory between emulated nodes on one machine.",
      read_transport},
+    {"encrypt", "false",
+     "Whether to encrypt what neighbours send over TCP. It is always authenticated.",
+     [](Settings& into, Text text) { into.encrypt = parse_switch(text); }},
     {"pin", "auto",
      "Whether the launcher pins processes to cores. `auto`: 16 or more a core, if idle.",
      [](Settings& into, Text text) {

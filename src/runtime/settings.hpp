@@ -36,6 +36,7 @@ struct Settings {
   std::map<Collective, std::string> algorithms;
   membership::Timeouts timeouts;
   Transport transport = Transport::automatic;
+  bool encrypt = false;
   std::optional<bool> pin;
   std::filesystem::path addresses;
   std::filesystem::path key_file;

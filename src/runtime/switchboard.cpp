@@ -95,8 +95,9 @@ class Switchboard::Desk {
     poller_.post([=, this] { listener_.line_trouble(side, why, hopeless); });
   }
 
-  Task<> hand_over(Side& side, Socket& socket, bool same_clock) {
-    const auto line = std::make_shared<Line>(co_await set_up_line(socket, same_clock, settings_));
+  Task<> hand_over(Side& side, Socket& socket, const Handshake& handshake, bool same_clock) {
+    const auto line =
+        std::make_shared<Line>(co_await set_up_line(socket, handshake, same_clock, settings_));
     side.line = static_cast<LineNumber>(++lines_made_);
     side.thought_alive = true;
     side.retry_after = kFirstRetry;
@@ -153,9 +154,10 @@ class Switchboard::Desk {
     const Deadline deadline(socket, kHandshakePatience);
     const Greeting greeting = NeighbourCall{job_.terms(), settings_.node(),
                                             neighbour(side.direction), side.direction, machine_};
-    const auto welcome = Handshake::understand<Welcome>(co_await greet(socket, job_.key, greeting));
+    Handshake handshake(socket, job_.key, Handshake::Role::caller);
+    const auto welcome = Handshake::understand<Welcome>(co_await handshake.greet(greeting));
     if (welcome.ready) {
-      co_await hand_over(side, socket, welcome.same_clock);
+      co_await hand_over(side, socket, handshake, welcome.same_clock);
     } else if (welcome.refusal.empty()) {
       report(side.direction, "it is waiting for its ranks", false);
     } else {
@@ -227,7 +229,7 @@ class Switchboard::Desk {
     co_await handshake.send(fabric::encode(welcome));
     const Direction side = opposite(kDirections[index(call.direction) % kDirections.size()]);
     if (!welcome.refusal.empty()) report(side, welcome.refusal, true);
-    if (welcome.ready) co_await hand_over(*sides_.at(side), socket, welcome.same_clock);
+    if (welcome.ready) co_await hand_over(*sides_.at(side), socket, handshake, welcome.same_clock);
   }
 
   std::string refusal(const RankCall& call, pid_t process) const {

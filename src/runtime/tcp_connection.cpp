@@ -4,7 +4,7 @@
 
 #include "fabric/codec.hpp"
 #include "runtime/connection.hpp"
-#include "runtime/frame.hpp"
+#include "runtime/frame_stream.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -15,21 +15,17 @@ using fabric::Payload;
 class TcpConnection final : public Connection {
  public:
   TcpConnection(Line line, Poller& poller)
-      : line_(std::move(line)), watch_(poller, line_.socket, EPOLLIN) {}
+      : line_(std::move(line)),
+        watch_(poller, line_.socket, EPOLLIN),
+        writer_(line_.outgoing_key),
+        reader_(line_.incoming_key) {}
 
   // Short packets gather, to share one system call. A long payload goes at once, from where it is.
   void send(const Packet& packet, Time /*needed_by*/, bool corrupt) override {
-    constexpr std::size_t kLongPayload = 2048;
-    const FrameHeader header = FrameHeader::of(packet, origin());
-    gather(std::as_bytes(std::span(&header, 1)));
-    if (packet.payload.size < kLongPayload || corrupt) {
-      gather(packet.payload.bytes());
-      gather(route_bytes(packet));
-      if (corrupt) gathered_.back() ^= std::byte{1};
-      return;
-    }
-    std::array parts = {Payload::view(gathered_), packet.payload,
-                        Payload::view(route_bytes(packet))};
+    const Payload rest = writer_.append(packet, origin(), gathered_);
+    if (corrupt) gathered_.back() ^= std::byte{1};
+    if (packet.payload.size < FrameWriter::kLongPayload) return;
+    std::array parts = {Payload::view(gathered_), rest};
     write_or_keep(parts);
   }
 
@@ -76,10 +72,6 @@ class TcpConnection final : public Connection {
     ::setsockopt(line_.socket.get(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof(mark));
   }
 
-  void gather(std::span<const std::byte> bytes) {
-    gathered_.insert(gathered_.end(), bytes.begin(), bytes.end());
-  }
-
   // Writes as much as the socket takes, and leaves in each part what is still to go.
   template <class Parts>
   std::size_t write(Parts& parts) {
@@ -118,6 +110,7 @@ class TcpConnection final : public Connection {
 
   Line line_;
   Poller::Watch watch_;
+  FrameWriter writer_;
   FrameReader reader_;
   fabric::Bytes gathered_;
   std::deque<Payload> backlog_;

@@ -3,7 +3,7 @@
 #include "grid/invariant.hpp"
 #include "input.hpp"
 #include "membership/messages.hpp"
-#include "runtime/frame.hpp"
+#include "runtime/frame_stream.hpp"
 #include "runtime/handshake.hpp"
 
 namespace gridcast::fuzz {
@@ -16,13 +16,14 @@ void append(Bytes& stream, std::span<const std::byte> more) {
   stream.insert(stream.end(), more.begin(), more.end());
 }
 
-Bytes frame(const Packet& packet) {
-  const auto header = runtime::FrameHeader::of(packet, Time());
-  Bytes bytes;
-  append(bytes, std::as_bytes(std::span(&header, 1)));
-  append(bytes, packet.payload.bytes());
-  append(bytes, runtime::route_bytes(packet));
-  return bytes;
+Bytes stream_of(const runtime::FrameKey& key, const std::vector<Packet>& packets) {
+  runtime::FrameWriter writer(key);
+  Bytes stream;
+  for (const Packet& packet : packets) {
+    const fabric::Payload rest = writer.append(packet, Time(), stream);
+    append(stream, rest.bytes());
+  }
+  return stream;
 }
 
 Packet draw_packet(Input& input) {
@@ -37,8 +38,8 @@ Packet draw_packet(Input& input) {
 }
 
 // Reads the stream in pieces of `step` bytes, holding on to every packet as a busy node might.
-Bytes reframed(std::span<const std::byte> stream, std::size_t step) {
-  runtime::FrameReader reader;
+Bytes reframed(const runtime::FrameKey& key, std::span<const std::byte> stream, std::size_t step) {
+  runtime::FrameReader reader(key);
   std::vector<Packet> packets;
   while (!stream.empty() && !reader.broken()) {
     const std::span<std::byte> space = reader.space();
@@ -48,29 +49,28 @@ Bytes reframed(std::span<const std::byte> stream, std::size_t step) {
     reader.filled(count);
     while (auto packet = reader.next(Time())) packets.push_back(std::move(*packet));
   }
-  Bytes again;
-  for (const Packet& packet : packets) append(again, frame(packet));
-  return again;
+  return stream_of(key, packets);
 }
 
-// Random bytes never pass a checksum, so these are true frames, damaged afterwards. What comes out
+// Random bytes never pass the check, so these are true frames, damaged afterwards. What comes out
 // must be what was sent, up to the damage at most, and all of it if there is none.
 void read_frames(Input& input) {
   const std::size_t step = 1 + input.take<std::uint16_t>();
   const auto place = input.take<std::uint32_t>();
   const auto flips = input.take<std::byte>();
-  Bytes sent;
+  const runtime::FrameKey key{.encrypt = step % 2 == 0};
+  std::vector<Packet> packets;
   bool sound = flips == std::byte{};
   for (int frames = input.take() % 5; frames >= 0; --frames) {
-    const Packet packet = draw_packet(input);
+    const Packet& packet = packets.emplace_back(draw_packet(input));
     sound = sound && packet.kind <= fabric::Kind::relayed;
-    append(sent, frame(packet));
   }
+  const Bytes sent = stream_of(key, packets);
   Bytes stream = sent;
   stream[place % stream.size()] ^= flips;
   append(stream, input.bytes(SIZE_MAX));
 
-  const Bytes read = reframed(stream, std::max(step, stream.size() / 64));
+  const Bytes read = reframed(key, stream, std::max(step, stream.size() / 64));
   const std::size_t common = std::min(read.size(), sent.size());
   GRIDCAST_ASSERT(std::equal(read.data(), read.data() + common, sent.data()));
   GRIDCAST_ASSERT(flips == std::byte{} || read.size() <= place % sent.size());

@@ -7,7 +7,7 @@
 #include <random>
 
 #include "fabric/codec.hpp"
-#include "runtime/frame.hpp"
+#include "runtime/frame_stream.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -35,18 +35,16 @@ bool same(const Packet& a, const Packet& b) {
          a.tail == b.tail && std::ranges::equal(a.payload.bytes(), b.payload.bytes());
 }
 
-Bytes frame_of(const Packet& packet, Time origin = {}) {
-  const FrameHeader header = FrameHeader::of(packet, origin);
+Bytes frame_of(FrameWriter& writer, const Packet& packet, Time origin = {}) {
   Bytes bytes;
-  for (const std::span<const std::byte> part :
-       {std::as_bytes(std::span(&header, 1)), packet.payload.bytes(), route_bytes(packet)}) {
-    std::ranges::copy(part, std::back_inserter(bytes));
-  }
+  const Payload rest = writer.append(packet, origin, bytes);
+  std::ranges::copy(rest.bytes(), std::back_inserter(bytes));
   return bytes;
 }
 
-std::vector<Packet> parse(std::span<const std::byte> stream, std::size_t step, Time origin = {}) {
-  FrameReader reader;
+std::vector<Packet> parse(const FrameKey& key, std::span<const std::byte> stream, std::size_t step,
+                          Time origin = {}) {
+  FrameReader reader(key);
   std::vector<Packet> packets;
   while (!stream.empty() && !reader.broken()) {
     const std::span<std::byte> space = reader.space();
@@ -59,32 +57,58 @@ std::vector<Packet> parse(std::span<const std::byte> stream, std::size_t step, T
   return packets;
 }
 
-TEST(Frames, SurviveAnyCutOfTheStream) {
+class Frames : public testing::TestWithParam<bool> {
+ protected:
+  FrameKey key_{random_digest(), GetParam()};
+  FrameWriter writer_{key_};
+};
+
+TEST_P(Frames, SurviveAnyCutOfTheStream) {
   std::vector<Packet> sent;
   Bytes stream;
   for (const std::size_t size : {0, 1, 5000, 8, 70000, 70000, 0, 4008, 2000000, 3}) {
-    const Bytes frame = frame_of(sent.emplace_back(numbered_packet(sent.size() * 37, size)));
+    const Bytes frame =
+        frame_of(writer_, sent.emplace_back(numbered_packet(sent.size() * 37, size)));
     stream.insert(stream.end(), frame.begin(), frame.end());
   }
   for (const std::size_t step : {1, 7, 88, 4096, 1 << 30}) {
-    EXPECT_TRUE(std::ranges::equal(parse(stream, step), sent, same)) << step;
+    EXPECT_TRUE(std::ranges::equal(parse(key_, stream, step), sent, same)) << step;
   }
 }
 
-TEST(Frames, NoFlippedBitGetsThrough) {
-  const Bytes frame = frame_of(numbered_packet(70, 300));
+TEST_P(Frames, NoFlippedBitGetsThrough) {
+  const Bytes frame = frame_of(writer_, numbered_packet(70, 300));
   for (std::size_t bit = 0; bit < frame.size() * 8; ++bit) {
     Bytes flipped = frame;
     flipped[bit / 8] ^= std::byte(1 << bit % 8);
-    EXPECT_TRUE(parse(flipped, flipped.size()).empty()) << bit;
+    EXPECT_TRUE(parse(key_, flipped, flipped.size()).empty()) << bit;
   }
 }
 
-TEST(Frames, TimesMoveToTheReceiversClock) {
-  const auto got = parse(frame_of(numbered_packet(0, 8), Time(1500ms)), 1000, Time(100s));
+TEST_P(Frames, AreGoodOnlyInTheirOwnPlaceAndUnderTheirOwnKey) {
+  std::array<Bytes, 3> frames;
+  for (Bytes& frame : frames) frame = frame_of(writer_, numbered_packet(0, 100));
+  const auto count_accepted = [&](const FrameKey& key, std::initializer_list<int> order) {
+    Bytes stream;
+    for (const int at : order) std::ranges::copy(frames.at(at), std::back_inserter(stream));
+    return parse(key, stream, stream.size()).size();
+  };
+  EXPECT_EQ(count_accepted(key_, {0, 1, 2}), 3);
+  EXPECT_EQ(count_accepted(key_, {0, 0, 1}), 1);
+  EXPECT_EQ(count_accepted(key_, {0, 2, 1}), 1);
+  EXPECT_EQ(count_accepted(key_, {1, 2}), 0);
+  EXPECT_EQ(count_accepted({random_digest(), key_.encrypt}, {0, 1, 2}), 0);
+}
+
+TEST_P(Frames, TimesMoveToTheReceiversClock) {
+  const Bytes frame = frame_of(writer_, numbered_packet(0, 8), Time(1500ms));
+  const auto got = parse(key_, frame, 1000, Time(100s));
   EXPECT_EQ(got.at(0).head, Time(99500ms));
   EXPECT_EQ(got.at(0).tail, Time(100500ms));
 }
+
+INSTANTIATE_TEST_SUITE_P(Both, Frames, testing::Bool(),
+                         [](const auto& test) { return test.param ? "encrypted" : "signed"; });
 
 TEST(Waits, AreNeverCutShortAndGrowByAQuarterAtMost) {
   const Time now(123456789ns);
@@ -108,6 +132,7 @@ class Connections : public testing::TestWithParam<std::string> {
     Line near{Descriptor(ends[0]), true, InletFiles::make()};
     Line far{Descriptor(ends[1]), true, InletFiles::make(), duplicate(near.own)};
     near.neighbours = duplicate(far.own);
+    near.outgoing_key = far.incoming_key = {random_digest(), GetParam() == "encrypted"};
     const auto make = GetParam() == "memory" ? make_memory_connection : make_tcp_connection;
     sender_ = make(std::move(near), sender_poller_);
     receiver_ = make(std::move(far), receiver_poller_);
@@ -185,7 +210,7 @@ TEST_P(Connections, WakeASleepingReceiverForTheMostUrgentPacket) {
   EXPECT_EQ(received_.size(), 3);
 }
 
-INSTANTIATE_TEST_SUITE_P(Both, Connections, testing::Values("tcp", "memory"),
+INSTANTIATE_TEST_SUITE_P(All, Connections, testing::Values("tcp", "encrypted", "memory"),
                          [](const auto& test) { return test.param; });
 
 }  // namespace

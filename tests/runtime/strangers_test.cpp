@@ -1,9 +1,9 @@
-#include <arpa/inet.h>
 #include <gmock/gmock.h>
 
 #include <random>
 
 #include "hand_started_job.hpp"
+#include "plain_sockets.hpp"
 #include "runtime/job.hpp"
 
 namespace gridcast::runtime {
@@ -11,17 +11,6 @@ namespace {
 
 using testing::Each;
 using testing::HasSubstr;
-
-Descriptor dial(const HostPort& address) {
-  Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in place{AF_INET, htons(address.port), {inet_addr(address.host.c_str())}};
-  const int error = connect(socket.get(), reinterpret_cast<const sockaddr*>(&place), sizeof(place));
-  return error == 0 ? std::move(socket) : Descriptor();
-}
-
-void say(const Descriptor& socket, const std::string& bytes) {
-  send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-}
 
 // Passes on what has come, and gives it.
 std::string relay(const Descriptor& from, const Descriptor& to) {
@@ -39,7 +28,7 @@ TEST(Strangers, GarbageChangesNothing) {
     std::string garbage(random() % 6000, '\0');
     for (char& byte : garbage) byte = static_cast<char>(random());
     // Half get past the opening, and half of those have a length that could be.
-    const std::string opening = "gridcst1" + std::string(32, 'n');
+    const std::string opening = "gridcst2" + std::string(32, 'n');
     if (round % 2 == 0) garbage.insert(0, opening + std::string("\x10\0\0\0", round % 4 * 2));
     say(dial(job.addresses[random() % 4].main), garbage);
     if (round % 50 == 0) {
