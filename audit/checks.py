@@ -1,8 +1,10 @@
 """One generator for each promise in README.md. Each yields a sentence for each breach."""
 import collections
+import math
 import zlib
 
 import model
+from record import ENDINGS
 
 OUTCOME_FIELDS = ("error", "members", "left", "came", "culprits", "algorithm")
 
@@ -128,8 +130,8 @@ def order(record):
         before = last.get(id(call.comm))
         if call.issue["seq"] != (before.issue["seq"] + 1 if before else call.comm["seq"]):
             yield f"{call} skipped or repeated a number"
-        if before and before.error == "evicted" and call.error != "evicted":
-            yield f"{call} had an outcome after an eviction"
+        if before and before.error in ENDINGS and call.error != before.error:
+            yield f"{call} gave {call.error} after {before.error}"
         last[id(call.comm)] = call
 
 
@@ -205,7 +207,7 @@ def late_named(record):
 def only_delays(record):
     scenario = record.scenario
     for call in record.returned():
-        out = [call.life[0]] if call.error == "evicted" else []
+        out = [call.life[0]] if call.error in ENDINGS else []
         if call.error == "membership_changed":
             out = [call.comm["ranks"][rank] for rank in call.result["left"]]
         for rank in out:
@@ -233,9 +235,10 @@ def majority_needed(record):
         for (comm, _), each in record.decided.items():
             if comm == "world@0" and each.decided[0].issue["time"] > struck[0] + 1e9:
                 yield f"{each} had an outcome without a majority"
-    for line in record.lines["isolated"]:
-        if not struck or line["time"] < struck[0] + 0.9e9 * record.scenario.isolation_seconds:
-            yield f"world rank {line['life'][0]} said `isolated` without waiting"
+    earliest = struck[0] + 0.9e9 * record.scenario.isolation_seconds if struck else math.inf
+    for call in record.returned():
+        if call.error == "isolated" and call.result["time"] < earliest:
+            yield f"{call} said `isolated` without waiting"
 
 
 def admission(record):

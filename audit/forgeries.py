@@ -109,7 +109,7 @@ FORGERIES = (
     (checks.one_map, lambda r: _a_result(r).update(cuts=[[7, 8]] * 2)),
     (checks.no_conflicts, lambda r: _a_result(r).update(conflicts=1)),
     (checks.majority_needed, _go_on_without_a_majority),
-    (checks.majority_needed, lambda r: _add(r, "isolated")),
+    (checks.majority_needed, lambda r: _a_result(r).update(error="isolated")),
     (checks.admission, lambda r: _add(r, "open", seq=1, successes=7)),
     (checks.admission, lambda r: _add(r, "joined", rejoined=0)),
     (checks.wrong_calls_throw, lambda r: _add(r, "wrong_call", threw=1, numbers_taken=1)),

@@ -32,7 +32,6 @@ class Scenario:
     exit_code: int = 0  # The launcher's. It counts a rank that kills itself as a failure.
     dies_at_end: int = None  # A rank that is killed instead of leaving.
     isolation_seconds: int = 30
-    gives_up: bool = False  # When isolated, instead of waiting again.
     seed: int = 1
     most_bytes: int = 400_000
     calls: int = 24  # The least number on the world.
@@ -92,7 +91,7 @@ class Scenario:
                 for fault in self.faults))
         keys = {"seed": self.seed, "bytes": self.most_bytes, "calls": self.calls,
                 "splits": self.splits, "brief_splits": self.brief_splits, "misuse": self.misuse,
-                "idle": self.idle, "survivors": self.survivors, "give_up": int(self.gives_up),
+                "idle": self.idle, "survivors": self.survivors,
                 "nuisances": int(self.nuisances), "bad_wires": int(self.bad_wires)}
         if self.dies_at_end is not None:
             keys["die_at_end"] = self.dies_at_end

@@ -4,7 +4,8 @@ import dataclasses
 import functools
 import json
 
-NO_OUTCOME = (None, "evicted")
+ENDINGS = ("evicted", "isolated")  # Of an incarnation.
+NO_OUTCOME = (None, *ENDINGS)
 
 
 @functools.lru_cache(maxsize=4096)
@@ -76,6 +77,8 @@ class Record:
         self.lines = collections.defaultdict(list)  # The other lines, by event.
         for path in sorted(folder.glob("*.jsonl")):
             self._add_process(path)
+        output = (folder / "output").read_text(errors="replace").splitlines()
+        self.lines["logged_wait"] = [line for line in output if "wait for a majority" in line]
         everything = collections.defaultdict(Collective)
         for call in self.calls:
             everything[call.issue["comm"], call.issue["seq"]].calls.append(call)

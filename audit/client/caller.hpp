@@ -16,16 +16,13 @@ using gridcast::Outcome;
 using gridcast::Sequence;
 using namespace std::chrono_literals;
 
-enum class WhenIsolated { wait, give_up };
-
 class Caller {
  public:
-  Caller(Communicator comm, Script script, int file, WhenIsolated when_isolated)
+  Caller(Communicator comm, Script script, int file)
       : comm_(std::move(comm)),
         id_(comm_.name() + "@" + std::to_string(comm_.world_rank(0))),
         script_(script),
         file_(file),
-        when_isolated_(when_isolated),
         dice_(mix(script.seed) + comm_.rank()) {
     script_.seed += digest(std::as_bytes(std::span(id_)));
     script_.size = comm_.size();
@@ -55,9 +52,8 @@ class Caller {
     if (blocking && dice_.one_in(2)) drain();
     record_issue(*open);
     if (blocking) {
-      const Outcome outcome =
-          settle(comm_.run(open->arena.call()), [&] { return comm_.wait_again(); });
-      for (const auto& earlier : open_) earlier->overtaken = !closed(earlier->request->test());
+      const Outcome outcome = comm_.run(open->arena.call());
+      for (const auto& earlier : open_) earlier->overtaken = !earlier->request->test();
       drain();
       record_return(std::move(open), outcome);
       return;
@@ -76,8 +72,7 @@ class Caller {
     std::array<std::int32_t, 1> ballot = {yes ? 1 : 0};
     const Sequence sequence = next();
     Line(file_, "issue")("comm", id_)("seq", sequence)("op", "vote")("yes", yes);
-    const Outcome outcome = settle(comm_.allreduce(std::span(ballot), std::span(ballot), Op::min),
-                                   [&] { return comm_.wait_again(); });
+    const Outcome outcome = comm_.allreduce(std::span(ballot), std::span(ballot), Op::min);
     Line line(file_, "return");
     describe(line("yes", ballot[0]), sequence, outcome);
     return outcome && ballot[0] == 1 && outcome.members().size() >= needed;
@@ -96,11 +91,9 @@ class Caller {
                             : name == "columns" ? comm_.split_columns()
                             : name == "twin"    ? comm_.duplicate(name)
                                                 : comm_.split(name, colour, key);
-    const Outcome outcome = settle(split.outcome, [&] { return comm_.wait_again(); });
-    if (outcome && !split.outcome) split.communicator = comm_.reopen(name);
     Line line(file_, "return");
     line("part", runs(split.communicator ? world_ranks(*split.communicator) : std::vector<Rank>()));
-    describe(line, sequence, outcome);
+    describe(line, sequence, split.outcome);
     return split.communicator;
   }
 
@@ -124,24 +117,10 @@ class Caller {
     bool overtaken = false;  // A later call had data or an outcome while this one was open.
   };
 
-  static bool closed(const std::optional<Outcome>& outcome) {
-    return outcome && outcome->error() != Error::isolated;
-  }
-
   static std::vector<Rank> world_ranks(const Communicator& comm) {
     std::vector<Rank> ranks;
     for (Rank rank = 0; rank < comm.size(); ++rank) ranks.push_back(comm.world_rank(rank));
     return ranks;
-  }
-
-  template <class WaitAgain>
-  Outcome settle(Outcome outcome, WaitAgain wait_again) {
-    while (outcome.error() == Error::isolated) {
-      Line(file_, "isolated")("comm", id_)("seq", outcome.sequence());
-      if (when_isolated_ == WhenIsolated::give_up) comm_.give_up();
-      outcome = wait_again();
-    }
-    return outcome;
   }
 
   // Looks at the later calls first, so that what it sees there came before the oldest's test().
@@ -149,13 +128,12 @@ class Caller {
     Open& oldest = *open_.front();
     std::optional<Outcome> outcome;
     for (auto patience = 200us; !outcome && open_.size() > 1 && patience < 5s; patience *= 2) {
-      const bool later = open_[1]->arena.output_touched() || closed(open_[1]->request->test());
+      const bool later = open_[1]->arena.output_touched() || open_[1]->request->test();
       outcome = oldest.request->test();
-      oldest.overtaken |= later && !closed(outcome);
+      oldest.overtaken |= later && !outcome;
       if (!outcome) outcome = oldest.request->wait_for(patience);
     }
-    const auto wait = [&] { return oldest.request->wait(); };
-    const Outcome last = settle(outcome ? *outcome : wait(), wait);
+    const Outcome last = outcome ? *outcome : oldest.request->wait();
     record_return(std::move(open_.front()), last);
     open_.pop_front();
   }
@@ -213,7 +191,7 @@ class Caller {
   }
 
   void describe(Line& line, Sequence sequence, const Outcome& outcome) {
-    evicted_ |= outcome.error() == Error::evicted;
+    evicted_ |= gridcast::needs_rejoin(outcome.error());
     line("comm", id_)("seq", sequence)("numbered", outcome.sequence());
     line("error", outcome ? "none" : name(outcome.error()))("op", name(outcome.collective()));
     line("members", runs(outcome.members()))("left", runs(outcome.left()));
@@ -236,7 +214,6 @@ class Caller {
   std::string id_;
   Script script_;
   int file_;
-  WhenIsolated when_isolated_;
   Dice dice_;
   std::deque<std::unique_ptr<Open>> open_;
   std::deque<std::unique_ptr<Open>> returned_;

@@ -64,8 +64,7 @@ class Incarnation {
                         .split_odds = is_world ? options_.number("brief_splits") : 0,
                         .idle_odds = options_.number("idle"),
                         .halos = is_world || name.ends_with("rows") || name.ends_with("columns")};
-    const auto policy = options_.number("give_up") ? WhenIsolated::give_up : WhenIsolated::wait;
-    return std::make_unique<Caller>(comm, script, file_, policy);
+    return std::make_unique<Caller>(comm, script, file_);
   }
 
   void step_world() {

@@ -55,8 +55,7 @@ class Run {
   bool is_root() const { return world_.rank() == kRoot; }
   int tile_cells() const { return options_.tile * options_.tile; }
 
-  void require(gridcast::Outcome outcome) {
-    while (outcome.error() == gridcast::Error::isolated) outcome = world_.wait_again();
+  static void require(const gridcast::Outcome& outcome) {
     if (!outcome) throw Interrupted{outcome};
   }
 
@@ -165,7 +164,7 @@ void run_despite_faults(gridcast::Communicator& world, const Options& options) {
       return Run(world, options).to_the_end();
     } catch (const Interrupted& interrupted) {
       const gridcast::Outcome& outcome = interrupted.outcome;
-      if (outcome.error() == gridcast::Error::evicted) {
+      if (gridcast::needs_rejoin(outcome.error())) {
         world = world.rejoin();
       } else if (outcome.error() != gridcast::Error::membership_changed) {
         throw std::runtime_error(outcome.message());

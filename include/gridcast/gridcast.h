@@ -27,10 +27,11 @@ typedef enum gridcast_status {
   GRIDCAST_ROOT_GONE = 2,
   GRIDCAST_MISMATCH = 3,
   GRIDCAST_DEADLINE_MISSED = 4,
-  /* A map left this node out. See gridcast_rejoin. */
+  /* A map left this node out, or it was too long without a majority. What became of the call on
+   * other ranks is unknown. All calls fail alike until gridcast_rejoin. */
   GRIDCAST_EVICTED = 5,
-  /* No outcome yet: the call is still open and holds its buffers. */
   GRIDCAST_ISOLATED = 6,
+  /* From gridcast_test alone: the request is still open, and holds its buffers. */
   GRIDCAST_PENDING = 7,
   /* This rank's own trouble. No sequence number was taken. */
   GRIDCAST_INVALID_ARGUMENT = 8,
@@ -168,7 +169,8 @@ typedef struct gridcast_call {
 gridcast_status gridcast_run(gridcast_comm* comm, const gridcast_call* call);
 gridcast_status gridcast_start(gridcast_comm* comm, const gridcast_call* call,
                                gridcast_request** request);
-/* Once the call is closed, these free the request and set it to NULL. */
+/* With any outcome, these give the buffers back, free the request and set it to NULL. Nothing else
+ * does: freeing the communicator leaves its requests open. */
 gridcast_status gridcast_wait(gridcast_request** request);
 gridcast_status gridcast_test(gridcast_request** request); /* Or GRIDCAST_PENDING. */
 
@@ -182,10 +184,8 @@ gridcast_status gridcast_duplicate(gridcast_comm* comm, const char* name, gridca
 
 /* For later calls from this rank. Zero means none. */
 gridcast_status gridcast_set_deadline(gridcast_comm* comm, double seconds);
-/* After a blocking call gave GRIDCAST_ISOLATED: go on waiting, or end this incarnation. */
-gridcast_status gridcast_wait_again(gridcast_comm* comm);
-gridcast_status gridcast_give_up(gridcast_comm* comm);
-/* After GRIDCAST_EVICTED: waits for a map to admit this node. `comm` must still be freed. */
+/* After GRIDCAST_EVICTED or GRIDCAST_ISOLATED: waits for a map to admit this node. `comm` must
+ * still be freed. */
 gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world);
 /* Whether this rank came into a job that was already running. */
 int gridcast_rejoined(const gridcast_comm* comm);

@@ -56,7 +56,7 @@ class GRIDCAST_API Outcome {
 GRIDCAST_API std::ostream& operator<<(std::ostream& out, const Outcome& outcome);
 
 // A collective in flight. Its buffers belong to the library until wait() or test() gives an outcome
-// other than `isolated`. Destroying an open request waits for it, and gives up if isolated.
+// of any kind. Destroying an open request waits for its outcome, so declare it after its buffers.
 class GRIDCAST_API Request {
  public:
   Request(Request&&) noexcept;
@@ -67,6 +67,10 @@ class GRIDCAST_API Request {
   std::optional<Outcome> test();
   std::optional<Outcome> wait_for(std::chrono::nanoseconds timeout);
   Sequence sequence() const;
+  // Takes the buffers back without waiting for other ranks, as after Ctrl-C. One rank cannot cancel
+  // a collective, so if it is still open this ends the node's incarnation: all the calls of all the
+  // node's ranks give `evicted`. It does nothing to a request that has an outcome.
+  void abandon();
 
  private:
   friend struct client::Access;
@@ -232,14 +236,9 @@ class GRIDCAST_API Communicator {
   // Later calls from this rank propose `deadline_missed` if still open after this long.
   void set_deadline(std::optional<std::chrono::nanoseconds> deadline);
 
-  // After a blocking call reported `isolated`: go on waiting for that call, or end this
-  // incarnation, which returns the buffers of all this node's open calls with `evicted`. A split
-  // that succeeds in wait_again() gives its communicator through reopen().
-  Outcome wait_again();
-  void give_up();
-
-  // After `evicted`: returns the world, once every rank of this node has asked and a map has
-  // admitted it. Older Communicators stay evicted. Throws JoinError like join().
+  // After `evicted` or `isolated`: returns the world, once every rank of this node has asked and a
+  // map has admitted it. Older Communicators go on failing. Several threads may each call this, and
+  // all get the same world. Throws JoinError like join().
   Communicator rejoin();
   // Whether this rank came into a job that was already running.
   bool rejoined() const;

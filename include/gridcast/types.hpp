@@ -58,8 +58,14 @@ enum class Error : std::uint8_t {
   mismatch,         // The calls disagreed. Outcome::culprits() differ from the most common call.
   deadline_missed,  // Outcome::culprits() had not called yet.
   evicted,          // A map left this node out. What became of the call is unknown here.
-  isolated,         // No outcome yet: no majority is in reach, and the call is still open.
+  isolated,         // Likewise, but the node left by itself: it was too long without a majority.
 };
+
+// These two end the node's incarnation. All its calls then fail alike, until
+// Communicator::rejoin().
+constexpr bool needs_rejoin(Error error) {
+  return error == Error::evicted || error == Error::isolated;
+}
 
 GRIDCAST_API std::string_view name(Error error);
 GRIDCAST_API std::string_view name(Collective collective);

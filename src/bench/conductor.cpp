@@ -18,6 +18,7 @@ constexpr std::size_t kMostMessages = 10;
 // Generous, since a false alarm is worse than a late one.
 Duration patience_for(const Production& production) {
   const Workload& workload = production.workload;
+  constexpr Duration kSlack = 30s;
   constexpr double kSlowestHost = 100e6;  // Bytes a second, for all ranks together.
   const int slowdown = production.algorithms.empty() ? 10 : 100;
   Duration longest_call{};
@@ -34,8 +35,7 @@ Duration patience_for(const Production& production) {
   for (const ScheduledFault& scheduled : workload.faults) {
     longest_fault = std::max(longest_fault, scheduled.after + scheduled.fault.duration);
   }
-  return production.timeouts.isolation + 5 * production.timeouts.suspicion + longest_call +
-         longest_fault;
+  return kSlack + 5 * production.timeouts.suspicion + longest_call + longest_fault;
 }
 
 void note_substitutes(const Production& production, Result& result) {

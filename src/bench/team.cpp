@@ -30,9 +30,8 @@ Team::Settled Team::attempt(const Call& call, const std::function<Outcome()>& ma
                             std::int32_t cue, PartTally& tally) {
   diary_->called(group_, communicator_.next_sequence(), call);
   Outcome outcome = make();
-  while (outcome.error() == Error::isolated) outcome = communicator_.wait_again();
   const std::size_t place = diary_->returned(group_, outcome);
-  if (outcome.error() == Error::evicted) throw Evicted();
+  if (needs_rejoin(outcome.error())) throw Evicted();
   if (!outcome && outcome.error() != Error::membership_changed) {
     throw std::runtime_error(outcome.message());
   }

@@ -32,7 +32,7 @@ class Team {
     Return* noted = nullptr;
     std::size_t place_in_diary = 0;
   };
-  // Makes one attempt at a call, waits out any isolation, and notes the outcome in `tally`. Throws
+  // Makes one attempt at a call, and notes the outcome in `tally`. Throws
   // Evicted, and std::runtime_error for a failure that no fault explains.
   Settled attempt(const Call& call, const std::function<Outcome()>& make, std::int32_t cue,
                   PartTally& tally);

@@ -32,19 +32,6 @@ std::optional<Communicator> adopt(Handle& parent, std::string_view name,
   return Access::communicator(std::move(child));
 }
 
-// Opens what a split made, or keeps a call that is still open for wait_again().
-Split await_blocking(Handle& handle, Request request) {
-  Split split{request.wait()};
-  const std::optional<engine::Opened>& created = Access::pending(request).created;
-  if (split.outcome.error() == Error::isolated) {
-    handle.isolated_calls.push_back(std::move(request));
-  } else if (created) {
-    split.communicator =
-        adopt(handle, created->name, client::Session::open(*created, handle.identity()));
-  }
-  return split;
-}
-
 Split split_by(Handle& handle, SplitBy by, std::string_view name, engine::SplitChoice choice = {}) {
   engine::Issue call{.collective = Collective::split, .name = std::string(name), .split_by = by};
   auto pending = std::make_shared<Pending>();
@@ -55,7 +42,13 @@ Split split_by(Handle& handle, SplitBy by, std::string_view name, engine::SplitC
     call.input = address_of(pending->choices.data());
     call.output = call.input + sizeof choice;
   }
-  return await_blocking(handle, post(handle, std::move(pending), std::move(call)));
+  Split split{post(handle, pending, std::move(call)).wait()};
+  if (const std::optional<engine::Opened>& created = pending->created) {
+    const client::ProcessMutex::Lock lock(handle.children_mutex);
+    split.communicator =
+        adopt(handle, created->name, client::Session::open(*created, handle.identity()));
+  }
+  return split;
 }
 
 }  // namespace
@@ -75,7 +68,7 @@ Communicator client::open_world(std::unique_ptr<Endpoint> endpoint) {
   const std::shared_ptr<Session> session(new Session(std::move(endpoint)), [](Session* last) {
     if (!last->inherited()) delete last;
   });
-  return Access::communicator(std::make_shared<Handle>(session, session->admission()));
+  return Access::communicator(session->admission());
 }
 
 Rank Communicator::rank() const { return handle_->identity().rank; }
@@ -109,9 +102,7 @@ Request Communicator::start(const Call& call) {
   return post(*handle_, std::move(pending), std::move(checked.issue));
 }
 
-Outcome Communicator::run(const Call& call) {
-  return await_blocking(*handle_, start(call)).outcome;
-}
+Outcome Communicator::run(const Call& call) { return start(call).wait(); }
 
 Split Communicator::split(std::string_view name, int colour, int key) {
   return split_by(*handle_, SplitBy::colour, name, {colour, key});
@@ -132,34 +123,17 @@ void Communicator::set_deadline(std::optional<std::chrono::nanoseconds> deadline
   handle_->deadline = deadline > kFarthest ? std::nullopt : deadline;
 }
 
-Outcome Communicator::wait_again() {
-  std::vector<Request>& calls = handle_->isolated_calls;
-  if (calls.empty()) throw std::invalid_argument("wait_again() is for a call that was `isolated`");
-  Request oldest = std::move(calls.front());
-  calls.erase(calls.begin());
-  Split split = await_blocking(*handle_, std::move(oldest));
-  if (split.outcome.error() == Error::isolated) {
-    std::rotate(calls.begin(), calls.end() - 1, calls.end());
-  }
-  if (split.communicator) handle_->unclaimed.push_back(std::move(*split.communicator));
-  return split.outcome;
-}
-
-void Communicator::give_up() { handle_->session->give_up(); }
-
 Communicator Communicator::rejoin() {
-  const std::shared_ptr<client::Session>& session = handle_->session;
-  return Access::communicator(std::make_shared<Handle>(session, session->rejoin()));
+  return Access::communicator(handle_->session->rejoin(handle_->identity()));
 }
 
 bool Communicator::rejoined() const { return handle_->session->rejoined(); }
 
 std::optional<Communicator> Communicator::reopen(std::string_view name) {
+  const client::ProcessMutex::Lock lock(handle_->children_mutex);
   const auto known = handle_->children.find(name);
   const auto child = known == handle_->children.end() ? nullptr : known->second.lock();
   if (!child) return adopt(*handle_, name, handle_->session->reopen(handle_->identity(), name));
-  std::erase_if(handle_->unclaimed,
-                [&](const Communicator& kept) { return kept.handle_ == child; });
   return Access::communicator(child);
 }
 

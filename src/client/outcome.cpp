@@ -44,7 +44,7 @@ std::string explain(const client::Report& report) {
     case Error::isolated:
       break;
   }
-  return "is still open: no majority of the nodes is in reach; wait again or give up";
+  return "has no outcome here: this node was too long without a majority; rejoin() or exit";
 }
 
 }  // namespace

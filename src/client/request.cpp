@@ -12,7 +12,7 @@ Request& Request::operator=(Request&& other) noexcept {
 }
 
 Request::~Request() {
-  if (pending_) pending_->session->abandon(*pending_);
+  if (pending_) pending_->session->outwait(*pending_);
 }
 
 Outcome Request::wait() {
@@ -25,6 +25,8 @@ std::optional<Outcome> Request::wait_for(std::chrono::nanoseconds timeout) {
   auto report = pending_->session->await(*pending_, timeout);
   return report ? std::optional(client::Access::outcome(std::move(report))) : std::nullopt;
 }
+
+void Request::abandon() { pending_->session->abandon(*pending_); }
 
 Sequence Request::sequence() const { return pending_->report.sequence; }
 

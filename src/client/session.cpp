@@ -96,9 +96,6 @@ void Session::on_notice(engine::Notice notice) {
   if (auto* finished = std::get_if<engine::Finished>(&notice)) {
     const auto call = open_calls_.extract({finished->communicator, finished->sequence});
     if (call) conclude(*call.mapped(), std::move(*finished));
-  } else if (const auto* isolated = std::get_if<engine::Isolated>(&notice)) {
-    const auto call = open_calls_.find({isolated->communicator, isolated->sequence});
-    if (call != open_calls_.end()) call->second->isolated = true;
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     adopt_orphans(admitted->communicators);
     admitted_ = std::move(*admitted);
@@ -126,7 +123,7 @@ void Session::conclude(Pending& pending, engine::Finished finished) {
     standing.members = changed(*standing.members, report);
   }
   report.members = standing.members;
-  if (report.error == Error::evicted && is_current(*report.identity)) evicted_ = true;
+  if (needs_rejoin(report.error)) note_ending(*report.identity, report.error);
 
   if (report.error == Error::none) {
     ++standing.successes;
@@ -137,35 +134,51 @@ void Session::conclude(Pending& pending, engine::Finished finished) {
   pending.outcome = std::make_shared<Report>(report);
 }
 
+void Session::note_ending(const Identity& communicator, Error error) {
+  if (communicator.incarnation == std::ssize(endings_)) endings_.push_back(error);
+}
+
 bool Session::is_current(const Identity& communicator) const {
   return communicator.incarnation == incarnation_ && !ended_;
 }
 
-std::shared_ptr<Standing> Session::admission() {
+std::shared_ptr<Handle> Session::admission() {
   Lock lock(mutex_);
   return admission(lock);
 }
 
-std::shared_ptr<Standing> Session::admission(Lock& lock) {
+std::shared_ptr<Handle> Session::admission(Lock& lock) {
   if (!wait_until(lock, std::nullopt, [&] { return admitted_.has_value(); })) {
     throw JoinError("cannot join the job: " + (refusal_.empty() ? "the node has left" : refusal_));
   }
-  const engine::Admitted& welcome = admitted_.value();
-  const Grid grid{welcome.rows, welcome.columns, welcome.wrap, welcome.ranks_per_node};
-  return open(welcome.communicators.front(), {.incarnation = incarnation_, .grid = grid});
+  if (!world_) {
+    const engine::Admitted& welcome = admitted_.value();
+    const Grid grid{welcome.rows, welcome.columns, welcome.wrap, welcome.ranks_per_node};
+    world_ = open(welcome.communicators.front(), {.incarnation = incarnation_, .grid = grid});
+  }
+  std::shared_ptr<Handle> handle = world_handle_.lock();
+  if (!handle) world_handle_ = handle = std::make_shared<Handle>(shared_from_this(), world_);
+  return handle;
 }
 
-std::shared_ptr<Standing> Session::rejoin() {
+// Of several threads that come here after one eviction, the first asks the node. The others find
+// that the next incarnation has begun, and share its admission.
+std::shared_ptr<Handle> Session::rejoin(const Identity& from) {
   Lock lock(mutex_);
-  // This lets go of the lock, so it comes first: of two threads, only one may rejoin.
-  if (evicted_) wait_until(lock, std::nullopt, [&] { return open_calls_.empty(); });
-  if (!evicted_ && !ended_) {
-    throw std::invalid_argument("rejoin() is for a rank whose call has returned `evicted`");
+  if (from.incarnation == std::ssize(endings_) && !ended_) {
+    throw std::invalid_argument(
+        "rejoin() is for a rank whose call has returned `evicted` or `isolated`");
   }
-  ++incarnation_;
-  evicted_ = false;
-  admitted_.reset();
-  if (!ended_) endpoint_->post(Ask::rejoin);
+  const auto is_over = [&] { return incarnation_ < std::ssize(endings_); };
+  // An old call's number could be taken for a new one's, so all must have been answered.
+  wait_until(lock, std::nullopt, [&] { return !is_over() || open_calls_.empty(); });
+  if (is_over() || ended_) {
+    incarnation_ = static_cast<int>(endings_.size());
+    admitted_.reset();
+    world_.reset();
+    world_handle_.reset();
+    if (!ended_) endpoint_->post(Ask::rejoin);
+  }
   return admission(lock);
 }
 
@@ -231,32 +244,27 @@ void Session::issue(Pending& pending, engine::Issue call) {
   call.communicator = communicator.id;
   call.sequence = pending.standing->next++;
   pending.report = {pending.standing->identity, call.collective, call.sequence, call.root};
-  if (!is_current(communicator)) return conclude(pending, {.error = Error::evicted});
+  if (ended_) note_ending(communicator, Error::evicted);
+  if (communicator.incarnation < std::ssize(endings_)) {
+    return conclude(pending, {.error = endings_[communicator.incarnation]});
+  }
   open_calls_[{call.communicator, call.sequence}] = &pending;
   endpoint_->post(std::move(call));
 }
 
 std::shared_ptr<const Report> Session::await(Pending& pending, std::optional<Duration> timeout) {
   Lock lock(mutex_);
-  wait_until(lock, timeout, [&] { return pending.outcome || pending.isolated; });
+  wait_until(lock, timeout, [&] { return pending.outcome != nullptr; });
   // The node may have sent the outcome and begun a later call, whose bytes the caller could see.
-  // And a majority may have come back since the node last complained.
   const bool has_successor = pending.standing->next > pending.report.sequence + 1;
-  if (!pending.outcome && (has_successor || pending.isolated)) catch_up(lock);
-  if (pending.outcome || !pending.isolated) return pending.outcome;
-  pending.isolated = false;
-  auto report = std::make_shared<Report>(pending.report);
-  report->error = Error::isolated;
-  report->members = pending.standing->members;
-  return report;
+  if (!pending.outcome && has_successor) catch_up(lock);
+  return pending.outcome;
 }
 
-void Session::abandon(Pending& pending) noexcept {
+void Session::outwait(Pending& pending) noexcept {
   if (inherited()) return;
   try {
-    while (!endpoint_->abandoned() && await(pending, std::nullopt)->error == Error::isolated) {
-      give_up();
-    }
+    if (!endpoint_->abandoned()) await(pending, std::nullopt);
   } catch (...) {  // NOLINT(bugprone-empty-catch): only an abandoned endpoint throws.
   }
   const Lock lock(mutex_);
@@ -264,12 +272,17 @@ void Session::abandon(Pending& pending) noexcept {
     open_calls_.erase({pending.standing->identity->id, pending.report.sequence});
 }
 
-void Session::give_up() {
+// A call without an outcome is of the present incarnation, since rejoin() waits for all. So a late
+// abandon() cannot end the next.
+void Session::abandon(Pending& pending) {
   Lock lock(mutex_);
-  if (ended_) return;
-  evicted_ = true;
-  endpoint_->post(Ask::give_up);
-  wait_until(lock, std::nullopt, [&] { return open_calls_.empty(); });
+  if (!pending.outcome) catch_up(lock);
+  if (pending.outcome) return;
+  endpoint_->post(Ask::retire);
+  catch_up(lock);
+  // The call may have finished first, and then no outcome has told of the ending.
+  note_ending(*pending.standing->identity, Error::evicted);
+  wait_until(lock, std::nullopt, [&] { return pending.outcome != nullptr; });
 }
 
 // Notices come in order, so the answer to any question follows all that the node had said before.

@@ -9,7 +9,7 @@
 
 namespace gridcast::client {
 
-class Session {
+class Session : public std::enable_shared_from_this<Session> {
  public:
   explicit Session(std::unique_ptr<Endpoint> endpoint) : endpoint_(std::move(endpoint)) {}
   Session(const Session&) = delete;
@@ -24,8 +24,8 @@ class Session {
   void leave() noexcept;
 
   // These two return the world, or throw JoinError.
-  std::shared_ptr<Standing> admission();
-  std::shared_ptr<Standing> rejoin();
+  std::shared_ptr<Handle> admission();
+  std::shared_ptr<Handle> rejoin(const Identity& from);
   bool rejoined();
 
   static std::shared_ptr<Standing> open(const engine::Opened& opened, const Identity& parent);
@@ -36,11 +36,12 @@ class Session {
 
   Scratch take_spare();
   void issue(Pending& pending, engine::Issue call);
-  // With no timeout, it always returns a report. One that says `isolated` leaves the call open.
+  // With no timeout, it always returns a report.
   std::shared_ptr<const Report> await(Pending& pending, std::optional<Duration> timeout);
-  // Returns once the node has let go of the call's buffers.
-  void abandon(Pending& pending) noexcept;
-  void give_up();
+  // Both return once the node has let go of the call's buffers. The first waits for the outcome,
+  // and the second ends the incarnation if there is none yet.
+  void outwait(Pending& pending) noexcept;
+  void abandon(Pending& pending);
   Statistics statistics();
 
  private:
@@ -52,7 +53,8 @@ class Session {
   void catch_up(Lock& lock);
   void on_notice(engine::Notice notice);
   void conclude(Pending& pending, engine::Finished finished);
-  std::shared_ptr<Standing> admission(Lock& lock);
+  void note_ending(const Identity& communicator, Error error);
+  std::shared_ptr<Handle> admission(Lock& lock);
   bool is_current(const Identity& communicator) const;
 
   std::unique_ptr<Endpoint> endpoint_;
@@ -61,7 +63,10 @@ class Session {
   bool receiving_ = false;
 
   int incarnation_ = 0;
-  bool evicted_ = false;
+  std::vector<Error> endings_;  // By incarnation, for those that are over: evicted or isolated.
+  // Of this incarnation. Its numbers must outlive its handles, since rejoin() may give it again.
+  std::shared_ptr<Standing> world_;
+  std::weak_ptr<Handle> world_handle_;
   bool leaving_ = false;
   bool ended_ = false;  // The node will say no more.
   std::string refusal_;

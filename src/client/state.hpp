@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/call_buffers.hpp"
+#include "client/process_mutex.hpp"
 
 namespace gridcast::client {
 
@@ -57,7 +58,6 @@ struct Pending {
   std::vector<engine::SplitChoice> choices;  // A split's input, and then its output.
   Combine combine;
 
-  bool isolated = false;
   std::shared_ptr<const Report> outcome;
   std::optional<engine::Opened> created;
 };
@@ -73,9 +73,8 @@ struct Handle {
   std::shared_ptr<Session> session;
   std::shared_ptr<Standing> standing;
   std::optional<Duration> deadline;
-  std::vector<Request> isolated_calls;  // Blocking calls that are still open, oldest first.
+  ProcessMutex children_mutex;  // Threads that have rejoined share a world, and reopen from it.
   std::map<std::string, std::weak_ptr<Handle>, std::less<>> children;
-  std::vector<Communicator> unclaimed;  // Made by a split that ended in wait_again().
 };
 
 struct Access {
@@ -83,7 +82,6 @@ struct Access {
   static Request request(std::shared_ptr<Pending> pending);
   static Communicator communicator(std::shared_ptr<Handle> handle);
   static const Handle& handle(const Communicator& communicator) { return *communicator.handle_; }
-  static Pending& pending(const Request& request) { return *request.pending_; }
 };
 
 }  // namespace gridcast::client

@@ -57,8 +57,8 @@ struct Close {
 };
 
 // Ask::leave is answered by Left, Ask::rejoin by Admitted or Refused, and Ask::statistics by
-// Counted.
-enum class Ask : std::uint8_t { statistics, give_up, rejoin, leave };
+// Counted. Ask::retire ends the incarnation, and with it every open call.
+enum class Ask : std::uint8_t { statistics, retire, rejoin, leave };
 
 using Command = std::variant<Issue, Close, Ask>;
 
@@ -135,13 +135,6 @@ struct Finished {
   }
 };
 
-// The call has waited a whole isolation timeout for a majority, and is still open.
-struct Isolated {
-  CommunicatorId communicator{};
-  Sequence sequence = 0;
-  auto fields() { return std::tie(communicator, sequence); }
-};
-
 struct Counted {
   struct LinkCount : Statistics::Link {
     auto fields() { return std::tie(data_bytes, conflicts, max_flows, busy); }
@@ -161,6 +154,6 @@ struct Left {
   auto fields() { return std::tie(); }
 };
 
-using Notice = std::variant<Admitted, Refused, Finished, Isolated, Counted, Left>;
+using Notice = std::variant<Admitted, Refused, Finished, Counted, Left>;
 
 }  // namespace gridcast::engine

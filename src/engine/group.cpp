@@ -69,7 +69,7 @@ void Group::issue(Slot slot, Issue call) {
   GRIDCAST_ASSERT(caller && !caller->closing && call.sequence == caller->issued);
   ++caller->issued;
   const Time deadline = call.deadline ? around_.now + *call.deadline : kNever;
-  caller->queue.push_back({std::move(call), deadline, around_.awake, around_.awake});
+  caller->queue.push_back({std::move(call), deadline, around_.awake});
   hand_out_failures();
 }
 
@@ -241,23 +241,10 @@ void Group::move_to(const Map& map, const std::vector<NodeId>& admitted, const P
   if (failure) fail(*failure);
 }
 
-void Group::report_isolation(Time frozen_since) {
-  for (Caller& caller : callers_) {
-    for (Queued& queued : caller.queue) {
-      const Duration waited = around_.awake - std::max(frozen_since, queued.waiting_since);
-      if (waited < around_.config.timeouts.isolation) continue;
-      if (queued.call.collective == Collective::leave) continue;
-      queued.waiting_since = around_.awake;
-      around_.announce(Point::isolated, id(), queued.call.sequence);
-      around_.host.notify(caller.slot, Isolated{id(), queued.call.sequence});
-    }
-  }
-}
-
-void Group::evict() {
+void Group::evict(Error why) {
   attempt_.reset();
   for (Caller& caller : callers_) {
-    while (!caller.queue.empty()) finish(caller, {.error = Error::evicted});
+    while (!caller.queue.empty()) finish(caller, {.error = why});
   }
 }
 

@@ -50,8 +50,7 @@ class Group {
   std::optional<Family> offspring() const;  // Of a split that is prepared.
   void settle(const Progress* verdict);
   void move_to(const Map& map, const std::vector<NodeId>& admitted, const Progress* verdict);
-  void report_isolation(Time frozen_since);
-  void evict();
+  void evict(Error why);
 
   Status::Open status() const;
 
@@ -59,8 +58,7 @@ class Group {
   struct Queued {
     Issue call;
     Time deadline = kNever;
-    Time issued;         // On the awake clock,
-    Time waiting_since;  // as is this: when it was issued, or last reported as isolated.
+    Time issued;  // On the awake clock.
   };
   struct Caller {
     Slot slot = 0;

@@ -41,7 +41,7 @@ Group* Groups::find(CommunicatorId id) {
 
 void Groups::issue(Slot slot, Issue call) {
   if (Group* group = find(call.communicator)) return group->issue(slot, std::move(call));
-  around_.host.notify(slot, Finished{call.communicator, call.sequence, Error::evicted});
+  around_.host.notify(slot, Finished{call.communicator, call.sequence, why_out_});
 }
 
 void Groups::close(Slot slot, CommunicatorId id) {
@@ -61,11 +61,7 @@ void Groups::on_packet(fabric::Packet packet) {
 
 Groups::Needs Groups::advance() {
   Needs needs;
-  if (ending_ != Ending::none) return needs;
-  if (frozen_since_) {
-    for (const auto& group : groups_) group->report_isolation(*frozen_since_);
-    return needs;
-  }
+  if (ending_ != Ending::none || frozen_since_) return needs;
   // Communicators take turns to be first at the port. A split adds to them as this runs.
   if (groups_.size() > 1) std::rotate(groups_.begin(), groups_.begin() + 1, groups_.end());
   bool busy = false;
@@ -203,8 +199,9 @@ void Groups::admit(const membership::Decision& decision, const Map& map, const T
   for (Slot slot = 0; slot < slots; ++slot) around_.host.notify(slot, std::move(welcomes[slot]));
 }
 
-void Groups::evict() {
-  for (const auto& group : groups_) group->evict();
+void Groups::evict(Error why) {
+  why_out_ = why;
+  for (const auto& group : groups_) group->evict(why);
   groups_.clear();
   for_unborn_.clear();
   frozen_since_.reset();

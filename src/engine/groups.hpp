@@ -36,7 +36,7 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   fabric::Bytes merge(const fabric::Bytes& one, const fabric::Bytes& other) override;
   fabric::Bytes judge(const fabric::Bytes& merged, bool admits_anyone) override;
   void install(const membership::Decision& decision, const Map& map) override;
-  void evict() override;
+  void evict(Error why) override;
   void job_ended() override { ending_ = Ending::all_left; }
 
  private:
@@ -56,6 +56,7 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   std::optional<Time> frozen_since_;
   bool just_finished_ = false;
   Ending ending_ = Ending::none;
+  Error why_out_ = Error::evicted;  // What calls get, from evict() until the next admission.
   std::vector<std::pair<Epoch, Time>> recent_maps_;
   std::vector<Link> cuts_;
 };

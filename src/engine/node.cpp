@@ -117,7 +117,7 @@ void Node::Parts::obey(Slot slot, Command command) {
 
 void Node::Parts::on_ask(Slot slot, Ask ask) {
   if (ask == Ask::statistics) return around_.host.notify(slot, counted());
-  if (ask == Ask::give_up) {
+  if (ask == Ask::retire) {
     if (agreement_.standing() == Standing::member) agreement_.retire();
     return;
   }
@@ -148,11 +148,9 @@ void Node::Parts::see_to_life() {
 }
 
 // A node that is leaving still routes and votes for the others, for as long as there are others.
+// It waits for a majority as long as any node does, since the missing may only be paused.
 bool Node::Parts::hopeless() const {
-  const std::optional<Time> frozen = groups_.frozen_since();
-  if (!frozen) return false;
-  return around_.awake - *frozen >= config_.timeouts.isolation ||
-         std::ranges::all_of(kDirections, [&](Direction link) {
+  return groups_.frozen_since() && std::ranges::all_of(kDirections, [&](Direction link) {
            // A link that the map has cut may have healed.
            const std::optional<NodeId> neighbour = config_.first_map.across(config_.node, link);
            return !neighbour || !agreement_.map().live(*neighbour) ||
@@ -174,7 +172,7 @@ std::string Node::Parts::why_not_admitted() const {
 void Node::Parts::finish(const std::string& refusal) {
   finished_ = true;
   const bool joining = agreement_.standing() == Standing::joiner;
-  groups_.evict();
+  groups_.evict(Error::evicted);
   router_.close();
   for (Slot slot = 0; slot < asked_.size(); ++slot) {
     const bool refused = joining || asked_[slot] == Ask::rejoin;

@@ -104,15 +104,16 @@ void Checker::returned(const Line& line) {
   Place& own = place(line);
   const std::uint64_t sequence = line.number("seq");
   expect(sequence < own.next_call, Promise::order, line, "it returned without being called");
-  if (error == "isolated") return;
   expect(sequence == own.next_outcome, Promise::order, line, "it returned out of turn");
   own.next_outcome = sequence + 1;
 
   check_buffers(line, error == "none");
-  if (error == "evicted") {
+  if (error == "evicted" || error == "isolated") {
     life(line).evicted = true;
+    own.is_over = true;
     return;
   }
+  expect(!own.is_over, Promise::one_map, line, "it had an outcome after `evicted` or `isolated`");
   Collective& collective = communicator(line).collectives[sequence];
   check_outcome(line, collective);
   if (error == "none") check_bits(line, collective);

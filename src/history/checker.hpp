@@ -29,6 +29,7 @@ class Checker {
     std::uint64_t next_call = 0;
     std::uint64_t next_outcome = 0;
     bool leaving = false;
+    bool is_over = false;  // A call has given `evicted` or `isolated`, and so must all later ones.
   };
   struct Life {
     int world_rank = 0;

@@ -60,7 +60,18 @@ Time Agreement::advance() {
   while (const auto news = neighbours_.next_news()) on_link_news(*news);
   if (standing_ == Standing::joiner && settled_in()) recover();
   if (wave_) step();
+  if (isolation_ && standing_ == Standing::member) watch_isolation();
   return next_beat;
+}
+
+void Agreement::watch_isolation() {
+  // Not at once, or every node of a job that is being killed would complain.
+  constexpr Duration kAnnounceAfter = std::chrono::seconds(1);
+  const Duration waited = neighbours_.awake() - isolation_->since;
+  if (waited >= timeouts_.isolation) return retire(Error::isolated);
+  if (waited < kAnnounceAfter || std::exchange(isolation_->announced, true)) return;
+  witness_.observe({Point::no_majority, epoch(), index(self_), isolation_->in_reach,
+                    static_cast<std::uint32_t>(map_.live_count())});
 }
 
 void Agreement::on_link_news(const Neighbours::News& news) {
@@ -94,7 +105,7 @@ void Agreement::on_wave(Direction from, WaveMessage message) {
   if (auto* findings = std::get_if<Findings>(&message.body)) {
     on_findings(from, std::move(*findings));
   } else if (const auto* stalled = std::get_if<Stalled>(&message.body)) {
-    note_missing(stalled->missing);
+    on_stalled(*stalled);
   } else if (const auto* proposal = std::get_if<Proposal>(&message.body)) {
     if (wave_->phase == Phase::reported) accept(proposal->decision);
   } else {
@@ -195,18 +206,27 @@ void Agreement::report() {
   });
   const Assessment assessment = assess(map_, epoch(), wave_->findings, left_out_at_);
   wave_->has_quorum = assessment.has_quorum;
-  if (!assessment.missing.empty() || !missing_since_.empty()) note_missing(assessment.missing);
+  if (!assessment.has_quorum || !assessment.missing.empty() || !missing_since_.empty()) {
+    on_stalled({assessment.missing, static_cast<std::uint32_t>(wave_->findings.members.size()),
+                assessment.has_quorum});
+  }
 }
 
 // Every node keeps these clocks, so that they run on when the leader changes.
-void Agreement::note_missing(const std::vector<NodeId>& missing) {
+void Agreement::on_stalled(const Stalled& stalled) {
   std::map<NodeId, Time> since;
-  for (const NodeId node : missing) {
+  for (const NodeId node : stalled.missing) {
     const auto known = missing_since_.find(node);
     since[node] = known == missing_since_.end() ? neighbours_.awake() : known->second;
   }
   missing_since_ = std::move(since);
-  for (const Direction child : wave_->children) send_wave(child, Stalled{missing});
+  if (stalled.has_quorum) {
+    isolation_.reset();
+  } else {
+    if (!isolation_) isolation_ = {neighbours_.awake()};
+    isolation_->in_reach = stalled.members;
+  }
+  for (const Direction child : wave_->children) send_wave(child, stalled);
 }
 
 void Agreement::try_to_propose() {
@@ -231,6 +251,7 @@ void Agreement::try_to_propose() {
 // The whole tree must accept, and the tree holds a quorum.
 void Agreement::accept(const Decision& decision) {
   vote_ = Vote{wave_->ballot, decision};
+  isolation_.reset();
   wave_->phase = Phase::accepting;
   wave_->awaited = wave_->children;
   announce(Point::accepted);
@@ -249,6 +270,7 @@ void Agreement::install(const Decision& decision, std::optional<Direction> from)
   vote_.reset();
   highest_round_ = 0;
   missing_since_.clear();
+  isolation_.reset();
   witness_.observe({Point::installed, epoch(), index(decision.origin.leader), map_.live_count()});
   neighbours_.flood(decision, from);
   take_standing(decision, is_next);
@@ -283,14 +305,14 @@ void Agreement::take_standing(const Decision& decision, bool is_next) {
   ledger_.install(decision, map_);
 }
 
-void Agreement::retire() {
+void Agreement::retire(Error why) {
   if (standing_ == Standing::retired) return;
   standing_ = Standing::retired;
   wave_.reset();
   router_.close();
-  announce(Point::evicted);
+  announce(why == Error::isolated ? Point::isolated : Point::evicted);
   neighbours_.set_retired(true);
-  ledger_.evict();
+  ledger_.evict(why);
 }
 
 // The highest round is kept, so that this process never uses one ballot twice.

@@ -20,7 +20,7 @@ namespace gridcast::membership {
 enum class Standing : std::uint8_t {
   joiner,   // It carries waves and may start one, but has no vote.
   member,   // The last map holds this incarnation.
-  retired,  // Evicted, or it gave up.
+  retired,  // Evicted or isolated, or it has left.
 };
 
 class Agreement {
@@ -36,7 +36,7 @@ class Agreement {
   void recover();
   // A healed link may come back now, when it costs least.
   void between_collectives();
-  void retire();
+  void retire(Error why = Error::evicted);
   void rejoin();
   void say_farewell();
 
@@ -62,6 +62,14 @@ class Agreement {
     bool has_quorum = false;
   };
 
+  // From the first survey that found no majority, until one finds a majority. A node that is merely
+  // in a long recovery is not isolated.
+  struct Isolation {
+    Time since;  // On the awake clock.
+    std::uint32_t in_reach = 0;
+    bool announced = false;
+  };
+
   void on_link_news(const Neighbours::News& news);
   void on_message(Direction from, Message message);
   void on_wave(Direction from, WaveMessage message);
@@ -74,7 +82,8 @@ class Agreement {
   void spread_survey();
   void report();
   void try_to_propose();
-  void note_missing(const std::vector<NodeId>& missing);
+  void on_stalled(const Stalled& stalled);
+  void watch_isolation();
   void accept(const Decision& decision);
   void install(const Decision& decision, std::optional<Direction> from);
   void take_standing(const Decision& decision, bool is_next);
@@ -103,6 +112,7 @@ class Agreement {
   std::uint64_t highest_round_ = 0;
   std::optional<Vote> vote_;
   std::map<NodeId, Time> missing_since_;
+  std::optional<Isolation> isolation_;
 };
 
 }  // namespace gridcast::membership

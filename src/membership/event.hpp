@@ -31,14 +31,15 @@ enum class Point : std::uint8_t {
   // Of the node.
   admitted,
   evicted,
-  isolated,
+  no_majority,  // It waits: only `number` of the last map's `detail` nodes are in reach.
+  isolated,     // It has waited for the isolation timeout, and ends its incarnation.
   leaving,
 };
 
-inline constexpr std::array<std::string_view, 19> kPointNames = {
-    "started",   "matched",   "borrowed", "delivered", "prepared", "committed", "failed",
-    "link_up",   "link_down", "frozen",   "reported",  "proposed", "accepted",  "decided",
-    "installed", "admitted",  "evicted",  "isolated",  "leaving"};
+inline constexpr std::array<std::string_view, 20> kPointNames = {
+    "started",   "matched",   "borrowed", "delivered",   "prepared", "committed", "failed",
+    "link_up",   "link_down", "frozen",   "reported",    "proposed", "accepted",  "decided",
+    "installed", "admitted",  "evicted",  "no_majority", "isolated", "leaving"};
 
 struct Event {
   Point point{};

@@ -18,7 +18,8 @@ class Ledger {
 
   // A map that holds this incarnation, perhaps for the first time.
   virtual void install(const Decision& decision, const Map& map) = 0;
-  virtual void evict() = 0;
+  // This incarnation is over. `why` is Error::evicted or Error::isolated.
+  virtual void evict(Error why) = 0;
   virtual void job_ended() = 0;
 };
 

@@ -73,7 +73,9 @@ struct Survey {
 // The leader cannot decide yet.
 struct Stalled {
   std::vector<NodeId> missing;
-  auto fields() { return std::tie(missing); }
+  std::uint32_t members = 0;  // Of the last map, that answered.
+  bool has_quorum = false;
+  auto fields() { return std::tie(missing, members, has_quorum); }
 };
 // The second phase goes down the same tree, and is answered once a whole subtree has accepted.
 struct Proposal {

@@ -9,9 +9,8 @@ struct Timeouts {
   Duration heartbeat = std::chrono::milliseconds(200);
   // A link that is silent for this long is dropped, and a node that is out of reach is left out.
   Duration suspicion = std::chrono::seconds(3);
-  // Without a majority for this long, open calls report `isolated`. Also the longest that a node
-  // waits for the others when it leaves.
-  Duration isolation = std::chrono::seconds(30);
+  // Without a majority for this long, a node ends its incarnation, and its calls give `isolated`.
+  Duration isolation = std::chrono::minutes(10);
   // For a map that admits the node.
   Duration start = std::chrono::seconds(120);
 };

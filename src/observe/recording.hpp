@@ -13,8 +13,8 @@ struct Moment : membership::Event {
   auto fields() { return std::tie(point, epoch, subject, number, detail, at); }
 };
 
-// An evicted node fails every call, however many its program makes, and the eviction says it all.
-inline bool is_news(Error error) { return error != Error::none && error != Error::evicted; }
+// An evicted or isolated node fails every call, however many its program makes, for one reason.
+inline bool is_news(Error error) { return error != Error::none && !needs_rejoin(error); }
 
 // One rank's call. Until it returns, `outcome` holds only the communicator and the sequence.
 struct Call {

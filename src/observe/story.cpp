@@ -73,8 +73,10 @@ class Listener {
         return epoch > 1 ? fmt::format("admitted by map {}", epoch) : "";
       case Point::evicted:
         return fmt::format("evicted: left out of map {}", epoch);
+      case Point::no_majority:
+        return fmt::format("waited for a majority of map {}", epoch);
       case Point::isolated:
-        return "isolated: no majority in reach";
+        return "isolated: no majority came in time";
       default:
         return {};
     }

@@ -46,7 +46,8 @@ void FlightRecorder::observe(const membership::Event& event) {
   // A lost link may be all that this node ever sees of a fault that ends the job.
   const bool lost_link = event.point == Point::link_down && event.epoch > Epoch{0};
   if (!leaving_ && (new_map || lost_link)) save({});
-  if (event.point == Point::evicted) save(kDiskPatience);
+  if (event.point == Point::no_majority) save({});
+  if (event.point == Point::evicted || event.point == Point::isolated) save(kDiskPatience);
 }
 
 void FlightRecorder::command(engine::Slot slot, const engine::Command& command) {
@@ -60,8 +61,7 @@ void FlightRecorder::notice(engine::Slot slot, const engine::Notice& notice) {
     if (observe::is_news(finished->error)) save(kDiskPatience);
   } else if (const auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     for (const engine::Opened& communicator : admitted->communicators) tape_.opened(communicator);
-  } else if (std::holds_alternative<engine::Isolated>(notice) ||
-             std::holds_alternative<engine::Refused>(notice)) {
+  } else if (std::holds_alternative<engine::Refused>(notice)) {
     save(kDiskPatience);
   }
 }
@@ -77,8 +77,15 @@ void FlightRecorder::log_event(const membership::Event& event) {
   switch (event.point) {
     case Point::evicted:
       return log_.warning(fmt::format("evicted: map {} leaves this node out", epoch));
+    case Point::no_majority:
+      return log_.warning(fmt::format(
+          "calls wait for a majority: only {} of the {} nodes of map {} are in reach, and the rest "
+          "are paused, cut off or dead; this node waits for them until `isolation-timeout`",
+          event.number, event.detail, epoch));
     case Point::isolated:
-      return log_.warning("isolated: no majority of the last map is in reach");
+      return log_.warning(fmt::format(
+          "isolated: no majority of map {} came within `isolation-timeout`, so calls now fail",
+          epoch));
     case Point::link_up:
       return log_.info(fmt::format("the link to node {} is up", event.subject));
     case Point::link_down:

@@ -50,6 +50,10 @@ class Languages(ProcessTest):
     def test_a_python_program_has_every_collective_and_outlives_a_node(self):
         self.check_api(*self.python("tests/bindings/checks.py"))
 
+    def test_an_interrupted_python_call_takes_its_arrays_back(self):
+        output = self.on_grid(*self.python("tests/bindings/interrupted.py"))
+        self.assertEqual(output.count("passed"), 6, output)
+
 
 if __name__ == "__main__":
     main()

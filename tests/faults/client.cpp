@@ -130,8 +130,7 @@ class Life {
     }
     recorder_.called(parent, "call=split args=" + step.name);
     Split result = ask_to_split(step, parent.communicator);
-    const Outcome outcome = recorder_.outlast_isolation(parent, result.outcome);
-    if (outcome && !result.outcome) result.communicator = parent.communicator.reopen(step.name);
+    const Outcome& outcome = result.outcome;
     if (!outcome) {
       return recorder_.returned(parent, outcome, result.communicator ? " output=other" : "");
     }
@@ -152,8 +151,7 @@ class Life {
     Communicator& all = world().communicator;
     std::array<int, 1> votes = {surroundings_.votes_to_stop(all) ? 1 : 0};
     recorder_.called(world(), "call=allreduce args=vote");
-    const Outcome outcome = recorder_.outlast_isolation(
-        world(), all.allreduce(std::span(votes), std::span(votes), Op::min));
+    const Outcome outcome = all.allreduce(std::span(votes), std::span(votes), Op::min);
     recorder_.returned(world(), outcome, outcome ? fmt::format(" bits={}", votes[0]) : "");
     stopping_ = outcome && votes[0] == 1;
     if (outcome && !stopping_) surroundings_.rest();

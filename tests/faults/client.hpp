@@ -19,13 +19,11 @@ class Surroundings {
   // At the end of each phase. The job stops once all ranks vote for it.
   virtual bool votes_to_stop(const Communicator& world) = 0;
   virtual void rest() {}
-  // Asked each time that a call reports `isolated`.
-  virtual bool gives_up() = 0;
 };
 
 enum class Ending : std::uint8_t { left, refused };
 
-// Rejoins after every eviction.
+// Rejoins whenever it is evicted or isolated.
 Ending run_client(const Script& script, Surroundings& surroundings);
 
 }  // namespace gridcast::faults

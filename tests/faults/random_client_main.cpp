@@ -28,7 +28,6 @@ class RealProcess final : public gridcast::faults::Surroundings {
     // Only ranks that saw the start can tell how long the job has run.
     return world.rejoined() || Clock::now() - start_ > std::chrono::seconds(std::stoi(when_));
   }
-  bool gives_up() override { return true; }
 
  private:
   std::string when_;

@@ -20,10 +20,6 @@ std::string time_field(Surroundings& surroundings) {
   return surroundings.shares_clock() ? fmt::format(" at={}", nanoseconds(surroundings)) : "";
 }
 
-bool is_outcome(const std::optional<Outcome>& answer) {
-  return answer && answer->error() != Error::isolated;
-}
-
 }  // namespace
 
 Recorder::Flight::Flight(const Channel& channel, const Recipe& recipe, bool in_place)
@@ -33,7 +29,6 @@ Recorder::Flight::Flight(const Channel& channel, const Recipe& recipe, bool in_p
 
 Recorder::Recorder(Surroundings& surroundings, Rank world_rank, int rejoins)
     : surroundings_(surroundings),
-      world_rank_(world_rank),
       identity_(
           fmt::format("rank={} life={:x}.{}", world_rank, nanoseconds(surroundings), rejoins)),
       random_(sim::scramble(world_rank, nanoseconds(surroundings))) {}
@@ -61,7 +56,7 @@ void Recorder::called(const Channel& on, std::string_view fields) {
 }
 
 void Recorder::returned(const Channel& on, const Outcome& outcome, std::string_view fields) {
-  evicted_ = evicted_ || outcome.error() == Error::evicted;
+  evicted_ = evicted_ || needs_rejoin(outcome.error());
   const std::string who =
       outcome ? " algorithm=" + outcome.algorithm()
               : fmt::format(" left={} came={} culprits={}", list_text(outcome.left()),
@@ -72,29 +67,12 @@ void Recorder::returned(const Channel& on, const Outcome& outcome, std::string_v
                     time_field(surroundings_)));
 }
 
-void Recorder::consider_giving_up(Channel& on, const Outcome& isolated) {
-  returned(on, isolated, "");
-  if (!surroundings_.gives_up()) return;
-  const int ranks = on.communicator.grid().ranks_per_node;
-  const Rank first = world_rank_ - world_rank_ % ranks;
-  write("struck", fmt::format("ranks={}-{}", first, first + ranks - 1));
-  on.communicator.give_up();
-}
-
-Outcome Recorder::outlast_isolation(Channel& on, Outcome answer) {
-  while (!is_outcome(answer)) {
-    consider_giving_up(on, answer);
-    answer = on.communicator.wait_again();
-  }
-  return answer;
-}
-
 void Recorder::call(Channel& on, const Recipe& recipe, bool waits, bool has_deadline) {
   const bool blocks = waits && open_.empty();
   Flight& flight = open_.emplace_back(on, recipe, random_.percent(30));
   called(on, flight.specimen.describe_call() + (has_deadline ? " deadline=1" : ""));
   if (blocks) {
-    return land(open_.begin(), outlast_isolation(on, on.communicator.run(flight.specimen.call())));
+    return land(open_.begin(), on.communicator.run(flight.specimen.call()));
   }
   flight.request = on.communicator.start(flight.specimen.call());
   if (waits) wait_for_all();
@@ -107,15 +85,7 @@ void Recorder::wait_for_all() {
   }
   while (!open_.empty()) {
     const auto chosen = std::next(open_.begin(), static_cast<int>(random_.below(open_.size())));
-    land_in_order(chosen, wait(*chosen));
-  }
-}
-
-Outcome Recorder::wait(Flight& flight) {
-  for (;;) {
-    Outcome answer = flight.request->wait();
-    if (is_outcome(answer)) return answer;
-    consider_giving_up(flight.on, answer);
+    land_in_order(chosen, chosen->request->wait());
   }
 }
 
@@ -126,8 +96,8 @@ void Recorder::land_in_order(Flights::iterator flight, const Outcome& outcome) {
     if (earlier->on.name != flight->on.name) continue;
     // An evicted node's calls have no outcomes, and so no order.
     const std::optional<Outcome> answer =
-        outcome.error() == Error::evicted ? wait(*earlier) : earlier->request->test();
-    if (is_outcome(answer)) land(earlier, *answer);
+        needs_rejoin(outcome.error()) ? earlier->request->wait() : earlier->request->test();
+    if (answer) land(earlier, *answer);
   }
   land(flight, outcome);
 }
@@ -141,7 +111,7 @@ void Recorder::look_for_early_writes() {
   for (auto later = open_.begin(); later != open_.end(); ++later) {
     for (auto earlier = open_.begin(); earlier != later; ++earlier) {
       if (earlier->on.name != later->on.name || !later->specimen.touched()) continue;
-      if (!is_outcome(earlier->request->test())) touched(*later, "early");
+      if (!earlier->request->test()) touched(*later, "early");
     }
   }
 }

@@ -26,8 +26,6 @@ class Recorder {
   Channel opened(Communicator communicator);
   void called(const Channel& on, std::string_view fields);
   void returned(const Channel& on, const Outcome& outcome, std::string_view fields);
-  // Takes a blocking call's first answer, and waits again or gives up until there is an outcome.
-  Outcome outlast_isolation(Channel& on, Outcome answer);
 
   void call(Channel& on, const Recipe& recipe, bool waits, bool has_deadline);
   void wait_for_all();
@@ -45,15 +43,12 @@ class Recorder {
   };
   using Flights = std::list<Flight>;
 
-  void consider_giving_up(Channel& on, const Outcome& isolated);
-  Outcome wait(Flight& flight);
   void land_in_order(Flights::iterator flight, const Outcome& outcome);
   void land(Flights::iterator flight, const Outcome& outcome);
   void look_for_early_writes();
   void touched(const Flight& flight, std::string_view when);
 
   Surroundings& surroundings_;
-  Rank world_rank_;
   std::string identity_;
   sim::Random random_;
   bool evicted_ = false;

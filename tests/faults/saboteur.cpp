@@ -11,9 +11,9 @@ using namespace std::chrono_literals;
 
 constexpr std::array kOfCollectives = {started,  matched,  borrowed,  delivered,
                                        prepared, prepared, committed, failed};
-constexpr std::array kOfRecoveries = {link_down, link_up,  frozen,   frozen,  reported, proposed,
-                                      proposed,  accepted, accepted, decided, decided,  installed,
-                                      installed, admitted, evicted,  isolated};
+constexpr std::array kOfRecoveries = {
+    link_down, link_up, frozen,    frozen,    reported, proposed, proposed, accepted,   accepted,
+    decided,   decided, installed, installed, admitted, evicted,  isolated, no_majority};
 
 // Short pauses and partitions overlap or lie well apart, since a chain of them may hide a node for
 // the whole timeout.

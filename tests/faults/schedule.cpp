@@ -62,6 +62,7 @@ sim::Setup draw_setup(std::uint64_t seed, Random& random) {
       .delay = random.pick(std::array<Duration, 4>{0us, 0us, 20us, 1ms})};
   if (setup.first_map.live_count() > 64) setup.ranks_per_node = 1;
   // Heartbeats through the two long waits would otherwise take most of a campaign's time.
+  setup.timeouts.isolation = 30s;
   if (random.percent(95)) {
     setup.timeouts.isolation = 8s;
     setup.timeouts.start = 20s;

@@ -12,7 +12,6 @@ using membership::Point;
 using namespace std::chrono_literals;
 
 constexpr Duration kHarmlessPause = 2s;
-constexpr int kMostWaitsInIsolation = 3;
 
 std::string describe(Link link) {
   return fmt::format("{}-{}", index(link.first), index(link.second));
@@ -20,7 +19,7 @@ std::string describe(Link link) {
 
 // The longest that a node which is cut off for good can take to end.
 Duration longest_agony(const membership::Timeouts& timeouts) {
-  return (kMostWaitsInIsolation + 2) * timeouts.isolation + timeouts.start + 4 * timeouts.suspicion;
+  return 2 * timeouts.isolation + timeouts.start + 4 * timeouts.suspicion;
 }
 
 sim::Setup with_patience(sim::Setup setup) {
@@ -57,17 +56,12 @@ class Trial::Rank final : public Surroundings {
     return trial_.may_stop();
   }
   void rest() override { sleep(trial_.rest()); }
-  bool gives_up() override {
-    if (trial_.damage_.majority_survives() && trial_.damage_.never_out(node_)) return false;
-    return ++waits_ >= kMostWaitsInIsolation || trial_.random_.percent(50);
-  }
 
  private:
   Trial& trial_;
   sim::Process& process_;
   NodeId node_;
   std::size_t phases_ = 0;
-  int waits_ = 0;
 };
 
 Trial::Trial(const sim::Setup& setup, const Script& script, std::ostream* story)

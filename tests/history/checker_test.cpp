@@ -34,7 +34,6 @@ returned rank=1 life=a comm=world seq=2 error=deadline_missed members=0-2 culpri
 struck ranks=2
 called rank=0 life=a comm=world seq=3 call=barrier
 called rank=1 life=a comm=world seq=3 call=barrier
-returned rank=0 life=a comm=world seq=3 error=isolated
 returned rank=0 life=a comm=world seq=3 error=membership_changed members=0-1 left=2
 returned rank=1 life=a comm=world seq=3 error=membership_changed members=0-1 left=2
 called rank=0 life=a comm=world seq=4 call=gather root=2
@@ -137,6 +136,8 @@ const std::vector<Edit> kEdits = {
     {"AMinorityThatProceeds", one_map, "members=0-1 left=2", "members=0 left=1-2"},
     {"AnAdmissionWithTheWrongCount", one_map, "next=6 successes=1", "next=6 successes=2"},
     {"AnAdmissionWithTheWrongMembers", one_map, "members=0-2 next=6", "members=1-2 next=6"},
+    {"AnOutcomeAfterIsolated", one_map, "rank=1 life=a comm=world seq=4 error=root_gone",
+     "rank=1 life=a comm=world seq=4 error=isolated"},
     {"ALinkConflict", one_map, "conflicts=0", "conflicts=1"},
     {"ASuccessOfCallsThatDisagree", no_hangs, "life=b comm=world seq=6 call=allreduce args=8",
      "life=b comm=world seq=6 call=allreduce args=9"},

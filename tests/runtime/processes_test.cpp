@@ -102,6 +102,16 @@ TEST(Processes, NodeWorksWhileItsProgramDoesSomethingElse) {
   EXPECT_THAT(job.hear_all(), testing::ElementsAre("right", "started", "right"));
 }
 
+TEST(Processes, IsolatedIsFinalAndTheCallNeverRunsOnFreedBuffers) {
+  HandStartedJob job("1x2", {{"ranks-per-node", "2"}, {"isolation-timeout", "100ms"}});
+  job.start_the_rest();
+  job.ask(0, SilentCut{node_id(0), node_id(1)});
+  EXPECT_THAT(job.all_do("sum 100000"), Each(HasSubstr("too long without a majority")));
+  job.ask(0, SilentCut{node_id(0), node_id(1), false});
+  EXPECT_THAT(job.all_do("sum 100000"), Each(HasSubstr("too long without a majority")));
+  EXPECT_THAT(job.finish(), Each(0));
+}
+
 TEST(Processes, ACallFromAnotherThreadDoesNotCrashARankThatIsExiting) {
   HandStartedJob job("1x2", {{"isolation-timeout", "1s"}});
   job.start_the_rest();

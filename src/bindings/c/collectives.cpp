@@ -94,7 +94,7 @@ gridcast_status collect(gridcast_request** request, Poll poll) {
     gridcast_request* open = required(*required(request, "the request"), "the request");
     const std::optional<Outcome> outcome = poll(open->request);
     if (!outcome) return remember(GRIDCAST_PENDING, "the collective is still running");
-    if (outcome->error() != Error::isolated) delete std::exchange(*request, nullptr);
+    delete std::exchange(*request, nullptr);
     return remember(*outcome);
   } catch (...) {
     return remember_current_exception();

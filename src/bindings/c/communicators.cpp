@@ -88,14 +88,6 @@ gridcast_status gridcast_set_deadline(gridcast_comm* comm, double seconds) {
   });
 }
 
-gridcast_status gridcast_wait_again(gridcast_comm* comm) {
-  return guarded([&] { return unwrap(comm).wait_again(); });
-}
-
-gridcast_status gridcast_give_up(gridcast_comm* comm) {
-  return guarded([&] { unwrap(comm).give_up(); });
-}
-
 gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world) {
   return guarded([&] {
     gridcast_comm*& result = cleared(world);

@@ -39,8 +39,7 @@ module gridcast
     procedure :: barrier, broadcast, scatter, gather, allgather, reduce, allreduce, &
       reduce_scatter, halo
     procedure :: split, split_rows, split_columns, duplicate
-    procedure :: set_deadline, wait_again, give_up, rejoin, rejoined, reopen, next_sequence, &
-      successes
+    procedure :: set_deadline, rejoin, rejoined, reopen, next_sequence, successes
   end type
 
 contains
@@ -307,17 +306,6 @@ contains
     class(gridcast_comm), intent(in) :: comm
     real(c_double), intent(in) :: seconds
     call report(c_set_deadline(comm%handle, seconds))
-  end subroutine
-
-  subroutine wait_again(comm, outcome)
-    class(gridcast_comm), intent(in) :: comm
-    type(gridcast_outcome), intent(out), optional :: outcome
-    call report(c_wait_again(comm%handle), outcome)
-  end subroutine
-
-  subroutine give_up(comm)
-    class(gridcast_comm), intent(in) :: comm
-    call report(c_give_up(comm%handle))
   end subroutine
 
   subroutine rejoin(comm, world, outcome)

@@ -86,8 +86,6 @@ module gridcast_c
   procedure(of_comm), bind(c, name="gridcast_rank") :: c_rank
   procedure(of_comm), bind(c, name="gridcast_size") :: c_size
   procedure(of_comm), bind(c, name="gridcast_rejoined") :: c_rejoined
-  procedure(of_comm), bind(c, name="gridcast_wait_again") :: c_wait_again
-  procedure(of_comm), bind(c, name="gridcast_give_up") :: c_give_up
   procedure(count_of_comm), bind(c, name="gridcast_next_sequence") :: c_next_sequence
   procedure(count_of_comm), bind(c, name="gridcast_successes") :: c_successes
   procedure(of_request), bind(c, name="gridcast_wait") :: c_wait

@@ -50,18 +50,12 @@ int colour_of(MPI_Comm child, MPI_Comm parent) {
   return colour;
 }
 
-// MPI cannot keep a call open.
-Outcome closed(Communicator& twin, Outcome outcome) {
-  if (outcome.error() == Error::isolated) twin.give_up();
-  return outcome;
-}
-
 Outcome outcome_of(Communicator& twin, const Call& call) {
   Request request = twin.start(call);
-  return closed(twin, wait_beside_host([&](auto pause) { return request.wait_for(pause); }));
+  return wait_beside_host([&](auto pause) { return request.wait_for(pause); });
 }
 
-// Nor can it report a result that lacks a rank.
+// MPI cannot report a result that lacks a rank.
 void require_success(const Communicator& twin, const Outcome& outcome) {
   if (!outcome) throw std::runtime_error(outcome.message());
   if (std::ssize(outcome.members()) != twin.size()) {
@@ -106,7 +100,7 @@ void make_twin(MPI_Comm parent, MPI_Comm child) {
   }
   const std::string name = fmt::format("mpi{}", twin->next_sequence());
   Split split = run_beside_host([&] { return twin->split(name, colour, rank); });
-  require_success(*twin, closed(*twin, split.outcome));
+  require_success(*twin, split.outcome);
   if (split.communicator) adopt(child, std::move(*split.communicator));
 }
 

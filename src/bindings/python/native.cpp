@@ -47,6 +47,28 @@ Held start(Communicator& communicator, Collective collective, const py::array& i
   return held;
 }
 
+// Python runs signal handlers only when asked, so the wait is cut into slices. A handler may raise.
+Outcome wait(Held& held) {
+  constexpr std::chrono::milliseconds kSlice{100};
+  while (PyErr_CheckSignals() == 0) {
+    const py::gil_scoped_release release;
+    if (std::optional<Outcome> outcome = held.request->wait_for(kSlice)) return *outcome;
+  }
+  throw py::error_already_set();
+}
+
+// The rest of a blocking call, which must have its arrays back before it raises anything. This is
+// not written in Python, where a second signal could interrupt the clean-up.
+Outcome wait_or_abandon(Held& held) {
+  try {
+    return wait(held);
+  } catch (const py::error_already_set&) {
+    const py::gil_scoped_release release;
+    held.request->abandon();
+    throw;
+  }
+}
+
 void define_words(py::module_& module) {
   py::enum_<Collective> collectives(module, "Collective");
   for (int i = 0; i <= int(Collective::halo); ++i) {
@@ -109,7 +131,6 @@ void define_communicator(py::module_& module) {
       .def("split_columns", as_pair(&Communicator::split_columns), WithoutGil())
       .def("duplicate", as_pair(&Communicator::duplicate), WithoutGil())
       .def("set_deadline", &Communicator::set_deadline)
-      .def("give_up", &Communicator::give_up, WithoutGil())
       .def("rejoin", &Communicator::rejoin, WithoutGil())
       .def("rejoined", &Communicator::rejoined)
       .def("reopen", &Communicator::reopen)
@@ -124,10 +145,10 @@ PYBIND11_MODULE(_native, module) {
   define_communicator(module);
   py::class_<Held>(module, "Request")
       .def("sequence", [](Held& it) { return it.request->sequence(); })
+      .def("wait", wait)
+      .def("wait_or_abandon", wait_or_abandon)
       .def(
-          "wait_for",
-          [](Held& it, std::chrono::nanoseconds most) { return it.request->wait_for(most); },
-          WithoutGil());
+          "test", [](Held& it) { return it.request->test(); }, WithoutGil());
   py::register_exception<JoinError>(module, "JoinError");
   module.def(
       "join",

@@ -8,9 +8,6 @@ from .failures import successful
 
 EAST, SOUTH, WEST, NORTH = range(4)
 
-# Python handles signals only between calls, so a wait is cut into slices of this many seconds.
-_SLICE = 0.1
-
 _open = weakref.WeakSet()
 
 
@@ -30,7 +27,10 @@ def join(**settings):
 
 
 class Request:
-    """A collective in flight. It keeps its arrays alive, and they are not to be touched."""
+    """A collective in flight. It keeps its arrays alive, and they are not to be touched.
+
+    Dropping an open request waits for its outcome. An interrupted wait() leaves it open.
+    """
 
     def __init__(self, native):
         self._native = native
@@ -38,14 +38,12 @@ class Request:
 
     def wait(self):
         """Returns the Outcome, or raises a Failure. Other threads run meanwhile."""
-        while (outcome := self._native.wait_for(_SLICE)) is None:
-            pass
-        return successful(outcome, self)
+        return successful(self._native.wait())
 
     def test(self):
         """Like wait(), but returns None at once if the collective is still running."""
-        outcome = self._native.wait_for(0.0)
-        return None if outcome is None else successful(outcome, self)
+        outcome = self._native.test()
+        return None if outcome is None else successful(outcome)
 
 
 def _getter(name, doc):
@@ -59,6 +57,9 @@ class Communicator:
     Input and output may be the same array. One that only the root uses may be None elsewhere.
     `counts` gives the elements in every rank's block, on all ranks; without it, blocks are even.
     `op` is "sum", "prod", "min" or "max".
+
+    If a signal handler raises in a blocking call, as on Ctrl-C, the arrays are taken back by ending
+    this node's incarnation. Later calls then raise Evicted, until rejoin().
     """
 
     def __init__(self, native):
@@ -132,12 +133,8 @@ class Communicator:
         """Later calls raise DeadlineMissed everywhere if open for this long. None: never."""
         self._handle().set_deadline(None if seconds is None else float(seconds))
 
-    def give_up(self):
-        """After Isolated: ends this incarnation, so that its open calls raise Evicted."""
-        self._handle().give_up()
-
     def rejoin(self):
-        """After Evicted: waits for a map to admit this node, and returns the world."""
+        """After Evicted or Isolated: waits for a map to admit this node, and returns the world."""
         return Communicator(self._handle().rejoin())
 
     def close(self):
@@ -164,18 +161,12 @@ class Communicator:
         counts = [] if counts is None else [operator.index(count) for count in counts]
         if min(counts, default=0) < 0:
             raise ValueError("a count is negative")
-        request = Request(self._handle().start(
-            _native.Collective.__members__[collective], source, target, element,
-            _native.Op.__members__[op or "sum"], operator.index(root), counts))
-        return self._finish(request) if wait else request
-
-    def _finish(self, request):
-        try:
-            return request.wait()
-        except (KeyboardInterrupt, SystemExit):
-            # Nothing else would take the arrays back from a collective that may never end.
-            self.give_up()
-            raise
+        call = (_native.Collective.__members__[collective], source, target, element,
+                _native.Op.__members__[op or "sum"], operator.index(root), counts)
+        if not wait:
+            return Request(self._handle().start(*call))
+        # The request gets no name: a traceback would keep it, open, after the call had raised.
+        return successful(self._handle().start(*call).wait_or_abandon())
 
 
 def _opened(outcome, native):

@@ -4,10 +4,9 @@
 class Failure(Exception):
     """A collective did not succeed. `outcome` says which one and why."""
 
-    def __init__(self, outcome, request=None):
+    def __init__(self, outcome):
         super().__init__(repr(outcome))
         self.outcome = outcome
-        self.request = request
 
 
 class MembershipChanged(Failure):
@@ -30,8 +29,8 @@ class Evicted(Failure):
     """A map left this node out. Communicator.rejoin() asks to come back."""
 
 
-class Isolated(Failure):
-    """No majority is in reach, and the call is still open: `request.wait()` again, or give_up()."""
+class Isolated(Evicted):
+    """This node left the map by itself, after `isolation_timeout` without a majority."""
 
 
 _BY_ERROR = {
@@ -44,8 +43,8 @@ _BY_ERROR = {
 }
 
 
-def successful(outcome, request=None):
+def successful(outcome):
     """Returns the outcome if it is a success, and raises it if not."""
     if outcome:
         return outcome
-    raise _BY_ERROR[outcome.error](outcome, request)
+    raise _BY_ERROR[outcome.error](outcome)

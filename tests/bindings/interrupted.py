@@ -1,0 +1,40 @@
+"""A signal handler raises in a blocking call that only rank 0 makes."""
+import signal
+import time
+import unittest
+
+import numpy
+
+import gridcast
+
+
+def interrupt(*_):
+    raise TimeoutError
+
+
+expect = unittest.TestCase()
+world = gridcast.join(log="off")
+unanswered = world.duplicate("unanswered")
+if world.rank == 0:
+    signal.signal(signal.SIGALRM, interrupt)
+    signal.setitimer(signal.ITIMER_REAL, 0.5)
+    total = numpy.ones(1000)
+    try:
+        unanswered.allreduce(numpy.ones(1000), total)
+    except TimeoutError:
+        # The traceback is still alive here, with all that the call's frames refer to.
+        expect.assertFalse(total.any(), "the call is still open, and holds its arrays")
+    with expect.assertRaises(gridcast.Evicted):
+        world.barrier()
+    world = world.rejoin()
+else:
+    with expect.assertRaises(gridcast.MembershipChanged):
+        world.barrier()
+while True:
+    try:
+        if len(world.barrier().members) == world.size:
+            break
+        time.sleep(0.01)
+    except gridcast.MembershipChanged:
+        pass
+print("passed")
