@@ -98,8 +98,8 @@ typedef struct gridcast_outcome {
 const gridcast_outcome* gridcast_last_outcome(void);
 
 /* Joins the job that the environment describes. `settings` is NULL, or names and values in turn
- * and then NULL. The rank leaves when its last communicator and request are freed, or at
- * exit(0). */
+ * and then NULL. The rank leaves at exit(0), or a second after its last communicator and request
+ * are freed. Any other exit before then is a death. */
 gridcast_status gridcast_join(const char* const* settings, gridcast_comm** world);
 void gridcast_free(gridcast_comm* comm);
 

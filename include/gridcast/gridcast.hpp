@@ -276,8 +276,9 @@ struct JoinOptions {
 };
 
 // Joins the job that the environment describes, and returns once a map holds this node. The rank
-// leaves when its last Communicator and Request are destroyed, or else at exit(0) unless it joined
-// through an exchange or has a call open. Any other end is a death. Throws JoinError.
+// leaves at exit(0) with no call open, or a second after its last Communicator and Request are
+// destroyed. A failing exit, or an exception that unwinds past the last of them, is a death. With
+// an exchange, it leaves only by destroying them, and at once. Throws JoinError.
 GRIDCAST_API Communicator join(const JoinOptions& options = {});
 
 }  // namespace gridcast

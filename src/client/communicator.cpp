@@ -65,9 +65,7 @@ Communicator Access::communicator(std::shared_ptr<Handle> handle) {
 }
 
 Communicator client::open_world(std::unique_ptr<Endpoint> endpoint) {
-  const std::shared_ptr<Session> session(new Session(std::move(endpoint)), [](Session* last) {
-    if (!last->inherited()) delete last;
-  });
+  const std::shared_ptr<Session> session(new Session(std::move(endpoint)), Session::release);
   return Access::communicator(session->admission());
 }
 

@@ -40,9 +40,15 @@ void adopt_orphans(std::vector<engine::Opened>& all) {
 
 }  // namespace
 
+void Session::release(Session* session) {
+  if (session->inherited()) return;
+  std::unique_ptr<Session> last(session);
+  if (const Heir heir = std::move(last->heir_)) heir(std::move(last));
+}
+
 void Session::leave() noexcept {
   try {
-    if (inherited() || endpoint_->abandoned()) return;
+    if (never_leaves_ || inherited() || endpoint_->abandoned()) return;
     Lock lock(mutex_);
     if (!open_calls_.empty()) return;
     leaving_ = true;
@@ -220,8 +226,15 @@ std::shared_ptr<Standing> Session::reopen(const Identity& parent, std::string_vi
 void Session::close(const Identity& communicator) {
   if (inherited()) return;
   const Lock lock(mutex_);
-  if (communicator.id != engine::CommunicatorId::world && is_current(communicator)) {
-    endpoint_->post(engine::Close{communicator.id});
+  if (communicator.id == engine::CommunicatorId::world) return;
+  closes_.emplace_back(communicator.incarnation, communicator.id);
+  // With a call open there may be no next one until the others have heard.
+  if (!puts_off_closes_ || !open_calls_.empty()) post_closes();
+}
+
+void Session::post_closes() {
+  for (const auto& [incarnation, id] : std::exchange(closes_, {})) {
+    if (incarnation == incarnation_ && !ended_) endpoint_->post(engine::Close{id});
   }
 }
 
@@ -240,6 +253,7 @@ void Session::issue(Pending& pending, engine::Issue call) {
   Lock lock(mutex_);
   // Other threads run on during exit(), but the node takes no call after the rank's last.
   wait_until(lock, std::nullopt, [&] { return !leaving_; });
+  post_closes();
   const Identity& communicator = *pending.standing->identity;
   call.communicator = communicator.id;
   call.sequence = pending.standing->next++;

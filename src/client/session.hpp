@@ -20,6 +20,16 @@ class Session : public std::enable_shared_from_this<Session> {
   // throws, or does nothing if destructors call it.
   bool inherited() const { return mutex_.inherited(); }
 
+  // The deleter for a session's shared pointers. A driver that can see how the process ends may
+  // take the session over instead, to leave later or not at all (runtime/departure.hpp).
+  static void release(Session* session);
+  using Heir = std::function<void(std::unique_ptr<Session>)>;
+  void when_released(Heir heir) { heir_ = std::move(heir); }
+  void never_leave() { never_leaves_ = true; }
+  // The node then hears that a communicator is closed only with the rank's next call. A failing
+  // program closes its communicators too, and their members must hear of a death, not a mismatch.
+  void put_off_closes() { puts_off_closes_ = true; }
+
   // Waits for the other ranks to leave too. With a call still open, it does nothing.
   void leave() noexcept;
 
@@ -51,6 +61,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool wait_until(Lock& lock, std::optional<Duration> timeout, Done done);
   std::optional<engine::Notice> receive(Lock& lock, std::optional<Duration> timeout);
   void catch_up(Lock& lock);
+  void post_closes();
   void on_notice(engine::Notice notice);
   void conclude(Pending& pending, engine::Finished finished);
   void note_ending(const Identity& communicator, Error error);
@@ -61,6 +72,11 @@ class Session : public std::enable_shared_from_this<Session> {
   ProcessMutex mutex_;
   std::condition_variable news_;
   bool receiving_ = false;
+
+  Heir heir_;
+  bool never_leaves_ = false;
+  bool puts_off_closes_ = false;
+  std::vector<std::pair<int, engine::CommunicatorId>> closes_;  // With their incarnations.
 
   int incarnation_ = 0;
   std::vector<Error> endings_;  // By incarnation, for those that are over: evicted or isolated.

@@ -92,7 +92,7 @@ void check_capacity(std::size_t processes) {
                     "spread it over more machines with --hosts",
                     processes, wanted, what, limit, cure));
   };
-  need(2 * processes + kSpare, raise_limit(RLIMIT_NOFILE), "open files", "raise `ulimit -Hn`, ");
+  need(3 * processes + kSpare, raise_limit(RLIMIT_NOFILE), "open files", "raise `ulimit -Hn`, ");
   need(2 * processes, most_threads(), "threads", "raise `ulimit -Hu` or kernel.pid_max, ");
   need(processes * kProcessBytes / 1'000'000, available_memory() / 1'000'000, "MB of memory", "");
 }

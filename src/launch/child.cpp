@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -136,7 +137,8 @@ class Child::Output : public std::enable_shared_from_this<Output> {
 };
 
 Child::Child(asio::io_context& io, const Command& command, const Reader& reader)
-    : outputs_{std::make_shared<Output>(io, Stream::out, reader),
+    : pidfd_(io),
+      outputs_{std::make_shared<Output>(io, Stream::out, reader),
                std::make_shared<Output>(io, Stream::error, reader)} {
   const std::vector<std::string> entries = environment(command.variables);
   std::vector<char*> arguments = pointers(command.arguments);
@@ -158,6 +160,16 @@ Child::Child(asio::io_context& io, const Command& command, const Reader& reader)
 
   ::setpgid(pid_, pid_);  // On both sides, so that the group exists whichever runs first.
   for (const auto& output : outputs_) output->follow();
+  watch_for_end();
+}
+
+// Without a pidfd, only the order of ends is lost.
+void Child::watch_for_end() {
+  const long pidfd = ::syscall(SYS_pidfd_open, pid_, 0);
+  if (pidfd < 0) return;
+  pidfd_.assign(static_cast<int>(pidfd));
+  pidfd_.async_wait(asio::posix::descriptor_base::wait_read,
+                    [ended_at = ended_at_](auto) { *ended_at = std::chrono::steady_clock::now(); });
 }
 
 Child::~Child() {

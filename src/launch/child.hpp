@@ -34,13 +34,20 @@ class Child {
 
   int pid() const { return pid_; }
   void signal(int number) const;
+  // When the launcher heard of the process's end, or kNever. It hears of ends in their order, which
+  // SIGCHLD does not tell.
+  Time ended_at() const { return *ended_at_; }
   // If the process has ended, ends the rest of its group and reads its last lines.
   std::optional<Exit> collect();
 
  private:
   class Output;
 
+  void watch_for_end();
+
   int pid_ = 0;
+  asio::posix::stream_descriptor pidfd_;
+  std::shared_ptr<Time> ended_at_ = std::make_shared<Time>(kNever);
   std::array<std::shared_ptr<Output>, 2> outputs_;
 };
 

@@ -143,12 +143,31 @@ void Share::end(int signal) {
   }
 }
 
+// One failure brings on others, so the cause must be reported first. Nodes are taken in the order
+// of their first ends. Within a node SIGKILL comes last: the library sends it to the other ranks as
+// soon as a dying one's sockets close, and they may finish dying sooner.
 void Share::collect() {
+  struct End {
+    Slot* slot;
+    Exit exit;
+  };
+  std::vector<End> ends;
+  std::map<NodeId, Time> first_ends;
   for (auto& [number, node] : nodes_) {
     for (Slot& slot : node.slots) {
-      if (!slot.child) continue;
-      if (const std::optional<Exit> exit = slot.child->collect()) ended(number, node, slot, *exit);
+      const std::optional<Exit> exit = slot.child ? slot.child->collect() : std::nullopt;
+      if (!exit) continue;
+      ends.push_back({&slot, *exit});
+      Time& first = first_ends.try_emplace(number, kNever).first->second;
+      first = std::min(first, slot.child->ended_at());
     }
+  }
+  std::ranges::stable_sort(ends, {}, [&](const End& end) {
+    return std::tuple(first_ends.at(end.slot->process.node), end.exit.signal == SIGKILL,
+                      end.slot->child->ended_at());
+  });
+  for (const auto& [slot, exit] : ends) {
+    ended(slot->process.node, nodes_.at(slot->process.node), *slot, exit);
   }
 }
 

@@ -1,5 +1,5 @@
 #include "client/endpoint.hpp"
-#include "client/leave_at_exit.hpp"
+#include "runtime/departure.hpp"
 #include "runtime/poller.hpp"
 #include "runtime/way_to_node.hpp"
 
@@ -54,8 +54,9 @@ std::unique_ptr<client::Endpoint> open_endpoint(const JoinOptions& options) {
 }  // namespace gridcast::runtime
 
 gridcast::Communicator gridcast::join(const JoinOptions& options) {
+  using runtime::Launcher;
+  runtime::finish_departures();
   Communicator world = client::open_world(runtime::open_endpoint(options));
-  // Another launcher's ranks may be waiting for this one elsewhere, and it must see the exit.
-  if (!options.exchange) client::leave_at_exit(world);
+  runtime::arrange_departure(world, options.exchange ? Launcher::other : Launcher::own);
   return world;
 }

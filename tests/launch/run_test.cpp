@@ -31,6 +31,18 @@ TEST_F(GridcastRun, ExitsWithTheCodeOfTheFirstFailureAndLetsTheOthersFinish) {
   EXPECT_THAT(result.output, HasSubstr("[3] done"));
 }
 
+// The launcher is stopped meanwhile, so that it finds all four ends at once.
+TEST_F(GridcastRun, BlamesTheRankThatFailedFirstAndNotThoseThatFollowed) {
+  const Result result = run(R"script(gridcast run --grid 2x2 -- bash -c '
+      echo $$ > pid$GRIDCAST_RANK
+      ended() { grep -qs ") Z" /proc/$(cat pid$1 2>/dev/null)/stat; }
+      [ $GRIDCAST_RANK != 3 ] && { await ended 3; exit 1; }
+      await test -s pid0 -a -s pid1 -a -s pid2; sleep 0.2; kill -STOP $PPID
+      (await "ended 0 && ended 1 && ended 2"; kill -CONT $PPID) & exit 7')script");
+  EXPECT_EQ(result.code, 7);
+  EXPECT_THAT(result.output, HasSubstr("first, rank 3"));
+}
+
 TEST_F(GridcastRun, ReportsASignalAsShellsDo) {
   const Result result = run("gridcast run -- sh -c 'kill -SEGV $$'");
   EXPECT_EQ(result.code, 128 + SIGSEGV);

@@ -50,7 +50,7 @@ contains
     call report(c_join(c_null_ptr, world%handle), outcome)
   end subroutine
 
-  ! The rank leaves the job when its last communicator is freed.
+  ! The rank leaves the job if the program ends well, or soon after its last communicator is freed.
   subroutine free(comm)
     class(gridcast_comm), intent(inout) :: comm
     call c_free(comm%handle)

@@ -113,8 +113,20 @@ auto as_pair(Split (Communicator::*method)(Arguments...)) {
   };
 }
 
+// Destroys a communicator as a C++ exception would, which makes the rank's end a death.
+void unwind(Communicator& communicator) {
+  struct PythonException {};
+  try {
+    const Communicator last = std::move(communicator);
+    throw PythonException();
+  } catch (const PythonException&) {  // NOLINT(bugprone-empty-catch): Python has its own.
+  }
+}
+
 void define_communicator(py::module_& module) {
   py::class_<Communicator, std::unique_ptr<Communicator, DeleteWithoutGil>>(module, "Communicator")
+      .def("copy", [](const Communicator& it) { return it; })
+      .def("unwind", unwind, WithoutGil())
       .def("rank", &Communicator::rank)
       .def("size", &Communicator::size)
       .def("members", &Communicator::members)

@@ -1,20 +1,10 @@
 """Communicators and their collectives."""
-import atexit
 import operator
-import weakref
 
 from . import _native, arrays
 from .failures import successful
 
 EAST, SOUTH, WEST, NORTH = range(4)
-
-_open = weakref.WeakSet()
-
-
-@atexit.register
-def _leave():
-    for communicator in list(_open):
-        communicator.close()
 
 
 def join(**settings):
@@ -64,7 +54,6 @@ class Communicator:
 
     def __init__(self, native):
         self._native = native
-        _open.add(self)
 
     rank = _getter("rank", "This process's number, which never changes.")
     size = _getter("size", "The number of ranks, absent ones included.")
@@ -138,14 +127,19 @@ class Communicator:
         return Communicator(self._handle().rejoin())
 
     def close(self):
-        """The rank leaves the job once all its communicators are closed, at exit at the latest."""
+        """The rank leaves the job once all its communicators are closed, or when it exits with 0."""
         self._native = None
 
     def __enter__(self):
         return self
 
-    def __exit__(self, *_):
-        self.close()
+    def __exit__(self, kind, error, traceback):
+        ends_well = error is None or isinstance(error, SystemExit) and error.code in (None, 0)
+        if ends_well or self._native is None:
+            return self.close()
+        # A copy of its own, since other threads may be using the first.
+        last, self._native = self._native.copy(), None
+        last.unwind()
 
     def _handle(self):
         if self._native is None:

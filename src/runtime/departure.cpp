@@ -1,0 +1,111 @@
+#include "runtime/departure.hpp"
+
+#include <unistd.h>
+
+#include <atomic>
+#include <cstdlib>
+#include <fstream>
+#include <sstream>
+
+#include "client/session.hpp"
+#include "runtime/library_thread.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+using client::Session;
+
+constexpr Duration kWaitForExit = std::chrono::seconds(1);
+
+// A process that was forked without an exec, such as a worker of Python's multiprocessing, usually
+// ends well with _exit(0), which runs no handler. The field and its flag are in proc_pid_stat(5).
+bool may_skip_exit_handlers() {
+  constexpr unsigned kForkedWithoutExec = 0x40;
+  constexpr int kFieldsBeforeFlags = 6;
+  std::string line;
+  std::getline(std::ifstream("/proc/self/stat"), line);
+  std::istringstream after_name(line.substr(line.rfind(')') + 1));
+  for (int field = 0; field < kFieldsBeforeFlags; ++field) after_name >> line;
+  unsigned flags = 0;
+  return !(after_name >> flags) || (flags & kForkedWithoutExec) != 0;
+}
+
+// One for each join(). It is never destroyed, since it is needed until the very end of exit().
+class Departure {
+ public:
+  Departure(const std::shared_ptr<Session>& session, Launcher launcher)
+      : in_use_(session), awaits_exit_(launcher == Launcher::own && !may_skip_exit_handlers()) {
+    session->when_released([this](std::unique_ptr<Session> last) { release(std::move(last)); });
+    if (awaits_exit_) session->put_off_closes();
+    if (launcher == Launcher::own) ::on_exit(note_exit, this);
+    earlier_ = latest.load();
+    while (!latest.compare_exchange_weak(earlier_, this)) {
+    }
+  }
+
+  // A forked child has the list too, but none of it is the child's.
+  static void for_each(void (Departure::*action)()) {
+    for (Departure* one = latest; one != nullptr; one = one->earlier_) {
+      if (one->process_ == ::getpid()) (one->*action)();
+    }
+  }
+
+  // Whoever comes second waits here until the rank has left.
+  void finish() {
+    const std::lock_guard lock(mutex_);
+    if (exit_ != Exit::failure) released_.reset();
+  }
+
+  void finish_at_exit() {
+    if (exit_ != Exit::success) return;
+    finish();
+    if (const auto session = in_use_.lock()) session->leave();
+  }
+
+ private:
+  enum class Exit : std::uint8_t { not_yet, success, failure };
+
+  static void note_exit(int status, void* departure) {
+    static_cast<Departure*>(departure)->exit_ = status == 0 ? Exit::success : Exit::failure;
+  }
+
+  void release(std::unique_ptr<Session> session) {
+    const bool thrown = std::uncaught_exceptions() > exceptions_at_join_;
+    if (thrown || exit_ == Exit::failure) session->never_leave();
+    if (!awaits_exit_ || exit_ == Exit::success) return;
+    const std::lock_guard lock(mutex_);
+    released_ = std::move(session);
+    try {
+      start_library_thread("gridcast-leave", [this] {
+        std::this_thread::sleep_for(kWaitForExit);
+        finish();
+      }).detach();
+    } catch (const std::system_error&) {
+      released_.reset();
+    }
+  }
+
+  static inline std::atomic<Departure*> latest = nullptr;
+  Departure* earlier_ = nullptr;
+
+  const pid_t process_ = ::getpid();
+  const int exceptions_at_join_ = std::uncaught_exceptions();
+  const std::weak_ptr<Session> in_use_;
+  const bool awaits_exit_;
+  std::atomic<Exit> exit_ = Exit::not_yet;
+  std::mutex mutex_;
+  std::unique_ptr<Session> released_;
+};
+
+// Later than any exit handler, since the program's own static objects may still make calls.
+[[gnu::destructor]] void depart_at_exit() { Departure::for_each(&Departure::finish_at_exit); }
+
+}  // namespace
+
+void arrange_departure(const Communicator& world, Launcher launcher) {
+  new Departure(client::Access::handle(world).session, launcher);
+}
+
+void finish_departures() { Departure::for_each(&Departure::finish); }
+
+}  // namespace gridcast::runtime

@@ -1,0 +1,26 @@
+// Decides whether a rank leaves the job or dies, from how its process ends.
+//
+// `return 3` and `return 0` from main destroy a communicator alike, and only the exit status tells
+// them apart. So when the last communicator goes, the node runs on until one of these comes:
+//
+//   exit(0)                        the rank leaves, as it does if it has destroyed nothing
+//   any other exit                 it dies with its process, so the launcher sees it end first
+//   a second, or another join()    it leaves, since the program evidently goes on
+//
+// If an exception unwound past the last communicator, the rank dies in each case.
+#pragma once
+
+#include "gridcast/gridcast.hpp"
+
+namespace gridcast::runtime {
+
+// Under another launcher, whose ranks may be waiting for this one elsewhere, nothing is put off,
+// and an exit never waits to leave.
+enum class Launcher : std::uint8_t { own, other };
+
+void arrange_departure(const Communicator& world, Launcher launcher);
+
+// Before a join(): the node of an earlier one must give up its addresses.
+void finish_departures();
+
+}  // namespace gridcast::runtime

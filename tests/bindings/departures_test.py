@@ -1,0 +1,68 @@
+"""A rank that fails has died, whatever its destructors do on the way. One that ends well has left."""
+import sys
+
+from processes import BUILD, SOURCE, ProcessTest, main
+
+
+class Departures(ProcessTest):
+    def launch(self, *command, ranks_per_node=1):
+        return self.start(BUILD / "gridcast", "run", "--grid", "2x3", "--no-labels",
+                          "--ranks-per-node", ranks_per_node, "--", *command,
+                          PYTHONPATH=BUILD / "python")
+
+    def cpp(self, how):
+        return self.built("tests/quitter_cpp"), how
+
+    def python(self, how):
+        self.built("python")
+        return sys.executable, SOURCE / "tests/bindings/quitter.py", how
+
+    def check_death(self, *command, code=3, ranks_per_node=1):
+        job = self.launch(*command, ranks_per_node=ranks_per_node)
+        output = self.finish(job, succeeds=False)
+        survivors = 5 * ranks_per_node
+        self.assertEqual(output.count(f"{survivors} met\n"), survivors, output)
+        self.assertNotIn("different call", output)
+        self.assertRegex(output, f"first, rank {6 * ranks_per_node - 1} .* with code {code}")
+        self.assertEqual(job.returncode, code)
+
+    def check_death_before_exit(self, *command):
+        job = self.launch(*command)
+        self.assertEqual([job.stdout.readline() for _ in range(5)], ["5 met\n"] * 5)
+
+    def test_returning_a_failure_from_main_is_a_death(self):
+        self.check_death(*self.cpp("return"))
+
+    def test_a_cpp_exception_is_a_death(self):
+        self.check_death(*self.cpp("throw"))
+
+    def test_a_further_rank_is_blamed_and_not_the_rank_that_its_death_ends(self):
+        self.check_death(*self.cpp("throw"), ranks_per_node=2)
+
+    def test_freeing_and_then_failing_is_a_death_in_c(self):
+        self.check_death(self.built("tests/quitter_c"))
+
+    def test_a_python_exception_is_a_death(self):
+        self.check_death(*self.python("raise"), code=1)
+        self.check_death(*self.python("raise-in-with"), code=1)
+
+    def test_a_failing_sys_exit_is_a_death(self):
+        self.check_death(*self.python("exit"))
+        self.check_death(*self.python("exit-in-with"))
+
+    def test_a_rank_dies_of_a_cpp_exception_that_its_process_outlives(self):
+        self.check_death_before_exit(*self.cpp("throw-and-go-on"))
+
+    def test_a_rank_dies_of_a_python_exception_that_its_process_outlives(self):
+        self.check_death_before_exit(*self.python("raise-in-with-and-go-on"))
+
+    def test_a_process_that_has_left_can_join_again(self):
+        self.assertEqual(self.finish(self.launch(*self.cpp("twice"))), "6 met\n" * 12)
+
+    def test_a_forked_worker_leaves_without_an_exit_handler(self):
+        job = self.launch(*self.cpp("as-forked-worker"), ranks_per_node=2)
+        self.assertEqual(self.finish(job), "12 met\n" * 12)
+
+
+if __name__ == "__main__":
+    main()
