@@ -6,6 +6,19 @@ namespace gridcast::bench {
 
 using launch::FaultKind;
 
+namespace {
+
+enum class Chance : std::uint8_t { rare, later, likely, sure };
+
+// One reset needs no map, and a healed link waits before it returns.
+Chance chance_of_a_map(FaultKind kind) {
+  if (kind == FaultKind::reset) return Chance::rare;
+  if (kind == FaultKind::heal) return Chance::later;
+  return launch::strikes_links(kind) && kind != FaultKind::cut ? Chance::likely : Chance::sure;
+}
+
+}  // namespace
+
 void Chronicle::struck(Strike strike) {
   const auto place = std::ranges::upper_bound(strikes_, strike.at, {}, &Strike::at);
   strikes_.insert(place, std::move(strike));
@@ -14,14 +27,40 @@ void Chronicle::struck(Strike strike) {
 // When the strike could first give rise to a map. A long pause gives two: out, and back in.
 std::vector<Time> Chronicle::moments_of_effect(const Strike& strike) const {
   const Duration silence = timeouts_.suspicion - 2 * timeouts_.heartbeat;
-  if (strike.fault.kind == FaultKind::cut) return {strike.at + silence};
+  if (strike.fault.kind == FaultKind::stall) {
+    return strike.fault.duration < silence ? std::vector<Time>() : std::vector{strike.at + silence};
+  }
   if (strike.fault.kind != FaultKind::pause) return {strike.at};
   if (strike.fault.duration < silence) return {};
   return {strike.at + silence, strike.at + strike.fault.duration};
 }
 
-// The first strike to take effect since the previous map, or else the last before that. A healed
-// link waits before it returns, so any other strike explains a map better.
+// If the map is known to differ from the one before in its links alone: the last strike on such a
+// link that could have had this effect. It may be old, since links are judged and return with
+// delay.
+const Strike* Chronicle::cause_by_link(const std::vector<MapInUse>& maps, Epoch epoch,
+                                       Time map) const {
+  const auto after = std::ranges::find(maps, epoch, &MapInUse::epoch);
+  if (after == maps.end() || after == maps.begin()) return nullptr;
+  const MapInUse& before = *std::prev(after);
+  const bool next =
+      static_cast<std::uint32_t>(before.epoch) + 1 == static_cast<std::uint32_t>(epoch);
+  if (!next || before.map.dead_nodes() != after->map.dead_nodes()) return nullptr;
+  const Strike* cause = nullptr;
+  for (const Strike& strike : strikes_) {
+    for (const auto& [from, to] : strike.fault.links) {
+      const Direction side = *before.map.shape().direction(from, to);
+      const bool cut = after->map.is_cut(from, side);
+      const bool fits =
+          cut != before.map.is_cut(from, side) && cut != (strike.fault.kind == FaultKind::heal);
+      if (fits && strike.at <= map) cause = &strike;
+    }
+  }
+  return cause;
+}
+
+// Of the strikes that took effect since the previous map, the first that is sure to make a map, or
+// else the last of the likeliest. If there are none, the last strike before that.
 const Strike* Chronicle::cause_of(Time previous_map, Time map) const {
   const Strike* fresh = nullptr;
   const Strike* latest = nullptr;
@@ -30,10 +69,12 @@ const Strike* Chronicle::cause_of(Time previous_map, Time map) const {
     if (strike.at > map) break;
     const std::vector<Time> moments = moments_of_effect(strike);
     latest = &strike;
-    if (!moments.empty()) latest_lasting = &strike;
+    if (!moments.empty() && strike.fault.kind != FaultKind::reset) latest_lasting = &strike;
     const bool is_fresh = std::ranges::any_of(
         moments, [&](Time moment) { return moment > previous_map && moment <= map; });
-    if (is_fresh && (fresh == nullptr || fresh->fault.kind == FaultKind::heal)) fresh = &strike;
+    if (!is_fresh) continue;
+    const Chance best = fresh == nullptr ? Chance::rare : chance_of_a_map(fresh->fault.kind);
+    if (best != Chance::sure && chance_of_a_map(strike.fault.kind) >= best) fresh = &strike;
   }
   if (fresh != nullptr) return fresh;
   return latest_lasting != nullptr ? latest_lasting : latest;
@@ -94,21 +135,24 @@ void Chronicle::charge(std::vector<Interval> stalls, Result& result) const {
 void Chronicle::conclude(Result& result) const {
   std::vector<Interval> stalls;
   for (const Strike& strike : strikes_) {
-    if (strike.fault.kind != FaultKind::pause) continue;
+    if (strike.fault.kind != FaultKind::pause && strike.fault.kind != FaultKind::stall) continue;
     stalls.push_back({strike.at, strike.at + std::min(strike.fault.duration, timeouts_.suspicion)});
   }
   // Another machine may have struck a moment before this one noted the strike.
   const std::chrono::milliseconds skew(result.venue.machines > 1 ? 100 : 0);
   Time previous{};
   for (const auto& [epoch, when] : installs_) {
-    const Strike* cause = cause_of(std::exchange(previous, when.from + skew), when.from + skew);
+    const Strike* cause = cause_by_link(result.maps, epoch, when.from + skew);
+    if (cause == nullptr) cause = cause_of(previous, when.from + skew);
+    previous = when.from + skew;
     const Time from = cause != nullptr ? std::min(cause->at, when.from) : when.from;
     const std::string_view kind =
         cause != nullptr ? name_in(launch::kFaultKindNames, cause->fault.kind) : "unknown";
     result.recoveries.push_back(
         {epoch, timestep_charged_for(when.to), std::string(kind), from, seconds(when.to - from)});
-    // The job goes on while a healed link waits to return, or an evicted node sleeps.
-    const bool held_up = kind != "heal" && kind != "pause";
+    // The job goes on while a healed link waits to return, an evicted node sleeps, or a link
+    // that still carries something is being judged.
+    const bool held_up = kind == "kill" || kind == "restart" || kind == "cut";
     stalls.push_back({held_up ? from : when.from, when.to});
   }
   charge(std::move(stalls), result);

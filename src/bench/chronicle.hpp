@@ -28,6 +28,7 @@ class Chronicle {
   };
 
   std::vector<Time> moments_of_effect(const Strike& strike) const;
+  const Strike* cause_by_link(const std::vector<MapInUse>& maps, Epoch epoch, Time map) const;
   const Strike* cause_of(Time previous_map, Time map) const;
   std::uint32_t timestep_charged_for(Time moment) const;
   std::set<NodeId> evicted() const;

@@ -112,7 +112,8 @@ Json strike_json(const Strike& strike, Time origin) {
           {"at_seconds", seconds(strike.at - origin)},
           {"nodes", strike.fault.nodes},
           {"links", links_json(strike.fault.links)},
-          {"duration_seconds", seconds(strike.fault.duration)}};
+          {"duration_seconds", seconds(strike.fault.duration)},
+          {"share", strike.fault.share}};
 }
 
 Json map_json(const MapInUse& used) {

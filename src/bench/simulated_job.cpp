@@ -68,6 +68,11 @@ class SimulatedJob final : public Controls {
     for (const Link& link : fault.links) {
       if (fault.kind == FaultKind::cut) simulation_.cut(link, fault.one_way);
       if (fault.kind == FaultKind::heal) simulation_.heal(link);
+      if (fault.kind == FaultKind::reset) simulation_.abort(link);
+      if (fault.kind == FaultKind::corrupt) simulation_.corrupt(link, fault.share);
+      if (fault.kind == FaultKind::slow) simulation_.slow(link, fault.share);
+      if (fault.kind == FaultKind::stall) simulation_.stall(link, fault.duration);
+      if (fault.kind == FaultKind::flap) simulation_.flap(link, fault.duration);
     }
   }
 
@@ -88,6 +93,7 @@ class SimulatedJob final : public Controls {
             .timeouts = production_.timeouts,
             .algorithms = production_.algorithms,
             .seed = workload.seed,
+            .jitter = options_.late,
             .patience = std::chrono::hours(24 * 365),  // The conductor watches for hangs.
             .memory = &pool_.provenance};
   }

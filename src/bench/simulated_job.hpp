@@ -13,6 +13,7 @@ struct SimulationOptions {
   std::function<Outcome(Communicator&, const Call&)> run = [](Communicator& on, const Call& call) {
     return on.run(call);
   };
+  Duration late{};  // Each wake-up is late by an even draw of up to this.
 };
 
 Result run_simulated(Production production, const SimulationOptions& options = {});

@@ -17,6 +17,7 @@ using launch::FaultKind;
 constexpr std::int64_t kMostRepeats = 1'000'000'000;
 constexpr std::int64_t kMostRanksPerNode = 1024;
 constexpr double kMostSkew = 100;
+constexpr double kLeastShare = 1.0 / runtime::Impairment::kWhole;
 constexpr std::size_t kMostBytes = std::size_t{1} << 44U;
 
 Shape read_shape(const Section& grid) {
@@ -85,7 +86,7 @@ Step read_step(const Section& step, const Workload& workload) {
 launch::Fault read_fault(const Section& table, const Map& map) {
   launch::Fault fault{.kind =
                           static_cast<FaultKind>(table.choice("kind", launch::kFaultKindNames))};
-  const bool on_links = fault.kind == FaultKind::cut || fault.kind == FaultKind::heal;
+  const bool on_links = launch::strikes_links(fault.kind);
   const char* wanted = on_links ? "links" : "nodes";
   if (const char* other = on_links ? "nodes" : "links"; table.has(other)) {
     table.refuse(other, fmt::format("a {} takes `{}`", table.text("kind"), wanted));
@@ -93,8 +94,19 @@ launch::Fault read_fault(const Section& table, const Map& map) {
   if (on_links) fault.links = table.links(wanted, map.shape());
   if (!on_links) fault.nodes = table.nodes(wanted, map.shape());
   if (fault.links.empty() && fault.nodes.empty()) table.refuse(wanted, "is empty");
-  if (fault.kind == FaultKind::pause || table.has("duration")) {
+  if (fault.kind == FaultKind::pause || fault.kind == FaultKind::stall || table.has("duration")) {
     fault.duration = table.time("duration");
+  }
+  if (fault.kind == FaultKind::flap) {
+    fault.duration = table.time("period");
+    if (fault.duration < std::chrono::milliseconds(1)) table.refuse("period", "is under 1ms");
+  } else if (table.has("period")) {
+    table.refuse("period", "is only for a flap");
+  }
+  if (fault.kind == FaultKind::corrupt || fault.kind == FaultKind::slow) {
+    fault.share = table.number("share", kLeastShare, 1);
+  } else if (table.has("share")) {
+    table.refuse("share", "is only for the kinds corrupt and slow");
   }
   if (table.has("disk")) {
     fault.disk = static_cast<launch::Disk>(table.choice("disk", launch::kDiskNames));
@@ -112,8 +124,9 @@ Duration read_after(const Section& fault) {
 }
 
 void read_faults(Workload& into, const Section& file) {
-  for (const Section& table : file.sections("fault", {"kind", "timestep", "after", "nodes", "links",
-                                                      "duration", "disk", "one_way"})) {
+  for (const Section& table :
+       file.sections("fault", {"kind", "timestep", "after", "nodes", "links", "duration", "disk",
+                               "one_way", "share", "period"})) {
     const ScheduledFault read{static_cast<std::uint32_t>(table.integer("timestep", 0, INT32_MAX)),
                               read_after(table), read_fault(table, into.map)};
     if (read.timestep < into.timesteps) {
@@ -179,9 +192,9 @@ Workload read_workload(const std::filesystem::path& file, const Overrides& overr
 std::vector<launch::TimedFault> read_fault_file(const std::filesystem::path& file, const Map& map) {
   const toml::table table = parse_toml(read_text(file), file);
   std::vector<launch::TimedFault> faults;
-  for (const Section& fault :
-       Section(table, "a file of faults", {"fault"})
-           .sections("fault", {"kind", "after", "nodes", "links", "duration", "disk", "one_way"})) {
+  for (const Section& fault : Section(table, "a file of faults", {"fault"})
+                                  .sections("fault", {"kind", "after", "nodes", "links", "duration",
+                                                      "disk", "one_way", "share", "period"})) {
     faults.push_back({read_after(fault), read_fault(fault, map)});
   }
   return faults;

@@ -59,6 +59,9 @@ class Bench {
     production_.timeouts = settings_.timeouts;
     production_.algorithms = settings_.algorithms;
     production_.emulated = settings_.emulate;
+    for (const bench::ScheduledFault& scheduled : production_.workload.faults) {
+      launch::require_possible(scheduled.fault.kind, settings_.emulate);
+    }
     production_.patience = options.hang_timeout;
     if (options.random.wanted) production_.random_faults = options.random.mix;
     production_.random_fault_count = options.random.count;
@@ -93,7 +96,8 @@ class Bench {
     prepare();
     announce();
     return bench::run_simulated(
-        production_, {.memory = std::min(bench::SimulationOptions().memory, machine_.memory / 4)});
+        production_, {.memory = std::min(bench::SimulationOptions().memory, machine_.memory / 4),
+                      .late = options_.late});
   }
 
   std::optional<bench::Result> launch() {

@@ -115,6 +115,10 @@ void add_workload_options(CLI::App& command, BenchOptions& options) {
 void add_bench_options(CLI::App& command, BenchOptions& options) {
   add_workload_options(command, options);
   command.add_flag("--simulate", options.simulate, "Run on a virtual clock, in one process.");
+  add(command, "--late", "Make each simulated wake-up late by an even draw of up to this.",
+      [&](Text text) { options.late = runtime::parse_time(text); })
+      ->type_name("TIME")
+      ->needs("--simulate");
   command.add_option("--json", options.json, "Write the result here.")->type_name("FILE");
   command.add_option("--history", options.history, "Write this machine's calls for check-history.")
       ->type_name("FILE");

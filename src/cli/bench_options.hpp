@@ -14,6 +14,7 @@ struct BenchOptions {
   std::optional<std::uint32_t> timesteps;
   std::optional<std::uint64_t> seed;
   bool simulate = false;
+  Duration late{};
   std::string json;
   std::string history;
   std::optional<Duration> hang_timeout;

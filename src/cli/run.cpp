@@ -7,6 +7,7 @@
 #include "cli/job_options.hpp"
 #include "launch/event_log.hpp"
 #include "observe/story.hpp"
+#include "runtime/quantities.hpp"
 #include "runtime/settings.hpp"
 
 namespace gridcast::cli {
@@ -31,6 +32,7 @@ class Run : public launch::Observer {
   int run() {
     if (!options_.faults.empty()) {
       for (const auto& due : bench::read_fault_file(options_.faults, options_.job.map)) {
+        launch::require_possible(due.fault.kind, emulated());
         launcher_.after(due.after, [this, fault = due.fault] { launcher_.strike(fault); });
       }
     }
@@ -86,6 +88,13 @@ class Run : public launch::Observer {
   }
 
  private:
+  bool emulated() const {
+    const launch::Job& job = options_.job;
+    const auto asked = job.settings.find("emulate");
+    if (asked != job.settings.end()) return runtime::parse_switch(asked->second);
+    return job.cluster.wiring.empty() && runtime::read_settings(job.settings).emulate;
+  }
+
   static constexpr std::size_t kFailuresTold = 10;
 
   static std::string signal_name(const launch::Exit& exit) {

@@ -34,9 +34,10 @@ void EventLog::striking(const Fault& fault) {
     links.push_back(fmt::format("[{},{}]", index(from), index(to)));
   }
   write(kFaultKindNames[static_cast<std::size_t>(fault.kind)],
-        fmt::format(R"("nodes":[{}],"links":[{}],"duration_ns":{},"disk":"{}","one_way":{})",
-                    runtime::nodes_text(fault.nodes), fmt::join(links, ","), fault.duration.count(),
-                    kDiskNames[static_cast<std::size_t>(fault.disk)], fault.one_way));
+        fmt::format(
+            R"("nodes":[{}],"links":[{}],"duration_ns":{},"disk":"{}","one_way":{},"share":{})",
+            runtime::nodes_text(fault.nodes), fmt::join(links, ","), fault.duration.count(),
+            kDiskNames[static_cast<std::size_t>(fault.disk)], fault.one_way, fault.share));
 }
 
 void EventLog::write(std::string_view event, const std::string& fields) {

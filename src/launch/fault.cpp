@@ -6,6 +6,13 @@
 
 namespace gridcast::launch {
 
+void require_possible(FaultKind kind, bool emulated) {
+  if (kind != FaultKind::slow || emulated) return;
+  throw std::invalid_argument(
+      "a `slow` fault needs emulated links; with emulation off, slow the real link instead, as "
+      "`tools/kernel-grid link` does");
+}
+
 std::string Fault::describe() const {
   std::string text(kFaultKindNames[static_cast<std::size_t>(kind)]);
   if (!nodes.empty()) {
@@ -15,9 +22,13 @@ std::string Fault::describe() const {
     text += fmt::format(" link{} {}", links.size() > 1 ? "s" : "",
                         runtime::links_text(links, one_way ? '>' : '-'));
   }
-  if (kind == FaultKind::pause) {
-    text += fmt::format(" for {:.3g} s", std::chrono::duration<double>(duration).count());
+  const double seconds = std::chrono::duration<double>(duration).count();
+  if (kind == FaultKind::pause || kind == FaultKind::stall) {
+    text += fmt::format(" for {:.3g} s", seconds);
   }
+  if (kind == FaultKind::flap) text += fmt::format(" every {:.3g} s", seconds);
+  if (kind == FaultKind::corrupt) text += fmt::format(" in {:.3g}% of packets", 100 * share);
+  if (kind == FaultKind::slow) text += fmt::format(" to {:.3g}% of its bandwidth", 100 * share);
   if (kind == FaultKind::restart) {
     text += fmt::format(" with disk {}", kDiskNames[static_cast<std::size_t>(disk)]);
   }

@@ -10,9 +10,24 @@
 
 namespace gridcast::launch {
 
-enum class FaultKind : std::uint8_t { kill, pause, restart, cut, heal };
-inline constexpr std::array<std::string_view, 5> kFaultKindNames = {"kill", "pause", "restart",
-                                                                    "cut", "heal"};
+enum class FaultKind : std::uint8_t {
+  kill,
+  pause,
+  restart,
+  cut,
+  heal,
+  reset,
+  corrupt,
+  slow,
+  stall,
+  flap
+};
+inline constexpr std::array<std::string_view, 10> kFaultKindNames = {
+    "kill", "pause", "restart", "cut", "heal", "reset", "corrupt", "slow", "stall", "flap"};
+
+inline bool strikes_links(FaultKind kind) { return kind >= FaultKind::cut; }
+// Throws std::invalid_argument for a kind that needs emulated links, if they are not.
+void require_possible(FaultKind kind, bool emulated);
 
 // What a restarted node finds in its state folder. `stale` is what it held after its first start.
 enum class Disk : std::uint8_t { kept, empty, stale, corrupt, full };
@@ -23,9 +38,10 @@ struct Fault {
   FaultKind kind = FaultKind::kill;
   std::vector<NodeId> nodes;
   std::vector<Link> links;
-  Duration duration{};  // Of a pause.
+  Duration duration{};  // Of a pause or a stall, or between the resets of a flapping link.
   Disk disk = Disk::kept;
   bool one_way = false;  // Only what a link's first node sends is lost.
+  double share = 0;      // Of the packets that are corrupted, or of the bandwidth that is left.
 
   std::string describe() const;  // "restart node 530 with disk empty"
 };

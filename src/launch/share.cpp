@@ -48,7 +48,7 @@ Share::Share(asio::io_context& io, const Job& job, const Layout& layout, const S
       numbers_(nodes_of(layout.ranks, job.ranks_per_node)),
       disks_(job.state, scratch.folder(), numbers_),
       errands_(io, layout.addresses, runtime::Key::read(files.at("key-file"))),
-      cuts_(errands_, [this](NodeId number) {
+      link_faults_(errands_, [this](NodeId number) {
         const auto found = nodes_.find(number);
         return found != nodes_.end() && found->second.running() && !found->second.paused();
       }) {
@@ -78,10 +78,7 @@ void Share::start(NodeId number, Node& node, Disk disk) {
   if (node.starts > 0) disks_.prepare(number, disk);
   Command command = command_;
   if (disk == Disk::full) command.full_folder = disks_.folder(number);
-  runtime::SettingTexts own;
-  if (const std::vector<Link> links = cuts_.at_start(number); !links.empty()) {
-    own["silent-cut"] = runtime::links_text(links, '>');
-  }
+  runtime::SettingTexts own = link_faults_.at_start(number);
   for (Slot& slot : node.slots) {
     own["rank"] = std::to_string(slot.process.rank);
     for (auto& [name, value] : runtime::as_variables(own)) command.variables[name] = value;
@@ -111,7 +108,7 @@ void Share::kill(Node& node) {
 
 void Share::strike(const Fault& fault) {
   if (ending_) return;
-  if (!fault.links.empty()) cuts_.apply(fault);
+  if (!fault.links.empty()) link_faults_.apply(fault);
   for (const NodeId number : fault.nodes) {
     if (!nodes_.contains(number)) continue;
     Node& node = nodes_.at(number);
@@ -191,7 +188,7 @@ void Share::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
 
 void Share::tend(bool job_finishing) {
   if (std::has_single_bit(++times_tended_)) disks_.note_first_contents();
-  cuts_.tell();
+  link_faults_.tell();
   finishing_ = finishing_ || job_finishing;
   if (finishing_ && !seeking_latecomers_) end_latecomers();
 }

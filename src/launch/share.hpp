@@ -2,9 +2,9 @@
 #pragma once
 
 #include "launch/child.hpp"
-#include "launch/cuts.hpp"
 #include "launch/disks.hpp"
 #include "launch/layout.hpp"
+#include "launch/link_faults.hpp"
 #include "launch/scratch.hpp"
 #include "runtime/settings.hpp"
 
@@ -67,7 +67,7 @@ class Share {
   std::map<NodeId, Node> nodes_;
   Disks disks_;
   AdminErrands errands_;
-  Cuts cuts_;
+  LinkFaults link_faults_;
   Command command_;
   std::size_t running_ = 0;
   std::size_t times_tended_ = 0;

@@ -23,10 +23,10 @@ struct SilentCut {
   auto fields() { return std::tie(from, to, cut); }
 };
 
-struct SlowLink {
-  Direction direction{};
-  std::uint32_t percent_of_bandwidth = 100;
-  auto fields() { return std::tie(direction, percent_of_bandwidth); }
+// Closes the connection to a neighbour, which loses what it held. Tell only one end.
+struct ResetLink {
+  Link link;
+  auto fields() { return std::tie(link); }
 };
 
 // Flips one bit of the next data packet that the node sends that way, after its check is made.
@@ -35,7 +35,7 @@ struct CorruptPacket {
   auto fields() { return std::tie(direction); }
 };
 
-using AdminRequest = std::variant<AskStatus, SilentCut, SlowLink, CorruptPacket>;
+using AdminRequest = std::variant<AskStatus, SilentCut, Impairment, ResetLink, CorruptPacket>;
 
 struct AdminQuestion {
   NodeId node{};

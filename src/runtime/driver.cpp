@@ -169,13 +169,15 @@ AdminReply Driver::serve(const AdminRequest& request) {
     return {.problem =
                 fmt::format("it waits for rank {}", fmt::join(ranks_.missing(), " and rank "))};
   }
-  if (const auto* const slow = std::get_if<SlowLink>(&request)) {
-    const bool share = slow->percent_of_bandwidth > 0 && slow->percent_of_bandwidth <= 100;
-    if (!share || slow->direction > Direction::north || !settings_.emulate) {
-      return {.problem = "only an emulated link can be slowed, to between 1 and 100 percent"};
+  if (const auto* const impairment = std::get_if<Impairment>(&request)) {
+    if (impairment->bandwidth == 0 || impairment->bandwidth > Impairment::kWhole ||
+        (impairment->bandwidth < Impairment::kWhole && !settings_.emulate)) {
+      return {.problem = "only an emulated link can be slowed, to a share between 0 and 1"};
     }
-    node_->set_link_share(slow->direction, slow->percent_of_bandwidth / 100.0);
+    if (!links_.apply(*impairment)) return {.problem = "it has no such link"};
   }
+  const auto* const reset = std::get_if<ResetLink>(&request);
+  if (reset != nullptr && !links_.apply(*reset)) return {.problem = "it has no such link"};
   if (const auto* const corrupt = std::get_if<CorruptPacket>(&request)) {
     if (corrupt->direction > Direction::north) return {.problem = "it has no such link"};
     links_.corrupt_next(corrupt->direction);

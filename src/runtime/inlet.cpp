@@ -109,6 +109,7 @@ bool InletWriter::write(const Packet& packet, bool corrupt) {
   slot.header = FrameHeader::of(packet, Time());
   slot.check = check_frame(slot.header, packet.payload.bytes(), route_bytes(packet));
   if (corrupt && size > 0) body[size / 2] ^= std::byte{1};
+  if (corrupt && size == 0) slot.header.label.tag ^= 1U;
   inlet_->written.store(++written_);
   return true;
 }

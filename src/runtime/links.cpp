@@ -9,14 +9,19 @@
 namespace gridcast::runtime {
 
 Links::Links(const Settings& settings, Poller& poller, Switchboard& switchboard)
-    : settings_(settings), poller_(poller), switchboard_(switchboard) {
-  for (const auto& [from, to] : settings.silent_cut) apply({from, to, true});
+    : settings_(settings),
+      poller_(poller),
+      switchboard_(switchboard),
+      random_(index(settings.node()) + 1) {
+  for (const auto& [from, to] : settings.silent_cut) apply(SilentCut{from, to, true});
+  for (const Impairment& impairment : settings.impairments) apply(impairment);
 }
 
 void Links::open(engine::Node& node, Direction direction, LineNumber number, Line line) {
   Side& side = sides_[index(direction)];
   if (side.connection) {
     drain(node, direction);
+    end_stall(node, direction);
     side.connection.reset();
     node.disconnected(direction);
   }
@@ -35,28 +40,71 @@ void Links::open(engine::Node& node, Direction direction, LineNumber number, Lin
 void Links::send(Direction direction, const fabric::Packet& packet, Time needed_by) {
   Side& side = sides_[index(direction)];
   if (!side.connection || side.loses_outgoing) return;
-  const bool data = packet.kind >= fabric::Kind::data;
-  side.connection->send(packet, needed_by, data && std::exchange(side.corrupt_next, false));
+  side.connection->send(packet, needed_by, damages(side, packet));
   last_arrival_ = std::max(last_arrival_, packet.tail);
 }
 
+bool Links::damages(Side& side, const fabric::Packet& packet) {
+  if (packet.kind >= fabric::Kind::data && std::exchange(side.corrupt_next, false)) return true;
+  return side.impairment.damaged > 0 && random_() % Impairment::kWhole < side.impairment.damaged;
+}
+
 bool Links::drain(engine::Node& node, Direction direction) {
-  const Side& side = sides_[index(direction)];
+  Side& side = sides_[index(direction)];
   const bool sound = side.connection->receive(arrivals_);
-  if (!side.loses_incoming) {
-    for (fabric::Packet& packet : arrivals_) node.receive(direction, std::move(packet));
+  if (side.loses_incoming) arrivals_.clear();
+  for (fabric::Packet& packet : arrivals_) {
+    if (side.stalled_until == Time()) {
+      node.receive(direction, std::move(packet));
+    } else {
+      side.stalled.push_back(std::move(packet));
+    }
   }
   arrivals_.clear();
   return sound;
 }
 
+// A line that ends during a stall gives up its packets early, so that they come before that news.
+void Links::end_stall(engine::Node& node, Direction direction) {
+  const Time now = clock_now();
+  for (fabric::Packet& packet : std::exchange(sides_[index(direction)].stalled, {})) {
+    packet.head = std::max(packet.head, now);
+    packet.tail = std::max(packet.tail, now);
+    node.receive(direction, std::move(packet));
+  }
+}
+
+void Links::close(engine::Node& node, Direction direction) {
+  Side& side = sides_[index(direction)];
+  side.connection.reset();
+  switchboard_.line_broke(direction, side.number);
+  node.disconnected(direction);
+}
+
+void Links::impair(engine::Node& node, Direction direction) {
+  Side& side = sides_[index(direction)];
+  if (std::exchange(side.speed_changed, false)) {
+    node.set_link_share(direction, side.impairment.bandwidth / double{Impairment::kWhole});
+  }
+  if (side.reset_at != kNever && side.reset_at <= clock_now()) {
+    const Duration flap = side.impairment.flap;
+    side.reset_at = flap > Duration() ? clock_now() + flap : kNever;
+    side.stalled.clear();
+    if (side.connection) close(node, direction);
+  }
+  if (side.stalled_until != Time() && side.stalled_until <= clock_now()) {
+    side.stalled_until = Time();
+    end_stall(node, direction);
+  }
+}
+
 void Links::deliver(engine::Node& node) {
   for (const Direction direction : kDirections) {
     Side& side = sides_[index(direction)];
+    impair(node, direction);
     if (side.connection && !drain(node, direction)) {
-      side.connection.reset();
-      switchboard_.line_broke(direction, side.number);
-      node.disconnected(direction);
+      end_stall(node, direction);
+      close(node, direction);
     }
     // No refusal would be heard over a wire that was really cut.
     if (!side.loses_incoming && std::exchange(side.gone, false)) node.gone(direction);
@@ -64,6 +112,10 @@ void Links::deliver(engine::Node& node) {
 }
 
 Time Links::settle(Time until) {
+  for (const Side& side : sides_) {
+    until = std::min(until, side.reset_at);
+    if (side.stalled_until != Time()) until = std::min(until, side.stalled_until);
+  }
   for (const Side& side : sides_) {
     if (side.connection) until = side.connection->settle(until);
   }
@@ -73,6 +125,10 @@ Time Links::settle(Time until) {
 // A socket that closes with bytes unread is reset, which loses what it had still to send. So each
 // neighbour is told that no more will come, and closes first.
 void Links::hang_up() {
+  for (Side& side : sides_) {
+    side.reset_at = kNever;
+    side.stalled_until = Time();
+  }
   const Time latest = clock_now() + std::chrono::seconds(1);
   const auto connected = [](const Side& side) { return side.connection != nullptr; };
   for (Time now = clock_now(); now < latest; now = clock_now()) {
@@ -89,13 +145,36 @@ void Links::hang_up() {
   }
 }
 
+Links::Side* Links::side_of(Link link) {
+  if (link.second == settings_.node()) std::swap(link.first, link.second);
+  if (link.first != settings_.node()) return nullptr;
+  const std::optional<Direction> direction = settings_.shape.direction(link.first, link.second);
+  return direction ? &sides_[index(*direction)] : nullptr;
+}
+
 bool Links::apply(const SilentCut& cut) {
-  const bool outgoing = cut.from == settings_.node();
-  const auto direction = settings_.shape.direction(settings_.node(), outgoing ? cut.to : cut.from);
-  if (!direction || (!outgoing && cut.to != settings_.node())) return false;
-  Side& side = sides_[index(*direction)];
-  (outgoing ? side.loses_outgoing : side.loses_incoming) = cut.cut;
+  Side* const side = side_of({cut.from, cut.to});
+  if (side == nullptr) return false;
+  (cut.from == settings_.node() ? side->loses_outgoing : side->loses_incoming) = cut.cut;
   return true;
+}
+
+bool Links::apply(const Impairment& impairment) {
+  Side* const side = side_of(impairment.link);
+  if (side == nullptr) return false;
+  side->impairment = impairment;
+  side->speed_changed = true;
+  if (impairment.stall > Duration()) side->stalled_until = clock_now() + impairment.stall;
+  // One end flaps for both, or there would be twice as many resets.
+  if (impairment.link.first != settings_.node()) side->impairment.flap = Duration();
+  side->reset_at = side->impairment.flap > Duration() ? clock_now() : kNever;
+  return true;
+}
+
+bool Links::apply(const ResetLink& reset) {
+  Side* const side = side_of(reset.link);
+  if (side != nullptr) side->reset_at = clock_now();
+  return side != nullptr;
 }
 
 }  // namespace gridcast::runtime

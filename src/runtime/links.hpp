@@ -1,6 +1,8 @@
 // A node's four links, as its progress thread sees them: what the lines carry goes to the node,
-// less what a silent cut loses.
+// unless a test has cut or impaired them.
 #pragma once
+
+#include <random>
 
 #include "engine/node.hpp"
 #include "runtime/switchboard.hpp"
@@ -23,6 +25,8 @@ class Links {
 
   // False if it is none of this node's links.
   bool apply(const SilentCut& cut);
+  bool apply(const Impairment& impairment);
+  bool apply(const ResetLink& reset);
   void corrupt_next(Direction direction) { sides_[index(direction)].corrupt_next = true; }
 
  private:
@@ -33,8 +37,20 @@ class Links {
     bool loses_outgoing = false;
     bool loses_incoming = false;
     bool corrupt_next = false;
+    Impairment impairment;
+    bool speed_changed = false;  // The emulator has not been set to the impairment yet.
+    Time reset_at = kNever;
+    Time stalled_until;
+    std::vector<fabric::Packet> stalled;
   };
 
+  // The side of this node that the link is on, whichever end it names first.
+  Side* side_of(Link link);
+  bool damages(Side& side, const fabric::Packet& packet);
+  // Does what the side's impairment has made due.
+  void impair(engine::Node& node, Direction direction);
+  void end_stall(engine::Node& node, Direction direction);
+  void close(engine::Node& node, Direction direction);
   bool drain(engine::Node& node, Direction direction);
 
   const Settings& settings_;
@@ -43,6 +59,7 @@ class Links {
   std::array<Side, 4> sides_;
   std::vector<fabric::Packet> arrivals_;
   Time last_arrival_;  // Of anything sent.
+  std::minstd_rand random_;
 };
 
 }  // namespace gridcast::runtime

@@ -75,6 +75,20 @@ void read_silent_cut(Settings& into, Text text) {
   }
 }
 
+void read_impairments(Settings& into, Text text) {
+  for (const Text item : words(text, ", ")) {
+    const std::vector<Text> parts = words(item, ":");
+    if (parts.size() != 5 || parse_count(parts[1]) > Impairment::kWhole ||
+        parse_count(parts[2]) == 0 || parse_count(parts[2]) > Impairment::kWhole) {
+      throw std::invalid_argument(fmt::format("\"{}\" is not like 0-1:10000:1000000:2s:0s", item));
+    }
+    into.impairments.push_back({read_link(into.shape, parts[0], "-"),
+                                static_cast<std::uint32_t>(parse_count(parts[1])),
+                                static_cast<std::uint32_t>(parse_count(parts[2])),
+                                parse_time(parts[3]), parse_time(parts[4])});
+  }
+}
+
 void read_algorithms(Settings& into, Text text) {
   constexpr std::array<Text, 9> kCollectives = {"broadcast",      "scatter", "gather",
                                                 "allgather",      "reduce",  "allreduce",
@@ -178,6 +192,9 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) { into.summary = parse_switch(text); }},
     {"silent-cut", "", "For tests: links that lose all packets, as 0-1, or one way, as 0>1.",
      read_silent_cut},
+    {"impair", "",
+     "For tests: LINK:DAMAGED:BANDWIDTH:STALL:FLAP, with shares in parts per million.",
+     read_impairments},
     {"strike", "", "For tests: `kill` or `stop` the node at a named point, as kill:prepared:3.",
      read_strike},
 });

@@ -7,6 +7,8 @@
 #include <cstdlib>
 #include <sstream>
 
+#include "runtime/quantities.hpp"
+
 namespace gridcast::runtime {
 namespace {
 
@@ -133,6 +135,15 @@ std::string nodes_text(std::span<const NodeId> nodes) {
   std::string text;
   for (const NodeId node : nodes) text += fmt::format("{}{}", text.empty() ? "" : ",", index(node));
   return text;
+}
+
+std::string impairments_text(std::span<const Impairment> impairments) {
+  std::vector<std::string> items;
+  for (const Impairment& one : impairments) {
+    items.push_back(fmt::format("{}:{}:{}:{}:{}", links_text({&one.link, 1}), one.damaged,
+                                one.bandwidth, time_text(one.stall), time_text(one.flap)));
+  }
+  return fmt::format("{}", fmt::join(items, ","));
 }
 
 std::string links_text(std::span<const Link> links, char between) {

@@ -12,6 +12,7 @@
 #include "grid/map.hpp"
 #include "membership/event.hpp"
 #include "membership/timeouts.hpp"
+#include "runtime/impairment.hpp"
 
 namespace gridcast::runtime {
 
@@ -46,6 +47,7 @@ struct Settings {
   bool trace = false;
   bool summary = false;
   std::vector<Link> silent_cut;  // Each loses only what its first node sends to its second.
+  std::vector<Impairment> impairments;
   std::optional<Strike> strike;
 
   NodeId node() const { return node_id(rank / ranks_per_node); }
@@ -79,6 +81,7 @@ SettingTexts grid_texts(const Map& map, std::size_t ranks_per_node);
 // Lists as the table reads them: "5,77", "0-1,8-9", and for silent-cut "0>1,1>0".
 std::string nodes_text(std::span<const NodeId> nodes);
 std::string links_text(std::span<const Link> links, char between = '-');
+std::string impairments_text(std::span<const Impairment> impairments);
 
 // The table as Markdown, which docs/settings.md must contain.
 std::string settings_reference();

@@ -52,6 +52,13 @@ void Incarnation::kill(Presence afterwards) {
   stage_.network.set_presence(node_, afterwards);
 }
 
+void Incarnation::set_link_speeds() {
+  if (!core_) return;
+  for (const Direction direction : kDirections) {
+    core_->set_link_share(direction, stage_.network.bandwidth_share(node_, direction));
+  }
+}
+
 std::optional<engine::Status> Incarnation::status() const {
   return core_ && !killed_ ? std::optional(core_->status()) : std::nullopt;
 }
@@ -92,6 +99,7 @@ void Incarnation::attach() {
                                    .nonce = stage_.random.next(),
                                    .sites = stage_.sites},
                 *this, stage_.clock.now());
+  set_link_speeds();
   stage_.network.set_presence(node_, Presence::listening);
   stage_.clock.set_alarm(node_, stage_.clock.now());
 }

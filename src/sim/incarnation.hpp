@@ -34,6 +34,8 @@ class Incarnation final : public engine::Host, public Home {
   // The core or a rank may be running, so this only cuts them off.
   void kill(Presence afterwards);
   void limit_packets(std::size_t packets) { packets_left_ = packets; }
+  // Paces the emulated links as the network says.
+  void set_link_speeds();
   std::optional<engine::Status> status() const;
 
   void transmit(Direction direction, fabric::Packet packet, Time needed_by) override;

@@ -29,32 +29,53 @@ void Network::set_presence(NodeId node, Presence presence) {
   station.inbox.clear();
   for (const Direction direction : kDirections) {
     End& own = end(node, direction);
-    own = {.neighbour = own.neighbour, .loses_sent = own.loses_sent};
+    own = {.neighbour = own.neighbour, .loses_sent = own.loses_sent, .sent = own.sent};
     link_changed(node, direction);
   }
 }
 
-void Network::set_cut(Link one_way, bool cut) {
+Direction Network::direction_of(Link one_way) const {
   const std::optional<Direction> direction = shape_.direction(one_way.first, one_way.second);
   GRIDCAST_ASSERT(direction.has_value());
-  end(one_way.first, *direction).loses_sent = cut;
-  link_changed(one_way.first, *direction);
+  return *direction;
+}
+
+void Network::set_cut(Link one_way, bool cut) {
+  const Direction direction = direction_of(one_way);
+  end(one_way.first, direction).loses_sent = cut;
+  link_changed(one_way.first, direction);
 }
 
 void Network::reset(Link link) {
-  const std::optional<Direction> direction = shape_.direction(link.first, link.second);
-  GRIDCAST_ASSERT(direction.has_value());
-  End& own = end(link.first, *direction);
+  const Direction direction = direction_of(link);
+  End& own = end(link.first, direction);
   if (own.connection == Connection::none) return;
   own.connection = Connection::none;
-  post(link.first, *direction, News::disconnected);
-  link_changed(link.first, *direction);
+  post(link.first, direction, News::disconnected);
+  link_changed(link.first, direction);
+}
+
+void Network::abort(Link link) {
+  if (end(link.first, direction_of(link)).connection == Connection::none) return;
+  for (const Link& way : {link, Link(link.second, link.first)}) {
+    std::erase_if(stations_[index(way.first)].inbox, [&](const Arrival& arrival) {
+      return arrival.news == News::packet && arrival.direction == direction_of(way);
+    });
+  }
+  reset(link);
 }
 
 void Network::carry(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by) {
   const End& own = end(from, direction);
   if (own.loses_sent || own.known == Connection::none) return;
   if (own.known != far_end(from, direction).connection) return;
+  if (own.sent.damaged_share > 0 && random_.chance(own.sent.damaged_share)) {
+    return reset({*own.neighbour, from});
+  }
+  if (own.sent.stalled_until > clock_.now()) {
+    packet.head = std::max(packet.head, own.sent.stalled_until);
+    packet.tail = std::max(packet.tail, own.sent.stalled_until);
+  }
   ++carried_;
   if (!packet.payload.block) packet.payload = packet.payload.owned();
   post(*own.neighbour, opposite(direction), News::packet, std::move(packet), needed_by);
@@ -62,7 +83,8 @@ void Network::carry(NodeId from, Direction direction, fabric::Packet&& packet, T
 
 void Network::post(NodeId to, Direction from, News news, fabric::Packet&& packet, Time needed_by) {
   End& own = end(to, from);
-  own.last_arrival = std::max(own.last_arrival, clock_.now() + random_.up_to(delay_));
+  own.last_arrival = std::max({own.last_arrival, clock_.now() + random_.up_to(delay_),
+                               far_end(to, from).sent.stalled_until});
   needed_by = std::max(needed_by, own.last_arrival);
   stations_[index(to)].inbox.push_back(
       {news, from, own.connection, own.last_arrival, needed_by, std::move(packet)});

@@ -12,6 +12,13 @@ enum class Presence : std::uint8_t {
   listening,  // Perhaps paused.
 };
 
+// Of one direction of a link. It outlasts the nodes at its ends.
+struct Condition {
+  double damaged_share = 0;
+  double bandwidth_share = 1;
+  Time stalled_until;
+};
+
 class Network {
  public:
   Network(const Map& first_map, Clock& clock, Duration delay, std::uint64_t seed);
@@ -20,6 +27,11 @@ class Network {
   void set_presence(NodeId node, Presence presence);
   void set_cut(Link one_way, bool cut);
   void reset(Link link);
+  void abort(Link link);
+  Condition& condition(Link one_way) { return end(one_way.first, direction_of(one_way)).sent; }
+  double bandwidth_share(NodeId from, Direction direction) {
+    return end(from, direction).sent.bandwidth_share;
+  }
 
   void carry(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by);
   // Gives the node all that has come, and returns when it needs the next thing that has not.
@@ -35,6 +47,7 @@ class Network {
     Connection connection{};  // The socket's.
     Connection known{};       // The node's, which lags until it has heard the news.
     bool loses_sent = false;
+    Condition sent;
     bool expects_neighbour = false;  // A refusal before first contact is no news.
     Time last_arrival;
   };
@@ -60,6 +73,7 @@ class Network {
   }
   Presence presence(NodeId node) const { return stations_[index(node)].presence; }
 
+  Direction direction_of(Link one_way) const;
   void post(NodeId to, Direction from, News news, fabric::Packet&& packet = {},
             Time needed_by = {});
   void hand_over(NodeId to, Arrival& arrival, engine::Node& node);

@@ -28,6 +28,7 @@ class Random {
   std::size_t below(std::size_t limit) { return next() % limit; }
   int between(int least, int most) { return least + static_cast<int>(below(most - least + 1)); }
   bool percent(std::size_t chance) { return below(100) < chance; }
+  bool chance(double share) { return static_cast<double>(next() >> 11U) * 0x1p-53 < share; }
   std::chrono::nanoseconds up_to(std::chrono::nanoseconds most) {
     return most.count() == 0 ? most : std::chrono::nanoseconds(below(most.count() + 1));
   }

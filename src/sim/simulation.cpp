@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "grid/invariant.hpp"
 #include "sim/incarnation.hpp"
 
 namespace gridcast::sim {
@@ -43,6 +44,13 @@ class Simulation::World {
     if (nodes[index(node)] && !nodes[index(node)]->killed()) nodes[index(node)]->kill(afterwards);
   }
 
+  void keep_flapping(Link link, const std::weak_ptr<Duration>& period) {
+    if (period.expired()) return;
+    stage.network.abort(link);
+    stage.clock.at(stage.clock.now() + *period.lock(),
+                   [this, link, period] { keep_flapping(link, period); });
+  }
+
   std::string describe_hang(std::string_view how) const {
     const std::chrono::duration<double> since = stage.last_progress - kStart;
     std::string text = fmt::format("{}: the last call finished at {:.6f} s", how, since.count());
@@ -57,6 +65,7 @@ class Simulation::World {
   Stage stage;
   std::vector<std::shared_ptr<Incarnation>> nodes;
   std::vector<std::shared_ptr<Incarnation>> replaced;  // Until the present step is over.
+  std::map<Link, std::shared_ptr<Duration>> flapping;  // Each goes on while its period is here.
   bool stopped = false;
 };
 
@@ -128,9 +137,41 @@ void Simulation::cut(Link link, bool one_way) {
 void Simulation::heal(Link link) {
   world_->stage.network.set_cut(link, false);
   world_->stage.network.set_cut({link.second, link.first}, false);
+  world_->flapping.erase(std::minmax(link.first, link.second));
+  corrupt(link, 0);
+  slow(link, 1);
 }
 
 void Simulation::reset(Link link) { world_->stage.network.reset(link); }
+
+void Simulation::abort(Link link) { world_->stage.network.abort(link); }
+
+void Simulation::flap(Link link, Duration period) {
+  const auto chain = std::make_shared<Duration>(period);
+  world_->flapping[std::minmax(link.first, link.second)] = chain;
+  world_->keep_flapping(link, chain);
+}
+
+void Simulation::corrupt(Link link, double share) {
+  for (const Link& way : {link, Link(link.second, link.first)}) {
+    world_->stage.network.condition(way).damaged_share = share;
+  }
+}
+
+void Simulation::slow(Link link, double share) {
+  GRIDCAST_ASSERT(share > 0 && (share == 1 || world_->stage.setup.emulated));
+  for (const Link& way : {link, Link(link.second, link.first)}) {
+    world_->stage.network.condition(way).bandwidth_share = share;
+    if (const auto& sender = world_->nodes[index(way.first)]) sender->set_link_speeds();
+  }
+}
+
+void Simulation::stall(Link link, Duration duration) {
+  for (const Link& way : {link, Link(link.second, link.first)}) {
+    Time& until = world_->stage.network.condition(way).stalled_until;
+    until = std::max(until, now() + duration);
+  }
+}
 
 std::optional<engine::Status> Simulation::status(NodeId node) const {
   const std::shared_ptr<Incarnation>& present = world_->nodes[index(node)];

@@ -81,9 +81,20 @@ class Simulation {
   void pause(NodeId node, Duration duration);
   // Silently loses what the first node sends to the second, and the reverse unless `one_way`.
   void cut(Link link, bool one_way = false);
+  // Ends a cut, corruption, slowness and flapping.
   void heal(Link link);
-  // Closes the connection and makes another, as a driver does after a corrupt packet.
+  // Closes the connection and makes another. What was on its way still arrives.
   void reset(Link link);
+  // Resets the connection, and loses what was on its way.
+  void abort(Link link);
+  // Aborts the connection now, and again after each `period`.
+  void flap(Link link, Duration period);
+  // Damages this share of the packets, both ways. The receiver's driver then closes the connection.
+  void corrupt(Link link, double share);
+  // Leaves an emulated link this share of its bandwidth, both ways.
+  void slow(Link link, double share);
+  // Holds back all that the link carries until the time is over, and loses nothing, as TCP may.
+  void stall(Link link, Duration duration);
 
   // Nothing unless the node is running.
   std::optional<engine::Status> status(NodeId node) const;

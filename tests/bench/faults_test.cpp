@@ -52,6 +52,23 @@ TEST(Faults, ACutAndAHealChangeNoDigest) {
   EXPECT_NE(digests(calm.timesteps[0]), digests(calm.timesteps[1]));
 }
 
+TEST(Faults, ALinkThatMisbehavesCostsTimeAndChangesNoDigest) {
+  const Result calm = rehearse(workload_text(kSlowGrid, kLongSum, "", 3));
+  for (const char* kind : {"'reset'", "'corrupt', share = 0.05", "'slow', share = 0.1",
+                           "'stall', duration = '700ms'", "'flap', period = '900ms'"}) {
+    const Result struck = rehearse(
+        workload_text(kSlowGrid, kLongSum,
+                      fmt::format("{{kind = {}, timestep = 1, after = '100ms', links = [[0, 1]]}}, "
+                                  "{{kind = 'heal', timestep = 1, after = '3s', links = [[0, 1]]}}",
+                                  kind),
+                      3));
+    ASSERT_TRUE(struck.promises_held()) << kind;
+    EXPECT_GT(struck.timesteps.at(1).seconds, calm.timesteps[1].seconds) << kind;
+    EXPECT_EQ(digests(struck.timesteps[1]), digests(calm.timesteps[1])) << kind;
+    EXPECT_THAT(struck.evicted, IsEmpty()) << kind;
+  }
+}
+
 TEST(Faults, AHealedLinkShortensTheBoundOfTheTimestepInWhichItReturns) {
   const Result result =
       rehearse(workload_text("shape = '1x3', latency = '5ms'", "{op = 'barrier', repeat = 20}",

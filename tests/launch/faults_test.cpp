@@ -80,6 +80,16 @@ TEST(Cut, OutlastsARestartUntilItIsHealed) {
   EXPECT_THAT(script.lines, ElementsAre("<>", "<1>0>", "<0>1,1>0>", "<>"));
 }
 
+TEST(Impairment, OutlastsARestartUntilItIsHealed) {
+  const std::vector<Link> link = {{node_id(1), node_id(0)}};
+  const Script script("echo \"<$GRIDCAST_IMPAIR>\"",
+                      {{.kind = FaultKind::corrupt, .links = link, .share = 0.01},
+                       {.kind = FaultKind::slow, .links = link, .share = 0.5},
+                       {.kind = FaultKind::heal, .links = link}});
+  EXPECT_THAT(script.lines, ElementsAre("<>", "<0-1:10000:1000000:0ns:0ns>",
+                                        "<0-1:10000:500000:0ns:0ns>", "<0-1:0:1000000:0ns:0ns>"));
+}
+
 TEST(Pause, StopsTheProcessAndThenWakesIt) {
   const Script script("trap 'echo woken' CONT; echo up; sleep 9999 & wait",
                       {{.kind = FaultKind::pause, .nodes = {node_id(0)}, .duration = 300ms}});

@@ -19,7 +19,10 @@ using namespace std::chrono_literals;
 
 bool slow_own_link() {
   const runtime::Settings settings = runtime::read_settings();
-  const runtime::AdminQuestion question{settings.node(), runtime::SlowLink{Direction::east, 10}};
+  const Link link{settings.node(),
+                  settings.shape.neighbour(settings.node(), Direction::east).value()};
+  const runtime::AdminQuestion question{
+      settings.node(), runtime::Impairment{link, 0, runtime::Impairment::kWhole / 10}};
   return runtime::ask_nodes(runtime::read_addresses(settings.addresses),
                             runtime::Key::read(settings.key_file), {&question, 1}, 30s)[0]
       .status.has_value();
