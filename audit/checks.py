@@ -6,7 +6,7 @@ import zlib
 import model
 from record import ENDINGS
 
-OUTCOME_FIELDS = ("error", "members", "left", "came", "culprits", "algorithm")
+OUTCOME_FIELDS = ("error", "members", "left", "came", "culprits", "algorithm", "reason")
 
 
 def has_buffers(call):
@@ -182,6 +182,18 @@ def mismatch_named(record):
             yield f"{each} blames {culprits}, and not {kinds[0]}"
 
 
+def refusal_named(record):
+    for each in record.with_outcome("none", "root_gone", "mismatch", "refused"):
+        flaws = {rank: call.issue["wrong"] for rank, call in sorted(each.by_rank.items())
+                 if call.issue.get("wrong") and rank in each.outcome["members"]}
+        if bool(flaws) != (each.outcome["error"] == "refused"):
+            yield f"{each} gave {each.outcome['error']} for {len(flaws)} wrong calls"
+        elif flaws and list(flaws) != list(each.outcome["culprits"]):
+            yield f"{each} blames {each.outcome['culprits']}, and not {list(flaws)}"
+        elif flaws and flaws[min(flaws)] not in each.outcome["reason"]:
+            yield f"{each} gives the reason {each.outcome['reason']}"
+
+
 def late_named(record):
     delays = [event["time_ns"] for event in record.events if event["event"] in ("cut", "pause")]
     for each in record.with_outcome("deadline_missed"):
@@ -258,12 +270,6 @@ def admission(record):
         ran.add(line["life"][0])
 
 
-def wrong_calls_throw(record):
-    for line in record.lines["wrong_call"]:
-        if not line["threw"] or line["numbers_taken"]:
-            yield f"{line['life']} got a short buffer past {line['comm']}"
-
-
 def claims_hold(record):
     for line in record.lines["claim"]:
         if line["got"] != line["due"]:
@@ -296,4 +302,4 @@ def reached_its_aim(record):
 CHECKS = (one_outcome, all_called, exact_result, splits_as_asked, nothing_partial,
           buffers_given_back, same_bits, order, no_silent_change, root_gone, mismatch_named,
           late_named, only_delays, one_map, no_conflicts, majority_needed, admission,
-          wrong_calls_throw, claims_hold, no_hang, reached_its_aim)
+          refusal_named, claims_hold, no_hang, reached_its_aim)

@@ -60,6 +60,12 @@ def _blame_the_wrong_rank(record):
     _all_say(each, error="mismatch", culprits=(each.decided[1].rank,))
 
 
+def _refuse(record, blamed, reason):
+    each = _success(record)
+    each.decided[0].issue["wrong"] = "type"
+    _all_say(each, error="refused", culprits=(each.decided[blamed].rank,), reason=reason)
+
+
 def _miss_a_deadline(record, blames):
     each = _success(record)
     for call in each.calls:
@@ -112,7 +118,9 @@ FORGERIES = (
     (checks.majority_needed, lambda r: _a_result(r).update(error="isolated")),
     (checks.admission, lambda r: _add(r, "open", seq=1, successes=7)),
     (checks.admission, lambda r: _add(r, "joined", rejoined=0)),
-    (checks.wrong_calls_throw, lambda r: _add(r, "wrong_call", threw=1, numbers_taken=1)),
+    (checks.refusal_named, lambda r: _success(r).decided[0].issue.update(wrong="type")),
+    (checks.refusal_named, lambda r: _refuse(r, blamed=1, reason="type")),
+    (checks.refusal_named, lambda r: _refuse(r, blamed=0, reason="root")),
     (checks.claims_hold, lambda r: _add(r, "claim", what="", got=1, due=2)),
     (checks.no_hang, lambda r: setattr(r, "ending", "hung")),
     (checks.no_hang, lambda r: r.events.append({"event": "end", "node": 0, "rank": 0,

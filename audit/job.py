@@ -37,7 +37,7 @@ class Scenario:
     calls: int = 24  # The least number on the world.
     splits: str = "rows,odd"  # Lasting communicators. Each has a thread of its own.
     brief_splits: int = 12  # One world call in so many makes a communicator for three calls.
-    misuse: int = 0  # One call in so many has a deviant rank, and one a late rank.
+    misuse: int = 0  # One call in so many has a deviant rank, one a late rank, one wrong calls.
     idle: int = 0  # Before one call in so many all ranks idle, and before another, one rank.
     nuisances: bool = False  # A fast timer signal, and rounding upward in the callers' threads.
     bad_wires: bool = False

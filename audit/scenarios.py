@@ -9,7 +9,7 @@ SLOW = {"bandwidth": "200Mbit/s", "latency": "100us"}
 TCP = {**SLOW, "transport": "tcp"}
 CHANGES = ("membership_changed",)
 EVICTS = ("membership_changed", "evicted")
-MISUSE = ("mismatch", "deadline_missed")
+MISUSE = ("mismatch", "deadline_missed", "refused")
 ALGORITHMS = ("", "", "broadcast=tree,allreduce=ring,scatter=direct,reduce=quartered-fences",
               "broadcast=scatter-collect-overlapped,allreduce=row-column,allgather=row-column",
               "broadcast=snake,reduce=snake,allreduce=snake,reduce_scatter=ring",
@@ -237,6 +237,7 @@ def chaos(seed):
 CORNERS = [
     Scenario(name, **{"rows": 3, "columns": 3, "corner": True, "isolation_seconds": 2, **rest})
     for name, rest in {
+        "wrong-calls": {"ranks_per_node": 2},
         "subtle-mismatches": {"ranks_per_node": 2},
         "special-floats": {"ranks_per_node": 2},
         "deep-pipeline": {"rows": 1, "ranks_per_node": 2},

@@ -47,19 +47,18 @@ class Caller {
     auto open = std::make_unique<Open>(next(), step, comm_, Dice(dice_.below(~0ULL)));
     if (step.late == comm_.rank()) std::this_thread::sleep_for(3 * kDeadline);
     if (step.idle || step.idler == comm_.rank()) std::this_thread::sleep_for(kIdle);
-    if (dice_.one_in(32)) call_wrongly();
     const bool blocking = step.late < 0 && dice_.one_in(2);
     if (blocking && dice_.one_in(2)) drain();
     record_issue(*open);
     if (blocking) {
-      const Outcome outcome = comm_.run(open->arena.call());
+      const Outcome outcome = comm_.run(call_of(*open));
       for (const auto& earlier : open_) earlier->overtaken = !earlier->request->test();
       drain();
       record_return(std::move(open), outcome);
       return;
     }
     if (step.late >= 0) comm_.set_deadline(kDeadline);
-    open->request = comm_.start(open->arena.call());
+    open->request = comm_.start(call_of(*open));
     open->started = now_ns();
     comm_.set_deadline(std::nullopt);
     open_.push_back(std::move(open));
@@ -138,16 +137,21 @@ class Caller {
     open_.pop_front();
   }
 
-  void call_wrongly() {
-    std::array<double, 2> two{};
-    const Sequence before = next();
-    bool threw = false;
-    try {
-      comm_.allreduce(std::span(two), std::span(two).first(1), Op::sum);
-    } catch (const std::invalid_argument&) {
-      threw = true;
+  // What is wrong with this rank's call, in words that the reason for refusing it must hold.
+  std::string flaw(const Step& step) const {
+    if (!step.is_wrong_on(comm_.rank())) return "";
+    const bool has_type = step.collective != Collective::barrier && comm_.rank() % 2 == 0;
+    return has_type ? "type" : "the wrapper of rank " + std::to_string(comm_.rank()) + " objects";
+  }
+
+  gridcast::Call call_of(Open& open) const {
+    gridcast::Call call = open.arena.call();
+    if (const std::string wrong = flaw(open.step); wrong == "type") {
+      call.type = static_cast<Type>(99);
+    } else {
+      call.refusal = wrong;
     }
-    Line(file_, "wrong_call")("comm", id_)("threw", threw)("numbers_taken", next() - before);
+    return call;
   }
 
   void record_issue(Open& open) {
@@ -156,9 +160,9 @@ class Caller {
     Line(file_, "issue")("comm", id_)("seq", open.sequence)("op", name(step.collective))(
         "element", step.element->name)("count", step.count)("uneven", step.uneven)(
         "salt", step.salt)("root", step.has_root() ? step.root : -1)("deviant", step.deviant)(
-        "deadline", step.late < 0 ? 0 : kDeadline.count())("in", region(open.arena.in()))(
-        "out", region(open.arena.out()))("arena", open.arena.all().size())(
-        "input", digest(open.arena.input()));
+        "wrong", flaw(step))("deadline", step.late < 0 ? 0 : kDeadline.count())(
+        "in", region(open.arena.in()))("out", region(open.arena.out()))(
+        "arena", open.arena.all().size())("input", digest(open.arena.input()));
   }
 
   void record_return(std::unique_ptr<Open> open, const Outcome& outcome) {
@@ -196,7 +200,7 @@ class Caller {
     line("error", outcome ? "none" : name(outcome.error()))("op", name(outcome.collective()));
     line("members", runs(outcome.members()))("left", runs(outcome.left()));
     line("came", runs(outcome.came()))("culprits", runs(outcome.culprits()));
-    line("algorithm", outcome.algorithm());
+    line("algorithm", outcome.algorithm())("reason", outcome.reason());
     const gridcast::Statistics statistics = comm_.statistics();
     std::uint64_t conflicts = 0;
     for (const auto& link : statistics.links) conflicts += link.conflicts;

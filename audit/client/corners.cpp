@@ -71,6 +71,18 @@ void subtle_mismatches(Communicator& world) {
   claim_a_right_sum("later calls work", world);
 }
 
+void wrong_calls(Communicator& world) {
+  for (const Ranks& wrong : {Ranks{3}, world.members()}) {
+    std::array<double, 2> mine = {1, 1};
+    std::array<double, 2> total{};
+    const auto room = std::span(total).first(std::ranges::count(wrong, world.rank()) != 0 ? 1 : 2);
+    const Outcome sum = world.allreduce(std::span(mine), room, Op::sum);
+    claim_error("a short buffer", sum, Error::refused);
+    claim("who had one", sum.culprits(), wrong);
+    claim_a_right_sum("nobody is a call behind", world);
+  }
+}
+
 void special_floats(Communicator& world) {
   for (const Op op : {Op::min, Op::max}) {
     for (const std::size_t each : {1, 20'000}) {
@@ -241,6 +253,7 @@ void big_buffers_stay_alive(Communicator& world) {
 
 const std::map<std::string, void (*)(Communicator&)> kCorners = {
     {"subtle-mismatches", subtle_mismatches},
+    {"wrong-calls", wrong_calls},
     {"special-floats", special_floats},
     {"deep-pipeline", deep_pipeline},
     {"many-communicators", many_communicators},

@@ -61,11 +61,13 @@ struct Step {
   std::uint64_t uneven = 0;  // Seeds the blocks' sizes. 0: even.
   std::uint64_t salt = 0;    // Seeds the inputs.
   Rank root = 0;
-  Rank deviant = -1;  // Makes another call than the rest.
-  bool idle = false;  // Everyone first does nothing for a while, so that changes pile up.
-  Rank idler = -1;    // The same, for one rank.
-  Rank late = -1;     // Calls after the others' deadline.
+  Rank deviant = -1;    // Makes another call than the rest.
+  bool idle = false;    // Everyone first does nothing for a while, so that changes pile up.
+  Rank idler = -1;      // The same, for one rank.
+  Rank late = -1;       // Calls after the others' deadline.
+  int wrong_every = 0;  // The calls of every so many ranks, `root` among them, are wrong. 0: none.
 
+  bool is_wrong_on(Rank rank) const { return wrong_every != 0 && (rank - root) % wrong_every == 0; }
   bool has_blocks() const {
     return collective == Collective::scatter || collective == Collective::gather ||
            collective == Collective::allgather || collective == Collective::reduce_scatter;
@@ -84,7 +86,7 @@ struct Step {
 struct Script {
   std::uint64_t seed = 0;
   std::size_t most_bytes = 0;
-  std::uint64_t misuse_odds = 0;  // Of a deviant rank, and of a late one. 0: never.
+  std::uint64_t misuse_odds = 0;  // Of a deviant rank, a late one, and wrong calls. 0: never.
   std::uint64_t split_odds = 0;
   std::uint64_t idle_odds = 0;
   int size = 0;
@@ -101,6 +103,7 @@ struct Script {
     }
     step.idle = dice.one_in(idle_odds);
     if (dice.one_in(idle_odds)) step.idler = static_cast<Rank>(dice.below(size));
+    if (dice.one_in(misuse_odds)) step.wrong_every = std::array{1, 3, size}[dice.below(3)];
     return step;
   }
 

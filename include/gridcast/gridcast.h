@@ -33,10 +33,13 @@ typedef enum gridcast_status {
   GRIDCAST_ISOLATED = 6,
   /* From gridcast_test alone: the request is still open, and holds its buffers. */
   GRIDCAST_PENDING = 7,
-  /* This rank's own trouble. No sequence number was taken. */
+  /* This rank's own trouble, outside any collective. A collective gives these only if it has no
+   * communicator. */
   GRIDCAST_INVALID_ARGUMENT = 8,
   GRIDCAST_JOIN_FAILED = 9,
-  GRIDCAST_SYSTEM_ERROR = 10
+  GRIDCAST_SYSTEM_ERROR = 10,
+  /* An outcome too: the call of the `culprits` was wrong by itself. It took its number. */
+  GRIDCAST_REFUSED = 11
 } gridcast_status;
 
 typedef enum gridcast_collective {
@@ -88,9 +91,10 @@ typedef struct gridcast_outcome {
   gridcast_ranks members; /* Who took part. After a change of members, who will from now on. */
   gridcast_ranks left;    /* A rank that was restarted both left and came. */
   gridcast_ranks came;
-  gridcast_ranks culprits; /* Of a mismatch or a missed deadline. */
+  gridcast_ranks culprits; /* Of a mismatch, a missed deadline or a refusal. */
   const char* algorithm;
   const char* message;
+  const char* reason; /* Of a refusal: what was wrong with the first culprit's call. */
 } gridcast_outcome;
 
 /* The whole story behind the status that this thread was given last. It is valid until the thread
@@ -169,6 +173,10 @@ typedef struct gridcast_call {
 gridcast_status gridcast_run(gridcast_comm* comm, const gridcast_call* call);
 gridcast_status gridcast_start(gridcast_comm* comm, const gridcast_call* call,
                                gridcast_request** request);
+/* For a wrapper with checks of its own: makes `call` fail on every rank with GRIDCAST_REFUSED.
+ * Leave out its buffers unless both are real memory. With a `request` it only starts. */
+gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call, const char* reason,
+                                gridcast_request** request);
 /* With any outcome, these give the buffers back, free the request and set it to NULL. Nothing else
  * does: freeing the communicator leaves its requests open. */
 gridcast_status gridcast_wait(gridcast_request** request);

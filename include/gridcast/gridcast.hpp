@@ -4,8 +4,8 @@
 //   gridcast::Outcome sum = world.allreduce(std::span(mine), std::span(total), gridcast::Op::sum);
 //   if (!sum) std::cerr << sum << '\n';  // Every live rank is here, with the same failure.
 //
-// A fault is a value: an Outcome. A call that is wrong by itself, such as one with a short buffer,
-// throws std::invalid_argument before it takes a sequence number.
+// A fault is a value: an Outcome. So is a call that is wrong by itself, such as one with a short
+// buffer. It takes its number and fails on every rank with `refused`, so that all stay in step.
 #pragma once
 
 #include <iosfwd>
@@ -41,8 +41,10 @@ class GRIDCAST_API Outcome {
   // For membership_changed. A rank that was restarted is in both.
   const std::vector<Rank>& left() const;
   const std::vector<Rank>& came() const;
-  // For mismatch and deadline_missed.
+  // For mismatch, deadline_missed and refused.
   const std::vector<Rank>& culprits() const;
+  // For refused: what was wrong with the call of the first of culprits().
+  const std::string& reason() const;
   // The schedule that carried a success, such as "fences".
   const std::string& algorithm() const;
   // "collective 812 (allreduce) failed: rank 530 at (16,18) left"
@@ -102,6 +104,9 @@ struct Call {
   Combine combine;  // For Op::custom.
   Rank root = 0;
   std::span<const std::size_t> counts;  // Elements in each rank's block, on all ranks. Empty: even.
+  // For a wrapper with checks of its own. If this is set, the call is `refused` for this reason,
+  // and `collective` may be `split` too. Leave out the buffers unless both are real memory.
+  std::string refusal;
 };
 
 // An operation for reductions: one of Op, or a function of the user's own.

@@ -59,9 +59,10 @@ enum class Error : std::uint8_t {
   deadline_missed,  // Outcome::culprits() had not called yet.
   evicted,          // A map left this node out. What became of the call is unknown here.
   isolated,         // Likewise, but the node left by itself: it was too long without a majority.
+  refused,          // The call of Outcome::culprits() was wrong by itself: see Outcome::reason().
 };
 
-// These two end the node's incarnation. All its calls then fail alike, until
+// `evicted` and `isolated` end the node's incarnation. All its calls then fail alike, until
 // Communicator::rejoin().
 constexpr bool needs_rejoin(Error error) {
   return error == Error::evicted || error == Error::isolated;

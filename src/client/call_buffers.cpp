@@ -18,13 +18,16 @@ std::span<std::byte> overlap(std::span<const std::byte> input, std::span<std::by
 
 }  // namespace
 
-CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> output,
-                         const std::function<Scratch()>& take_spare)
+CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> output)
     : input_(input),
       output_(output),
       shared_(overlap(input, output)),
       node_input_(input),
-      node_output_(output) {
+      node_output_(output) {}
+
+CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> output,
+                         const std::function<Scratch()>& take_spare)
+    : CallBuffers(input, output) {
   if (shared_.empty()) return;
   const std::size_t size = std::min(input.size(), output.size());
   scratch_ = take_spare();

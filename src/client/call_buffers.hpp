@@ -16,6 +16,8 @@ struct Scratch {
 class CallBuffers {
  public:
   CallBuffers() = default;
+  // For a refused call, whose buffers the node never sees. It needs no stand-in.
+  CallBuffers(std::span<const std::byte> input, std::span<std::byte> output);
   CallBuffers(std::span<const std::byte> input, std::span<std::byte> output,
               const std::function<Scratch()>& take_spare);
 

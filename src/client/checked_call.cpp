@@ -109,6 +109,7 @@ void check_rank(Rank rank, std::string_view role, const Identity& communicator) 
 }
 
 CheckedCall check(const Call& call, const Identity& communicator) {
+  if (!call.refusal.empty()) throw std::invalid_argument(call.refusal);
   if (call.collective > Collective::halo) {
     throw std::invalid_argument("a Call cannot split or leave: use Communicator::split()");
   }
@@ -142,6 +143,28 @@ CheckedCall check(const Call& call, const Identity& communicator) {
     checked.output = call.output;
   }
   return checked;
+}
+
+engine::Issue refusal(Collective collective, const std::exception& error) {
+  const bool is_out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
+  std::string reason = is_out_of_memory ? "out of memory" : error.what();
+  if (reason.empty()) reason = "no reason was given";
+  reason.resize(std::min(reason.size(), engine::kLongestReason));
+  // Every rank prints it, in any language, and a cut could have split a UTF-8 character.
+  std::ranges::replace_if(
+      reason, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
+  // The node gives no outcome for a `leave`, and knows of nothing beyond it.
+  return {.collective = collective <= Collective::split ? collective : Collective::barrier,
+          .refusal = std::move(reason)};
+}
+
+std::span<std::byte> refused_output(const Call& call, const Identity& communicator) {
+  if (call.collective > Collective::halo || call.collective == Collective::barrier) return {};
+  // This rank may have been meant as the root, and then hold the only copy of the data.
+  const bool root_is_unknown = call.root < 0 || call.root >= communicator.size;
+  if (call.collective == Collective::broadcast && root_is_unknown) return {};
+  const engine::Role role = engine::role_of(call.collective, communicator.rank == call.root);
+  return role.output == Holds::nothing ? std::span<std::byte>() : call.output;
 }
 
 }  // namespace gridcast::client

@@ -1,4 +1,4 @@
-// Checks a call by itself, before it takes a sequence number.
+// Checks a call by itself, and makes the refusal that stands in for one that is wrong.
 #pragma once
 
 #include "client/state.hpp"
@@ -15,5 +15,10 @@ struct CheckedCall {
 // Throws std::invalid_argument.
 CheckedCall check(const Call& call, const Identity& communicator);
 void check_rank(Rank rank, std::string_view role, const Identity& communicator);
+
+// What is issued in place of a call that `error` stopped.
+engine::Issue refusal(Collective collective, const std::exception& error);
+// The part of a refused call that a failure zeroes, unless it is input too.
+std::span<std::byte> refused_output(const Call& call, const Identity& communicator);
 
 }  // namespace gridcast::client

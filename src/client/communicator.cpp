@@ -15,12 +15,27 @@ engine::Address address_of(const void* pointer) {
   return reinterpret_cast<engine::Address>(pointer);
 }
 
-Request post(Handle& handle, std::shared_ptr<Pending> pending, engine::Issue call) {
+// Issues what `prepare(pending)` returns, or a refusal if it throws. Either way `call` takes its
+// number: a rank that skipped one would match each later call with the others' previous one.
+template <class Prepare>
+Request post(Handle& handle, const Call& call, Prepare prepare) try {
+  auto pending = std::make_shared<Pending>();
   pending->session = handle.session;
   pending->standing = handle.standing;
-  call.deadline = handle.deadline;
-  handle.session->issue(*pending, std::move(call));
+  engine::Issue issue;
+  try {
+    issue = prepare(*pending);
+  } catch (const std::exception& error) {
+    issue = client::refusal(call.collective, error);
+    pending->buffers = {call.input, client::refused_output(call, handle.identity())};
+  }
+  issue.deadline = handle.deadline;
+  handle.session->issue(*pending, std::move(issue));
   return Access::request(std::move(pending));
+} catch (const std::bad_alloc&) {
+  // Not even a refusal could be sent. The others can go on after a death, but not with a rank that
+  // is out of step.
+  std::terminate();
 }
 
 std::optional<Communicator> adopt(Handle& parent, std::string_view name,
@@ -33,17 +48,20 @@ std::optional<Communicator> adopt(Handle& parent, std::string_view name,
 }
 
 Split split_by(Handle& handle, SplitBy by, std::string_view name, engine::SplitChoice choice = {}) {
-  engine::Issue call{.collective = Collective::split, .name = std::string(name), .split_by = by};
-  auto pending = std::make_shared<Pending>();
-  if (by == SplitBy::colour) {
-    pending->choices.assign(handle.identity().size + 1, choice);
-    call.element = sizeof choice;
-    call.count = 1;
-    call.input = address_of(pending->choices.data());
-    call.output = call.input + sizeof choice;
-  }
-  Split split{post(handle, pending, std::move(call)).wait()};
-  if (const std::optional<engine::Opened>& created = pending->created) {
+  const auto prepare = [&](Pending& pending) {
+    engine::Issue call{.collective = Collective::split, .name = std::string(name), .split_by = by};
+    if (by == SplitBy::colour) {
+      pending.choices.assign(handle.identity().size + 1, choice);
+      call.element = sizeof choice;
+      call.count = 1;
+      call.input = address_of(pending.choices.data());
+      call.output = call.input + sizeof choice;
+    }
+    return call;
+  };
+  Request request = post(handle, {.collective = Collective::split}, prepare);
+  Split split{request.wait()};
+  if (const std::optional<engine::Opened>& created = Access::pending(request).created) {
     const client::ProcessMutex::Lock lock(handle.children_mutex);
     split.communicator =
         adopt(handle, created->name, client::Session::open(*created, handle.identity()));
@@ -89,15 +107,16 @@ Rank Communicator::world_rank(Rank rank) const {
 }
 
 Request Communicator::start(const Call& call) {
-  client::CheckedCall checked = client::check(call, handle_->identity());
-  auto pending = std::make_shared<Pending>();
-  pending->buffers = {checked.input, checked.output,
-                      [this] { return handle_->session->take_spare(); }};
-  pending->combine = call.combine;
-  checked.issue.input = address_of(pending->buffers.node_input().data());
-  checked.issue.output = address_of(pending->buffers.node_output().data());
-  checked.issue.combine = address_of(&pending->combine);
-  return post(*handle_, std::move(pending), std::move(checked.issue));
+  return post(*handle_, call, [&](Pending& pending) {
+    client::CheckedCall checked = client::check(call, handle_->identity());
+    pending.buffers = {checked.input, checked.output,
+                       [this] { return handle_->session->take_spare(); }};
+    pending.combine = call.combine;
+    checked.issue.input = address_of(pending.buffers.node_input().data());
+    checked.issue.output = address_of(pending.buffers.node_output().data());
+    checked.issue.combine = address_of(&pending.combine);
+    return std::move(checked.issue);
+  });
 }
 
 Outcome Communicator::run(const Call& call) { return start(call).wait(); }

@@ -39,6 +39,9 @@ std::string explain(const client::Report& report) {
       if (report.culprits.empty())
         return "failed: all had called in good time, but the deadline passed";
       return fmt::format("failed: the deadline passed before {} called", named(report.culprits));
+    case Error::refused:
+      return fmt::format("failed: it was refused on {}{}: {}", named(report.culprits),
+                         report.culprits.size() > 1 ? "; on the first" : "", report.reason);
     case Error::evicted:
       return "has no outcome here: this node is no longer in the map; rejoin() or exit";
     case Error::isolated:
@@ -56,6 +59,7 @@ const std::vector<Rank>& Outcome::members() const { return *report_->members; }
 const std::vector<Rank>& Outcome::left() const { return report_->left; }
 const std::vector<Rank>& Outcome::came() const { return report_->came; }
 const std::vector<Rank>& Outcome::culprits() const { return report_->culprits; }
+const std::string& Outcome::reason() const { return report_->reason; }
 const std::string& Outcome::algorithm() const { return report_->algorithm; }
 
 std::string Outcome::message() const {

@@ -125,6 +125,7 @@ void Session::conclude(Pending& pending, engine::Finished finished) {
   report.came = finished.came.expand();
   report.culprits = finished.culprits.expand();
   report.algorithm = std::move(finished.algorithm);
+  report.reason = std::move(finished.reason);
   if (report.error == Error::membership_changed) {
     standing.members = changed(*standing.members, report);
   }

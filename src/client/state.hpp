@@ -47,6 +47,7 @@ struct Report {
   std::vector<Rank> came;
   std::vector<Rank> culprits;
   std::string algorithm;
+  std::string reason;
 };
 
 // An issued call, with everything that must live for as long as the node may use it.
@@ -81,6 +82,7 @@ struct Access {
   static Outcome outcome(std::shared_ptr<const Report> report);
   static Request request(std::shared_ptr<Pending> pending);
   static Communicator communicator(std::shared_ptr<Handle> handle);
+  static Pending& pending(const Request& request) { return *request.pending_; }
   static const Handle& handle(const Communicator& communicator) { return *communicator.handle_; }
 };
 

@@ -59,6 +59,8 @@ Attempt::Attempt(Surroundings& around, Seat& seat, Sequence sequence,
   differ_ = std::ranges::any_of(calls.subspan(1), [&](const LocalCall& call) {
     return fingerprint(*call.issue) != label_.check;
   });
+  // A refused call agrees with none, even if every rank's was refused alike.
+  for (const LocalCall& call : calls) differ_ = differ_ || !call.issue->refusal.empty();
   if (!differ_) plan(calls);
 }
 

@@ -27,6 +27,9 @@ struct SplitChoice {
   std::int32_t key = 0;
 };
 
+// Every node hears why a call was refused, so the text is kept short.
+constexpr std::size_t kLongestReason = 240;
+
 // One rank's call, already checked. The input and the output never overlap.
 struct Issue {
   CommunicatorId communicator{};
@@ -44,10 +47,11 @@ struct Issue {
   std::optional<Duration> deadline;
   std::string name;  // Of a split.
   SplitBy split_by = SplitBy::colour;
+  std::string refusal;  // If set, the call has no arguments. It only fails its number everywhere.
 
   auto fields() {
     return std::tie(communicator, sequence, collective, type, element, op, combine, root, count,
-                    counts, input, output, deadline, name, split_by);
+                    counts, input, output, deadline, name, split_by, refusal);
   }
 };
 
@@ -129,9 +133,11 @@ struct Finished {
   RankList culprits;
   std::string algorithm;
   std::optional<Opened> created;
+  std::string reason;
 
   auto fields() {
-    return std::tie(communicator, sequence, error, left, came, culprits, algorithm, created);
+    return std::tie(communicator, sequence, error, left, came, culprits, algorithm, created,
+                    reason);
   }
 };
 

@@ -163,7 +163,8 @@ void Group::hand_out_failures() {
       finish(caller, {.error = failure.error,
                       .left = failure.left,
                       .came = failure.came,
-                      .culprits = failure.culprits});
+                      .culprits = failure.culprits,
+                      .reason = failure.reason});
     }
     all_issued = std::min(all_issued, caller.issued);
   }
@@ -205,6 +206,9 @@ Progress Group::report(Time frozen_since) {
     if (caller.queue.empty()) continue;
     const Queued& first = caller.queue.front();
     callers[fingerprint(first.call)].push_back(caller.rank);
+    if (!first.call.refusal.empty()) {
+      progress.refusals.add({RankList({caller.rank}), first.call.refusal});
+    }
     const Duration age = frozen_since - first.issued;
     progress.latest_caller = std::min(progress.latest_caller, {age, caller.rank});
     if (first.deadline <= around_.now) {

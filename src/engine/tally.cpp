@@ -29,6 +29,7 @@ void add_progress(Progress& all, Progress other) {
   all.all_prepared = all.all_prepared && other.all_prepared;
   all.missed_deadline = std::max(all.missed_deadline, other.missed_deadline);
   all.latest_caller = std::min(all.latest_caller, other.latest_caller);
+  all.refusals.add(other.refusals);
   for (const auto& [call, ranks] : other.callers) {
     all.callers[call] = united(all.callers[call], ranks);
   }
@@ -40,7 +41,9 @@ bool is_sound(const Family& family, int world_size) {
 }
 
 bool is_sound(const Progress& progress, int world_size) {
-  return std::ranges::all_of(progress.callers,
+  return progress.refusals.ranks.within(world_size) &&
+         progress.refusals.reason.size() <= kLongestReason &&
+         std::ranges::all_of(progress.callers,
                              [&](const auto& call) { return call.second.within(world_size); });
 }
 
@@ -56,6 +59,12 @@ const RankList& most_common(const std::map<std::uint64_t, RankList>& callers) {
 }
 
 }  // namespace
+
+void Refusals::add(const Refusals& others) {
+  if (others.ranks.empty()) return;
+  ranks = united(ranks, others.ranks);
+  if (ranks.expand().front() == others.ranks.expand().front()) reason = others.reason;
+}
 
 Tally Tally::decode(const fabric::Bytes& bytes, int world_size) {
   Tally tally = fabric::decode<Tally>(bytes).value_or(Tally{});
@@ -84,7 +93,8 @@ void Tally::conclude(bool admits_anyone) {
   });
   grid_is_shared = grid_is_shared || !families.empty();
   for (auto& [id, progress] : communicators) {
-    if (!progress.missed_deadline && progress.callers.size() < 2) progress.callers.clear();
+    const bool calls_agree = progress.callers.size() < 2 && progress.refusals.ranks.empty();
+    if (calls_agree && !progress.missed_deadline) progress.callers.clear();
   }
   if (!admits_anyone) families.clear();
 }
@@ -94,6 +104,10 @@ std::optional<Failure> failure_in(const Progress& verdict, const RankList& membe
   if (verdict.all_prepared || verdict.some_lag || verdict.callers.empty()) return std::nullopt;
   RankList late = members;
   for (const auto& [call, ranks] : verdict.callers) late = without(late, ranks);
+  // This waits for every member's call too, so that all who were refused are named.
+  if (const Refusals& refusals = verdict.refusals; late.empty() && !refusals.ranks.empty()) {
+    return Failure{.error = Error::refused, .culprits = refusals.ranks, .reason = refusals.reason};
+  }
   if (late.empty() && verdict.callers.size() > 1) {
     return Failure{.error = Error::mismatch,
                    .culprits = without(members, most_common(verdict.callers))};

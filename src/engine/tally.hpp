@@ -6,6 +6,16 @@
 
 namespace gridcast::engine {
 
+// The ranks whose calls were refused. Only the lowest one's reason is kept, so that a report stays
+// short however many there are.
+struct Refusals {
+  RankList ranks;
+  std::string reason;
+
+  void add(const Refusals& others);
+  auto fields() { return std::tie(ranks, reason); }
+};
+
 // Of one communicator, over some of its nodes. They are never more than one collective apart.
 struct Progress {
   Sequence next = 0;  // The first collective that is undecided on the foremost node.
@@ -19,10 +29,11 @@ struct Progress {
   std::map<std::uint64_t, RankList> callers;  // Of `next`, by fingerprint.
   // The last of them to call, and how long before its node froze.
   std::pair<Duration, Rank> latest_caller{Duration::max(), 0};
+  Refusals refusals;  // Among the callers.
 
   auto fields() {
     return std::tie(next, successes, some_lag, all_prepared, root_gone, is_last, missed_deadline,
-                    callers, latest_caller);
+                    callers, latest_caller, refusals);
   }
 };
 
@@ -46,9 +57,10 @@ struct Failure {
   RankList left;
   RankList came;
   RankList culprits;
+  std::string reason;
 };
 
-// A mismatch or a missed deadline, if the verdict shows one.
+// A refusal, a mismatch or a missed deadline, if the verdict shows one.
 std::optional<Failure> failure_in(const Progress& verdict, const RankList& members);
 
 }  // namespace gridcast::engine

@@ -12,9 +12,9 @@ std::string_view look_up(const std::array<std::string_view, N>& names, Enum valu
 }  // namespace
 
 std::string_view name(Error error) {
-  constexpr std::array<std::string_view, 7> kNames = {"none",     "membership_changed", "root_gone",
-                                                      "mismatch", "deadline_missed",    "evicted",
-                                                      "isolated"};
+  constexpr std::array<std::string_view, 8> kNames = {
+      "none",    "membership_changed", "root_gone", "mismatch", "deadline_missed",
+      "evicted", "isolated",           "refused"};
   return look_up(kNames, error);
 }
 

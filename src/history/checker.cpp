@@ -9,9 +9,9 @@ namespace gridcast::history {
 namespace {
 
 std::string describe(const Outcome& outcome) {
-  return fmt::format("{} (members={} left={} came={} culprits={})", outcome.error,
+  return fmt::format("{} (members={} left={} came={} culprits={} reason={})", outcome.error,
                      list_text(outcome.members), list_text(outcome.left), list_text(outcome.came),
-                     list_text(outcome.culprits));
+                     list_text(outcome.culprits), outcome.reason);
 }
 
 }  // namespace
@@ -91,6 +91,7 @@ void Checker::called(const Line& line) {
   Call call{std::string(line.word("call")), std::string(line.find("args").value_or(""))};
   if (line.find("root")) call.root = static_cast<int>(line.number("root"));
   call.has_deadline = line.find("deadline").has_value();
+  call.flaw = line.find("wrong").value_or("");
   own.leaving = call.name == "leave";
   if (life(line).evicted) return;
 
@@ -140,8 +141,12 @@ void Checker::check_buffers(const Line& line, bool succeeded) {
 }
 
 void Checker::check_outcome(const Line& line, Collective& collective) {
-  const Outcome outcome{std::string(line.word("error")), line.list("members"), line.list("left"),
-                        line.list("came"), line.list("culprits")};
+  const Outcome outcome{std::string(line.word("error")),
+                        line.list("members"),
+                        line.list("left"),
+                        line.list("came"),
+                        line.list("culprits"),
+                        std::string(line.find("reason").value_or(""))};
   if (!collective.outcome) collective.outcome = outcome;
   if (outcome != *collective.outcome) {
     expect(

@@ -88,6 +88,9 @@ class Walk {
     if (outcome.error == "root_gone") check_root_gone(collective, outcome);
     if (outcome.error == "mismatch") check_mismatch(collective, outcome);
     if (outcome.error == "deadline_missed") check_deadline(collective, outcome);
+    if (outcome.error != "membership_changed" && outcome.error != "deadline_missed") {
+      check_refusals(collective, outcome);
+    }
     members_ = outcome.members;
     if (successes_ && outcome.error == "none") ++*successes_;
     ++sequence_;
@@ -172,6 +175,25 @@ class Walk {
     expect(innocent.size() == groups.front().size() && std::ranges::count(groups, innocent) == 1,
            Promise::no_hangs, "it blames {}, but the most common call was that of {}",
            list_text(outcome.culprits), list_text(groups.front()));
+  }
+
+  void check_refusals(const Collective& collective, const Outcome& outcome) {
+    if (!record_.lost.empty()) return;
+    Ranks wrong;
+    std::string first_flaw;
+    for (const Caller& caller : collective.callers) {
+      if (caller.call->flaw.empty() || !holds(outcome.members, caller.rank)) continue;
+      if (wrong.empty()) first_flaw = caller.call->flaw;
+      wrong.push_back(caller.rank);
+    }
+    expect(wrong.empty() != (outcome.error == "refused"), Promise::no_hangs,
+           "it ended with {} after {} wrong calls", outcome.error, wrong.size());
+    if (outcome.error != "refused") return;
+    expect(outcome.culprits == wrong, Promise::no_hangs,
+           "it blames {}, but the calls of {} were wrong", list_text(outcome.culprits),
+           list_text(wrong));
+    expect(outcome.reason.find(first_flaw) != std::string::npos, Promise::no_hangs,
+           "its reason is {}, but what was wrong is {}", outcome.reason, first_flaw);
   }
 
   void check_deadline(const Collective& collective, const Outcome& outcome) {

@@ -34,6 +34,7 @@ struct Outcome {
   Ranks left;
   Ranks came;
   Ranks culprits;
+  std::string reason;
 
   bool operator==(const Outcome&) const = default;
 };
@@ -43,6 +44,7 @@ struct Call {
   std::string arguments;
   std::optional<int> root;
   bool has_deadline = false;
+  std::string flaw;  // If the call is wrong by itself: a word that the reason must hold.
 
   auto operator<=>(const Call&) const = default;
 };

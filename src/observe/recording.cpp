@@ -31,7 +31,7 @@ bool makes_sense(const Recording& recording) {
   };
   const auto known_call = [&](const Call& call) {
     return call.slot < recording.ranks_per_node && call.collective <= Collective::leave &&
-           call.outcome.error <= Error::isolated;
+           call.outcome.error <= Error::refused;
   };
   const auto known_link = [&](const Burst& burst) {
     return index(burst.direction) < kDirections.size() &&

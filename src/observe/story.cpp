@@ -45,7 +45,11 @@ std::string describe_failure(const Recording& recording, const Call& call) {
   };
   blame(outcome.left, "left");
   blame(outcome.came, "came");
-  blame(outcome.culprits, outcome.error == Error::mismatch ? "differed" : "had not called");
+  if (outcome.error == Error::refused) {
+    blame(outcome.culprits, "called wrongly: " + outcome.reason);
+  } else {
+    blame(outcome.culprits, outcome.error == Error::mismatch ? "differed" : "had not called");
+  }
   return text;
 }
 

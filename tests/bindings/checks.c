@@ -69,18 +69,43 @@ static void a_request_runs_an_operation_of_our_own(void) {
   EXPECT(gridcast_wait(&request) == GRIDCAST_INVALID_ARGUMENT);
 }
 
-static void wrong_calls_are_refused_and_take_no_number(void) {
-  const uint64_t sequence = gridcast_next_sequence(world);
-  double x = 0;
-  const gridcast_status refused = GRIDCAST_INVALID_ARGUMENT;
-  EXPECT(gridcast_broadcast(world, NULL, 1, GRIDCAST_F64, 0) == refused);
-  EXPECT(strstr(gridcast_last_outcome()->message, "NULL") != NULL);
-  EXPECT(gridcast_broadcast(world, &x, (size_t)-1, GRIDCAST_F64, 0) == refused);
-  EXPECT(gridcast_broadcast(world, &x, 1, GRIDCAST_F64, 6) == refused);
-  EXPECT(gridcast_broadcast(world, &x, 1, (gridcast_type)7, 0) == refused);
-  EXPECT(gridcast_allreduce(world, &x, &x, 1, GRIDCAST_F64, GRIDCAST_CUSTOM) == refused);
-  EXPECT(gridcast_barrier(NULL) == refused);
-  EXPECT(gridcast_next_sequence(world) == sequence);
+/* Rank 3 makes the wrong call, and the others a barrier. */
+#define EXPECT_REFUSAL(call, words) \
+  expect_refusal(rank == 3 ? (call) : gridcast_barrier(world), words)
+
+static void expect_refusal(gridcast_status status, const char* words) {
+  EXPECT(status == GRIDCAST_REFUSED && is_only(gridcast_last_outcome()->culprits, 3));
+  EXPECT(strstr(gridcast_last_outcome()->reason, words) != NULL);
+}
+
+static gridcast_status start_and_wait(const gridcast_call* call) {
+  gridcast_request* request = NULL;
+  EXPECT_OK(gridcast_start(world, call, &request));
+  return gridcast_wait(&request);
+}
+
+static void wrong_calls_on_one_rank_are_refused_on_all(void) {
+  const size_t negative[6] = {1, 1, 1, 1, (size_t)-1, 1};
+  const gridcast_call barrier = {.collective = GRIDCAST_BARRIER};
+  double x = 1;
+  double y = 1;
+  gridcast_comm* part = NULL;
+  EXPECT_REFUSAL(gridcast_broadcast(world, NULL, 1, GRIDCAST_F64, 0), "NULL");
+  EXPECT_REFUSAL(gridcast_broadcast(world, &x, (size_t)-1, GRIDCAST_F64, 0), "negative");
+  EXPECT_REFUSAL(gridcast_allgather(world, &x, &y, 1, GRIDCAST_F64, negative), "negative");
+  EXPECT_REFUSAL(gridcast_broadcast(world, &x, 1, GRIDCAST_F64, 6), "root 6");
+  EXPECT_REFUSAL(gridcast_broadcast(world, &x, 1, (gridcast_type)7, 0), "gridcast_type");
+  EXPECT_REFUSAL(gridcast_allreduce(world, &x, &x, 1, GRIDCAST_F64, GRIDCAST_CUSTOM), "function");
+  EXPECT_REFUSAL(gridcast_allreduce(world, &x, &y, 1, GRIDCAST_F64, (gridcast_op)5), "gridcast_op");
+  EXPECT(x == 1 && y == (rank == 3 ? 0 : 1));
+  EXPECT_REFUSAL(gridcast_run(world, NULL), "the call");
+  EXPECT_REFUSAL(start_and_wait(NULL), "the call");
+  EXPECT_REFUSAL(gridcast_start(world, &barrier, NULL), "the request");
+  EXPECT_REFUSAL(gridcast_split_rows(world, NULL, &part), "the name");
+  EXPECT_REFUSAL(gridcast_duplicate(world, "twin", NULL), "the result");
+  EXPECT_REFUSAL(gridcast_refuse(world, &barrier, "our own", NULL), "our own");
+  EXPECT(gridcast_barrier(NULL) == GRIDCAST_INVALID_ARGUMENT);
+  EXPECT_OK(gridcast_barrier(world));
 }
 
 static void a_mismatch_names_the_culprit(void) {
@@ -106,7 +131,7 @@ int main(void) {
   } else {
     blocks_go_out_and_come_back();
     a_request_runs_an_operation_of_our_own();
-    wrong_calls_are_refused_and_take_no_number();
+    wrong_calls_on_one_rank_are_refused_on_all();
     a_mismatch_names_the_culprit();
     EXPECT_OK(gridcast_split_rows(world, "rows", &row));
     if (rank == 4) raise(SIGKILL);

@@ -76,7 +76,16 @@ contains
   subroutine wrong_buffers_are_refused()
     real :: field(3, 3)
     integer :: numbers(3)
-    field = 0
+    type(gridcast_request) :: request
+    field = 1
+    if (rank == 3) then
+      call world%allreduce(field(:, 2), field(1, :), gridcast_sum, request=request)
+    else
+      call world%barrier(request=request)
+    end if
+    call request%wait(outcome)
+    call expect_refusal("not contiguous")
+    call expect(only(outcome%culprits, 3) .and. all(field == 1), "one culprit, and no write")
     call world%allreduce(field(1, :), field(:, 2), gridcast_sum, outcome)
     call expect_refusal("not contiguous")
     call world%allreduce(field(:, 1), numbers, gridcast_sum, outcome)
@@ -89,7 +98,7 @@ contains
 
   subroutine expect_refusal(words)
     character(*), intent(in) :: words
-    call expect(outcome%status == gridcast_invalid_argument .and. &
-                index(outcome%message, words) > 0, words//", not "//outcome%message)
+    call expect(outcome%status == gridcast_refused .and. &
+                index(outcome%reason, words) > 0, words//", not "//outcome%message)
   end subroutine
 end program

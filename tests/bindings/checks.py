@@ -63,19 +63,30 @@ def other_threads_run_during_a_wait():
             world.barrier()
 
 
-def wrong_buffers_are_refused():
-    good = numpy.zeros(4)
-    for error, words, mine, total in [
-        (TypeError, "not list", [0.0] * 4, good),
-        (TypeError, "float32 but the output is float64", good.astype("float32"), good),
-        (TypeError, "Python objects", good.astype(object), good),
-        (TypeError, "not >f8", good.astype(">f8"), good.astype(">f8")),
-        (ValueError, "not C-contiguous", numpy.zeros(8)[::2], good),
-        (ValueError, "read-only", good, numpy.frombuffer(bytes(32))),
-        (ValueError, "output", good, good[:3]),
+def wrong_calls_are_refused_on_all_ranks():
+    good, stale = numpy.ones(4), numpy.ones(4)
+    for words, wrong in [
+        ("not list", lambda: world.allreduce([0.0] * 4, good)),
+        ("float32 but the output is float64", lambda: world.allreduce(good.astype("f4"), stale)),
+        ("Python objects", lambda: world.allreduce(good.astype(object), good)),
+        ("not >f8", lambda: world.allreduce(good.astype(">f8"), good.astype(">f8"))),
+        ("not C-contiguous", lambda: world.allreduce(numpy.zeros(8)[::2], good)),
+        ("read-only", lambda: world.allreduce(good, numpy.frombuffer(bytes(32)))),
+        ("output", lambda: world.allreduce(good, good[:3])),
+        ("op is one of", lambda: world.allreduce(good, good, "\N{N-ARY SUMMATION}" * 500)),
+        ("op is one of", lambda: world.allreduce(good, good, None, wait=False).wait()),
+        ("missing 1 required", lambda: world.allreduce(good)),
+        ("unexpected keyword", lambda: world.barrier(root=0)),
+        ("root does not fit", lambda: world.broadcast(good, 2**40)),
+        ("negative or too large", lambda: world.allgather(good, good, [2**64] * 6)),
+        ("must be a str", lambda: world.split_rows(7)),
+        ("integer", lambda: world.split("halves", rank / 2)),
     ]:
-        with expect.assertRaisesRegex(error, words):
-            world.allreduce(mine, total)
+        for culprits in [3], list(range(6)):
+            with expect.assertRaisesRegex(gridcast.Refused, words) as caught:
+                wrong() if rank in culprits else world.barrier()
+            expect.assertEqual(caught.exception.outcome.culprits, culprits)
+    expect.assertEqual((list(good), list(stale)), ([1] * 4, [0] * 4))
 
 
 def failures_are_typed_and_name_ranks():
@@ -110,7 +121,7 @@ else:
     blocks_go_out_and_come_back()
     a_request_keeps_its_arrays_alive()
     other_threads_run_during_a_wait()
-    wrong_buffers_are_refused()
+    wrong_calls_are_refused_on_all_ranks()
     failures_are_typed_and_name_ranks()
     row = world.split_rows()
     if rank == 4:

@@ -112,18 +112,6 @@ TEST(Outcome, ACallOnACommunicatorThatAMemberHasClosedFailsInsteadOfHanging) {
   });
 }
 
-TEST(Outcome, ACallThatIsWrongByItselfThrowsAndTakesNoNumber) {
-  simulate(kGrid, [](Communicator& world) {
-    Values two(2);
-    Values three(3);
-    EXPECT_THROW(world.broadcast(std::span(two), 18), std::invalid_argument);
-    EXPECT_THROW(world.allreduce(std::span(two), std::span(three), Op::sum), std::invalid_argument);
-    EXPECT_THROW(world.allgather(std::span(two), std::span(three)), std::invalid_argument);
-    EXPECT_THROW(world.halo(std::span(three), std::span(three)), std::invalid_argument);
-    EXPECT_EQ(world.barrier().sequence(), 0U);
-  });
-}
-
 TEST(Outcome, AUsersOwnOperationCombinesWholeElements) {
   struct Deepest {
     double depth;

@@ -115,9 +115,13 @@ class Life {
       surroundings_.sleep(recorder_.random().up_to(3 * kDeadline));
     }
     const bool differs = step.twist == Twist::mismatch && odd;
+    Recipe recipe = differs ? script_.altered(step.recipe, step.draw + draw % 2) : step.recipe;
+    const bool all_are_wrong = step.draw % 5 == 0;
+    if (step.twist == Twist::refusal && (odd || all_are_wrong)) {
+      recipe.flaw = std::array{Flaw::type, Flaw::counts, Flaw::wrapper}.at(draw / 3 % 3);
+    }
     if (has_deadline) on.communicator.set_deadline(kDeadline);
-    recorder_.call(on, differs ? script_.altered(step.recipe, step.draw + draw % 2) : step.recipe,
-                   step.waits, has_deadline);
+    recorder_.call(on, recipe, step.waits, has_deadline);
     on.communicator.set_deadline(std::nullopt);
   }
 

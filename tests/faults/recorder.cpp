@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <numeric>
 
 #include "history/line.hpp"
@@ -57,10 +58,13 @@ void Recorder::called(const Channel& on, std::string_view fields) {
 
 void Recorder::returned(const Channel& on, const Outcome& outcome, std::string_view fields) {
   evicted_ = evicted_ || needs_rejoin(outcome.error());
-  const std::string who =
-      outcome ? " algorithm=" + outcome.algorithm()
-              : fmt::format(" left={} came={} culprits={}", list_text(outcome.left()),
-                            list_text(outcome.came()), list_text(outcome.culprits()));
+  std::string who = outcome ? " algorithm=" + outcome.algorithm()
+                            : fmt::format(" left={} came={} culprits={}", list_text(outcome.left()),
+                                          list_text(outcome.came()), list_text(outcome.culprits()));
+  if (std::string reason = outcome.reason(); !reason.empty()) {
+    std::ranges::replace(reason, ' ', '_');
+    who += " reason=" + reason;
+  }
   write("returned",
         fmt::format("comm={} seq={} error={} members={}{}{}{}", on.name, outcome.sequence(),
                     name(outcome.error()), list_text(outcome.members()), who, fields,

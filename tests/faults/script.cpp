@@ -98,6 +98,8 @@ Step Script::call(std::uint64_t draw, std::size_t communicator, bool whole_nodes
   }
   if (random.percent(percent_twisted_)) {
     step.twist = random.percent(50) ? Twist::mismatch : Twist::deadline;
+  } else if (random.percent(percent_twisted_ / 2)) {
+    step.twist = Twist::refusal;
   }
   return step;
 }

@@ -8,6 +8,9 @@
 
 namespace gridcast::faults {
 
+// What makes a call wrong by itself.
+enum class Flaw : std::uint8_t { none, type, counts, wrapper };
+
 // With the ranks, it fixes a call's arguments and every byte of input.
 struct Recipe {
   std::uint64_t seed = 0;
@@ -17,11 +20,12 @@ struct Recipe {
   std::size_t bytes = 0;  // Of the whole vector, roughly.
   bool uneven = false;
   std::uint32_t root = 0;  // Modulo the communicator's size.
+  Flaw flaw = Flaw::none;
 };
 
 enum class Task : std::uint8_t { call, split, vote_on_stopping };
 enum class Partition : std::uint8_t { rows, columns, duplicate, node_colours, rank_colours };
-enum class Twist : std::uint8_t { none, mismatch, deadline };
+enum class Twist : std::uint8_t { none, mismatch, deadline, refusal };
 
 enum class Twists : std::uint8_t { none, some };
 

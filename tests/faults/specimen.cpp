@@ -46,6 +46,10 @@ Specimen::Specimen(const Recipe& recipe, const Communicator& on, bool in_place)
   if (!reduces(recipe.collective)) recipe_.op = Op::sum;
   if (recipe.collective == barrier) recipe_.type = Type::byte;
   if (recipe.collective == halo) find_neighbours(on);
+  if ((recipe.flaw == Flaw::type && recipe.collective == barrier) ||
+      (recipe.flaw == Flaw::counts && !has_blocks(recipe.collective))) {
+    recipe_.flaw = Flaw::wrapper;
+  }
   choose_sizes();
   place_buffers();
   make_input(recipe_, rank_, 0, input_.of(memory_));
@@ -102,23 +106,34 @@ void Specimen::find_neighbours(const Communicator& on) {
   }
 }
 
+// A word that the reason for refusing the call must hold.
+std::string Specimen::flaw() const {
+  if (recipe_.flaw == Flaw::wrapper) return fmt::format("wrapper{}.", rank_);
+  return recipe_.flaw == Flaw::type ? "type" : "counts";
+}
+
 Call Specimen::call() {
-  return {.collective = recipe_.collective,
-          .input = input_.of(memory_),
-          .output = output_.of(memory_),
-          .type = recipe_.type,
-          .element_size = element_size(recipe_),
-          .op = recipe_.op,
-          .combine = recipe_.op == Op::custom ? own_operation() : Combine(),
-          .root = root_,
-          .counts = recipe_.uneven ? Counts(counts_) : Counts()};
+  Call call{.collective = recipe_.collective,
+            .input = input_.of(memory_),
+            .output = output_.of(memory_),
+            .type = recipe_.type,
+            .element_size = element_size(recipe_),
+            .op = recipe_.op,
+            .combine = recipe_.op == Op::custom ? own_operation() : Combine(),
+            .root = root_,
+            .counts = recipe_.uneven ? Counts(counts_) : Counts()};
+  if (recipe_.flaw == Flaw::type) call.type = static_cast<Type>(99);
+  if (recipe_.flaw == Flaw::counts) call.counts = starts_;  // One too many.
+  if (recipe_.flaw == Flaw::wrapper) call.refusal = flaw();
+  return call;
 }
 
 std::string Specimen::describe_call() const {
-  return fmt::format("call={} args=type{}.op{}.{}.{:x}{}", name(recipe_.collective),
+  return fmt::format("call={} args=type{}.op{}.{}.{:x}{}{}", name(recipe_.collective),
                      static_cast<int>(recipe_.type), static_cast<int>(recipe_.op), whole_,
                      digest(std::as_bytes(std::span(starts_))),
-                     has_root(recipe_.collective) ? fmt::format(" root={}", root_) : "");
+                     has_root(recipe_.collective) ? fmt::format(" root={}", root_) : "",
+                     recipe_.flaw == Flaw::none ? "" : " wrong=" + flaw());
 }
 
 std::string Specimen::describe_buffers(const Outcome& outcome) {

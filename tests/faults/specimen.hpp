@@ -29,6 +29,7 @@ class Specimen {
   void place_buffers();
   void find_neighbours(const Communicator& on);
   Part block(Rank rank) const { return {starts_[rank], starts_[rank + 1] - starts_[rank]}; }
+  std::string flaw() const;
   bool is_exact(const std::vector<Rank>& members);
   void expect_copies(const std::vector<Rank>& members, std::span<std::byte> expected) const;
   bool surroundings_intact(Part changed) const;

@@ -11,6 +11,7 @@ using ::testing::Contains;
 using ::testing::IsEmpty;
 
 // Three ranks sum, disagree, and miss a deadline. Rank 2 dies and returns, and the sum is repeated.
+// Then two ranks make wrong calls.
 constexpr std::string_view kSound = R"(
 opened rank=0 life=a comm=world roster=0-2 members=0-2 next=0 successes=0
 opened rank=1 life=a comm=world roster=0-2 members=0-2 next=0 successes=0
@@ -51,6 +52,12 @@ called rank=2 life=b comm=world seq=6 call=allreduce args=8
 returned rank=0 life=a comm=world seq=6 error=none members=0-2 inputs=i bits=b
 returned rank=1 life=a comm=world seq=6 error=none members=0-2
 returned rank=2 life=b comm=world seq=6 error=none members=0-2
+called rank=0 life=a comm=world seq=7 call=gather root=0
+called rank=1 life=a comm=world seq=7 call=gather root=9 wrong=root
+called rank=2 life=b comm=world seq=7 call=gather root=0 wrong=type
+returned rank=0 life=a comm=world seq=7 error=refused members=0-2 culprits=1,2 reason=bad_root
+returned rank=1 life=a comm=world seq=7 error=refused members=0-2 culprits=1,2 reason=bad_root
+returned rank=2 life=b comm=world seq=7 error=refused members=0-2 reason=bad_root culprits=1,2
 counted rank=0 conflicts=0
 ended rank=0 life=a
 ended rank=1 life=a
@@ -144,9 +151,15 @@ const std::vector<Edit> kEdits = {
     {"AMismatchOfEqualCalls", no_hangs, "broadcast root=1", "broadcast root=0"},
     {"TheWrongRankBlamedForAMismatch", no_hangs, "mismatch members=0-2 culprits=1",
      "mismatch members=0-2 culprits=2"},
+    {"DifferentReasons", one_outcome, "bad_root culprits", "bad_type culprits"},
+    {"AWrongCallThatSucceeded", no_hangs, "seq=0 call=allreduce",
+     "seq=0 wrong=type call=allreduce"},
+    {"ARefusalOfRightCalls", no_hangs, " wrong=", " right="},
+    {"AWrongRankNotBlamed", no_hangs, "culprits=1,2", "culprits=1"},
+    {"AnotherRanksReason", no_hangs, "bad_root", "bad_type"},
     {"ADeadlineThatNobodySet", no_hangs, " deadline=5", ""},
     {"ALateRankNotBlamed", no_hangs, "culprits=1-2", "culprits=2"},
-    {"ACallThatNeverReturned", no_hangs, "returned rank=1 life=a comm=world seq=6", "#"},
+    {"ACallThatNeverReturned", no_hangs, "returned rank=1 life=a comm=world seq=7", "#"},
     {"ARankThatNeverEnded", no_hangs, "ended rank=1", "#"},
 };
 

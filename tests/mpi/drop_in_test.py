@@ -100,6 +100,12 @@ class Faults(MpiTest):
     def test_a_mismatch_is_fatal_by_default_and_names_the_rank(self):
         self.assertRegex(self.scene("mismatch", succeeds=False), r"gridcast: collective.*rank 2")
 
+    def test_a_call_that_one_rank_refuses_fails_on_all_and_leaves_none_behind(self):
+        self.scene("refusals")
+
+    def test_a_call_that_only_one_rank_leaves_to_the_host_fails_on_all(self):
+        self.scene("one_to_the_host")
+
     def test_a_pause_only_delays(self):
         self.assertEqual(self.calls(self.scene("pause")), (40, 0))
 

@@ -71,6 +71,68 @@ void handled_mismatch() {
   sum_ones(MPI_COMM_WORLD);
 }
 
+// A rank that is a call behind would be given another step's numbers.
+void expect_in_step() {
+  static int step = 0;
+  ++step;
+  std::vector<int> steps(size);
+  const int code = MPI_Gather(&step, 1, MPI_INT, steps.data(), 1, MPI_INT, 0, MPI_COMM_WORLD);
+  expect(code == MPI_SUCCESS && (rank != 0 || steps == std::vector(size, step)),
+         "this step's data");
+}
+
+void expect_failure(int code, const char* words) {
+  std::string text(MPI_MAX_ERROR_STRING, '\0');
+  int length = 0;
+  MPI_Error_string(code, text.data(), &length);
+  expect(code != MPI_SUCCESS && text.find(words) != std::string::npos, words);
+  expect_in_step();
+}
+
+void refusals() {
+  MPI_Comm world = MPI_COMM_WORLD;
+  MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+  const bool odd = rank == 0;
+  int one = -1;
+  std::vector<int> all(2 * static_cast<std::size_t>(size));
+  const std::vector<int> ones(size, 1);
+  expect_failure(MPI_Gather(&one, 1, MPI_INT, all.data(), 2, MPI_INT, 0, world), "must hold");
+  expect_failure(MPI_Bcast(&one, odd ? -1 : 1, MPI_INT, 1, world),
+                 "MPI_Bcast: a count is negative");
+  expect_failure(MPI_Bcast(&one, 1, MPI_INT, odd ? size : 1, world), "the root is outside");
+  expect_failure(MPI_Bcast(&one, 1, MPI_DATATYPE_NULL, 1, world), "a datatype is null");
+  expect_failure(MPI_Gatherv(&one, 1, MPI_INT, all.data(), nullptr, ones.data(), MPI_INT, 0, world),
+                 "array of counts");
+  expect_failure(MPI_Scatterv(all.data(), ones.data(), ones.data(), MPI_INT, odd ? nullptr : &one,
+                              1, MPI_INT, 1, world),
+                 "a buffer is null");
+
+  // Its packed copy would take 8 PiB.
+  MPI_Datatype vast = MPI_DATATYPE_NULL;
+  MPI_Type_vector(1 << 30, 1, 0, MPI_DOUBLE, &vast);
+  MPI_Type_commit(&vast);
+  expect_failure(MPI_Bcast(&one, odd ? 1 << 20 : 1, odd ? vast : MPI_INT, 0, world),
+                 "out of memory");
+  MPI_Type_free(&vast);
+}
+
+void one_rank_goes_to_the_host() {
+  MPI_Comm world = MPI_COMM_WORLD;
+  MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+  MPI_Op own = MPI_OP_NULL;
+  MPI_Op_create([](void*, void*, int*, MPI_Datatype*) {}, 1, &own);
+  int one = 1;
+  int total = 0;
+  expect_failure(MPI_Reduce(&one, &total, 1, MPI_INT, rank == 3 ? own : MPI_SUM, 0, world),
+                 "rank 3");
+  expect_failure(
+      rank == 3 ? MPI_Scan(&one, &total, 1, MPI_INT, MPI_SUM, world) : MPI_Barrier(world),
+      "rank 3");
+  MPI_Comm part = MPI_COMM_NULL;
+  expect(MPI_Comm_create(world, MPI_GROUP_NULL, &part) != MPI_SUCCESS, "the host to refuse");
+  expect_in_step();
+}
+
 void room_that_differs_from_the_block() {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   const std::vector<int> counts(size, 2);
@@ -206,6 +268,8 @@ int main(int argc, char** argv) {
       {"pending_send", pending_send},
       {"mismatch", mismatch},
       {"handled_mismatch", handled_mismatch},
+      {"refusals", refusals},
+      {"one_to_the_host", one_rank_goes_to_the_host},
       {"room", room_that_differs_from_the_block},
       {"absolute_addresses", long_array_of_structs_at_an_absolute_address},
       {"spellings", one_signature_in_many_spellings},

@@ -11,7 +11,8 @@ struct gridcast_comm {  // NOLINT(readability-identifier-naming)
 };
 
 struct gridcast_request {  // NOLINT(readability-identifier-naming)
-  gridcast::Request request;
+  // Empty only while the call starts: the handle is allocated first, as that may fail.
+  std::optional<gridcast::Request> request;
 };
 
 namespace gridcast::c {
@@ -21,19 +22,39 @@ gridcast_status remember(const Outcome& outcome);
 gridcast_status remember(gridcast_status status, std::string message = {});
 gridcast_status remember_current_exception();
 
+// Runs `body`, which sets the last outcome itself and returns the status.
+template <class Body>
+gridcast_status attempted(Body body) {
+  try {
+    return body();
+  } catch (...) {
+    return remember_current_exception();
+  }
+}
+
 // Runs `body`, which returns an Outcome, a status or nothing.
 template <class Body>
 gridcast_status guarded(Body body) {
-  try {
+  return attempted([&] {
     if constexpr (std::is_void_v<decltype(body())>) {
       body();
       return remember(GRIDCAST_OK);
     } else {
       return remember(body());
     }
-  } catch (...) {
-    return remember_current_exception();
+  });
+}
+
+// What `fill(call)` makes of `call`. If it throws, the call so far is marked as refused, since it
+// must take its number all the same.
+template <class Fill>
+Call filled(Call call, Fill fill) noexcept {
+  try {
+    fill(call);
+  } catch (const std::exception& error) {
+    call.refusal = error.what();
   }
+  return call;
 }
 
 template <class T>

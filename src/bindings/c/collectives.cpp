@@ -1,4 +1,3 @@
-#include <numeric>
 #include <utility>
 
 #include "boundary.hpp"
@@ -17,28 +16,49 @@ Enum one_of(unsigned value, Enum highest, const char* what) {
   throw std::invalid_argument(std::to_string(int(value)) + " is no " + what);
 }
 
-template <class Byte, class Void>
-std::span<Byte> bytes_at(Void* start, std::size_t size, const char* what) {
-  return {static_cast<Byte*>(size == 0 ? start : required(start, what)), size};
+std::size_t addressable(std::size_t size) {
+  if (size <= PTRDIFF_MAX) return size;
+  throw std::invalid_argument("a count is too large for any buffer: is it negative?");
 }
 
-Call translate(const Communicator& communicator, const gridcast_call& call) {
-  Call result{
-      .collective = one_of(call.collective, Collective::halo, "gridcast_collective"),
-      .input = bytes_at<const std::byte>(call.input, call.input_bytes, "the input"),
-      .output = bytes_at<std::byte>(call.output, call.output_bytes, "the output"),
-      .type = one_of(call.type, Type::f64, "gridcast_type"),
-      .element_size = call.element_size,
-      .op = one_of(call.op, Op::custom, "gridcast_op"),
-      .root = call.root,
-  };
+template <class Byte, class Void>
+std::span<Byte> bytes_at(Void* start, std::size_t size, const char* what) {
+  return {static_cast<Byte*>(size == 0 ? start : required(start, what)), addressable(size)};
+}
+
+// The buffers come early, so that the output is zeroed if anything after them is refused.
+void translate(const Communicator& communicator, const gridcast_call& call, Call& result) {
+  result.collective = one_of(call.collective, Collective::split, "gridcast_collective");
+  result.root = call.root;
+  result.input = bytes_at<const std::byte>(call.input, call.input_bytes, "the input");
+  result.output = bytes_at<std::byte>(call.output, call.output_bytes, "the output");
+  result.type = one_of(call.type, Type::f64, "gridcast_type");
+  result.element_size = call.element_size;
+  result.op = one_of(call.op, Op::custom, "gridcast_op");
   if (call.counts != nullptr) result.counts = {call.counts, std::size_t(communicator.size())};
   if (call.combine != nullptr) {
     result.combine = [call](void* into, const void* from, std::size_t count) {
       call.combine(into, from, count, call.context);
     };
   }
-  return result;
+}
+
+Call translated(const Communicator& communicator, const gridcast_call* call) {
+  return filled(
+      {}, [&](Call& result) { translate(communicator, *required(call, "the call"), result); });
+}
+
+// With nowhere to keep a request, the call is refused, and its outcome is returned at once.
+gridcast_status start(Communicator& communicator, Call call, gridcast_request** request) {
+  std::unique_ptr<gridcast_request> made;
+  call = filled(std::move(call), [&](Call& /*call*/) {
+    required(request, "the place for the request");
+    made = std::make_unique<gridcast_request>();
+  });
+  if (!made) return remember(communicator.run(call));
+  made->request = communicator.start(call);
+  *request = made.release();
+  return remember(GRIDCAST_OK);
 }
 
 // How much of a collective's data one buffer holds.
@@ -52,10 +72,7 @@ struct Buffer {
 
 std::size_t times(std::size_t left, std::size_t right) {
   std::size_t product = 0;
-  if (__builtin_mul_overflow(left, right, &product) || product > PTRDIFF_MAX) {
-    throw std::invalid_argument("a count is too large for any buffer: is it negative?");
-  }
-  return product;
+  return addressable(__builtin_mul_overflow(left, right, &product) ? SIZE_MAX : product);
 }
 
 std::size_t elements(Holds holds, const Communicator& communicator, const gridcast_call& call,
@@ -65,11 +82,15 @@ std::size_t elements(Holds holds, const Communicator& communicator, const gridca
   if (holds == Holds::count || holds == Holds::count_at_root) return count;
   if (holds == Holds::four_sides) return times(count, kDirections.size());
   if (call.counts == nullptr) return times(count, communicator.size());
-  return std::reduce(call.counts, call.counts + communicator.size());
+  std::size_t all = 0;
+  for (Rank rank = 0; rank < communicator.size(); ++rank) {
+    all = addressable(all + addressable(call.counts[rank]));
+  }
+  return all;
 }
 
 std::size_t size_of(gridcast_type type) {
-  if (type == GRIDCAST_BYTE) return 1;
+  if (one_of(type, Type::f64, "gridcast_type") == Type::byte) return 1;
   return type == GRIDCAST_I64 || type == GRIDCAST_U64 || type == GRIDCAST_F64 ? 8 : 4;
 }
 
@@ -81,24 +102,25 @@ gridcast_status run_sized(gridcast_comm* comm, gridcast_call call, std::size_t c
     call.counts = counts;
     call.input = input.start;
     call.output = output.start;
-    call.input_bytes = times(elements(input.holds, communicator, call, count), size_of(call.type));
-    call.output_bytes =
-        times(elements(output.holds, communicator, call, count), size_of(call.type));
-    return communicator.run(translate(communicator, call));
+    return communicator.run(filled({.collective = Collective(call.collective)}, [&](Call& result) {
+      call.input_bytes =
+          times(elements(input.holds, communicator, call, count), size_of(call.type));
+      call.output_bytes =
+          times(elements(output.holds, communicator, call, count), size_of(call.type));
+      translate(communicator, call, result);
+    }));
   });
 }
 
 template <class Poll>
 gridcast_status collect(gridcast_request** request, Poll poll) {
-  try {
+  return attempted([&] {
     gridcast_request* open = required(*required(request, "the request"), "the request");
-    const std::optional<Outcome> outcome = poll(open->request);
+    const std::optional<Outcome> outcome = poll(open->request.value());
     if (!outcome) return remember(GRIDCAST_PENDING, "the collective is still running");
     delete std::exchange(*request, nullptr);
     return remember(*outcome);
-  } catch (...) {
-    return remember_current_exception();
-  }
+  });
 }
 
 }  // namespace
@@ -108,16 +130,23 @@ using namespace gridcast;
 using namespace gridcast::c;
 
 gridcast_status gridcast_run(gridcast_comm* comm, const gridcast_call* call) {
-  return guarded(
-      [&] { return unwrap(comm).run(translate(unwrap(comm), *required(call, "the call"))); });
+  return guarded([&] { return unwrap(comm).run(translated(unwrap(comm), call)); });
 }
 
 gridcast_status gridcast_start(gridcast_comm* comm, const gridcast_call* call,
                                gridcast_request** request) {
-  return guarded([&] {
-    gridcast_request*& result = cleared(request);
-    const Call translated = translate(unwrap(comm), *required(call, "the call"));
-    result = new gridcast_request{unwrap(comm).start(translated)};
+  if (request != nullptr) *request = nullptr;
+  return attempted([&] { return start(unwrap(comm), translated(unwrap(comm), call), request); });
+}
+
+gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call, const char* reason,
+                                gridcast_request** request) {
+  if (request != nullptr) *request = nullptr;
+  return attempted([&] {
+    const Call refused = filled(translated(unwrap(comm), call), [&](Call& result) {
+      result.refusal = reason != nullptr && *reason != '\0' ? reason : "no reason was given";
+    });
+    return request ? start(unwrap(comm), refused, request) : remember(unwrap(comm).run(refused));
   });
 }
 

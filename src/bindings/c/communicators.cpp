@@ -14,9 +14,13 @@ gridcast_status split_with(Split (Communicator::*method)(std::string_view, Argum
                            gridcast_comm* comm, const char* name, gridcast_comm** part,
                            Arguments... arguments) {
   return guarded([&] {
-    gridcast_comm*& result = cleared(part);
-    Split split = (unwrap(comm).*method)(required(name, "the name"), arguments...);
-    result = wrap(std::move(split.communicator));
+    const Call checked = filled({.collective = Collective::split}, [&](Call& /*call*/) {
+      cleared(part);
+      required(name, "the name");
+    });
+    if (!checked.refusal.empty()) return unwrap(comm).run(checked);
+    Split split = (unwrap(comm).*method)(name, arguments...);
+    *part = wrap(std::move(split.communicator));
     return split.outcome;
   });
 }

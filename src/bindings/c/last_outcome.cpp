@@ -23,7 +23,9 @@ gridcast_ranks view_of(const std::vector<Rank>& ranks) { return {ranks.data(), r
 }  // namespace
 
 gridcast_status remember(const Outcome& outcome) {
-  last = {.status = gridcast_status(outcome.error()), .outcome = outcome};
+  const Error error = outcome.error();
+  last = {.status = error == Error::refused ? GRIDCAST_REFUSED : gridcast_status(error),
+          .outcome = outcome};
   return last.status;
 }
 
@@ -49,7 +51,7 @@ gridcast_status remember_current_exception() {
 // The view is made on demand, so that a success that nobody asks about costs no message.
 const gridcast_outcome* gridcast_last_outcome() {
   using namespace gridcast::c;
-  last.view = {.status = last.status, .algorithm = ""};
+  last.view = {.status = last.status, .algorithm = "", .reason = ""};
   if (const auto& outcome = last.outcome) {
     if (last.message.empty()) last.message = outcome->message();
     last.view.collective = gridcast_collective(outcome->collective());
@@ -59,6 +61,7 @@ const gridcast_outcome* gridcast_last_outcome() {
     last.view.came = view_of(outcome->came());
     last.view.culprits = view_of(outcome->culprits());
     last.view.algorithm = outcome->algorithm().c_str();
+    last.view.reason = outcome->reason().c_str();
   }
   last.view.message = last.message.c_str();
   return &last.view;

@@ -15,7 +15,7 @@ module gridcast
   public :: gridcast_join, gridcast_outcome, gridcast_grid, gridcast_place
   public :: gridcast_ok, gridcast_membership_changed, gridcast_root_gone, gridcast_mismatch, &
     gridcast_deadline_missed, gridcast_evicted, gridcast_isolated, gridcast_pending, &
-    gridcast_invalid_argument, gridcast_join_failed, gridcast_system_error
+    gridcast_invalid_argument, gridcast_join_failed, gridcast_system_error, gridcast_refused
   public :: gridcast_broadcast, gridcast_scatter, gridcast_gather, gridcast_allgather, &
     gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
     gridcast_halo, gridcast_split
@@ -220,8 +220,10 @@ contains
         what%counts = c_loc(wide_counts)
       end if
     end if
-    if (allocated(flaw)) then
-      call refuse(flaw, outcome)
+    if (allocated(flaw) .and. present(request)) then
+      call report(c_refuse(comm%handle, what, flaw//c_null_char, request%handle), outcome)
+    else if (allocated(flaw)) then
+      call report(c_refuse(comm%handle, what, flaw//c_null_char), outcome)
     else if (present(request)) then
       call report(c_start(comm%handle, what, request%handle), outcome)
     else
@@ -240,6 +242,8 @@ contains
     else if (any([input%flaw, output%flaw] == strided)) then
       flaw = "a buffer is not contiguous: copy the section into an array of its own"
     end if
+    ! A refusal zeroes the output, so it must not be given memory that is not one piece.
+    if (any([input%flaw, output%flaw] /= flawless)) return
     what%type = input%type
     what%element_size = input%element_size
     what%input = input%start

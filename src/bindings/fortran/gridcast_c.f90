@@ -6,7 +6,8 @@ module gridcast_c
   enum, bind(c)
     enumerator :: gridcast_ok = 0, gridcast_membership_changed, gridcast_root_gone, &
       gridcast_mismatch, gridcast_deadline_missed, gridcast_evicted, gridcast_isolated, &
-      gridcast_pending, gridcast_invalid_argument, gridcast_join_failed, gridcast_system_error
+      gridcast_pending, gridcast_invalid_argument, gridcast_join_failed, gridcast_system_error, &
+      gridcast_refused
   end enum
   enum, bind(c)
     enumerator :: gridcast_broadcast = 0, gridcast_scatter, gridcast_gather, gridcast_allgather, &
@@ -29,7 +30,7 @@ module gridcast_c
     integer(c_int) :: status, collective
     integer(c_int64_t) :: sequence
     type(c_ranks) :: members, left, came, culprits
-    type(c_ptr) :: algorithm, message
+    type(c_ptr) :: algorithm, message, reason
   end type
 
   type, bind(c) :: c_call
@@ -130,6 +131,13 @@ module gridcast_c
       type(c_ptr), value :: comm
       type(c_call) :: spelled
       type(c_ptr) :: request
+    end function
+    integer(c_int) function c_refuse(comm, spelled, reason, request) bind(c, name="gridcast_refuse")
+      import
+      type(c_ptr), value :: comm
+      type(c_call) :: spelled
+      character(kind=c_char) :: reason(*)
+      type(c_ptr), optional :: request
     end function
     integer(c_int) function c_split(comm, name, colour, key, part) bind(c, name="gridcast_split")
       import

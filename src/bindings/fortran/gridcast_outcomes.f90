@@ -7,7 +7,7 @@ module gridcast_outcomes
     integer :: status = gridcast_ok, collective = 0
     integer(c_int64_t) :: sequence = 0
     integer, allocatable :: members(:), left(:), came(:), culprits(:)
-    character(:), allocatable :: algorithm, message
+    character(:), allocatable :: algorithm, message, reason
   contains
     procedure :: ok
   end type
@@ -25,7 +25,7 @@ contains
     type(c_outcome), pointer :: last
     if (status == gridcast_ok .and. .not. present(outcome)) return
     call c_f_pointer(c_last_outcome(), last)
-    if (.not. present(outcome)) call refuse(text_at(last%message))
+    if (.not. present(outcome)) call stop_with(text_at(last%message))
     outcome%status = status
     outcome%collective = last%collective
     outcome%sequence = last%sequence
@@ -35,16 +35,12 @@ contains
     outcome%culprits = ranks_at(last%culprits)
     outcome%algorithm = text_at(last%algorithm)
     outcome%message = text_at(last%message)
+    outcome%reason = text_at(last%reason)
   end subroutine
 
-  subroutine refuse(reason, outcome)
-    character(*), intent(in) :: reason
-    type(gridcast_outcome), intent(out), optional :: outcome
-    if (.not. present(outcome)) error stop "gridcast: "//reason
-    allocate (outcome%members(0), outcome%left(0), outcome%came(0), outcome%culprits(0))
-    outcome%status = gridcast_invalid_argument
-    outcome%algorithm = ""
-    outcome%message = reason
+  subroutine stop_with(message)
+    character(*), intent(in) :: message
+    error stop "gridcast: "//message
   end subroutine
 
   function ranks_at(list) result(ranks)

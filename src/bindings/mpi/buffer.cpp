@@ -73,7 +73,8 @@ Buffer::Buffer(const void* start, std::vector<Piece> pieces, const Datatype& typ
     : start_(start), type_(type), pieces_(std::move(pieces)) {
   std::erase_if(pieces_, [](const Piece& piece) { return piece.bytes == 0; });
   for (const Piece& piece : pieces_) size_ += piece.bytes;
-  require_valid(size_ == 0 || (start != MPI_IN_PLACE && (start != MPI_BOTTOM || !type.dense())));
+  require(size_ == 0 || start != MPI_IN_PLACE, "MPI_IN_PLACE stands for a buffer that it cannot");
+  require(size_ == 0 || start != MPI_BOTTOM || !type.dense(), "a buffer is null");
 }
 
 Buffer Buffer::sink(std::size_t bytes) {
@@ -109,6 +110,7 @@ void Buffer::copy(Way way) {
     const bool packable = bytes <= INT_MAX && bytes % type_->size == 0;
     const int code = way == Way::pack ? (packable ? pack : send_to_self)(callers, packed)
                                       : (packable ? unpack : send_to_self)(packed, callers);
+    if (code != MPI_SUCCESS && way == Way::pack) throw std::runtime_error(host_error(code));
     if (code != MPI_SUCCESS) throw StandardError{code};
     next += bytes;
   }

@@ -1,4 +1,6 @@
 // MPI's blocking collectives: each goes to Gridcast, or else to the host.
+#include <fmt/format.h>
+
 #include "collectives.hpp"
 #include "summary.hpp"
 #include "twins.hpp"
@@ -6,33 +8,55 @@
 namespace gridcast::mpi {
 namespace {
 
-constexpr const char* kNoSuchCollective = "Gridcast has no such collective";
+// Returns null once `take` has run the call on Gridcast, or else why the host is to run it.
+// Whichever way it ends, all ranks have used the same numbers of the twin.
+template <class Take>
+const char* take_or_decline(Communicator& twin, const char* function, Collective collective,
+                            Take take) {
+  try {
+    take();
+  } catch (const Declined& declined) {
+    agree_to_pass_on(twin);
+    return declined.reason;
+  } catch (const Failed&) {
+    throw;
+  } catch (const std::bad_alloc&) {
+    refuse(twin, collective, fmt::format("MPI_{}: out of memory", function));
+  } catch (const std::exception& error) {
+    refuse(twin, collective, fmt::format("MPI_{}: {}", function, error.what()));
+  }
+  return nullptr;
+}
 
 template <class Host>
 struct Offer {
   template <class Take, class... Arguments>
   int operator()(Take take, MPI_Comm comm, Arguments... arguments) const {
     if (in_forked_child()) return refuse_forked_child();
-    Communicator* twin = twin_of(comm);
     const char* reason = "a communicator that Gridcast does not serve";
     try {
-      if (twin != nullptr) {
-        take(*twin, arguments...);
-        count_taken(function);
-        return MPI_SUCCESS;
+      if (Communicator* twin = twin_of(comm)) {
+        reason = take_or_decline(*twin, function, collective, [&] { take(*twin, arguments...); });
       }
-    } catch (const Declined& declined) {
-      reason = declined.reason;
     } catch (...) {
       count_taken(function);
       return raise_current_exception(comm);
+    }
+    if (reason == nullptr) {
+      count_taken(function);
+      return MPI_SUCCESS;
     }
     count_passed_on(function, reason);
     return host(arguments..., comm);
   }
 
   const char* function;
+  Collective collective;  // What a refusal of it is called.
   Host* host;
+};
+
+constexpr auto kDecline = [](auto&&... /*arguments*/) {
+  throw Declined{"Gridcast has no such collective"};
 };
 
 }  // namespace
@@ -40,10 +64,12 @@ struct Offer {
 
 using namespace gridcast::mpi;
 
-#define GRIDCAST_OFFER(function) \
-  Offer<decltype(PMPI_##function)> { #function, GRIDCAST_HOST(function) }
+#define GRIDCAST_OFFER(function, collective)                             \
+  Offer<decltype(PMPI_##function)> {                                     \
+#function, gridcast::Collective::collective, GRIDCAST_HOST(function) \
+  }
 
-GRIDCAST_ENTRY(Barrier)(MPI_Comm comm) { return GRIDCAST_OFFER(Barrier)(barrier, comm); }
+GRIDCAST_ENTRY(Barrier)(MPI_Comm comm) { return GRIDCAST_OFFER(Barrier, barrier)(barrier, comm); }
 
 #define ENTRY GRIDCAST_ENTRY
 #define OFFER GRIDCAST_OFFER
@@ -57,46 +83,42 @@ GRIDCAST_ENTRY(Barrier)(MPI_Comm comm) { return GRIDCAST_OFFER(Barrier)(barrier,
 
 #if MPI_VERSION >= 4
 #define ENTRY(function) GRIDCAST_ENTRY(function##_c)
-#define OFFER(function) GRIDCAST_OFFER(function##_c)
+#define OFFER(function, collective) GRIDCAST_OFFER(function##_c, collective)
 #define Count MPI_Count
 #define Displacement MPI_Aint
 #include "counted_entries.inc"
 #endif
 
-// These are here only so that the summary can show them.
+// The host runs these, once all ranks are known to be making such a call.
+#define PASS_ON(function, ...) GRIDCAST_OFFER(function, barrier)(kDecline, comm, __VA_ARGS__)
 
 GRIDCAST_ENTRY(Alltoall)
 (const void* input, int count, MPI_Datatype type, void* output, int output_count,
  MPI_Datatype output_type, MPI_Comm comm) {
-  count_passed_on("Alltoall", kNoSuchCollective);
-  return GRIDCAST_HOST(Alltoall)(input, count, type, output, output_count, output_type, comm);
+  return PASS_ON(Alltoall, input, count, type, output, output_count, output_type);
 }
 
 GRIDCAST_ENTRY(Alltoallv)
 (const void* input, const int counts[], const int offsets[], MPI_Datatype type, void* output,
  const int output_counts[], const int output_offsets[], MPI_Datatype output_type, MPI_Comm comm) {
-  count_passed_on("Alltoallv", kNoSuchCollective);
-  return GRIDCAST_HOST(Alltoallv)(input, counts, offsets, type, output, output_counts,
-                                  output_offsets, output_type, comm);
+  return PASS_ON(Alltoallv, input, counts, offsets, type, output, output_counts, output_offsets,
+                 output_type);
 }
 
 GRIDCAST_ENTRY(Alltoallw)
 (const void* input, const int counts[], const int offsets[], const MPI_Datatype types[],
  void* output, const int output_counts[], const int output_offsets[],
  const MPI_Datatype output_types[], MPI_Comm comm) {
-  count_passed_on("Alltoallw", kNoSuchCollective);
-  return GRIDCAST_HOST(Alltoallw)(input, counts, offsets, types, output, output_counts,
-                                  output_offsets, output_types, comm);
+  return PASS_ON(Alltoallw, input, counts, offsets, types, output, output_counts, output_offsets,
+                 output_types);
 }
 
 GRIDCAST_ENTRY(Scan)
 (const void* mine, void* total, int count, MPI_Datatype type, MPI_Op op, MPI_Comm comm) {
-  count_passed_on("Scan", kNoSuchCollective);
-  return GRIDCAST_HOST(Scan)(mine, total, count, type, op, comm);
+  return PASS_ON(Scan, mine, total, count, type, op);
 }
 
 GRIDCAST_ENTRY(Exscan)
 (const void* mine, void* total, int count, MPI_Datatype type, MPI_Op op, MPI_Comm comm) {
-  count_passed_on("Exscan", kNoSuchCollective);
-  return GRIDCAST_HOST(Exscan)(mine, total, count, type, op, comm);
+  return PASS_ON(Exscan, mine, total, count, type, op);
 }

@@ -57,7 +57,7 @@ class Blocks {
 };
 
 bool is_root(const Communicator& twin, int root) {
-  require_valid(root >= 0 && root < twin.size());
+  require(root >= 0 && root < twin.size(), "the root is outside the communicator");
   return twin.rank() == root;
 }
 
@@ -126,7 +126,7 @@ void scatter_uneven(Communicator& twin, const void* blocks, PerRank counts, PerR
 void gather(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type, void* blocks,
             MPI_Count block_count, MPI_Datatype block_type, int root) {
   const bool receives = is_root(twin, root);
-  require_valid(receives || mine != MPI_IN_PLACE);
+  require(receives || mine != MPI_IN_PLACE, "MPI_IN_PLACE is for the root alone");
   const Blocks output = receives ? Blocks(twin, blocks, block_count, block_type) : Blocks();
   carry(twin, {.collective = Collective::gather, .root = root},
         own_block(twin, mine, count, type, output), output.all());
@@ -137,7 +137,7 @@ void gather_uneven(Communicator& twin, const void* mine, MPI_Count count, MPI_Da
                    void* blocks, PerRank counts, PerRank displacements, MPI_Datatype block_type,
                    int root) {
   const bool receives = is_root(twin, root);
-  require_valid(receives || mine != MPI_IN_PLACE);
+  require(receives || mine != MPI_IN_PLACE, "MPI_IN_PLACE is for the root alone");
   Blocks layout = receives ? Blocks(twin, blocks, counts, displacements, block_type) : Blocks();
   Buffer input = own_block(twin, mine, count, type, layout);
 

@@ -1,5 +1,4 @@
-// MPI's collectives as Gridcast's. Each takes MPI's own arguments, and throws Declined before it
-// has communicated, or else an error.
+// MPI's collectives as Gridcast's. Each takes MPI's own arguments, and throws as host.hpp says.
 #pragma once
 
 #include "gridcast/gridcast.hpp"
@@ -17,7 +16,7 @@ class PerRank {
         }) {}
 
   MPI_Count operator[](Rank rank) const {
-    require_valid(numbers_ != nullptr);
+    require(numbers_ != nullptr, "an array of counts or displacements is null");
     return read_(numbers_, rank);
   }
 

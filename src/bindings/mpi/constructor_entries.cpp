@@ -9,7 +9,10 @@ template <class Host, class... Arguments>
 int construct(Host host, MPI_Comm parent, MPI_Comm* child, Arguments... arguments) {
   if (gridcast::mpi::in_forked_child()) return gridcast::mpi::refuse_forked_child();
   const int code = host(parent, arguments..., child);
-  if (code != MPI_SUCCESS) return code;
+  if (code != MPI_SUCCESS) {
+    gridcast::mpi::refuse_twin(parent, code);
+    return code;
+  }
   try {
     gridcast::mpi::make_twin(parent, *child);
     return MPI_SUCCESS;

@@ -58,14 +58,14 @@ struct Parts {
 }  // namespace
 
 Datatype::Datatype(MPI_Datatype type) : handle(type) {
-  require_valid(type != MPI_DATATYPE_NULL && type != MPI_Datatype{});
+  require(type != MPI_DATATYPE_NULL && type != MPI_Datatype{}, "a datatype is null");
   MPI_Count lower_bound = 0;
   PMPI_Type_size_x(type, &size);
   PMPI_Type_get_extent_x(type, &lower_bound, &extent);
 }
 
 std::size_t Datatype::bytes(MPI_Count count) const {
-  require_valid(count >= 0);
+  require(count >= 0, "a count is negative");
   return count * size;
 }
 

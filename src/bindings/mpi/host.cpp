@@ -53,6 +53,13 @@ int raise_current_exception(MPI_Comm comm) {
   return code;
 }
 
+std::string host_error(int code) {
+  std::string text(MPI_MAX_ERROR_STRING, '\0');
+  int length = 0;
+  PMPI_Error_string(code, text.data(), &length);
+  return text.substr(0, length);
+}
+
 MPI_Comm private_world() {
   static MPI_Comm world = [] {
     MPI_Comm made = MPI_COMM_NULL;

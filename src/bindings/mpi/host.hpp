@@ -29,19 +29,25 @@
 
 namespace gridcast::mpi {
 
-// Thrown to leave a call to the host. The reason must hold on all ranks alike, unless the call is
-// an error that the host will report.
+// Thrown, before anything is sent, to leave a valid call to the host. In a correct program the
+// reason holds on all ranks alike.
 struct Declined {
   const char* reason;
 };
 
-// Thrown for an error that MPI has a code for.
+// Thrown once a collective has failed, which it then has on all its ranks.
+struct Failed : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Thrown after a call's last collective, for an error of this rank's own that MPI has a code for.
 struct StandardError {
   int code;
 };
 
-inline void require_valid(bool arguments_are_valid) {
-  if (!arguments_are_valid) throw Declined{"invalid arguments"};
+// Any other exception stops a collective before this rank has made it. See refuse().
+inline void require(bool is_valid, const char* what_is_wrong) {
+  if (!is_valid) throw std::invalid_argument(what_is_wrong);
 }
 
 // Whether this process was forked from a rank. It shares the rank's connections to the host too.
@@ -49,6 +55,9 @@ bool in_forked_child();
 void note_this_process_is_the_rank();
 // Says so, and returns an error code. An error handler would end the parent's job.
 int refuse_forked_child();
+
+// The host's words for one of its error codes.
+std::string host_error(int code);
 
 // Gives the exception in flight to the error handler of `comm`, and returns its code.
 int raise_current_exception(MPI_Comm comm);

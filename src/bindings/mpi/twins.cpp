@@ -57,10 +57,10 @@ Outcome outcome_of(Communicator& twin, const Call& call) {
 
 // MPI cannot report a result that lacks a rank.
 void require_success(const Communicator& twin, const Outcome& outcome) {
-  if (!outcome) throw std::runtime_error(outcome.message());
+  if (!outcome) throw Failed(outcome.message());
   if (std::ssize(outcome.members()) != twin.size()) {
-    throw std::runtime_error(fmt::format("only {} of the communicator's {} ranks are left",
-                                         outcome.members().size(), twin.size()));
+    throw Failed(fmt::format("only {} of the communicator's {} ranks are left",
+                             outcome.members().size(), twin.size()));
   }
 }
 
@@ -99,13 +99,34 @@ void make_twin(MPI_Comm parent, MPI_Comm child) {
     PMPI_Comm_rank(child, &rank);
   }
   const std::string name = fmt::format("mpi{}", twin->next_sequence());
-  Split split = run_beside_host([&] { return twin->split(name, colour, rank); });
+  Split split;
+  try {
+    split = run_beside_host([&] { return twin->split(name, colour, rank); });
+  } catch (const std::system_error& no_thread) {
+    refuse(*twin, Collective::split, no_thread.what());
+  }
   require_success(*twin, split.outcome);
   if (split.communicator) adopt(child, std::move(*split.communicator));
 }
 
+void refuse_twin(MPI_Comm parent, int code) {
+  Communicator* twin = twin_of(parent);
+  if (twin == nullptr) return;
+  outcome_of(*twin, {.collective = Collective::split,
+                     .refusal = "the host MPI says: " + host_error(code)});
+}
+
 void complete(Communicator& twin, const Call& call) {
   require_success(twin, outcome_of(twin, call));
+}
+
+void refuse(Communicator& twin, Collective collective, const std::string& reason) {
+  complete(twin, {.collective = collective, .refusal = reason});
+}
+
+void agree_to_pass_on(Communicator& twin) {
+  // It moves no data, and matches no call that the drop-in takes: those gather bytes or sizes.
+  complete(twin, {.collective = Collective::allgather, .type = Type::f32});
 }
 
 }  // namespace gridcast::mpi

@@ -14,8 +14,17 @@ void close_twins();
 Communicator* twin_of(MPI_Comm comm);
 // Collective over `parent`. `child` may be MPI_COMM_NULL, or differ from rank to rank.
 void make_twin(MPI_Comm parent, MPI_Comm child);
+// Takes the place of make_twin() on a rank where the host failed with `code`, and has said so.
+void refuse_twin(MPI_Comm parent, int code);
 
-// Runs a collective over all ranks of `twin`, or throws.
+// Runs a collective over all ranks of `twin`, or throws Failed.
 void complete(Communicator& twin, const Call& call);
+
+// Stands in for a collective that this rank cannot make, so that it fails on all ranks. Throws
+// Failed.
+void refuse(Communicator& twin, Collective collective, const std::string& reason);
+// Returns only if all ranks leave their call to the host. Otherwise the host's call could end on
+// this rank alone, whose next collective would then meet the others' present one.
+void agree_to_pass_on(Communicator& twin);
 
 }  // namespace gridcast::mpi

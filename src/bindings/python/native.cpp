@@ -29,7 +29,8 @@ struct Held {
 };
 
 Held start(Communicator& communicator, Collective collective, const py::array& input,
-           py::array output, Type type, Op op, Rank root, const std::vector<std::size_t>& counts) {
+           py::array output, Type type, Op op, Rank root, const std::vector<std::size_t>& counts,
+           std::string refusal) {
   const Call call{
       .collective = collective,
       .input = {static_cast<const std::byte*>(input.data()), std::size_t(input.nbytes())},
@@ -38,7 +39,8 @@ Held start(Communicator& communicator, Collective collective, const py::array& i
       .element_size = std::size_t(output.itemsize()),
       .op = op,
       .root = root,
-      .counts = counts};
+      .counts = counts,
+      .refusal = std::move(refusal)};
   Held held{input, output, nullptr};
   {
     const py::gil_scoped_release release;
@@ -71,7 +73,7 @@ Outcome wait_or_abandon(Held& held) {
 
 void define_words(py::module_& module) {
   py::enum_<Collective> collectives(module, "Collective");
-  for (int i = 0; i <= int(Collective::halo); ++i) {
+  for (int i = 0; i <= int(Collective::split); ++i) {
     collectives.value(std::string(name(Collective(i))).c_str(), Collective(i));
   }
   py::enum_<Op>(module, "Op")
@@ -100,6 +102,7 @@ void define_words(py::module_& module) {
       .def_property_readonly("left", &Outcome::left)
       .def_property_readonly("came", &Outcome::came)
       .def_property_readonly("culprits", &Outcome::culprits)
+      .def_property_readonly("reason", &Outcome::reason)
       .def_property_readonly("algorithm", &Outcome::algorithm)
       .def("__bool__", [](const Outcome& it) { return bool(it); })
       .def("__repr__", &Outcome::message);

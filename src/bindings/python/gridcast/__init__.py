@@ -11,10 +11,10 @@ docs/api.md is the guide.
 from ._native import Grid, JoinError, Outcome
 from .communicator import EAST, NORTH, SOUTH, WEST, Communicator, Request, join
 from .failures import (DeadlineMissed, Evicted, Failure, Isolated, MembershipChanged, Mismatch,
-                       RootGone)
+                       Refused, RootGone)
 
 __all__ = [
     "join", "Communicator", "Request", "Outcome", "Grid", "EAST", "SOUTH", "WEST", "NORTH",
     "JoinError", "Failure", "MembershipChanged", "RootGone", "Mismatch", "DeadlineMissed",
-    "Evicted", "Isolated",
+    "Refused", "Evicted", "Isolated",
 ]

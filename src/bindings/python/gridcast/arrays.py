@@ -20,16 +20,20 @@ def _view(buffer, role):
 
 
 def pair(source, target):
-    """Both as arrays, with their element type. None stands for a buffer that this rank lacks."""
+    """Both as arrays. None stands for a buffer that this rank lacks."""
     if source is None and target is None:
         raise TypeError("the input and the output cannot both be None")
     source = None if source is None else _view(source, "input")
     target = numpy.empty(0, source.dtype) if target is None else _view(target, "output")
     if source is None:
         source = numpy.empty(0, target.dtype)
-    if source.dtype != target.dtype:
-        raise TypeError(f"the input is {source.dtype} but the output is {target.dtype}")
     if not target.flags.writeable:
         raise ValueError("the output is read-only")
+    return source, target
+
+
+def element_type(source, target):
+    if source.dtype != target.dtype:
+        raise TypeError(f"the input is {source.dtype} but the output is {target.dtype}")
     name = target.dtype.name if target.dtype.isnative else "byte"
-    return source, target, Type.__members__.get(name, Type.byte)
+    return Type.__members__.get(name, Type.byte)

@@ -1,7 +1,9 @@
 """Communicators and their collectives."""
-import operator
+import functools
+import inspect
 
-from . import _native, arrays
+from . import _native
+from .calls import Call, int32, split_name
 from .failures import successful
 
 EAST, SOUTH, WEST, NORTH = range(4)
@@ -40,10 +42,50 @@ def _getter(name, doc):
     return property(lambda self: getattr(self._handle(), name)(), doc=doc)
 
 
+def _collective(describe):
+    """Makes a method of `describe(self, call, ...)`, which only fills in the call.
+
+    Any error in that refuses the call, even Python's own for a missing argument.
+    """
+
+    def method(self, *arguments, wait=True, **named):
+        call = Call(describe.__name__)
+        try:
+            describe(self, call, *arguments, **named)
+            wait = bool(wait)
+        except Exception as error:
+            call.refuse(error)
+            wait = wait is not False
+        return self._issue(call, wait)
+
+    functools.update_wrapper(method, describe)
+    this, _, *rest = inspect.signature(describe).parameters.values()
+    wait = inspect.Parameter("wait", inspect.Parameter.KEYWORD_ONLY, default=True)
+    method.__signature__ = inspect.Signature([this, *rest, wait])
+    return method
+
+
+def _split(describe):
+    """Like _collective, where `describe` returns the arguments of its native namesake."""
+
+    @functools.wraps(describe)
+    def method(self, *arguments, **named):
+        try:
+            checked = describe(self, *arguments, **named)
+        except Exception as error:
+            call = Call("split")
+            call.refuse(error)
+            return self._issue(call, wait=True)
+        return _opened(*getattr(self._handle(), describe.__name__)(*checked))
+
+    return method
+
+
 class Communicator:
     """A group of ranks that make the same collectives in the same order.
 
     A collective returns its Outcome or raises a Failure; with wait=False it returns a Request.
+    Wrong arguments on any rank raise Refused on all.
     Input and output may be the same array. One that only the root uses may be None elsewhere.
     `counts` gives the elements in every rank's block, on all ranks; without it, blocks are even.
     `op` is "sum", "prod", "min" or "max".
@@ -71,47 +113,59 @@ class Communicator:
     def world_rank(self, rank):
         return self._handle().world_rank(rank)
 
-    def barrier(self, *, wait=True):
-        return self._issue("barrier", b"", None, wait)
+    @_collective
+    def barrier(self, call):
+        pass
 
-    def broadcast(self, data, root, *, wait=True):
-        source, target = (data, None) if root == self.rank else (None, data)
-        return self._issue("broadcast", source, target, wait, root=root)
+    @_collective
+    def broadcast(self, call, data, root):
+        call.fill(*((data, None) if root == self.rank else (None, data)), root)
 
-    def scatter(self, blocks, mine, root, counts=None, *, wait=True):
-        return self._issue("scatter", blocks, mine, wait, root=root, counts=counts)
+    @_collective
+    def scatter(self, call, blocks, mine, root, counts=None):
+        call.fill(blocks, mine, root, counts)
 
-    def gather(self, mine, blocks, root, counts=None, *, wait=True):
-        return self._issue("gather", mine, blocks, wait, root=root, counts=counts)
+    @_collective
+    def gather(self, call, mine, blocks, root, counts=None):
+        call.fill(mine, blocks, root, counts)
 
-    def allgather(self, mine, blocks, counts=None, *, wait=True):
-        return self._issue("allgather", mine, blocks, wait, counts=counts)
+    @_collective
+    def allgather(self, call, mine, blocks, counts=None):
+        call.fill(mine, blocks, counts=counts)
 
-    def reduce(self, mine, total, op, root, *, wait=True):
-        return self._issue("reduce", mine, total, wait, op=op, root=root)
+    @_collective
+    def reduce(self, call, mine, total, op, root):
+        call.fill(mine, total, root).reduce_with(op)
 
-    def allreduce(self, mine, total, op="sum", *, wait=True):
-        return self._issue("allreduce", mine, total, wait, op=op)
+    @_collective
+    def allreduce(self, call, mine, total, op="sum"):
+        call.fill(mine, total).reduce_with(op)
 
-    def reduce_scatter(self, blocks, mine, op="sum", counts=None, *, wait=True):
-        return self._issue("reduce_scatter", blocks, mine, wait, op=op, counts=counts)
+    @_collective
+    def reduce_scatter(self, call, blocks, mine, op="sum", counts=None):
+        call.fill(blocks, mine, counts=counts).reduce_with(op)
 
-    def halo(self, to_sides, from_sides, *, wait=True):
+    @_collective
+    def halo(self, call, to_sides, from_sides):
         """Both arrays hold four equal sides, in the order EAST, SOUTH, WEST, NORTH."""
-        return self._issue("halo", to_sides, from_sides, wait)
+        call.fill(to_sides, from_sides)
 
+    @_split
     def split(self, name, colour, key=0):
         """The ranks of this colour, by key and then rank. A negative colour gives None."""
-        return _opened(*self._handle().split(name, colour, key))
+        return split_name(name), int32(colour, "the colour"), int32(key, "the key")
 
+    @_split
     def split_rows(self, name="rows"):
-        return _opened(*self._handle().split_rows(name))
+        return (split_name(name),)
 
+    @_split
     def split_columns(self, name="columns"):
-        return _opened(*self._handle().split_columns(name))
+        return (split_name(name),)
 
+    @_split
     def duplicate(self, name):
-        return _opened(*self._handle().duplicate(name))
+        return (split_name(name),)
 
     def reopen(self, name):
         """After a restart: the split of this name, or None if the others no longer hold it."""
@@ -146,21 +200,11 @@ class Communicator:
             raise ValueError("the communicator is closed")
         return self._native
 
-    def _issue(self, collective, source, target, wait, op=None, root=0, counts=None):
-        source, target, element = arrays.pair(source, target)
-        if op is not None and element == _native.Type.byte:
-            raise TypeError(f"{collective} needs native 32- or 64-bit numbers, not {target.dtype}")
-        if op is not None and op not in _native.Op.__members__:
-            raise ValueError(f"op is one of {', '.join(_native.Op.__members__)}, not {op!r}")
-        counts = [] if counts is None else [operator.index(count) for count in counts]
-        if min(counts, default=0) < 0:
-            raise ValueError("a count is negative")
-        call = (_native.Collective.__members__[collective], source, target, element,
-                _native.Op.__members__[op or "sum"], operator.index(root), counts)
+    def _issue(self, call, wait):
         if not wait:
-            return Request(self._handle().start(*call))
+            return Request(call.start_on(self._handle()))
         # The request gets no name: a traceback would keep it, open, after the call had raised.
-        return successful(self._handle().start(*call).wait_or_abandon())
+        return successful(call.start_on(self._handle()).wait_or_abandon())
 
 
 def _opened(outcome, native):

@@ -25,6 +25,10 @@ class DeadlineMissed(Failure):
     """outcome.culprits had not called yet."""
 
 
+class Refused(Failure):
+    """The call of outcome.culprits was wrong by itself: see outcome.reason."""
+
+
 class Evicted(Failure):
     """A map left this node out. Communicator.rejoin() asks to come back."""
 
@@ -38,6 +42,7 @@ _BY_ERROR = {
     "root_gone": RootGone,
     "mismatch": Mismatch,
     "deadline_missed": DeadlineMissed,
+    "refused": Refused,
     "evicted": Evicted,
     "isolated": Isolated,
 }
