@@ -15,6 +15,8 @@ T checked(T result, const char* what) {
   return result;
 }
 
+inline bool lacks_descriptors(int error) { return error == EMFILE || error == ENFILE; }
+
 // An open file, which closes with its owner.
 class Descriptor {
  public:

@@ -1,6 +1,7 @@
 #include "runtime/driver.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <cstring>
@@ -161,6 +162,19 @@ void Driver::rank_attached(engine::Slot slot, pid_t process, Descriptor socket) 
 }
 
 void Driver::rank_refused(std::string why) { node_ ? log_.warning(why) : refuse(why); }
+
+// A running node goes round the missing links, and keeps calling.
+void Driver::out_of_descriptors() {
+  if (clock_now() < next_shortage_warning_) return;
+  next_shortage_warning_ = clock_now() + std::chrono::minutes(1);
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const std::string why = fmt::format(
+      "too many open files to make this node's links; the limit is {}, and a node needs about 50 "
+      "beside the program's own: raise `ulimit -n`",
+      limit.rlim_cur);
+  admitted_ ? log_.warning(why) : refuse(why);
+}
 
 AdminReply Driver::serve(const AdminRequest& request) {
   const auto* const cut = std::get_if<SilentCut>(&request);

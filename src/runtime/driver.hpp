@@ -42,6 +42,7 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   void line_trouble(Direction side, std::string why, bool hopeless) override;
   void rank_attached(engine::Slot slot, pid_t process, Descriptor socket) override;
   void rank_refused(std::string why) override;
+  void out_of_descriptors() override;
   AdminReply serve(const AdminRequest& request) override;
 
   const Settings& settings_;
@@ -59,6 +60,7 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   Time rounded_;
   Time next_work_;
   std::size_t strike_passes_ = 0;
+  Time next_shortage_warning_;
   bool admitted_ = false;
   bool map_unsaved_ = false;
   bool stopping_ = false;

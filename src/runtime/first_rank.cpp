@@ -1,6 +1,11 @@
 // Whoever holds the baton drives the node. That is the progress thread, unless the program is
 // waiting for the node anyway: its own thread then drives, which saves two wake-ups a collective.
+//
+// A signal handler on a thread that held the baton would silence the node. So signals are blocked
+// meanwhile, and when one comes the thread puts the baton down before it lets the handler run.
+#include "runtime/blocked_signals.hpp"
 #include "runtime/driver.hpp"
+#include "runtime/forks.hpp"
 #include "runtime/library_thread.hpp"
 #include "runtime/way_to_node.hpp"
 
@@ -24,6 +29,8 @@ class FirstRank final : public WayToNode {
   }
 
   void post(engine::Command command) noexcept override {
+    const BlockedSignals blocked;
+    end_if_forked_from(process_);
     const std::unique_lock baton(baton_, std::try_to_lock);
     if (!baton || !running()) {
       return poller_.post([this, command = std::move(command)]() mutable {
@@ -39,17 +46,32 @@ class FirstRank final : public WayToNode {
 
   void help_until(Time latest) noexcept override {
     if (!inbox_.empty()) return;
-    const std::lock_guard baton(baton_);
-    if (!running()) return;
-    const StandardArithmetic arithmetic;
-    news_.change(0);
-    while (running() && inbox_.empty() && clock_now() < latest) driver_->wait_and_work(latest);
-    driver_->set_alarm();
-    news_.change(EPOLLIN);
+    while (drive_until(latest) == Stop::for_a_signal) {
+    }
   }
 
  private:
+  enum class Stop : std::uint8_t { done, for_a_signal };
+
   bool running() const { return driver_ && driver_->running(); }
+
+  Stop drive_until(Time latest) {
+    const BlockedSignals blocked;
+    end_if_forked_from(process_);
+    const std::lock_guard baton(baton_);
+    if (!running()) return Stop::done;
+    const StandardArithmetic arithmetic;
+    news_.change(0);
+    // Until now the progress thread may have taken the poller's word of a signal.
+    bool signalled = blocked.holds_any_back();
+    while (!signalled && running() && inbox_.empty() && clock_now() < latest) {
+      driver_->wait_and_work(latest);
+      signalled = signal_watch_.take_fired() && blocked.holds_any_back();
+    }
+    driver_->set_alarm();
+    news_.change(EPOLLIN);
+    return signalled ? Stop::for_a_signal : Stop::done;
+  }
 
   void keep_driving() {
     std::unique_lock baton(baton_);
@@ -65,9 +87,12 @@ class FirstRank final : public WayToNode {
     driver_.reset();
   }
 
+  const pid_t process_ = ::getpid();
   Job job_;
   Inbox& inbox_;
   Poller poller_;
+  Descriptor signals_ = make_signalfd();
+  Poller::Watch signal_watch_{poller_, signals_, Poller::Watch::kEachSignal};
   // The progress thread sleeps one step removed, so that it can be left asleep without a word.
   Poller idle_;
   Poller::Watch news_{idle_, poller_.file(), EPOLLIN};

@@ -12,8 +12,11 @@ using membership::Point;
 
 constexpr std::size_t kShortTape = 128;
 constexpr std::size_t kLongTape = 16384;
-// How long a rank's bad news may be held back for the disk.
+// How long a rank's bad news may be held back for the disk, since the program may exit on it. The
+// node is silent meanwhile, so this is for all its news together. Waiting uses the allowance up,
+// and it comes back at a twentieth of the clock's rate.
 constexpr Duration kDiskPatience = 50ms;
+constexpr int kPatienceRefillRatio = 20;
 
 observe::Recording blank_recording(const Settings& settings) {
   const Time began = clock_now();
@@ -35,7 +38,7 @@ FlightRecorder::FlightRecorder(const Settings& settings, StateFolder& folder)
       tape_(blank_recording(settings), settings.trace ? kLongTape : kShortTape) {}
 
 FlightRecorder::~FlightRecorder() {
-  if (save_at_end_) save({});
+  if (save_at_end_) save();
 }
 
 void FlightRecorder::observe(const membership::Event& event) {
@@ -45,9 +48,9 @@ void FlightRecorder::observe(const membership::Event& event) {
   const bool new_map = event.point == Point::installed && event.epoch > Epoch{1};
   // A lost link may be all that this node ever sees of a fault that ends the job.
   const bool lost_link = event.point == Point::link_down && event.epoch > Epoch{0};
-  if (!leaving_ && (new_map || lost_link)) save({});
-  if (event.point == Point::no_majority) save({});
-  if (event.point == Point::evicted || event.point == Point::isolated) save(kDiskPatience);
+  if (!leaving_ && (new_map || lost_link)) save();
+  if (event.point == Point::no_majority) save();
+  if (event.point == Point::evicted || event.point == Point::isolated) save_and_wait();
 }
 
 void FlightRecorder::command(engine::Slot slot, const engine::Command& command) {
@@ -58,11 +61,11 @@ void FlightRecorder::command(engine::Slot slot, const engine::Command& command) 
 void FlightRecorder::notice(engine::Slot slot, const engine::Notice& notice) {
   if (const auto* finished = std::get_if<engine::Finished>(&notice)) {
     tape_.finished(slot, *finished, clock_now());
-    if (observe::is_news(finished->error)) save(kDiskPatience);
+    if (observe::is_news(finished->error)) save_and_wait();
   } else if (const auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     for (const engine::Opened& communicator : admitted->communicators) tape_.opened(communicator);
   } else if (std::holds_alternative<engine::Refused>(notice)) {
-    save(kDiskPatience);
+    save_and_wait();
   }
 }
 
@@ -100,14 +103,22 @@ void FlightRecorder::log_event(const membership::Event& event) {
   }
 }
 
-void FlightRecorder::save(Duration patience) {
+void FlightRecorder::save() {
   if (!folder_.kept()) return;
   save_at_end_ = true;
   folder_.write("the flight recording",
                 [recording = tape_.recording(clock_now())](const std::filesystem::path& folder) {
                   observe::save(recording, folder);
                 });
-  if (patience > 0s) folder_.wait(patience);
+}
+
+void FlightRecorder::save_and_wait() {
+  save();
+  const Time began = clock_now();
+  patience_ = std::min(kDiskPatience, patience_ + (began - last_waited_) / kPatienceRefillRatio);
+  if (patience_ > 0s) folder_.wait(patience_);
+  last_waited_ = clock_now();
+  patience_ -= last_waited_ - began;
 }
 
 }  // namespace gridcast::runtime

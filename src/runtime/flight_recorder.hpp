@@ -22,13 +22,16 @@ class FlightRecorder : public membership::Witness {
 
  private:
   void log_event(const membership::Event& event);
-  void save(Duration patience);
+  void save();
+  void save_and_wait();
 
   Log log_;
   StateFolder& folder_;
   bool emulated_;
   bool save_at_end_;
   bool leaving_ = false;
+  Duration patience_{};  // What was left of it after the last wait.
+  Time last_waited_;
   observe::Tape tape_;
 };
 

@@ -60,11 +60,10 @@ Descriptor open_socket(int family) {
   return Descriptor(checked(close_on_fork(open), "socket"));
 }
 
-void run_users_operation(const std::function<void()>& operation) {
-  const pid_t before = ::getpid();
-  operation();
-  if (::getpid() == before) return;
-  std::fputs("gridcast: a forked child has returned from a custom operation, and ends\n", stderr);
+void end_if_forked_from(pid_t rank) {
+  if (::getpid() == rank) return;
+  std::fputs("gridcast: a forked child has returned into its parent's collective, and ends\n",
+             stderr);
   std::_Exit(EXIT_FAILURE);
 }
 

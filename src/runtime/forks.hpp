@@ -17,8 +17,9 @@ int close_on_fork(const std::function<int()>& open);
 // A stream socket that no child keeps, after fork or exec. Throws std::system_error.
 Descriptor open_socket(int family);
 
-// Runs a user's operation. If that forks, a child that returns from it is ended: it would find
-// itself in the middle of a collective, with the parent's way to other ranks' memory.
-void run_users_operation(const std::function<void()>& operation);
+// For wherever the program's own code returns into a call: after a custom operation or a signal
+// handler. If that forked, the child would find itself in the middle of a collective, with the
+// parent's way to other ranks' memory. So any process but the rank's own ends here.
+void end_if_forked_from(pid_t rank);
 
 }  // namespace gridcast::runtime

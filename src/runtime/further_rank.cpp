@@ -5,6 +5,7 @@
 #include <asio/co_spawn.hpp>
 #include <asio/use_future.hpp>
 
+#include "runtime/blocked_signals.hpp"
 #include "runtime/forks.hpp"
 #include "runtime/handshake.hpp"
 #include "runtime/library_thread.hpp"
@@ -33,8 +34,9 @@ Task<Descriptor> call_node(const Job& job) {
           Handshake::understand<Welcome>(co_await greet(socket, job.key, greeting));
       if (!welcome.ready) throw std::runtime_error(welcome.refusal);
       co_return Descriptor(socket.release());
-    } catch (const std::system_error&) {
-      // The first rank has not started yet.
+    } catch (const std::system_error& error) {
+      if (lacks_descriptors(error.code().value())) throw;
+      // Otherwise the first rank has not started yet.
     }
     co_await pause_for(pause);
   }
@@ -57,8 +59,17 @@ class FurtherRank final : public WayToNode {
     thread_.join();
   }
 
-  void post(engine::Command command) override { send(std::move(command)); }
-  void collect_notices() override { catch_up(); }
+  // The node may be waiting for whoever holds one of the locks, so no signal handler runs then.
+  void post(engine::Command command) override {
+    const BlockedSignals blocked;
+    end_if_forked_from(process_);
+    send(std::move(command));
+  }
+  void collect_notices() override {
+    const BlockedSignals blocked;
+    end_if_forked_from(process_);
+    catch_up();
+  }
 
  private:
   void send(const ToNode& message) {
@@ -90,8 +101,8 @@ class FurtherRank final : public WayToNode {
     } else if (auto* const request = std::get_if<PleaseCombine>(&*message)) {
       const StandardArithmetic arithmetic;
       const Combine& combine = *reinterpret_cast<const Combine*>(request->combine);
-      run_users_operation(
-          [&] { combine(request->left.data(), request->right.data(), request->count); });
+      combine(request->left.data(), request->right.data(), request->count);
+      end_if_forked_from(process_);
       send(std::move(request->left));
     } else {
       auto& notice = std::get<engine::Notice>(*message);
@@ -100,6 +111,7 @@ class FurtherRank final : public WayToNode {
     }
   }
 
+  const pid_t process_ = ::getpid();
   Settings settings_;
   RankLine line_;
   Inbox& inbox_;

@@ -68,8 +68,8 @@ Payload FurtherRanks::combine(Slot slot, const engine::Issue& call, const Payloa
                               const Payload& right) {
   if (call.op != Op::custom) return LocalMemory::combine(slot, call, left, right);
   if (slot == 0) {
-    Payload result;
-    run_users_operation([&] { result = LocalMemory::combine(slot, call, left, right); });
+    Payload result = LocalMemory::combine(slot, call, left, right);
+    end_if_forked_from(process_);
     return result;
   }
   const auto copy = [](const Payload& payload) {

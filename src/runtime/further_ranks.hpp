@@ -44,6 +44,7 @@ class FurtherRanks final : public engine::LocalMemory {
   std::optional<fabric::Bytes> hear(engine::Slot slot);
   [[noreturn]] void lose_buffer(engine::Slot slot) const;
 
+  const pid_t process_ = ::getpid();
   const Settings& settings_;
   Poller& poller_;
   std::map<engine::Slot, Attached> ranks_;

@@ -47,6 +47,10 @@ std::optional<InletFiles> receive_files(Socket& socket) {
                 std::min(sizeof(numbers), header->cmsg_len - CMSG_LEN(0)));
   }
   InletFiles files{Descriptor(numbers[0]), Descriptor(numbers[1]), Descriptor(numbers[2])};
+  // The kernel drops the descriptors that this process has no room for.
+  if ((parcel.message.msg_flags & MSG_CTRUNC) != 0) {
+    throw std::system_error(EMFILE, std::generic_category(), "sharing memory");
+  }
   if (!files.bell) throw std::system_error(asio::error::connection_reset, "sharing memory");
   close_on_fork([&] { return files.memory.get(); });
   return files;

@@ -45,6 +45,8 @@ class Switchboard::Desk {
  public:
   Desk(Job& job, Poller& poller, Listener& listener)
       : job_(job), settings_(job.settings), poller_(poller), listener_(listener) {
+    // Asio opens its own descriptors at their first use. If there are none, this thread must hear.
+    const asio::steady_timer first_use(context_);
     for (Descriptor& socket : std::exchange(job.listeners, {}))
       spawn(take_calls(std::move(socket)));
     thread_ = start_library_thread("gridcast-calls", [this] { context_.run(); });
@@ -95,6 +97,10 @@ class Switchboard::Desk {
     poller_.post([=, this] { listener_.line_trouble(side, why, hopeless); });
   }
 
+  void note_shortage(int error) {
+    if (lacks_descriptors(error)) poller_.post([this] { listener_.out_of_descriptors(); });
+  }
+
   Task<> hand_over(Side& side, Socket& socket, const Handshake& handshake, bool same_clock) {
     const auto line =
         std::make_shared<Line>(co_await set_up_line(socket, handshake, same_clock, settings_));
@@ -125,6 +131,7 @@ class Switchboard::Desk {
       Socket socket = co_await connect_to(side.address, kConnectPatience);
       if (calls(side.direction)) co_await call(side, std::move(socket));
     } catch (const std::system_error& error) {
+      note_shortage(error.code().value());
       // A refusal says nothing about a process that has called in since.
       if (error.code() == asio::error::connection_refused && lines_made_ == lines_before &&
           std::exchange(side.thought_alive, false)) {
@@ -177,7 +184,9 @@ class Switchboard::Desk {
       const int accepted = close_on_fork(
           [&] { return ::accept4(acceptor.native_handle(), nullptr, nullptr, SOCK_CLOEXEC); });
       if (accepted < 0) {
-        if (errno != EAGAIN) co_await pause_for(50ms);
+        if (errno == EAGAIN) continue;
+        note_shortage(errno);
+        co_await pause_for(50ms);
         continue;
       }
       const auto socket = std::make_shared<Socket>(context_, Protocol(family, 0), accepted);
@@ -207,6 +216,9 @@ class Switchboard::Desk {
       co_await std::visit([&](const auto& call) { return answer(call, handshake, *socket); },
                           greeting);
     } catch (const std::runtime_error& error) {
+      if (const auto* failed = dynamic_cast<const std::system_error*>(&error)) {
+        note_shortage(failed->code().value());
+      }
       Log(settings_).debug(fmt::format("dropped a call: {}", error.what()));
     }
   }

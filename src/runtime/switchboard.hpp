@@ -28,6 +28,8 @@ class Switchboard {
     virtual void line_trouble(Direction side, std::string why, bool hopeless) = 0;
     virtual void rank_attached(engine::Slot slot, pid_t process, Descriptor socket) = 0;
     virtual void rank_refused(std::string why) = 0;
+    // A call failed for want of file descriptors, so some line may never be made.
+    virtual void out_of_descriptors() = 0;
     virtual AdminReply serve(const AdminRequest& request) = 0;
   };
 

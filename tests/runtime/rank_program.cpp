@@ -11,13 +11,19 @@
 //   split 0                                     ->  "right", and the rank keeps its row
 //   straggle MILLISECONDS                       ->  "straggling"; a thread calls that late in exit
 //   round-up 0                                  ->  "right" if the program's rounding is not used
-// With a folder as its argument, it joins through an exchange made of files there.
+//   duplicate COUNT, start-on-duplicates 0      ->  "done"; the second starts a barrier on each
+//   wait-on-duplicates 0                        ->  the last barrier's outcome
+//   handle-signal 0, handle-signal-and-fork 0   ->  "done"; see handle_signal()
+// With a folder as its argument, it joins through an exchange made of files there. With
+// --open-files=COUNT, it lowers its limit first.
 #include <poll.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <cfenv>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
@@ -139,11 +145,46 @@ gridcast::Reduction forking_addition() {
   });
 }
 
+// Says "handling", and returns once it has read an empty line. A child returns at once.
+template <bool kForks>
+void handle_signal(int /*number*/) {
+  if (kForks && fork() == 0) return;
+  if (kForks) wait(nullptr);
+  constexpr std::string_view kLine = "handling\n";
+  std::ignore = write(STDOUT_FILENO, kLine.data(), kLine.size());
+  char letter = 0;
+  std::ignore = read(STDIN_FILENO, &letter, 1);
+}
+
+class Duplicates {
+ public:
+  std::string make(Communicator& world, std::size_t count) {
+    while (all_.size() < count) all_.push_back(world.duplicate("copy").communicator.value());
+    return "done";
+  }
+  std::string start() {
+    for (Communicator& one : all_) requests_.push_back(one.start({}));
+    return "done";
+  }
+  std::string wait() {
+    std::string last;
+    for (gridcast::Request& request : requests_) last = request.wait().message();
+    return last;
+  }
+
+ private:
+  std::vector<Communicator> all_;
+  std::vector<gridcast::Request> requests_;
+};
+
 }  // namespace
 
 int main(int argc, char** argv) try {
   gridcast::JoinOptions options;
-  if (argc > 1) {
+  if (rlim_t most = 0; argc > 1 && std::sscanf(argv[1], "--open-files=%lu", &most) == 1) {
+    const rlimit limit{most, most};
+    setrlimit(RLIMIT_NOFILE, &limit);
+  } else if (argc > 1) {
     options.exchange = [prefix = std::string(argv[1]) + "/"](const std::string& mine) mutable {
       return exchange_files(prefix += "round-", mine);
     };
@@ -152,6 +193,7 @@ int main(int argc, char** argv) try {
   std::cout << (world.rejoined() ? "rejoined" : "joined") << std::endl;
   std::optional<gridcast::Request> neglected;
   std::optional<Communicator> row;
+  Duplicates duplicates;
   std::string verb;
   for (std::size_t size = 0; std::cin >> verb >> size; std::cout << std::endl) {
     if (verb == "sum") std::cout << sum(world, size, gridcast::Op::sum);
@@ -183,6 +225,13 @@ int main(int argc, char** argv) try {
       std::cout << sum(world, size, forking_addition());
     } else if (verb.starts_with("fork")) {
       std::cout << "forked";
+    }
+    if (verb == "duplicate") std::cout << duplicates.make(world, size);
+    if (verb == "start-on-duplicates") std::cout << duplicates.start();
+    if (verb == "wait-on-duplicates") std::cout << duplicates.wait();
+    if (verb.starts_with("handle-signal")) {
+      std::signal(SIGUSR1, verb.ends_with("fork") ? handle_signal<true> : handle_signal<false>);
+      std::cout << "done";
     }
     if (verb == "split") {
       row = world.split_rows().communicator;

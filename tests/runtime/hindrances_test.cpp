@@ -1,0 +1,89 @@
+// What a rank's own process or machine may do to a healthy node.
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "hand_started_job.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+using testing::Each;
+using testing::HasSubstr;
+
+TEST(Hindrances, HungDiskGetsNoNodeEvictedWhenManyCallsFailAtOnce) {
+  HandStartedJob job("2x3");
+  const std::filesystem::path state = job.folder.path() / "state";
+  create_directories(state / "node-1");
+  mkfifo((state / "node-1/map.toml.draft").c_str(), 0600);  // A write that never returns.
+  job.start(1, {{"state", state}});
+  job.start_the_rest();
+  job.all_do("duplicate 150");
+  auto victim = job.ranks.extract(5);
+  job.all_do("start-on-duplicates 0");
+  victim.mapped().signal(SIGKILL);
+  EXPECT_THAT(job.all_do("wait-on-duplicates 0"), Each(HasSubstr("rank 5 at (1,2) left")));
+  EXPECT_THAT(job.all_do("sum 10"), Each(HasSubstr("rank 5 at (1,2) left")));
+  EXPECT_THAT(job.all_do("sum 10"), Each("right"));
+}
+
+// Rank 1 is inside a barrier, and in a signal handler that waits for the test.
+class SignalInsideACall : public testing::Test {
+ protected:
+  void interrupt(const std::string& handler) {
+    job.start_the_rest();
+    job.all_do(handler);
+    job.ranks.at(1).tell("barrier 0");
+    job.await(1, [](const AdminReply& reply) {
+      return !reply.status->communicators.at(0).called.empty();
+    });
+    job.ranks.at(1).signal(SIGUSR1);
+    ASSERT_EQ(job.ranks.at(1).hear(), "handling");
+  }
+
+  void expect_the_job_to_go_on() {
+    auto held_up = job.ranks.extract(1);
+    EXPECT_THAT(job.all_do("barrier 0"), Each("right"));
+    held_up.mapped().tell("");
+    EXPECT_EQ(held_up.mapped().hear(), "right");
+    job.ranks.insert(std::move(held_up));
+    EXPECT_THAT(job.all_do("sum 100000"), Each("right"));
+    EXPECT_EQ(job.ask(0).status.value_or(engine::Status()).epoch, Epoch{1});
+  }
+
+  HandStartedJob job{"1x3"};
+};
+
+TEST_F(SignalInsideACall, NodeWorksOnWhileTheHandlerRuns) {
+  interrupt("handle-signal 0");
+  expect_the_job_to_go_on();
+}
+
+TEST_F(SignalInsideACall, ChildThatReturnsFromTheHandlerGoesNoFurther) {
+  interrupt("handle-signal-and-fork 0");
+  expect_the_job_to_go_on();
+}
+
+TEST(Hindrances, WithTooFewDescriptorsARankSaysSoAndNoLinkGoesMissing) {
+  int refusals = 0;
+  int starts = 0;
+  for (int limit = 8; limit <= 54; ++limit) {
+    SCOPED_TRACE(limit);
+    HandStartedJob job("3x3");
+    for (Rank rank = 0; rank < 9; ++rank) {
+      job.start(rank, {}, rank == 4 ? "--open-files=" + std::to_string(limit) : "");
+    }
+    const std::string answer = job.ranks.at(4).hear();
+    if (answer == "joined") {
+      ++starts;
+      EXPECT_THAT(job.ask(0).status.value_or(engine::Status()).cuts, testing::IsEmpty());
+    } else {
+      ++refusals;
+      EXPECT_THAT(answer, HasSubstr("open files"));
+    }
+  }
+  EXPECT_GT(refusals, 0);
+  EXPECT_GT(starts, 0);
+}
+
+}  // namespace
+}  // namespace gridcast::runtime
