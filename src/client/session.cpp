@@ -105,6 +105,9 @@ void Session::on_notice(engine::Notice notice) {
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     adopt_orphans(admitted->communicators);
     admitted_ = std::move(*admitted);
+  } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
+    unwanted_.insert(closing->communicator);
+    close_unwanted();
   } else if (auto* counted = std::get_if<engine::Counted>(&notice)) {
     latest_count_ = std::move(*counted);
     ++counts_heard_;
@@ -114,6 +117,22 @@ void Session::on_notice(engine::Notice notice) {
     for (const auto& [number, pending] : std::exchange(open_calls_, {})) {
       conclude(*pending, {.error = Error::evicted});
     }
+  }
+}
+
+// Closes what the program has not reopened and others have closed, but not while it is the way to a
+// child that may still be wanted.
+void Session::close_unwanted() {
+  if (!admitted_ || leaving_) return unwanted_.clear();
+  std::vector<engine::Opened>& dormant = admitted_->communicators;
+  for (auto next = unwanted_.begin(); next != unwanted_.end();) {
+    const engine::CommunicatorId id = *next++;
+    if (std::ranges::count(dormant, id, &engine::Opened::parent) > 0) continue;
+    if (std::erase_if(dormant, [&](const auto& opened) { return opened.id == id; }) > 0) {
+      endpoint_->post(engine::Close{id});
+    }
+    unwanted_.erase(id);
+    next = unwanted_.begin();
   }
 }
 
@@ -182,6 +201,7 @@ std::shared_ptr<Handle> Session::rejoin(const Identity& from) {
   if (is_over() || ended_) {
     incarnation_ = static_cast<int>(endings_.size());
     admitted_.reset();
+    unwanted_.clear();
     world_.reset();
     world_handle_.reset();
     if (!ended_) endpoint_->post(Ask::rejoin);

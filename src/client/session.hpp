@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <set>
 
 #include "client/process_mutex.hpp"
 #include "client/state.hpp"
@@ -64,6 +65,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void post_closes();
   void on_notice(engine::Notice notice);
   void conclude(Pending& pending, engine::Finished finished);
+  void close_unwanted();
   void note_ending(const Identity& communicator, Error error);
   std::shared_ptr<Handle> admission(Lock& lock);
   bool is_current(const Identity& communicator) const;
@@ -86,7 +88,8 @@ class Session : public std::enable_shared_from_this<Session> {
   bool leaving_ = false;
   bool ended_ = false;  // The node will say no more.
   std::string refusal_;
-  std::optional<engine::Admitted> admitted_;
+  std::optional<engine::Admitted> admitted_;   // Its communicators are those not yet reopened.
+  std::set<engine::CommunicatorId> unwanted_;  // Of those, the ones that others have closed.
   std::map<std::pair<engine::CommunicatorId, Sequence>, Pending*> open_calls_;
   Scratch spare_;
   std::uint64_t counts_asked_ = 0;

@@ -113,6 +113,7 @@ void Attempt::on_packet(fabric::Packet packet) {
       if (said_prepared_) on_committed();
       break;
     case Verb::called:
+    case Verb::closing:
       break;
   }
 }

@@ -141,6 +141,13 @@ struct Finished {
   }
 };
 
+// Another rank has closed a communicator, so no call on it can succeed any more. It ends only once
+// all have closed it, and a rank that came back may have no handle with which to do so.
+struct Closing {
+  CommunicatorId communicator{};
+  auto fields() { return std::tie(communicator); }
+};
+
 struct Counted {
   struct LinkCount : Statistics::Link {
     auto fields() { return std::tie(data_bytes, conflicts, max_flows, busy); }
@@ -160,6 +167,6 @@ struct Left {
   auto fields() { return std::tie(); }
 };
 
-using Notice = std::variant<Admitted, Refused, Finished, Counted, Left>;
+using Notice = std::variant<Admitted, Refused, Finished, Closing, Counted, Left>;
 
 }  // namespace gridcast::engine

@@ -35,7 +35,8 @@ Group::Group(Surroundings& around, Keeper& keeper, const Start& start, const Map
       family_(start.family),
       seat_(seat_on(around.config, map, start.id, start.roster)),
       next_(start.next),
-      successes_(start.successes) {
+      successes_(start.successes),
+      has_newcomer_(start.is_newcomer) {
   const Seating& seating = *seat_.seating;
   const auto node_of = [&](Rank rank) { return seating.node_of(rank); };
   for (const Rank rank : std::ranges::equal_range(seating.by_node, seat_.self, {}, node_of)) {
@@ -79,12 +80,34 @@ void Group::close(Slot slot) {
 }
 
 void Group::on_packet(fabric::Packet packet) {
+  if (verb_of(packet) == Verb::closing) return spread_closing();
   const std::uint32_t ahead = packet.label.sequence - static_cast<std::uint32_t>(next_);
   if (ahead == 0 && attempt_) return attempt_->on_packet(std::move(packet));
   if (ahead <= 1) early_.push_back(std::move(packet));
 }
 
+// See engine::Closing.
+void Group::spread_closing() {
+  if (!family_ || std::exchange(said_closing_, true)) return;
+  for (const Caller& caller : callers_) {
+    if (!caller.closing) around_.host.notify(caller.slot, Closing{id()});
+  }
+  std::vector<Route> routes = seat_.calls.children;
+  if (seat_.calls.parent) routes.push_back(*seat_.calls.parent);
+  const fabric::Label label = labelled(
+      {.owner = static_cast<std::uint64_t>(id()), .sequence = static_cast<std::uint32_t>(next_)},
+      Verb::closing);
+  for (const Route& route : routes) {
+    around_.router.send_control({.kind = fabric::Kind::control, .label = label, .route = route});
+  }
+}
+
 bool Group::advance() {
+  const auto is_leaving = [](const Caller& caller) {
+    return caller.closing && caller.queue.size() == 1 &&
+           caller.queue.front().call.collective == Collective::leave;
+  };
+  if (has_newcomer_ && std::ranges::any_of(callers_, is_leaving)) spread_closing();
   if (!attempt_ && !try_to_start()) return false;
   const bool more = attempt_->advance();
   if (!attempt_->committed()) return more;
@@ -239,6 +262,8 @@ void Group::settle(const Progress* verdict) {
 void Group::move_to(const Map& map, const std::vector<NodeId>& admitted, const Progress* verdict) {
   if (ended_) return;
   std::optional<Failure> failure = change_of_members(*seat_.seating, map, admitted);
+  has_newcomer_ = has_newcomer_ || (failure && !failure->came.empty());
+  said_closing_ = false;
   if (!failure && verdict) failure = failure_in(*verdict, seat_.seating->members);
   if (map != seat_.seating->map())
     seat_ = seat_on(around_.config, map, id(), seat_.seating->roster);

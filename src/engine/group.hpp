@@ -25,6 +25,7 @@ class Group {
     std::shared_ptr<const Family> family;  // None for the world.
     Sequence next = 0;
     std::uint64_t successes = 0;
+    bool is_newcomer = false;
   };
 
   Group(Surroundings& around, Keeper& keeper, const Start& start, const Map& map);
@@ -71,6 +72,7 @@ class Group {
   Caller* caller_in(Slot slot);
   LocalCall first_call() const;
   bool try_to_start();
+  void spread_closing();
   void succeed();
   void fail(const Failure& failure);
   void hand_out_failures();
@@ -88,6 +90,8 @@ class Group {
   std::vector<fabric::Packet> early_;     // At most a window from each channel.
   std::map<Sequence, Failure> failures_;  // That some rank here has yet to issue.
   bool ended_ = false;
+  bool has_newcomer_;          // Some member came back after the split, and may never reopen this.
+  bool said_closing_ = false;  // Under this map. A recovery drops what is on its way.
 };
 
 }  // namespace gridcast::engine

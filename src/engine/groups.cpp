@@ -192,6 +192,7 @@ void Groups::admit(const membership::Decision& decision, const Map& map, const T
     const bool has_survivors = std::ranges::any_of(start.roster.expand(), survives);
     const bool is_open = !job_was_running || catch_up(start, decision, verdicts, has_survivors);
     if (!is_open && start.family) continue;
+    start.is_newcomer = job_was_running;
     for (auto& [slot, opened] : open(start, map).opened()) {
       welcomes[slot].communicators.push_back(std::move(opened));
     }

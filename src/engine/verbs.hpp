@@ -22,6 +22,8 @@ enum class Verb : std::uint32_t {
   // Up the commit tree, and down it.
   prepared,
   committed,
+  // Both ways along the call tree, to nodes that have made no call too: some rank has closed.
+  closing,
 };
 
 inline Verb verb_of(const fabric::Packet& packet) { return static_cast<Verb>(packet.label.verb); }

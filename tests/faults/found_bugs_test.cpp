@@ -35,6 +35,49 @@ TEST(FoundBug, AReturningNodeFindsACommunicatorWhoseParentWasClosed) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+TEST(FoundBug, ACommunicatorThatARestartedRankNeverReopensClosesWithTheOthers) {
+  for (int victim = 0; victim < 6; ++victim) {
+    const sim::Setup setup{.first_map = Map({2, 3}), .ranks_per_node = 2};
+    sim::Simulation simulation(setup, [](sim::Process& process) {
+      Communicator world = process.join();
+      if (!world.rejoined()) {
+        Split twin = world.duplicate("twin");
+        const Split row = twin.communicator.value().split_rows();
+        process.sleep(2s);
+      }
+      for (; process.now() < sim::kStart + 5s; process.sleep(1s)) std::ignore = world.statistics();
+      EXPECT_FALSE(world.reopen("twin").has_value());
+    });
+    simulation.after(1s, [&] { simulation.restart(node_id(victim)); });
+    simulation.after(4500ms, [&] {
+      for (int node = 0; node < 6; ++node) {
+        EXPECT_THAT(simulation.status(node_id(node)).value().communicators, testing::SizeIs(1));
+      }
+    });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+  }
+}
+
+TEST(FoundBug, AParentThatOthersAreClosingStillLeadsToItsChildren) {
+  sim::Simulation simulation({.first_map = Map({2, 2})}, [](sim::Process& process) {
+    Communicator world = process.join();
+    std::optional<Communicator> row;
+    if (world.rejoined()) {
+      process.sleep(2s);
+      std::ignore = world.statistics();
+      row = world.reopen("twin").value().reopen("rows");
+    } else {
+      Split twin = world.duplicate("twin");
+      row = twin.communicator.value().split_rows().communicator;
+      process.sleep(2s);
+    }
+    ASSERT_TRUE(row.has_value());
+    EXPECT_TRUE(row->barrier() || row->barrier() || row->barrier());  // Its going, its coming.
+  });
+  simulation.after(1s, [&] { simulation.restart(node_id(0)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
 TEST(FoundBug, ALinkCutOneWayWhileItComesUpStallsNobody) {
   for (Duration after = 0us; after < 400us; after += 10us) {
     for (const Link& way : {link(0, 1), link(1, 0)}) {
