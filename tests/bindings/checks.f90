@@ -48,6 +48,7 @@ contains
     integer, parameter :: counts(6) = [1, 0, 2, 1, 1, 1]
     real :: blocks(2, 3), mine(2), back(6), sides(2, 4), halo(2, 4)
     integer(8), asynchronous :: one
+    integer, asynchronous :: root
     double precision :: highest
     character(5) :: word
     type(gridcast_request) :: request
@@ -68,20 +69,29 @@ contains
     call world%broadcast(word, 3)
     call expect(word == "ocean", "a word")
     one = 2_8**40
-    call world%allreduce(one, one, gridcast_sum, request=request)
+    call world%start(gridcast_allreduce, request, gridcast_buffer(one), gridcast_buffer(one))
     call request%wait(outcome)
     call expect(one == 6*2_8**40 .and. len(outcome%algorithm) > 0, "a sum in place")
+    if (rank == 2) then
+      call world%start(gridcast_broadcast, request, input=gridcast_buffer(rank), root=2)
+    else
+      call world%start(gridcast_broadcast, request, output=gridcast_buffer(root), root=2)
+    end if
+    call request%wait()
+    call expect(rank == 2 .or. root == 2, "a broadcast with one buffer")
   end subroutine
 
   subroutine wrong_buffers_are_refused()
     real :: field(3, 3)
     integer :: numbers(3)
+    complex, asynchronous :: waves(3)
     type(gridcast_request) :: request
     field = 1
     if (rank == 3) then
-      call world%allreduce(field(:, 2), field(1, :), gridcast_sum, request=request)
+      call world%start(gridcast_allreduce, request, gridcast_buffer(field(:, 2)), &
+                       gridcast_buffer(field(1, :)))
     else
-      call world%barrier(request=request)
+      call world%start(gridcast_barrier, request)
     end if
     call request%wait(outcome)
     call expect_refusal("not contiguous")
@@ -94,6 +104,11 @@ contains
     call expect_refusal("output")
     call world%allgather(field(1, 1), field, [1, 1], outcome)
     call expect_refusal("one number for each rank")
+    ! A packed copy of this would be gone before the collective had run.
+    call world%start(gridcast_allreduce, request, gridcast_buffer(field(:, 1)), &
+                     gridcast_buffer(waves%re))
+    call request%wait(outcome)
+    call expect_refusal("not contiguous")
   end subroutine
 
   subroutine expect_refusal(words)

@@ -1,7 +1,8 @@
-"""A signal handler raises in a blocking call that only rank 0 makes."""
+"""A signal handler raises in a blocking call that only rank 0 makes. Two threads then rejoin."""
 import signal
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 
@@ -26,7 +27,8 @@ if world.rank == 0:
         expect.assertFalse(total.any(), "the call is still open, and holds its arrays")
     with expect.assertRaises(gridcast.Evicted):
         world.barrier()
-    world = world.rejoin()
+    with ThreadPoolExecutor(2) as threads:
+        world, same = threads.map(gridcast.Communicator.rejoin, [world, unanswered])
 else:
     with expect.assertRaises(gridcast.MembershipChanged):
         world.barrier()
@@ -37,4 +39,6 @@ while True:
         time.sleep(0.01)
     except gridcast.MembershipChanged:
         pass
+if world.rank == 0:
+    expect.assertEqual(same.next_sequence, world.next_sequence)
 print("passed")

@@ -47,6 +47,19 @@ class Languages(ProcessTest):
     def test_a_fortran_program_has_every_collective_and_outlives_a_node(self):
         self.check_api(self.built("tests/checks_fortran"))
 
+    def test_a_fortran_request_cannot_be_given_an_expression(self):
+        source = self.folder / "start.f90"
+        for buffer, compiles in ("a", True), ("2*a", False), ("a([2, 1])", False):
+            source.write_text(f"""
+                use gridcast
+                type(gridcast_comm) :: world
+                type(gridcast_request) :: request
+                real :: a(2)
+                call world%start(gridcast_reduce, request, gridcast_buffer({buffer}))
+                end""")
+            self.execute("gfortran", "-fsyntax-only", "-I", self.built("fortran"), source,
+                         succeeds=compiles)
+
     def test_a_python_program_has_every_collective_and_outlives_a_node(self):
         self.check_api(*self.python("tests/bindings/checks.py"))
 

@@ -34,3 +34,7 @@ struct Buffer gridcast_fortran_describe(const CFI_cdesc_t* array) {
   if (buffer.bytes == 0) buffer.flaw = kNone;
   return buffer;
 }
+
+struct Buffer gridcast_fortran_buffer(const CFI_cdesc_t* variable) {
+  return gridcast_fortran_describe(variable);
+}

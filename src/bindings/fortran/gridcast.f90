@@ -12,7 +12,7 @@ module gridcast
   use gridcast_outcomes
   implicit none
   private
-  public :: gridcast_join, gridcast_outcome, gridcast_grid, gridcast_place
+  public :: gridcast_join, gridcast_outcome, gridcast_grid, gridcast_place, gridcast_buffer
   public :: gridcast_ok, gridcast_membership_changed, gridcast_root_gone, gridcast_mismatch, &
     gridcast_deadline_missed, gridcast_evicted, gridcast_isolated, gridcast_pending, &
     gridcast_invalid_argument, gridcast_join_failed, gridcast_system_error, gridcast_refused
@@ -25,7 +25,8 @@ module gridcast
   integer, parameter, public :: gridcast_east = 1, gridcast_south = 2, gridcast_west = 3, &
     gridcast_north = 4
 
-  ! The buffers of an open request should have the `asynchronous` attribute.
+  ! Only wait() or test() closes a request. Until then its buffers must exist, and should have the
+  ! `asynchronous` attribute.
   type, public :: gridcast_request
     type(c_ptr), private :: handle = c_null_ptr
   contains
@@ -37,7 +38,7 @@ module gridcast
   contains
     procedure :: is_open, rank => rank_of, size => size_of, members, grid, locate, free
     procedure :: barrier, broadcast, scatter, gather, allgather, reduce, allreduce, &
-      reduce_scatter, halo
+      reduce_scatter, halo, start
     procedure :: split, split_rows, split_columns, duplicate
     procedure :: set_deadline, rejoin, rejoined, reopen, next_sequence, successes
   end type
@@ -113,105 +114,132 @@ contains
     call report(c_locate(comm%handle, rank, locate))
   end function
 
-  subroutine barrier(comm, outcome, request)
+  subroutine barrier(comm, outcome)
     class(gridcast_comm), intent(in) :: comm
     type(gridcast_outcome), intent(out), optional :: outcome
-    type(gridcast_request), intent(out), optional :: request
-    call issue(comm, c_call(gridcast_barrier), outcome, request)
+    call issue(comm, c_call(gridcast_barrier), outcome)
   end subroutine
 
-  subroutine broadcast(comm, data, root, outcome, request)
+  subroutine broadcast(comm, data, root, outcome)
     class(gridcast_comm), intent(in) :: comm
     type(*), dimension(..), target, intent(inout) :: data
     integer, intent(in) :: root
     type(gridcast_outcome), intent(out), optional :: outcome
-    type(gridcast_request), intent(out), optional :: request
-    call issue(comm, c_call(gridcast_broadcast, root=root), outcome, request, data, data)
+    call issue(comm, c_call(gridcast_broadcast, root=root), outcome, &
+      c_describe(data), c_describe(data))
   end subroutine
 
-  subroutine scatter(comm, blocks, mine, root, counts, outcome, request)
+  subroutine scatter(comm, blocks, mine, root, counts, outcome)
     class(gridcast_comm), intent(in) :: comm
     type(*), dimension(..), target, intent(in) :: blocks
     type(*), dimension(..), target, intent(inout) :: mine
     integer, intent(in) :: root
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
-    type(gridcast_request), intent(out), optional :: request
-    call issue(comm, c_call(gridcast_scatter, root=root), outcome, request, blocks, mine, counts)
+    call issue(comm, c_call(gridcast_scatter, root=root), outcome, &
+      c_describe(blocks), c_describe(mine), counts)
   end subroutine
 
-  subroutine gather(comm, mine, blocks, root, counts, outcome, request)
+  subroutine gather(comm, mine, blocks, root, counts, outcome)
     class(gridcast_comm), intent(in) :: comm
     type(*), dimension(..), target, intent(in) :: mine
     type(*), dimension(..), target, intent(inout) :: blocks
     integer, intent(in) :: root
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
-    type(gridcast_request), intent(out), optional :: request
-    call issue(comm, c_call(gridcast_gather, root=root), outcome, request, mine, blocks, counts)
+    call issue(comm, c_call(gridcast_gather, root=root), outcome, &
+      c_describe(mine), c_describe(blocks), counts)
   end subroutine
 
-  subroutine allgather(comm, mine, blocks, counts, outcome, request)
+  subroutine allgather(comm, mine, blocks, counts, outcome)
     class(gridcast_comm), intent(in) :: comm
     type(*), dimension(..), target, intent(in) :: mine
     type(*), dimension(..), target, intent(inout) :: blocks
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
-    type(gridcast_request), intent(out), optional :: request
-    call issue(comm, c_call(gridcast_allgather), outcome, request, mine, blocks, counts)
+    call issue(comm, c_call(gridcast_allgather), outcome, &
+      c_describe(mine), c_describe(blocks), counts)
   end subroutine
 
-  subroutine reduce(comm, mine, total, op, root, outcome, request)
+  subroutine reduce(comm, mine, total, op, root, outcome)
     class(gridcast_comm), intent(in) :: comm
     type(*), dimension(..), target, intent(in) :: mine
     type(*), dimension(..), target, intent(inout) :: total
     integer, intent(in) :: op, root
     type(gridcast_outcome), intent(out), optional :: outcome
-    type(gridcast_request), intent(out), optional :: request
-    call issue(comm, c_call(gridcast_reduce, op=op, root=root), outcome, request, mine, total)
+    call issue(comm, c_call(gridcast_reduce, op=op, root=root), outcome, &
+      c_describe(mine), c_describe(total))
   end subroutine
 
-  subroutine allreduce(comm, mine, total, op, outcome, request)
+  subroutine allreduce(comm, mine, total, op, outcome)
     class(gridcast_comm), intent(in) :: comm
     type(*), dimension(..), target, intent(in) :: mine
     type(*), dimension(..), target, intent(inout) :: total
     integer, intent(in) :: op
     type(gridcast_outcome), intent(out), optional :: outcome
-    type(gridcast_request), intent(out), optional :: request
-    call issue(comm, c_call(gridcast_allreduce, op=op), outcome, request, mine, total)
+    call issue(comm, c_call(gridcast_allreduce, op=op), outcome, &
+      c_describe(mine), c_describe(total))
   end subroutine
 
-  subroutine reduce_scatter(comm, blocks, mine, op, counts, outcome, request)
+  subroutine reduce_scatter(comm, blocks, mine, op, counts, outcome)
     class(gridcast_comm), intent(in) :: comm
     type(*), dimension(..), target, intent(in) :: blocks
     type(*), dimension(..), target, intent(inout) :: mine
     integer, intent(in) :: op
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
-    type(gridcast_request), intent(out), optional :: request
-    call issue(comm, c_call(gridcast_reduce_scatter, op=op), outcome, request, blocks, mine, counts)
+    call issue(comm, c_call(gridcast_reduce_scatter, op=op), outcome, &
+      c_describe(blocks), c_describe(mine), counts)
   end subroutine
 
-  subroutine halo(comm, to_sides, from_sides, outcome, request)
+  subroutine halo(comm, to_sides, from_sides, outcome)
     class(gridcast_comm), intent(in) :: comm
     type(*), dimension(..), target, intent(in) :: to_sides
     type(*), dimension(..), target, intent(inout) :: from_sides
     type(gridcast_outcome), intent(out), optional :: outcome
-    type(gridcast_request), intent(out), optional :: request
-    call issue(comm, c_call(gridcast_halo), outcome, request, to_sides, from_sides)
+    call issue(comm, c_call(gridcast_halo), outcome, &
+      c_describe(to_sides), c_describe(from_sides))
   end subroutine
 
+  ! Starts any collective. Its buffers are gridcast_buffer(variable), and are the library's until the
+  ! request has given an outcome. One that this rank lacks is left out.
+  subroutine start(comm, collective, request, input, output, op, root, counts, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    integer, intent(in) :: collective
+    type(gridcast_request), intent(out) :: request
+    type(c_buffer), intent(in), optional :: input, output
+    integer, intent(in), optional :: op, root, counts(:)
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(c_call) :: what
+    what = c_call(collective)
+    if (present(op)) what%op = op
+    if (present(root)) what%root = root
+    if (present(input) .eqv. present(output)) then
+      call issue(comm, what, outcome, input, output, counts, request)
+    else if (present(input)) then
+      call issue(comm, what, outcome, input, emptied(input), counts, request)
+    else
+      call issue(comm, what, outcome, emptied(output), output, counts, request)
+    end if
+  end subroutine
+
+  type(c_buffer) function emptied(buffer)
+    type(c_buffer), intent(in) :: buffer
+    emptied = buffer
+    emptied%bytes = 0
+  end function
+
   ! With `request`, the collective only starts.
-  subroutine issue(comm, what, outcome, request, input, output, counts)
+  subroutine issue(comm, what, outcome, input, output, counts, request)
     class(gridcast_comm), intent(in) :: comm
     type(c_call), value :: what
     type(gridcast_outcome), intent(out), optional :: outcome
     type(gridcast_request), intent(out), optional :: request
-    type(*), dimension(..), target, optional :: input, output
+    type(c_buffer), intent(in), optional :: input, output
     integer, intent(in), optional :: counts(:)
     integer(c_size_t), allocatable, target :: wide_counts(:)
     character(:), allocatable :: flaw
-    if (present(input)) call attach(what, c_describe(input), c_describe(output), flaw)
+    if (present(input)) call attach(what, input, output, flaw)
     if (present(counts)) then
       wide_counts = counts
       if (size(counts) /= comm%size() .or. any(counts < 0)) then

@@ -155,6 +155,13 @@ module gridcast_c
       import
       type(*), dimension(..) :: array
     end function
+    ! A request outlives the statement that starts it, and so must not be given a temporary of the
+    ! compiler's. intent(inout) makes an expression or a vector subscript a compile error. With
+    ! bind(c), a section such as cells%height comes with its stride, and not as a packed copy.
+    type(c_buffer) function gridcast_buffer(variable) bind(c, name="gridcast_fortran_buffer")
+      import
+      type(*), dimension(..), asynchronous, intent(inout) :: variable
+    end function
     integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
       import
       type(c_ptr), value :: text
