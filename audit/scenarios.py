@@ -125,7 +125,8 @@ SMALL = [
     # Nobody sees node 6 die, so the map that would leave it out still waits when 0 and 1 die too.
     Scenario("deaths-behind-a-death", 1, 7, wrap=False, seed=12, splits="odd", stalls=True,
              settings={**TCP, "suspicion-timeout": "8s"}, isolation_seconds=2, patience=15,
-             cut_off=(2, 3, 4), expects=("isolated",), faults=kill(2, 5, 6) + kill(3, 0) + kill(4, 1)),
+             cut_off=(2, 3, 4), expects=("isolated",),
+             faults=kill(2, 5, 6) + kill(3, 0) + kill(4, 1)),
     Scenario("damaged-mesh", 4, 5, 2, wrap=False, seed=13, gone=(7, 13), cut_off=(0,),
              settings={**SLOW, "dead": "7,13", "cut": "10-11"}, splits="rows,columns,odd",
              expects=EVICTS, faults=kill(3, 1, 5) + restart(10, 1, 5) + restart(12, 19)),

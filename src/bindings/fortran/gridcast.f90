@@ -201,8 +201,8 @@ contains
       c_describe(to_sides), c_describe(from_sides))
   end subroutine
 
-  ! Starts any collective. Its buffers are gridcast_buffer(variable), and are the library's until the
-  ! request has given an outcome. One that this rank lacks is left out.
+  ! Starts any collective. Its buffers are gridcast_buffer(variable), and are the library's until
+  ! the request has given an outcome. One that this rank lacks is left out.
   subroutine start(comm, collective, request, input, output, op, root, counts, outcome)
     class(gridcast_comm), intent(in) :: comm
     integer, intent(in) :: collective
