@@ -44,6 +44,22 @@ def cut(at, seconds, links, one_way=False):
     return _fault("cut", at, links=links, one_way=one_way) + healing
 
 
+def reset(at, links):
+    return _fault("reset", at, links=links)
+
+
+def stall(at, seconds, links):
+    # The heal only marks the end.
+    return (_fault("stall", at, links=links, duration=f"{round(seconds * 1000)}ms") +
+            _fault("heal", at + seconds + 0.05, links=links[:1]))
+
+
+def trouble(kind, at, seconds, links, **how):
+    """A link that is corrupt, slow or flapping, for good if `seconds` is 0."""
+    healing = _fault("heal", at + seconds, links=links) if seconds else []
+    return _fault(kind, at, links=links, **how) + healing
+
+
 def border(rows, columns, nodes, wrap=True):
     """The links out of `nodes`."""
     grid = Scenario("", rows, columns, wrap=wrap)
@@ -69,6 +85,21 @@ def storm(seed, victims, links, sleepers, seconds):
         else:
             faults += pause(at, dice.choice((0.01, 0.1, 0.4)), dice.choice(sleepers))
         at += dice.choice((0.002, 0.01, 0.03, 0.2, 0.6))
+    return faults
+
+
+def link_storm(seed, links, seconds):
+    """Troubles that overlap, and strike while the last one's streams are being taken up again."""
+    dice, faults, at = random.Random(seed), [], 2
+    while at < 2 + seconds:
+        link, lasts = [dice.choice(links)], dice.choice((0.05, 0.5, 1.5))
+        faults += dice.choice((
+            reset(at, link), reset(at, dice.sample(links, 3)), stall(at, lasts, link),
+            cut(at, lasts, link, dice.random() < 0.5),
+            trouble("corrupt", at, lasts, link, share=dice.choice((0.01, 0.2))),
+            trouble("slow", at, lasts, link, share=0.1),
+            trouble("flap", at, lasts, link, period="20ms")))
+        at += dice.choice((0.002, 0.03, 0.2, 0.45))
     return faults
 
 
@@ -185,6 +216,18 @@ SMALL = [
     Scenario("changes-pile-up", 3, 4, 2, settings=SLOW, seed=39, idle=6,
              splits="rows,columns,odd,twin", expects=CHANGES,
              faults=restarts(2, 0.15, [0, 1, 6, 2, 2, 6, 1] * 9)),
+    Scenario("troubled-links", 4, 4, settings=SLOW, seed=42, most_bytes=4_000_000, faults=(
+        reset(2, [(0, 1)]) + trouble("corrupt", 3, 4, [(5, 6)], share=0.01) +
+        trouble("slow", 4, 0, [(9, 13)], share=0.1) +
+        trouble("flap", 6, 4, [(10, 11)], period="20ms") +
+        stall(11, 1.8, [(node, node + 4) for node in TOP]))),
+    Scenario("troubled-links-with-no-way-round", 1, 5, 2, wrap=False, settings=TCP, seed=43, faults=(
+        trouble("corrupt", 2, 6, [(0, 1)], share=0.01) + trouble("slow", 3, 6, [(1, 2)], share=0.1) +
+        trouble("flap", 4, 4, [(2, 3)], period="20ms") + stall(10, 1.5, [(3, 4)]))),
+    Scenario("deaths-beside-troubled-links", 4, 4, settings=SLOW, seed=44, expects=CHANGES,
+             most_bytes=2_000_000, splits="rows,columns,odd", faults=(
+                 link_storm(44, [(1, 2), (9, 13), (8, 11), (4, 5)], 8) +
+                 restarts(3, 1.3, [0, 6, 15, 6, 0]))),
     Scenario("one-node", 1, 1, 5, seed=32, calls=300, misuse=60),
     Scenario("ring", 5, 1, 2, settings=SLOW, seed=33, expects=CHANGES,
              faults=restart(2, 0) + restart(4, 2) + cut(6, 0, [(3, 4)])),
@@ -192,6 +235,11 @@ SMALL = [
     Scenario(f"storm-{seed}", 4, 4, ranks, settings=settings, seed=seed, expects=CHANGES,
              faults=storm(seed, [0, 6, 15], [(1, 2), (9, 13), (8, 11)], [4, 10, 13], 9))
     for seed, ranks, settings in ((20, 1, SLOW), (21, 2, TCP), (22, 3, SLOW))
+] + [
+    Scenario(f"link-storm-{seed}", 4, 4, ranks, settings=settings, seed=seed, most_bytes=3_000_000,
+             splits="rows,columns,odd",
+             faults=link_storm(seed, [(0, 1), (1, 5), (6, 7), (9, 13), (8, 11), (10, 14)], 9))
+    for seed, ranks, settings in ((45, 1, SLOW), (46, 2, TCP))
 ] + [
     # The first map waits for a stopped node. Only once others hold it can the node be left out.
     Scenario(f"stopped-at-first-{point}", 3, 4, settings=TCP, seed=19, calls=60, nap_seconds=4.5,

@@ -63,7 +63,8 @@ class Bench {
       launch::require_possible(scheduled.fault.kind, settings_.emulate);
     }
     production_.patience = options.hang_timeout;
-    if (options.random.wanted) production_.random_faults = options.random.mix;
+    if (options.random.wanted)
+      production_.random_faults = options.random.mix_for(settings_.emulate);
     production_.random_fault_count = options.random.count;
   }
 
@@ -109,8 +110,9 @@ class Bench {
   }
 
   void prepare() {
-    if (options_.random.wanted)
-      launch::RandomFaults(production_.workload.map, options_.random.mix, 1);
+    if (const auto& mix = production_.random_faults) {
+      launch::RandomFaults(production_.workload.map, *mix, 1);
+    }
     check_writable("--json", options_.json);
     check_writable("--history", options_.history);
     if (!options_.history.empty()) production_.history = &history_.emplace(options_.history);

@@ -76,6 +76,13 @@ void add_job_options(CLI::App& command, launch::Job& job) {
 
 void add_grid_options(CLI::App& command, launch::Job& job) { add_settings(command, job, true); }
 
+launch::FaultMix RandomFaultOptions::mix_for(bool emulated) const {
+  launch::FaultMix possible = mix;
+  if (!emulated && !kinds_named) std::erase(possible.kinds, launch::FaultKind::slow);
+  for (const launch::FaultKind kind : possible.kinds) launch::require_possible(kind, emulated);
+  return possible;
+}
+
 void add_random_fault_options(CLI::App& command, RandomFaultOptions& options) {
   const auto read_seed = [&options](std::uint64_t seed) {
     options.wanted = true;
@@ -83,6 +90,7 @@ void add_random_fault_options(CLI::App& command, RandomFaultOptions& options) {
   };
   const auto read_kinds = [&options](const std::vector<std::string>& names) {
     options.mix.kinds.clear();
+    options.kinds_named = true;
     for (const std::string& name : names) {
       const auto* const found = std::ranges::find(launch::kFaultKindNames, name);
       options.mix.kinds.push_back(
@@ -96,14 +104,16 @@ void add_random_fault_options(CLI::App& command, RandomFaultOptions& options) {
                           ->group("Faults");
   for (CLI::Option* option : {
            add_time(command, "--fault-gap", options.mix.mean_gap, "The mean time between them."),
-           add_time(command, "--longest-pause", options.mix.longest_pause, "Of a random pause."),
+           add_time(command, "--longest-pause", options.mix.longest_pause,
+                    "Of a random pause or stall."),
            command.add_option("--fault-count", options.count, "Stop after this many."),
            command
                .add_option_function<std::vector<std::string>>("--fault-kinds", read_kinds,
                                                               "Draw only these.")
                ->delimiter(',')
                ->allow_extra_args(false)
-               ->check(CLI::IsMember({"kill", "pause", "restart", "cut"})),
+               ->check(CLI::IsMember({"kill", "pause", "restart", "cut", "reset", "corrupt", "slow",
+                                      "stall", "flap"})),
        }) {
     option->needs(seed)->group("Faults");
   }

@@ -19,7 +19,11 @@ CLI::Option* add_time(CLI::App& command, const std::string& flag, Duration& time
 struct RandomFaultOptions {
   bool wanted = false;
   launch::FaultMix mix;
+  bool kinds_named = false;
   std::size_t count = SIZE_MAX;
+
+  // Less the kinds that need emulated links, if they are not. Throws if one was named.
+  launch::FaultMix mix_for(bool emulated) const;
 };
 void add_random_fault_options(CLI::App& command, RandomFaultOptions& options);
 

@@ -37,7 +37,7 @@ class Run : public launch::Observer {
       }
     }
     if (options_.random.wanted)
-      launcher_.strike_at_random(options_.random.mix, options_.random.count);
+      launcher_.strike_at_random(options_.random.mix_for(emulated()), options_.random.count);
     return conclude(launcher_.run());
   }
 

@@ -26,7 +26,9 @@ class LinkFaults {
     NodeId node{};
     Topic topic{};
     Link link;
-    auto operator<=>(const Untold&) const = default;
+    bool operator<(const Untold& other) const {
+      return std::tie(node, topic, link) < std::tie(other.node, other.topic, other.link);
+    }
   };
   struct Impaired {
     runtime::Impairment lasting;

@@ -8,6 +8,11 @@ namespace {
 // After a repair, for the job to admit the node or take the link back.
 constexpr Duration kSettling = std::chrono::seconds(5);
 
+// Such a fault ends by itself, before any timeout.
+bool passes(FaultKind kind) {
+  return kind == FaultKind::pause || kind == FaultKind::stall || kind == FaultKind::reset;
+}
+
 void apply(const Fault& fault, Map& map) {
   for (const NodeId node : fault.nodes) map.set_live(node, false);
   for (const Link& link : fault.links) map.cut(link);
@@ -20,7 +25,7 @@ RandomFaults::RandomFaults(Map map, FaultMix mix, std::size_t count)
   next_draw_ = around(mix_.mean_gap);
   const auto possible = [this](FaultKind kind) {
     if (kind == FaultKind::heal) return false;
-    if (kind != FaultKind::cut) return kind == FaultKind::pause || map_.live_count() > 2;
+    if (!strikes_links(kind)) return kind == FaultKind::pause || map_.live_count() > 2;
     for (const NodeId node : map_.live_nodes()) {
       for (const Direction side : kDirections) {
         const std::optional<NodeId> other = map_.across(node, side);
@@ -62,11 +67,11 @@ std::optional<Fault> RandomFaults::draw() {
   Fault fault{.kind = mix_.kinds[below(mix_.kinds.size())]};
   const NodeId node = node_id(below(map_.shape().size()));
   if (!map_.live(node) || fault.kind == FaultKind::heal) return std::nullopt;
-  if (fault.kind == FaultKind::cut) {
+  if (strikes_links(fault.kind)) {
     const std::optional<NodeId> other = map_.across(node, kDirections[below(kDirections.size())]);
     if (!other) return std::nullopt;
     fault.links = {{node, *other}};
-    fault.one_way = below(3) == 0;
+    draw_details(fault);
     return fault;
   }
   fault.nodes = {node};
@@ -75,9 +80,30 @@ std::optional<Fault> RandomFaults::draw() {
   return fault;
 }
 
+void RandomFaults::draw_details(Fault& on_link) {
+  using namespace std::chrono_literals;
+  const auto one_of = [this](const auto& choices) { return choices[below(choices.size())]; };
+  if (on_link.kind == FaultKind::cut) on_link.one_way = below(3) == 0;
+  if (on_link.kind == FaultKind::corrupt) on_link.share = one_of(std::array{0.001, 0.01, 0.1, 0.5});
+  if (on_link.kind == FaultKind::slow) on_link.share = one_of(std::array{0.02, 0.1, 0.5});
+  if (on_link.kind == FaultKind::flap) on_link.duration = one_of(std::array{3ms, 20ms, 300ms});
+  if (on_link.kind != FaultKind::stall) return;
+  on_link.duration = around(mix_.longest_pause / 2);
+  if (below(3) != 0) return;
+  // All the links between two rows, as between two machines.
+  const Shape& shape = map_.shape();
+  const int row = shape.row(on_link.links.front().first);
+  std::vector<Link> links;
+  for (int column = 0; column < shape.columns; ++column) {
+    const NodeId node = shape.node(row, column);
+    if (const auto other = map_.across(node, Direction::south)) links.emplace_back(node, *other);
+  }
+  if (!links.empty()) on_link.links = links;
+}
+
 void RandomFaults::plan_repair(const Fault& fault) {
   Duration repaired = now_ + fault.duration;
-  if (fault.kind == FaultKind::kill || fault.kind == FaultKind::cut) {
+  if (!passes(fault.kind) && fault.kind != FaultKind::restart) {
     repaired += around(2 * mix_.mean_gap);
     Fault repair{.kind = FaultKind::heal, .nodes = fault.nodes, .links = fault.links};
     if (fault.kind == FaultKind::kill) {
@@ -97,7 +123,7 @@ bool RandomFaults::survivable(const Fault& fault) const {
     return rest.is_cut(link.first, *rest.shape().direction(link.first, link.second));
   };
   if (std::ranges::any_of(fault.nodes, hurt) || std::ranges::any_of(fault.links, cut)) return false;
-  if (fault.kind == FaultKind::pause && damage_.empty()) return true;
+  if (passes(fault.kind) && damage_.empty()) return true;
   apply(fault, rest);
   // Repairs come in any order, so each hurt node needs its own way back to the unhurt.
   const auto can_return = [&](NodeId node) {

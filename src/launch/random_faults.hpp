@@ -11,13 +11,15 @@ namespace gridcast::launch {
 struct FaultMix {
   std::uint64_t seed = 1;
   Duration mean_gap = std::chrono::seconds(2);
-  Duration longest_pause = std::chrono::seconds(2);
+  Duration longest_pause = std::chrono::seconds(2);  // And the longest stall.
   std::vector<FaultKind> kinds = {FaultKind::kill, FaultKind::pause, FaultKind::restart,
-                                  FaultKind::cut};
+                                  FaultKind::cut,  FaultKind::reset, FaultKind::corrupt,
+                                  FaultKind::slow, FaultKind::stall, FaultKind::flap};
 };
 
-// Each kill is followed by a restart and each cut by a heal. The damage at any one time leaves the
-// rest connected and in the majority, so a correct job always gets on.
+// Each kill is followed by a restart, and each lasting fault of a link by a heal. The damage at any
+// one time, with every troubled link counted as cut, leaves the rest connected and in the majority,
+// so a correct job always gets on.
 class RandomFaults {
  public:
   // `count` leaves out the repairs. Throws std::invalid_argument if no such fault is survivable.
@@ -30,6 +32,7 @@ class RandomFaults {
   std::size_t below(std::size_t limit);
   Duration around(Duration mean);
   std::optional<Fault> draw();
+  void draw_details(Fault& on_link);
   void plan_repair(const Fault& fault);
   bool survivable(const Fault& fault) const;
 

@@ -28,6 +28,7 @@ TEST(SeededSchedule, ReplaysExactly) {
 
 void expect_every_promise_kept(RealTrial trial) {
   trial.mix.mean_gap = 400ms;
+  trial.mix.kinds = kOutages;
   trial.faults = 12;
   Verdict verdict = run(trial);
   EXPECT_THAT(verdict.complaints, IsEmpty());

@@ -10,6 +10,7 @@ int main(int count, char** arguments) {
   std::string grid = "4x4";
   bool mesh = false;
   int gap = 500;
+  std::string kinds = "outages";
   std::vector<std::pair<std::string, std::string>> settings;
 
   CLI::App command("Strikes random faults at real processes under load, and checks their history.");
@@ -22,12 +23,23 @@ int main(int count, char** arguments) {
   command.add_option("--most-bytes", trial.most_bytes, "In one call");
   command.add_option("--faults", trial.faults, "Not counting their repairs");
   command.add_option("--gap", gap, "Mean milliseconds between faults");
+  command
+      .add_option("--kinds", kinds, "`links` are cuts and troubles, and never change the members")
+      ->check(CLI::IsMember({"outages", "links", "all"}));
   command.add_option("--seed", trial.mix.seed);
   command.add_option("--history", trial.history, "A file to keep the history in");
   CLI11_PARSE(command, count, arguments);
   trial.shape = Shape::parse(grid, !mesh).value_or(Shape());
   trial.settings = {settings.begin(), settings.end()};
   trial.mix.mean_gap = std::chrono::milliseconds(gap);
+  if (kinds == "outages") trial.mix.kinds = faults::kOutages;
+  if (kinds == "links") {
+    trial.mix.kinds = faults::kLinkTroubles;
+    trial.mix.kinds.push_back(launch::FaultKind::cut);
+  }
+  if (trial.settings.contains("emulate") && trial.settings["emulate"] == "false") {
+    std::erase(trial.mix.kinds, launch::FaultKind::slow);
+  }
 
   const faults::Verdict verdict = run(trial);
   for (const auto& [what, times] : verdict.tally) fmt::print("{:>8} {}\n", times, what);

@@ -6,6 +6,14 @@
 
 namespace gridcast::faults {
 
+// The faults that change members or cut links, and those that only trouble a link.
+inline const std::vector<launch::FaultKind> kOutages = {
+    launch::FaultKind::kill, launch::FaultKind::pause, launch::FaultKind::restart,
+    launch::FaultKind::cut};
+inline const std::vector<launch::FaultKind> kLinkTroubles = {
+    launch::FaultKind::reset, launch::FaultKind::corrupt, launch::FaultKind::slow,
+    launch::FaultKind::stall, launch::FaultKind::flap};
+
 struct RealTrial {
   Shape shape;
   int ranks_per_node = 1;

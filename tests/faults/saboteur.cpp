@@ -22,14 +22,17 @@ constexpr Duration kBetweenHidingWindows = 2s;
 
 }  // namespace
 
-Saboteur::Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t seed)
+Saboteur::Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t seed,
+                   std::optional<LinkFocus> focus)
     : trial_(trial),
       map_(std::move(first_map)),
       nodes_(map_.live_nodes()),
       malice_(malice),
+      focus_(focus),
       random_(seed),
       hunts_leaders_(random_.percent(10)),
       faults_left_(random_.between(1, random_.percent(20) ? 8 : 4)) {
+  if (focus_) faults_left_ += random_.between(1, 4);
   trial_.simulation().observe(
       [this](NodeId node, const membership::Event& event) { observe(node, event.point); });
   trial_.expect_fault();
@@ -42,6 +45,7 @@ Saboteur::Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t see
 }
 
 Point Saboteur::draw_point() {
+  if (focus_ && random_.percent(40)) return random_.pick(std::array{started, matched});
   if (hunts_leaders_ && in_recovery_) return random_.pick(std::array{proposed, decided});
   return in_recovery_ && random_.percent(65) ? random_.pick(kOfRecoveries)
                                              : random_.pick(kOfCollectives);
@@ -72,6 +76,10 @@ void Saboteur::lie_in_wait() {
 void Saboteur::observe(NodeId node, Point point) {
   if (point == admitted) admitted_.insert(node);
   if (!ambush_ || ambush_->point != point || ambush_->to_let_pass-- > 0) return;
+  if (focus_ && point <= matched && random_.percent(70)) {
+    ambush_.reset();
+    return trial_.later(some_time(focus_->longest_call), [this] { spring(random_.pick(nodes_)); });
+  }
   if (random_.percent(25)) {
     ambush_.reset();
     return trial_.later(some_time(2ms), [this] { spring(random_.pick(nodes_)); });
@@ -90,6 +98,7 @@ bool Saboteur::spring(NodeId node) {
 }
 
 bool Saboteur::strike(NodeId node) {
+  if (focus_ && random_.percent(75)) return trouble_a_link(node);
   const std::vector<Link> links = links_around({node});
   const std::size_t kind = random_.below(hunts_leaders_ && random_.percent(70) ? 8 : 100);
   if (kind < 8) return cut_off_instead(node);
@@ -130,10 +139,14 @@ bool Saboteur::restart(NodeId node) {
   return true;
 }
 
-bool Saboteur::hide_briefly(const std::vector<NodeId>& nodes) {
+Duration Saboteur::hiding_time_left() {
   const Time now = trial_.simulation().now();
   if (now > hiding_began_ + kHidingWindow + kBetweenHidingWindows) hiding_began_ = now;
-  const Duration longest = hiding_began_ + kHidingWindow - now;
+  return hiding_began_ + kHidingWindow - now;
+}
+
+bool Saboteur::hide_briefly(const std::vector<NodeId>& nodes) {
+  const Duration longest = hiding_time_left();
   if (longest <= 0s || !trial_.running(nodes.front())) return false;
   const Duration duration = random_.percent(50) ? longest : some_time(longest);
   const std::vector<Link> links = links_around(nodes);
@@ -183,6 +196,43 @@ bool Saboteur::flap(Link link, int times) {
   return true;
 }
 
+// Apart from cuts and heavy corruption, these excuse nobody, even on a link with no way round.
+bool Saboteur::trouble_a_link(NodeId node) {
+  const std::vector<Link> links = links_around({node});
+  if (links.empty()) return false;
+  const Link link = random_.pick(links);
+  const std::size_t kind = random_.below(100);
+  if (kind < 20) return cut({link});
+  if (kind < 38) return corrupt(link);
+  if (kind < 46) return stall({link});
+  if (kind < 56) return stall(links_below_row_of(node));
+  if (kind < 68) {
+    trial_.keep_resetting(link, random_.pick(std::array{20ms, 20ms, 50ms, 700ms}), some_time(6s));
+  } else if (kind < 80 && focus_->can_slow) {
+    trial_.slow(link, random_.pick(std::array{0.02, 0.1, 0.1, 0.5}),
+                random_.percent(25) ? std::nullopt : std::optional(some_time(15s)));
+  } else {
+    for (const Link& one : random_.percent(80) ? std::vector{link} : links) trial_.abort(one);
+  }
+  return true;
+}
+
+bool Saboteur::corrupt(Link link) {
+  const double share = random_.pick(std::array{0.002, 0.01, 0.01, 0.05, 0.3, 1.0});
+  const bool like_a_cut = share > Trial::kBearableCorruption;
+  if (like_a_cut && !allows({}, {link})) return false;
+  const bool stays = !like_a_cut && random_.percent(25);
+  trial_.corrupt(link, share, stays ? std::nullopt : std::optional(some_time(15s)));
+  return true;
+}
+
+bool Saboteur::stall(const std::vector<Link>& links) {
+  const Duration longest = hiding_time_left();
+  if (links.empty() || longest <= 0s) return false;
+  trial_.stall(links, random_.percent(30) ? longest : some_time(longest));
+  return true;
+}
+
 bool Saboteur::allows(const std::vector<NodeId>& away, const std::vector<Link>& cuts) const {
   Damage then = trial_.damage();
   for (const NodeId node : away) then.set_away(node, true);
@@ -217,6 +267,16 @@ std::vector<Link> Saboteur::links_around(const std::vector<NodeId>& nodes) const
       const std::optional<NodeId> other = map_.across(node, direction);
       if (other && std::ranges::count(nodes, *other) == 0) links.emplace_back(node, *other);
     }
+  }
+  return links;
+}
+
+std::vector<Link> Saboteur::links_below_row_of(NodeId node) const {
+  std::vector<Link> links;
+  for (const NodeId upper : nodes_) {
+    const std::optional<NodeId> lower = map_.across(upper, Direction::south);
+    if (lower && map_.shape().row(upper) == map_.shape().row(node))
+      links.emplace_back(upper, *lower);
   }
   return links;
 }

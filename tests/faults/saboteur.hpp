@@ -6,14 +6,21 @@
 namespace gridcast::faults {
 
 enum class Malice : std::uint8_t {
-  harmless,  // Cuts that leave the grid connected, resets, and short pauses and partitions.
+  harmless,  // Cuts that leave the grid connected, troubled links, short pauses and partitions.
   minority,  // Anything that a majority is sure to survive.
   unbounded,
 };
 
+// Makes most faults trouble links, while data is moving.
+struct LinkFocus {
+  Duration longest_call{};  // Roughly.
+  bool can_slow = true;
+};
+
 class Saboteur {
  public:
-  Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t seed);
+  Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t seed,
+           std::optional<LinkFocus> focus = {});
   Saboteur(const Saboteur&) = delete;
 
   const Tally& points_struck() const { return points_struck_; }
@@ -38,17 +45,24 @@ class Saboteur {
   bool cut(const std::vector<Link>& links);
   bool cut_off_instead(NodeId node);
   bool flap(Link link, int times);
+  bool trouble_a_link(NodeId node);
+  bool corrupt(Link link);
+  bool stall(const std::vector<Link>& links);
+  // How long nodes or links may be hidden from now on, if at all.
+  Duration hiding_time_left();
 
   bool allows(const std::vector<NodeId>& away, const std::vector<Link>& cuts) const;
   bool survivable(Damage then) const;
   std::vector<NodeId> block_at(NodeId corner);
   std::vector<Link> links_around(const std::vector<NodeId>& nodes) const;
+  std::vector<Link> links_below_row_of(NodeId node) const;
   Duration some_time(Duration longest);
 
   Trial& trial_;
   Map map_;
   std::vector<NodeId> nodes_;
   Malice malice_;
+  std::optional<LinkFocus> focus_;
   sim::Random random_;
   bool hunts_leaders_;
   int faults_left_;

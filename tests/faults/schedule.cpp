@@ -99,15 +99,22 @@ Verdict run_schedule(std::uint64_t seed, std::ostream* story) {
   const sim::Setup setup = draw_setup(seed, random);
   if (story) *story << describe(setup);
   const std::size_t ranks = setup.first_map.shape().size() * setup.ranks_per_node;
-  const std::size_t all_bytes =
-      random.percent(1) ? 32 << 20
-                        : random.pick(std::array{32 << 10, 256 << 10, 256 << 10, 2 << 20});
-  const Script script(seed, std::max<std::size_t>(all_bytes / ranks, 1 << 10));
-  const Malice malice = random.pick(std::array{Malice::harmless, Malice::minority, Malice::minority,
-                                               Malice::minority, Malice::unbounded});
+  const bool on_links = seed >= kFirstLinkSchedule;
+  std::size_t all_bytes = random.percent(1)
+                              ? 32 << 20
+                              : random.pick(std::array{32 << 10, 256 << 10, 256 << 10, 2 << 20});
+  if (on_links)
+    all_bytes = std::max<std::size_t>(all_bytes, random.pick(std::array{1, 2, 4}) << 20);
+  const std::size_t most_bytes = std::max<std::size_t>(all_bytes / ranks, 1 << 10);
+  const Script script(seed, most_bytes);
+  Malice malice = random.pick(std::array{Malice::harmless, Malice::minority, Malice::minority,
+                                         Malice::minority, Malice::unbounded});
+  if (on_links && random.percent(30)) malice = Malice::harmless;
+  std::optional<LinkFocus> focus;
+  if (on_links) focus = {setup.speed.transmission(most_bytes), setup.emulated};
 
   Trial trial(setup, script, story);
-  Saboteur saboteur(trial, setup.first_map, malice, random.next());
+  Saboteur saboteur(trial, setup.first_map, malice, random.next(), focus);
   Verdict verdict = trial.run();
   for (const auto& [point, count] : saboteur.points_struck())
     verdict.tally["struck_at." + point] = count;

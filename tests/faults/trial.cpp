@@ -225,6 +225,52 @@ void Trial::reset(Link link) {
   simulation_.reset(link);
 }
 
+void Trial::abort(Link link) {
+  striking("lossy_reset", describe(link));
+  simulation_.abort(link);
+}
+
+// Ranks that rested through a link's trouble would never meet it.
+void Trial::work_during(Duration duration) {
+  hurry();
+  for (int times = 0; times < 2; ++times) later(random_.up_to(duration), [this] { hurry(); });
+}
+
+void Trial::keep_resetting(Link link, Duration period, Duration duration) {
+  striking("flap", fmt::format("{} every {} us for {} us", describe(link), period.count() / 1000,
+                               duration.count() / 1000));
+  for (Duration wait{}; wait <= duration; wait += period) {
+    simulation_.after(wait, [this, link] { simulation_.abort(link); });
+  }
+  work_during(duration);
+  later(duration, [this] { last_fault_ = simulation_.now(); });
+}
+
+void Trial::corrupt(Link link, double share, std::optional<Duration> duration) {
+  striking("corrupt", fmt::format("{} in a share of {}", describe(link), share));
+  simulation_.corrupt(link, share);
+  work_during(duration.value_or(3s));
+  if (share > kBearableCorruption) {
+    damage_.set_cut(link, true);
+    reassess();
+  }
+  if (duration) later(*duration, [this, link] { heal(link); });
+}
+
+void Trial::slow(Link link, double share, std::optional<Duration> duration) {
+  striking("slow", fmt::format("{} to a share of {}", describe(link), share));
+  simulation_.slow(link, share);
+  work_during(duration.value_or(3s));
+  if (duration) later(*duration, [this, link] { heal(link); });
+}
+
+void Trial::stall(const std::vector<Link>& links, Duration duration) {
+  striking(links.size() > 1 ? "stall_between_rows" : "stall",
+           fmt::format("{} for {} us", describe(links.front()), duration.count() / 1000));
+  for (const Link& link : links) simulation_.stall(link, duration);
+  later(duration, [] {});
+}
+
 void Trial::refused(NodeId node) {
   if (!dead_.insert(node).second) return;
   const bool had_time = simulation_.now() - last_fault_ > 3 * setup_.timeouts.suspicion;

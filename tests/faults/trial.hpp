@@ -16,6 +16,9 @@ enum class Death : std::uint8_t { kill, power_off, amid_sending };
 
 class Trial {
  public:
+  // A link that damages more of its packets than this counts as cut.
+  static constexpr double kBearableCorruption = 0.05;
+
   // Everything that happens is told to `story`, if there is one.
   Trial(const sim::Setup& setup, const Script& script, std::ostream* story);
 
@@ -45,6 +48,14 @@ class Trial {
   void cut_briefly(Link link, bool one_way, Duration duration);
   void heal(Link link);
   void reset(Link link);
+  // A reset that loses what was on its way.
+  void abort(Link link);
+  void keep_resetting(Link link, Duration period, Duration duration);
+  // Without a duration, these two last until the link is healed, if it ever is.
+  void corrupt(Link link, double share, std::optional<Duration> duration);
+  void slow(Link link, double share, std::optional<Duration> duration);
+  // For less than the timeout, as cut_briefly().
+  void stall(const std::vector<Link>& links, Duration duration);
 
   Verdict run();
 
@@ -56,6 +67,7 @@ class Trial {
   void joined(NodeId node, bool job_was_running);
   void observe(NodeId node, const membership::Event& event);
   void striking(const std::string& kind, const std::string& where);
+  void work_during(Duration duration);
   void excuse(NodeId node);
   void reassess();
   void refused(NodeId node);

@@ -131,14 +131,15 @@ TEST(RandomFaults, ReplayFromTheirSeed) {
 
 TEST(RandomFaults, LeaveAConnectedMajorityAndAreAllRepaired) {
   for (const Shape shape : {Shape{1, 5, false}, Shape{2, 2}, Shape{3, 4, false}, Shape{8, 8}}) {
-    RandomFaults faults(Map(shape), {.mean_gap = 100ms}, 500);
+    RandomFaults faults(Map(shape), {.mean_gap = 100ms}, 1500);
     std::set<NodeId> dead;
     std::set<Link> cut;
     while (const auto next = faults.next()) {
       const Fault& fault = next->fault;
       if (fault.kind == FaultKind::kill) dead.insert(fault.nodes[0]);
       if (fault.kind == FaultKind::restart) dead.erase(fault.nodes[0]);
-      if (fault.kind == FaultKind::cut) cut.insert(fault.links[0]);
+      const bool passes = fault.kind == FaultKind::reset || fault.kind == FaultKind::stall;
+      if (strikes_links(fault.kind) && !passes) cut.insert(fault.links[0]);
       if (fault.kind == FaultKind::heal) cut.erase(fault.links[0]);
       Map map(shape);
       for (const NodeId node : dead) map.set_live(node, false);
