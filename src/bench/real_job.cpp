@@ -24,6 +24,7 @@ launch::Job complete(launch::Job job, const Production& production) {
   const Workload& workload = production.workload;
   job.map = workload.map;
   job.ranks_per_node = workload.ranks_per_node;
+  job.settings["forwarding"] = name(workload.forwarding);
   job.settings["bandwidth"] = runtime::rate_text(workload.speed.bytes_per_second);
   job.settings["latency"] = runtime::time_text(workload.speed.latency);
   job.program.insert(job.program.end(), {std::filesystem::read_symlink("/proc/self/exe"),

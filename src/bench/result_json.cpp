@@ -64,6 +64,7 @@ Json workload_json(const Workload& workload, const Venue& venue) {
            {{"rows", shape.rows},
             {"columns", shape.columns},
             {"wrap", shape.wrap},
+            {"forwarding", name(workload.forwarding)},
             {"bytes_per_second", workload.speed.bytes_per_second},
             {"latency_seconds", seconds(workload.speed.latency)},
             {"ranks_per_node", workload.ranks_per_node},

@@ -89,6 +89,7 @@ class SimulatedJob final : public Controls {
     return {.first_map = workload.map,
             .ranks_per_node = static_cast<engine::Slot>(workload.ranks_per_node),
             .emulated = production_.emulated,
+            .forwarding = workload.forwarding,
             .speed = workload.speed,
             .timeouts = production_.timeouts,
             .algorithms = production_.algorithms,

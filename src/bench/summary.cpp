@@ -97,10 +97,11 @@ void print_host(const Workload& workload, const Result& result, const Figures& f
 }  // namespace
 
 void print_heading(const Workload& workload, bool simulated) {
-  fmt::print("{}: {}, {} {}, {} at scale {} ({}/s links)\n", workload.name,
+  fmt::print("{}: {}, {} {}, {} at scale {} ({}/s links{})\n", workload.name,
              observe::describe_damage(workload.map), workload.processes(),
              simulated ? "simulated ranks" : "processes", counted(workload.timesteps, "timestep"),
-             workload.scale, short_size(workload.speed.bytes_per_second));
+             workload.scale, short_size(workload.speed.bytes_per_second),
+             workload.forwarding == Forwarding::port ? ", no routers" : "");
   std::fflush(stdout);
 }
 

@@ -27,15 +27,28 @@ Shape read_shape(const Section& grid) {
                                    grid.text("shape"), Shape::kMaxNodes));
 }
 
+void check_ports(const Section& grid) {
+  const std::int64_t ports = grid.integer("ports", 1, kDirections.size());
+  try {
+    runtime::check_ports(ports);
+  } catch (const std::invalid_argument& error) {
+    grid.refuse("ports", error.what());
+  }
+}
+
 void read_grid(Workload& into, const Section& file, const Overrides& overrides) {
-  const Section grid = file.section(
-      "grid", {"shape", "wrap", "bandwidth", "latency", "ranks_per_node", "dead", "cut"});
+  const Section grid = file.section("grid", {"shape", "wrap", "ports", "forwarding", "bandwidth",
+                                             "latency", "ranks_per_node", "dead", "cut"});
   runtime::SettingTexts texts = overrides.settings;
   texts.merge(grid_settings(read_shape(grid)));
   runtime::Settings read = runtime::read_settings(texts);
   const auto from_file = [&](const char* key, const char* setting) {
     return grid.has(key) && !overrides.settings.contains(setting);
   };
+  if (from_file("ports", "ports")) check_ports(grid);
+  if (from_file("forwarding", "forwarding")) {
+    read.forwarding = static_cast<Forwarding>(grid.choice("forwarding", kForwardingNames));
+  }
   if (from_file("dead", "dead")) read.dead = grid.nodes("dead", read.shape);
   if (from_file("cut", "cut")) read.cut = grid.links("cut", read.shape);
   if (from_file("bandwidth", "bandwidth")) read.speed.bytes_per_second = grid.rate("bandwidth");
@@ -143,6 +156,7 @@ void read_faults(Workload& into, const Section& file) {
 
 void Workload::take_grid(const runtime::Settings& settings) {
   map = settings.first_map();
+  forwarding = settings.forwarding;
   speed = {settings.speed.bytes_per_second / static_cast<double>(scale), settings.speed.latency};
   ranks_per_node = static_cast<int>(settings.ranks_per_node);
 }

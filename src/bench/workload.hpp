@@ -25,6 +25,7 @@ struct Workload {
   std::uint32_t timesteps = 1;
   std::optional<Duration> window;
   Map map = Map();
+  Forwarding forwarding = Forwarding::router;
   LinkSpeed speed;
   int ranks_per_node = 1;
   std::vector<Step> steps;

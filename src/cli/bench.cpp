@@ -16,9 +16,15 @@ namespace {
 
 constexpr int kBySignal = 128;
 
+runtime::SettingTexts given_settings(const BenchOptions& options) {
+  runtime::SettingTexts texts = options.job.settings;
+  if (!options.job.cluster.wiring.empty()) texts.emplace("emulate", "false");
+  return texts;
+}
+
 bench::WorkloadAtScale workload_source(const BenchOptions& options) {
   if (options.file.empty()) {
-    runtime::SettingTexts texts = options.job.settings;
+    runtime::SettingTexts texts = given_settings(options);
     if (runtime::read_settings({{"dead", ""}, {"cut", ""}}).shape.size() == 1) {
       texts.emplace("grid", kSweepGrid);
     }
@@ -28,7 +34,7 @@ bench::WorkloadAtScale workload_source(const BenchOptions& options) {
   }
   return [&options, text = bench::read_text(options.file)](std::size_t scale) {
     return bench::parse_workload(text, options.file,
-                                 {scale, options.timesteps, options.seed, options.job.settings});
+                                 {scale, options.timesteps, options.seed, given_settings(options)});
   };
 }
 
@@ -87,9 +93,8 @@ class Bench {
   bool sweeping() const { return options_.file.empty(); }
 
   runtime::SettingTexts settings_for_the_workload() const {
-    runtime::SettingTexts texts = options_.job.settings;
+    runtime::SettingTexts texts = given_settings(options_);
     texts.merge(bench::grid_settings(production_.workload.map.shape()));
-    if (!options_.job.cluster.wiring.empty()) texts.emplace("emulate", "false");
     return texts;
   }
 

@@ -10,8 +10,9 @@
 namespace gridcast::cli {
 namespace {
 
-constexpr std::string_view kOfTheGrid[] = {"grid", "wrap", "ranks-per-node", "bandwidth", "latency",
-                                           "dead", "cut",  "algorithms"};
+constexpr std::string_view kOfTheGrid[] = {"grid",       "wrap",      "ranks-per-node", "ports",
+                                           "forwarding", "bandwidth", "latency",        "dead",
+                                           "cut",        "algorithms"};
 constexpr std::string_view kOfTheLauncher[] = {"rank", "addresses", "key-file", "state"};
 
 void add_settings(CLI::App& command, launch::Job& job, bool of_the_grid) {

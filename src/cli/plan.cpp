@@ -65,6 +65,7 @@ runtime::SettingTexts setting_texts(const PlanOptions& options, const bench::Wor
     return texts;
   }
   texts.merge(runtime::grid_texts(from_file.map, from_file.ranks_per_node));
+  texts.emplace("forwarding", name(from_file.forwarding));
   texts.emplace("bandwidth", runtime::rate_text(from_file.speed.bytes_per_second));
   texts.emplace("latency", runtime::time_text(from_file.speed.latency));
   return texts;
@@ -82,6 +83,7 @@ int show_plans(const PlanOptions& options) {
     workload = bench::read_workload(options.file, {.scale = options.scale});
   const runtime::Settings settings = runtime::read_settings(setting_texts(options, workload));
   workload.map = settings.first_map();
+  workload.forwarding = settings.forwarding;
   workload.speed = settings.speed;
   workload.ranks_per_node = static_cast<int>(settings.ranks_per_node);
   if (options.file.empty()) workload.steps = {step_from_flags(options, workload)};
@@ -97,8 +99,7 @@ int show_plans(const PlanOptions& options) {
   const char* between = "";
   for (std::uint32_t step = 0; step < workload.steps.size(); ++step) {
     if (!report::has_schedule(workload.steps[step])) continue;
-    const auto schedule =
-        report::rehearse(workload, {.step = step}, settings.algorithms, settings.emulate);
+    const auto schedule = report::rehearse(workload, {.step = step}, settings.algorithms);
     all_sound &= as_promised(schedule);
     if (options.json) {
       all.push_back(schedule_json(schedule, options.view));
@@ -143,8 +144,8 @@ Action define_plan(CLI::App& command) {
   add_grid_options(command, options->job);
   command.get_option("--grid")->default_str("8x8");
   command.add_flag_callback(
-      "--real-links", [options] { options->job.settings["emulate"] = "false"; },
-      "Plan as with emulation off.");
+      "--real-links", [options] { options->job.settings["forwarding"] = "port"; },
+      "The same as --forwarding port.");
   return [options] { return show_plans(*options); };
 }
 

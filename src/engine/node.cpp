@@ -29,7 +29,8 @@ class Node::Parts {
  public:
   Parts(NodeConfig config, Host& host, Time now)
       : config_(std::move(config)),
-        router_(config_.first_map.shape(), config_.node, config_.speed, config_.emulated, host),
+        router_(config_.first_map.shape(), config_.node, config_.speed, config_.emulated,
+                config_.forwarding, host),
         around_{config_, host, router_, now},
         groups_(around_),
         agreement_(config_.first_map, config_.node, config_.timeouts, config_.nonce, router_,

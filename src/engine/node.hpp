@@ -8,6 +8,7 @@
 #include "engine/memory.hpp"
 #include "engine/status.hpp"
 #include "fabric/packet.hpp"
+#include "grid/forwarding.hpp"
 #include "grid/map.hpp"
 #include "membership/event.hpp"
 #include "membership/timeouts.hpp"
@@ -24,6 +25,7 @@ struct NodeConfig {
   NodeId node{};
   Slot ranks_per_node = 1;
   bool emulated = true;
+  Forwarding forwarding = default_forwarding(emulated);
   LinkSpeed speed;
   membership::Timeouts timeouts;
   std::map<Collective, std::string> algorithms;

@@ -23,11 +23,13 @@ Direction take_hop(Packet& packet) {
 
 }  // namespace
 
-Router::Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Wire& wire)
+Router::Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Forwarding forwarding,
+               Wire& wire)
     : shape_(shape),
       self_(self),
       speed_(speed),
       emulated_(emulated),
+      forwarding_(forwarding),
       wire_(wire),
       receiving_port_(speed) {
   for (Link& link : links_) link.out.set_speed(speed);
@@ -149,6 +151,8 @@ void Router::send_data(Packet packet) {
   GRIDCAST_ASSERT(open_);
   packet.epoch = epoch_;
   packet.source = self_;
+  // The machine decides what passing a packet on costs, whatever a plan may have hoped.
+  if (forwarding_ == Forwarding::port && packet.route.hops() > 1) packet.kind = Kind::relayed;
   through_port(std::move(packet));
 }
 

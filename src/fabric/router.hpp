@@ -6,6 +6,7 @@
 
 #include "fabric/link_queue.hpp"
 #include "fabric/receiving_port.hpp"
+#include "grid/forwarding.hpp"
 
 namespace gridcast::fabric {
 
@@ -19,7 +20,8 @@ struct Arrival {
 
 class Router {
  public:
-  Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Wire& wire);
+  Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Forwarding forwarding,
+         Wire& wire);
 
   // From the driver.
   void set_time(Time now) { now_ = now; }
@@ -82,6 +84,7 @@ class Router {
   NodeId self_;
   LinkSpeed speed_;
   bool emulated_;
+  Forwarding forwarding_;
   Wire& wire_;
   Time now_;
   Time asked_for_ = kNever;  // The earliest time at which a refusal since advance() may lapse.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "grid/forwarding.hpp"
 #include "grid/map.hpp"
 
 namespace gridcast::plan {
@@ -24,14 +25,16 @@ struct Site {
   Map map;
   std::vector<NodeId> members;  // Ascending, and all live. Other live nodes only forward.
   LinkSpeed speed;
-  bool emulated = true;  // Otherwise a node that forwards spends its own port.
+  Forwarding forwarding = Forwarding::router;
   // Algorithms that the user asked for. One that cannot run here gives way to the cheapest.
   std::map<Collective, std::string> algorithms;
 
   // A link belongs to the node at its tail, so plans that send only to neighbours, or relay, can
-  // never meet. A plan may borrow other nodes' links only if its members are the whole map: the
-  // engine then keeps all other communicators' data off the grid while it runs.
-  bool may_borrow() const { return emulated && members.size() == map.live_count(); }
+  // never meet. A plan may borrow other nodes' links only if they have routers, and its members are
+  // the whole map: the engine then keeps all other communicators' data off the grid while it runs.
+  bool may_borrow() const {
+    return forwarding == Forwarding::router && members.size() == map.live_count();
+  }
   bool operator==(const Site&) const = default;
 };
 

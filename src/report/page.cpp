@@ -47,7 +47,7 @@ class PageData {
             {"timesteps", timesteps()},
             {"events", events()},
             {"steps", steps()},
-            {"schedules", page_schedules(workload_, maps, result_.at("emulated"))}};
+            {"schedules", page_schedules(workload_, maps)}};
   }
 
  private:

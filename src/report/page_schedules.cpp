@@ -35,8 +35,7 @@ bool is_detour(const plan::Traffic::Flow& flow, const Map& map) {
          std::ranges::count(hops, hops.front()) < std::ssize(hops);
 }
 
-json schedule_of(bench::Workload workload, const Period& period, std::uint32_t number,
-                 bool emulated) {
+json schedule_of(bench::Workload workload, const Period& period, std::uint32_t number) {
   workload.map = period.map;
   bench::Step& step = workload.steps[number];
   const std::string title = step_title(step);
@@ -46,7 +45,7 @@ json schedule_of(bench::Workload workload, const Period& period, std::uint32_t n
   const double stretch = static_cast<double>(count) / static_cast<double>(step.count);
 
   const Schedule schedule = rehearse(workload, {period.timestep, number},
-                                     {{step.collective(), period.algorithms[number]}}, emulated);
+                                     {{step.collective(), period.algorithms[number]}});
   json flows = json::array();
   for (const plan::Traffic::Flow& flow : schedule.verdict.traffic.flows) {
     flows.push_back({{"from", flow.from},
@@ -66,8 +65,7 @@ json schedule_of(bench::Workload workload, const Period& period, std::uint32_t n
 
 }  // namespace
 
-json page_schedules(const bench::Workload& workload, std::span<const Period> periods,
-                    bool emulated) {
+json page_schedules(const bench::Workload& workload, std::span<const Period> periods) {
   std::vector<std::uint32_t> steps;
   std::set<std::string> titles;
   for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
@@ -85,8 +83,7 @@ json page_schedules(const bench::Workload& workload, std::span<const Period> per
   for (std::size_t at = 0; at < shown; ++at) {
     const Period& period = periods[at * (periods.size() - 1) / std::max<std::size_t>(shown - 1, 1)];
     if (!period.map.connected()) throw std::invalid_argument("one of its maps is in pieces");
-    for (const std::uint32_t step : steps)
-      all.push_back(schedule_of(workload, period, step, emulated));
+    for (const std::uint32_t step : steps) all.push_back(schedule_of(workload, period, step));
   }
   return all;
 }

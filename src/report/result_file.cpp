@@ -92,6 +92,9 @@ bench::Workload read_workload(const json& workload) {
                                  std::chrono::round<Duration>(latency)},
                        .ranks_per_node = static_cast<int>(
                            whole_number(grid.at("ranks_per_node"), 1, kMostRanksPerNode))};
+  if (grid.contains("forwarding")) {
+    read.forwarding = static_cast<Forwarding>(choice(grid.at("forwarding"), kForwardingNames));
+  }
   for (const json& step : list_at(workload, "steps")) read.steps.push_back(read_step(step));
   return read;
 }

@@ -90,8 +90,7 @@ void add(plan::Traffic& all, const plan::Traffic& more) {
 
 }  // namespace
 
-Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorithms& algorithms,
-                  bool emulated) {
+Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorithms& algorithms) {
   if (workload.steps[cue.step].bytes() > kMostBytes / workload.processes()) {
     throw std::invalid_argument("that is over 64 TB on all nodes together, and too long to verify");
   }
@@ -102,7 +101,7 @@ Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorit
   const engine::NodeConfig config{
       .first_map = workload.map,
       .ranks_per_node = static_cast<engine::Slot>(workload.ranks_per_node),
-      .emulated = emulated,
+      .forwarding = workload.forwarding,
       .speed = workload.speed,
       .algorithms = algorithms};
   for (const bench::Group& group : groups(workload, schedule.step.over)) {

@@ -27,8 +27,7 @@ struct Schedule {
 inline bool has_schedule(const bench::Step& step) { return step.moves_data() && step.count > 0; }
 
 // The step's first call in a timestep, on the workload's map.
-Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorithms& algorithms,
-                  bool emulated = true);
+Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorithms& algorithms);
 
 // Bytes that enter and leave each machine, over links whose ends lie on two.
 struct Crossing {

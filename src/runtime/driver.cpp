@@ -16,6 +16,7 @@ engine::NodeConfig config_of(const Settings& settings) {
                             .node = settings.node(),
                             .ranks_per_node = settings.ranks_per_node,
                             .emulated = settings.emulate,
+                            .forwarding = settings.forwarding,
                             .speed = settings.speed,
                             .timeouts = settings.timeouts,
                             .algorithms = settings.algorithms};

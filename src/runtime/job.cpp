@@ -109,6 +109,7 @@ Terms Job::terms() const {
           {"grid", settings.shape.describe()},
           {"ranks-per-node", std::to_string(settings.ranks_per_node)},
           {"emulate", settings.emulate ? "true" : "false"},
+          {"forwarding", std::string(name(settings.forwarding))},
           {"bandwidth", rate_text(settings.speed.bytes_per_second)},
           {"latency", time_text(settings.speed.latency)},
           {"dead", shortened(nodes_text(std::vector(dead.begin(), dead.end())))},

@@ -130,6 +130,11 @@ void read_transport(Settings& into, Text text) {
   into.transport = static_cast<Transport>(choose(text, std::array<Text, 2>{"auto", "tcp"}));
 }
 
+void read_forwarding(Settings& into, Text text) {
+  into.forwarding = text == "auto" ? default_forwarding(into.emulate)
+                                   : static_cast<Forwarding>(choose(text, kForwardingNames));
+}
+
 void read_log(Settings& into, Text text) {
   into.log =
       static_cast<LogLevel>(choose(text, std::array<Text, 4>{"debug", "info", "warning", "off"}));
@@ -148,6 +153,11 @@ constexpr std::array kTable = std::to_array<Setting>({
     {"rank", "0", "This process's rank in the world. A launcher sets it.", read_rank},
     {"emulate", "true", "Whether to pace links and ports. Turn it off on real wiring.",
      [](Settings& into, Text text) { into.emulate = parse_switch(text); }},
+    {"ports", "1", "How many links a node can send on at once. Only 1 is supported so far.",
+     [](Settings&, Text text) { check_ports(parse_count(text)); }},
+    {"forwarding", "auto",
+     "What passes packets on: a `router`, or the node's `port`. `auto`: `router` if emulated.",
+     read_forwarding},
     {"bandwidth", "1Gbit/s", "Of a link and a port. With emulation off, it only guides planning.",
      [](Settings& into, Text text) { into.speed.bytes_per_second = parse_rate(text); }},
     {"latency", "20us", "Of a link, likewise.",

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "grid/forwarding.hpp"
 #include "grid/map.hpp"
 #include "membership/event.hpp"
 #include "membership/timeouts.hpp"
@@ -31,6 +32,7 @@ struct Settings {
   Rank rank = 0;
   std::uint32_t ranks_per_node = 1;
   bool emulate = true;
+  Forwarding forwarding = Forwarding::router;
   LinkSpeed speed;
   std::vector<NodeId> dead;
   std::vector<Link> cut;
@@ -74,6 +76,9 @@ std::span<const Setting> setting_table();
 Settings read_settings(const SettingTexts& flags = {});
 // The variables, as NAME and VALUE, that pass `texts` on to another process.
 std::map<std::string, std::string> as_variables(const SettingTexts& texts);
+
+// Throws unless a node can have this many ports.
+void check_ports(std::size_t ports);
 
 // The settings that describe a grid and its damage.
 SettingTexts grid_texts(const Map& map, std::size_t ranks_per_node);

@@ -93,6 +93,7 @@ void Incarnation::attach() {
                                    .node = node_,
                                    .ranks_per_node = setup.ranks_per_node,
                                    .emulated = setup.emulated,
+                                   .forwarding = setup.forwarding,
                                    .speed = setup.speed,
                                    .timeouts = setup.timeouts,
                                    .algorithms = setup.algorithms,

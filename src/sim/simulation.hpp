@@ -23,6 +23,7 @@ struct Setup {
   Map first_map;
   engine::Slot ranks_per_node = 1;
   bool emulated = true;
+  Forwarding forwarding = default_forwarding(emulated);
   LinkSpeed speed;
   membership::Timeouts timeouts;
   std::map<Collective, std::string> algorithms;

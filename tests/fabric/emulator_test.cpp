@@ -24,9 +24,9 @@ class Fabric {
     Kind kind = Kind::data;
   };
 
-  explicit Fabric(Shape shape) : shape_(shape) {
+  explicit Fabric(Shape shape, Forwarding forwarding = Forwarding::router) : shape_(shape) {
     for (std::size_t i = 0; i < shape.size(); ++i) {
-      routers.emplace_back(shape, node_id(i), kSpeed, true,
+      routers.emplace_back(shape, node_id(i), kSpeed, true, forwarding,
                            cables_.emplace_back(*this, node_id(i)));
       routers.back().open(Epoch{1});
     }
@@ -104,6 +104,16 @@ TEST(Emulator, OneFlowTakesItsSizeOverTheBandwidthPlusTheLatency) {
 TEST(Emulator, ALongRouteAddsLatenciesAndNoTransmissions) {
   Fabric fabric({1, 12, false});
   expect_takes(fabric.run({{0, east(11)}}), 100 * kPacket + 11 * 20us);
+}
+
+TEST(Emulator, WithoutRoutersAPacketThatIsPassedOnSpendsThePort) {
+  const auto time_to_cross_a_busy_node = [](Forwarding forwarding) {
+    return Fabric({2, 3, false}, forwarding)
+        .run({{0, east(2)}, {1, Route(Direction::south)}})
+        .back();
+  };
+  EXPECT_LT(time_to_cross_a_busy_node(Forwarding::router), 110 * kPacket);
+  EXPECT_GE(time_to_cross_a_busy_node(Forwarding::port), 200 * kPacket);
 }
 
 TEST(Emulator, TwoFlowsOnALinkHalveEachOtherAndAreCounted) {

@@ -60,6 +60,10 @@ sim::Setup draw_setup(std::uint64_t seed, Random& random) {
       .seed = seed,
       .jitter = random.pick(std::array<Duration, 4>{0us, 5us, 200us, 3ms}),
       .delay = random.pick(std::array<Duration, 4>{0us, 0us, 20us, 1ms})};
+  // Drawn from a stream of its own, so that a seed's other draws do not depend on it.
+  if (Random(~seed).percent(25)) {
+    setup.forwarding = setup.emulated ? Forwarding::port : Forwarding::router;
+  }
   if (setup.first_map.live_count() > 64) setup.ranks_per_node = 1;
   // Heartbeats through the two long waits would otherwise take most of a campaign's time.
   setup.timeouts.isolation = 30s;
@@ -76,11 +80,10 @@ std::string describe(const sim::Setup& setup) {
     algorithms.push_back(fmt::format("{}={}", name(collective), algorithm));
   }
   return fmt::format(
-      "{} with {} live and {} cut, {} ranks a node, emulated {}, {} B/s, jitter {} ns, delay {} "
-      "ns, "
-      "{}\n",
+      "{} with {} live and {} cut, {} ranks a node, emulated {}, forwarding {}, {} B/s, "
+      "jitter {} ns, delay {} ns, {}\n",
       setup.first_map.shape().describe(), setup.first_map.live_count(),
-      setup.first_map.cuts().size(), setup.ranks_per_node, setup.emulated,
+      setup.first_map.cuts().size(), setup.ranks_per_node, setup.emulated, name(setup.forwarding),
       setup.speed.bytes_per_second, setup.jitter.count(), setup.delay.count(),
       fmt::join(algorithms, " "));
 }

@@ -98,7 +98,7 @@ TEST(Plans, AreRightWithEmulationOff) {
   Random random(6);
   for (int trial = 0; trial < 20; ++trial) {
     Site site = whole(damaged(Map(small_shape(random)), trial % 2, trial % 3, random));
-    site.emulated = false;
+    site.forwarding = Forwarding::port;
     expect_every_collective_right(site, random);
   }
 }

@@ -150,7 +150,7 @@ TEST(Snake, SpreadsItsRelaysWhereLinksCannotBeBorrowed) {
   map.set_live(node_id(65), false);
   map.cut(node_id(20), Direction::east);
   Site site = whole(map);
-  site.emulated = false;
+  site.forwarding = Forwarding::port;
   for (const Collective collective : kSnaking) {
     EXPECT_LT(prove_long(site, collective, node_id(0)).load, 1.6);
   }

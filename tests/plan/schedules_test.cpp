@@ -49,9 +49,9 @@ TEST(Choice, OfAShortCollectiveBorrowsNoLink) {
   }
 }
 
-TEST(Choice, WithEmulationOffSendsOnlyToNeighbours) {
+TEST(Choice, WithoutRoutersSendsOnlyToNeighbours) {
   Site site = whole(Shape{8, 8});
-  site.emulated = false;
+  site.forwarding = Forwarding::port;
   for (const Collective collective : kPlanned) {
     EXPECT_EQ(prove_right(site, collective, kLong).verdict.traffic.relayed_bytes, 0);
   }

@@ -73,6 +73,16 @@ TEST(Settings, ErrorsSayWhichSettingAndWhere) {
   EXPECT_THAT(reading({{"strike", "kill:nowhere:1"}}), complains("prepared"));
 }
 
+TEST(Settings, ForwardingFollowsEmulationUnlessItIsGiven) {
+  EXPECT_EQ(read_settings({}).forwarding, Forwarding::router);
+  EXPECT_EQ(read_settings({{"emulate", "false"}}).forwarding, Forwarding::port);
+  EXPECT_EQ(read_settings({{"forwarding", "port"}}).forwarding, Forwarding::port);
+  EXPECT_EQ(read_settings({{"emulate", "false"}, {"forwarding", "router"}}).forwarding,
+            Forwarding::router);
+  EXPECT_THAT(reading({{"forwarding", "switch"}}), complains("router, port"));
+  EXPECT_THAT(reading({{"ports", "4"}}), complains("not supported yet"));
+}
+
 TEST(Settings, DocumentListsTheWholeTable) {
   std::ifstream document(SOURCE_DIR "/docs/settings.md");
   const std::string text(std::istreambuf_iterator<char>(document), {});

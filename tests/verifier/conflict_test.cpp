@@ -87,8 +87,8 @@ TEST(Borrowing, MustBeDeclared) {
 
 TEST(Borrowing, NeedsASiteThatAllowsIt) {
   HandPlan plan = handed_over();
-  plan.site.emulated = false;
-  expect_flaw(plan, Flaw::borrowing, "needs emulation");
+  plan.site.forwarding = Forwarding::port;
+  expect_flaw(plan, Flaw::borrowing, "needs routers");
 }
 
 TEST(Causality, AgreesWithTheTransitiveClosureBeyondOneSweep) {

@@ -158,10 +158,11 @@ class Writer {
   }
 
   // What the busiest port takes for a round. Lanes that ran ahead of it would keep every port full,
-  // and make each stage of a track wait for them. Only emulated links have a speed that is known.
+  // and make each stage of a track wait for them. A `port` machine is seldom emulated, so its
+  // `bandwidth` is only an estimate, and must not hold real links back.
   Duration pace() const {
     const Site& site = plan_.ground().site();
-    if (!site.emulated) return {};
+    if (site.forwarding == Forwarding::port) return {};
     const bool meets_totals = problem_.collective == Collective::allreduce && !holds_totals_back();
     const std::size_t shares = itinerary_.shares();
     const std::size_t packets = meets_totals ? shares * kPercentPaceBesideTotals / 100 : shares + 1;

@@ -50,7 +50,7 @@ void check_borrowing(const Site& site, const Network& network, const SymbolicRun
     }
   }
   if (declared && !site.may_borrow()) {
-    reject(Flaw::borrowing, "the plan borrows links, which needs emulation and the whole map");
+    reject(Flaw::borrowing, "the plan borrows links, which needs routers and the whole map");
   }
 }
 
