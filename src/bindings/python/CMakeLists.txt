@@ -8,6 +8,10 @@ if(NOT pybind11_FOUND)
 endif()
 
 set(package ${PROJECT_BINARY_DIR}/python/gridcast)
+if(GRIDCAST_SANITIZE)
+  # A plain interpreter cannot load this one. tools/careless-campaign shows how to.
+  set(package ${PROJECT_BINARY_DIR}/python-sanitized/gridcast)
+endif()
 pybind11_add_module(gridcast_python NO_EXTRAS native.cpp)
 target_link_libraries(gridcast_python PRIVATE gridcast)
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/gridcast gridcast/*.py)

@@ -1,0 +1,20 @@
+# The rank links what users link, and takes only sim/random.hpp from inside.
+add_executable(careless-rank careless.cpp)
+target_include_directories(careless-rank PRIVATE ${PROJECT_BINARY_DIR}/layers/sim)
+target_link_libraries(careless-rank PRIVATE gridcast fmt::fmt-header-only Threads::Threads)
+
+add_executable(careless-job job.cpp harsh_faults.cpp)
+target_include_directories(careless-job PRIVATE ${PROJECT_BINARY_DIR}/layers/sim)
+target_link_libraries(careless-job PRIVATE gridcast_launch nlohmann_json::nlohmann_json)
+
+set(languages cpp)
+if(TARGET gridcast_python)
+  list(APPEND languages python)
+endif()
+foreach(language ${languages})
+  add_test(NAME careless.every_success_is_right_in_${language}
+           COMMAND Python::Interpreter ${PROJECT_SOURCE_DIR}/tools/careless-campaign
+                   --build ${PROJECT_BINARY_DIR} --language ${language} --count 12 --jobs 4)
+  set_tests_properties(careless.every_success_is_right_in_${language} PROPERTIES
+                       PROCESSORS 8 TIMEOUT 900)
+endforeach()
