@@ -4,6 +4,7 @@ gridcast_layer(runtime USES gridcast_client gridcast_observe fmt::fmt-header-onl
                ${SODIUM_ARCHIVE} ${CRYPTO_ARCHIVE} ${CMAKE_DL_LIBS})
 # Asio 1.22 does not find Clang's coroutines by itself.
 target_compile_definitions(gridcast_runtime PUBLIC ASIO_HAS_CO_AWAIT ASIO_HAS_STD_COROUTINE)
+target_link_options(gridcast_runtime INTERFACE LINKER:--wrap=__cxa_atexit)  # static_objects.cpp
 
 # Every node plans for itself, so nodes built from different sources must not share a job.
 file(GLOB_RECURSE protocol CONFIGURE_DEPENDS ../grid/*pp ../plan/*pp ../fabric/*pp
