@@ -60,6 +60,10 @@ class Languages(ProcessTest):
             self.execute("gfortran", "-fsyntax-only", "-I", self.built("fortran"), source,
                          succeeds=compiles)
 
+    def test_python_ends_well_with_daemon_threads_inside_calls(self):
+        for _ in range(5):
+            self.execute(*self.python("tests/bindings/daemon.py"), PYTHONPATH=BUILD / "python")
+
     def test_a_python_program_has_every_collective_and_outlives_a_node(self):
         self.check_api(*self.python("tests/bindings/checks.py"))
 

@@ -3,6 +3,7 @@
 #include <pybind11/numpy.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
+#include <unistd.h>
 
 #include "gridcast/gridcast.hpp"
 
@@ -10,13 +11,33 @@ namespace gridcast::python {
 namespace {
 
 namespace py = pybind11;
-using WithoutGil = py::call_guard<py::gil_scoped_release>;
+
+// Once the interpreter is ending, Python ends any daemon thread that asks for the GIL back, by
+// unwinding it. Out of py::gil_scoped_release's destructor that would abort the process, so this
+// parks the thread instead, as Python itself does from 3.14.
+class GilReleased {
+ public:
+  GilReleased() = default;
+  GilReleased(const GilReleased&) = delete;
+  GilReleased& operator=(const GilReleased&) = delete;
+  ~GilReleased() {
+    try {
+      PyEval_RestoreThread(thread_);
+    } catch (...) {
+      while (true) ::pause();
+    }
+  }
+
+ private:
+  PyThreadState* thread_ = PyEval_SaveThread();
+};
+using WithoutGil = py::call_guard<GilReleased>;
 
 // Destroying a Request or the last Communicator waits for other ranks.
 struct DeleteWithoutGil {
   template <class T>
   void operator()(T* object) const {
-    const py::gil_scoped_release release;
+    const GilReleased release;
     delete object;
   }
 };
@@ -43,7 +64,7 @@ Held start(Communicator& communicator, Collective collective, const py::array& i
       .refusal = std::move(refusal)};
   Held held{input, output, nullptr};
   {
-    const py::gil_scoped_release release;
+    const GilReleased release;
     held.request.reset(new Request(communicator.start(call)));
   }
   return held;
@@ -53,7 +74,7 @@ Held start(Communicator& communicator, Collective collective, const py::array& i
 Outcome wait(Held& held) {
   constexpr std::chrono::milliseconds kSlice{100};
   while (PyErr_CheckSignals() == 0) {
-    const py::gil_scoped_release release;
+    const GilReleased release;
     if (std::optional<Outcome> outcome = held.request->wait_for(kSlice)) return *outcome;
   }
   throw py::error_already_set();
@@ -65,7 +86,7 @@ Outcome wait_or_abandon(Held& held) {
   try {
     return wait(held);
   } catch (const py::error_already_set&) {
-    const py::gil_scoped_release release;
+    const GilReleased release;
     held.request->abandon();
     throw;
   }
