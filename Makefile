@@ -3,7 +3,7 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 CMAKE_FLAGS ?=
 
-.PHONY: build test run deb sanitize lint clean packages
+.PHONY: build test run deb sanitize races lint clean packages
 
 build: packages
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS)
@@ -15,6 +15,9 @@ test: build
 
 sanitize:
 	$(MAKE) test BUILD=$(BUILD)-sanitize CMAKE_FLAGS=-DGRIDCAST_SANITIZE=address,undefined
+
+races: packages
+	tools/check-races $(BUILD)-threads $(JOBS)
 
 lint: build
 	@tools/install-packages lint
@@ -32,4 +35,4 @@ packages:
 	@tools/install-packages build
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-sanitize
+	rm -rf $(BUILD) $(BUILD)-sanitize $(BUILD)-threads

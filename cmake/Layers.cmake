@@ -10,6 +10,10 @@ if(GRIDCAST_SANITIZE)
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${GRIDCAST_SANITIZE})
 endif()
+if(GRIDCAST_SANITIZE STREQUAL thread)
+  # It cannot see fences, which Asio and the rings between processes use.
+  add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>)
+endif()
 
 # gridcast_layer(NAME [USES targets...]) makes the target gridcast_NAME from every source below the
 # current folder. Its headers are "NAME/file.hpp", and only targets that use it can include them.
