@@ -6,12 +6,13 @@ gridcast_layer(runtime USES gridcast_client gridcast_observe fmt::fmt-header-onl
 target_compile_definitions(gridcast_runtime PUBLIC ASIO_HAS_CO_AWAIT ASIO_HAS_STD_COROUTINE)
 target_link_options(gridcast_runtime INTERFACE LINKER:--wrap=__cxa_atexit)  # static_objects.cpp
 
-# Every node plans for itself, so nodes built from different sources must not share a job.
-file(GLOB_RECURSE protocol CONFIGURE_DEPENDS ../grid/*pp ../plan/*pp ../fabric/*pp
-     ../membership/*pp ../engine/*pp)
-add_custom_command(OUTPUT sources.hpp DEPENDS ${protocol} VERBATIM
-  COMMAND sh -c "cat \"$@\" | sha256sum | xargs printf '#define GRIDCAST_SOURCES \"%.12s\"%.0s\\n' >$0"
-          sources.hpp ${protocol})
+# The checksum that refuses mixed builds. The script chooses among these files.
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/include/*pp ../grid/*pp ../plan/*pp
+     ../fabric/*pp ../membership/*pp ../engine/*pp ../client/*pp *pp)
+set(checksum ${PROJECT_SOURCE_DIR}/cmake/protocol-checksum)
+add_custom_command(OUTPUT sources.hpp DEPENDS ${checksum} ${sources} VERBATIM
+  COMMAND sh -ec "sum=$(sh \"$0\" \"$1\"); echo \"#define GRIDCAST_SOURCES \\\"$sum\\\"\" >sources.hpp"
+          ${checksum} ${PROJECT_SOURCE_DIR})
 target_sources(gridcast_runtime PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/sources.hpp)
 target_include_directories(gridcast_runtime PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
