@@ -6,6 +6,7 @@
 
 #include <cstring>
 #include <fstream>
+#include <set>
 
 #include "grid/invariant.hpp"
 
@@ -28,15 +29,27 @@ Key::Key(std::span<const std::byte> secret) {
 }
 
 Key Key::read(const std::filesystem::path& file) {
-  constexpr std::streamsize kShortest = 16;
-  std::array<char, 4096> secret{};
+  constexpr std::size_t kShortest = 16;
+  // Random bytes have more, even when written in hexadecimal.
+  constexpr std::size_t kFewestValues = 8;
+  const auto refuse = [&file](const std::string& why) {
+    throw std::invalid_argument("the key file " + file.string() + " " + why);
+  };
+  const std::string advice = "; make one with: (umask 077; head -c 32 /dev/urandom > FILE)";
+
+  std::string secret(4096, '\0');
   std::ifstream in(file, std::ios::binary);
   if (!in) throw std::invalid_argument("cannot read the key file " + file.string());
-  if (in.read(secret.data(), secret.size()).gcount() < kShortest) {
-    throw std::invalid_argument("the key file " + file.string() +
-                                " holds under 16 bytes; fill it with: head -c 32 /dev/urandom");
+  secret.resize(in.read(secret.data(), std::ssize(secret)).gcount());
+  if (secret.size() < kShortest) refuse("holds under 16 bytes" + advice);
+  if (std::set(secret.begin(), secret.end()).size() < kFewestValues) {
+    refuse("is not random" + advice);
   }
-  return Key(std::as_bytes(std::span(secret).first(in.gcount())));
+  using std::filesystem::perms;
+  if ((status(file).permissions() & (perms::group_all | perms::others_all)) != perms::none) {
+    refuse("is open to other users; chmod 600 it, and replace it if anyone may have read it");
+  }
+  return Key(std::as_bytes(std::span(secret)));
 }
 
 void Key::create_file(const std::filesystem::path& file) {

@@ -14,7 +14,7 @@ using Digest = std::array<unsigned char, 32>;
 class Key {
  public:
   explicit Key(std::span<const std::byte> secret);
-  // These throw std::invalid_argument. A new file can be read by its owner alone.
+  // These throw std::invalid_argument. A key file must be random, and open to its owner alone.
   static Key read(const std::filesystem::path& file);
   static void create_file(const std::filesystem::path& file);
 

@@ -25,7 +25,7 @@ class Shell : public testing::Test {
   Result run(const std::string& script) const {
     std::ofstream(folder_ / "script") << fmt::format(
         "cd {0}; export TMPDIR=$PWD/tmp PATH={1}:$PATH\n"
-        "A={2}.1 B={2}.2 C={2}.3 D={2}.4; head -c 32 /dev/urandom > key\n"
+        "A={2}.1 B={2}.2 C={2}.3 D={2}.4; (umask 077; head -c 32 /dev/urandom > key)\n"
         "await() {{ for _ in $(seq 1200); do eval \"$*\" && return; sleep 0.05; done; "
         "echo \"never: $*\"; return 1; }}; export -f await\n{3}",
         folder_.string(), GRIDCAST_BUILD, fmt::format("127.255.{}", 1 + draw_ % 254), script);

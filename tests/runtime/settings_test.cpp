@@ -110,5 +110,25 @@ TEST(Key, FileIsPrivateAndLongEnough) {
   EXPECT_THAT([&] { Key::read(folder.write("short", "password")); }, complains("under 16 bytes"));
 }
 
+TEST(Key, ThatIsNotRandomIsRefused) {
+  const TemporaryFolder folder;
+  for (const std::string& text : {std::string(32, '\0'), std::string(64, '0') + '\n'}) {
+    EXPECT_THAT([&] { Key::read(folder.write("dull", text)); }, complains("is not random"));
+  }
+  Key::read(folder.write("hexadecimal", "3f9c1b7e20d4a6584c0e9b12f7a35d68\n"));
+}
+
+TEST(Key, ThatOthersCanReadOrChangeIsRefused) {
+  const TemporaryFolder folder;
+  const std::filesystem::path file = folder.path() / "key";
+  Key::create_file(file);
+  for (const int mode : {0644, 0640, 0602}) {
+    permissions(file, std::filesystem::perms(mode));
+    EXPECT_THAT([&] { Key::read(file); }, complains("chmod 600")) << mode;
+  }
+  permissions(file, std::filesystem::perms(0400));
+  Key::read(file);
+}
+
 }  // namespace
 }  // namespace gridcast::runtime

@@ -17,6 +17,7 @@ class TemporaryFolder {
   const std::filesystem::path& path() const { return path_; }
   std::string write(const std::string& name, const std::string& text) const {
     std::ofstream(path_ / name) << text;
+    permissions(path_ / name, std::filesystem::perms(0600));
     return path_ / name;
   }
 
