@@ -60,11 +60,26 @@ void Bulletin::listen() {
 }
 
 void Bulletin::accept() {
+  accepting_ = true;
   acceptor_.async_accept([this](asio::error_code error, tcp::socket socket) {
-    if (!acceptor_.is_open()) return;
-    if (!error) connect(std::move(socket), std::nullopt);
+    accepting_ = false;
+    // After an error, such as a lack of descriptors, the next tick tries again.
+    if (error || !acceptor_.is_open()) return;
+    make_room_for_caller();
+    connect(std::move(socket), std::nullopt);
     accept();
   });
+}
+
+// Strangers must not use up the descriptors that a restart needs. The oldest gives way, so a silent
+// crowd cannot keep out a launcher, which proves itself within one round trip.
+void Bulletin::make_room_for_caller() {
+  peers_.remove_if([](const std::shared_ptr<Peer>& peer) { return !peer->channel->open(); });
+  const auto unproven = [](const std::shared_ptr<Peer>& peer) {
+    return !peer->called && !peer->channel->proven();
+  };
+  if (std::ranges::count_if(peers_, unproven) < kMostUnprovenCallers) return;
+  (*std::ranges::find_if(peers_, unproven))->channel->close();
 }
 
 void Bulletin::connect(tcp::socket socket, std::optional<std::size_t> machine) {
@@ -166,6 +181,7 @@ void Bulletin::tick() {
     return !peer->channel->open();
   });
   if (finishing_) return;
+  if (acceptor_.is_open() && !accepting_) accept();
   if (ticks_ % kCallTicks == 0) call_missing();
   if (++ticks_ % kBeatTicks == 0) {
     ++standings_[layout_.self].beat;

@@ -26,6 +26,7 @@ struct Standing {
 class Bulletin {
  public:
   static constexpr Duration kTick = std::chrono::milliseconds(50);
+  static constexpr std::ptrdiff_t kMostUnprovenCallers = 64;
   using Listener = std::function<void(std::size_t machine, std::string_view line)>;
 
   // Throws std::invalid_argument if this machine's port is taken.
@@ -63,6 +64,7 @@ class Bulletin {
 
   void listen();
   void accept();
+  void make_room_for_caller();
   void connect(asio::ip::tcp::socket socket, std::optional<std::size_t> machine);
   void call_missing();
   std::optional<fabric::Bytes> next_for(Peer& peer);
@@ -83,6 +85,7 @@ class Bulletin {
   std::vector<Standing> standings_;
   std::vector<std::size_t> heard_at_;  // The tick at which each machine's beat last rose.
   std::size_t ticks_ = 0;
+  bool accepting_ = false;
   bool news_ = false;
   bool finishing_ = false;
 };

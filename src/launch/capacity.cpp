@@ -11,6 +11,8 @@
 #include <optional>
 #include <vector>
 
+#include "launch/bulletin.hpp"
+
 namespace gridcast::launch {
 namespace {
 
@@ -84,7 +86,7 @@ std::size_t available_cores() {
 
 void check_capacity(std::size_t processes) {
   constexpr std::size_t kProcessBytes = 1'500'000;
-  constexpr std::size_t kSpare = 64;
+  constexpr std::size_t kSpare = 64 + Bulletin::kMostUnprovenCallers;
   const auto need = [&](std::size_t wanted, std::size_t limit, const char* what, const char* cure) {
     if (wanted <= limit) return;
     throw std::invalid_argument(

@@ -92,7 +92,8 @@ fabric::Bytes Channel::context(bool outgoing, std::span<const std::byte> message
 
 void Channel::wake() {
   if (closed_ || !theirs_ || !leaving_.empty()) return;
-  if (sent_ == 0) return send({});
+  // The caller signs first, so that a stranger who calls gets nothing to test guesses on.
+  if (sent_ == 0 && (caller_ || proven())) return send({});
   if (!proven()) return;
   if (const std::optional<fabric::Bytes> message = source_()) return send(*message);
   asio::error_code ignored;
