@@ -1,10 +1,12 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <thread>
 
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
+#include "launch/directions.hpp"
 #include "observe/status_formats.hpp"
 #include "runtime/admin.hpp"
 
@@ -23,12 +25,17 @@ struct StatusOptions {
   bool prometheus = false;
 };
 
+bool is_mine(const fs::path& path) {
+  struct stat status {};
+  return ::lstat(path.c_str(), &status) == 0 && status.st_uid == ::geteuid();
+}
+
 // A launcher's temporary folder can be read by its owner alone, and goes when the job ends.
 fs::path only_job() {
   std::vector<std::string> found;
   for (const fs::path& folder : fs::directory_iterator(fs::temp_directory_path())) {
-    if (folder.filename().string().starts_with("gridcast-") &&
-        ::access((folder / "addresses").c_str(), R_OK) == 0) {
+    if (folder.filename().string().starts_with("gridcast-") && is_mine(folder) &&
+        ::access(launch::directions_in(folder).c_str(), R_OK) == 0) {
       found.push_back(folder);
     }
   }
@@ -41,7 +48,12 @@ fs::path only_job() {
 void locate(StatusOptions& options) {
   if (options.folder.empty() && options.addresses.empty()) options.folder = only_job();
   if (options.folder.empty()) options.folder = options.addresses.parent_path();
-  if (options.addresses.empty()) options.addresses = options.folder / "addresses";
+  if (options.addresses.empty()) {
+    // A job that was started by hand has no directions.
+    const fs::path directions = launch::directions_in(options.folder);
+    options.addresses = fs::exists(directions) ? directions : options.folder / "addresses";
+  }
+  if (options.key_file.empty()) options.key_file = launch::key_file_named_in(options.addresses);
   if (options.key_file.empty()) options.key_file = options.folder / "key";
 }
 
@@ -88,7 +100,8 @@ Action define_status(CLI::App& command) {
   command.add_option("--addresses", options->addresses, "The file that says where nodes listen.")
       ->envname("GRIDCAST_ADDRESSES");
   command
-      .add_option("--key-file", options->key_file, "The job's key, if it is not in that folder.")
+      .add_option("--key-file", options->key_file,
+                  "The job's key, if that folder does not lead to it.")
       ->envname("GRIDCAST_KEY_FILE");
   add_time(command, "--patience", options->patience, "For an answer, and between the two rounds.");
   CLI::Option* json = command.add_flag("--json", options->json, "Print JSON.");

@@ -8,6 +8,8 @@
 #include <fstream>
 #include <random>
 
+#include "observe/own_files.hpp"
+
 namespace gridcast::launch {
 namespace {
 
@@ -15,13 +17,16 @@ namespace fs = std::filesystem;
 
 void copy_over(const fs::path& from, const fs::path& to) {
   std::error_code ignored;  // The node may be renaming its files meanwhile.
-  fs::copy(from, to, fs::copy_options::recursive | fs::copy_options::overwrite_existing, ignored);
+  fs::copy(from, to,
+           fs::copy_options::recursive | fs::copy_options::skip_symlinks |
+               fs::copy_options::overwrite_existing,
+           ignored);
 }
 
 void scramble(const fs::path& folder, std::uint32_t seed) {
   std::mt19937 random(seed);
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
-    if (!entry.is_regular_file()) continue;
+    if (entry.is_symlink() || !entry.is_regular_file()) continue;
     std::string noise(std::max<std::size_t>(entry.file_size(), 1), '\0');
     for (char& byte : noise) byte = static_cast<char>(random());
     std::ofstream(entry.path(), std::ios::binary) << noise;
@@ -36,13 +41,13 @@ Disks::Disks(const fs::path& state, const fs::path& scratch, const std::vector<N
       uncopied_(nodes.begin(), nodes.end()) {
   fs::create_directory(copies_);
   for (const NodeId node : nodes) {
-    std::error_code error;
-    fs::create_directories(folder(node), error);
-    if (error) {
-      throw std::invalid_argument(
-          fmt::format("cannot create {}: {}", folder(node).string(), error.message()));
+    try {
+      observe::make_node_folder(folder(node));
+    } catch (const std::runtime_error& error) {
+      throw std::invalid_argument(error.what());
     }
-    fs::permissions(folder(node), fs::perms::owner_all, fs::perm_options::add, error);
+    std::error_code ignored;
+    fs::permissions(folder(node), fs::perms::owner_all, fs::perm_options::add, ignored);
   }
 }
 
@@ -64,7 +69,11 @@ void Disks::prepare(NodeId node, Disk disk) {
   fs::permissions(folder(node), fs::perms::owner_all, fs::perm_options::add, ignored);
   if (uncopied_.erase(node) > 0) note_first_contents(node);
   if (disk == Disk::empty || disk == Disk::stale) fs::remove_all(folder(node), ignored);
-  fs::create_directories(folder(node), ignored);
+  try {
+    observe::make_node_folder(folder(node));
+  } catch (const std::runtime_error&) {
+    return;  // The node will say why, and run without its folder.
+  }
   if (disk == Disk::stale) copy_over(copies_ / folder(node).filename(), folder(node));
   if (disk == Disk::corrupt) scramble(folder(node), index(node));
 }

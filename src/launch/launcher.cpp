@@ -8,6 +8,7 @@
 
 #include "launch/bulletin.hpp"
 #include "launch/capacity.hpp"
+#include "launch/directions.hpp"
 #include "launch/share.hpp"
 
 namespace gridcast::launch {
@@ -23,16 +24,6 @@ std::size_t checked_size(const Layout& layout) {
   return layout.ranks.size();
 }
 
-// So that `gridcast status` can find the job from its state folder.
-void leave_directions(const Job& job, const Scratch& scratch) {
-  std::error_code ignored;
-  std::filesystem::create_directories(job.state, ignored);
-  for (const char* name : {"addresses", "key"}) {
-    std::filesystem::copy_file(scratch.folder() / name, job.state / name,
-                               std::filesystem::copy_options::overwrite_existing, ignored);
-  }
-}
-
 runtime::SettingTexts write_files(const Job& job, const Layout& layout, const Scratch& scratch) {
   std::filesystem::path key = job.cluster.key_file;
   if (key.empty() && layout.machines.size() > 1) {
@@ -41,13 +32,23 @@ runtime::SettingTexts write_files(const Job& job, const Layout& layout, const Sc
         "(umask 077; head -c 32 /dev/urandom > job.key)");
   }
   if (key.empty()) runtime::Key::create_file(key = scratch.folder() / "key");
+  key = std::filesystem::absolute(key);
   runtime::write_addresses(scratch.folder() / "addresses", layout.addresses);
-  if (!job.state.empty()) leave_directions(job, scratch);
-  return {{"key-file", std::filesystem::absolute(key)},
-          {"addresses", scratch.folder() / "addresses"}};
+  leave_directions(scratch.folder(), layout.addresses, key);
+  return {{"key-file", key},
+          {"addresses", scratch.folder() / "addresses"},
+          {"job-name", layout.job_name}};
 }
 
-// Paths and host names may differ from machine to machine, so they are left out.
+// Made from the job's name too, so that a launcher of another job with the same key is not heard.
+runtime::Key launchers_key(const runtime::SettingTexts& files) {
+  const runtime::Digest secret =
+      runtime::Key::read(files.at("key-file"))
+          .derive("launchers", std::as_bytes(std::span(files.at("job-name"))));
+  return runtime::Key(std::as_bytes(std::span(secret)));
+}
+
+// Paths and addresses may differ from machine to machine, so they are left out.
 std::uint64_t fingerprint(const Job& job) {
   return std::hash<std::string>()(fmt::format(
       "{} {} {} {}", job.map.shape().describe(), runtime::nodes_text(job.map.live_nodes()),
@@ -76,9 +77,12 @@ class Launcher::Parts {
         scratch_(checked_size(layout_)),
         files_(write_files(job_, layout_, scratch_)),
         share_(io_, job_, layout_, scratch_, files_, observer),
-        bulletin_(io_, layout_, runtime::Key::read(files_.at("key-file")),
+        bulletin_(io_, layout_, launchers_key(files_),
                   [&observer](std::size_t machine, auto line) { observer.heard(machine, line); }),
-        standing_{.job = fingerprint(job_)} {}
+        standing_{.job = fingerprint(job_)} {
+    // By now the share has made the state folder, and checked who controls it.
+    if (!job_.state.empty()) leave_directions(job_.state, layout_.addresses, files_.at("key-file"));
+  }
 
   const Job& job() const { return job_; }
   const Layout& layout() const { return layout_; }

@@ -8,6 +8,7 @@
 #include "launch/hosts.hpp"
 #include "launch/placement.hpp"
 #include "runtime/quantities.hpp"
+#include "runtime/settings.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -105,6 +106,12 @@ std::vector<std::size_t> share_out(const Job& job, const Hosts& hosts, const Wir
   return of_rank;
 }
 
+std::string given_name(const Job& job) {
+  runtime::SettingTexts texts = runtime::grid_texts(job.map, job.ranks_per_node);
+  texts.insert(job.settings.begin(), job.settings.end());
+  return runtime::read_settings(texts).job_name;
+}
+
 bool on_loopback(const Machine& machine) {
   return asio::ip::make_address(machine.address.host).is_loopback();
 }
@@ -124,6 +131,12 @@ Layout::Layout(const Job& job) : addresses(read_wiring(job)) {
   // Each launcher has a port of its own, and each host's nodes have the ports after all those.
   const std::size_t first_port = job.cluster.first_port == 0 ? kFirstPort : job.cluster.first_port;
   machines = list_machines(hosts, task ? task->count : hosts.size(), first_port);
+  job_name = given_name(job);
+  if (job_name.empty()) {
+    // Hosts count as they were written, since machines may resolve a name differently.
+    job_name = runtime::job_name_from(
+        fmt::format("{} {} {}", fmt::join(hosts, ","), first_port, addresses_text(addresses)));
+  }
   self = find_self(hosts, job.cluster, task);
   listen_everywhere = on_loopback(machines[self]) && !std::ranges::all_of(machines, on_loopback);
 

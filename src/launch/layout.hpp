@@ -22,6 +22,7 @@ struct Layout {
   bool tasks = false;  // Slurm or mpirun started the launchers, and joins their output.
   std::vector<runtime::NodeAddress> addresses;  // By NodeId.
   std::vector<Rank> ranks;                      // This machine's, without those of dead nodes.
+  std::string job_name;
   // Debian gives a machine's own name a loopback address, which the others cannot reach.
   bool listen_everywhere = false;
 };

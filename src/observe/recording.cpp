@@ -6,6 +6,8 @@
 #include <fstream>
 #include <set>
 
+#include "observe/own_files.hpp"
+
 namespace gridcast::observe {
 namespace {
 
@@ -70,14 +72,10 @@ Duration first_start(std::span<const Recording> recordings) {
 void save(const Recording& recording, const fs::path& node_folder) {
   fs::create_directories(node_folder);
   const std::string name = fmt::format("{:020}", recording.since_1970(recording.began).count());
-  const fs::path draft = node_folder / "flight.draft";
   const fabric::Bytes bytes = fabric::encode(recording);
-  std::ofstream out(draft, std::ios::binary);
-  out << kFirstLine;
-  out.write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
-  out.close();
-  if (!out) throw std::runtime_error("cannot write " + draft.string());
-  fs::rename(draft, (node_folder / name).concat(kExtension));
+  std::string contents(kFirstLine);
+  contents.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  replace_file((node_folder / name).concat(kExtension), node_folder / "flight.draft", contents);
   forget_old_incarnations(node_folder, recording.forgets_incidents ? 1 : kIncarnationsKept);
 }
 

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <random>
 
+#include "runtime/checksum.hpp"
 #include "runtime/quantities.hpp"
 
 namespace gridcast::runtime {
@@ -65,14 +66,26 @@ std::vector<NodeAddress> read_addresses(const std::filesystem::path& file) {
   return addresses;
 }
 
-void write_addresses(const std::filesystem::path& file, std::span<const NodeAddress> addresses) {
-  std::ofstream out(file);
+std::string addresses_text(std::span<const NodeAddress> addresses) {
+  std::string text;
   for (const NodeAddress& address : addresses) {
-    out << address.main.text();
-    for (const auto& [side, place] : address.sides) out << ' ' << name(side) << '=' << place.text();
-    out << '\n';
+    text += address.main.text();
+    for (const auto& [side, place] : address.sides) {
+      text += fmt::format(" {}={}", name(side), place.text());
+    }
+    text += '\n';
   }
-  if (!out.flush()) throw std::invalid_argument("cannot write the address file " + file.string());
+  return text;
+}
+
+void write_addresses(const std::filesystem::path& file, std::span<const NodeAddress> addresses) {
+  if (!(std::ofstream(file) << addresses_text(addresses)).flush()) {
+    throw std::invalid_argument("cannot write the address file " + file.string());
+  }
+}
+
+std::string job_name_from(std::string_view places) {
+  return fmt::format("{:016x}", checksum(std::as_bytes(std::span(places))));
 }
 
 std::vector<NodeAddress> loopback_addresses(std::size_t nodes) {

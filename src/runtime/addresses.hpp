@@ -36,6 +36,12 @@ struct NodeAddress {
 std::vector<NodeAddress> read_addresses(const std::filesystem::path& file);
 void write_addresses(const std::filesystem::path& file, std::span<const NodeAddress> addresses);
 
+std::string addresses_text(std::span<const NodeAddress> addresses);
+
+// The default `job-name`, from any text that says where the job listens. No two jobs can listen in
+// the same places at once.
+std::string job_name_from(std::string_view places);
+
 // For a job on this machine alone. Each node has its own address in a random block of 127/8, so
 // jobs need not share out ports, and a restarted node finds its own still free.
 std::vector<NodeAddress> loopback_addresses(std::size_t nodes);

@@ -24,9 +24,13 @@ Task<Descriptor> call_node(const Job& job) {
   const Greeting greeting =
       RankCall{job.terms(), settings.rank, reinterpret_cast<engine::Address>(&probe)};
   const Time latest = clock_now() + settings.timeouts.start;
+  // Searching is slow when thousands of ranks start at once, and is seldom needed.
+  constexpr int kTriesPerSearch = 16;
+  int tries = 0;
   for (Duration pause = 1ms; clock_now() < latest; pause = std::min<Duration>(2 * pause, 100ms)) {
     try {
-      Socket socket = co_await connect_locally(job.local_name(settings.node()));
+      const Search search = ++tries % kTriesPerSearch == 0 ? Search::all_names : Search::usual_name;
+      Socket socket = co_await connect_to_node_here(job.local_name(settings.node()), search);
       const Deadline deadline(socket, latest - clock_now());
       // Lets the node reach this rank's buffers under Yama, and fails harmlessly without it.
       ::prctl(PR_SET_PTRACER, local_peer(socket));

@@ -1,7 +1,6 @@
 #include "runtime/handshake.hpp"
 
 #include <asio/ip/tcp.hpp>
-#include <asio/local/stream_protocol.hpp>
 #include <asio/read.hpp>
 #include <asio/redirect_error.hpp>
 #include <asio/this_coro.hpp>
@@ -135,12 +134,11 @@ Task<Socket> connect_to(HostPort address, Duration patience) {
   throw std::system_error(worst);
 }
 
-Task<Socket> connect_locally(std::string name) {
-  Socket socket(co_await asio::this_coro::executor);
-  const asio::local::stream_protocol::endpoint place(name);
-  const std::error_code error = co_await try_connect(socket, place, std::chrono::seconds(1));
-  if (error) throw std::system_error(error);
-  co_return socket;
+Task<Socket> connect_to_node_here(std::string name, Search search) {
+  Descriptor socket = connect_locally(name, search);
+  if (!socket) throw std::system_error(asio::error::connection_refused);
+  const auto executor = co_await asio::this_coro::executor;
+  co_return Socket(executor, Protocol(AF_UNIX, 0), socket.release());
 }
 
 pid_t local_peer(Socket& socket) {

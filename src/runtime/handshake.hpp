@@ -18,6 +18,7 @@
 
 #include "runtime/admin.hpp"
 #include "runtime/job.hpp"
+#include "runtime/local_socket.hpp"
 
 namespace gridcast::runtime {
 
@@ -116,7 +117,7 @@ class Deadline {
 
 // These throw std::system_error, with connection_refused only if every address refused.
 Task<Socket> connect_to(HostPort address, Duration patience);
-Task<Socket> connect_locally(std::string name);
+Task<Socket> connect_to_node_here(std::string name, Search search);
 
 // The process at the other end of a unix socket. Throws Stranger if it is another user's.
 pid_t local_peer(Socket& socket);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "runtime/checksum.hpp"
+#include "runtime/local_socket.hpp"
 #include "runtime/machine.hpp"
 #include "runtime/quantities.hpp"
 #include "sources.hpp"
@@ -73,7 +74,7 @@ Job Job::from_files(const Settings& settings) {
                                             settings.addresses.string(), addresses.size(),
                                             settings.shape.describe(), settings.shape.size()));
   }
-  job.identity = addresses.front().main.text();
+  if (settings.job_name.empty()) job.settings.job_name = job_name_from(addresses_text(addresses));
   const NodeAddress& own = addresses[index(settings.node())];
   const Map map = settings.first_map();
   for (const Direction side : kDirections) {
@@ -93,7 +94,8 @@ void Job::open_local_socket() {
 }
 
 std::string Job::local_name(NodeId node) const {
-  const std::string facts = fmt::format("local {} {} {}", identity, index(node), clock_name());
+  const std::string facts =
+      fmt::format("local {} {} {}", settings.job_name, index(node), clock_name());
   const Digest digest = key.sign(std::as_bytes(std::span(facts)));
   return '\0' + fmt::format("gridcast-{:02x}", fmt::join(std::span(digest).first(16), ""));
 }
@@ -116,6 +118,7 @@ Terms Job::terms() const {
           {"cut", shortened(links_text(map.cuts()))},
           {"algorithms", shortened(algorithms)},
           {"encrypt", settings.encrypt ? "true" : "false"},
+          {"job-name", shortened(settings.job_name)},
           {"heartbeat", time_text(settings.timeouts.heartbeat)},
           {"suspicion-timeout", time_text(settings.timeouts.suspicion)}};
 }

@@ -17,7 +17,6 @@ struct Job {
   Key key;
   std::map<Direction, HostPort> neighbours;  // Over the links of the first map.
   std::vector<Descriptor> listeners;         // Only a node's first rank has any.
-  std::string identity;                      // Tells apart jobs that share a key.
 
   // From the address file and the key file. A job of one process needs neither.
   static Job from_files(const Settings& settings);
@@ -28,7 +27,7 @@ struct Job {
   bool shares_memory() const {
     return settings.emulate && settings.transport == Transport::automatic;
   }
-  // The abstract unix socket on which a node of this machine takes calls.
+  // The usual name of the unix socket on which a node of this machine takes calls.
   std::string local_name(NodeId node) const;
 
   Terms terms() const;
@@ -42,6 +41,5 @@ struct Job {
 
 // Port 0 takes any free one, and is filled in. Throws std::runtime_error.
 Descriptor listen_on(HostPort& address);
-Descriptor listen_locally(const std::string& name);
 
 }  // namespace gridcast::runtime

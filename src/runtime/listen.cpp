@@ -1,9 +1,7 @@
 #include <fmt/format.h>
 #include <netdb.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
-#include <cstring>
 #include <thread>
 
 #include "runtime/forks.hpp"
@@ -51,18 +49,6 @@ Descriptor listen_on(HostPort& address) {
     throw std::runtime_error(
         fmt::format("cannot listen on {}: {}{}", address.text(), error.code().message(),
                     foreign ? "; if that address is forwarded here, set `listen`" : ""));
-  }
-}
-
-Descriptor listen_locally(const std::string& name) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  std::memcpy(address.sun_path, name.data(), name.size());
-  try {
-    return bind_and_listen(reinterpret_cast<sockaddr*>(&address),
-                           offsetof(sockaddr_un, sun_path) + name.size());
-  } catch (const std::system_error& error) {
-    throw std::runtime_error(fmt::format(
-        "cannot open the node's local socket: {}; is this rank running twice?", error.what()));
   }
 }
 

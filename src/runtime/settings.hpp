@@ -43,6 +43,7 @@ struct Settings {
   std::optional<bool> pin;
   std::filesystem::path addresses;
   std::filesystem::path key_file;
+  std::string job_name;
   std::string listen;
   std::filesystem::path state;
   LogLevel log = LogLevel::warning;

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <condition_variable>
-#include <fstream>
 #include <utility>
 
+#include "observe/own_files.hpp"
 #include "runtime/library_thread.hpp"
 #include "runtime/log.hpp"
 
@@ -25,6 +25,7 @@ struct StateFolder::Shared {
       const auto next = waiting.extract(waiting.begin());
       lock.unlock();
       try {
+        observe::make_node_folder(folder);
         next.mapped()(folder);
       } catch (const std::runtime_error& error) {
         if (!std::exchange(has_complained, true)) {
@@ -60,12 +61,7 @@ void StateFolder::write(const std::string& subject, Writer writer) {
 
 void StateFolder::write_text(const std::string& name, std::string text) {
   write(name, [name, text = std::move(text)](const fs::path& folder) {
-    const fs::path draft = folder / (name + ".draft");
-    fs::create_directories(folder);
-    if (!(std::ofstream(draft) << text).flush()) {
-      throw std::runtime_error("cannot write " + draft.string());
-    }
-    fs::rename(draft, folder / name);
+    observe::replace_file(folder / name, folder / (name + ".draft"), text);
   });
 }
 

@@ -147,8 +147,8 @@ class Switchboard::Desk {
   Task<Socket> nearest_way(Direction direction, Socket tcp) {
     if (!job_.shares_memory()) co_return tcp;
     try {
-      Socket local = co_await connect_locally(job_.local_name(neighbour(direction)));
-      local_peer(local);
+      Socket local =
+          co_await connect_to_node_here(job_.local_name(neighbour(direction)), Search::all_names);
       tcp.set_option(Socket::linger(true, 0));
       co_return local;
     } catch (const std::runtime_error&) {

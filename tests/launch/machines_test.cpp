@@ -52,10 +52,11 @@ TEST_F(Machines, OneThatNeverComesIsNamedAndNothingStarts) {
 }
 
 TEST_F(Machines, OneWithAnotherKeyIsNotHeard) {
-  const Result result = run(fmt::format(R"(mkdir other; head -c 32 /dev/urandom > other/key
+  const Result result =
+      run(fmt::format(R"(umask 077; mkdir other; head -c 32 /dev/urandom > other/key
       (cd other; gridcast run --grid 2x2 {0} --machine 1 --patience 2s -- true) &
       gridcast run --grid 2x2 {0} --machine 0 --patience 2s -- true; code=$?; wait; exit $code)",
-                                        among("$A,$B")));
+                      among("$A,$B")));
   EXPECT_EQ(result.code, 1);
   EXPECT_THAT(result.output, HasSubstr("never came"));
 }
@@ -66,6 +67,16 @@ TEST_F(Machines, ThatWereGivenDifferentGridsRefuseToStart) {
                                         among("$A,$B")));
   EXPECT_EQ(result.code, 2);
   EXPECT_THAT(result.output, HasSubstr("differ"));
+}
+
+// As when a stranger passes calls on to another job that has the same key.
+TEST_F(Machines, OneOfAnotherJobIsNotHeard) {
+  const Result result = run(fmt::format(R"(
+      gridcast run --grid 2x2 {} --machine 1 --patience 2s -- true &
+      gridcast run --grid 2x2 {} --machine 0 --patience 2s -- true; code=$?; wait; exit $code)",
+                                        among("$C,$B"), among("$A,$B")));
+  EXPECT_EQ(result.code, 1);
+  EXPECT_THAT(result.output, HasSubstr("never came"));
 }
 
 TEST_F(Machines, OneThatIsLostIsNamedAndWhatItSaidStillCounts) {

@@ -7,6 +7,8 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <set>
+#include <sstream>
 #include <thread>
 
 #include "runtime/admin.hpp"
@@ -53,6 +55,26 @@ class RankProcess {
   int wait() {
     if (!status_) waitpid(pid_, &status_.emplace(), 0);
     return WIFEXITED(*status_) ? WEXITSTATUS(*status_) : 128 + WTERMSIG(*status_);
+  }
+  // Of the abstract unix sockets that it holds, as any user of the machine can read them.
+  std::set<std::string> socket_names() const {
+    std::set<std::string> held;
+    std::error_code closed;
+    for (const auto& file :
+         std::filesystem::directory_iterator("/proc/" + std::to_string(pid_) + "/fd")) {
+      held.insert(read_symlink(file.path(), closed));
+    }
+    std::set<std::string> names;
+    std::ifstream sockets("/proc/net/unix");
+    for (std::string line; std::getline(sockets, line);) {
+      std::array<std::string, 8> columns;
+      std::istringstream in(line);
+      for (std::string& column : columns) in >> column;
+      if (columns[7].starts_with('@') && held.contains("socket:[" + columns[6] + "]")) {
+        names.insert('\0' + columns[7].substr(1));
+      }
+    }
+    return names;
   }
   std::string memory_map() const {
     std::ifstream maps("/proc/" + std::to_string(pid_) + "/maps");

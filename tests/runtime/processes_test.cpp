@@ -145,7 +145,7 @@ TEST(Processes, ExchangeReplacesAddressesAndKey) {
 }
 
 TEST(Processes, EachSideMayHaveItsOwnAddress) {
-  HandStartedJob job("1x2", {{"emulate", "false"}});
+  HandStartedJob job("1x2", {{"emulate", "false"}, {"job-name", "two address files"}});
   std::vector<NodeAddress> wiring = job.addresses;
   wiring[1].sides[Direction::west] = loopback_addresses(1).front().main;
   write_addresses(job.folder.path() / "wiring", wiring);

@@ -1,9 +1,12 @@
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
 
 #include <random>
 
 #include "hand_started_job.hpp"
 #include "plain_sockets.hpp"
+#include "relay.hpp"
 #include "runtime/job.hpp"
 
 namespace gridcast::runtime {
@@ -18,6 +21,21 @@ std::string relay(const Descriptor& from, const Descriptor& to) {
   bytes.resize(std::max<ssize_t>(0, recv(from.get(), bytes.data(), bytes.size(), MSG_DONTWAIT)));
   say(to, bytes);
   return bytes;
+}
+
+// Takes a unix socket's name. Root also listens there, as another user.
+Descriptor squat(const std::string& name) {
+  Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  name.copy(address.sun_path, name.size());
+  const socklen_t size = offsetof(sockaddr_un, sun_path) + name.size();
+  EXPECT_EQ(bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), size), 0);
+  std::jthread([&] {
+    constexpr uid_t kNobody = 65534;
+    // Unlike seteuid(), the system call changes this thread alone.
+    if (geteuid() == 0 && syscall(SYS_setresuid, -1, kNobody, -1) == 0) listen(socket.get(), 16);
+  }).join();
+  return socket;
 }
 
 TEST(Strangers, GarbageChangesNothing) {
@@ -87,6 +105,37 @@ TEST(Strangers, CannotGiveOrdersWithoutTheKeyOrByReplay) {
   std::array<char, 4096> answer{};
   constexpr int kOpeningAndBlankSeal = 40 + 36;
   EXPECT_EQ(recv(replay.get(), answer.data(), answer.size(), MSG_WAITALL), kOpeningAndBlankSeal);
+}
+
+TEST(Strangers, CannotBlockARestartByTakingItsSocketsName) {
+  HandStartedJob job("1x3", {{"ranks-per-node", "2"}});
+  job.start_the_rest();
+  std::vector<Descriptor> squatters;
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    const std::set<std::string> names = job.ranks.at(2).socket_names();
+    ASSERT_EQ(names.size(), 1);
+    job.ranks.erase(2);
+    job.ranks.erase(3);
+    squatters.push_back(squat(*names.begin()));
+    EXPECT_THAT(job.all_do("sum 10"), Each(HasSubstr("left")));
+    job.start(3);
+    ASSERT_EQ(job.start(2).hear(), "rejoined");
+    ASSERT_EQ(job.ranks.at(3).hear(), "rejoined");
+    // Admission places the newcomers after the collective that their return fails.
+    for (const Rank rank : {0, 1, 4, 5}) job.ranks.at(rank).tell("sum 10");
+    for (const Rank rank : {0, 1, 4, 5}) EXPECT_THAT(job.ranks.at(rank).hear(), HasSubstr("came"));
+    EXPECT_THAT(job.all_do("sum 1000"), Each("right"));
+  }
+}
+
+TEST(Strangers, CannotJoinTwoJobsThatShareAKey) {
+  HandStartedJob first("1x2", {{"transport", "tcp"}});
+  HandStartedJob second("1x2", {{"transport", "tcp"}, {"start-timeout", "5s"}});
+  second.start(1, {{"key-file", first.folder.path() / "key"}});
+  const Relay relay(first.addresses[1].main, second.addresses[1].main, [] {
+    return [](std::string& waiting, const std::string&) { return std::exchange(waiting, {}); };
+  });
+  EXPECT_THAT(first.start(0).hear(), HasSubstr("`job-name` must be the same"));
 }
 
 TEST(Strangers, NodeListensOnlyOnItsOwnAddress) {
