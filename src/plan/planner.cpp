@@ -90,6 +90,11 @@ struct Decision {
   Problem problem;
   Bid bid;
   std::optional<Routing> routing;
+  std::optional<std::pair<Map, Routing>> rerouting;  // For the latest other map.
+
+  bool borrows_on(const Site& site) const {
+    return bid.cost && bid.cost->borrows && site.may_borrow();
+  }
 };
 
 }  // namespace
@@ -129,11 +134,24 @@ Program Planner::program(const Problem& problem, NodeId member) {
             decision.routing ? &*decision.routing : nullptr);
   bid.algorithm->write(plan);
   if (!decision.routing) {
-    const bool borrow = bid.cost && bid.cost->borrows && state_->real.may_borrow();
-    decision.routing.emplace(site().map, plan.demand(), borrow);
+    decision.routing.emplace(site().map, plan.demand(), decision.borrows_on(site()));
     if (decision.routing->has_couriers()) return program(problem, member);
   }
   return std::move(plan).finish(bid.algorithm->name, *decision.routing);
+}
+
+Program Planner::rerouted(const Problem& problem, NodeId member, const Site& now) {
+  GRIDCAST_ASSERT(now.members == site().members);
+  Decision& decision = state_->decide(problem);
+  if (!decision.routing) program(problem, member);
+  const Routing& first = decision.routing.value();
+  Plan plan(state_->ground(problem), problem, decision.bid.tuning.packet_bytes, member, &first);
+  decision.bid.algorithm->write(plan);
+  if (!decision.rerouting || decision.rerouting->first != now.map) {
+    decision.rerouting.emplace(now.map,
+                               first.moved_to(now.map, plan.demand(), decision.borrows_on(now)));
+  }
+  return std::move(plan).finish(decision.bid.algorithm->name, decision.rerouting->second);
 }
 
 Choice Planner::explain(const Problem& problem) {

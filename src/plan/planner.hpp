@@ -32,6 +32,9 @@ class Planner {
 
   const Site& site() const;
   Program program(const Problem& problem, NodeId member);
+  // The same lanes and channels as program() gives, with routes for another map that has the same
+  // members. A collective that is under way goes on with this.
+  Program rerouted(const Problem& problem, NodeId member, const Site& now);
   Choice explain(const Problem& problem);
 
  private:

@@ -22,10 +22,11 @@ constexpr std::size_t kMostFights = 4;
 
 class Router {
  public:
-  Router(const Map& map, const Demand& demand, bool borrow)
+  Router(const Map& map, const Demand& demand, bool borrow, bool may_add_couriers)
       : wiring_(map),
         flows_(demand.flows),
         borrow_(borrow),
+        may_add_couriers_(may_add_couriers),
         ways_(flows_.size()),
         links_(wiring_.links()),
         loads_(map.shape().size()) {
@@ -105,7 +106,8 @@ class Router {
     wiring_.follow(flows_[flow].from, *route, [&](NodeId tail, Direction hop) {
       takes_back |= rivals_toll(tail, tail, hop) == kTollForHeavyFlow;
     });
-    if (!takes_back || !find_courier(flow)) seize(flow, std::move(*route), true);
+    if (!takes_back || !may_add_couriers_ || !find_courier(flow))
+      seize(flow, std::move(*route), true);
   }
 
   // Only one port can send into a dead end. If the light flow had the last link, the heavy one
@@ -172,6 +174,7 @@ class Router {
   Wiring wiring_;
   std::vector<Demand::Ends> flows_;
   bool borrow_;
+  bool may_add_couriers_;
   std::vector<Way> ways_;
   std::vector<LinkState> links_;
   std::vector<std::size_t> loads_;  // By node: the tolls of the flows that it sends or relays.
@@ -203,7 +206,24 @@ Way Routing::way(std::size_t flow) const {
 
 Routing::Routing(const Map& map, const Demand& demand, bool borrow)
     : hops_(hops_between_neighbours(map, demand)) {
-  if (hops_.empty()) ways_ = Router(map, demand, borrow).route();
+  if (hops_.empty()) take_ways(Router(map, demand, borrow, true).route());
+}
+
+Routing Routing::moved_to(const Map& map, Demand demand, bool borrow) const {
+  for (std::size_t flow = 0; flow < ways_.size(); ++flow) {
+    if (const auto other = ways_[flow].goes_on_with)
+      demand.flows[flow].to = demand.flows[*other].from;
+  }
+  std::vector<Way> ways = Router(map, demand, borrow, false).route();
+  for (std::size_t flow = 0; flow < ways_.size(); ++flow)
+    ways[flow].goes_on_with = ways_[flow].goes_on_with;
+  Routing moved;
+  moved.take_ways(std::move(ways));
+  return moved;
+}
+
+void Routing::take_ways(std::vector<Way> ways) {
+  ways_ = std::move(ways);
   for (const Way& way : ways_) {
     has_couriers_ |= way.goes_on_with.has_value();
     relayed_flows_ += way.relayed ? 1 : 0;

@@ -38,12 +38,19 @@ class Routing {
  public:
   Routing(const Map& map, const Demand& demand, bool borrow);
 
+  // Routes the same demand over another map. Couriers are part of a plan's lanes, so every flow
+  // keeps the courier that it has, and none gets a new one.
+  Routing moved_to(const Map& map, Demand demand, bool borrow) const;
+
   Way way(std::size_t flow) const;
   bool borrows_links() const { return borrows_links_; }
   bool has_couriers() const { return has_couriers_; }
   std::size_t relayed_flows() const { return relayed_flows_; }
 
  private:
+  Routing() = default;
+  void take_ways(std::vector<Way> ways);
+
   // Either the one hop of each flow, if all are between neighbours, or the way of each.
   std::vector<std::optional<Direction>> hops_;
   std::vector<Way> ways_;
