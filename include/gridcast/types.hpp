@@ -71,6 +71,14 @@ constexpr bool needs_rejoin(Error error) {
 GRIDCAST_API std::string_view name(Error error);
 GRIDCAST_API std::string_view name(Collective collective);
 
+// Why a node does not trust one of its links. Maps leave such a link out if there is another way.
+enum class LinkHealth : std::uint8_t {
+  good,
+  silent,  // It stopped delivering, and has not yet worked again for long enough.
+  lossy,   // It lost or damaged packets several times in a few seconds.
+  slow,    // It carries well under what the way around it does.
+};
+
 // What one node has counted since its process began.
 struct Statistics {
   struct Link {
@@ -78,6 +86,8 @@ struct Statistics {
     std::uint64_t conflicts = 0;
     std::uint32_t max_flows = 0;
     std::chrono::nanoseconds busy{};  // Spent transmitting data_bytes.
+    LinkHealth health = LinkHealth::good;
+    std::uint64_t slow_bytes_per_second = 0;  // What it was measured at, while it is `slow`.
   };
   struct NewMap {
     Epoch epoch{};
@@ -89,7 +99,9 @@ struct Statistics {
   // busy are not measured, and mean nothing.
   bool emulated = false;
   std::uint64_t relayed_bytes = 0;
-  std::vector<NewMap> maps;                   // The latest few, oldest first.
+  std::uint64_t resent_bytes = 0;  // Sent a second time, since a link or a change of map lost them.
+  std::uint64_t reruns = 0;        // Collectives that began again from their first byte.
+  std::vector<NewMap> maps;        // The latest few, oldest first.
   std::vector<std::array<int, 2>> cut_links;  // Of the latest map, as pairs of nodes.
 };
 

@@ -332,7 +332,10 @@ Statistics Session::statistics() {
   Lock lock(mutex_);
   catch_up(lock);
   const engine::Counted& counted = latest_count_;
-  Statistics statistics{.emulated = counted.emulated, .relayed_bytes = counted.relayed_bytes};
+  Statistics statistics{.emulated = counted.emulated,
+                        .relayed_bytes = counted.relayed_bytes,
+                        .resent_bytes = counted.resent_bytes,
+                        .reruns = counted.reruns};
   std::ranges::copy(counted.links, statistics.links.begin());
   for (const auto& [epoch, installed] : counted.maps) statistics.maps.push_back({epoch, installed});
   for (const auto& [from, to] : counted.cuts) {

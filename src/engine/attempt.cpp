@@ -47,7 +47,7 @@ std::shared_ptr<const plan::Program> Seat::program(std::uint64_t fingerprint,
 }
 
 Attempt::Attempt(Surroundings& around, Seat& seat, Sequence sequence,
-                 std::span<const LocalCall> calls)
+                 std::span<const LocalCall> calls, Resumption* resumption)
     : around_(around),
       seat_(seat),
       sequence_(sequence),
@@ -55,16 +55,17 @@ Attempt::Attempt(Surroundings& around, Seat& seat, Sequence sequence,
              .check = fingerprint(*calls.front().issue),
              .sequence = static_cast<std::uint32_t>(sequence)},
       started_at_(around.now) {
-  announce(Point::started, static_cast<std::uint32_t>(calls.front().issue->collective));
+  announce(resumption && resumption->execution ? Point::resumed : Point::started,
+           static_cast<std::uint32_t>(calls.front().issue->collective));
   differ_ = std::ranges::any_of(calls.subspan(1), [&](const LocalCall& call) {
     return fingerprint(*call.issue) != label_.check;
   });
   // A refused call agrees with none, even if every rank's was refused alike.
   for (const LocalCall& call : calls) differ_ = differ_ || !call.issue->refusal.empty();
-  if (!differ_) plan(calls);
+  if (!differ_) plan(calls, resumption);
 }
 
-void Attempt::plan(std::span<const LocalCall> calls) {
+void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
   const Issue& call = *calls.front().issue;
   const Seating& seating = *seat_.seating;
   root_gone_ = has_root(call.collective) && !seating.map().live(seating.node_of(call.root));
@@ -74,9 +75,17 @@ void Attempt::plan(std::span<const LocalCall> calls) {
   if (buffers.problem().bytes == 0) return;
   awaits_root_ = ends_at_root(call.collective);
   is_result_root_ = awaits_root_ && buffers.problem().root == seat_.self;
-  auto program = seat_.program(label_.check, buffers.problem());
+  const bool has_new_routes = resumption && resumption->planned_on != seat_.seating;
+  const auto program =
+      has_new_routes
+          ? std::make_shared<const plan::Program>(resumption->planned_on->planner.rerouted(
+                buffers.problem(), seat_.self, seating.planner.site()))
+          : seat_.program(label_.check, buffers.problem());
   if (program->borrows_links) lease_ = Lease::wanted;
-  execution_.emplace(std::move(program), std::move(buffers), label_, seat_.self, around_.router);
+  if (resumption) execution_ = std::move(resumption->execution);
+  if (!execution_)
+    execution_ = std::make_unique<Execution>(program, std::move(buffers), label_, around_);
+  if (resumption) execution_->resume(program);
 }
 
 void Attempt::on_packet(fabric::Packet packet) {
@@ -94,6 +103,9 @@ void Attempt::on_packet(fabric::Packet packet) {
       break;
     case Verb::credit:
       if (execution_) execution_->on_credit(packet);
+      break;
+    case Verb::resend:
+      if (execution_) execution_->on_resend(packet);
       break;
     case Verb::root_holds:
       return on_root_holds();

@@ -11,6 +11,9 @@
 // borrow, first lets one collective at a time clear the links: clear_links, links_cleared. It does
 // so only once all members have called, so the borrower depends on no program's next move, and
 // always gives back.
+//
+// A new map ends the attempt, but not its Execution. The next attempt runs all the waves afresh,
+// over the new trees and with a new lease, while the data goes on from where it stood.
 #pragma once
 
 #include "engine/execution.hpp"
@@ -35,14 +38,25 @@ struct Seat {
   std::vector<std::pair<std::uint64_t, std::shared_ptr<const plan::Program>>> recent_programs;
 };
 
+// A collective that some member had begun when the map changed. All members keep to the plan that
+// it began with, even those that start only now, and take just its routes from the new map.
+struct Resumption {
+  std::shared_ptr<Seating> planned_on;
+  std::unique_ptr<Execution> execution;  // If this node had begun.
+};
+
 class Attempt {
  public:
-  Attempt(Surroundings& around, Seat& seat, Sequence sequence, std::span<const LocalCall> calls);
+  // It takes the execution out of `resumption`, which is null for a collective that is new.
+  Attempt(Surroundings& around, Seat& seat, Sequence sequence, std::span<const LocalCall> calls,
+          Resumption* resumption);
+  std::unique_ptr<Execution> suspend() && { return std::move(execution_); }
 
   void on_packet(fabric::Packet packet);
   // Returns whether more could be done at once.
   bool advance();
 
+  bool moves_data() const { return execution_ != nullptr; }
   bool matched() const { return matched_; }
   bool delivered() const { return delivered_; }
   bool prepared() const { return prepared_; }
@@ -58,7 +72,7 @@ class Attempt {
   enum class Lease : std::uint8_t { wanted, clearing, cleared, held };
 
   bool all_called() const { return children_called_ == seat_.calls.children.size(); }
-  void plan(std::span<const LocalCall> calls);
+  void plan(std::span<const LocalCall> calls, Resumption* resumption);
   void advance_lease();
   void advance_commit();
   void begin_clearing();
@@ -76,7 +90,7 @@ class Attempt {
   Sequence sequence_;
   fabric::Label label_;
   Time started_at_;
-  std::optional<Execution> execution_;
+  std::unique_ptr<Execution> execution_;
 
   bool differ_ = false;
   bool root_gone_ = false;

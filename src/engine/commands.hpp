@@ -150,16 +150,22 @@ struct Closing {
 
 struct Counted {
   struct LinkCount : Statistics::Link {
-    auto fields() { return std::tie(data_bytes, conflicts, max_flows, busy); }
+    auto fields() {
+      return std::tie(data_bytes, conflicts, max_flows, busy, health, slow_bytes_per_second);
+    }
   };
 
   std::vector<LinkCount> links;
   bool emulated = false;
   std::uint64_t relayed_bytes = 0;
+  std::uint64_t resent_bytes = 0;
+  std::uint64_t reruns = 0;
   std::vector<std::pair<Epoch, Time>> maps;
   std::vector<std::pair<NodeId, NodeId>> cuts;
 
-  auto fields() { return std::tie(links, emulated, relayed_bytes, maps, cuts); }
+  auto fields() {
+    return std::tie(links, emulated, relayed_bytes, resent_bytes, reruns, maps, cuts);
+  }
 };
 
 // The node is done, and all its ranks may exit.

@@ -41,12 +41,13 @@ auto pop_front(Queue& queue) {
 }  // namespace
 
 Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffers,
-                     fabric::Label label, NodeId self, fabric::Router& router)
+                     fabric::Label label, Surroundings& around)
     : program_(std::move(program)),
       buffers_(std::move(buffers)),
       label_(label),
-      self_(self),
-      router_(router),
+      around_(around),
+      self_(around.config.node),
+      router_(around.router),
       inlets_(program_->inlets.size()),
       outlets_(program_->outlets.size()),
       cursors_(program_->lanes.size()),
@@ -61,6 +62,22 @@ Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffe
     survey_lane(lane);
     seek(lane);
     wake(lane);
+  }
+}
+
+void Execution::resume(std::shared_ptr<const plan::Program> rerouted) {
+  const auto same_channel = [](const plan::ChannelEnd& one, const plan::ChannelEnd& other) {
+    return one.peer == other.peer && one.tag == other.tag && one.window == other.window;
+  };
+  GRIDCAST_ASSERT(std::ranges::equal(program_->inlets, rerouted->inlets, same_channel) &&
+                  std::ranges::equal(program_->outlets, rerouted->outlets, same_channel));
+  program_ = std::move(rerouted);
+  outbox_.clear();
+  for (Outlet& outlet : outlets_) outlet.awaits_resend = true;
+  for (Index inlet = 0; inlet < inlets_.size(); ++inlet) {
+    if (program_->inlets[inlet].peer == self_) continue;
+    if (inlets_[inlet].read > 0) send_credit(inlet, {});
+    if (inlets_[inlet].received < inlets_[inlet].total) ask_to_resend(inlet);
   }
 }
 
@@ -98,8 +115,9 @@ bool Execution::can_fire(Index lane) {
     const auto is_read = [&](Index sink) {
       return outlets_[sink].credited == outlets_[sink].written;
     };
-    if (!std::ranges::all_of(cursor.awaiting->sinks, is_read)) return false;
-    cursor.awaiting = nullptr;
+    const plan::Step& step = program_->lanes[lane].steps[*cursor.awaiting];
+    if (!std::ranges::all_of(step.sinks, is_read)) return false;
+    cursor.awaiting.reset();
   }
   if (cursor.rest.size == 0) {
     if (!std::exchange(cursor.finished, true)) --unfinished_lanes_;
@@ -153,8 +171,16 @@ bool Execution::run() {
 
 bool Execution::empty_outbox() {
   while (!outbox_.empty()) {
-    if (!router_.port_takes(label_.owner, outbox_.front().route.front())) return false;
-    router_.send_data(pop_front(outbox_));
+    const plan::ChannelEnd& channel = program_->outlets[outbox_.front().outlet];
+    if (!router_.port_takes(label_.owner, channel.route.front())) return false;
+    auto [outlet, packet] = pop_front(outbox_);
+    std::size_t& left_port = outlets_[outlet].left_port;
+    if (packet.position < left_port) around_.resent_bytes += packet.payload.size;
+    left_port = std::max(left_port, packet.position + packet.payload.size);
+    router_.send_data({.kind = channel.relayed ? fabric::Kind::relayed : fabric::Kind::data,
+                       .label = label_of(outlet, packet),
+                       .route = channel.route,
+                       .payload = std::move(packet.payload)});
   }
   return true;
 }
@@ -190,7 +216,7 @@ void Execution::fire(Index lane) {
   work_ += std::max(range.size, std::min(kWorkPerFragment, program_->packet_bytes / 64));
 
   if (!ends_step) return;
-  if (step.await_delivery) cursor.awaiting = &step;
+  if (step.await_delivery) cursor.awaiting = cursor.step;
   ++cursor.step;
   seek(lane);
 }
@@ -226,11 +252,25 @@ void Execution::return_credit(Index to) {
   if (!is_awaited && (!is_needed || inlet.read - inlet.credited < credit_batch(channel))) return;
 
   const bool is_urgent = is_awaited || inlet.received - inlet.credited >= channel.window;
+  send_credit(to, is_urgent ? Duration{} : router_.transmission(program_->packet_bytes));
+}
+
+void Execution::send_credit(Index to, Duration patience) {
+  Inlet& inlet = inlets_[to];
+  const plan::ChannelEnd& channel = program_->inlets[to];
   inlet.credited = inlet.read;
   const fabric::Label label = labelled(label_, Verb::credit, channel.tag, inlet.read);
   if (channel.peer == self_) return grant(self_, label);
   router_.send_control({.kind = fabric::Kind::control, .label = label, .route = channel.route},
-                       is_urgent ? Duration{} : router_.transmission(program_->packet_bytes));
+                       patience);
+}
+
+void Execution::ask_to_resend(Index inlet) {
+  const plan::ChannelEnd& channel = program_->inlets[inlet];
+  router_.send_control(
+      {.kind = fabric::Kind::control,
+       .label = labelled(label_, Verb::resend, channel.tag, inlets_[inlet].received),
+       .route = channel.route});
 }
 
 void Execution::write(Index to, const Payload& payload, bool awaited) {
@@ -246,30 +286,30 @@ void Execution::write(Index to, const Payload& payload, bool awaited) {
 void Execution::flush(Index to) {
   Outlet& outlet = outlets_[to];
   if (outlet.unsent.empty()) return;
-  const plan::ChannelEnd& channel = program_->outlets[to];
-  const fabric::Label label =
-      labelled(label_, outlet.awaited ? Verb::data_awaited : Verb::data, channel.tag, outlet.sent);
-  Payload payload = buffers_.join(outlet.unsent);
+  Kept packet{buffers_.join(outlet.unsent), outlet.sent, outlet.awaited};
   outlet.unsent.clear();
   outlet.sent = outlet.written;
-  if (channel.peer == self_) return deliver(self_, label, std::move(payload));
-  outbox_.push_back({.kind = channel.relayed ? fabric::Kind::relayed : fabric::Kind::data,
-                     .label = label,
-                     .route = channel.route,
-                     .payload = std::move(payload)});
+  if (program_->outlets[to].peer == self_)
+    return deliver(self_, label_of(to, packet), packet.payload);
+  if (!outlet.awaits_resend) outbox_.push_back({to, packet});
+  outlet.kept.push_back(std::move(packet));
+}
+
+fabric::Label Execution::label_of(Index outlet, const Kept& packet) const {
+  return labelled(label_, packet.awaited ? Verb::data_awaited : Verb::data,
+                  program_->outlets[outlet].tag, packet.position);
 }
 
 void Execution::on_data(fabric::Packet packet) {
   deliver(packet.source, packet.label, std::move(packet.payload));
 }
 
-// Bytes that follow a hole are dropped. The link that lost a packet starts a recovery, but that may
-// reach this node later than they do.
 void Execution::deliver(NodeId from, const fabric::Label& label, Payload payload) {
   const auto found = inlet_by_name_.find(channel_name(from, label.tag));
-  if (found == inlet_by_name_.end() || payload.size == 0) return;
+  if (found == inlet_by_name_.end()) return;
   Inlet& inlet = inlets_[found->second];
   if (label.amount != static_cast<std::uint32_t>(inlet.received)) return;
+  if (payload.size == 0) return ask_to_resend(found->second);
   if (payload.size > inlet.total - inlet.received) return;
   inlet.received += payload.size;
   inlet.waiting.push_back(std::move(payload));
@@ -286,7 +326,28 @@ void Execution::grant(NodeId from, const fabric::Label& label) {
   const std::uint32_t more = label.amount - static_cast<std::uint32_t>(outlet.credited);
   if (more > outlet.sent - outlet.credited) return;
   outlet.credited += more;
+  while (!outlet.kept.empty() &&
+         outlet.kept.front().position + outlet.kept.front().payload.size <= outlet.credited) {
+    outlet.kept.pop_front();
+  }
   wake(outlet.lane);
+}
+
+void Execution::on_resend(const fabric::Packet& packet) {
+  const auto found = outlet_by_name_.find(channel_name(packet.source, packet.label.tag));
+  if (found == outlet_by_name_.end()) return;
+  const Index to = found->second;
+  Outlet& outlet = outlets_[to];
+  const std::uint32_t uncredited =
+      packet.label.amount - static_cast<std::uint32_t>(outlet.credited);
+  const std::size_t position = outlet.credited + uncredited;
+
+  outlet.awaits_resend = false;
+  const auto is_overtaken = [&](const Outgoing& waiting) { return waiting.outlet == to; };
+  outbox_.erase(std::remove_if(outbox_.begin(), outbox_.end(), is_overtaken), outbox_.end());
+  for (const Kept& kept : outlet.kept) {
+    if (kept.position >= position) outbox_.push_back({to, kept});
+  }
 }
 
 }  // namespace gridcast::engine

@@ -1,21 +1,38 @@
 // The one executor of all plans: it runs a node's Program, and keeps its channels' credit.
+//
+// A program cannot observe timing, so it gives the same bits however often its streams are
+// interrupted, as long as each byte arrives once and in order. To that end a writer keeps what it
+// has sent until it is credited, which is one window at most, and goes back when its reader says
+// so:
+//
+//   A link lost a packet. The packet's header arrives in its place (see fabric::LinkSession). The
+//   reader answers with `resend`, and drops what follows the hole.
+//
+//   A new map dropped all packets. Every reader says `resend`, and every writer waits for that.
+//
+// A reader asks only for bytes that can no longer come, and a route keeps its packets in order. So
+// once a reader has all its bytes no copy of them is left on any link, to meet a later plan's.
 #pragma once
 
 #include <boost/container/deque.hpp>
 #include <unordered_map>
 
 #include "engine/buffers.hpp"
-#include "fabric/router.hpp"
+#include "engine/surroundings.hpp"
 
 namespace gridcast::engine {
 
 class Execution {
  public:
   Execution(std::shared_ptr<const plan::Program> program, Buffers buffers, fabric::Label label,
-            NodeId self, fabric::Router& router);
+            Surroundings& around);
+
+  // Goes on under a new map. `rerouted` differs from the present program only in its routes.
+  void resume(std::shared_ptr<const plan::Program> rerouted);
 
   void on_data(fabric::Packet packet);
   void on_credit(const fabric::Packet& packet);
+  void on_resend(const fabric::Packet& packet);
   // Does a bounded amount of work, and returns whether more could be done at once.
   bool run();
   bool done() const { return unfinished_lanes_ == 0 && outbox_.empty(); }
@@ -35,19 +52,31 @@ class Execution {
     std::size_t credited = 0;
     std::size_t awaited = 0;  // The writer wants to hear when this much has been read.
   };
+  struct Kept {
+    Payload payload;
+    std::size_t position = 0;
+    bool awaited = false;
+  };
   struct Outlet {
     Index lane = 0;
     std::vector<Payload> unsent;
+    Queue<Kept> kept;  // A packet each, up to `sent`. Those that are wholly credited are dropped.
+    std::size_t left_port = 0;  // The furthest position that has ever gone out.
+    bool awaits_resend = false;
     std::size_t written = 0;
     std::size_t sent = 0;
     std::size_t credited = 0;
     bool awaited = false;
   };
+  struct Outgoing {
+    Index outlet = 0;
+    Kept packet;
+  };
   struct Cursor {
     std::size_t round = 0;
     std::size_t step = 0;
-    plan::Range rest;                      // Of the current step. Empty once the lane is through.
-    const plan::Step* awaiting = nullptr;  // Whose delivery it waits for.
+    plan::Range rest;               // Of the current step. Empty once the lane is through.
+    std::optional<Index> awaiting;  // The step whose delivery it waits for.
     bool queued = false;
     bool finished = false;
   };
@@ -64,15 +93,19 @@ class Execution {
   Payload read(plan::Source source, plan::Range range);
   Payload take(Index inlet, std::size_t size);
   void return_credit(Index inlet);
+  void send_credit(Index inlet, Duration patience);
+  void ask_to_resend(Index inlet);
   void write(Index outlet, const Payload& payload, bool awaited);
   void flush(Index outlet);
   void deliver(NodeId from, const fabric::Label& label, Payload payload);
   void grant(NodeId from, const fabric::Label& label);
+  fabric::Label label_of(Index outlet, const Kept& packet) const;
   bool empty_outbox();
 
   std::shared_ptr<const plan::Program> program_;
   Buffers buffers_;
   fabric::Label label_;
+  Surroundings& around_;
   NodeId self_;
   fabric::Router& router_;
 
@@ -88,7 +121,7 @@ class Execution {
   Queue<Index> ready_for_port_;
   Queue<Index> ready_otherwise_;
   std::vector<Index> unflushed_;
-  Queue<fabric::Packet> outbox_;
+  Queue<Outgoing> outbox_;
   std::size_t work_ = 0;  // Since run() began, in bytes.
 };
 

@@ -124,7 +124,10 @@ bool Group::try_to_start() {
   for (const Caller& caller : callers_) {
     calls.push_back({caller.slot, caller.rank, &caller.queue.front().call});
   }
-  attempt_.emplace(around_, seat_, next_, calls);
+  const bool goes_on = resumption_ && resumption_->execution;
+  attempt_.emplace(around_, seat_, next_, calls, resumption_ ? &*resumption_ : nullptr);
+  if (attempt_->moves_data() && !goes_on && std::exchange(last_begun_, next_) == next_)
+    ++around_.reruns;
   for (fabric::Packet& packet : std::exchange(early_, {})) on_packet(std::move(packet));
   return true;
 }
@@ -145,6 +148,7 @@ void Group::succeed() {
                              seat_.seating->map());
   }
   attempt_.reset();
+  resumption_.reset();
   if (outcome.error == Error::none) {
     ++successes_;
     ++around_.successes;
@@ -165,6 +169,7 @@ void Group::succeed() {
 }
 
 void Group::fail(const Failure& failure) {
+  resumption_.reset();
   ++around_.failures;
   around_.announce(Point::failed, id(), next_, static_cast<std::uint32_t>(failure.error));
   failures_[next_++] = failure;
@@ -221,6 +226,7 @@ Time Group::deadline() const {
 Progress Group::report(Time frozen_since) {
   Progress progress{.next = next_,
                     .successes = successes_,
+                    .some_begun = resumption_ || (attempt_ && attempt_->moves_data()),
                     .all_prepared = attempt_ && attempt_->prepared(),
                     .root_gone = attempt_ && attempt_->root_gone(),
                     .is_last = attempt_ && !busy()};
@@ -255,12 +261,17 @@ void Group::settle(const Progress* verdict) {
     around_.announce(Point::committed, id(), next_);
     succeed();
   }
-  attempt_.reset();
-  early_.clear();
 }
 
 void Group::move_to(const Map& map, const std::vector<NodeId>& admitted, const Progress* verdict) {
   if (ended_) return;
+  if (verdict && verdict->next == next_ && verdict->some_begun) {
+    if (!resumption_) resumption_ = {seat_.seating};
+    if (attempt_) resumption_->execution = std::move(*attempt_).suspend();
+  }
+  attempt_.reset();
+  early_.clear();
+
   std::optional<Failure> failure = change_of_members(*seat_.seating, map, admitted);
   has_newcomer_ = has_newcomer_ || (failure && !failure->came.empty());
   said_closing_ = false;
@@ -272,6 +283,7 @@ void Group::move_to(const Map& map, const std::vector<NodeId>& admitted, const P
 
 void Group::evict(Error why) {
   attempt_.reset();
+  resumption_.reset();
   for (Caller& caller : callers_) {
     while (!caller.queue.empty()) finish(caller, {.error = why});
   }

@@ -87,6 +87,8 @@ class Group {
   Sequence next_;
   std::uint64_t successes_;
   std::optional<Attempt> attempt_;
+  std::optional<Resumption> resumption_;  // Of `next_`.
+  std::optional<Sequence> last_begun_;    // From its first byte.
   std::vector<fabric::Packet> early_;     // At most a window from each channel.
   std::map<Sequence, Failure> failures_;  // That some rank here has yet to issue.
   bool ended_ = false;

@@ -56,6 +56,7 @@ class Node::Parts {
   std::string why_not_admitted() const;
   void finish(const std::string& refusal);
   Counted counted() const;
+  Counted::LinkCount count_of(Direction link) const;
 
   NodeConfig config_;
   fabric::Router router_;
@@ -78,15 +79,15 @@ Time Node::Parts::advance(Time now) {
   take_events();
   if (finished_) return kNever;
 
-  const Time next_beat = agreement_.advance();
+  agreement_.advance();
   const Groups::Needs needs = groups_.advance();
   const auto before = std::pair(agreement_.recovering(), agreement_.standing());
   if (needs.decision) agreement_.recover();
-  if (needs.is_between_collectives) agreement_.between_collectives();
+  agreement_.consider_returns(needs.is_between_collectives);
   see_to_life();
   const Time router_wake = router_.advance();
   if (before != std::pair(agreement_.recovering(), agreement_.standing())) return now;
-  return std::max(now, std::min({next_beat, needs.wake_at, router_wake}));
+  return std::max(now, std::min({agreement_.wake_at(), needs.wake_at, router_wake}));
 }
 
 void Node::Parts::take_events() {
@@ -181,12 +182,21 @@ void Node::Parts::finish(const std::string& refusal) {
   }
 }
 
+Counted::LinkCount Node::Parts::count_of(Direction link) const {
+  Counted::LinkCount count{router_.counters(link)};
+  count.health = agreement_.neighbours().health(link);
+  count.slow_bytes_per_second = static_cast<std::uint64_t>(agreement_.neighbours().slow_rate(link));
+  return count;
+}
+
 Counted Node::Parts::counted() const {
   Counted counted{.emulated = config_.emulated,
                   .relayed_bytes = router_.relayed_bytes(),
+                  .resent_bytes = around_.resent_bytes,
+                  .reruns = around_.reruns,
                   .maps = groups_.recent_maps(),
                   .cuts = groups_.cuts()};
-  for (const Direction link : kDirections) counted.links.push_back({router_.counters(link)});
+  for (const Direction link : kDirections) counted.links.push_back(count_of(link));
   return counted;
 }
 
@@ -201,13 +211,14 @@ Status Node::Parts::status() const {
                 .communicators = groups_.status(),
                 .successes = around_.successes,
                 .failures = around_.failures,
-                .relayed_bytes = router_.relayed_bytes()};
+                .relayed_bytes = router_.relayed_bytes(),
+                .resent_bytes = around_.resent_bytes};
   status.dead = map.dead_nodes();
   const membership::Neighbours& neighbours = agreement_.neighbours();
   for (const Direction link : kDirections) {
     if (const auto node = map.shape().neighbour(config_.node, link)) {
       status.neighbours.push_back(
-          {*node, neighbours.up(link), neighbours.silent_for(link), {router_.counters(link)}});
+          {*node, neighbours.up(link), neighbours.silent_for(link), count_of(link)});
     }
   }
   return status;

@@ -44,10 +44,11 @@ struct Status {
   std::uint64_t successes = 0;
   std::uint64_t failures = 0;
   std::uint64_t relayed_bytes = 0;
+  std::uint64_t resent_bytes = 0;
 
   auto fields() {
     return std::tie(node, emulated, epoch, member, recovering, dead, cuts, neighbours,
-                    communicators, successes, failures, relayed_bytes);
+                    communicators, successes, failures, relayed_bytes, resent_bytes);
   }
 };
 

@@ -18,6 +18,8 @@ struct Surroundings {
   bool grid_is_shared = false;
   std::uint64_t successes = 0;
   std::uint64_t failures = 0;
+  std::uint64_t resent_bytes = 0;
+  std::uint64_t reruns = 0;
 
   void announce(membership::Point point, CommunicatorId communicator, Sequence sequence,
                 std::uint32_t detail = 0) const {

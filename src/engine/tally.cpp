@@ -26,6 +26,7 @@ void add_progress(Progress& all, Progress other) {
     return;
   }
   all.some_lag = all.some_lag || other.some_lag;
+  all.some_begun = all.some_begun || other.some_begun;
   all.all_prepared = all.all_prepared && other.all_prepared;
   all.missed_deadline = std::max(all.missed_deadline, other.missed_deadline);
   all.latest_caller = std::min(all.latest_caller, other.latest_caller);

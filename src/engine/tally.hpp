@@ -20,7 +20,8 @@ struct Refusals {
 struct Progress {
   Sequence next = 0;  // The first collective that is undecided on the foremost node.
   std::uint64_t successes = 0;
-  bool some_lag = false;  // They are prepared for next - 1, which has succeeded.
+  bool some_lag = false;    // They are prepared for next - 1, which has succeeded.
+  bool some_begun = false;  // To move the data of `next`, so its plan is fixed.
   bool all_prepared = false;
   bool root_gone = false;
   bool is_last = false;  // `next` is the communicator's `leave`.
@@ -32,8 +33,8 @@ struct Progress {
   Refusals refusals;  // Among the callers.
 
   auto fields() {
-    return std::tie(next, successes, some_lag, all_prepared, root_gone, is_last, missed_deadline,
-                    callers, latest_caller, refusals);
+    return std::tie(next, successes, some_lag, some_begun, all_prepared, root_gone, is_last,
+                    missed_deadline, callers, latest_caller, refusals);
   }
 };
 

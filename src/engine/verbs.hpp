@@ -11,6 +11,7 @@ enum class Verb : std::uint32_t {
   data,
   data_awaited,  // The writer waits to hear that this has been read.
   credit,
+  resend,  // The reader holds this much, and the writer is to go on from there.
   // Up the call tree.
   called,  // `amount` is 1 if any calls in the subtree differ.
   root_holds,

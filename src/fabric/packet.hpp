@@ -8,9 +8,13 @@
 namespace gridcast::fabric {
 
 enum class Kind : std::uint8_t {
-  hello,      // Between neighbours, even over a link that is down.
+  // These three are never numbered or sent again. All but the last two kinds use the control lane.
+  hello,  // Between neighbours, even over a link that is down.
+  nack,   // Asks the neighbour to send again all that has not been acknowledged.
+  probe,  // Tests a link. It is routed whatever the map, and its payload is only padding.
+  // These arrive once and in order for as long as their link's session lasts (see LinkSession).
   agreement,  // Between neighbours, whatever the map.
-  control,    // Routed over one epoch's map. These three share the control lane.
+  control,    // Routed over one epoch's map.
   data,       // Routed over one epoch's map, from port to port.
   relayed,    // Data that takes the port of every node on its way.
 };
@@ -29,7 +33,10 @@ struct Label {
 // which they count as arriving. The next node acts on them no sooner.
 struct Packet {
   Kind kind = Kind::hello;
-  std::uint32_t number = 0;  // Counts a link's packets, so that a loss shows as a gap.
+  // These three are written afresh for each link that the packet crosses (see LinkSession).
+  std::uint32_t session = 0;
+  std::uint32_t number = 0;
+  std::uint32_t acknowledged = 0;
   Epoch epoch{};
   NodeId source{};
   NodeId port{};  // Whose port sent it last: the source, unless it was relayed.
@@ -50,6 +57,8 @@ inline constexpr std::size_t kMaxPayloadBytes = 16 << 20;
 inline std::size_t wire_size(const Packet& packet) {
   return kHeaderBytes + packet.route.bytes().size() + packet.payload.size;
 }
+
+inline bool is_numbered(const Packet& packet) { return packet.kind >= Kind::agreement; }
 
 // What the fabric asks of a driver.
 class Wire {

@@ -7,12 +7,17 @@
 namespace gridcast::fabric {
 namespace {
 
-bool is_routed(const Packet& packet) { return packet.kind >= Kind::control; }
+// A neighbour sends a map before any packet that follows it, so those wait only for a moment, and
+// their senders' windows bound them. More than this is a neighbour gone wrong.
+constexpr std::size_t kMostEarlyBytes = 64 << 20;
+
+bool belongs_to_epoch(const Packet& packet) { return packet.kind >= Kind::control; }
 
 // The control lane waits for no port and counts no conflicts, so a collective's bytes must never
-// ride in it. Only agreement needs more than a label.
+// ride in it. Only agreement needs more than a label, and a probe's padding reaches no collective.
 bool may_carry_its_payload(const Packet& packet) {
-  return packet.payload.size == 0 || (packet.kind != Kind::hello && packet.kind != Kind::control);
+  return packet.payload.size == 0 || packet.kind == Kind::agreement || packet.kind == Kind::probe ||
+         packet.kind >= Kind::data;
 }
 
 Direction take_hop(Packet& packet) {
@@ -38,10 +43,19 @@ Router::Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Forward
 void Router::receive(Direction from, Packet packet) {
   Link& link = links_[index(from)];
   ++link.heard;
-  if (packet.number != link.next_in) change(from, LinkChange::lost_packets);
-  link.next_in = packet.number + 1;
+  const bool had_gap = link.session.has_gap();
+  const bool in_order = link.session.receive(packet);
+  if (link.session.has_gap()) {
+    if (!had_gap) change(from, LinkChange::gap);
+    // The request may be lost too. The neighbour's heartbeats and pings then prompt another.
+    const bool prompts =
+        !is_numbered(packet) && packet.kind != Kind::nack && packet.payload.size == 0;
+    if (!had_gap || prompts) send_control({.kind = Kind::nack, .route = Route(from)});
+  }
+  if (packet.kind == Kind::nack) return resend(from);
+  if (!in_order) return;
   if (!emulated_) packet.head = packet.tail = now_;
-  if (!may_carry_its_payload(packet)) return change(from, LinkChange::lost_packets);
+  if (!may_carry_its_payload(packet)) return change(from, LinkChange::broken);
   if (packet.kind <= Kind::relayed && leads_somewhere(packet.route)) route(from, std::move(packet));
 }
 
@@ -50,19 +64,37 @@ bool Router::leads_somewhere(const Route& route) const {
 }
 
 void Router::change(Direction link, LinkChange change) {
-  Link& changed = links_[index(link)];
-  if (change == LinkChange::connected) changed.next_in = changed.next_out = 0;
-  changed.in.push_back({now_, change});
+  if (change == LinkChange::connected) resend(link);
+  links_[index(link)].in.push_back({now_, change});
+}
+
+// What is left of a data packet is as short as a control packet, and pays like one.
+void Router::resend(Direction link) {
+  Link& over = links_[index(link)];
+  for (const LinkSession::Unacknowledged& kept : over.session.unacknowledged()) {
+    Packet packet = kept.packet;
+    packet.acknowledged = over.session.received();
+    packet.head = packet.tail = std::max(now_, packet.tail);
+    if (emulated_) over.out.time_control(packet, now_);
+    put_on_wire(link, std::move(packet), {});
+  }
+}
+
+void Router::hold_for_later_epoch(Direction from, Packet packet) {
+  const std::size_t size = sizeof(packet) + wire_size(packet);
+  if (early_bytes_ + size > kMostEarlyBytes) return change(from, LinkChange::broken);
+  early_bytes_ += size;
+  early_.emplace_back(from, std::move(packet));
 }
 
 void Router::route(Direction from, Packet packet) {
-  if (is_routed(packet)) {
-    if (packet.epoch > epoch_) return void(early_.emplace_back(from, std::move(packet)));
+  if (belongs_to_epoch(packet)) {
+    if (packet.epoch > epoch_) return hold_for_later_epoch(from, std::move(packet));
     if (packet.epoch < epoch_ || !open_) return;
   }
   const bool is_data = packet.kind >= Kind::data;
   const bool passes_through = packet.kind != Kind::relayed && !packet.route.empty();
-  if (passes_through && is_routed(packet)) {
+  if (passes_through && (belongs_to_epoch(packet) || packet.kind == Kind::probe)) {
     return is_data ? pass_data(std::move(packet)) : pass_control(std::move(packet), {});
   }
   if (!is_data) {
@@ -82,7 +114,8 @@ std::optional<Arrival> Router::next_arrival() {
       Arrival arrival{from, std::move(in.front().what)};
       in.pop_front();
       const Packet* packet = std::get_if<Packet>(&arrival.what);
-      if (!packet || !is_routed(*packet) || (open_ && packet->epoch == epoch_)) return arrival;
+      if (!packet || !belongs_to_epoch(*packet) || (open_ && packet->epoch == epoch_))
+        return arrival;
     }
   }
   while (std::optional<Packet> packet = next_data()) {
@@ -186,7 +219,11 @@ void Router::drain(Direction link) {
 }
 
 void Router::transmit(Direction link, Packet packet, Duration patience) {
-  packet.number = links_[index(link)].next_out++;
+  links_[index(link)].session.send(packet);
+  put_on_wire(link, std::move(packet), patience);
+}
+
+void Router::put_on_wire(Direction link, Packet packet, Duration patience) {
   const bool cuts_through = packet.kind != Kind::relayed && !packet.route.empty();
   const Time needed_by = cuts_through ? packet.head : packet.tail + patience;
   wire_.transmit(link, std::move(packet), needed_by);
@@ -196,6 +233,7 @@ void Router::open(Epoch epoch) {
   close();
   epoch_ = epoch;
   open_ = true;
+  early_bytes_ = 0;
   for (auto& [from, packet] : std::exchange(early_, {})) route(from, std::move(packet));
 }
 

@@ -5,12 +5,19 @@
 #include <variant>
 
 #include "fabric/link_queue.hpp"
+#include "fabric/link_session.hpp"
 #include "fabric/receiving_port.hpp"
 #include "grid/forwarding.hpp"
 
 namespace gridcast::fabric {
 
-enum class LinkChange : std::uint8_t { connected, disconnected, gone, lost_packets };
+enum class LinkChange : std::uint8_t {
+  connected,
+  disconnected,  // The session lives on, and what was lost is sent again over the next connection.
+  gone,          // The neighbour's process has ended.
+  gap,           // Packets were lost, and have been asked for again.
+  broken,        // Packets were dropped for good, so the session must end.
+};
 
 // Something for this node. A link's changes and its control packets stay in order.
 struct Arrival {
@@ -51,6 +58,9 @@ class Router {
   // Whether all data has left this node's links. If not, advance() will say when to ask again.
   bool quiet();
 
+  LinkSession& session(Direction link) { return links_[index(link)].session; }
+  bool emulated() const { return emulated_; }
+  const LinkSpeed& speed() const { return speed_; }
   std::uint64_t packets_heard(Direction from) const { return links_[index(from)].heard; }
   const Statistics::Link& counters(Direction link) const;
   std::uint64_t relayed_bytes() const { return relayed_bytes_; }
@@ -65,17 +75,19 @@ class Router {
   struct Link {
     LinkQueue out;
     std::deque<Due> in;
-    std::uint32_t next_out = 0;
-    std::uint32_t next_in = 0;
+    LinkSession session;
     std::uint64_t heard = 0;
   };
 
   void route(Direction from, Packet packet);
+  void hold_for_later_epoch(Direction from, Packet packet);
+  void resend(Direction link);
   void pass_control(Packet packet, Duration patience);
   void pass_data(Packet packet);
   void through_port(Packet packet);
   void drain(Direction link);
   void transmit(Direction link, Packet packet, Duration patience);
+  void put_on_wire(Direction link, Packet packet, Duration patience);
   std::optional<Packet> next_data();
   void send_relays();
   bool leads_somewhere(const Route& route) const;
@@ -100,6 +112,7 @@ class Router {
   Epoch epoch_{};
   bool open_ = false;
   std::vector<std::pair<Direction, Packet>> early_;
+  std::size_t early_bytes_ = 0;
 };
 
 }  // namespace gridcast::fabric

@@ -61,6 +61,13 @@ void Map::cut(NodeId node, Direction direction) {
   state_[index(*neighbour)] |= 1U << index(opposite(direction));
 }
 
+void Map::restore(NodeId node, Direction direction) {
+  const auto neighbour = shape_.neighbour(node, direction);
+  GRIDCAST_ASSERT(neighbour);
+  state_[index(node)] &= ~(1U << index(direction));
+  state_[index(*neighbour)] &= ~(1U << index(opposite(direction)));
+}
+
 void Map::cut(Link link) {
   const auto direction = shape_.direction(link.first, link.second);
   GRIDCAST_ASSERT(direction);

@@ -29,6 +29,7 @@ class Map {
   // A map never holds half a link: this cuts both directions.
   void cut(NodeId node, Direction direction);
   void cut(Link link);
+  void restore(NodeId node, Direction direction);
   Map without_cuts() const;
 
   bool connected() const;

@@ -33,8 +33,9 @@ Agreement::Agreement(const Map& first_map, NodeId self, const Timeouts& timeouts
       router_(router),
       ledger_(ledger),
       witness_(witness),
-      neighbours_(first_map, self, timeouts, nonce, router),
-      map_(first_map) {}
+      first_map_(first_map),
+      map_(first_map),
+      neighbours_(map_, self, timeouts, nonce, router) {}
 
 void Agreement::on_arrival(const fabric::Arrival& arrival) {
   if (ended_) return;
@@ -43,25 +44,27 @@ void Agreement::on_arrival(const fabric::Arrival& arrival) {
   } else if (const auto& packet = std::get<fabric::Packet>(arrival.what);
              packet.kind == fabric::Kind::hello) {
     neighbours_.on_hello(arrival.from, packet.label);
-  } else if (neighbours_.up(arrival.from)) {
+  } else if (packet.kind == fabric::Kind::probe) {
+    neighbours_.on_probe(packet);
+  } else if (neighbours_.on_message(arrival.from, packet)) {
+    take_link_news();
     auto message = fabric::decode<Message>(packet.payload.bytes());
     if (message && fits(*message, map_.shape())) {
       on_message(arrival.from, std::move(*message));
     } else {
-      neighbours_.on_change(arrival.from, fabric::LinkChange::lost_packets);
+      neighbours_.on_change(arrival.from, fabric::LinkChange::broken);
     }
   }
-  while (const auto news = neighbours_.next_news()) on_link_news(*news);
+  take_link_news();
 }
 
-Time Agreement::advance() {
-  if (ended_) return kNever;
-  const Time next_beat = neighbours_.beat();
-  while (const auto news = neighbours_.next_news()) on_link_news(*news);
-  if (standing_ == Standing::joiner && settled_in()) recover();
+void Agreement::advance() {
+  if (ended_) return;
+  neighbours_.advance();
+  take_link_news();
+  if (standing_ == Standing::joiner && settled_in()) seek_admission();
   if (wave_) step();
   if (isolation_ && standing_ == Standing::member) watch_isolation();
-  return next_beat;
 }
 
 void Agreement::watch_isolation() {
@@ -74,10 +77,46 @@ void Agreement::watch_isolation() {
                     static_cast<std::uint32_t>(map_.live_count())});
 }
 
+void Agreement::take_link_news() {
+  while (const auto news = neighbours_.next_news()) on_link_news(*news);
+  while (const auto conviction = neighbours_.next_conviction()) {
+    const NodeId neighbour = *map_.shape().neighbour(self_, conviction->link);
+    witness_.observe({Point::link_distrusted, epoch(), index(neighbour), 0,
+                      static_cast<std::uint32_t>(conviction->fault)});
+    leave_out_bad_links();
+  }
+}
+
+void Agreement::leave_out_bad_links() {
+  if (standing_ != Standing::member) return;
+  for (const Direction link : kDirections) {
+    if (!map_.across(self_, link)) continue;
+    if (!neighbours_.up(link) || neighbours_.better_left_out(link)) recover();
+  }
+}
+
+// A job that runs without this node is not interrupted for it: the joiner asks its neighbours, who
+// know when a collective ends. Nodes whose neighbours are absent too are likely to be coming back
+// together, so they give each other time to start, and one map admits them all.
+void Agreement::seek_admission() {
+  const Duration waited = neighbours_.awake() - joining_since_;
+  if (!last_ || map_.live(self_) || waited >= 2 * timeouts_.return_wait()) return recover();
+  const bool has_absent_neighbour = std::ranges::any_of(kDirections, [&](Direction link) {
+    const std::optional<NodeId> neighbour = first_map_.across(self_, link);
+    return neighbour && !map_.live(*neighbour);
+  });
+  if (has_absent_neighbour && waited < timeouts_.suspicion / 2) return;
+  for (const Direction link : neighbours_.up_links()) {
+    if (asked_to_admit_.insert(link).second) neighbours_.send(link, JoinRequest{epoch()});
+  }
+}
+
 void Agreement::on_link_news(const Neighbours::News& news) {
   const NodeId neighbour = *map_.shape().neighbour(self_, news.link);
   if (news.fell) witness_.observe({Point::link_down, epoch(), index(neighbour)});
   if (news.up) witness_.observe({Point::link_up, epoch(), index(neighbour)});
+  asked_to_admit_.erase(news.link);
+  join_requests_.erase(news.link);
   if (standing_ == Standing::retired || ended_) return;
   // This goes first, so that no neighbour hears of a wave before the map that it follows.
   if (news.up && last_) neighbours_.send(news.link, *last_);
@@ -90,6 +129,8 @@ void Agreement::on_message(Direction from, Message message) {
     if (wave->last_map == epoch()) on_wave(from, std::move(*wave));
   } else if (const auto* decision = std::get_if<Decision>(&message)) {
     if (decision->epoch > epoch()) install(*decision, from);
+  } else if (const auto* request = std::get_if<JoinRequest>(&message)) {
+    if (request->last_map == epoch()) join_requests_.insert(from);
   } else {
     say_farewell();
     ledger_.job_ended();
@@ -124,11 +165,17 @@ void Agreement::recover() {
   if (!wave_ && standing_ != Standing::retired && !ended_) lead();
 }
 
-void Agreement::between_collectives() {
-  if (standing_ != Standing::member) return;
-  for (const Direction link : {Direction::east, Direction::south}) {
-    if (map_.is_cut(self_, link) && neighbours_.trusted(link)) recover();
+void Agreement::consider_returns(bool is_between_collectives) {
+  if (standing_ != Standing::member || wave_) return;
+  const auto has_healed = [&](Direction link) {
+    return map_.is_cut(self_, link) && neighbours_.trusted(link);
+  };
+  if (join_requests_.empty() && !has_healed(Direction::east) && !has_healed(Direction::south)) {
+    return return_waits_since_.reset();
   }
+  if (!return_waits_since_) return_waits_since_ = neighbours_.awake();
+  const Duration waited = neighbours_.awake() - *return_waits_since_;
+  if (is_between_collectives || waited >= timeouts_.return_wait()) recover();
 }
 
 void Agreement::lead() { enter({highest_round_ + 1, nonce_, self_}, std::nullopt); }
@@ -271,15 +318,15 @@ void Agreement::install(const Decision& decision, std::optional<Direction> from)
   highest_round_ = 0;
   missing_since_.clear();
   isolation_.reset();
+  asked_to_admit_.clear();
+  join_requests_.clear();
+  return_waits_since_.reset();
+  neighbours_.on_new_map();
   witness_.observe({Point::installed, epoch(), index(decision.origin.leader), map_.live_count()});
   neighbours_.flood(decision, from);
   take_standing(decision, is_next);
-  if (standing_ != Standing::member) return;
-
   // The decision may be older than what this node has seen of its links.
-  for (const Direction link : kDirections) {
-    if (map_.across(self_, link) && !neighbours_.up(link)) recover();
-  }
+  leave_out_bad_links();
 }
 
 void Agreement::take_standing(const Decision& decision, bool is_next) {

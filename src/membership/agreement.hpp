@@ -30,12 +30,15 @@ class Agreement {
 
   void set_time(Time now) { neighbours_.set_time(now); }
   void on_arrival(const fabric::Arrival& arrival);
-  Time advance();
+  void advance();
+  // When to advance again. Ask after the node has sent all that it has to send.
+  Time wake_at() { return ended_ ? kNever : neighbours_.wake_at(); }
 
   // Asks for a decision, unless one is being made.
   void recover();
-  // A healed link may come back now, when it costs least.
-  void between_collectives();
+  // Takes back a healed link or a restarted neighbour: between collectives, when that costs least,
+  // or else once it has waited for Timeouts::return_wait().
+  void consider_returns(bool is_between_collectives);
   void retire(Error why = Error::evicted);
   void rejoin();
   void say_farewell();
@@ -70,11 +73,14 @@ class Agreement {
     bool announced = false;
   };
 
+  void take_link_news();
   void on_link_news(const Neighbours::News& news);
   void on_message(Direction from, Message message);
   void on_wave(Direction from, WaveMessage message);
   void on_findings(Direction from, Findings findings);
 
+  void leave_out_bad_links();
+  void seek_admission();
   void lead();
   void enter(Ballot ballot, std::optional<Direction> parent);
   bool settled_in() const;
@@ -97,13 +103,14 @@ class Agreement {
   fabric::Router& router_;
   Ledger& ledger_;
   Witness& witness_;
+  Map first_map_;
+  Map map_;
   Neighbours neighbours_;
 
   Standing standing_ = Standing::joiner;
   Time joining_since_;
   std::set<Ballot> answered_as_joiner_;
   std::optional<Decision> last_;
-  Map map_;
   std::map<NodeId, Time> left_out_at_;
   bool ended_ = false;
 
@@ -113,6 +120,9 @@ class Agreement {
   std::optional<Vote> vote_;
   std::map<NodeId, Time> missing_since_;
   std::optional<Isolation> isolation_;
+  std::set<Direction> asked_to_admit_;  // The links over which a joiner has sent its request.
+  std::set<Direction> join_requests_;   // Those over which a member has had one.
+  std::optional<Time> return_waits_since_;
 };
 
 }  // namespace gridcast::membership

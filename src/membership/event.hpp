@@ -12,6 +12,7 @@ namespace gridcast::membership {
 enum class Point : std::uint8_t {
   // Of a collective. `subject` is the communicator, and `number` the sequence.
   started,    // All the node's ranks have called. `detail` is the Collective.
+  resumed,    // It goes on under a new map, from where its streams stood.
   matched,    // It knows that all members made the same call.
   borrowed,   // It has cleared its links of other communicators' data.
   delivered,  // Its share of the plan is done.
@@ -21,6 +22,7 @@ enum class Point : std::uint8_t {
   // Of a link. `subject` is the neighbour.
   link_up,
   link_down,
+  link_distrusted,  // It is up, but lossy or slow. `detail` is the LinkHealth.
   // Of a recovery. `subject` is the leader, and `number` the ballot's round.
   frozen,
   reported,
@@ -36,10 +38,11 @@ enum class Point : std::uint8_t {
   leaving,
 };
 
-inline constexpr std::array<std::string_view, 20> kPointNames = {
-    "started",   "matched",   "borrowed", "delivered",   "prepared", "committed", "failed",
-    "link_up",   "link_down", "frozen",   "reported",    "proposed", "accepted",  "decided",
-    "installed", "admitted",  "evicted",  "no_majority", "isolated", "leaving"};
+inline constexpr std::array<std::string_view, 22> kPointNames = {
+    "started",   "resumed",     "matched",  "borrowed",  "delivered",       "prepared",
+    "committed", "failed",      "link_up",  "link_down", "link_distrusted", "frozen",
+    "reported",  "proposed",    "accepted", "decided",   "installed",       "admitted",
+    "evicted",   "no_majority", "isolated", "leaving"};
 
 struct Event {
   Point point{};

@@ -1,5 +1,7 @@
 #include "membership/link_watch.hpp"
 
+#include <xxhash.h>
+
 namespace gridcast::membership {
 namespace {
 
@@ -8,6 +10,9 @@ using namespace std::chrono_literals;
 constexpr Duration kFirstBackOff = 500ms;
 constexpr Duration kLongestBackOff = 64s;
 constexpr Duration kRecordCleanAfter = 300s;
+// Losses count together if they fall within this. It is also the least back-off for a link that is
+// lossy or slow, which must show that it can do without them for as long.
+constexpr Duration kLossWindow = 5s;
 
 // A hello is all label: `owner` is the sender's session, `check` its echo, and `verb` these flags.
 constexpr std::uint32_t kRetired = 1;
@@ -15,24 +20,48 @@ constexpr std::uint32_t kOnProbation = 2;
 
 }  // namespace
 
-LinkWatch::LinkWatch(Direction direction, const Timeouts& timeouts, std::uint64_t nonce,
-                     fabric::Router& router)
-    : direction_(direction), timeouts_(timeouts), router_(router), session_(nonce >> 1U | 1U) {}
+LinkWatch::LinkWatch(const Map& map, NodeId self, Direction direction, const Timeouts& timeouts,
+                     std::uint64_t nonce, fabric::Router& router)
+    : timeouts_(timeouts),
+      prober_(map, self, direction, router),
+      silence_(prober_, timeouts),
+      speed_(prober_),
+      session_(nonce >> 1U | 1U) {
+  begin_link_session();
+}
 
 void LinkWatch::on_change(fabric::LinkChange change, Time now) {
-  if (change == fabric::LinkChange::gone) return set_gone();
-  if (change == fabric::LinkChange::connected) {
-    gone_ = false;
-    last_heard_ = now;
+  switch (change) {
+    case fabric::LinkChange::connected:
+      gone_ = false;
+      if (!up_) last_heard_ = now;
+      // A link that damages every hello would otherwise do nothing but reconnect.
+      if (awaits_retest_ == LinkHealth::lossy && now - last_greeted_ < timeouts_.tick()) return;
+      last_greeted_ = now;
+      return say_hello(now, {});
+    case fabric::LinkChange::disconnected:
+    case fabric::LinkChange::gap:
+      return note_loss(now);
+    case fabric::LinkChange::broken:
+      return new_session(now);
+    case fabric::LinkChange::gone:
+      new_session(now);
+      return set_gone();
   }
-  new_session(now);
 }
 
 void LinkWatch::new_session(Time now) {
   ++session_;
   their_session_ = 0;
+  begin_link_session();
   set_up(false, now);
   say_hello(now, {});
+}
+
+// A sum, so that both ends come to the same number.
+void LinkWatch::begin_link_session() {
+  const auto hash = [](std::uint64_t name) { return XXH3_64bits(&name, sizeof name); };
+  prober_.session().begin(static_cast<std::uint32_t>(hash(session_) + hash(their_session_)));
 }
 
 void LinkWatch::on_hello(const fabric::Label& hello, Time now) {
@@ -42,6 +71,7 @@ void LinkWatch::on_hello(const fabric::Label& hello, Time now) {
   if (hello.owner != their_session_) {
     set_up(false, now);
     their_session_ = hello.owner;
+    begin_link_session();
     say_hello(now, {});
   }
   if (they_retired) {
@@ -52,15 +82,101 @@ void LinkWatch::on_hello(const fabric::Label& hello, Time now) {
   set_up(hello.check == session_ && !they_retired && !retired_, now);
 }
 
-void LinkWatch::on_heartbeat(Time now) {
-  if (router_.packets_heard(direction_) != packets_heard_) {
-    packets_heard_ = router_.packets_heard(direction_);
-    last_heard_ = now;
+// The hello that echoed this end's name may have been lost. A message of the session is as good.
+bool LinkWatch::on_message(const fabric::Packet& message, Time now) {
+  if (message.session != prober_.session().id() || retired_) return false;
+  set_up(true, now);
+  return true;
+}
+
+void LinkWatch::on_probe(const fabric::Packet& probe, Time now) {
+  const fabric::Label& label = probe.label;
+  const fabric::LinkSession& session = prober_.session();
+  switch (static_cast<Probe>(label.verb)) {
+    case Probe::ping:
+      return prober_.send_over(Probe::pong, label);
+    case Probe::pong:
+      if (state(now) == LinkState::up) speed_.on_pong(label, now);
+      return;
+    case Probe::ping_around:
+      return prober_.send_around(
+          Probe::pong_around,
+          {.owner = label.owner, .tag = session.id(), .amount = session.received()});
+    case Probe::pong_around:
+      if (!silence_.on_pong_around(label, now)) return;
+      // The neighbour cannot hear this end's new name, and a recovery would wait for it to time
+      // out.
+      prober_.send_around(Probe::dropped, {.tag = session.id()});
+      return new_session(now);
+    case Probe::dropped:
+      if (label.tag == session.id()) new_session(now);
+      return;
+    case Probe::train:
+      return speed_.on_train(probe);
+    case Probe::train_time:
+      return on_speed_verdict(speed_.on_train_time(label, now), now);
   }
+}
+
+void LinkWatch::on_heartbeat(Time now) {
+  const std::uint64_t heard = prober_.router().packets_heard(prober_.link());
+  if (std::exchange(packets_heard_, heard) != heard) last_heard_ = now;
   // The other end counts the link as up for as long as this one echoes it, even if this one does
   // not.
-  if (their_session_ != 0 && silent_for(now) >= timeouts_.suspicion) return new_session(now);
+  const Duration useless_for = std::max(silent_for(now), silence_.stuck_for(now));
+  if (their_session_ != 0 && useless_for >= timeouts_.suspicion) return new_session(now);
   say_hello(now, timeouts_.heartbeat);
+  if (up_ && awaits_retest_ && !speed_.running() && now >= well_since_ + back_off_) {
+    speed_.retest(now);
+  }
+}
+
+bool LinkWatch::needs_ticks() const {
+  return up_ && (speed_.running() || !prober_.session().unacknowledged().empty());
+}
+
+void LinkWatch::on_tick(Time now) {
+  if (!up_) return;
+  silence_.on_tick(now);
+  if (!awaits_retest_) speed_.watch(now);
+  on_speed_verdict(speed_.on_tick(now), now);
+}
+
+// One reset may show as a closed connection and then as a gap.
+void LinkWatch::note_loss(Time now) {
+  if (!up_) return;
+  if (awaits_retest_) {
+    speed_.cancel();
+    well_since_ = now;
+    return;
+  }
+  std::erase_if(recent_losses_, [&](Time loss) { return now - loss > kLossWindow; });
+  if (!recent_losses_.empty() && now - recent_losses_.back() < timeouts_.tick()) return;
+  recent_losses_.push_back(now);
+  if (recent_losses_.size() >= kLossesToDistrust) distrust(LinkHealth::lossy, now);
+}
+
+void LinkWatch::on_speed_verdict(SpeedTest::Verdict verdict, Time now) {
+  if (verdict == SpeedTest::Verdict::slow) distrust(LinkHealth::slow, now);
+  if (verdict == SpeedTest::Verdict::not_well_yet) well_since_ = now;
+  if (verdict != SpeedTest::Verdict::well_again) return;
+  awaits_retest_.reset();
+  say_hello(now, {});
+}
+
+void LinkWatch::distrust(LinkHealth fault, Time now) {
+  awaits_retest_ = fault;
+  ++convictions_;
+  recent_losses_.clear();
+  speed_.cancel();
+  lengthen_back_off(kLossWindow, now);
+  well_since_ = now;
+  say_hello(now, {});
+}
+
+void LinkWatch::lengthen_back_off(Duration least, Time now) {
+  if (now - well_since_ >= kRecordCleanAfter) back_off_ = {};
+  back_off_ = std::clamp(2 * back_off_, least, kLongestBackOff);
 }
 
 void LinkWatch::set_retired(bool retired, Time now) {
@@ -79,33 +195,42 @@ void LinkWatch::set_up(bool up, Time now) {
   up_ = up;
   ++changes_;
   if (up) {
-    up_since_ = now;
+    well_since_ = now;
     return;
   }
   ++falls_;
-  if (now - up_since_ >= kRecordCleanAfter) back_off_ = {};
-  back_off_ = std::clamp(2 * back_off_, kFirstBackOff, kLongestBackOff);
+  speed_.cancel();
+  lengthen_back_off(kFirstBackOff, now);
 }
 
+// The losses were the neighbour's end, and no fault of the link.
 void LinkWatch::set_gone() {
   back_off_ = {};
+  recent_losses_.clear();
   if (!gone_) ++changes_;
   gone_ = true;
 }
 
+bool LinkWatch::on_probation(Time now) const {
+  return awaits_retest_ || (up_ ? now < well_since_ + back_off_ : back_off_ > Duration::zero());
+}
+
 LinkState LinkWatch::state(Time now) const {
-  if (up_) return now < up_since_ + back_off_ ? LinkState::on_probation : LinkState::up;
+  if (up_) return on_probation(now) ? LinkState::on_probation : LinkState::up;
   if (gone_) return LinkState::gone;
   return silent_for(now) >= timeouts_.suspicion ? LinkState::silent : LinkState::down;
 }
 
+LinkHealth LinkWatch::health(Time now) const {
+  return awaits_retest_.value_or(on_probation(now) ? LinkHealth::silent : LinkHealth::good);
+}
+
 void LinkWatch::say_hello(Time now, Duration patience) {
-  const bool on_probation = up_ ? now < up_since_ + back_off_ : back_off_ > Duration::zero();
-  fabric::Packet hello{.kind = fabric::Kind::hello, .route = Route(direction_)};
+  fabric::Packet hello{.kind = fabric::Kind::hello, .route = Route(prober_.link())};
   hello.label.owner = session_;
   hello.label.check = their_session_;
-  hello.label.verb = (retired_ ? kRetired : 0) | (on_probation ? kOnProbation : 0);
-  router_.send_control(std::move(hello), patience);
+  hello.label.verb = (retired_ ? kRetired : 0) | (on_probation(now) ? kOnProbation : 0);
+  prober_.router().send_control(std::move(hello), patience);
 }
 
 }  // namespace gridcast::membership

@@ -1,24 +1,42 @@
-// Whether one link works, in both directions and without loss.
+// Whether one link works, and whether it deserves to carry data.
+//
+// Up or down. Each end has a session name, which it sends in every hello with an echo of the
+// other's. The link is up while the other end echoes the current name. The pair of names identifies
+// a fabric::LinkSession, within which no message is lost. An end takes a new name when it gives up
+// on the session: the neighbour is gone, the link is silent (see SilenceTest), or nothing has been
+// heard or acknowledged for the suspicion timeout. So whenever a message is lost for good, both
+// ends see the link go down.
+//
+// Trusted or on probation. A link that went down, lost packets too often or is slow (see SpeedTest)
+// is on probation: it carries agreement, but maps leave it out unless it is the only way. It must
+// then be up and lose nothing for a back-off that doubles with each relapse. A lossy or slow link
+// must pass a packet train as well, since an idle link hides both faults.
 #pragma once
 
-#include "fabric/router.hpp"
 #include "membership/messages.hpp"
-#include "membership/timeouts.hpp"
+#include "membership/silence_test.hpp"
+#include "membership/speed_test.hpp"
 
 namespace gridcast::membership {
 
-// Each end names its session, and takes a new one whenever it may have missed a packet. The link is
-// up while the other end echoes the current name. So whatever one end loses, both ends see the link
-// go down, unless the other hears nothing at all and times out.
 class LinkWatch {
  public:
-  LinkWatch(Direction direction, const Timeouts& timeouts, std::uint64_t nonce,
-            fabric::Router& router);
+  // `map` is the node's latest, whichever that is at the time.
+  LinkWatch(const Map& map, NodeId self, Direction direction, const Timeouts& timeouts,
+            std::uint64_t nonce, fabric::Router& router);
+  LinkWatch(const LinkWatch&) = delete;
 
   // Times here are on the node's awake clock.
   void on_change(fabric::LinkChange change, Time now);
   void on_hello(const fabric::Label& hello, Time now);
+  // A probe from this neighbour, by whichever way it came.
+  void on_probe(const fabric::Packet& probe, Time now);
+  // Returns whether the message belongs to the current session.
+  bool on_message(const fabric::Packet& message, Time now);
   void on_heartbeat(Time now);
+  void on_tick(Time now);
+  bool needs_ticks() const;
+  void on_new_map() { prober_.on_new_map(); }
 
   // A node whose incarnation has ended keeps its links down, and says that it is gone.
   void set_retired(bool retired, Time now);
@@ -27,22 +45,37 @@ class LinkWatch {
 
   bool up() const { return up_; }
   LinkState state(Time now) const;
+  LinkHealth health(Time now) const;
+  double tested_rate() const { return speed_.rate_over(); }
   // By both ends, so that a decision asked for now will take the link back.
   bool trusted(Time now) const { return state(now) == LinkState::up && !they_distrust_; }
+  bool has_way_around() { return !prober_.ways_around().empty(); }
   Duration silent_for(Time now) const { return now - last_heard_; }
   // Counts the times that the link went down or up, or its neighbour was found gone.
   std::uint64_t changes() const { return changes_; }
   std::uint64_t falls() const { return falls_; }
+  // Counts the times that it was found lossy or slow.
+  std::uint64_t convictions() const { return convictions_; }
 
  private:
+  static constexpr std::size_t kLossesToDistrust = 3;
+
   void new_session(Time now);
+  void begin_link_session();
   void set_up(bool up, Time now);
   void set_gone();
   void say_hello(Time now, Duration patience);
 
-  Direction direction_;
+  bool on_probation(Time now) const;
+  void note_loss(Time now);
+  void on_speed_verdict(SpeedTest::Verdict verdict, Time now);
+  void distrust(LinkHealth fault, Time now);
+  void lengthen_back_off(Duration least, Time now);
+
   Timeouts timeouts_;
-  fabric::Router& router_;
+  Prober prober_;
+  SilenceTest silence_;
+  SpeedTest speed_;
 
   std::uint64_t session_;
   std::uint64_t their_session_ = 0;
@@ -51,12 +84,16 @@ class LinkWatch {
   bool retired_ = false;
   std::uint64_t changes_ = 0;
   std::uint64_t falls_ = 0;
+  std::uint64_t convictions_ = 0;
 
   std::uint64_t packets_heard_ = 0;
   Time last_heard_;
+  Time last_greeted_;  // On a new connection.
+  std::vector<Time> recent_losses_;
 
   Duration back_off_{};
-  Time up_since_;
+  Time well_since_;
+  std::optional<LinkHealth> awaits_retest_;  // For this fault.
   bool they_distrust_ = false;
 };
 

@@ -42,7 +42,7 @@ struct Vote {
 
 enum class LinkState : std::uint8_t {
   up,
-  on_probation,  // Up, but it failed too lately to carry data.
+  on_probation,  // Up, but not trusted with data if there is another way.
   down,
   silent,  // For the whole suspicion timeout.
   gone,    // The incarnation at the other end has ended.
@@ -98,7 +98,14 @@ struct Farewell {
   auto fields() { return std::tie(); }
 };
 
-using Message = std::variant<WaveMessage, Decision, Farewell>;
+// From a node that this map lacks. A neighbour that is a member starts the recovery which admits
+// it, at a moment when that costs the job least.
+struct JoinRequest {
+  Epoch last_map{};
+  auto fields() { return std::tie(last_map); }
+};
+
+using Message = std::variant<WaveMessage, Decision, Farewell, JoinRequest>;
 
 // Whether every node and link that these name exists.
 bool fits(const Decision& decision, const Shape& shape);

@@ -2,28 +2,47 @@
 
 namespace gridcast::membership {
 
-Neighbours::Neighbours(const Map& first_map, NodeId self, const Timeouts& timeouts,
-                       std::uint64_t nonce, fabric::Router& router)
-    : heartbeat_(timeouts.heartbeat), router_(router) {
+Neighbours::Neighbours(const Map& map, NodeId self, const Timeouts& timeouts, std::uint64_t nonce,
+                       fabric::Router& router)
+    : shape_(map.shape()), self_(self), timeouts_(timeouts), router_(router) {
   for (const Direction link : kDirections) {
-    if (first_map.shape().neighbour(self, link) && !first_map.is_cut(self, link)) {
-      watches_[index(link)].emplace(link, timeouts, nonce, router);
+    if (shape_.neighbour(self, link) && !map.is_cut(self, link)) {
+      watches_[index(link)].emplace(map, self, link, timeouts, nonce, router);
     }
   }
 }
 
 void Neighbours::set_time(Time now) {
-  awake_ += std::min(now - now_.value_or(now), 2 * heartbeat_);
+  awake_ += std::min(now - now_.value_or(now), 2 * timeouts_.heartbeat);
   now_ = now;
 }
 
-Time Neighbours::beat() {
+void Neighbours::advance() {
   const Time now = now_.value_or(Time{});
-  if (now < next_beat_) return next_beat_;
+  const bool beats = now >= next_beat_;
+  const bool ticks = now >= next_tick_;
+  if (!beats && !ticks) return;
+  if (beats) next_beat_ = now + timeouts_.heartbeat;
+  if (ticks) next_tick_ = kNever;
   for (auto& watch : watches_) {
-    if (watch) watch->on_heartbeat(awake_);
+    if (watch && beats) watch->on_heartbeat(awake_);
+    if (watch && ticks) watch->on_tick(awake_);
   }
-  return next_beat_ = now + heartbeat_;
+}
+
+// An idle node wakes only for its heartbeats.
+Time Neighbours::wake_at() {
+  const auto needs_ticks = [](const auto& watch) { return watch && watch->needs_ticks(); };
+  if (next_tick_ == kNever && std::ranges::any_of(watches_, needs_ticks)) {
+    next_tick_ = now_.value_or(Time{}) + timeouts_.tick();
+  }
+  return std::min(next_beat_, next_tick_);
+}
+
+void Neighbours::on_new_map() {
+  for (auto& watch : watches_) {
+    if (watch) watch->on_new_map();
+  }
 }
 
 void Neighbours::on_change(Direction link, fabric::LinkChange change) {
@@ -34,13 +53,36 @@ void Neighbours::on_hello(Direction link, const fabric::Label& hello) {
   if (auto& watch = watches_[index(link)]) watch->on_hello(hello, awake_);
 }
 
+void Neighbours::on_probe(const fabric::Packet& probe) {
+  const std::optional<Direction> link = shape_.direction(self_, probe.source);
+  if (!link) return;
+  if (auto& watch = watches_[index(*link)]) watch->on_probe(probe, awake_);
+}
+
+bool Neighbours::on_message(Direction link, const fabric::Packet& message) {
+  auto& watch = watches_[index(link)];
+  return watch && watch->on_message(message, awake_);
+}
+
+std::optional<Neighbours::Conviction> Neighbours::next_conviction() {
+  for (const Direction link : kDirections) {
+    const auto& watch = watches_[index(link)];
+    std::uint64_t& told = told_[index(link)].convictions;
+    if (!watch || watch->convictions() == told) continue;
+    told = watch->convictions();
+    return Conviction{link, watch->health(awake_)};
+  }
+  return std::nullopt;
+}
+
 std::optional<Neighbours::News> Neighbours::next_news() {
   for (const Direction link : kDirections) {
     const auto& watch = watches_[index(link)];
     Told& told = told_[index(link)];
     if (!watch || watch->changes() == told.changes) continue;
     const News news{link, watch->falls() != told.falls, watch->up()};
-    told = {watch->changes(), watch->falls()};
+    told.changes = watch->changes();
+    told.falls = watch->falls();
     return news;
   }
   return std::nullopt;
@@ -73,6 +115,20 @@ Neighbours::Directions Neighbours::up_links() const {
 LinkState Neighbours::state(Direction link) const {
   const auto& watch = watches_[index(link)];
   return watch ? watch->state(awake_) : LinkState::silent;
+}
+
+LinkHealth Neighbours::health(Direction link) const {
+  const auto& watch = watches_[index(link)];
+  return watch ? watch->health(awake_) : LinkHealth::good;
+}
+
+double Neighbours::slow_rate(Direction link) const {
+  return health(link) == LinkHealth::slow ? watches_[index(link)]->tested_rate() : 0;
+}
+
+bool Neighbours::better_left_out(Direction link) {
+  auto& watch = watches_[index(link)];
+  return watch && watch->state(awake_) == LinkState::on_probation && watch->has_way_around();
 }
 
 Duration Neighbours::silent_for(Direction link) const {

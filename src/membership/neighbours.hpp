@@ -14,22 +14,34 @@ class Neighbours {
     bool fell = false;  // Since the last news. It may be up again already.
     bool up = false;
   };
+  struct Conviction {
+    Direction link{};
+    LinkHealth fault{};
+  };
   using Directions = boost::container::static_vector<Direction, 4>;
 
-  // Links that `first_map` cuts are never tried.
-  Neighbours(const Map& first_map, NodeId self, const Timeouts& timeouts, std::uint64_t nonce,
+  // `map` is the node's latest, whichever that is at the time. Links that it cuts at first are
+  // never tried.
+  Neighbours(const Map& map, NodeId self, const Timeouts& timeouts, std::uint64_t nonce,
              fabric::Router& router);
 
   void set_time(Time now);
   // A clock that all but stops while this process is paused or starved, so that it never blames
   // others for what it slept through.
   Time awake() const { return awake_; }
-  // Returns when the next heartbeat is due.
-  Time beat();
+  // Sends the heartbeats and probes that are due.
+  void advance();
+  // When to advance again. Ask after the node has sent all that it has to send.
+  Time wake_at();
+  void on_new_map();
 
   void on_change(Direction link, fabric::LinkChange change);
   void on_hello(Direction link, const fabric::Label& hello);
+  void on_probe(const fabric::Packet& probe);
+  // Returns whether the message is to be heeded.
+  bool on_message(Direction link, const fabric::Packet& message);
   std::optional<News> next_news();
+  std::optional<Conviction> next_conviction();
 
   void send(Direction to, const Message& message);
   void flood(const Message& message, std::optional<Direction> except);
@@ -38,6 +50,10 @@ class Neighbours {
   bool trusted(Direction link) const { return up(link) && watches_[index(link)]->trusted(awake_); }
   Directions up_links() const;
   LinkState state(Direction link) const;
+  LinkHealth health(Direction link) const;
+  double slow_rate(Direction link) const;
+  // Whether the link is on probation, and the map could do without it.
+  bool better_left_out(Direction link);
   Duration silent_for(Direction link) const;
   void set_retired(bool retired);
   void forgive(Direction link);
@@ -46,17 +62,21 @@ class Neighbours {
   struct Told {
     std::uint64_t changes = 0;
     std::uint64_t falls = 0;
+    std::uint64_t convictions = 0;
   };
 
   void send_bytes(Direction to, fabric::Payload payload);
 
-  Duration heartbeat_;
+  Shape shape_;
+  NodeId self_;
+  Timeouts timeouts_;
   fabric::Router& router_;
   std::array<std::optional<LinkWatch>, 4> watches_;
   std::array<Told, 4> told_;
   std::optional<Time> now_;
   Time awake_;
   Time next_beat_;
+  Time next_tick_ = kNever;
 };
 
 }  // namespace gridcast::membership

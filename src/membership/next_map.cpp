@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "grid/paths.hpp"
+
 namespace gridcast::membership {
 namespace {
 
@@ -18,6 +20,24 @@ Map without_bad_links(Map map, const Findings& findings, LinkState worst_kept) {
     if (link.state > worst_kept && map.across(link.node, link.direction)) {
       map.cut(link.node, link.direction);
     }
+  }
+  return map;
+}
+
+// Adds links on probation, but only those without which the map would fall apart. The survey itself
+// came over links that are up, so there are enough.
+Map connected_over_best_links(const Map& answered, const Findings& findings) {
+  const Map usable = without_bad_links(answered, findings, LinkState::on_probation);
+  Map map = without_bad_links(answered, findings, LinkState::up);
+  while (!map.connected()) {
+    const Paths reach(map, map.live_nodes().front());
+    const auto leads_further = [&](const LinkReport& link) {
+      const std::optional<NodeId> other = usable.across(link.node, link.direction);
+      return other && reach.reaches(link.node) != reach.reaches(*other);
+    };
+    const auto bridge = std::ranges::find_if(findings.links, leads_further);
+    if (bridge == findings.links.end()) return usable;
+    map.restore(bridge->node, bridge->direction);
   }
   return map;
 }
@@ -56,9 +76,7 @@ Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
 
 Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings) {
   const Map answered = those_who_answered(last.shape(), findings);
-  // The survey itself came over links that are up, so with those on probation the map is connected.
-  Map map = without_bad_links(answered, findings, LinkState::up);
-  if (!map.connected()) map = without_bad_links(answered, findings, LinkState::on_probation);
+  const Map map = connected_over_best_links(answered, findings);
 
   Decision decision{.epoch = static_cast<Epoch>(static_cast<std::uint32_t>(last_epoch) + 1),
                     .dead = map.dead_nodes(),

@@ -159,13 +159,26 @@ class Examination {
   void blame_if_newly_cut(Link link) {
     const Direction direction = shape().direction(link.first, link.second).value();
     const bool joins_members = found_.map.live(link.first) && found_.map.live(link.second);
-    if (joins_members && survey_.first_map.across(link.first, direction)) {
-      blame_link(Culprit::Kind::dead_link, link, "has failed, and the map leaves it out");
+    if (!joins_members || !survey_.first_map.across(link.first, direction)) return;
+    const auto view = [&](Link way) {
+      return find_neighbour(survey_.latest[index(way.first)], way.second);
+    };
+    const Link back{link.second, link.first};
+    for (const Link& way : {link, back}) {
+      if (view(way) && view(way)->sent.health == LinkHealth::slow) return;  // See measure_link().
     }
+    const bool only_back_is_silent =
+        view(link) && view(back) && is_silent(*view(link)) && !is_silent(*view(back));
+    blame_link(Culprit::Kind::dead_link, only_back_is_silent ? back : link,
+               "has failed, and the map leaves it out");
   }
 
   void measure_link(NodeId node, const Status::Neighbour& neighbour) {
     Statistics::Link sent = neighbour.sent;
+    if (sent.health == LinkHealth::slow) {
+      return found_.links.push_back(
+          {{node, neighbour.node}, static_cast<double>(sent.slow_bytes_per_second)});
+    }
     const auto* earlier = find_neighbour(survey_.earlier[index(node)], neighbour.node);
     if (earlier != nullptr && sent.busy - earlier->sent.busy >= kShortestMeasurement) {
       sent.data_bytes -= earlier->sent.data_bytes;

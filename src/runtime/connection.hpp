@@ -40,6 +40,8 @@ class Connection {
   // Passes on what send() has held back, before the thread sleeps `until`. Returns when the thread
   // must wake, which may be sooner.
   virtual Time settle(Time until) = 0;
+  // Whether it is holding packets back, for want of room at the other end.
+  virtual bool has_backlog() const = 0;
   // Tells the neighbour that no more will come, if all has been sent. It then closes its end.
   virtual void finish() = 0;
 };

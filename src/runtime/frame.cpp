@@ -15,7 +15,9 @@ FrameHeader FrameHeader::of(const Packet& packet, Time origin) {
   return {.payload_size = static_cast<std::uint32_t>(packet.payload.size),
           .route_size = static_cast<std::uint32_t>(packet.route.bytes().size()),
           .kind = static_cast<std::uint32_t>(packet.kind),
+          .session = packet.session,
           .number = packet.number,
+          .acknowledged = packet.acknowledged,
           .epoch = packet.epoch,
           .source = packet.source,
           .port = packet.port,
@@ -33,7 +35,9 @@ Packet FrameHeader::packet(std::span<const std::byte> route, const Payload& payl
                            Time origin) const {
   return Packet{
       .kind = static_cast<fabric::Kind>(kind),
+      .session = session,
       .number = number,
+      .acknowledged = acknowledged,
       .epoch = epoch,
       .source = source,
       .port = port,

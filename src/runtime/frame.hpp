@@ -14,7 +14,9 @@ struct FrameHeader {
   std::uint32_t payload_size = 0;
   std::uint32_t route_size = 0;
   std::uint32_t kind = 0;
+  std::uint32_t session = 0;
   std::uint32_t number = 0;
+  std::uint32_t acknowledged = 0;
   std::uint32_t padding = 0;  // Spelled out, so that every byte sent has a known value.
   Epoch epoch{};
   NodeId source{};

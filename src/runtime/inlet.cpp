@@ -30,7 +30,7 @@ struct alignas(kCacheLine) Slot {
   std::uint64_t check;
   std::uint32_t offset;
   std::uint32_t lease;
-  std::array<std::byte, 96> short_body;
+  std::array<std::byte, 88> short_body;
 };
 
 // Against accidents alone, so it needs no key: only processes of the same user reach an inlet.

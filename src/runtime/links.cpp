@@ -40,6 +40,12 @@ void Links::open(engine::Node& node, Direction direction, LineNumber number, Lin
 void Links::send(Direction direction, const fabric::Packet& packet, Time needed_by) {
   Side& side = sides_[index(direction)];
   if (!side.connection || side.loses_outgoing) return;
+  // Nothing else piles up for a stopped neighbour: its link goes down, and credit bounds the rest.
+  constexpr std::size_t kMostHellosHeldBack = 2048;
+  if (!is_numbered(packet) && side.connection->has_backlog() &&
+      ++side.hellos_held_back > kMostHellosHeldBack) {
+    return;
+  }
   side.connection->send(packet, needed_by, damages(side, packet));
   last_arrival_ = std::max(last_arrival_, packet.tail);
 }
@@ -52,6 +58,7 @@ bool Links::damages(Side& side, const fabric::Packet& packet) {
 bool Links::drain(engine::Node& node, Direction direction) {
   Side& side = sides_[index(direction)];
   const bool sound = side.connection->receive(arrivals_);
+  if (!arrivals_.empty()) side.hellos_held_back = 0;
   if (side.loses_incoming) arrivals_.clear();
   for (fabric::Packet& packet : arrivals_) {
     if (side.stalled_until == Time()) {

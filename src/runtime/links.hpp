@@ -33,7 +33,8 @@ class Links {
   struct Side {
     std::unique_ptr<Connection> connection;
     LineNumber number = LineNumber::none;
-    bool gone = false;  // News that the node has not had yet.
+    bool gone = false;                 // News that the node has not had yet.
+    std::size_t hellos_held_back = 0;  // And probes, since anything last came from the neighbour.
     bool loses_outgoing = false;
     bool loses_incoming = false;
     bool corrupt_next = false;

@@ -38,6 +38,8 @@ class MemoryConnection final : public Connection {
     return reader_.rest_until(until) ? until : Time();
   }
 
+  bool has_backlog() const override { return !backlog_.empty(); }
+
   void finish() override {
     if (backlog_.empty()) ::shutdown(line_.socket.get(), SHUT_WR);
   }

@@ -168,6 +168,8 @@ constexpr std::array kTable = std::to_array<Setting>({
      read_algorithms},
     {"heartbeat", "200ms", "How often an idle link shows that it works.",
      read_timeout<&Timeouts::heartbeat>},
+    {"link-timeout", "250ms", "Silence that drops a link whose neighbour answers by another way.",
+     read_timeout<&Timeouts::link>},
     {"suspicion-timeout", "3s", "Silence that drops a link, and leaves out an unreachable node.",
      read_timeout<&Timeouts::suspicion>},
     {"isolation-timeout", "600s",

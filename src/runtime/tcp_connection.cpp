@@ -56,6 +56,8 @@ class TcpConnection final : public Connection {
     return until;
   }
 
+  bool has_backlog() const override { return !backlog_.empty(); }
+
   void finish() override {
     if (backlog_.empty()) ::shutdown(line_.socket.get(), SHUT_WR);
   }

@@ -63,7 +63,10 @@ TEST(Faults, ALinkThatMisbehavesCostsTimeAndChangesNoDigest) {
                                   kind),
                       3));
     ASSERT_TRUE(struck.promises_held()) << kind;
-    EXPECT_GT(struck.timesteps.at(1).seconds, calm.timesteps[1].seconds) << kind;
+    // A reset loses only what the connection holds at that instant, which may be nothing.
+    if (kind != std::string_view("'reset'")) {
+      EXPECT_GT(struck.timesteps.at(1).seconds, calm.timesteps[1].seconds) << kind;
+    }
     EXPECT_EQ(digests(struck.timesteps[1]), digests(calm.timesteps[1])) << kind;
     EXPECT_THAT(struck.evicted, IsEmpty()) << kind;
   }

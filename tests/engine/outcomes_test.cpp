@@ -57,7 +57,7 @@ TEST(Outcome, ADeadlineThatPassesDuringARecoveryBlamesNobodyWhoCalledInTime) {
     Communicator alone = world.split("alone", world.rank()).communicator.value();
     if (world.rank() != 0) return;
     simulation.pause(node_id(3), 1s);
-    simulation.reset({node_id(0), node_id(1)});
+    simulation.kill(node_id(1));
     process.sleep(100ms);
     alone.set_deadline(100ms);
     const Outcome barrier = alone.barrier();

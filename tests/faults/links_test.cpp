@@ -69,7 +69,7 @@ TEST(Cuts, AnOldLeadersVoteCannotUndoADecision) {
         job.cut(around_leader.back(), false);
       }
     };
-    job.at(Point::started, [&](NodeId) { job.reset(link(0, 1)); });
+    job.at(Point::started, [&](NodeId) { job.cut_briefly(link(0, 1), false, 1s); });
     job.at(Point::proposed, cut_off_instead);
     job.at(Point::decided, cut_off_instead);
     job.play();

@@ -115,13 +115,13 @@ TEST(Blame, NamesRanksThatCallTwoCommunicatorsInOppositeOrders) {
   EXPECT_THAT(blamed(scene.survey()), ElementsAre("crossed_calls 0", "crossed_calls 1"));
 }
 
-TEST(Blame, NamesTheDirectionOfAOneWayCutAndThenTheLinkThatTheMapDropped) {
+TEST(Blame, NamesTheDirectionOfAOneWayCutEvenAfterTheMapHasDroppedIt) {
   Scene scene{.fault = [](sim::Simulation& simulation) {
     simulation.cut({node_id(9), node_id(8)}, true);
   }};
   EXPECT_THAT(blamed(scene.survey()), ElementsAre("dead_link 9>8"));
   scene.delay = 10s;
-  EXPECT_THAT(blamed(scene.survey()), ElementsAre("dead_link 8>9"));
+  EXPECT_THAT(blamed(scene.survey()), ElementsAre("dead_link 9>8"));
 }
 
 TEST(Blame, NamesALinkThatTurnedSlowAfterADayAtFullSpeed) {

@@ -35,13 +35,14 @@ TEST_P(OverEachTransport, NodesFindEachOtherInAnyOrder) {
   EXPECT_THAT(job.finish(), Each(0));
 }
 
-TEST_P(OverEachTransport, CorruptPacketCostsOnlyARetry) {
+TEST_P(OverEachTransport, CorruptPacketIsSentAgainUnderTheSameMap) {
   HandStartedJob job("2x2", with_transport());
   job.start_the_rest();
   for (const Direction side : {Direction::east, Direction::south}) job.ask(0, CorruptPacket{side});
   EXPECT_THAT(job.all_do("broadcast 4000000"), Each("right"));
-  const engine::Status status = job.ask(3).status.value_or(engine::Status());
-  EXPECT_GT(status.epoch, Epoch{1});
+  const engine::Status status = job.ask(0).status.value_or(engine::Status());
+  EXPECT_GT(status.resent_bytes, 0U);
+  EXPECT_EQ(status.epoch, Epoch{1});
   EXPECT_TRUE(status.dead.empty());
 }
 

@@ -1,0 +1,40 @@
+#include "fabric/link_session.hpp"
+
+#include <utility>
+
+namespace gridcast::fabric {
+
+void LinkSession::send(Packet& packet) {
+  packet.session = id_;
+  packet.number = acknowledged_ + static_cast<std::uint32_t>(unacknowledged_.size());
+  packet.acknowledged = received_;
+  if (!is_numbered(packet)) return;
+
+  Payload data = packet.kind >= Kind::data ? std::exchange(packet.payload, {}) : Payload();
+  unacknowledged_.push_back({packet, data.size});
+  data_bytes_ += data.size;
+  if (packet.kind >= Kind::data) packet.payload = std::move(data);
+}
+
+// The counts wrap, so they are compared by their differences.
+bool LinkSession::receive(const Packet& packet) {
+  if (packet.session != id_) return !is_numbered(packet);
+  acknowledge(packet.session, packet.acknowledged);
+  const auto ahead = static_cast<std::int32_t>(packet.number - received_);
+  if (ahead > 0) has_gap_ = true;
+  if (!is_numbered(packet)) return true;
+  if (ahead != 0) return false;
+  ++received_;
+  has_gap_ = false;
+  return true;
+}
+
+void LinkSession::acknowledge(std::uint32_t session, std::uint32_t count) {
+  if (session != id_ || count - acknowledged_ > unacknowledged_.size()) return;
+  for (; acknowledged_ != count; ++acknowledged_) {
+    data_bytes_ -= unacknowledged_.front().data_bytes;
+    unacknowledged_.pop_front();
+  }
+}
+
+}  // namespace gridcast::fabric

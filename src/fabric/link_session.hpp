@@ -1,0 +1,56 @@
+// Go-back-N on one link, so that a reset, a corrupt packet or a short cut needs no new map.
+//
+// Every packet carries three numbers:
+//
+//   session       Both ends begin a session together, and count from 0 in it. A session outlives
+//                 the driver's connections. Numbered packets of any other session are dropped.
+//   number        How many numbered packets went before it. So any packet can reveal a gap.
+//   acknowledged  How many numbered packets its sender has received in order.
+//
+// The sender keeps each numbered packet until it is acknowledged, but of a data packet it keeps
+// only the header. If that has to be sent again, it goes on to its reader in the lost packet's
+// place, and the reader asks the writer for the bytes. So routers hold no payload for resending.
+#pragma once
+
+#include <deque>
+
+#include "fabric/packet.hpp"
+
+namespace gridcast::fabric {
+
+class LinkSession {
+ public:
+  struct Unacknowledged {
+    Packet packet;
+    std::size_t data_bytes = 0;  // Of the payload that it first had.
+  };
+
+  // Forgets all that the last session had sent and received.
+  void begin(std::uint32_t id) { *this = LinkSession(id); }
+  explicit LinkSession(std::uint32_t id = 0) : id_(id) {}
+
+  // Numbers a packet that is about to cross the link for the first time.
+  void send(Packet& packet);
+  // Takes note of any packet's numbers. False for one that must be dropped.
+  bool receive(const Packet& packet);
+  // An acknowledgement that came by another way.
+  void acknowledge(std::uint32_t session, std::uint32_t count);
+
+  std::uint32_t id() const { return id_; }
+  std::uint32_t received() const { return received_; }
+  std::uint32_t acknowledged() const { return acknowledged_; }
+  // Whether the next packet in order is known to have been lost.
+  bool has_gap() const { return has_gap_; }
+  const std::deque<Unacknowledged>& unacknowledged() const { return unacknowledged_; }
+  std::size_t unacknowledged_data_bytes() const { return data_bytes_; }
+
+ private:
+  std::uint32_t id_;
+  std::uint32_t received_ = 0;
+  bool has_gap_ = false;
+  std::uint32_t acknowledged_ = 0;
+  std::deque<Unacknowledged> unacknowledged_;  // Numbered from `acknowledged_`.
+  std::size_t data_bytes_ = 0;
+};
+
+}  // namespace gridcast::fabric

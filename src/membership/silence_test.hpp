@@ -1,0 +1,48 @@
+// Tells a link that has gone silent from a neighbour that is asleep, after SWIM's indirect probe
+// (Das, Gupta and Motivala, 2002).
+//
+// 1. A packet that stays unacknowledged for a whole tick earns a ping, which any healthy neighbour
+//    answers. Most of the time it just had nothing to carry its acknowledgement.
+// 2. From the next tick on, pings also go around the link. Their answers say how much has come over
+//    the link.
+// 3. The link is at fault once the neighbour has been answering for the link timeout, and has
+//    received nothing more in that time.
+//
+// A neighbour that is paused or starved answers nothing, and one that answers has read its links
+// first. So a slow host delays the verdict, and cannot make it wrong.
+#pragma once
+
+#include "membership/prober.hpp"
+#include "membership/timeouts.hpp"
+
+namespace gridcast::membership {
+
+class SilenceTest {
+ public:
+  SilenceTest(Prober& prober, const Timeouts& timeouts) : prober_(prober), timeouts_(timeouts) {}
+
+  // Times are on the node's awake clock.
+  void on_tick(Time now);
+  // Returns whether the link is now known to be at fault.
+  bool on_pong_around(const fabric::Label& pong, Time now);
+  // For how long the oldest unacknowledged packet has been the oldest.
+  Duration stuck_for(Time now) const { return is_still_stuck() ? now - wait_->since : Duration(); }
+
+ private:
+  struct Wait {
+    std::uint32_t session = 0;
+    std::uint32_t acknowledged = 0;
+    Time since;
+    bool pinged = false;
+    std::optional<Time> first_asked_around;
+    std::optional<Time> blame_from;  // An answer to a ping that left after this is the proof.
+  };
+
+  bool is_still_stuck() const;
+
+  Prober& prober_;
+  Timeouts timeouts_;
+  std::optional<Wait> wait_;
+};
+
+}  // namespace gridcast::membership

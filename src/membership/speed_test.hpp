@@ -1,0 +1,84 @@
+// Finds out whether a link is slow, in the direction away from this node.
+//
+// Watching data only raises a suspicion, since data also crawls behind a busy port or a starved
+// node. The verdict comes from packet trains (Dovrolis, Ramanathan and Moore, 2001): a burst of
+// padding, whose arrivals the neighbour times.
+//
+// 1. A train goes over the link. If it is quick, that is all.
+// 2. A train goes around the link. If no way around is much quicker, then a node is slow, or the
+//    `bandwidth` setting is too high, and the link is not to blame.
+// 3. Another goes over the link. If that is slow again, so is the link.
+//
+// A train counts by the quickest of its last three quarters. A slow link stretches them all, a late
+// wake-up stretches one, and the first may be rushed by a token bucket.
+#pragma once
+
+#include "membership/prober.hpp"
+
+namespace gridcast::membership {
+
+class SpeedTest {
+ public:
+  enum class Verdict : std::uint8_t { none, slow, well_again, not_well_yet };
+
+  explicit SpeedTest(Prober& prober);
+
+  // Times are on the node's awake clock. These two watch the data on a link that is trusted.
+  void watch(Time now);
+  void on_pong(const fabric::Label& pong, Time now);
+  // One train over a link that is on probation.
+  void retest(Time now);
+  bool running() const { return stage_ != Stage::idle; }
+  // In bytes a second, as of the last train over the link.
+  double rate_over() const { return rate_over_; }
+  void cancel() { stage_ = Stage::idle; }
+
+  // A train that has not been timed in a second counts as very slow.
+  Verdict on_tick(Time now);
+  Verdict on_train_time(const fabric::Label& report, Time now);
+  // The neighbour's own trains.
+  void on_train(const fabric::Packet& packet);
+
+ private:
+  enum class Stage : std::uint8_t { idle, over, around, over_again, retest };
+  struct Totals {
+    Time at;
+    std::uint64_t port_bytes = 0;  // Over all four links.
+    Statistics::Link link;
+  };
+  struct Arriving {
+    std::uint32_t train = 0;
+    std::uint32_t packets = 0;
+    Time quarter_began;
+    Duration quickest = Duration::max();
+  };
+
+  void note_sample(bool suspicious, Time now);
+  void send_train(Stage stage, const Route& route, Time now);
+  Verdict on_rate(double rate, Time now);
+  Verdict try_way_around(Time now);
+  Verdict acquit(Time now);
+
+  Prober& prober_;
+  // Rates are in bytes a second. This is the setting, unless trains have shown that the nodes at
+  // this link's ends cannot reach that.
+  double expected_rate_;
+  double rate_to_return_ = 0;
+
+  Totals last_totals_;
+  int suspicious_samples_ = 0;
+  Time next_sample_;
+  Duration rest_after_acquittal_{};
+
+  Stage stage_ = Stage::idle;
+  std::uint32_t train_ = 0;
+  std::size_t train_bytes_ = 0;
+  Time train_sent_;
+  std::size_t ways_tried_ = 0;
+  double rate_over_ = 0;
+  double rate_around_ = 0;
+
+  Arriving arriving_;
+};
+
+}  // namespace gridcast::membership
