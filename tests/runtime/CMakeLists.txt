@@ -3,6 +3,7 @@ set_target_properties(runtime_rank PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT
 target_link_libraries(runtime_rank PRIVATE gridcast)
 
 gridcast_tests(runtime USES gridcast_runtime)
+string(LENGTH "${GRIDCAST_SANITIZE}" sanitized)
 add_dependencies(runtime_tests runtime_rank)
 target_compile_definitions(runtime_tests PRIVATE SOURCE_DIR="${PROJECT_SOURCE_DIR}"
-                           RANK_PROGRAM="$<TARGET_FILE:runtime_rank>")
+                           SANITIZED=$<BOOL:${sanitized}> RANK_PROGRAM="$<TARGET_FILE:runtime_rank>")

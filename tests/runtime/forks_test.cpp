@@ -49,6 +49,7 @@ TEST_P(Forks, ChildsCollectiveIsRefused) {
 }
 
 TEST_P(Forks, ChildNeedsNoLockThatAnotherThreadHeld) {
+  if (SANITIZED) GTEST_SKIP() << "GCC 12's sanitizers leave their own allocator locked in a child";
   EXPECT_EQ(parent_does("fork-amid-threads 100"), "forked");
   expect_undisturbed(job);
 }

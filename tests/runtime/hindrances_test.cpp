@@ -64,6 +64,7 @@ TEST_F(SignalInsideACall, ChildThatReturnsFromTheHandlerGoesNoFurther) {
 }
 
 TEST(Hindrances, WithTooFewDescriptorsARankSaysSoAndNoLinkGoesMissing) {
+  if (SANITIZED) GTEST_SKIP() << "UBSan needs a pipe to check a type, and fails without one";
   int refusals = 0;
   int starts = 0;
   for (int limit = 8; limit <= 54; ++limit) {
