@@ -48,6 +48,11 @@ std::size_t raise_limit(int resource) {
   return limit.rlim_cur;
 }
 
+std::size_t files_needed(std::size_t processes) {
+  constexpr std::size_t kSpare = 64 + Bulletin::kMostUnprovenCallers;
+  return 3 * processes + kSpare;
+}
+
 std::size_t most_threads() {
   std::size_t most = ::geteuid() == 0 ? SIZE_MAX : raise_limit(RLIMIT_NPROC);
   most = std::min(most, number_in("/proc/sys/kernel/pid_max").value_or(SIZE_MAX));
@@ -86,7 +91,6 @@ std::size_t available_cores() {
 
 void check_capacity(std::size_t processes) {
   constexpr std::size_t kProcessBytes = 1'500'000;
-  constexpr std::size_t kSpare = 64 + Bulletin::kMostUnprovenCallers;
   const auto need = [&](std::size_t wanted, std::size_t limit, const char* what, const char* cure) {
     if (wanted <= limit) return;
     throw std::invalid_argument(
@@ -94,9 +98,14 @@ void check_capacity(std::size_t processes) {
                     "spread it over more machines with --hosts",
                     processes, wanted, what, limit, cure));
   };
-  need(3 * processes + kSpare, raise_limit(RLIMIT_NOFILE), "open files", "raise `ulimit -Hn`, ");
+  need(files_needed(processes), raise_limit(RLIMIT_NOFILE), "open files", "raise `ulimit -Hn`, ");
   need(2 * processes, most_threads(), "threads", "raise `ulimit -Hu` or kernel.pid_max, ");
   need(processes * kProcessBytes / 1'000'000, available_memory() / 1'000'000, "MB of memory", "");
+}
+
+std::size_t files_to_spare(std::size_t processes) {
+  const std::size_t limit = raise_limit(RLIMIT_NOFILE);
+  return limit - std::min(limit, files_needed(processes));
 }
 
 }  // namespace gridcast::launch

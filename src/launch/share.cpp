@@ -6,7 +6,9 @@
 #include <bit>
 #include <csignal>
 
+#include "launch/capacity.hpp"
 #include "launch/cores.hpp"
+#include "runtime/job.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -26,6 +28,24 @@ runtime::SettingTexts common_settings(const Job& job, const Layout& layout) {
   if (!job.cluster.wiring.empty()) texts.emplace("emulate", "false");
   if (layout.listen_everywhere) texts.emplace("listen", "0.0.0.0");
   return texts;
+}
+
+// Otherwise another user could take a node's port before it starts or while it restarts, to sit in
+// the middle of its link or to keep it out. A port that cannot be had is left for its node to
+// report.
+std::vector<runtime::Descriptor> reserve_ports(const Layout& layout,
+                                               const runtime::Settings& settings) {
+  // Half is left for asking the nodes how they are.
+  const std::size_t most = files_to_spare(layout.ranks.size()) / 2;
+  std::vector<runtime::Descriptor> ports;
+  for (const Rank rank : layout.ranks) {
+    if (rank % settings.ranks_per_node != 0) continue;
+    const runtime::NodeAddress& own = layout.addresses[rank / settings.ranks_per_node];
+    for (const runtime::HostPort& place : runtime::listening_places(settings, own)) {
+      if (ports.size() < most) ports.push_back(runtime::reserve(place));
+    }
+  }
+  return ports;
 }
 
 }  // namespace
@@ -56,7 +76,9 @@ Share::Share(asio::io_context& io, const Job& job, const Layout& layout, const S
   texts["state"] = disks_.root();
   texts.merge(common_settings(job, layout));
   // Read here too, so that a bad one is said once, and not by every process.
-  const auto cores = choose_cores(layout.ranks.size(), runtime::read_settings(texts));
+  const runtime::Settings settings = runtime::read_settings(texts);
+  reserved_ports_ = reserve_ports(layout, settings);
+  const auto cores = choose_cores(layout.ranks.size(), settings);
   command_ = {find_program(job.program.at(0)), job.program, runtime::as_variables(texts)};
   command_.fixed_addresses = job.fixed_addresses && !texts.contains("listen") &&
                              layout.addresses.front().main.host.starts_with("127.");

@@ -6,6 +6,7 @@
 #include "launch/layout.hpp"
 #include "launch/link_faults.hpp"
 #include "launch/scratch.hpp"
+#include "runtime/descriptor.hpp"
 #include "runtime/settings.hpp"
 
 namespace gridcast::launch {
@@ -68,6 +69,7 @@ class Share {
   Disks disks_;
   AdminErrands errands_;
   LinkFaults link_faults_;
+  std::vector<runtime::Descriptor> reserved_ports_;
   Command command_;
   std::size_t running_ = 0;
   std::size_t times_tended_ = 0;

@@ -33,22 +33,6 @@ std::string interface_for(const std::string& host) {
   return numeric ? host : "0.0.0.0";
 }
 
-void listen_for_all(const Settings& settings, const NodeAddress& own,
-                    std::vector<Descriptor>& listeners) {
-  std::set<HostPort> places;
-  const auto add = [&](const HostPort& place) {
-    places.insert(
-        {settings.listen.empty() ? interface_for(place.host) : settings.listen, place.port});
-  };
-  add(own.main);
-  for (const auto& [side, place] : own.sides) add(place);
-  for (HostPort place : places) {
-    const bool covered = place.host != "0.0.0.0" && place.host.find(':') == std::string::npos &&
-                         places.contains({"0.0.0.0", place.port});
-    if (!covered) listeners.push_back(listen_on(place));
-  }
-}
-
 std::string shortened(const std::string& text) {
   constexpr std::size_t kLongest = 80;
   if (text.empty()) return "none";
@@ -57,6 +41,23 @@ std::string shortened(const std::string& text) {
 }
 
 }  // namespace
+
+std::vector<HostPort> listening_places(const Settings& settings, const NodeAddress& own) {
+  std::set<HostPort> places;
+  const auto add = [&](const HostPort& place) {
+    places.insert(
+        {settings.listen.empty() ? interface_for(place.host) : settings.listen, place.port});
+  };
+  add(own.main);
+  for (const auto& [side, place] : own.sides) add(place);
+  std::vector<HostPort> needed;
+  for (const HostPort& place : places) {
+    const bool covered = place.host != "0.0.0.0" && place.host.find(':') == std::string::npos &&
+                         places.contains({"0.0.0.0", place.port});
+    if (!covered) needed.push_back(place);
+  }
+  return needed;
+}
 
 Job Job::from_files(const Settings& settings) {
   Job job{.settings = settings, .key = read_key(settings)};
@@ -83,7 +84,10 @@ Job Job::from_files(const Settings& settings) {
     }
   }
   job.open_local_socket();
-  if (settings.slot() == 0) listen_for_all(settings, own, job.listeners);
+  if (settings.slot() == 0) {
+    for (HostPort place : listening_places(settings, own))
+      job.listeners.push_back(listen_on(place));
+  }
   return job;
 }
 

@@ -10,18 +10,48 @@
 namespace gridcast::runtime {
 namespace {
 
-// A restarted node may find its predecessor still dying, so an address in use is tried for a while.
-Descriptor bind_and_listen(const sockaddr* address, socklen_t size) {
-  constexpr int kTries = 150;
-  Descriptor socket = open_socket(address->sa_family);
+using Place = std::unique_ptr<addrinfo, void (*)(addrinfo*)>;
+
+// Null unless the address is numeric.
+Place place_of(const HostPort& address) {
+  const addrinfo hints{.ai_flags = AI_NUMERICHOST, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
+  return {found, ::freeaddrinfo};
+}
+
+// `option` says with whom the address may be shared. SO_REUSEADDR: with closed connections that
+// linger. SO_REUSEPORT: with sockets of the same user that ask for it too.
+bool bind_with(int option, const Descriptor& socket, const addrinfo& place) {
   const int on = 1;
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof(on));
-  for (int tries = 1; ::bind(socket.get(), address, size) != 0; ++tries) {
-    if (errno != EADDRINUSE || tries == kTries) checked(-1, "bind");
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  ::setsockopt(socket.get(), SOL_SOCKET, option, &on, sizeof(on));
+  return ::bind(socket.get(), place.ai_addr, place.ai_addrlen) == 0;
+}
+
+bool nobody_listens(const addrinfo& place) {
+  const Descriptor socket = open_socket(place.ai_family);
+  const timeval patience{.tv_sec = 1};
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof(patience));
+  return ::connect(socket.get(), place.ai_addr, place.ai_addrlen) != 0 && errno == ECONNREFUSED;
+}
+
+// A restarted node may find its predecessor still dying, so an address in use is tried for a while.
+Descriptor bind_and_listen(const addrinfo& place) {
+  const auto latest = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
+    Descriptor socket = open_socket(place.ai_family);
+    bool bound = bind_with(SO_REUSEADDR, socket, place);
+    if (!bound && errno != EADDRINUSE) checked(-1, "bind");
+    // A reservation does not listen. Two nodes that shared an address would split its calls.
+    bound = bound || (nobody_listens(place) && bind_with(SO_REUSEPORT, socket, place));
+    if (bound) {
+      checked(::listen(socket.get(), SOMAXCONN), "listen");
+      return socket;
+    }
+    if (std::chrono::steady_clock::now() > latest) {
+      throw std::system_error(std::make_error_code(std::errc::address_in_use));
+    }
   }
-  checked(::listen(socket.get(), SOMAXCONN), "listen");
-  return socket;
 }
 
 std::uint16_t bound_port(const Descriptor& socket) {
@@ -33,15 +63,25 @@ std::uint16_t bound_port(const Descriptor& socket) {
 
 }  // namespace
 
+Descriptor reserve(const HostPort& address) {
+  const Place place = place_of(address);
+  if (!place) return {};
+  const auto bound_with = [&](int option) {
+    Descriptor socket(::socket(place->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    return bind_with(option, socket, *place) ? std::move(socket) : Descriptor();
+  };
+  // The first only shows that no other job of this user's has the address.
+  if (!bound_with(SO_REUSEADDR)) return {};
+  return bound_with(SO_REUSEPORT);
+}
+
 Descriptor listen_on(HostPort& address) {
-  const addrinfo hints{.ai_flags = AI_NUMERICHOST, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found)) {
+  const Place place = place_of(address);
+  if (!place) {
     throw std::runtime_error(fmt::format("listen: \"{}\" is not a numeric address", address.host));
   }
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owned(found, ::freeaddrinfo);
   try {
-    Descriptor socket = bind_and_listen(found->ai_addr, found->ai_addrlen);
+    Descriptor socket = bind_and_listen(*place);
     address.port = bound_port(socket);
     return socket;
   } catch (const std::system_error& error) {

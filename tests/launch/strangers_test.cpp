@@ -26,6 +26,39 @@ TEST_F(Strangers, FloodAtTheLaunchersPortCannotStopARestart) {
   EXPECT_THAT(result.output, AllOf(HasSubstr("is being restarted"), EndsWith("code 0\n")));
 }
 
+TEST_F(Strangers, CannotTakeANodesPortBeforeItListensOrWhileItRestarts) {
+  // The stranger asks to share the port, as far as its privileges allow.
+  const Result result = run(R"sh(cat > squat.py <<'END'
+import os, socket
+host, port = open(os.environ["GRIDCAST_ADDRESSES"]).read().strip().split(":")
+options = [socket.SO_REUSEADDR]
+if os.geteuid() == 0:
+    os.setuid(65534)
+    options.append(socket.SO_REUSEPORT)
+stranger = socket.socket()
+for option in options:
+    stranger.setsockopt(socket.SOL_SOCKET, option, 1)
+try:
+    stranger.bind((host, int(port)))
+    stranger.listen()
+    print("taken")
+except OSError:
+    print("kept")
+END
+      gridcast run --restarts 1 --no-labels -- bash -c 'python3 squat.py
+        random-client 1 64 0 > /dev/null && echo ran; [ -e again ] || ! touch again' 2> /dev/null)sh");
+  EXPECT_EQ(result.output, "kept\nran\nkept\nran\n");
+}
+
+TEST_F(Strangers, SecondJobCannotShareTheFirstOnesPorts) {
+  const Result result = run(fmt::format(R"(
+      gridcast run {0} -- random-client 1 64 stop > history & await test -s history
+      gridcast run {0} -- random-client 1 64 0; touch stop; wait $!)",
+                                        among("$A")));
+  EXPECT_EQ(result.code, 0);
+  EXPECT_THAT(result.output, HasSubstr("Address already in use"));
+}
+
 TEST_F(Strangers, StateFolderKeepsItsOtherFilesAndNeverHoldsTheKey) {
   EXPECT_EQ(run(R"(mkdir kept fresh; echo mine | tee kept/key > kept/addresses
       gridcast run --grid 1x2 --state kept -- true; cat kept/key kept/addresses
