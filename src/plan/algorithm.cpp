@@ -13,6 +13,7 @@ Algorithm fences_algorithm();
 Algorithm quartered_fences_algorithm();
 Algorithm row_column_algorithm();
 Algorithm snake_algorithm();
+Algorithm tree_packing_algorithm();
 Algorithm ring_algorithm();
 Algorithm halo_algorithm();
 Algorithm direct_algorithm();
@@ -29,6 +30,7 @@ std::span<const Algorithm> algorithms() {
       quartered_fences_algorithm(),            //
       row_column_algorithm(),                  //
       snake_algorithm(),                       //
+      tree_packing_algorithm(),                //
       ring_algorithm(),                        //
       halo_algorithm(),                        //
       direct_algorithm(),                      //

@@ -35,7 +35,7 @@ class Ground {
   // a reference is good for as long as one plan takes to write.
   template <class Layout>
   const Layout& layout() const {
-    return remember<Layout>(NodeId{}, [&] { return std::make_shared<Layout>(*this); });
+    return remember<Layout>(kNoRoot, [&] { return std::make_shared<Layout>(*this); });
   }
   template <class Layout>
   const Layout& layout(NodeId root) const {
@@ -43,6 +43,9 @@ class Ground {
   }
 
  private:
+  // No node has this number, so a layout without a root is never taken for one with.
+  static constexpr NodeId kNoRoot{UINT32_MAX};
+
   struct Memo {
     std::type_index type;
     NodeId root;

@@ -24,8 +24,12 @@ Flow strand(Flow flow, std::size_t number) {
 }
 
 Plan::Plan(const Ground& ground, const Problem& problem, std::size_t packet_bytes, NodeId shown,
-           const Routing* routing)
-    : ground_(ground), problem_(problem), shown_(shown), routing_(routing) {
+           const Routing* routing, const Ground* actual)
+    : ground_(ground),
+      actual_(actual != nullptr ? *actual : ground),
+      problem_(problem),
+      shown_(shown),
+      routing_(routing) {
   program_.packet_bytes = packet_bytes;
 }
 
@@ -45,8 +49,13 @@ Flow Plan::flow(NodeId from, NodeId to, Route route, std::size_t window_packets)
 Flow Plan::light_flow(NodeId from, NodeId to, std::size_t window_packets) {
   const Flow light = flow(from, to, window_packets);
   demand_.flows.back().light = true;
+  weigh(light, 1, 4);
   if (is_courier_of(light)) windows_[light] = window_packets * packet_bytes();
   return light;
+}
+
+void Plan::weigh(Flow flow, std::size_t parts, std::size_t whole) {
+  demand_.flows[static_cast<std::size_t>(flow)].weight = divide_up(Demand::kWeight * parts, whole);
 }
 
 bool Plan::is_courier_of(Flow light) const {

@@ -54,11 +54,15 @@ class Plan {
     std::size_t lane_;
   };
 
-  // A plan whose routing has couriers must be written again, once that routing is known.
+  // A plan whose routing has couriers must be written again, once that routing is known. `actual`
+  // is needed only where `ground` stands in for it.
   Plan(const Ground& ground, const Problem& problem, std::size_t packet_bytes, NodeId shown,
-       const Routing* routing = nullptr);
+       const Routing* routing = nullptr, const Ground* actual = nullptr);
 
   const Ground& ground() const { return ground_; }
+  // With the cuts that a reduction's ground() hides. They may decide how a flow is split, and how
+  // finished totals are spread, but never who combines what with whom.
+  const Ground& actual() const { return actual_; }
   const Problem& problem() const { return problem_; }
   std::size_t packet_bytes() const { return program_.packet_bytes; }
   Range whole() const { return {0, problem_.bytes}; }
@@ -73,6 +77,8 @@ class Plan {
   Flow flow(NodeId from, NodeId to, Route route, std::size_t window_packets = kWindowPackets);
   // One that gives way to the others where links are scarce, and may even need a courier.
   Flow light_flow(NodeId from, NodeId to, std::size_t window_packets = kWindowPackets);
+  // Says that the flow carries this fraction of what a flow usually does. Relays are spread by it.
+  void weigh(Flow flow, std::size_t parts, std::size_t whole);
   // If so, the shown node needs a lane for each strand in use, that both reads and writes it.
   bool is_courier_of(Flow light) const;
   // Between two lanes of the shown node. No other node need declare it.
@@ -91,6 +97,7 @@ class Plan {
   Step step_of(const Move& move);
 
   const Ground& ground_;
+  const Ground& actual_;
   const Problem& problem_;
   NodeId shown_;
   const Routing* routing_;

@@ -131,7 +131,7 @@ Program Planner::program(const Problem& problem, NodeId member) {
   Decision& decision = state_->decide(problem);
   const Bid& bid = decision.bid;
   Plan plan(state_->ground(problem), problem, bid.tuning.packet_bytes, member,
-            decision.routing ? &*decision.routing : nullptr);
+            decision.routing ? &*decision.routing : nullptr, &state_->real);
   bid.algorithm->write(plan);
   if (!decision.routing) {
     decision.routing.emplace(site().map, plan.demand(), decision.borrows_on(site()));
@@ -145,7 +145,8 @@ Program Planner::rerouted(const Problem& problem, NodeId member, const Site& now
   Decision& decision = state_->decide(problem);
   if (!decision.routing) program(problem, member);
   const Routing& first = decision.routing.value();
-  Plan plan(state_->ground(problem), problem, decision.bid.tuning.packet_bytes, member, &first);
+  Plan plan(state_->ground(problem), problem, decision.bid.tuning.packet_bytes, member, &first,
+            &state_->real);
   decision.bid.algorithm->write(plan);
   if (!decision.rerouting || decision.rerouting->first != now.map) {
     decision.rerouting.emplace(now.map,

@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "grid/invariant.hpp"
+#include "plan/relays.hpp"
 #include "plan/wiring.hpp"
 
 namespace gridcast::plan {
@@ -46,11 +47,12 @@ class Router {
   }
 
   std::vector<Way> route() && {
+    if (!borrow_) relay_all();
     std::vector<std::size_t> fights(flows_.size());
     while (!waiting_.empty()) {
       const std::size_t flow = next_waiting();
       const bool may_fight = !flows_[flow].light && fights[flow]++ < kMostFights;
-      if (!borrow_ || !take_detour(flow, may_fight)) take_relay(flow);
+      if (!take_detour(flow, may_fight)) take_relay(flow);
     }
     return std::move(ways_);
   }
@@ -70,6 +72,13 @@ class Router {
     } else {
       waiting_.push_back(flow);
     }
+  }
+
+  void relay_all() {
+    const std::vector<std::size_t> far(waiting_.begin(), waiting_.end());
+    std::vector<Route> routes = spread_relays(wiring_, flows_, far);
+    for (std::size_t i = 0; i < far.size(); ++i) take(far[i], std::move(routes[i]), true);
+    waiting_.clear();
   }
 
   std::size_t next_waiting() {

@@ -11,10 +11,13 @@ namespace gridcast::plan {
 
 // Who sends to whom. Flows from one node may share links, since its port sends a packet at a time.
 struct Demand {
+  static constexpr std::uint16_t kWeight = 96;  // Of a usual flow. It divides by 3 and by 32.
+
   struct Ends {
     NodeId from{};
     NodeId to{};
     bool light = false;  // Carries so little that relaying it costs its ports next to nothing.
+    std::uint16_t weight = kWeight;  // In proportion to its bytes.
   };
 
   std::vector<Ends> flows;

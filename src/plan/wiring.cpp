@@ -4,17 +4,6 @@
 #include <tuple>
 
 namespace gridcast::plan {
-namespace {
-
-std::size_t fewest_hops(const Shape& shape, NodeId from, NodeId to) {
-  const auto along = [&](int offset, int size) {
-    return shape.wrap ? std::min(std::abs(offset), size - std::abs(offset)) : std::abs(offset);
-  };
-  return along(shape.row(from) - shape.row(to), shape.rows) +
-         along(shape.column(from) - shape.column(to), shape.columns);
-}
-
-}  // namespace
 
 Wiring::Wiring(const Map& map) : shape_(map.shape()), heads_(shape_.size() * kDirections.size()) {
   for (std::size_t i = 0; i < heads_.size(); ++i) heads_[i] = tail_of(i);
@@ -35,6 +24,14 @@ std::optional<Direction> Wiring::direction(NodeId from, NodeId to) const {
   return std::nullopt;
 }
 
+std::size_t Wiring::fewest_hops(NodeId from, NodeId to) const {
+  const auto along = [&](int offset, int size) {
+    return shape_.wrap ? std::min(std::abs(offset), size - std::abs(offset)) : std::abs(offset);
+  };
+  return along(shape_.row(from) - shape_.row(to), shape_.rows) +
+         along(shape_.column(from) - shape_.column(to), shape_.columns);
+}
+
 // A* (Hart, Nilsson and Raphael, 1968). Of equal prospects, the one that has come furthest goes
 // first.
 std::optional<Route> Wiring::cheapest_route(NodeId from, NodeId to, const Toll& toll) const {
@@ -44,7 +41,7 @@ std::optional<Route> Wiring::cheapest_route(NodeId from, NodeId to, const Toll& 
   std::priority_queue<Reached, std::vector<Reached>, std::greater<>> frontier;
   costs[index(from)] = 0;
   const auto reach = [&](NodeId node) {
-    const std::size_t left = fewest_hops(shape_, node, to);
+    const std::size_t left = fewest_hops(node, to);
     frontier.emplace(costs[index(node)] + left, left, node);
   };
   reach(from);

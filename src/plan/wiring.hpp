@@ -22,11 +22,16 @@ class Wiring {
 
   const Shape& shape() const { return shape_; }
   std::size_t links() const { return heads_.size(); }
+  // The node itself, if the link does not work.
+  NodeId head(NodeId node, Direction direction) const {
+    return heads_[link_index(node, direction)];
+  }
   std::optional<NodeId> across(NodeId node, Direction direction) const {
-    const NodeId head = heads_[link_index(node, direction)];
-    return head == node ? std::nullopt : std::optional(head);
+    const NodeId neighbour = head(node, direction);
+    return neighbour == node ? std::nullopt : std::optional(neighbour);
   }
   std::optional<Direction> direction(NodeId from, NodeId to) const;
+  std::size_t fewest_hops(NodeId from, NodeId to) const;  // Were nothing damaged.
 
   // Calls visit(tail, direction) for each hop. False, and stops, at a link that does not work.
   template <class Visit>
@@ -46,7 +51,7 @@ class Wiring {
 
  private:
   Shape shape_;
-  std::vector<NodeId> heads_;  // A link that does not work leads back to its tail.
+  std::vector<NodeId> heads_;
 };
 
 }  // namespace gridcast::plan

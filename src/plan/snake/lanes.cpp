@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/pieces.hpp"
 #include "plan/snake/junction.hpp"
 
 namespace gridcast::plan {
@@ -13,20 +14,13 @@ constexpr std::size_t kWireOverhead = 64;
 // ports would idle until then.
 constexpr std::size_t kPercentPaceBesideTotals = 140;
 
-// The part of one member's block that lies in a share.
-struct Piece {
-  NodeId owner{};
-  Range range;
-};
-
 class Writer {
  public:
   Writer(Plan& plan, const Itinerary& itinerary)
       : plan_(plan),
         problem_(plan.problem()),
         itinerary_(itinerary),
-        share_bytes_(piece_size(problem_.bytes, itinerary.shares(), problem_.element)),
-        rounds_(divide_up(share_bytes_, plan.packet_bytes())),
+        rounds_(divide_up(range_of(0).size, plan.packet_bytes())),
         window_(
             std::min(Plan::kWindowPackets, 2 * itinerary.largest_packet() / plan.packet_bytes())) {}
 
@@ -126,27 +120,13 @@ class Writer {
     }
   }
 
-  Range range_of(std::size_t share) const {
-    const std::size_t offset = std::min(share * share_bytes_, problem_.bytes);
-    return {offset, std::min(share_bytes_, problem_.bytes - offset)};
-  }
+  Range range_of(std::size_t share) const { return share_of(problem_, share, itinerary_.shares()); }
   Stripe stripe(std::size_t share) const {
     return slices(range_of(share), rounds_, problem_.element);
   }
   Plan::LaneWriter lane(Duration pace = {}) { return plan_.lane(plan_.shown(), rounds_, pace); }
 
-  std::vector<Piece> pieces(std::size_t share) const {
-    const Range whole = range_of(share);
-    const std::vector<Range>& blocks = problem_.blocks;
-    std::vector<Piece> found;
-    auto block = std::ranges::upper_bound(blocks, whole.offset, {}, &Range::end);
-    for (; block != blocks.end() && block->offset < whole.end(); ++block) {
-      const std::size_t offset = std::max(block->offset, whole.offset);
-      found.push_back({plan_.ground().members()[block - blocks.begin()],
-                       {offset, std::min(block->end(), whole.end()) - offset}});
-    }
-    return found;
-  }
+  std::vector<Piece> pieces(std::size_t share) const { return pieces_of(plan_, range_of(share)); }
 
   // On a single ring, totals that set out at once would halve the pace of the sums behind them, and
   // the last of those would have two deep trips still to make. So they wait for most of the sums.
@@ -172,7 +152,6 @@ class Writer {
   Plan& plan_;
   const Problem& problem_;
   const Itinerary& itinerary_;
-  std::size_t share_bytes_;
   std::size_t rounds_;
   std::size_t window_;
 };

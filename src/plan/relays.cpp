@@ -1,0 +1,113 @@
+// Each flow in turn, the heaviest first, takes the route that adds least to a sum over all ports
+// of a steep function of their load. The early flows chose blindly, so each then chooses once more.
+// Such sums are the usual way to minimize congestion (Aspnes, Azar, Fiat, Plotkin and Waarts,
+// 1997).
+#include "plan/relays.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "grid/invariant.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+// A cut link has two ways round of 3 hops each, and a third, outside those, that is 6 hops
+// longer. Looking no further keeps a search from flooding the grid when every way is dear.
+constexpr std::size_t kMostExtraHops = 6;
+// With more far flows than this, they even each other out, and a second choice is not worth its
+// time.
+constexpr std::size_t kMostFlowsToReconsider = 128;
+// An overload is counted in these parts of a full port's load, up to a limit that keeps tolls
+// small.
+constexpr std::size_t kPartsOfFullLoad = 32;
+constexpr std::size_t kMostParts = 1024;
+
+class Ports {
+ public:
+  Ports(const Wiring& wiring, std::span<const Demand::Ends> flows)
+      : wiring_(wiring), loads_(wiring.shape().size()) {
+    std::vector<std::size_t> received(loads_.size());
+    for (const Demand::Ends& ends : flows) {
+      if (ends.from == ends.to) continue;
+      loads_[index(ends.from)] += ends.weight;
+      received[index(ends.to)] += ends.weight;
+    }
+    std::ranges::transform(loads_, received, loads_.begin(), std::ranges::max);
+    // The median, since a few ports may be far busier than the rest.
+    std::erase(received = loads_, 0);
+    const auto middle = received.begin() + std::ssize(received) / 2;
+    std::ranges::nth_element(received, middle);
+    full_load_ = *middle;
+  }
+
+  Route best_route(const Demand::Ends& ends, std::size_t most_hops) const {
+    const auto toll = [&](NodeId tail, Direction hop) -> std::optional<std::size_t> {
+      const NodeId head = wiring_.head(tail, hop);
+      if (head == ends.to) return 1;
+      if (wiring_.fewest_hops(ends.from, head) + wiring_.fewest_hops(head, ends.to) > most_hops) {
+        return {};
+      }
+      const std::size_t load = loads_[index(head)];
+      return 1 + strain(load + ends.weight) - strain(load);
+    };
+    return wiring_.cheapest_route(ends.from, ends.to, toll).value();
+  }
+
+  void add(const Demand::Ends& ends, const Route& route, int times) {
+    wiring_.follow(ends.from, route, [&](NodeId tail, Direction) {
+      if (tail != ends.from) loads_[index(tail)] += static_cast<std::size_t>(times * ends.weight);
+    });
+  }
+
+ private:
+  // A fourth power, so that eight ports take on a third more before two take on two thirds.
+  std::size_t strain(std::size_t load) const {
+    const std::size_t over = std::max(load, full_load_) - full_load_;
+    const std::size_t parts = std::min(over * kPartsOfFullLoad / full_load_, kMostParts);
+    return parts * parts * parts * parts;
+  }
+
+  const Wiring& wiring_;
+  std::vector<std::size_t> loads_;  // By node: the more of what it sends and what it receives.
+  std::size_t full_load_ = 0;       // Ports with less have time to spare.
+};
+
+}  // namespace
+
+std::vector<Route> spread_relays(const Wiring& wiring, std::span<const Demand::Ends> flows,
+                                 std::span<const std::size_t> far) {
+  if (far.empty()) return {};
+  std::vector<std::size_t> order(far.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(),
+                           [&](std::size_t i) { return flows[far[i]].weight; });
+
+  std::vector<std::size_t> most_hops;
+  most_hops.reserve(far.size());
+  for (std::size_t i = 0; i < far.size(); ++i) {
+    const Demand::Ends& ends = flows[far[i]];
+    if (i > 0 && ends.from == flows[far[i - 1]].from && ends.to == flows[far[i - 1]].to) {
+      most_hops.push_back(most_hops.back());
+      continue;
+    }
+    const auto shortest =
+        wiring.cheapest_route(ends.from, ends.to, [](NodeId, Direction) { return 1; });
+    GRIDCAST_ASSERT(shortest);
+    most_hops.push_back(shortest->hops() + kMostExtraHops);
+  }
+
+  Ports ports(wiring, flows);
+  std::vector<Route> routes(far.size());
+  for (int pass = far.size() <= kMostFlowsToReconsider ? 2 : 1; pass > 0; --pass) {
+    for (const std::size_t i : order) {
+      const Demand::Ends& ends = flows[far[i]];
+      ports.add(ends, routes[i], -1);
+      routes[i] = ports.best_route(ends, most_hops[i]);
+      ports.add(ends, routes[i], 1);
+    }
+  }
+  return routes;
+}
+
+}  // namespace gridcast::plan

@@ -1,0 +1,143 @@
+// Long collectives where passing a packet on spends the node's port.
+#include "proofs.hpp"
+
+namespace gridcast::plan::proofs {
+namespace {
+
+constexpr std::array kLong = {Collective::broadcast, Collective::reduce, Collective::allreduce,
+                              Collective::allgather, Collective::reduce_scatter};
+constexpr std::array kSums = {Collective::reduce, Collective::allreduce,
+                              Collective::reduce_scatter};
+constexpr std::size_t kElements = 1 << 19;
+
+Site without_routers(const Map& map) {
+  Site site = whole(map);
+  site.forwarding = Forwarding::port;
+  return site;
+}
+
+Map any_small_map(int trial, Random& random) {
+  const Shape shape{2 + static_cast<int>(random() % 9), 2 + static_cast<int>(random() % 9),
+                    trial % 2 == 0};
+  return damaged(Map(shape), random() % (shape.size() / 4 + 1), 0, random);
+}
+
+Verdict prove_with(std::string_view algorithm, const Site& site, const Problem& problem) {
+  const Proof proof = prove(asking_for(site, problem.collective, algorithm), problem);
+  EXPECT_EQ(proof.first.algorithm, algorithm);
+  EXPECT_TRUE(proof.verdict) << name(problem.collective) << ": " << proof.verdict.complaint;
+  return proof.verdict;
+}
+
+// On the busiest port, as a ratio to the bound.
+double load_of(std::string_view algorithm, const Map& map, Collective collective, Random& random) {
+  const Site site = without_routers(map);
+  const NodeId root = site.members[random() % site.members.size()];
+  const Problem problem = problem_on(site, collective, kElements, root);
+  const double trips = collective == Collective::allreduce ? 2 : 1;
+  return static_cast<double>(prove_with(algorithm, site, problem).traffic.busiest_port()) /
+         (trips * static_cast<double>(problem.bytes));
+}
+
+TEST(TreePacking, RelaysNothingRoundHolesAndNoCopyRoundCuts) {
+  Random random(1);
+  for (int trial = 0; trial < 40; ++trial) {
+    SCOPED_TRACE(trial);
+    const Map uncut = any_small_map(trial, random);
+    for (const Collective collective : kLong) {
+      const Site site = without_routers(damaged(uncut, 0, combines(collective) ? 0 : 12, random));
+      const Problem problem = problem_on(site, collective, 100'003, site.members.back(), &random);
+      EXPECT_EQ(prove_with("tree-packing", site, problem).traffic.relayed_bytes, 0);
+    }
+  }
+}
+
+TEST(TreePacking, CombinesInTheSameOrderHoweverManyLinksAreCut) {
+  Random random(2);
+  for (int trial = 0; trial < 40; ++trial) {
+    SCOPED_TRACE(trial);
+    const Map uncut = any_small_map(trial, random);
+    const Site site = without_routers(damaged(uncut, 0, random() % uncut.live_count(), random));
+    for (const Collective collective : kSums) {
+      const Problem problem = problem_on(site, collective, 100'003, site.members.front(), &random);
+      EXPECT_EQ(prove_with("tree-packing", site, problem).combining_order,
+                prove_with("tree-packing", without_routers(uncut), problem).combining_order);
+    }
+  }
+}
+
+TEST(TreePacking, LoadsAllPortsAlikeRoundAFewHoles) {
+  Random random(3);
+  for (const Shape shape : {Shape{8, 8}, Shape{9, 13, false}, Shape{20, 20}}) {
+    const Map map = damaged(Map(shape), shape.size() / 64, 0, random);
+    for (const Collective collective : kLong) {
+      EXPECT_LT(load_of("tree-packing", map, collective, random), 1.1)
+          << shape.describe() << ", " << name(collective);
+    }
+  }
+}
+
+TEST(TreePacking, SpreadsASumsShareOfACutOverSeveralRelays) {
+  Random random(4);
+  for (int trial = 0; trial < 12; ++trial) {
+    const Map map = damaged(Map({12, 12}), 0, 1, random);
+    EXPECT_LT(load_of("tree-packing", map, Collective::allreduce, random), 1.14) << trial;
+  }
+}
+
+TEST(TreePacking, IsShallow) {
+  Random random(5);
+  const Site site = without_routers(damaged(Map({32, 32}), 10, 10, random));
+  const Problem problem = problem_on(site, Collective::broadcast, 1 << 14, site.members.front());
+  const std::vector<Traffic::Flow> flows = prove_with("tree-packing", site, problem).traffic.flows;
+  EXPECT_LE(std::ranges::max(flows, {}, &Traffic::Flow::stage).stage, 80);
+}
+
+TEST(TreePacking, DoesNotTakeTheTreesWithoutARootForThoseOfNodeZero) {
+  Planner planner(asking_for(without_routers(Map({3, 4})), Collective::reduce, "tree-packing"));
+  const Site& site = planner.site();
+  planner.explain(problem_on(site, Collective::reduce_scatter, kElements, {}));
+  const Problem problem = problem_on(site, Collective::reduce, kElements, node_id(0));
+  std::vector<Program> programs;
+  programs.reserve(site.members.size());
+  for (const NodeId node : site.members) programs.push_back(planner.program(problem, node));
+  const Verdict verdict = verify(site, problem, programs);
+  EXPECT_TRUE(verdict) << verdict.complaint;
+}
+
+// A collective that is under way keeps its channels, even those that the new map would not need.
+TEST(PortPlans, StayRightWhenOtherLinksAreCutOnTheWay) {
+  Random random(6);
+  for (int trial = 0; trial < 20; ++trial) {
+    SCOPED_TRACE(trial);
+    const Map uncut = trial % 4 == 0 ? Map({5, 6}) : any_small_map(trial, random);
+    const Site before = without_routers(damaged(uncut, 0, 3, random));
+    const Site after = without_routers(damaged(uncut, 0, 3, random));
+    for (const Collective collective : kLong) {
+      const Problem problem = problem_on(before, collective, kElements, before.members.front());
+      Planner planner(before);
+      std::vector<Program> programs;
+      programs.reserve(after.members.size());
+      for (const NodeId node : after.members) {
+        programs.push_back(planner.rerouted(problem, node, after));
+      }
+      const Verdict verdict = verify(after, problem, programs);
+      EXPECT_TRUE(verdict) << verdict.complaint;
+      EXPECT_EQ(verdict.combining_order, prove(before, problem).verdict.combining_order);
+    }
+  }
+}
+
+TEST(Choice, OfLongCollectivesWithoutRoutersIsTreePackingOnceANodeIsDead) {
+  Map map({32, 32});
+  map.set_live(node_id(530), false);
+  const Site site = without_routers(map);
+  Planner planner(site);
+  for (const Collective collective : kLong) {
+    const Problem problem = problem_on(site, collective, 16'000'000, node_id(0));
+    EXPECT_EQ(planner.explain(problem).candidates.front().algorithm, "tree-packing");
+  }
+}
+
+}  // namespace
+}  // namespace gridcast::plan::proofs
