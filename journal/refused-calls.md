@@ -29,3 +29,7 @@ bad argument is a bug, and so ends the program. Python and MPI programs catch su
   and Gridcast's error class in place of `MPI_ERR_COUNT` and its kin.
 - A refusal needs a few small allocations itself. If those fail the process ends, since the others can
   go on after a death.
+
+**Checked.** The independent check's `MPI_Gather` is a test, which fails on the old library. The random
+client now makes wrong calls too: 20,000 schedules had 20,998 refusals and no breach. With refused calls
+allowed to match each other (`tools/plant-bugs`), each of CI's four shares of schedules fails.

@@ -47,7 +47,7 @@ void claim_a_right_sum(std::string_view what, Communicator& comm) {
 
 // The last rank dies, and the others see it.
 void lose_the_last_rank(Communicator& world) {
-  world.barrier();
+  (void)world.barrier();
   if (world.rank() == world.size() - 1) std::raise(SIGKILL);
   claim_error("a death is told", world.barrier(), Error::membership_changed);
 }
@@ -88,7 +88,7 @@ void special_floats(Communicator& world) {
     for (const std::size_t each : {1, 20'000}) {
       std::vector<double> values(each * world.size(), 1.0);
       for (std::size_t at = world.rank(); at < values.size(); at += world.size()) values[at] = NAN;
-      world.allreduce(std::span(values), std::span(values), op);
+      (void)world.allreduce(std::span(values), std::span(values), op);
       claim("NaN wins", std::ranges::count_if(values, [](double x) { return std::isnan(x); }),
             values.size());
     }
@@ -170,7 +170,7 @@ void slow_rank(Communicator& world) {
 void far_behind(Communicator& world) {
   constexpr int kMissed = 100;
   Communicator side = *world.duplicate("side").communicator;
-  if (world.rank() == 3) side.barrier();
+  if (world.rank() == 3) (void)side.barrier();
   world.set_deadline(world.rank() == 3 ? 60s : 10ms);
   int named = 0;
   for (int call = 0; call < kMissed; ++call) {
@@ -178,7 +178,7 @@ void far_behind(Communicator& world) {
     named +=
         outcome.error() == Error::deadline_missed && std::ranges::count(outcome.culprits(), 3) == 1;
   }
-  if (world.rank() != 3) side.barrier();
+  if (world.rank() != 3) (void)side.barrier();
   world.set_deadline(std::nullopt);
   claim("a late rank hears of every failure", named, kMissed);
   claim_a_right_sum("and catches up", world);
@@ -192,12 +192,12 @@ void memory_during_a_wait(Communicator& world) {
   };
   std::vector<std::int64_t> mine(16'000'000, 1);
   std::vector<std::int64_t> total(mine.size(), 7);
-  world.barrier();
+  (void)world.barrier();
   const auto before = peak_kib();
   if (world.rank() == 2) std::this_thread::sleep_for(2s);
-  world.broadcast(std::span(total), 0);
+  (void)world.broadcast(std::span(total), 0);
   if (world.rank() == 2) std::this_thread::sleep_for(2s);
-  world.allreduce(std::span(mine), std::span(total), Op::sum);
+  (void)world.allreduce(std::span(mine), std::span(total), Op::sum);
   claim("a long sum", std::ranges::count(total, world.size()), total.size());
   claim("whole 48 MiB of growth", (peak_kib() - before) / (48 * 1024), 0);
 }

@@ -1,7 +1,7 @@
 /* Gridcast's C API: the C++ API of gridcast.hpp behind a stable ABI. docs/api.md is the guide.
  *
  *   gridcast_comm* world;
- *   gridcast_join(NULL, &world);
+ *   if (gridcast_join(NULL, &world) != GRIDCAST_OK) return 1;
  *   if (gridcast_allreduce(world, mine, total, n, GRIDCAST_F64, GRIDCAST_SUM) != GRIDCAST_OK)
  *     puts(gridcast_last_outcome()->message);
  *   gridcast_free(world);
@@ -19,6 +19,8 @@
 extern "C" {
 #endif
 #pragma GCC visibility push(default)
+
+#define GRIDCAST_NODISCARD __attribute__((warn_unused_result))
 
 typedef enum gridcast_status {
   GRIDCAST_OK = 0,
@@ -98,13 +100,15 @@ typedef struct gridcast_outcome {
 } gridcast_outcome;
 
 /* The whole story behind the status that this thread was given last. It is valid until the thread
- * next calls a function that returns a status. */
+ * next calls a function that returns a status. A failed collective for which this was not called is
+ * logged then, since the library cannot see whether its status was read. */
 const gridcast_outcome* gridcast_last_outcome(void);
 
 /* Joins the job that the environment describes. `settings` is NULL, or names and values in turn
  * and then NULL. The rank leaves at exit(0), or a second after its last communicator and request
  * are freed. Any other exit before then is a death. */
-gridcast_status gridcast_join(const char* const* settings, gridcast_comm** world);
+GRIDCAST_NODISCARD gridcast_status gridcast_join(const char* const* settings,
+                                                 gridcast_comm** world);
 void gridcast_free(gridcast_comm* comm);
 
 typedef struct gridcast_grid {
@@ -124,31 +128,39 @@ int gridcast_rank(const gridcast_comm* comm);
 int gridcast_size(const gridcast_comm* comm); /* Absent ranks included. */
 const char* gridcast_name(const gridcast_comm* comm);
 gridcast_grid gridcast_get_grid(const gridcast_comm* comm);
-gridcast_status gridcast_locate(const gridcast_comm* comm, int rank, gridcast_place* place);
+GRIDCAST_NODISCARD gridcast_status gridcast_locate(const gridcast_comm* comm, int rank,
+                                                   gridcast_place* place);
 /* Writes the members to `ranks`, which has room for gridcast_size() of them. Returns how many. */
 int gridcast_members(const gridcast_comm* comm, int* ranks);
 
 /* `count` is the number of elements in the vector, in `mine`, or in one side of a halo. `counts`
  * gives every rank's block, on all ranks, or is NULL for even blocks. A buffer that only the root
  * uses may be NULL elsewhere. Input and output may overlap. */
-gridcast_status gridcast_barrier(gridcast_comm* comm);
-gridcast_status gridcast_broadcast(gridcast_comm* comm, void* data, size_t count,
-                                   gridcast_type type, int root);
-gridcast_status gridcast_scatter(gridcast_comm* comm, const void* blocks, void* mine, size_t count,
-                                 gridcast_type type, int root, const size_t* counts);
-gridcast_status gridcast_gather(gridcast_comm* comm, const void* mine, void* blocks, size_t count,
-                                gridcast_type type, int root, const size_t* counts);
-gridcast_status gridcast_allgather(gridcast_comm* comm, const void* mine, void* blocks,
-                                   size_t count, gridcast_type type, const size_t* counts);
-gridcast_status gridcast_reduce(gridcast_comm* comm, const void* mine, void* total, size_t count,
-                                gridcast_type type, gridcast_op op, int root);
-gridcast_status gridcast_allreduce(gridcast_comm* comm, const void* mine, void* total, size_t count,
-                                   gridcast_type type, gridcast_op op);
-gridcast_status gridcast_reduce_scatter(gridcast_comm* comm, const void* blocks, void* mine,
-                                        size_t count, gridcast_type type, gridcast_op op,
-                                        const size_t* counts);
-gridcast_status gridcast_halo(gridcast_comm* comm, const void* to_sides, void* from_sides,
-                              size_t count, gridcast_type type);
+GRIDCAST_NODISCARD gridcast_status gridcast_barrier(gridcast_comm* comm);
+GRIDCAST_NODISCARD gridcast_status gridcast_broadcast(gridcast_comm* comm, void* data, size_t count,
+                                                      gridcast_type type, int root);
+GRIDCAST_NODISCARD gridcast_status gridcast_scatter(gridcast_comm* comm, const void* blocks,
+                                                    void* mine, size_t count, gridcast_type type,
+                                                    int root, const size_t* counts);
+GRIDCAST_NODISCARD gridcast_status gridcast_gather(gridcast_comm* comm, const void* mine,
+                                                   void* blocks, size_t count, gridcast_type type,
+                                                   int root, const size_t* counts);
+GRIDCAST_NODISCARD gridcast_status gridcast_allgather(gridcast_comm* comm, const void* mine,
+                                                      void* blocks, size_t count,
+                                                      gridcast_type type, const size_t* counts);
+GRIDCAST_NODISCARD gridcast_status gridcast_reduce(gridcast_comm* comm, const void* mine,
+                                                   void* total, size_t count, gridcast_type type,
+                                                   gridcast_op op, int root);
+GRIDCAST_NODISCARD gridcast_status gridcast_allreduce(gridcast_comm* comm, const void* mine,
+                                                      void* total, size_t count, gridcast_type type,
+                                                      gridcast_op op);
+GRIDCAST_NODISCARD gridcast_status gridcast_reduce_scatter(gridcast_comm* comm, const void* blocks,
+                                                           void* mine, size_t count,
+                                                           gridcast_type type, gridcast_op op,
+                                                           const size_t* counts);
+GRIDCAST_NODISCARD gridcast_status gridcast_halo(gridcast_comm* comm, const void* to_sides,
+                                                 void* from_sides, size_t count,
+                                                 gridcast_type type);
 
 /* Sets into[i] = into[i] (op) from[i]. It must be associative and commutative. It runs on the
  * library's thread, and the data need not be aligned. */
@@ -170,35 +182,40 @@ typedef struct gridcast_call {
   void* context;
 } gridcast_call;
 
-gridcast_status gridcast_run(gridcast_comm* comm, const gridcast_call* call);
-gridcast_status gridcast_start(gridcast_comm* comm, const gridcast_call* call,
-                               gridcast_request** request);
+GRIDCAST_NODISCARD gridcast_status gridcast_run(gridcast_comm* comm, const gridcast_call* call);
+GRIDCAST_NODISCARD gridcast_status gridcast_start(gridcast_comm* comm, const gridcast_call* call,
+                                                  gridcast_request** request);
 /* For a wrapper with checks of its own: makes `call` fail on every rank with GRIDCAST_REFUSED.
  * Leave out its buffers unless both are real memory. With a `request` it only starts. */
-gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call, const char* reason,
-                                gridcast_request** request);
+GRIDCAST_NODISCARD gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call,
+                                                   const char* reason, gridcast_request** request);
 /* With any outcome, these give the buffers back, free the request and set it to NULL. Nothing else
  * does: freeing the communicator leaves its requests open. */
-gridcast_status gridcast_wait(gridcast_request** request);
-gridcast_status gridcast_test(gridcast_request** request); /* Or GRIDCAST_PENDING. */
+GRIDCAST_NODISCARD gridcast_status gridcast_wait(gridcast_request** request);
+/* Returns GRIDCAST_PENDING while the collective runs. */
+GRIDCAST_NODISCARD gridcast_status gridcast_test(gridcast_request** request);
 
 /* These are collectives too. `name` is the same on all ranks. `part` becomes NULL after a failure,
  * and for a negative colour. */
-gridcast_status gridcast_split(gridcast_comm* comm, const char* name, int colour, int key,
-                               gridcast_comm** part);
-gridcast_status gridcast_split_rows(gridcast_comm* comm, const char* name, gridcast_comm** part);
-gridcast_status gridcast_split_columns(gridcast_comm* comm, const char* name, gridcast_comm** part);
-gridcast_status gridcast_duplicate(gridcast_comm* comm, const char* name, gridcast_comm** part);
+GRIDCAST_NODISCARD gridcast_status gridcast_split(gridcast_comm* comm, const char* name, int colour,
+                                                  int key, gridcast_comm** part);
+GRIDCAST_NODISCARD gridcast_status gridcast_split_rows(gridcast_comm* comm, const char* name,
+                                                       gridcast_comm** part);
+GRIDCAST_NODISCARD gridcast_status gridcast_split_columns(gridcast_comm* comm, const char* name,
+                                                          gridcast_comm** part);
+GRIDCAST_NODISCARD gridcast_status gridcast_duplicate(gridcast_comm* comm, const char* name,
+                                                      gridcast_comm** part);
 
 /* For later calls from this rank. Zero means none. */
-gridcast_status gridcast_set_deadline(gridcast_comm* comm, double seconds);
+GRIDCAST_NODISCARD gridcast_status gridcast_set_deadline(gridcast_comm* comm, double seconds);
 /* After GRIDCAST_EVICTED or GRIDCAST_ISOLATED: waits for a map to admit this node. `comm` must
  * still be freed. */
-gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world);
+GRIDCAST_NODISCARD gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world);
 /* Whether this rank came into a job that was already running. */
 int gridcast_rejoined(const gridcast_comm* comm);
 /* Finds a split again after a restart. `part` becomes NULL if the others no longer hold it. */
-gridcast_status gridcast_reopen(gridcast_comm* comm, const char* name, gridcast_comm** part);
+GRIDCAST_NODISCARD gridcast_status gridcast_reopen(gridcast_comm* comm, const char* name,
+                                                   gridcast_comm** part);
 uint64_t gridcast_next_sequence(const gridcast_comm* comm);
 uint64_t gridcast_successes(const gridcast_comm* comm);
 

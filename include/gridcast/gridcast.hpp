@@ -29,11 +29,14 @@ struct Pending;
 struct Report;
 }  // namespace client
 
-// How a collective ended. It is the same on every live rank.
-class GRIDCAST_API Outcome {
+// How a collective ended. It is the same on every live rank. A failure is logged unless the program
+// looks at some copy of it: as a bool, with error() or message(), or by printing it.
+class [[nodiscard]] GRIDCAST_API Outcome {
  public:
   explicit operator bool() const { return error() == Error::none; }
   Error error() const;
+  // For a wrapper that only passes the error on: error(), but it does not count as a look.
+  Error peek() const;
   Sequence sequence() const;
   Collective collective() const;
   // The ranks that took part, ascending. After membership_changed, those that will from now on.
@@ -59,15 +62,15 @@ GRIDCAST_API std::ostream& operator<<(std::ostream& out, const Outcome& outcome)
 
 // A collective in flight. Its buffers belong to the library until wait() or test() gives an outcome
 // of any kind. Destroying an open request waits for its outcome, so declare it after its buffers.
-class GRIDCAST_API Request {
+class [[nodiscard]] GRIDCAST_API Request {
  public:
   Request(Request&&) noexcept;
   Request& operator=(Request&&) noexcept;
   ~Request();
 
   Outcome wait();
-  std::optional<Outcome> test();
-  std::optional<Outcome> wait_for(std::chrono::nanoseconds timeout);
+  [[nodiscard]] std::optional<Outcome> test();
+  [[nodiscard]] std::optional<Outcome> wait_for(std::chrono::nanoseconds timeout);
   Sequence sequence() const;
   // Takes the buffers back without waiting for other ranks, as after Ctrl-C. One rank cannot cancel
   // a collective, so if it is still open this ends the node's incarnation: all the calls of all the
@@ -263,7 +266,7 @@ class GRIDCAST_API Communicator {
   std::shared_ptr<client::Handle> handle_;
 };
 
-struct Split {
+struct [[nodiscard]] Split {
   Outcome outcome;
   std::optional<Communicator> communicator;
 };

@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#define GRIDCAST_API __attribute__((visibility("default")))
+#define GRIDCAST_API [[gnu::visibility("default")]]
 
 namespace gridcast {
 

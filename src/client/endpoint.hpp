@@ -4,6 +4,7 @@
 #include <cstring>
 #include <memory>
 
+#include "client/unchecked_failure.hpp"
 #include "engine/commands.hpp"
 #include "gridcast/gridcast.hpp"
 
@@ -24,6 +25,8 @@ class Endpoint {
   // After the last notice: returns once no thread of the driver runs.
   virtual void hang_up() {}
 
+  // Where to tell of failures that the program did not look at. Empty: nowhere.
+  virtual Warn unchecked_failure_log() { return {}; }
   // Clears the output of a call that failed.
   virtual void zero(std::span<std::byte> bytes) {
     if (!bytes.empty()) std::memset(bytes.data(), 0, bytes.size());

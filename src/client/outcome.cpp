@@ -52,7 +52,12 @@ std::string explain(const client::Report& report) {
 
 }  // namespace
 
-Error Outcome::error() const { return report_->error; }
+Error Outcome::error() const {
+  if (report_->unchecked) report_->unchecked->dismiss();
+  return peek();
+}
+
+Error Outcome::peek() const { return report_->error; }
 Sequence Outcome::sequence() const { return report_->sequence; }
 Collective Outcome::collective() const { return report_->collective; }
 const std::vector<Rank>& Outcome::members() const { return *report_->members; }
@@ -62,11 +67,16 @@ const std::vector<Rank>& Outcome::culprits() const { return report_->culprits; }
 const std::string& Outcome::reason() const { return report_->reason; }
 const std::string& Outcome::algorithm() const { return report_->algorithm; }
 
-std::string Outcome::message() const {
-  const client::Identity& communicator = *report_->identity;
+std::string client::describe(const Report& report) {
+  const Identity& communicator = *report.identity;
   const bool is_world = communicator.id == engine::CommunicatorId::world;
-  return fmt::format("collective {} ({}){} {}", sequence(), name(collective()),
-                     is_world ? "" : " of " + communicator.name, explain(*report_));
+  return fmt::format("collective {} ({}){} {}", report.sequence, name(report.collective),
+                     is_world ? "" : " of " + communicator.name, explain(report));
+}
+
+std::string Outcome::message() const {
+  if (report_->unchecked) report_->unchecked->dismiss();
+  return client::describe(*report_);
 }
 
 std::ostream& operator<<(std::ostream& out, const Outcome& outcome) {

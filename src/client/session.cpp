@@ -50,6 +50,10 @@ void Session::leave() noexcept {
   try {
     if (never_leaves_ || inherited() || endpoint_->abandoned()) return;
     Lock lock(mutex_);
+    // exit() destroys no local variable, so a failure that one holds is logged now.
+    for (const auto& known : std::exchange(unchecked_, {})) {
+      if (const auto failure = known.lock()) failure->log_once();
+    }
     if (!open_calls_.empty()) return;
     leaving_ = true;
     if (!ended_) endpoint_->post(Ask::leave);
@@ -157,7 +161,18 @@ void Session::conclude(Pending& pending, engine::Finished finished) {
   }
   Scratch used = pending.buffers.settle(report.error == Error::none, *endpoint_);
   if (used.size > spare_.size) spare_ = std::move(used);
+  if (report.error != Error::none) watch(report);
   pending.outcome = std::make_shared<Report>(report);
+}
+
+void Session::watch(Report& failure) {
+  Warn warn = endpoint_->unchecked_failure_log();
+  if (!warn) return;
+  failure.unchecked = std::make_shared<UncheckedFailure>(describe(failure), std::move(warn));
+  if (unchecked_.size() == unchecked_.capacity()) {
+    std::erase_if(unchecked_, [](const auto& known) { return known.expired(); });
+  }
+  unchecked_.push_back(failure.unchecked);
 }
 
 void Session::note_ending(const Identity& communicator, Error error) {
@@ -318,6 +333,9 @@ void Session::abandon(Pending& pending) {
   // The call may have finished first, and then no outcome has told of the ending.
   note_ending(*pending.standing->identity, Error::evicted);
   wait_until(lock, std::nullopt, [&] { return pending.outcome != nullptr; });
+  // This failure is the one that the program asked for.
+  const Report& report = pending.report;
+  if (report.error == Error::evicted && report.unchecked) report.unchecked->dismiss();
 }
 
 // Notices come in order, so the answer to any question follows all that the node had said before.

@@ -66,6 +66,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void on_notice(engine::Notice notice);
   void conclude(Pending& pending, engine::Finished finished);
   void close_unwanted();
+  void watch(Report& failure);
   void note_ending(const Identity& communicator, Error error);
   std::shared_ptr<Handle> admission(Lock& lock);
   bool is_current(const Identity& communicator) const;
@@ -91,6 +92,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::optional<engine::Admitted> admitted_;   // Its communicators are those not yet reopened.
   std::set<engine::CommunicatorId> unwanted_;  // Of those, the ones that others have closed.
   std::map<std::pair<engine::CommunicatorId, Sequence>, Pending*> open_calls_;
+  std::vector<std::weak_ptr<UncheckedFailure>> unchecked_;  // Those that the program still holds.
   Scratch spare_;
   std::uint64_t counts_asked_ = 0;
   std::uint64_t counts_heard_ = 0;

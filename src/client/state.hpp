@@ -48,7 +48,10 @@ struct Report {
   std::vector<Rank> culprits;
   std::string algorithm;
   std::string reason;
+  std::shared_ptr<UncheckedFailure> unchecked;  // Null for a success.
 };
+
+std::string describe(const Report& report);
 
 // An issued call, with everything that must live for as long as the node may use it.
 struct Pending {

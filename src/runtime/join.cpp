@@ -1,14 +1,32 @@
+#include <fmt/format.h>
+
+#include <bit>
+
 #include "client/endpoint.hpp"
 #include "runtime/departure.hpp"
+#include "runtime/log.hpp"
 #include "runtime/poller.hpp"
 #include "runtime/way_to_node.hpp"
 
 namespace gridcast::runtime {
 namespace {
 
+// After an eviction every call fails at once, so a loop that ignores them could fill a disk. Beyond
+// the first hundred, a line is written only each time the count doubles.
+client::Warn warn_of_unchecked_failures(const Settings& settings) {
+  constexpr std::uint64_t kAllUpTo = 100;
+  const auto count = std::make_shared<std::atomic<std::uint64_t>>(0);
+  return [log = Log(settings), rank = settings.rank, count](std::string_view failure) {
+    const std::uint64_t number = ++*count;
+    if (number > kAllUpTo && !std::has_single_bit(number)) return;
+    log.warning(
+        fmt::format("rank {} never checked a failure ({} so far): {}", rank, number, failure));
+  };
+}
+
 class RankEndpoint final : public client::Endpoint {
  public:
-  explicit RankEndpoint(Job job) {
+  explicit RankEndpoint(Job job) : warn_(warn_of_unchecked_failures(job.settings)) {
     const auto start = job.settings.slot() == 0 ? host_node : attach_to_node;
     node_ = start(std::move(job), inbox_);
   }
@@ -24,6 +42,7 @@ class RankEndpoint final : public client::Endpoint {
     return receive_by(clock_now() + timeout);
   }
   void hang_up() override { node_->hang_up(); }
+  client::Warn unchecked_failure_log() override { return warn_; }
 
  private:
   std::optional<engine::Notice> receive_by(Time latest) {
@@ -31,6 +50,7 @@ class RankEndpoint final : public client::Endpoint {
     return inbox_.take(latest);
   }
 
+  client::Warn warn_;
   Inbox inbox_;
   std::unique_ptr<WayToNode> node_;
 };

@@ -116,7 +116,7 @@ TEST(FoundBug, ANodeAdmittedJustAsTheJobEndsDoesNotCrash) {
       try {
         Communicator world = process.join();
         std::vector<double> data(1 << 10);
-        if (world.rejoined()) world.halo(std::span(data), std::span(data));
+        if (world.rejoined()) (void)world.halo(std::span(data), std::span(data));
         process.sleep(sim::kStart + 1s + 500us - process.now());
       } catch (const JoinError&) {
         EXPECT_EQ(process.incarnation(), 1);

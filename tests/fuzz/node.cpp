@@ -57,8 +57,8 @@ void program(sim::Process& process) {
   std::vector<double> mine(4, 1.0);
   std::vector<double> all(12);
   Split halves = world.split("halves", world.rank() / 2);
-  world.allgather(std::span(mine), std::span(all));
-  halves.communicator.value_or(world).allreduce(std::span(all), std::span(all), Op::sum);
+  (void)world.allgather(std::span(mine), std::span(all));
+  (void)halves.communicator.value_or(world).allreduce(std::span(all), std::span(all), Op::sum);
 }
 
 }  // namespace

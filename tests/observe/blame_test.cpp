@@ -21,8 +21,8 @@ void model(sim::Process& process, const std::function<bool(Rank)>& stalls) {
   Communicator row = world.split_rows().communicator.value();
   for (std::vector<int> field(64);; process.sleep(300ms)) {
     if (process.now() > sim::kStart + kFaultTime && stalls(world.rank())) process.sleep(100s);
-    row.allreduce(std::span(field), std::span(field), Op::sum);
-    world.barrier();
+    (void)row.allreduce(std::span(field), std::span(field), Op::sum);
+    (void)world.barrier();
   }
 }
 
@@ -109,8 +109,8 @@ TEST(Blame, NamesRanksThatCallTwoCommunicatorsInOppositeOrders) {
   const Scene scene{.setup = {.first_map = Map({1, 2})}, .program = [](sim::Process& process) {
                       Communicator world = process.join();
                       Communicator row = world.split_rows().communicator.value();
-                      (world.rank() == 0 ? world : row).barrier();
-                      (world.rank() == 0 ? row : world).barrier();
+                      (void)(world.rank() == 0 ? world : row).barrier();
+                      (void)(world.rank() == 0 ? row : world).barrier();
                     }};
   EXPECT_THAT(blamed(scene.survey()), ElementsAre("crossed_calls 0", "crossed_calls 1"));
 }

@@ -41,9 +41,9 @@ int main() {
     if (std::filesystem::exists(own_file("slow")) && slow_own_link()) {
       std::filesystem::remove(own_file("slow"));
     }
-    row.allreduce(std::span(field), std::span(field), Op::sum);
+    (void)row.allreduce(std::span(field), std::span(field), Op::sum);
     const int asked = world.rank() == 0 && std::filesystem::exists("stop") ? 1 : 0;
-    world.allreduce(std::span(&asked, 1), std::span(&stop, 1), Op::sum);
+    (void)world.allreduce(std::span(&asked, 1), std::span(&stop, 1), Op::sum);
     if (round == 0) std::ofstream(own_file("pid")) << ::getpid() << '\n';
   }
 }

@@ -15,7 +15,7 @@ TEST(Simulation, ReportsAHangWithWhatEachNodeWaitsFor) {
   Simulation simulation({.first_map = Map({1, 2}), .patience = 5s}, [](Process& process) {
     Communicator world = process.join();
     if (world.rank() == 1) process.sleep(1h);
-    world.barrier();
+    (void)world.barrier();
   });
   EXPECT_THAT(simulation.run(), Optional(HasSubstr("node 0: epoch 1; world 0 (barrier")));
 }

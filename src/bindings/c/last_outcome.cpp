@@ -23,7 +23,7 @@ gridcast_ranks view_of(const std::vector<Rank>& ranks) { return {ranks.data(), r
 }  // namespace
 
 gridcast_status remember(const Outcome& outcome) {
-  const Error error = outcome.error();
+  const Error error = outcome.peek();
   last = {.status = error == Error::refused ? GRIDCAST_REFUSED : gridcast_status(error),
           .outcome = outcome};
   return last.status;

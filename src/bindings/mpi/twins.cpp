@@ -80,7 +80,8 @@ void close_twins() {
   if (last.empty()) return;
   // The host is served until all ranks are here, and not while they leave: MPICH over UCX's TCP
   // hangs if one rank polls while another is already finalizing.
-  outcome_of(last.at(MPI_COMM_WORLD), {.collective = Collective::barrier});
+  // The rank leaves whatever comes of this. A failure is logged, since nobody looks at it.
+  (void)outcome_of(last.at(MPI_COMM_WORLD), {.collective = Collective::barrier});
 }
 
 Communicator* twin_of(MPI_Comm comm) {
@@ -112,8 +113,9 @@ void make_twin(MPI_Comm parent, MPI_Comm child) {
 void refuse_twin(MPI_Comm parent, int code) {
   Communicator* twin = twin_of(parent);
   if (twin == nullptr) return;
-  outcome_of(*twin, {.collective = Collective::split,
-                     .refusal = "the host MPI says: " + host_error(code)});
+  const Outcome refused = outcome_of(*twin, {.collective = Collective::split,
+                                             .refusal = "the host MPI says: " + host_error(code)});
+  (void)refused.error();  // The host has reported it.
 }
 
 void complete(Communicator& twin, const Call& call) {
