@@ -131,7 +131,7 @@ class Start(MpiTest):
     def test_without_a_grid_the_host_runs_everything_and_says_so(self):
         output = self.scene("sums", grid="")
         self.assertIn("GRIDCAST_GRID is not set", output)
-        self.assertEqual(self.calls(output), (0, 40))
+        self.assertEqual(self.calls(output, emulated=False), (0, 40))
 
     def test_a_grid_that_does_not_fit_the_job_is_explained(self):
         self.assertIn("needs 9 ranks", self.scene("sums", grid="3x3", succeeds=False))
