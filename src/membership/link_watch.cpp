@@ -7,14 +7,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kFirstBackOff = 500ms;
+constexpr Duration kFirstBackOff = 2s;
 constexpr Duration kLongestBackOff = 64s;
 constexpr Duration kRecordCleanAfter = 300s;
 // Losses count together if they fall within this. It is also the least back-off for a link that is
 // lossy or slow, which must show that it can do without them for as long.
 constexpr Duration kLossWindow = 5s;
 
-// A hello is all label: `owner` is the sender's session, `check` its echo, and `verb` these flags.
+// A hello is all label: `owner` is the sender's session, `check` its echo, `sequence` counts
+// the hellos, and `verb` holds these flags.
 constexpr std::uint32_t kRetired = 1;
 constexpr std::uint32_t kOnProbation = 2;
 
@@ -73,7 +74,10 @@ void LinkWatch::on_hello(const fabric::Label& hello, Time now) {
     their_session_ = hello.owner;
     begin_link_session();
     say_hello(now, {});
+  } else if (hello.sequence != hellos_heard_ + 1 && on_probation(now)) {
+    note_loss(now);  // A link that is out of the map carries nothing else that could be missed.
   }
+  hellos_heard_ = hello.sequence;
   if (they_retired) {
     set_gone();
   } else {
@@ -145,11 +149,8 @@ void LinkWatch::on_tick(Time now) {
 // One reset may show as a closed connection and then as a gap.
 void LinkWatch::note_loss(Time now) {
   if (!up_) return;
-  if (awaits_retest_) {
-    speed_.cancel();
-    well_since_ = now;
-    return;
-  }
+  if (on_probation(now)) well_since_ = now;
+  if (awaits_retest_) return speed_.cancel();
   std::erase_if(recent_losses_, [&](Time loss) { return now - loss > kLossWindow; });
   if (!recent_losses_.empty() && now - recent_losses_.back() < timeouts_.tick()) return;
   recent_losses_.push_back(now);
@@ -176,7 +177,7 @@ void LinkWatch::distrust(LinkHealth fault, Time now) {
 
 void LinkWatch::lengthen_back_off(Duration least, Time now) {
   if (now - well_since_ >= kRecordCleanAfter) back_off_ = {};
-  back_off_ = std::clamp(2 * back_off_, least, kLongestBackOff);
+  back_off_ = std::clamp(4 * back_off_, least, kLongestBackOff);
 }
 
 void LinkWatch::set_retired(bool retired, Time now) {
@@ -229,6 +230,7 @@ void LinkWatch::say_hello(Time now, Duration patience) {
   fabric::Packet hello{.kind = fabric::Kind::hello, .route = Route(prober_.link())};
   hello.label.owner = session_;
   hello.label.check = their_session_;
+  hello.label.sequence = ++hellos_said_;
   hello.label.verb = (retired_ ? kRetired : 0) | (on_probation(now) ? kOnProbation : 0);
   prober_.router().send_control(std::move(hello), patience);
 }

@@ -9,7 +9,7 @@
 //
 // Trusted or on probation. A link that went down, lost packets too often or is slow (see SpeedTest)
 // is on probation: it carries agreement, but maps leave it out unless it is the only way. It must
-// then be up and lose nothing for a back-off that doubles with each relapse. A lossy or slow link
+// then be up and lose nothing for a back-off that grows with each relapse. A lossy or slow link
 // must pass a packet train as well, since an idle link hides both faults.
 #pragma once
 
@@ -86,6 +86,8 @@ class LinkWatch {
   std::uint64_t falls_ = 0;
   std::uint64_t convictions_ = 0;
 
+  std::uint32_t hellos_said_ = 0;
+  std::uint32_t hellos_heard_ = 0;  // The number of the last one.
   std::uint64_t packets_heard_ = 0;
   Time last_heard_;
   Time last_greeted_;  // On a new connection.
