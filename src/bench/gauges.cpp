@@ -11,6 +11,7 @@ void Gauges::read(const Statistics& now, NodeId node, PartTally& tally, Loads& l
   for (const Direction direction : kDirections) {
     const Statistics::Link& link = now.links.at(index(direction));
     const Statistics::Link& before = last_.links.at(index(direction));
+    if (link.health != LinkHealth::good) tally.bad_links[{node, direction}] = link.health;
     if (link.data_bytes == before.data_bytes && link.conflicts == before.conflicts) continue;
     loads.links[{node, direction}] = {{link.data_bytes - before.data_bytes,
                                        link.conflicts - before.conflicts, link.max_flows,
@@ -18,6 +19,8 @@ void Gauges::read(const Statistics& now, NodeId node, PartTally& tally, Loads& l
     tally.counters.link_conflicts += link.conflicts - before.conflicts;
   }
   tally.counters.relayed_bytes = now.relayed_bytes - last_.relayed_bytes;
+  tally.counters.resent_bytes = now.resent_bytes - last_.resent_bytes;
+  tally.reruns = now.reruns - last_.reruns;
   for (const auto& [epoch, installed] : now.maps) {
     if (epoch > seen_) tally.timings[0].installs[epoch] = {installed, installed};
   }

@@ -68,6 +68,7 @@ void Ledger::settle_through(PartNumber last) {
 void Ledger::retire_oldest() {
   const PartTally& tally = entries_.begin()->second.tally;
   result_.counters.add(tally.counters);
+  result_.reruns += tally.reruns;
   if (!used_naive(tally)) result_.forbidden_conflicts += tally.counters.link_conflicts;
   for (const auto& [number, returned] : tally.returns) result_.split_outcomes += returned.split;
   settled_returns_ -= std::min(settled_returns_, tally.returns.size());
@@ -89,6 +90,7 @@ void Ledger::settle(PartNumber number, const Entry& entry) {
     step.link_conflicts += tally.counters.link_conflicts;
   }
   enter_map(tally, timestep);
+  enter_bad_links(tally, timestep.timestep);
   enter_returns(number, tally, timestep);
   enter_departures(entry);
   progress_(number, timestep);
@@ -159,6 +161,28 @@ void Ledger::enter_departures(const Entry& entry) {
     for (const Rank rank : returned.left) {
       if (rank % workload_.ranks_per_node != 0) continue;
       chronicle_.left(node_id(rank / workload_.ranks_per_node), entry.last_heard);
+    }
+  }
+}
+
+// A link to a node that is gone is silent too, and through no fault of its own.
+void Ledger::enter_bad_links(const PartTally& tally, std::uint32_t timestep) {
+  std::map<Link, LinkHealth> worst;
+  for (const auto& [end, health] : tally.bad_links) {
+    const std::optional<NodeId> other = map_.shape().neighbour(end.first, end.second);
+    if (!other || !map_.live(*other)) continue;
+    LinkHealth& known = worst[std::minmax(end.first, *other)];
+    known = std::max(known, health);
+  }
+  for (const auto& entry : worst) {
+    const auto goes_on = std::ranges::find_if(result_.bad_links, [&](const BadLink& bad) {
+      return bad.link == entry.first && bad.health == entry.second &&
+             bad.last_timestep + 1 >= timestep;
+    });
+    if (goes_on == result_.bad_links.end()) {
+      result_.bad_links.push_back({entry.first, entry.second, timestep, timestep});
+    } else {
+      goes_on->last_timestep = timestep;
     }
   }
 }

@@ -39,6 +39,7 @@ class Ledger {
   Interval place_in_time(const Entry& entry);
   void enter_returns(PartNumber number, const PartTally& tally, TimestepResult& timestep);
   void enter_departures(const Entry& entry);
+  void enter_bad_links(const PartTally& tally, std::uint32_t timestep);
   void enter_map(const PartTally& tally, TimestepResult& timestep);
   void retire_oldest();
 

@@ -57,6 +57,14 @@ struct MapInUse {
   Map map;
 };
 
+// Timesteps in a row that ended with a node at either end holding the same thing against a link.
+struct BadLink {
+  Link link;  // With the lower node first.
+  LinkHealth health{};
+  std::uint32_t first_timestep = 0;
+  std::uint32_t last_timestep = 0;
+};
+
 // How the job was run.
 struct Venue {
   bool simulated = false;
@@ -76,6 +84,8 @@ struct Result {
   Counters counters;
   std::uint64_t split_outcomes = 0;
   std::uint64_t forbidden_conflicts = 0;  // Those that `naive` cannot be blamed for.
+  std::uint64_t reruns = 0;
+  std::vector<BadLink> bad_links;
   std::set<NodeId> evicted;
   std::vector<Strike> strikes;
   std::vector<Recovery> recoveries;

@@ -117,6 +117,13 @@ Json strike_json(const Strike& strike, Time origin) {
           {"share", strike.fault.share}};
 }
 
+Json bad_link_json(const BadLink& bad) {
+  return {{"link", {bad.link.first, bad.link.second}},
+          {"health", observe::health_name(bad.health)},
+          {"first_timestep", bad.first_timestep},
+          {"last_timestep", bad.last_timestep}};
+}
+
 Json map_json(const MapInUse& used) {
   return {{"epoch", used.epoch},
           {"timestep", used.timestep},
@@ -161,6 +168,8 @@ Json head_json(const Workload& workload, const Result& result, Time origin) {
       {"link_conflicts", if_measured(venue, result.counters.link_conflicts)},
       {"max_flows_per_link", if_measured(venue, figures.max_flows_per_link)},
       {"relayed_bytes", result.counters.relayed_bytes},
+      {"resent_bytes", result.counters.resent_bytes},
+      {"reruns", result.reruns},
       {"missed_windows", figures.missed_windows},
       {"peak_node_rss_bytes", figures.largest_node.resident},
       {"peak_node_bytes_beyond_buffers", figures.most_beyond_buffers},
@@ -176,6 +185,7 @@ Json head_json(const Workload& workload, const Result& result, Time origin) {
       {"recoveries",
        list(result.recoveries, [&](const auto& one) { return recovery_json(one, origin); })},
       {"faults", list(result.strikes, [&](const auto& one) { return strike_json(one, origin); })},
+      {"bad_links", list(result.bad_links, bad_link_json)},
       {"maps", list(result.maps, map_json)},
       {"links", loads_json(result.loads, workload.map.shape(), venue)}};
 }

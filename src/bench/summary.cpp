@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace gridcast::bench {
 namespace {
@@ -52,8 +53,9 @@ void print_steps(const Workload& workload, const Result& result) {
   }
 }
 
+constexpr std::size_t kMostListed = 12;
+
 void print_recoveries(const Result& result) {
-  constexpr std::size_t kMostListed = 12;
   if (result.recoveries.size() > kMostListed) {
     const Recovery longest = std::ranges::max(result.recoveries, {}, &Recovery::seconds);
     fmt::print("{} new maps; the slowest took {} (cause: {})\n", result.recoveries.size(),
@@ -68,6 +70,18 @@ void print_recoveries(const Result& result) {
   if (result.evicted.empty()) return;
   fmt::print("evicted: {}\n",
              observe::listed_nodes({result.evicted.begin(), result.evicted.end()}));
+}
+
+void print_bad_links(const Result& result) {
+  for (const BadLink& bad : result.bad_links | std::views::take(kMostListed)) {
+    fmt::print("link {}-{} was {} in {}\n", index(bad.link.first), index(bad.link.second),
+               observe::health_name(bad.health),
+               bad.first_timestep == bad.last_timestep
+                   ? fmt::format("timestep {}", bad.first_timestep)
+                   : fmt::format("timesteps {} to {}", bad.first_timestep, bad.last_timestep));
+  }
+  if (result.bad_links.size() <= kMostListed) return;
+  fmt::print("and {} more, which --json lists\n", result.bad_links.size() - kMostListed);
 }
 
 std::string conflicts_text(const Result& result, const Figures& figures) {
@@ -145,7 +159,10 @@ void print_summary(const Workload& workload, const Result& result) {
   fmt::print("wrong results: {}, split outcomes: {}, order violations: {}\n",
              result.counters.wrong_results, result.split_outcomes,
              result.counters.order_violations);
+  fmt::print("reruns: {}; sent again: {}\n", result.reruns,
+             short_size(static_cast<double>(result.counters.resent_bytes)));
   print_recoveries(result);
+  print_bad_links(result);
   print_host(workload, result, figures);
 }
 

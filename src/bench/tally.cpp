@@ -55,6 +55,7 @@ void Counters::add(const Counters& more) {
   partial_outputs += more.partial_outputs;
   link_conflicts += more.link_conflicts;
   relayed_bytes += more.relayed_bytes;
+  resent_bytes += more.resent_bytes;
   cpu += more.cpu;
 }
 
@@ -74,6 +75,8 @@ void PartTally::add(PartTally more) {
   counters.add(more.counters);
   closers = std::max(closers, more.closers);
   closed += more.closed;
+  reruns = std::max(reruns, more.reruns);
+  bad_links.merge(more.bad_links);
   if (more.epoch > epoch) std::tie(epoch, cuts) = std::tie(more.epoch, more.cuts);
 }
 

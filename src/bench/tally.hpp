@@ -58,12 +58,13 @@ struct Counters {
   std::uint64_t partial_outputs = 0;  // Failures that left something in a separate output.
   std::uint64_t link_conflicts = 0;
   std::uint64_t relayed_bytes = 0;
+  std::uint64_t resent_bytes = 0;
   Duration cpu{};
 
   void add(const Counters& more);
   auto fields() {
     return std::tie(wrong_results, order_violations, partial_outputs, link_conflicts, relayed_bytes,
-                    cpu);
+                    resent_bytes, cpu);
   }
 };
 
@@ -76,11 +77,14 @@ struct PartTally {
   std::uint32_t closers = 0;  // The members of the closing barrier.
   std::uint32_t closed = 0;   // Those of them that this tally speaks for.
   Epoch epoch{};
-  std::vector<Link> cuts;  // Of that epoch's map.
+  std::vector<Link> cuts;    // Of that epoch's map.
+  std::uint64_t reruns = 0;  // The most on any node, since each member counts the same one.
+  std::map<std::pair<NodeId, Direction>, LinkHealth> bad_links;  // As the part ended.
 
   void add(PartTally more);
   auto fields() {
-    return std::tie(returns, absent, steps, timings, counters, closers, closed, epoch, cuts);
+    return std::tie(returns, absent, steps, timings, counters, closers, closed, epoch, cuts, reruns,
+                    bad_links);
   }
 };
 

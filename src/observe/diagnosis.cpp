@@ -41,10 +41,11 @@ class Examination {
       if (answer.status) hear(*answer.status);
     }
     for (const NodeId node : survey_.first_map.live_nodes()) examine_node(node);
-    for (const Link& link : found_.map.cuts()) blame_if_newly_cut(link);
     blame_ranks();
     std::ranges::stable_sort(found_.links, {}, &LinkRate::bytes_per_second);
     for (const LinkRate& rate : found_.links) blame_if_slow(rate);
+    for (const auto& [link, health] : distrusted_) blame_distrusted(link, health);
+    for (const Link& link : found_.map.cuts()) blame_if_newly_cut(link);
     for (auto& [key, open] : open_) {
       if (open.progress.nodes_called > 0) found_.collectives.push_back(std::move(open.progress));
     }
@@ -123,6 +124,9 @@ class Examination {
       for (const Status::Neighbour& neighbour : answer.status->neighbours) {
         examine_link_from(neighbour, node);
         measure_link(node, neighbour);
+        if (neighbour.sent.health > LinkHealth::silent) {
+          distrusted_.emplace_back(Link(node, neighbour.node), neighbour.sent.health);
+        }
       }
     }
   }
@@ -160,17 +164,34 @@ class Examination {
     const Direction direction = shape().direction(link.first, link.second).value();
     const bool joins_members = found_.map.live(link.first) && found_.map.live(link.second);
     if (!joins_members || !survey_.first_map.across(link.first, direction)) return;
+    if (is_blamed(link)) return;  // As slow or lossy.
     const auto view = [&](Link way) {
       return find_neighbour(survey_.latest[index(way.first)], way.second);
     };
     const Link back{link.second, link.first};
-    for (const Link& way : {link, back}) {
-      if (view(way) && view(way)->sent.health == LinkHealth::slow) return;  // See measure_link().
-    }
     const bool only_back_is_silent =
         view(link) && view(back) && is_silent(*view(link)) && !is_silent(*view(back));
     blame_link(Culprit::Kind::dead_link, only_back_is_silent ? back : link,
-               "has failed, and the map leaves it out");
+               view(link) && view(link)->up ? "works again, and waits to return to the map"
+                                            : "has fallen silent, and the map leaves it out");
+  }
+
+  bool is_blamed(Link link) const {
+    return std::ranges::any_of(found_.culprits, [&](const Culprit& culprit) {
+      return (culprit.node == link.first && culprit.toward == link.second) ||
+             (culprit.node == link.second && culprit.toward == link.first);
+    });
+  }
+
+  // By the verdict of a node at its end, which needs no emulation.
+  void blame_distrusted(Link link, LinkHealth health) {
+    const auto direction = shape().direction(link.first, link.second);
+    if (!direction || !found_.map.live(link.second) || is_blamed(link)) return;
+    const bool in_use = found_.map.across(link.first, *direction).has_value();
+    blame_link(health == LinkHealth::slow ? Culprit::Kind::slow_link : Culprit::Kind::lossy_link,
+               link,
+               fmt::format("is {}, {}", health_name(health),
+                           in_use ? "but the map still uses it" : "and the map leaves it out"));
   }
 
   void measure_link(NodeId node, const Status::Neighbour& neighbour) {
@@ -244,6 +265,7 @@ class Examination {
 
   const Survey& survey_;
   Diagnosis found_;
+  std::vector<std::pair<Link, LinkHealth>> distrusted_;  // Lossy or slow, says the first node.
   std::map<std::pair<engine::CommunicatorId, Sequence>, OpenCollective> open_;
 };
 
@@ -252,8 +274,8 @@ class Examination {
 Diagnosis diagnose(const Survey& survey) { return Examination(survey).run(); }
 
 std::string_view name(Culprit::Kind kind) {
-  constexpr std::array kNames = {"silent_node",   "left_out",  "late_rank",
-                                 "crossed_calls", "dead_link", "slow_link"};
+  constexpr std::array kNames = {"silent_node", "left_out",  "late_rank", "crossed_calls",
+                                 "dead_link",   "slow_link", "lossy_link"};
   return kNames[static_cast<std::size_t>(kind)];
 }
 

@@ -29,7 +29,8 @@ struct Culprit {
     late_rank,
     crossed_calls,
     dead_link,
-    slow_link
+    slow_link,
+    lossy_link
   };
 
   Kind kind{};

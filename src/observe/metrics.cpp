@@ -33,9 +33,11 @@ constexpr std::array<Metric<Status>, 5> kNodeMetrics = {{
 }};
 
 using End = Status::Neighbour;
-constexpr std::array<Metric<End>, 5> kLinkMetrics = {{
+constexpr std::array<Metric<End>, 6> kLinkMetrics = {{
     {"link_up", "Whether the link works both ways.",
      [](const End& end) -> double { return end.up ? 1 : 0; }},
+    {"link_health", "What the node holds against the link: 0 nothing, 1 silent, 2 lossy, 3 slow.",
+     [](const End& end) -> double { return static_cast<int>(end.sent.health); }},
     {"link_silent_seconds", "Since the neighbour was last heard.",
      [](const End& end) { return seconds(end.silent_for); }},
     {"link_sent_bytes_total", "Data packets sent, with their headers.",

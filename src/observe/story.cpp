@@ -68,6 +68,9 @@ class Listener {
         return "lost the link to " + subject;
       case Point::link_up:
         return lost_.erase(moment.subject) > 0 ? "regained the link to " + subject : "";
+      case Point::link_distrusted:
+        return fmt::format("found the link to {} {}", subject,
+                           health_name(static_cast<LinkHealth>(moment.detail)));
       case Point::frozen:
         return epoch > 0 ? fmt::format("stopped using map {}, to agree on the next", epoch) : "";
       case Point::installed:

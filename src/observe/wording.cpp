@@ -51,6 +51,12 @@ std::string listed_nodes(const std::vector<NodeId>& nodes) {
   return listed("node", std::move(numbers));
 }
 
+std::string_view health_name(LinkHealth health) {
+  constexpr std::array<std::string_view, 4> kNames = {"good", "silent", "lossy", "slow"};
+  const auto number = static_cast<std::size_t>(health);  // It may come from a file, or the wire.
+  return number < kNames.size() ? kNames[number] : "unknown";
+}
+
 std::string describe_damage(const Map& map) {
   std::string text = map.shape().describe();
   if (const auto dead = map.dead_nodes(); !dead.empty()) text += " without " + listed_nodes(dead);

@@ -20,6 +20,8 @@ std::string listed_nodes(const std::vector<NodeId>& nodes);
 // "4x4 torus without node 5, with links 0-1, 8-9 cut".
 std::string describe_damage(const Map& map);
 
+std::string_view health_name(LinkHealth health);  // "slow"
+
 inline double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 
 }  // namespace gridcast::observe

@@ -44,6 +44,7 @@ class PageData {
             {"problems", result_.at("problems").get<std::vector<std::string>>()},
             {"damage", damage_json(all_damage(maps))},
             {"links", links()},
+            {"bad_links", bad_links()},
             {"timesteps", timesteps()},
             {"events", events()},
             {"steps", steps()},
@@ -86,6 +87,23 @@ class PageData {
     for (const char* key :
          {"missed_windows", "wrong_results", "split_outcomes", "order_violations"}) {
       all[key] = whole_number(result_.at(key), 0, UINT64_MAX);
+    }
+    // Results from before reruns were counted have none.
+    const auto reruns = result_.find("reruns");
+    all["reruns"] = reruns == result_.end() ? json() : json(whole_number(*reruns, 0, UINT64_MAX));
+    return all;
+  }
+
+  std::vector<std::string> bad_links() const {
+    std::vector<std::string> all;
+    if (!result_.contains("bad_links")) return all;
+    for (const json& bad : list_at(result_, "bad_links")) {
+      all.push_back(fmt::format("The link between {} and {} was {} from timestep {} to {}.",
+                                shape_.describe(read_node(bad.at("link").at(0), shape_)),
+                                shape_.describe(read_node(bad.at("link").at(1), shape_)),
+                                bad.at("health").get<std::string>(),
+                                whole_number(bad.at("first_timestep"), 0, UINT32_MAX),
+                                whole_number(bad.at("last_timestep"), 0, UINT32_MAX)));
     }
     return all;
   }

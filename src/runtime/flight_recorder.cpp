@@ -48,7 +48,7 @@ void FlightRecorder::observe(const membership::Event& event) {
   const bool new_map = event.point == Point::installed && event.epoch > Epoch{1};
   // A lost link may be all that this node ever sees of a fault that ends the job.
   const bool lost_link = event.point == Point::link_down && event.epoch > Epoch{0};
-  if (!leaving_ && (new_map || lost_link)) save();
+  if (!leaving_ && (new_map || lost_link || event.point == Point::link_distrusted)) save();
   if (event.point == Point::no_majority) save();
   if (event.point == Point::evicted || event.point == Point::isolated) save_and_wait();
 }

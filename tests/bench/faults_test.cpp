@@ -72,6 +72,26 @@ TEST(Faults, ALinkThatMisbehavesCostsTimeAndChangesNoDigest) {
   }
 }
 
+TEST(Faults, TheResultNamesEachBadLinkAndCountsNoRerun) {
+  const Result result = rehearse(
+      workload_text(kSlowGrid, "{op = 'allreduce', bytes = '4MB'}",
+                    "{kind = 'cut', timestep = 1, after = '1s', links = [[0, 1]]}, "
+                    "{kind = 'slow', timestep = 2, after = '1s', links = [[6, 5]], share = 0.1}, "
+                    "{kind = 'corrupt', timestep = 3, links = [[10, 11]], share = 0.05}",
+                    5));
+  const auto named = [](int from, int to, LinkHealth health) {
+    return testing::AllOf(Field(&BadLink::link, Link(node_id(from), node_id(to))),
+                          Field(&BadLink::health, health), Field(&BadLink::last_timestep, 4));
+  };
+  EXPECT_THAT(result.bad_links,
+              ElementsAre(named(0, 1, LinkHealth::silent), named(5, 6, LinkHealth::slow),
+                          named(10, 11, LinkHealth::lossy)));
+  EXPECT_THAT(result.recoveries,
+              ElementsAre(caused_by("cut"), caused_by("slow"), caused_by("corrupt")));
+  EXPECT_EQ(result.reruns, 0);
+  EXPECT_GT(result.counters.resent_bytes, 0);
+}
+
 TEST(Faults, AHealedLinkShortensTheBoundOfTheTimestepInWhichItReturns) {
   const Result result =
       rehearse(workload_text("shape = '1x3', latency = '5ms'", "{op = 'barrier', repeat = 20}",

@@ -124,6 +124,19 @@ TEST(Blame, NamesTheDirectionOfAOneWayCutEvenAfterTheMapHasDroppedIt) {
   EXPECT_THAT(blamed(scene.survey()), ElementsAre("dead_link 9>8"));
 }
 
+TEST(Blame, NamesALossyLinkOnceAndNotAsDead) {
+  const Scene scene{.fault = [](sim::Simulation& simulation) {
+    simulation.flap({node_id(8), node_id(9)}, 100ms);
+  }};
+  EXPECT_THAT(blamed(scene.survey()), ElementsAre("lossy_link 8>9"));
+}
+
+TEST(Blame, BelievesANodeThatFoundItsLinkSlowWithEmulationOff) {
+  Survey survey = Scene{.setup = {.first_map = Map({6, 6}), .emulated = false}}.survey();
+  survey.latest[3].status.value().neighbours[0].sent.health = LinkHealth::slow;
+  EXPECT_THAT(blamed(survey), ElementsAre("slow_link 3>4"));
+}
+
 TEST(Blame, NamesALinkThatTurnedSlowAfterADayAtFullSpeed) {
   Survey survey = Scene().survey();
   for (auto* answers : {&survey.earlier, &survey.latest}) {

@@ -46,6 +46,15 @@ TEST_F(Page, ClaimsNoCountOfConflictsWithEmulationOff) {
                     Not(HasSubstr("CONSOLE"))));
 }
 
+TEST_F(Page, NamesABadLink) {
+  bench("result.json");
+  run(R"sh(jq '.bad_links = [{link: [0, 1], health: "slow", first_timestep: 1, last_timestep: 2}]' \
+           result.json > slow.json)sh");
+  EXPECT_THAT(visit("slow.json"),
+              AllOf(HasSubstr("node 0 at (0,0) and node 1 at (0,1) was slow from timestep 1 to 2"),
+                    ContainsRegex("0\\s+reruns"), Not(HasSubstr("CONSOLE"))));
+}
+
 TEST_F(Page, PutsTwoResultsSideBySide) {
   bench("ours.json");
   bench("naive.json", "--algorithm broadcast=naive");

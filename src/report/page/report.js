@@ -43,6 +43,7 @@ function summaryPanel(result) {
       fault(counts.link_conflicts, "link conflicts"),
       tile(brief(counts.max_flows_per_link), "flows on a link", counts.max_flows_per_link > 1),
       fault(counts.missed_windows, "missed windows"),
+      fault(counts.reruns, "reruns"),
       fault(counts.wrong_results, "wrong results"),
       fault(counts.split_outcomes, "split outcomes"),
       fault(counts.order_violations, "order violations")),
@@ -62,7 +63,7 @@ function linksPanel(result, results) {
   const ramp = `background: linear-gradient(90deg, ${[0, 0.5, 1].map(loadColour)})`;
   legend.prepend(element("span", {}, "0", element("i", {className: "ramp", style: ramp}), size(most)));
   const busiest = [...result.links].sort((a, b) => b.bytes - a.bytes).slice(0, 1);
-  return [grid.canvas, legend, ...busiest.map(link =>
+  return [grid.canvas, legend, list(result.bad_links), ...busiest.map(link =>
     element("p", {}, `Busiest: from ${grid.describe(link.node)}, ${describe(link)}`))];
 }
 
