@@ -1,7 +1,9 @@
 /* Commit and recovery for one collective, after src/membership/agreement.cpp and
  * src/engine/tally.cpp. Recovery is modelled message by message, over links that keep order and
  * whose two ends learn of a change at different times. The commit's four waves are reduced to what
- * they let a node know. A leader may stop waiting for missing nodes at any moment.
+ * they let a node know, and are redone under each new map. A leader may stop waiting for missing
+ * nodes at any moment. A collective that anyone has begun goes on by the plan that it began with,
+ * and stream.pml has what that means for its data.
  *
  * -DROWS, -DCOLUMNS and -DWRAP choose the grid, and -DFAULTS how many crashes, restarts, cuts,
  * heals and deadlines may happen, at any moments. The assertions are the promises. */
@@ -24,6 +26,7 @@
 #define new_in(decision) ((decision) >> 4 & 15)
 #define lives_in(decision) ((decision) >> 8 & 255)
 #define SUCCEEDS (1 << 16)
+#define SOME_BEGUN (1 << 25)
 #define cut_bit(a, b) (1 << (18 + a + b))
 #define across(map, a, b) (adjacent(a, b) && has(live_in(map), b) && !((map) & cut_bit(a, b)))
 /* Findings have the same layout, with members in place of the live, and these flags. */
@@ -37,7 +40,8 @@ mtype = { open, success, failure, missed_it };
 
 typedef Node {
   mtype standing; byte life; byte links; byte epoch; int last;
-  mtype outcome; bit prepared;
+  mtype outcome; bit begun; bit prepared;
+  byte planned_on;  /* The map whose plan it is bound to. Others may have begun by it. */
   /* These last until the next decision. */
   mtype phase; byte ballot; byte parent; byte awaited; byte children;
   int found; byte found_ballot; int found_vote;
@@ -56,6 +60,7 @@ int decided[EPOCHS];
 byte started_in[EPOCHS];
 byte prepared_in[EPOCHS];
 mtype fate = open;
+byte plan_in_use;
 
 hidden byte i, j, kind, epoch, ballot, vote_ballot, reach, voters;
 hidden int body, vote;
@@ -108,7 +113,7 @@ inline merge(more, its_ballot, its_vote) {
 inline conclude(how) {
   assert(how != success || me.prepared);  /* A success has the whole result. */
   assert(fate == open || fate == how);    /* One outcome, even on a node that dies next. */
-  fate = how; me.outcome = how; me.prepared = 0
+  fate = how; me.outcome = how; me.prepared = 0; me.begun = 0; me.planned_on = 0
 }
 
 inline set_link(a, b, news) {
@@ -126,7 +131,7 @@ inline drain(from, to) {
 
 inline end_life() {
   me.standing = dead; me.links = 0; me.epoch = 0; me.last = 0; me.outcome = missed_it;
-  me.prepared = 0;
+  me.prepared = 0; me.begun = 0; me.planned_on = 0;
   forget_wave();
   each(i) {
     drain(i, self);
@@ -134,14 +139,27 @@ inline end_life() {
   }
 }
 
+/* It begins, or goes on from where it stood. */
+inline start() {
+  if :: !me.planned_on -> me.planned_on = me.epoch :: else fi;
+  assert(!plan_in_use || plan_in_use == me.planned_on);  /* One plan, whoever begins when. */
+  plan_in_use = me.planned_on; me.begun = 1;
+  started_in[me.epoch] = started_in[me.epoch] | bit_of(self)
+}
+
 inline settle(chosen, before) {
   if
   :: me.outcome == open && (chosen & SUCCEEDS) -> conclude(success)
   :: me.outcome == open && !(chosen & SUCCEEDS) && (live_in(chosen) != before || new_in(chosen)) ->
      conclude(failure)
-  :: else -> me.prepared = 0
-  fi;
-  started_in[me.epoch] = started_in[me.epoch] | bit_of(self)
+  :: else ->
+     me.prepared = 0;
+     if
+     :: me.outcome == open && (chosen & SOME_BEGUN) && !me.planned_on -> me.planned_on = me.epoch - 1
+     :: else
+     fi;
+     if :: me.begun -> start() :: else fi
+  fi
 }
 
 inline install(number, chosen, from) {
@@ -209,7 +227,7 @@ inline report() {
   if
   :: me.standing == joiner -> body = bit_of(self) << 4 | bit_of(me.life) << 8
   :: else -> body = bit_of(self) | (me.outcome != open -> SOME_AHEAD : 0) |
-                    (me.prepared -> 0 : SOME_UNPREPARED)
+                    (me.prepared -> 0 : SOME_UNPREPARED) | (me.planned_on -> SOME_BEGUN : 0)
   fi;
   each(i) { body = body | (adjacent(self, i) && !has(me.links, i) -> cut_bit(self, i) : 0) };
   merge(body, me.vote_ballot, me.vote);
@@ -245,6 +263,7 @@ inline finish_accepting() {
 proctype Life(byte self) {
 end:
   do
+  :: d_step { at_work && !me.begun -> start() }
   :: d_step { at_work && !me.prepared && all_of(started_in) ->
               me.prepared = 1; prepared_in[me.epoch] = prepared_in[me.epoch] | bit_of(self) }
   :: d_step { at_work && all_of(prepared_in) -> conclude(success) }
@@ -277,8 +296,8 @@ end:
 
 /* Wherever nodes in reach of each other are a majority of the latest map that any of them has heard
  * of, they are all members that have an outcome, and no recovery is left over. */
-inline check_for_hangs(start) {
-  reach = bit_of(start);
+inline check_for_hangs(origin) {
+  reach = bit_of(origin);
   each(i) { each(j) { reach = reach | (has(reach, j) -> working[j] : 0) } };
   epoch = 1;
   each(i) { epoch = (has(reach, i) && nodes[i].epoch > epoch -> nodes[i].epoch : epoch) };
@@ -295,7 +314,7 @@ inline check_for_hangs(start) {
 init {
   byte a, b;
   atomic {
-    decided[1] = bit_of(N) - 1; started_in[1] = decided[1];
+    decided[1] = bit_of(N) - 1;
     each(a) {
       nodes[a].standing = member; nodes[a].life = a; nodes[a].epoch = 1; nodes[a].last = decided[1];
       nodes[a].outcome = open; nodes[a].phase = calm;
