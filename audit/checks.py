@@ -240,6 +240,12 @@ def no_conflicts(record):
             yield f"{call}: its node has counted {call.result['conflicts']} link conflicts"
 
 
+def no_reruns(record):
+    for call in record.returned():
+        if call.result["reruns"]:
+            yield f"{call}: its node has begun {call.result['reruns']} collectives again"
+
+
 def majority_needed(record):
     struck = [event["time_ns"] for event in record.events if event["event"] in ("kill", "cut")]
     struck += [record.events[0]["time_ns"] + at * 1e9 for at, _, _ in record.scenario.signals]
@@ -301,5 +307,5 @@ def reached_its_aim(record):
 
 CHECKS = (one_outcome, all_called, exact_result, splits_as_asked, nothing_partial,
           buffers_given_back, same_bits, order, no_silent_change, root_gone, mismatch_named,
-          late_named, only_delays, one_map, no_conflicts, majority_needed, admission,
+          late_named, only_delays, one_map, no_conflicts, no_reruns, majority_needed, admission,
           refusal_named, claims_hold, no_hang, reached_its_aim)

@@ -113,6 +113,7 @@ FORGERIES = (
     (checks.late_named, lambda r: _miss_a_deadline(r, blames=True)),
     (checks.only_delays, lambda r: _scenario(r, strikes={})),
     (checks.one_map, lambda r: _a_result(r).update(cuts=[[7, 8]] * 2)),
+    (checks.no_reruns, lambda r: _a_result(r).update(reruns=1)),
     (checks.no_conflicts, lambda r: _a_result(r).update(conflicts=1)),
     (checks.majority_needed, _go_on_without_a_majority),
     (checks.majority_needed, lambda r: _a_result(r).update(error="isolated")),

@@ -204,7 +204,7 @@ class Caller {
     const gridcast::Statistics statistics = comm_.statistics();
     std::uint64_t conflicts = 0;
     for (const auto& link : statistics.links) conflicts += link.conflicts;
-    line("conflicts", conflicts)("cuts", statistics.cut_links);
+    line("conflicts", conflicts)("reruns", statistics.reruns)("cuts", statistics.cut_links);
     line("epoch", statistics.maps.empty() ? 0 : static_cast<int>(statistics.maps.back().epoch));
   }
 

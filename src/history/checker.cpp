@@ -34,6 +34,8 @@ void Checker::read(std::string_view text) {
                  : "a buffer changed after the outcome");
   } else if (kind == "counted") {
     expect(line.number("conflicts") == 0, Promise::one_map, line, "its links saw conflicts");
+    expect(!line.find("reruns") || line.number("reruns") == 0, Promise::no_silent_shrinking, line,
+           "a collective began again from its first byte");
   } else if (kind == "struck") {
     for (const int rank : line.list("ranks")) ++record_.excuses[rank];
   } else if (kind == "lost") {

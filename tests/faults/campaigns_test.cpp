@@ -20,8 +20,21 @@ TEST_P(SeededSchedules, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Share, SeededSchedules, testing::Range<std::uint64_t>(0, 4));
 
+class LinkSchedules : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(LinkSchedules, KeepEveryPromise) {
+  const std::uint64_t first = kFirstLinkSchedule + GetParam() * 125;
+  for (std::uint64_t seed = first; seed < first + 125; ++seed) {
+    EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Share, LinkSchedules, testing::Range<std::uint64_t>(0, 4));
+
 TEST(SeededSchedule, ReplaysExactly) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    EXPECT_EQ(run_schedule(kFirstLinkSchedule + seed).fingerprint,
+              run_schedule(kFirstLinkSchedule + seed).fingerprint);
     EXPECT_EQ(run_schedule(seed).fingerprint, run_schedule(seed).fingerprint);
   }
 }
@@ -45,6 +58,19 @@ TEST(RealProcesses, KeepEveryPromiseOverTcpWithTwoRanksANode) {
                              .ranks_per_node = 2,
                              .settings = {{"transport", "tcp"}},
                              .mix = {.seed = 2}});
+}
+
+TEST(RealProcesses, NoTroubledLinkChangesTheMembers) {
+  for (const char* transport : {"auto", "tcp"}) {
+    Verdict verdict = run({.shape = {4, 4},
+                           .settings = {{"transport", transport}},
+                           .most_bytes = 1 << 20,
+                           .mix = {.seed = 4, .mean_gap = 200ms, .kinds = kLinkTroubles},
+                           .faults = 12});
+    EXPECT_THAT(verdict.complaints, IsEmpty());
+    EXPECT_GT(verdict.tally["outcomes.none"], 0U);
+    EXPECT_EQ(verdict.tally["outcomes.membership_changed"], 0U);
+  }
 }
 
 // This seed's program is mostly nonblocking calls, whose buffers it watches while they are open.

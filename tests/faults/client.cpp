@@ -82,7 +82,7 @@ class Life {
       recorder_.release_buffers();
       std::fill(channels_.begin() + 1, channels_.end(), std::nullopt);
     }
-    count_conflicts();
+    record_counts();
     if (stopping_) recorder_.called(world(), "call=leave");
     channels_[0].reset();
     return stopping_;
@@ -151,7 +151,7 @@ class Life {
 
   void vote() {
     recorder_.wait_for_all();
-    count_conflicts();
+    record_counts();
     Communicator& all = world().communicator;
     std::array<int, 1> votes = {surroundings_.votes_to_stop(all) ? 1 : 0};
     recorder_.called(world(), "call=allreduce args=vote");
@@ -161,10 +161,11 @@ class Life {
     if (outcome && !stopping_) surroundings_.rest();
   }
 
-  void count_conflicts() {
+  void record_counts() {
     std::uint64_t conflicts = 0;
-    for (const auto& link : world().communicator.statistics().links) conflicts += link.conflicts;
-    recorder_.write("counted", fmt::format("conflicts={}", conflicts));
+    const Statistics counted = world().communicator.statistics();
+    for (const auto& link : counted.links) conflicts += link.conflicts;
+    recorder_.write("counted", fmt::format("conflicts={} reruns={}", conflicts, counted.reruns));
   }
 
   const Script& script_;

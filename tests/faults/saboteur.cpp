@@ -45,6 +45,7 @@ Saboteur::Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t see
 }
 
 Point Saboteur::draw_point() {
+  if (focus_ && expected_ && random_.percent(70)) return *std::exchange(expected_, std::nullopt);
   if (focus_ && random_.percent(40)) return random_.pick(std::array{started, matched});
   if (hunts_leaders_ && in_recovery_) return random_.pick(std::array{proposed, decided});
   return in_recovery_ && random_.percent(65) ? random_.pick(kOfRecoveries)
@@ -60,8 +61,8 @@ void Saboteur::lie_in_wait() {
   }
   const Point point = draw_point();
   const bool everywhere = point != proposed && point != decided && point != link_down &&
-                          point != link_up && point < admitted;
-  const std::size_t rounds = point <= committed ? 6 : 1;
+                          point != link_up && point != link_distrusted && point < admitted;
+  const std::size_t rounds = point <= committed && point != resumed ? 6 : 1;
   ambush_ = Ambush{point, random_.below(everywhere ? rounds * nodes_.size() : 1)};
   if (point <= failed) trial_.hurry();
   // The point may never come.
@@ -76,7 +77,7 @@ void Saboteur::lie_in_wait() {
 void Saboteur::observe(NodeId node, Point point) {
   if (point == admitted) admitted_.insert(node);
   if (!ambush_ || ambush_->point != point || ambush_->to_let_pass-- > 0) return;
-  if (focus_ && point <= matched && random_.percent(70)) {
+  if (focus_ && point <= matched && random_.percent(point == resumed ? 40 : 70)) {
     ambush_.reset();
     return trial_.later(some_time(focus_->longest_call), [this] { spring(random_.pick(nodes_)); });
   }
@@ -202,16 +203,23 @@ bool Saboteur::trouble_a_link(NodeId node) {
   if (links.empty()) return false;
   const Link link = random_.pick(links);
   const std::size_t kind = random_.below(100);
-  if (kind < 20) return cut({link});
+  if (kind < 20) {
+    expected_ = resumed;
+    return cut({link});
+  }
+  expected_ = random_.percent(50) ? resumed : link_distrusted;
   if (kind < 38) return corrupt(link);
-  if (kind < 46) return stall({link});
-  if (kind < 56) return stall(links_below_row_of(node));
+  if (kind < 56) {
+    expected_.reset();
+    return stall(kind < 46 ? std::vector{link} : links_below_row_of(node));
+  }
   if (kind < 68) {
     trial_.keep_resetting(link, random_.pick(std::array{20ms, 20ms, 50ms, 700ms}), some_time(6s));
   } else if (kind < 80 && focus_->can_slow) {
     trial_.slow(link, random_.pick(std::array{0.02, 0.1, 0.1, 0.5}),
                 random_.percent(25) ? std::nullopt : std::optional(some_time(15s)));
   } else {
+    expected_.reset();
     for (const Link& one : random_.percent(80) ? std::vector{link} : links) trial_.abort(one);
   }
   return true;

@@ -67,7 +67,8 @@ class Saboteur {
   bool hunts_leaders_;
   int faults_left_;
   std::optional<Ambush> ambush_;
-  bool in_recovery_ = false;  // Or likely to be soon.
+  std::optional<membership::Point> expected_;  // What the last troubled link is likely to lead to.
+  bool in_recovery_ = false;                   // Or likely to be soon.
   std::set<NodeId> admitted_;
   bool at_shutdown_ = false;
   std::size_t ambushes_ = 0;

@@ -114,6 +114,11 @@ void Trial::observe(NodeId node, const membership::Event& event) {
   if (event.point == Point::started) open_collectives_.emplace(node, event.subject);
   if (event.point == Point::committed || event.point == Point::failed) {
     open_collectives_.erase({node, event.subject});
+    resumed_.erase({node, event.subject});
+  }
+  if (event.point == Point::resumed) {
+    verdict_.tally["runs.with_a_resume"] = 1;
+    resumed_.emplace(node, event.subject);
   }
   if (event.point == Point::frozen) recovering_.insert(node);
   if (event.point == Point::installed) recovering_.erase(node);
@@ -137,6 +142,10 @@ void Trial::striking(const std::string& kind, const std::string& where) {
   const auto protects = [&](NodeId node) { return damage_.never_out(node); };
   if (std::ranges::any_of(open_collectives_, protects, &std::pair<NodeId, std::uint64_t>::first)) {
     verdict_.tally["runs.striking_an_open_collective"] = 1;
+  }
+  if (kind != "heal" &&
+      std::ranges::any_of(resumed_, protects, &std::pair<NodeId, std::uint64_t>::first)) {
+    verdict_.tally["runs.striking_a_resumed_collective"] = 1;
   }
   if (std::ranges::any_of(recovering_, protects)) verdict_.tally["runs.striking_a_recovery"] = 1;
 }

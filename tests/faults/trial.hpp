@@ -88,6 +88,7 @@ class Trial {
   std::set<NodeId> in_job_;
   std::map<NodeId, Time> wakes_;  // Of the nodes in long pauses.
   std::set<std::pair<NodeId, std::uint64_t>> open_collectives_;
+  std::set<std::pair<NodeId, std::uint64_t>> resumed_;  // Some of those.
   std::set<NodeId> recovering_;
   std::multiset<Time> timers_;
   std::vector<gridcast::Rank> last_members_;  // Of the world, at the latest vote.

@@ -58,7 +58,7 @@ called rank=2 life=b comm=world seq=7 call=gather root=0 wrong=type
 returned rank=0 life=a comm=world seq=7 error=refused members=0-2 culprits=1,2 reason=bad_root
 returned rank=1 life=a comm=world seq=7 error=refused members=0-2 culprits=1,2 reason=bad_root
 returned rank=2 life=b comm=world seq=7 error=refused members=0-2 reason=bad_root culprits=1,2
-counted rank=0 conflicts=0
+counted rank=0 conflicts=0 reruns=0
 ended rank=0 life=a
 ended rank=1 life=a
 ended rank=2 life=b
@@ -145,6 +145,7 @@ const std::vector<Edit> kEdits = {
     {"AnAdmissionWithTheWrongMembers", one_map, "members=0-2 next=6", "members=1-2 next=6"},
     {"AnOutcomeAfterIsolated", one_map, "rank=1 life=a comm=world seq=4 error=root_gone",
      "rank=1 life=a comm=world seq=4 error=isolated"},
+    {"ARerun", no_silent_shrinking, "reruns=0", "reruns=1"},
     {"ALinkConflict", one_map, "conflicts=0", "conflicts=1"},
     {"ASuccessOfCallsThatDisagree", no_hangs, "life=b comm=world seq=6 call=allreduce args=8",
      "life=b comm=world seq=6 call=allreduce args=9"},
