@@ -47,13 +47,19 @@ const Strike* Chronicle::cause_by_link(const std::vector<MapInUse>& maps, Epoch 
       static_cast<std::uint32_t>(before.epoch) + 1 == static_cast<std::uint32_t>(epoch);
   if (!next || before.map.dead_nodes() != after->map.dead_nodes()) return nullptr;
   const Strike* cause = nullptr;
+  bool lasting = false;  // It has not been healed, and so outranks a later reset or stall.
   for (const Strike& strike : strikes_) {
     for (const auto& [from, to] : strike.fault.links) {
       const Direction side = *before.map.shape().direction(from, to);
       const bool cut = after->map.is_cut(from, side);
-      const bool fits =
-          cut != before.map.is_cut(from, side) && cut != (strike.fault.kind == FaultKind::heal);
-      if (fits && strike.at <= map) cause = &strike;
+      if (cut == before.map.is_cut(from, side) || strike.at > map) continue;
+      if (strike.fault.kind == FaultKind::heal) {
+        cause = cut ? cause : &strike;
+        lasting = false;
+      } else if (cut && !(lasting && launch::passes(strike.fault.kind))) {
+        cause = &strike;
+        lasting = !launch::passes(strike.fault.kind);
+      }
     }
   }
   return cause;

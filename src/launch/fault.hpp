@@ -26,6 +26,10 @@ inline constexpr std::array<std::string_view, 10> kFaultKindNames = {
     "kill", "pause", "restart", "cut", "heal", "reset", "corrupt", "slow", "stall", "flap"};
 
 inline bool strikes_links(FaultKind kind) { return kind >= FaultKind::cut; }
+// Such a fault ends by itself, and needs no repair.
+inline bool passes(FaultKind kind) {
+  return kind == FaultKind::pause || kind == FaultKind::stall || kind == FaultKind::reset;
+}
 // Throws std::invalid_argument for a kind that needs emulated links, if they are not.
 void require_possible(FaultKind kind, bool emulated);
 

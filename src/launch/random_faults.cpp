@@ -8,11 +8,6 @@ namespace {
 // After a repair, for the job to admit the node or take the link back.
 constexpr Duration kSettling = std::chrono::seconds(5);
 
-// Such a fault ends by itself, before any timeout.
-bool passes(FaultKind kind) {
-  return kind == FaultKind::pause || kind == FaultKind::stall || kind == FaultKind::reset;
-}
-
 void apply(const Fault& fault, Map& map) {
   for (const NodeId node : fault.nodes) map.set_live(node, false);
   for (const Link& link : fault.links) map.cut(link);

@@ -113,7 +113,10 @@ void Agreement::seek_admission() {
 
 void Agreement::on_link_news(const Neighbours::News& news) {
   const NodeId neighbour = *map_.shape().neighbour(self_, news.link);
-  if (news.fell) witness_.observe({Point::link_down, epoch(), index(neighbour)});
+  if (news.fell) {
+    witness_.observe({Point::link_down, epoch(), index(neighbour), 0,
+                      static_cast<std::uint32_t>(neighbours_.health(news.link))});
+  }
   if (news.up) witness_.observe({Point::link_up, epoch(), index(neighbour)});
   asked_to_admit_.erase(news.link);
   join_requests_.erase(news.link);

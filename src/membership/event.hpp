@@ -21,7 +21,7 @@ enum class Point : std::uint8_t {
   failed,  // `detail` is the Error.
   // Of a link. `subject` is the neighbour.
   link_up,
-  link_down,
+  link_down,  // `detail` is the LinkHealth, which is good if the neighbour is known to be gone.
   link_distrusted,  // It is up, but lossy or slow. `detail` is the LinkHealth.
   // Of a recovery. `subject` is the leader, and `number` the ballot's round.
   frozen,

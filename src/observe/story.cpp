@@ -61,16 +61,17 @@ class Listener {
   std::string hear(const Moment& moment) {
     const auto epoch = static_cast<std::uint32_t>(moment.epoch);
     const std::string subject = recording_.shape.describe(node_id(moment.subject));
+    const auto health = static_cast<LinkHealth>(moment.detail);
     switch (moment.point) {
       case Point::link_down:
         if (epoch == 0) return {};
         lost_.insert(moment.subject);
-        return "lost the link to " + subject;
+        return fmt::format("lost the link to {}{}", subject,
+                           health == LinkHealth::silent ? ", which fell silent" : "");
       case Point::link_up:
         return lost_.erase(moment.subject) > 0 ? "regained the link to " + subject : "";
       case Point::link_distrusted:
-        return fmt::format("found the link to {} {}", subject,
-                           health_name(static_cast<LinkHealth>(moment.detail)));
+        return fmt::format("found the link to {} {}", subject, health_name(health));
       case Point::frozen:
         return epoch > 0 ? fmt::format("stopped using map {}, to agree on the next", epoch) : "";
       case Point::installed:

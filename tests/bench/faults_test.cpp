@@ -161,6 +161,19 @@ TEST(Chronicle, ARecoveryBetweenTimestepsIsChargedToTheNext) {
   EXPECT_EQ(result.recoveries.at(0).seconds, 2);
 }
 
+TEST(Chronicle, ALinkThatLeavesTheMapIsBlamedOnItsLastingFault) {
+  const auto at = [](int second) { return Time(std::chrono::seconds(second)); };
+  const std::vector<Link> link = {{node_id(0), node_id(1)}};
+  Chronicle chronicle({});
+  chronicle.struck({.fault = {.kind = launch::FaultKind::corrupt, .links = link}, .at = at(1)});
+  chronicle.struck({.fault = {.kind = launch::FaultKind::stall, .links = link}, .at = at(2)});
+  chronicle.installed(Epoch{2}, {at(3), at(3)});
+  Result result{.maps = {{Epoch{1}, 0, Map({3, 3})}, {Epoch{2}, 0, Map({3, 3})}}};
+  result.maps.back().map.cut(link.front());
+  chronicle.conclude(result);
+  EXPECT_THAT(result.recoveries, ElementsAre(caused_by("corrupt")));
+}
+
 TEST(Chronicle, AMapMayComeJustBeforeThisMachineNotesAnothersStrike) {
   const auto at = [](int ms) { return Time(std::chrono::milliseconds(ms)); };
   Chronicle chronicle({});

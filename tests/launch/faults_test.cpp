@@ -138,8 +138,7 @@ TEST(RandomFaults, LeaveAConnectedMajorityAndAreAllRepaired) {
       const Fault& fault = next->fault;
       if (fault.kind == FaultKind::kill) dead.insert(fault.nodes[0]);
       if (fault.kind == FaultKind::restart) dead.erase(fault.nodes[0]);
-      const bool passes = fault.kind == FaultKind::reset || fault.kind == FaultKind::stall;
-      if (strikes_links(fault.kind) && !passes) cut.insert(fault.links[0]);
+      if (strikes_links(fault.kind) && !passes(fault.kind)) cut.insert(fault.links[0]);
       if (fault.kind == FaultKind::heal) cut.erase(fault.links[0]);
       Map map(shape);
       for (const NodeId node : dead) map.set_live(node, false);

@@ -67,6 +67,16 @@ TEST(Story, TellsOnceWhatSeveralMachinesSawAndAgainWhenItHappensAgain) {
               ElementsAre(EndsWith("[nodes 0, 3, within 3 ms]"), EndsWith("(0,1) [node 3]")));
 }
 
+TEST(Story, SaysWhatWasWrongWithALink) {
+  Tape tape = tape_of(0);
+  const auto detail = [](LinkHealth health) { return static_cast<std::uint32_t>(health); };
+  tape.observe({Point::link_down, Epoch{1}, 1, 0, detail(LinkHealth::silent)}, kBegan + 1s);
+  tape.observe({Point::link_distrusted, Epoch{2}, 2, 0, detail(LinkHealth::slow)}, kBegan + 2s);
+  EXPECT_THAT(tell_story(std::array{tape.recording(kBegan + 3s)}),
+              ElementsAre(HasSubstr("lost the link to node 1 at (0,1), which fell silent"),
+                          HasSubstr("found the link to node 2 at (1,0) slow")));
+}
+
 TEST(Recording, KeepsAFewIncarnationsAndSetsADamagedFileAside) {
   const std::filesystem::path folder = testing::TempDir() + "flights-" + std::to_string(getpid());
   Recording recording = tape_of(2).recording(kBegan);
