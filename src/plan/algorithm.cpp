@@ -11,6 +11,7 @@ Algorithm scatter_collect_overlapped_algorithm();
 Algorithm scatter_collect_algorithm();
 Algorithm fences_algorithm();
 Algorithm quartered_fences_algorithm();
+Algorithm row_column_halves_algorithm();
 Algorithm row_column_algorithm();
 Algorithm snake_algorithm();
 Algorithm tree_packing_algorithm();
@@ -28,6 +29,7 @@ std::span<const Algorithm> algorithms() {
       scatter_collect_algorithm(),             //
       fences_algorithm(),                      //
       quartered_fences_algorithm(),            //
+      row_column_halves_algorithm(),           //
       row_column_algorithm(),                  //
       snake_algorithm(),                       //
       tree_packing_algorithm(),                //

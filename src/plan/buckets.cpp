@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "plan/pieces.hpp"
+
 namespace gridcast::plan {
 namespace {
 
@@ -16,34 +18,17 @@ constexpr std::size_t kRingPiecePackets = 3;
 constexpr Pace kOpenPace{.piece_packets = 1, .lag = 2, .window = 6};
 
 // Columns are what crosses between machines, with delays far beyond a link's latency. So a ring
-// lags by as much as its six windows can hold, which costs it nothing.
-Pace ring_pace(std::size_t packet_bytes) {
-  const std::size_t window = std::min<std::size_t>(18, kMaxWindowBytes / (6 * packet_bytes));
+// lags by as much as its windows can hold, which costs it nothing. It has six, and more beside a
+// cut that is relayed. Each of `parts` rings that run at once has its own.
+Pace ring_pace(const Plan& plan, std::size_t parts) {
+  const std::size_t windows = parts * (plan.actual().may_borrow() ? 6 : 5 + Seat::kWaysRoundCut);
+  const std::size_t window =
+      std::min<std::size_t>(18, kMaxWindowBytes / (windows * plan.packet_bytes()));
   return {.piece_packets = kRingPiecePackets, .lag = window / kRingPiecePackets, .window = window};
 }
 
 // Of one round's blocks of one column. A node has up to eleven windows of this size.
 constexpr std::size_t kLargestPiece = 512 << 10;
-
-// Rows reduce-scatter each round's pieces. Each column sums its piece and hands the total back,
-// and the rows collect it a few rounds later. Every element is summed once, so all get its bits.
-void allreduce(Plan& plan, const Lattice& lattice) {
-  const Pace pace = lattice.rows.front().closed() ? ring_pace(plan.packet_bytes()) : kOpenPace;
-  const Deal deal(plan.problem(), lattice.width(), pace.piece_packets * plan.packet_bytes());
-  Shares pieces;
-  for (std::size_t column = 0; column < lattice.width(); ++column) {
-    pieces.push_back({deal.hand(column)});
-  }
-  Seat row(plan, lattice.rows, deal.rounds() + pace.lag, pace.window);
-  Flows row_sum = row.reduce_scatter(pieces);
-  row_sum.push_back(Flow::input);
-  for (Share& piece : pieces) piece.front().lag = pace.lag;
-  const Flows totals = row.collect(pieces);
-
-  const Fork up = flows_up(plan, lattice.column_sums, pace.window);
-  const Fork down = flows_down(plan, lattice.column_totals, pace.window);
-  allreduce_along(plan, up, down, deal.hand(row.position()), deal.rounds(), row_sum, totals);
-}
 
 std::size_t largest_column(const Lattice& lattice, const Ground& ground,
                            const std::vector<Range>& blocks) {
@@ -66,7 +51,7 @@ class Crossing {
         largest_(largest_column(lattice, plan.ground(), blocks)),
         rounds_(divide_up(largest_, kLargestPiece)),
         row_(plan, lattice.rows, rounds_, window()),
-        column_(plan, lattice.columns, rounds_, window()) {}
+        column_(plan, lattice.columns, rounds_, window(), lattice.width()) {}
 
   void reduce_scatter() {
     Flows row_sum = row_.reduce_scatter(row_shares(&Sweep::ahead));
@@ -190,10 +175,33 @@ Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
       .borrows = true};
 }
 
+// Rows reduce-scatter each round's pieces. Each column sums its piece and hands the total back,
+// and the rows collect it a few rounds later. Every element is summed once, so all get its bits.
+void allreduce(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t parts) {
+  const Range range = share_of(plan.problem(), part, parts);
+  if (range.size == 0) return;
+  const Pace pace = lattice.rows.front().closed() ? ring_pace(plan, parts) : kOpenPace;
+  const Deal deal(range, plan.problem().element, lattice.width(),
+                  pace.piece_packets * plan.packet_bytes());
+  Shares pieces;
+  for (std::size_t column = 0; column < lattice.width(); ++column) {
+    pieces.push_back({deal.hand(column)});
+  }
+  Seat row(plan, lattice.rows, deal.rounds() + pace.lag, pace.window);
+  Flows row_sum = row.reduce_scatter(pieces);
+  row_sum.push_back(Flow::input);
+  for (Share& piece : pieces) piece.front().lag = pace.lag;
+  const Flows totals = row.collect(pieces);
+
+  const Fork up = flows_up(plan, lattice.column_sums, pace.window, lattice.width() * 2);
+  const Fork down = flows_down(plan, lattice.column_totals, pace.window, lattice.width() * 2);
+  allreduce_along(plan, up, down, deal.hand(row.position()), deal.rounds(), row_sum, totals);
+}
+
 void write_buckets(Plan& plan, const Lattice& lattice) {
   const Problem& problem = plan.problem();
   if (problem.collective == Collective::allreduce) {
-    allreduce(plan, lattice);
+    allreduce(plan, lattice, 0, 1);
   } else if (problem.collective == Collective::reduce_scatter) {
     Crossing(plan, lattice, problem.blocks).reduce_scatter();
   } else {

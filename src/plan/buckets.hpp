@@ -13,5 +13,7 @@ void write_buckets(Plan& plan, const Lattice& lattice);
 
 // Each node's block, which it reads from `source`, goes along its column and then along every row.
 void allgather(Plan& plan, const Lattice& lattice, const std::vector<Range>& blocks, Flow source);
+// Of one of the vector's equal `parts`, which all run at once.
+void allreduce(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t parts);
 
 }  // namespace gridcast::plan

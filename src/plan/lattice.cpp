@@ -54,6 +54,12 @@ Lattice::Lattice(std::vector<Line> lines, bool closed_columns) : rows(std::move(
   }
 }
 
+Lattice Lattice::transposed() const {
+  std::vector<Line> lines = columns;
+  for (std::size_t i = 0; i < lines.size(); ++i) lines[i].kind = kind_of(lines[i].closed(), i);
+  return {std::move(lines), rows.front().closed()};
+}
+
 Rectangle::Rectangle(const Ground& ground) {
   const Shape& shape = ground.shape();
   std::vector<bool> used_rows(shape.rows);

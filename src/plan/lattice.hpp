@@ -16,6 +16,8 @@ struct Lattice {
   std::size_t height() const { return rows.size(); }
   NodeId at(std::size_t row, std::size_t column) const { return rows[row].nodes[column]; }
 
+  Lattice transposed() const;
+
   std::vector<Line> rows;
   std::vector<Line> columns;
   // Trees along each column, to reduce up and to broadcast down.

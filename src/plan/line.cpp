@@ -1,6 +1,15 @@
 #include "plan/line.hpp"
 
 namespace gridcast::plan {
+namespace {
+
+bool is_relayed_cut(const Ground& actual, NodeId from, NodeId to) {
+  if (actual.may_borrow()) return false;
+  const std::optional<Direction> link = actual.shape().direction(from, to);
+  return link && actual.map().is_cut(from, *link);
+}
+
+}  // namespace
 
 Sweeps sweeps(const Line& line, std::size_t position) {
   const std::size_t size = line.size();
@@ -20,8 +29,9 @@ Sweeps sweeps(const Line& line, std::size_t position) {
                          {forward.ahead.rbegin(), forward.ahead.rend()}}};
 }
 
-Seat::Seat(Plan& plan, std::span<const Line> lines, std::size_t rounds, std::size_t window)
-    : plan_(plan), window_(window) {
+Seat::Seat(Plan& plan, std::span<const Line> lines, std::size_t rounds, std::size_t window,
+           std::size_t lightness)
+    : plan_(plan), window_(window), lightness_(lightness) {
   tracks_ = {{plan.lane(plan.shown(), rounds)}, {plan.lane(plan.shown(), rounds)}};
   for (const Line& line : lines) {
     for (std::size_t here = 0; here < line.size(); ++here) {
@@ -41,10 +51,17 @@ Seat::Seat(Plan& plan, std::span<const Line> lines, std::size_t rounds, std::siz
 void Seat::join(const Line& line, std::size_t from, std::size_t to, std::size_t sweep) {
   const NodeId sender = line.nodes[from];
   const NodeId receiver = line.nodes[to];
-  const Flow flow = line.routes.empty() ? plan_.flow(sender, receiver, window_)
-                                        : plan_.flow(sender, receiver, line.routes[from], window_);
-  if (plan_.shows(sender)) tracks_[sweep].out = flow;
-  if (plan_.shows(receiver)) tracks_[sweep].in = flow;
+  const bool splits =
+      line.closed() && line.routes.empty() && is_relayed_cut(plan_.actual(), sender, receiver);
+  const std::size_t ways = splits ? kWaysRoundCut : 1;
+  for (std::size_t way = 0; way < ways; ++way) {
+    const Flow flow = line.routes.empty()
+                          ? plan_.flow(sender, receiver, window_)
+                          : plan_.flow(sender, receiver, line.routes[from], window_);
+    plan_.weigh(flow, 1, ways * lightness_);
+    if (plan_.shows(sender)) tracks_[sweep].out.flows.push_back(flow);
+    if (plan_.shows(receiver)) tracks_[sweep].in.flows.push_back(flow);
+  }
 }
 
 Flows Seat::local_flows() const {
@@ -60,13 +77,13 @@ Flows Seat::reduce_scatter(const Shares& shares, const Flows& sources) {
     const Flow own = sources.empty() ? Flow::input : sources[sweep];
     for (const std::size_t owner : sweeps_[sweep].ahead) {
       const bool starts_here = closed_ && owner == sweeps_[sweep].ahead.front();
-      const Move move{.from = in && !starts_here ? Flows{*in, own} : Flows{own},
-                      .to = out ? Flows{*out} : Flows{}};
+      const Move move{.from = in && !starts_here ? Flows{in.next(), own} : Flows{own},
+                      .to = out ? Flows{out.next()} : Flows{}};
       for (const Stripe& stripe : shares[owner]) lane.add(stripe, move);
     }
     if (!in) continue;
     sums.push_back(plan_.local(window_));
-    const Move deliver{.from = {*in}, .to = {sums.back()}};
+    const Move deliver{.from = {in.next()}, .to = {sums.back()}};
     for (const Stripe& stripe : shares[position_]) lane.add(stripe, deliver);
   }
   return sums;
@@ -78,14 +95,14 @@ Flows Seat::collect(const Shares& shares, const Flows& taps) {
     auto& [lane, in, out] = tracks_[sweep];
     if (out) {
       feeds.push_back(plan_.local(window_));
-      const Move send{.from = {feeds.back()}, .to = {*out}};
+      const Move send{.from = {feeds.back()}, .to = {out.next()}};
       for (const Stripe& stripe : shares[position_]) lane.add(stripe, send);
     }
     if (!in) continue;
     for (const std::size_t owner : sweeps_[sweep].behind) {
       const bool ends_here = closed_ && owner == sweeps_[sweep].behind.back();
-      Move move{.from = {*in}, .keep = true};
-      if (out && !ends_here) move.to.push_back(*out);
+      Move move{.from = {in.next()}, .keep = true};
+      if (out && !ends_here) move.to.push_back(out.next());
       if (!taps.empty()) move.to.push_back(taps[sweep]);
       for (const Stripe& stripe : shares[owner]) lane.add(stripe, move);
     }

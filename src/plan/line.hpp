@@ -34,9 +34,15 @@ using Shares = std::vector<Share>;
 
 // The shown node's place on one of some lines. Each sweep is one lane, and the Flows below are
 // local ones: one for each sweep, in order. A `window` must hold a round of the largest share.
+// The lines carry `lightness` times less than the plan's heaviest flows.
 class Seat {
  public:
-  Seat(Plan& plan, std::span<const Line> lines, std::size_t rounds, std::size_t window);
+  // Where a closed line's link is cut and must be relayed, shares take these ways round it in turn.
+  // Each is a flow with a window of its own. The link's ends have no more links to offer.
+  static constexpr std::size_t kWaysRoundCut = 3;
+
+  Seat(Plan& plan, std::span<const Line> lines, std::size_t rounds, std::size_t window,
+       std::size_t lightness = 1);
 
   std::size_t position() const { return position_; }
   const Sweeps& sweeps() const { return sweeps_; }
@@ -50,16 +56,25 @@ class Seat {
   Flows collect(const Shares& shares, const Flows& taps = {});
 
  private:
+  // The flows between two neighbours on a line, if any. Both ends call next() once for each share.
+  struct Ways {
+    Flows flows;
+    std::size_t shares = 0;
+
+    explicit operator bool() const { return !flows.empty(); }
+    Flow next() { return flows[shares++ % flows.size()]; }
+  };
   struct Track {
     Plan::LaneWriter lane;
-    std::optional<Flow> in;
-    std::optional<Flow> out;
+    Ways in;
+    Ways out;
   };
 
   void join(const Line& line, std::size_t from, std::size_t to, std::size_t sweep);
 
   Plan& plan_;
   std::size_t window_;
+  std::size_t lightness_;
   std::size_t position_ = 0;
   bool closed_ = false;
   Sweeps sweeps_;

@@ -20,8 +20,8 @@ constexpr std::size_t kMostExtraHops = 6;
 constexpr std::size_t kMostFlowsToReconsider = 128;
 // An overload is counted in these parts of a full port's load, up to a limit that keeps tolls
 // small.
-constexpr std::size_t kPartsOfFullLoad = 32;
-constexpr std::size_t kMostParts = 1024;
+constexpr std::size_t kPartsOfFullLoad = 64;
+constexpr std::size_t kMostParts = 2048;
 
 class Ports {
  public:

@@ -28,21 +28,26 @@ inline Stripe slices(Range range, std::size_t rounds, std::size_t element) {
   return {{range.offset, slice}, slice, range.end()};
 }
 
-// The whole vector, dealt like cards: in each round, one piece to every hand. Pieces are made just
-// small enough for the last round to be about as full as the rest.
+// The vector or a part of it, dealt like cards: in each round, one piece to every hand. Pieces are
+// made just small enough for the last round to be about as full as the rest.
 class Deal {
  public:
   Deal(const Problem& problem, std::size_t hands, std::size_t largest_piece)
-      : bytes_(problem.bytes),
+      : Deal({0, problem.bytes}, problem.element, hands, largest_piece) {}
+  // The range is not empty.
+  Deal(Range range, std::size_t element, std::size_t hands, std::size_t largest_piece)
+      : range_(range),
         hands_(hands),
-        rounds_(divide_up(bytes_, hands * largest_piece)),
-        piece_(piece_size(bytes_, hands * rounds_, problem.element)) {}
+        rounds_(divide_up(range.size, hands * largest_piece)),
+        piece_(piece_size(range.size, hands * rounds_, element)) {}
 
   std::size_t rounds() const { return rounds_; }
-  Stripe hand(std::size_t hand) const { return {{hand * piece_, piece_}, hands_ * piece_, bytes_}; }
+  Stripe hand(std::size_t hand) const {
+    return {{range_.offset + hand * piece_, piece_}, hands_ * piece_, range_.end()};
+  }
 
  private:
-  std::size_t bytes_;
+  Range range_;
   std::size_t hands_;
   std::size_t rounds_;
   std::size_t piece_;

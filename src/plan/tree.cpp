@@ -4,10 +4,11 @@ namespace gridcast::plan {
 namespace {
 
 template <class Declare>
-Fork declare_flows(const Plan& plan, const Edges& edges, Declare declare) {
+Fork declare_flows(Plan& plan, const Edges& edges, std::size_t lightness, Declare declare) {
   Fork fork;
   for (const Edge& edge : edges) {
     const Flow flow = declare(edge);
+    if (lightness > 1) plan.weigh(flow, 1, lightness);
     if (plan.shows(edge.parent)) fork.children.push_back(flow);
     if (plan.shows(edge.child)) fork.parent = flow;
   }
@@ -16,15 +17,15 @@ Fork declare_flows(const Plan& plan, const Edges& edges, Declare declare) {
 
 }  // namespace
 
-Fork flows_down(Plan& plan, const Edges& edges, std::size_t window) {
-  return declare_flows(plan, edges, [&](const Edge& edge) {
+Fork flows_down(Plan& plan, const Edges& edges, std::size_t window, std::size_t lightness) {
+  return declare_flows(plan, edges, lightness, [&](const Edge& edge) {
     return edge.route.empty() ? plan.flow(edge.parent, edge.child, window)
                               : plan.flow(edge.parent, edge.child, edge.route, window);
   });
 }
 
-Fork flows_up(Plan& plan, const Edges& edges, std::size_t window) {
-  return declare_flows(plan, edges, [&](const Edge& edge) {
+Fork flows_up(Plan& plan, const Edges& edges, std::size_t window, std::size_t lightness) {
+  return declare_flows(plan, edges, lightness, [&](const Edge& edge) {
     return edge.route.empty() ? plan.flow(edge.child, edge.parent, window)
                               : plan.flow(edge.child, edge.parent, edge.route.reversed(), window);
   });

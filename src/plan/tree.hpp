@@ -20,9 +20,12 @@ struct Fork {
   Flows children;
 };
 
-// Declare a flow along every edge, away from the root or toward it.
-Fork flows_down(Plan& plan, const Edges& edges, std::size_t window = Plan::kWindowPackets);
-Fork flows_up(Plan& plan, const Edges& edges, std::size_t window = Plan::kWindowPackets);
+// Declare a flow along every edge, away from the root or toward it. Each carries `lightness` times
+// less than the plan's heaviest flows.
+Fork flows_down(Plan& plan, const Edges& edges, std::size_t window = Plan::kWindowPackets,
+                std::size_t lightness = 1);
+Fork flows_up(Plan& plan, const Edges& edges, std::size_t window = Plan::kWindowPackets,
+              std::size_t lightness = 1);
 
 // The shown node's one move in a pipeline. The root broadcasts `source`.
 Move broadcast_move(const Fork& down, Flow source = Flow::input);

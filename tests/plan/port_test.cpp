@@ -105,6 +105,33 @@ TEST(TreePacking, DoesNotTakeTheTreesWithoutARootForThoseOfNodeZero) {
   EXPECT_TRUE(verdict) << verdict.complaint;
 }
 
+TEST(RowsAndColumns, SpreadACutLinksBytesOverThreeRelaysAndKeepTheirBits) {
+  const Site healthy = without_routers(Map({12, 10}));
+  const Problem problem = problem_on(healthy, Collective::allreduce, kElements, {});
+  for (const auto& [algorithm, most] :
+       {std::pair("row-column", 1.36), {"row-column-halves", 1.23}}) {
+    const Verdict uncut = prove_with(algorithm, healthy, problem);
+    for (const Direction direction : kDirections) {
+      Map map = healthy.map;
+      map.cut(node_id(34), direction);
+      const Verdict cut = prove_with(algorithm, without_routers(map), problem);
+      EXPECT_LT(cut.traffic.busiest_port(), most * 2 * problem.bytes) << algorithm;
+      EXPECT_EQ(cut.combining_order, uncut.combining_order) << algorithm;
+    }
+  }
+}
+
+// The longest vectors have the largest packets, and here node 5 reads six ways round cuts.
+TEST(PortPlans, KeepTheirWindowsBoundedBesideCuts) {
+  Map map({4, 4});
+  map.cut(node_id(5), Direction::east);
+  map.cut(node_id(5), Direction::north);
+  const Site site = without_routers(map);
+  for (const Collective collective : kLong) {
+    expect_all_right(site, problem_on(site, collective, 1ULL << 27U, node_id(5)));
+  }
+}
+
 // A collective that is under way keeps its channels, even those that the new map would not need.
 TEST(PortPlans, StayRightWhenOtherLinksAreCutOnTheWay) {
   Random random(6);
@@ -125,6 +152,16 @@ TEST(PortPlans, StayRightWhenOtherLinksAreCutOnTheWay) {
       EXPECT_TRUE(verdict) << verdict.complaint;
       EXPECT_EQ(verdict.combining_order, prove(before, problem).verdict.combining_order);
     }
+  }
+}
+
+TEST(Choice, OfALongSumWithoutRoutersSurvivesAnyOneCut) {
+  Random random(7);
+  for (int trial = 0; trial < 8; ++trial) {
+    const Site site = without_routers(damaged(Map({16, 16, trial % 2 == 0}), 0, 1, random));
+    const Problem problem = problem_on(site, Collective::allreduce, 1 << 22, {});
+    EXPECT_LT(prove(site, problem).verdict.traffic.busiest_port(), 1.3 * 2 * problem.bytes)
+        << trial;
   }
 }
 

@@ -15,6 +15,8 @@ namespace {
 // fewer slots, packets that meet at a port hold up the whole lane. With more, the first results
 // come late.
 constexpr std::size_t slots_a_hop(std::size_t trees) { return 6 + trees / 4; }
+// What a relay counts as. Its slots must stay fewer than those of a window.
+constexpr std::size_t kHopsRoundCut = 5;
 
 class Writer {
  public:
@@ -40,7 +42,7 @@ class Writer {
     std::vector<std::size_t> leads;
     leads.reserve(trees_);
     for (std::size_t tree = 0; tree < trees_; ++tree) {
-      leads.push_back(slots_a_hop(trees_) * packing_.depth(tree, plan_.shown()) + trees_ - tree);
+      leads.push_back(slots_a_hop(trees_) * hops_to_origin(tree) + trees_ - tree);
     }
     const auto [least, most] = std::ranges::minmax(leads);
     Plan::LaneWriter sums = plan_.lane(plan_.shown(), deal_.rounds() + (most - least) / trees_);
@@ -122,6 +124,17 @@ class Writer {
         visit(turn);
       }
     }
+  }
+
+  // The timetable orders only a node's trees among themselves, so it may allow for real cuts.
+  std::size_t hops_to_origin(std::size_t tree) const {
+    std::size_t hops = 0;
+    for (NodeId node = plan_.shown();
+         const std::optional<Direction> up = packing_.parent(tree, node);
+         node = packing_.wiring().head(node, *up)) {
+      hops += plan_.actual().map().is_cut(node, *up) ? kHopsRoundCut : 1;
+    }
+    return hops;
   }
 
   static Flows without(Flows flows, std::optional<Flow> unwanted) {
