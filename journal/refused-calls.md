@@ -27,6 +27,8 @@ bad argument is a bug, and so ends the program. Python and MPI programs catch su
   the same, and so did a user-defined operation on one rank only. Invalid calls are now refused, and the
   ranks agree before any blocking collective goes to the host. The price is a barrier for each such call,
   and Gridcast's error class in place of `MPI_ERR_COUNT` and its kin.
+- The first version kept whatever was passed as input, so a refused `broadcast(data, root)` left stale
+  data on the receivers, where any other failure leaves zeros. The audit found that.
 - A refusal needs a few small allocations itself. If those fail the process ends, since the others can
   go on after a death.
 

@@ -109,7 +109,7 @@ struct Call {
   std::span<const std::size_t> counts;  // Elements in each rank's block, on all ranks. Empty: even.
   // For a wrapper with checks of its own. If this is set, the call is `refused` for this reason,
   // and `collective` may be `split` too. Leave out the buffers unless both are real memory.
-  std::string refusal;
+  std::string refusal = {};
 };
 
 // An operation for reductions: one of Op, or a function of the user's own.

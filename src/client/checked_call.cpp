@@ -158,13 +158,14 @@ engine::Issue refusal(Collective collective, const std::exception& error) {
           .refusal = std::move(reason)};
 }
 
-std::span<std::byte> refused_output(const Call& call, const Identity& communicator) {
-  if (call.collective > Collective::halo || call.collective == Collective::barrier) return {};
-  // This rank may have been meant as the root, and then hold the only copy of the data.
+CallBuffers refused_buffers(const Call& call, const Identity& communicator) {
+  // With no valid root, this rank may have been meant as it, and hold the only copy of the data.
   const bool root_is_unknown = call.root < 0 || call.root >= communicator.size;
   if (call.collective == Collective::broadcast && root_is_unknown) return {};
   const engine::Role role = engine::role_of(call.collective, communicator.rank == call.root);
-  return role.output == Holds::nothing ? std::span<std::byte>() : call.output;
+  const bool has_input = role.input != Holds::nothing || root_is_unknown;
+  return {has_input ? call.input : std::span<const std::byte>(),
+          role.output != Holds::nothing ? call.output : std::span<std::byte>()};
 }
 
 }  // namespace gridcast::client

@@ -18,7 +18,7 @@ void check_rank(Rank rank, std::string_view role, const Identity& communicator);
 
 // What is issued in place of a call that `error` stopped.
 engine::Issue refusal(Collective collective, const std::exception& error);
-// The part of a refused call that a failure zeroes, unless it is input too.
-std::span<std::byte> refused_output(const Call& call, const Identity& communicator);
+// The buffers that a refused call would have used, so that it fails as any other call does.
+CallBuffers refused_buffers(const Call& call, const Identity& communicator);
 
 }  // namespace gridcast::client

@@ -27,7 +27,7 @@ Request post(Handle& handle, const Call& call, Prepare prepare) try {
     issue = prepare(*pending);
   } catch (const std::exception& error) {
     issue = client::refusal(call.collective, error);
-    pending->buffers = {call.input, client::refused_output(call, handle.identity())};
+    pending->buffers = client::refused_buffers(call, handle.identity());
   }
   issue.deadline = handle.deadline;
   handle.session->issue(*pending, std::move(issue));

@@ -71,6 +71,16 @@ TEST(Refusal, OnSeveralRanksNamesThemAllAndGivesTheLowestOnesReason) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+TEST(Refusal, OfABroadcastZeroesTheOneBufferOnAllButTheRoot) {
+  simulate(kGrid, [](Communicator& world) {
+    Values data(2, 7.0);
+    Call call = Communicator::typed(Collective::broadcast, std::span(data), std::span(data), 3);
+    call.refusal = "wrong";
+    EXPECT_FALSE(world.run(call));
+    EXPECT_EQ(data, Values(2, world.rank() == 3 ? 7.0 : 0.0));
+  });
+}
+
 TEST(Refusal, KeepsItsPlaceAmongOpenRequests) {
   simulate(kGrid, [](Communicator& world) {
     Request before = world.start({});
