@@ -118,6 +118,8 @@ class Loop {
 
   void misbehave() {
     if (random_.percent(2)) std::ignore = on_.statistics();
+    on_.set_deadline(random_.below(400) == 0 ? std::optional(1us + random_.up_to(3ms))
+                                             : std::nullopt);
     if (!is_world_) return;
     if (random_.below(200) == 0) fork_a_child();
     // Only one rank quits. Two could each wait for a thread of the other that has stopped.

@@ -158,6 +158,8 @@ class Loop:
         return outcome
 
     def misbehave(self):
+        hurried = self.random.randrange(400) == 0
+        self.on.set_deadline(self.random.uniform(0.0001, 0.003) if hurried else None)
         if self.number > 0:
             return
         if self.random.randrange(200) == 0:

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 
 // One node, or else half of them or a few more.
 std::vector<NodeId> draw_victims(const Shape& shape, sim::Random& random) {
-  const std::size_t count = random.percent(60) ? 1 : (shape.size() + 1 + random.below(2)) / 2;
+  const std::size_t count = random.percent(70) ? 1 : (shape.size() + 1 + random.below(2)) / 2;
   const std::size_t first = random.below(shape.size());
   std::vector<NodeId> victims(count);
   for (std::size_t at = 0; at < count; ++at) victims[at] = node_id((first + at) % shape.size());
