@@ -38,18 +38,21 @@ std::vector<launch::TimedFault> draw_faults(const Shape& shape, sim::Random& ran
     at += random.up_to(1s);
     const std::vector<NodeId> nodes = draw_victims(shape, random);
     const Duration length = random.pick(lengths) + random.up_to(kSuspicionTimeout);
-    const std::size_t kind = random.below(10);
+    const std::size_t kind = random.below(12);
     if (kind < 4) {
       faults.push_back({at, {FaultKind::pause, nodes, {}, length}});
-    } else if (kind < 7) {
+    } else if (kind < 9) {
       std::vector<Link> links = links_around(shape, nodes);
       if (random.percent(30) && !links.empty()) links.resize(1);
-      faults.push_back(
-          {at, {.kind = FaultKind::cut, .links = links, .one_way = random.percent(30)}});
+      // A link that flaps makes its senders send again what they have kept.
+      launch::Fault fault{
+          .kind = FaultKind::flap, .links = links, .duration = 5ms + random.up_to(50ms)};
+      if (kind < 7) fault = {.kind = FaultKind::cut, .links = links, .one_way = random.percent(30)};
+      faults.push_back({at, fault});
       faults.push_back({at + length, {.kind = FaultKind::heal, .links = links}});
     } else {
       faults.push_back({at, {FaultKind::kill, nodes}});
-      if (kind > 7) faults.push_back({at + random.up_to(length), {FaultKind::restart, nodes}});
+      if (kind > 9) faults.push_back({at + random.up_to(length), {FaultKind::restart, nodes}});
     }
   }
   return faults;
