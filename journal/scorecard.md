@@ -108,7 +108,7 @@ Behaviour:
   Python have no custom operations. Slow links are found only under emulation.
 
 Not tested: a trace in Perfetto itself (only its structure); Slurm, `mpirun`, real wiring, the drop-in,
-`status` and `story` across machines; IPv6; a kernel that refuses cross-memory attach; callers on several
-threads under faults. The faults on 32 machines predate the last few fixes.
+`status` and `story` across machines; IPv6; a kernel that refuses cross-memory attach.
+The faults on 32 machines predate the last few fixes.
 In the code, `Standing`, `Ledger`, `Group` and `Report` each name different things in different
 layers.
