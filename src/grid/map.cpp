@@ -28,16 +28,6 @@ std::size_t Map::live_count() const {
   return std::ranges::count_if(state_, [](std::uint8_t state) { return (state & kDead) == 0; });
 }
 
-std::optional<NodeId> Map::across(NodeId node, Direction direction) const {
-  if (!live(node) || is_cut(node, direction)) return std::nullopt;
-  const auto neighbour = shape_.neighbour(node, direction);
-  return neighbour && live(*neighbour) ? neighbour : std::nullopt;
-}
-
-bool Map::is_cut(NodeId node, Direction direction) const {
-  return (state_[index(node)] & (1U << index(direction))) != 0;
-}
-
 std::vector<Link> Map::cuts() const {
   std::vector<Link> links;
   for (std::size_t i = 0; i < state_.size(); ++i) {

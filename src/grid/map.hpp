@@ -21,8 +21,14 @@ class Map {
   std::vector<NodeId> dead_nodes() const;
 
   // The neighbour, if both ends are live and the link between them works.
-  std::optional<NodeId> across(NodeId node, Direction direction) const;
-  bool is_cut(NodeId node, Direction direction) const;
+  std::optional<NodeId> across(NodeId node, Direction direction) const {
+    if (!live(node) || is_cut(node, direction)) return std::nullopt;
+    const auto neighbour = shape_.neighbour(node, direction);
+    return neighbour && live(*neighbour) ? neighbour : std::nullopt;
+  }
+  bool is_cut(NodeId node, Direction direction) const {
+    return (state_[index(node)] & (1U << index(direction))) != 0;
+  }
   std::vector<Link> cuts() const;
 
   void set_live(NodeId node, bool live);

@@ -5,6 +5,7 @@
 namespace gridcast {
 
 Paths::Paths(const Map& map, NodeId source) : entries_(map.shape().size()), order_{source} {
+  order_.reserve(entries_.size());
   entries_[index(source)] = {0, source};
   for (std::size_t next = 0; next < order_.size(); ++next) {
     const NodeId node = order_[next];

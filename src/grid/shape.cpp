@@ -15,13 +15,6 @@ std::optional<int> parse_dimension(std::string_view text) {
   return value;
 }
 
-std::optional<int> step(int from, int by, int size, bool ring) {
-  const int to = from + by;
-  if (to >= 0 && to < size) return to;
-  if (!ring) return std::nullopt;
-  return to < 0 ? size - 1 : 0;
-}
-
 }  // namespace
 
 std::string_view name(Direction direction) {
@@ -40,16 +33,6 @@ std::optional<Shape> Shape::parse(std::string_view text, bool wrap) {
   const auto columns = parse_dimension(text.substr(cross + 1));
   if (!rows || !columns || *rows > kMaxNodes / *columns) return std::nullopt;
   return Shape{*rows, *columns, wrap};
-}
-
-std::optional<NodeId> Shape::neighbour(NodeId from, Direction direction) const {
-  const int by = direction == Direction::east || direction == Direction::south ? 1 : -1;
-  if (direction == Direction::east || direction == Direction::west) {
-    const auto to = step(column(from), by, columns, rows_are_rings());
-    return to ? std::optional(node(row(from), *to)) : std::nullopt;
-  }
-  const auto to = step(row(from), by, rows, columns_are_rings());
-  return to ? std::optional(node(*to, column(from))) : std::nullopt;
 }
 
 std::optional<Direction> Shape::direction(NodeId from, NodeId to) const {

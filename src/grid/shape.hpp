@@ -60,4 +60,18 @@ struct Shape {
   bool operator==(const Shape&) const = default;
 };
 
+// Inline, since planning asks this of every link several times.
+inline std::optional<NodeId> Shape::neighbour(NodeId from, Direction direction) const {
+  const bool along_row = direction == Direction::east || direction == Direction::west;
+  const bool onward = direction == Direction::east || direction == Direction::south;
+  // In node numbers: one step, the way round, and how far round `from` is.
+  const int step = (along_row ? 1 : columns) * (onward ? 1 : -1);
+  const int round = along_row ? columns : rows * columns;
+  const int place = along_row ? column(from) : static_cast<int>(from);
+  const int next = static_cast<int>(from) + step;
+  if (place + step >= 0 && place + step < round) return static_cast<NodeId>(next);
+  if (!(along_row ? rows_are_rings() : columns_are_rings())) return std::nullopt;
+  return static_cast<NodeId>(onward ? next - round : next + round);
+}
+
 }  // namespace gridcast

@@ -1,6 +1,7 @@
 #include "plan/commit_trees.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace gridcast::plan {
 namespace {
@@ -47,16 +48,22 @@ CommitTrees::Tree CommitTrees::commit_tree(const Map& map, const std::vector<Nod
 }
 
 CommitTrees::Tree::Tree(const Map& map, const std::vector<NodeId>& members, NodeId root)
-    : paths_(map, root), above_(map.shape().size(), root) {
+    : paths_(map, root),
+      above_(map.shape().size(), root),
+      first_child_(above_.size(), root),
+      next_sibling_(above_.size(), root) {
   std::vector<bool> is_member(map.shape().size());
   for (const NodeId node : members) is_member[index(node)] = true;
   for (const NodeId node : paths_.order()) {
     if (node == root) continue;
     const NodeId parent = paths_.parent(node);
     above_[index(node)] = is_member[index(parent)] ? parent : above_[index(parent)];
-    if (is_member[index(node)]) edges_.emplace_back(above_[index(node)], node);
   }
-  std::ranges::sort(edges_);
+  for (auto member = members.rbegin(); member != members.rend(); ++member) {
+    if (*member == root) continue;
+    next_sibling_[index(*member)] =
+        std::exchange(first_child_[index(above_[index(*member)])], *member);
+  }
 }
 
 Branch CommitTrees::Tree::branch(NodeId member) const {
@@ -64,8 +71,9 @@ Branch CommitTrees::Tree::branch(NodeId member) const {
   if (member != paths_.source()) {
     branch.parent = paths_.route(above_[index(member)], member).reversed();
   }
-  for (const auto& edge : std::ranges::equal_range(edges_, member, {}, &Link::first)) {
-    branch.children.push_back(paths_.route(member, edge.second));
+  for (NodeId child = first_child_[index(member)]; child != paths_.source();
+       child = next_sibling_[index(child)]) {
+    branch.children.push_back(paths_.route(member, child));
   }
   return branch;
 }

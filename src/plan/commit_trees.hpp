@@ -38,8 +38,10 @@ class CommitTrees {
 
    private:
     Paths paths_;
-    std::vector<std::pair<NodeId, NodeId>> edges_;  // Parent and child, sorted.
-    std::vector<NodeId> above_;                     // The nearest member toward the root.
+    std::vector<NodeId> above_;  // The nearest member toward the root.
+    // Each member's children, as a list in ascending order. The root, being nobody's, ends a list.
+    std::vector<NodeId> first_child_;
+    std::vector<NodeId> next_sibling_;
   };
 
   static Tree commit_tree(const Map& map, const std::vector<NodeId>& members, const Tree& calls);
