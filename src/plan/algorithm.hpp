@@ -14,9 +14,11 @@ struct Algorithm {
   std::string_view name;
   std::vector<Collective> collectives;
   std::string_view summary;
-  // Nothing if it cannot run here. It is asked about every problem, however short, so it should
-  // be quick, or keep what it finds in Ground::layout.
+  // Nothing if it cannot run here. It should keep what it finds in Ground::layout.
   std::optional<Cost> (*cost)(const Ground&, const Problem&) = nullptr;
+  // What `cost` will be at least, found without laying anything out. If that already loses, `cost`
+  // is never asked. Every node replans after every fault, so give one if `cost` has a layout.
+  Cost (*least_cost)(const Ground&, const Problem&) = nullptr;
   void (*write)(Plan&) = nullptr;
   bool only_when_asked = false;
   // Users asked for this design by name, so it gives way only to one that is clearly faster.
@@ -24,6 +26,9 @@ struct Algorithm {
 
   bool serves(Collective collective) const;
 };
+
+// What no algorithm can beat for a whole vector: a start for a `least_cost`.
+Cost bound_of(const Ground& ground, const Problem& problem);
 
 // Where two predict the same time, the earlier is chosen. Two may share a name, if one layout does
 // not suit every grid.

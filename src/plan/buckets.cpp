@@ -153,11 +153,8 @@ Cost allreduce_cost(const Lattice& lattice, double bytes) {
           .borrows = true};
 }
 
-}  // namespace
-
-Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& problem) {
+Cost blocks_cost(const Lattice& lattice, const Ground& ground, const Problem& problem) {
   const auto bytes = static_cast<double>(problem.bytes);
-  if (problem.collective == Collective::allreduce) return allreduce_cost(lattice, bytes);
   const auto width = static_cast<double>(lattice.width());
   const auto hops = static_cast<double>(lattice.width() + lattice.height() - 2);
   const double largest = problem.blocks.empty()
@@ -173,6 +170,17 @@ Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
       .hops = hops,
       .piece_bytes = largest_packet(largest),
       .borrows = true};
+}
+
+}  // namespace
+
+Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& problem) {
+  Cost cost = problem.collective == Collective::allreduce
+                  ? allreduce_cost(lattice, static_cast<double>(problem.bytes))
+                  : blocks_cost(lattice, ground, problem);
+  cost.joins_neighbours = ground.own_map() == ground.own_map().without_cuts();
+  if (!cost.joins_neighbours) cost.relays = {.flow_bytes = cost.port_bytes};
+  return cost;
 }
 
 // Rows reduce-scatter each round's pieces. Each column sums its piece and hands the total back,

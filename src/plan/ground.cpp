@@ -1,6 +1,7 @@
 #include "plan/ground.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace gridcast::plan {
 namespace {
@@ -33,6 +34,12 @@ Ground Ground::for_reductions(const Site& site) {
   Ground ground(std::move(ideal));
   ground.may_borrow_ = ground.may_borrow_ && 2 * site.members.size() > site.map.shape().size();
   return ground;
+}
+
+// At most 2r(r + 1) other nodes lie within r hops. A whole map also spans its rows and columns.
+double Ground::least_radius() const {
+  if (members().size() == shape().size()) return shape().rows / 2 + shape().columns / 2;
+  return std::floor((std::sqrt(2.0 * static_cast<double>(members().size()) - 1) - 1) / 2);
 }
 
 const void* Ground::recall(std::type_index type, NodeId root) const {

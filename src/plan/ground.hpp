@@ -27,6 +27,8 @@ class Ground {
   // The map less the nodes that are not members, unless that would part the members.
   const Map& own_map() const { return own_map_; }
   bool may_borrow() const { return may_borrow_; }
+  // From any member, some other is at least this many hops away.
+  double least_radius() const;
   bool is_member(NodeId node) const { return places_[index(node)] >= 0; }
   // Its index in members(), and so in Problem::blocks.
   std::size_t place(NodeId member) const { return places_[index(member)]; }

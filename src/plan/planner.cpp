@@ -4,70 +4,14 @@
 
 #include <algorithm>
 #include <deque>
-#include <limits>
 
 #include "grid/invariant.hpp"
-#include "plan/algorithm.hpp"
+#include "plan/bidding.hpp"
 
 namespace gridcast::plan {
 namespace {
 
-constexpr double kFavour = 1.05;
-constexpr std::size_t kTinyBytes = 256;
 constexpr std::size_t kDecisionsKept = 4;
-
-struct Bid {
-  const Algorithm* algorithm;
-  std::optional<Cost> cost;
-  Tuning tuning;
-
-  double score() const { return cost ? tuning.score : std::numeric_limits<double>::infinity(); }
-};
-
-std::string_view asked_for(const Site& site, Collective collective) {
-  const auto asked = site.algorithms.find(collective);
-  return asked == site.algorithms.end() ? std::string_view() : asked->second;
-}
-
-// Laying out the rivals for each new root would take longer than such a collective does. So the
-// first algorithm in the table, which can run anywhere, takes it unopposed.
-bool is_unopposed(const Site& site, const Problem& problem) {
-  return problem.bytes <= kTinyBytes && asked_for(site, problem.collective).empty();
-}
-
-const Algorithm& first_for(Collective collective) {
-  return *std::ranges::find_if(algorithms(),
-                               [&](const Algorithm& a) { return a.serves(collective); });
-}
-
-Bid bid_of(const Algorithm& algorithm, const Ground& ground, const Problem& problem) {
-  const std::optional<Cost> cost = algorithm.cost(ground, problem);
-  return {&algorithm, cost, cost ? tune(*cost, ground.site(), problem) : Tuning()};
-}
-
-// The winner first, and then the rest from the cheapest.
-std::vector<Bid> collect_bids(const Ground& ground, const Problem& problem) {
-  std::vector<Bid> bids;
-  for (const Algorithm& algorithm : algorithms()) {
-    if (algorithm.serves(problem.collective)) bids.push_back(bid_of(algorithm, ground, problem));
-  }
-  std::ranges::stable_sort(bids, {}, &Bid::score);
-  const std::string_view asked = is_unopposed(ground.site(), problem)
-                                     ? first_for(problem.collective).name
-                                     : asked_for(ground.site(), problem.collective);
-  const auto winner = std::ranges::min_element(bids, {}, [&](const Bid& bid) {
-    return std::tuple(!bid.cost, bid.algorithm->name != asked, bid.algorithm->only_when_asked,
-                      bid.score() / (bid.algorithm->favoured ? kFavour : 1));
-  });
-  GRIDCAST_ASSERT(winner != bids.end() && winner->cost);
-  std::rotate(bids.begin(), winner, winner + 1);
-  return bids;
-}
-
-Bid winning_bid(const Ground& ground, const Problem& problem) {
-  if (!is_unopposed(ground.site(), problem)) return collect_bids(ground, problem).front();
-  return bid_of(first_for(problem.collective), ground, problem);
-}
 
 std::string reason_for(const std::vector<Bid>& bids, std::string_view asked) {
   const Bid& winner = bids.front();
@@ -81,7 +25,7 @@ std::string reason_for(const std::vector<Bid>& bids, std::string_view asked) {
     return fmt::format("{}it is the favoured design, and {} costs only {:.1f}% less", preface,
                        rival->algorithm->name, 100 * (winner.score() / rival->score() - 1));
   }
-  return fmt::format("{}it costs least in time and packets, ahead of {}", preface,
+  return fmt::format("{}it costs least on idle and busy hosts together, ahead of {}", preface,
                      rival->algorithm->name);
 }
 
@@ -101,25 +45,30 @@ struct Decision {
 
 struct Planner::State {
   Ground real;
-  Ground ideal;
+  std::optional<Ground> ideal;     // For reductions, unless it would be the same.
   std::deque<Decision> decisions;  // The latest first.
 
   const Ground& ground(const Problem& problem) const {
-    return combines(problem.collective) ? ideal : real;
+    return combines(problem.collective) && ideal ? *ideal : real;
   }
 
   Decision& decide(const Problem& problem) {
     const auto known = std::ranges::find(decisions, problem, &Decision::problem);
     if (known != decisions.end()) return *known;
     if (decisions.size() == kDecisionsKept) decisions.pop_back();
-    decisions.push_front({problem, winning_bid(ground(problem), problem)});
-    return decisions.front();
+    Decision& decision = decisions.emplace_front(problem, winning_bid(ground(problem), problem));
+    if (&ground(problem) == &real) decision.routing = std::move(decision.bid.routing);
+    return decision;
   }
 };
 
 Planner::Planner(Site site) {
   Ground ideal = Ground::for_reductions(site);
-  state_ = std::make_unique<State>(State{Ground(std::move(site)), std::move(ideal)});
+  state_ = std::make_unique<State>(State{Ground(std::move(site))});
+  const Ground& real = state_->real;
+  if (ideal.site() != real.site() || ideal.may_borrow() != real.may_borrow()) {
+    state_->ideal = std::move(ideal);
+  }
 }
 
 Planner::~Planner() = default;
@@ -156,7 +105,7 @@ Program Planner::rerouted(const Problem& problem, NodeId member, const Site& now
 }
 
 Choice Planner::explain(const Problem& problem) {
-  const std::vector<Bid> bids = collect_bids(state_->ground(problem), problem);
+  const std::vector<Bid> bids = all_bids(state_->ground(problem), problem);
   Choice choice{.reason = reason_for(bids, asked_for(site(), problem.collective))};
   if (is_unopposed(site(), problem)) choice.reason = "so short a message is not worth a contest";
   for (const Bid& bid : bids) {

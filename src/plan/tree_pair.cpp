@@ -55,7 +55,8 @@ Cost tree_pair_cost(const Problem& problem, std::size_t height) {
           .depth = 1.25 * static_cast<double>(height),
           .hops = static_cast<double>(height),
           .piece_bytes = bytes / 2,
-          .borrows = problem.collective == Collective::reduce};
+          .borrows = problem.collective == Collective::reduce,
+          .joins_neighbours = true};
 }
 
 }  // namespace gridcast::plan

@@ -1,6 +1,7 @@
 // One ring through all the members.
 #pragma once
 
+#include "plan/cost.hpp"
 #include "plan/lattice.hpp"
 #include "plan/walk.hpp"
 
@@ -10,14 +11,21 @@ namespace gridcast::plan {
 struct Chain {
   Chain(const Ground& ground, NodeId start);
 
+  // Of a pipeline along it.
+  Cost cost(const Ground& ground, const Problem& problem) const;
+
   Edges edges;
   std::size_t hops = 0;
+  std::size_t longest_leg = 0;  // In hops.
   bool joins_neighbours = true;
 };
 
 // The chain from the first member, closed. It is a lattice of one row.
 struct WholeRing {
   explicit WholeRing(const Ground& ground);
+
+  // Of buckets that go round it.
+  Cost cost(const Ground& ground, const Problem& problem) const;
 
   Lattice lattice;
   std::size_t hops = 0;

@@ -49,6 +49,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   if (std::min(shape.rows, shape.columns) < kShortestSide) return std::nullopt;
   Cost cost = tree_pair_cost(problem, (shape.rows + shape.columns) / 2 + 2 * kQuarters.size());
   cost.hops += 2 * (shape.rows + shape.columns);
+  cost.joins_neighbours = false;
   return cost;
 }
 

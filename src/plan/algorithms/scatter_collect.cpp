@@ -30,12 +30,20 @@ std::vector<Range> even_pieces(const Problem& problem, std::size_t count) {
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const auto& tree = ground.layout<NearestTree>(problem.root);
   const Problem collect{Collective::allgather, problem.bytes, problem.element};
-  Cost cost = bucket_cost(lattice_of(ground), ground, collect);
+  Cost cost = ground.layout<Rectangle>().lattice ? bucket_cost(lattice_of(ground), ground, collect)
+                                                 : ground.layout<WholeRing>().cost(ground, collect);
   cost.port_bytes += static_cast<double>(problem.bytes);
   cost.depth += static_cast<double>(tree.height);
   cost.hops += static_cast<double>(tree.height);
   cost.piece_bytes = std::min(cost.piece_bytes, static_cast<double>(tree.largest_packet()));
   return cost;
+}
+
+Cost least_cost(const Ground& ground, const Problem& problem) {
+  const auto members = static_cast<double>(ground.members().size());
+  return {.port_bytes = (2 - 1 / members) * static_cast<double>(problem.bytes),
+          .depth = ground.least_radius(),
+          .hops = 2 * ground.least_radius()};
 }
 
 void write(Plan& plan) {
@@ -57,6 +65,7 @@ Algorithm scatter_collect_algorithm() {
           .collectives = {Collective::broadcast},
           .summary = "scatter the pieces, then circulate them",
           .cost = cost,
+          .least_cost = least_cost,
           .write = write};
 }
 

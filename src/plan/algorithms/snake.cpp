@@ -13,28 +13,25 @@ namespace {
 constexpr int kShortestInLatencies = 4;
 // Rows tend to share a machine, so a snake along the columns must be this much better.
 constexpr double kColumnsHandicap = 1.05;
-constexpr std::size_t kMembersForEachRelay = 32;
 // Packets on a ring often wait for one that has jumped in.
 constexpr double kPacketTimesPerStage = 1.5;
-
-// In vectors through the busiest port. A leg is spread over two ways, unless others crowd them.
-double relays_of(const Snake& snake, const Ground& ground) {
-  const bool is_crowded = snake.passings() * kMembersForEachRelay > ground.members().size();
-  return snake.most_passing() / (is_crowded ? 1.0 : 2.0);
-}
 
 Cost cost_of(const Itinerary& itinerary, const Ground& ground, const Problem& problem) {
   const auto bytes = static_cast<double>(problem.bytes);
   const double share = bytes / itinerary.shares();
-  const double relays = ground.may_borrow() ? 0 : relays_of(*itinerary.snake, ground);
   const auto inward = static_cast<double>(depth_of(itinerary.inward));
   const auto outward = static_cast<double>(depth_of(itinerary.outward));
-  Cost cost{.port_bytes = bytes * (1 + relays) + share,
+  Cost cost{.port_bytes = bytes + share,
             .depth = kPacketTimesPerStage * std::max(inward, outward),
             .hops = inward + outward,
             .piece_bytes = std::min<double>(share, itinerary.largest_packet() - problem.element),
-            .borrows = true};
+            .borrows = true,
+            .joins_neighbours = itinerary.snake->passings() == 0};
   if (problem.collective == Collective::allreduce) cost.port_bytes *= 2;
+  if (!ground.may_borrow() && !cost.joins_neighbours) {
+    cost.relays = {(problem.collective == Collective::allreduce ? 2 : 1) * bytes,
+                   itinerary.snake->most_passing() / 3.0};
+  }
   // Blocks go to or from the origins while little else moves.
   if (!problem.blocks.empty()) {
     cost.port_bytes += share;
@@ -64,6 +61,15 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   return itinerary ? std::optional(cost_of(*itinerary, ground, problem)) : std::nullopt;
 }
 
+Cost least_cost(const Ground& ground, const Problem& problem) {
+  Cost cost = bound_of(ground, problem);
+  const double trips = problem.collective == Collective::allreduce ? 2 : 1;
+  const auto bytes = static_cast<double>(problem.bytes);
+  cost.port_bytes = trips * (bytes + bytes / kMostShares);
+  cost.depth = kPacketTimesPerStage * ground.least_radius();
+  return cost;
+}
+
 void write(Plan& plan) { write_lanes(plan, *best(plan.ground(), plan.problem())); }
 
 }  // namespace
@@ -74,6 +80,7 @@ Algorithm snake_algorithm() {
                           Collective::allgather, Collective::reduce_scatter},
           .summary = "rings that step around holes, and a track across them for each share",
           .cost = cost,
+          .least_cost = least_cost,
           .write = write};
 }
 

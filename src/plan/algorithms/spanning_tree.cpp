@@ -26,17 +26,28 @@ const NearestTree& tree_for(const Ground& ground, const Problem& problem) {
   return ground.layout<NearestTree>(problem.root);
 }
 
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  const NearestTree& tree = tree_for(ground, problem);
+Cost cost_of(const Problem& problem, std::size_t widest, double height) {
   const bool moves_blocks =
       problem.collective == Collective::scatter || problem.collective == Collective::gather;
   const bool both_ways = goes_up_and_down(problem.collective);
-  const std::size_t copies = moves_blocks ? 1 : tree.widest + (both_ways ? 1 : 0);
-  const auto hops = static_cast<double>(tree.height * (both_ways ? 2 : 1));
-  return Cost{.port_bytes = static_cast<double>(copies * problem.bytes),
-              .depth = hops,
-              .hops = hops,
-              .piece_bytes = static_cast<double>(std::min(problem.bytes, tree.largest_packet()))};
+  const std::size_t copies = moves_blocks ? 1 : widest + (both_ways ? 1 : 0);
+  const double hops = height * (both_ways ? 2 : 1);
+  return Cost{
+      .port_bytes = static_cast<double>(copies * problem.bytes), .depth = hops, .hops = hops};
+}
+
+std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
+  const NearestTree& tree = tree_for(ground, problem);
+  Cost cost = cost_of(problem, tree.widest, static_cast<double>(tree.height));
+  cost.piece_bytes = static_cast<double>(std::min(problem.bytes, tree.largest_packet()));
+  return cost;
+}
+
+// Members that are too many for one line have a fork somewhere.
+Cost least_cost(const Ground& ground, const Problem& problem) {
+  const Shape& shape = ground.shape();
+  const bool forks = std::ssize(ground.members()) > shape.rows + shape.columns;
+  return cost_of(problem, forks ? 2 : 0, ground.least_radius());
 }
 
 // The root has nowhere to keep the whole sum, so it deals each block out as soon as it is added up.
@@ -91,6 +102,7 @@ Algorithm spanning_tree_algorithm() {
                           Collective::reduce_scatter},
           .summary = "from neighbour to neighbour along the tree of shortest paths",
           .cost = cost,
+          .least_cost = least_cost,
           .write = write};
 }
 

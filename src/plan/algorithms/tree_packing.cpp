@@ -84,6 +84,14 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   return cost;
 }
 
+// The busiest port has at least one share more than the mean.
+Cost least_cost(const Ground& ground, const Problem& problem) {
+  Cost cost = bound_of(ground, problem);
+  cost.port_bytes += static_cast<double>(problem.bytes / trees_for(ground));
+  cost.depth = packet_times_a_hop(problem.collective) * ground.least_radius();
+  return cost;
+}
+
 // Totals are only copied, so their trees may follow the cuts without changing a bit.
 const Packing& packing_for_totals(const Plan& plan) {
   const Ground& actual = plan.actual();
@@ -113,6 +121,7 @@ Algorithm tree_packing_algorithm() {
                           Collective::allgather, Collective::reduce_scatter},
           .summary = "many shallow trees between neighbours, which load all ports alike",
           .cost = cost,
+          .least_cost = least_cost,
           .write = write};
 }
 

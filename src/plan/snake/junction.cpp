@@ -20,6 +20,7 @@ Legs::Legs(Plan& plan, const Itinerary& itinerary, std::size_t window) {
       if (!is_used(itinerary.inward, from) && !is_used(itinerary.outward, to)) continue;
       for (std::size_t part = 0; part < (borrows ? 1 : kPartsOfRelayedLeg); ++part) {
         const Flow leg = plan.flow(from, to, borrows ? ring[place].leg : Route(), window);
+        if (!borrows) plan.weigh(leg, 1, kPartsOfRelayedLeg);
         if (plan.shows(from)) out.push_back(leg);
         if (plan.shows(to)) in.push_back(leg);
       }
@@ -41,6 +42,7 @@ Junction::Junction(Plan& plan, const Itinerary& itinerary, const Journey& journe
     const NodeId target = journey.course->jumps[index(node)];
     const Flow jump = trip == Trip::outward ? plan.light_flow(node, target, window)
                                             : plan.light_flow(target, node, window);
+    plan.weigh(jump, shares.count(), itinerary.shares());
     if (node == shown_) leaving_ = jump;
     if (target == shown_) landing_ = jump;
     if (plan.is_courier_of(jump)) errands_.push_back({jump, target, shares});

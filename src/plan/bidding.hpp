@@ -1,0 +1,36 @@
+// Finds the algorithm with the lowest score, while working out as little as it can about the rest.
+//
+// A bid is worked out in three steps, each dearer than the last, and none lowers its score:
+//
+//   1. Algorithm::least_cost, from the grid's size alone.
+//   2. Algorithm::cost, which may lay the schedule out.
+//   3. Routing, which finds the ports that must relay.
+//
+// The bid in the lead always takes the next step, so the first to take them all has won. All of it
+// looks only at `ground`. For a reduction that hides the cuts, so they cannot change its bits.
+#pragma once
+
+#include "plan/algorithm.hpp"
+
+namespace gridcast::plan {
+
+struct Bid {
+  const Algorithm* algorithm = nullptr;
+  std::optional<Cost> cost;  // Nothing if it cannot run here.
+  Tuning tuning;
+  std::optional<Routing> routing;  // On the ground's own map, if the score needed it.
+
+  double score() const;
+};
+
+// What the user asked for, or nothing.
+std::string_view asked_for(const Site& site, Collective collective);
+// Laying out the rivals for each new root would take longer than the shortest collectives do. So
+// the first algorithm in the table, which can run anywhere, takes those unopposed.
+bool is_unopposed(const Site& site, const Problem& problem);
+
+Bid winning_bid(const Ground& ground, const Problem& problem);
+// The same winner first, and then the rest from the cheapest, all worked out in full.
+std::vector<Bid> all_bids(const Ground& ground, const Problem& problem);
+
+}  // namespace gridcast::plan
