@@ -70,6 +70,14 @@ std::vector<std::size_t> Casting::counts() const {
   return dealt;
 }
 
+engine::Issue Casting::issue() const {
+  return {.collective = step().collective(),
+          .element = step().element(),
+          .root = root(),
+          .count = step().count,
+          .counts = step().has_blocks() ? counts() : std::vector<std::size_t>()};
+}
+
 Duration Casting::compute_time(Rank rank) const {
   if (step().skew == 0) return step().time;
   const double weight =

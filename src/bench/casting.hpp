@@ -6,6 +6,7 @@
 
 #include "bench/group.hpp"
 #include "bench/script.hpp"
+#include "engine/commands.hpp"
 
 namespace gridcast::bench {
 
@@ -29,6 +30,8 @@ struct Casting {
   Rank root() const;
   // The elements of each rank's block. The members share the whole vector, and others get none.
   std::vector<std::size_t> counts() const;
+  // The call as the engine sees it, without its buffers.
+  engine::Issue issue() const;
   Duration compute_time(Rank rank) const;
   // The member that a halo's side goes to and comes from.
   std::optional<Rank> partner(Rank rank, Direction side) const;

@@ -33,15 +33,6 @@ engine::RankList roster_of(const bench::Group& group) {
   return engine::RankList(world_ranks);
 }
 
-engine::Issue issue_of(const bench::Casting& call) {
-  const bench::Step& step = call.step();
-  return {.collective = step.collective(),
-          .element = step.element(),
-          .root = call.root(),
-          .count = step.count,
-          .counts = step.has_blocks() ? call.counts() : std::vector<std::size_t>()};
-}
-
 double time_planning(const plan::Site& site, const plan::Problem& problem) {
   const std::clock_t start = std::clock();
   plan::Planner(site).program(problem, site.members.front());
@@ -108,7 +99,7 @@ Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorit
     engine::Seating seating(config, config.first_map, roster_of(group));
     const std::vector<Rank> ranks = seating.members.expand();
     const bench::Casting call{script, cue, group, ranks};
-    const plan::Problem problem = engine::problem_of(issue_of(call), seating);
+    const plan::Problem problem = engine::problem_of(call.issue(), seating);
     plan::Planner& planner = seating.planner;
     if (schedule.choice.candidates.empty()) {
       schedule.planning_seconds = time_planning(planner.site(), problem);

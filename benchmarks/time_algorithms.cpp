@@ -1,0 +1,179 @@
+// The worker of benchmarks/choices. Each line of its input is a question about one collective, in
+// JSON, and gets one line in answer:
+//
+//   {"settings": {"grid": "8x8"}, "op": "reduce", "bytes": 4096, "root": 0}
+//       Every algorithm's bid, with the planner's choice first.
+//   the same with "simulate": {"late": 0.001, "limit": 2.5}
+//       The seconds that the planner's choice takes on the virtual clock, from a common start to
+//       the last rank's return. Null if that is more than `limit`.
+//
+// With "members", only those nodes take part. For a halo, "bytes" are all four sides.
+#include <algorithm>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "bench/step.hpp"
+#include "engine/roles.hpp"
+#include "plan/planner.hpp"
+#include "runtime/settings.hpp"
+#include "sim/provenance.hpp"
+#include "sim/simulation.hpp"
+
+namespace gridcast {
+namespace {
+
+using nlohmann::json;
+using Seconds = std::chrono::duration<double>;
+
+constexpr std::size_t kElement = sizeof(double);
+
+Duration duration_of(double seconds) { return std::chrono::round<Duration>(Seconds(seconds)); }
+
+void require(const Outcome& outcome) {
+  if (!outcome) throw std::runtime_error("a collective failed");
+}
+
+class Question {
+ public:
+  explicit Question(const json& asked)
+      : settings_(runtime::read_settings(asked.at("settings"))),
+        members_(asked.value("members", settings_.first_map().live_nodes())) {
+    const auto* op = std::ranges::find(bench::kOpNames, asked.at("op").get<std::string>());
+    problem_ = {.collective = static_cast<Collective>(op - bench::kOpNames.begin()),
+                .bytes = asked.at("bytes"),
+                .element = kElement,
+                .root = asked.at("root")};
+    if (!engine::has_root(problem_.collective)) problem_.root = members_.front();
+    if (!engine::has_blocks(problem_.collective)) return;
+    const auto start = [&](std::size_t place) {
+      return problem_.bytes / kElement * place / members_.size() * kElement;
+    };
+    for (std::size_t place = 0; place < members_.size(); ++place) {
+      problem_.blocks.push_back({start(place), start(place + 1) - start(place)});
+    }
+  }
+
+  json bids() const {
+    plan::Planner planner({.map = settings_.first_map(),
+                           .members = members_,
+                           .speed = settings_.speed,
+                           .forwarding = settings_.forwarding,
+                           .algorithms = settings_.algorithms});
+    json bids = json::array();
+    for (const plan::Candidate& candidate : planner.explain(problem_).candidates) {
+      if (!candidate.cost) continue;
+      bids.push_back({{"algorithm", candidate.algorithm},
+                      {"port_bytes", candidate.cost->port_bytes},
+                      {"depth", candidate.cost->depth},
+                      {"flows", candidate.cost->relays.value_or(plan::Relays()).flows},
+                      {"way", candidate.cost->relays.value_or(plan::Relays()).longest_way},
+                      {"rhops", candidate.cost->relays.value_or(plan::Relays()).hops},
+                      {"fb", candidate.cost->relays.value_or(plan::Relays()).flow_bytes},
+                      {"hap", candidate.cost->hops_a_packet},
+                      {"waits", candidate.cost->borrows && !candidate.cost->joins_neighbours &&
+                                    planner.site().may_borrow()},
+                      {"hops", candidate.cost->hops},
+                      {"packet_bytes", candidate.tuning.packet_bytes},
+                      {"predicted", candidate.tuning.seconds}});
+    }
+    return bids;
+  }
+
+  json simulate(Duration late, Duration limit) {
+    sim::Provenance memory;
+    std::optional<Time> start;
+    Time end;
+    bool too_slow = false;
+    const sim::Setup setup{.first_map = settings_.first_map(),
+                           .forwarding = settings_.forwarding,
+                           .speed = settings_.speed,
+                           .algorithms = settings_.algorithms,
+                           .jitter = late,
+                           .patience = std::chrono::hours(24),
+                           .memory = &memory};
+    const std::vector<std::size_t> counts = block_counts();
+    sim::Simulation simulation(setup, [&](sim::Process& process) {
+      Communicator world = process.join();
+      const bool is_member = std::ranges::binary_search(members_, node_id(process.rank()));
+      Communicator group = is_whole() ? world : *world.split("members", is_member).communicator;
+      const Call call = is_member ? call_of(group.rank(), counts, memory) : Call();
+      require(world.barrier());
+      if (!start) {
+        // By then, every rank has left the barrier.
+        start = process.now() + setup.first_map.shape().size() * (setup.speed.latency + late);
+        simulation.after(*start + limit - process.now(), [&] {
+          too_slow = true;
+          simulation.stop();
+        });
+      }
+      process.sleep(*start - process.now());
+      if (is_member) {
+        require(group.run(call));
+        end = process.now();
+      }
+      require(world.barrier());
+    });
+    const std::optional<std::string> complaint = simulation.run();
+    if (too_slow) return nullptr;
+    if (complaint) throw std::runtime_error(*complaint);
+    return Seconds(end - *start).count();
+  }
+
+ private:
+  bool is_whole() const { return members_.size() == settings_.first_map().live_count(); }
+
+  // The world keeps ranks for its dead nodes, and a communicator that is split from it does not.
+  Rank rank_of(NodeId member) const {
+    return static_cast<Rank>(is_whole() ? index(member)
+                                        : std::ranges::find(members_, member) - members_.begin());
+  }
+
+  std::vector<std::size_t> block_counts() const {
+    if (problem_.blocks.empty()) return {};
+    std::vector<std::size_t> counts(is_whole() ? settings_.shape.size() : members_.size());
+    for (std::size_t place = 0; place < members_.size(); ++place) {
+      counts[rank_of(members_[place])] = problem_.blocks[place].size / kElement;
+    }
+    return counts;
+  }
+
+  Call call_of(Rank rank, std::span<const std::size_t> counts, sim::Provenance& memory) const {
+    const auto buffer = [&](engine::Holds holds) {
+      const std::size_t bytes = holds == engine::Holds::all         ? problem_.bytes
+                                : holds == engine::Holds::own_block ? counts[rank] * kElement
+                                                                    : 0;
+      if (bytes == 0) return std::span<std::byte>();
+      const std::span<std::byte> reserved = memory.reserve(bytes);
+      memory.fill(reserved, rank);
+      return reserved;
+    };
+    const Rank root = rank_of(problem_.root);
+    const engine::Role role = engine::role_of(problem_.collective, rank == root);
+    return {.collective = problem_.collective,
+            .input = buffer(role.input),
+            .output = buffer(role.output),
+            .type = Type::f64,
+            .root = root,
+            .counts = counts};
+  }
+
+  runtime::Settings settings_;
+  std::vector<NodeId> members_;
+  plan::Problem problem_;
+};
+
+json answer(const json& asked) {
+  Question question(asked);
+  if (!asked.contains("simulate")) return question.bids();
+  const json& how = asked.at("simulate");
+  return question.simulate(duration_of(how.at("late")), duration_of(how.at("limit")));
+}
+
+}  // namespace
+}  // namespace gridcast
+
+int main() {
+  for (std::string line; std::getline(std::cin, line);) {
+    std::cout << gridcast::answer(nlohmann::json::parse(line)) << std::endl;
+  }
+}

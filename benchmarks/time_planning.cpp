@@ -1,0 +1,97 @@
+// What one node spends on planning after a new map: its seating, its commit trees and its program
+// for each step of a workload, with nothing remembered. It prints milliseconds of CPU.
+//
+//   time-planning workloads/stratus-forge.toml scale=10 dead=530 forwarding=port
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ctime>
+#include <numeric>
+
+#include "bench/casting.hpp"
+#include "bench/workload.hpp"
+#include "engine/problem.hpp"
+
+namespace gridcast {
+namespace {
+
+constexpr std::size_t kTrials = 101;
+
+double cpu_milliseconds() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return 1e3 * static_cast<double>(now.tv_sec) + 1e-6 * static_cast<double>(now.tv_nsec);
+}
+
+struct Lap {
+  std::string name;
+  double milliseconds = 0;
+};
+
+std::vector<Lap> plan_afresh(const bench::Workload& workload, NodeId node) {
+  std::vector<Lap> laps;
+  const auto time = [&](const auto& work) {
+    const double start = cpu_milliseconds();
+    std::string name = work();
+    laps.push_back({std::move(name), cpu_milliseconds() - start});
+  };
+  std::vector<Rank> world(workload.map.shape().size());
+  std::iota(world.begin(), world.end(), 0);
+  const engine::NodeConfig config{
+      .first_map = workload.map, .forwarding = workload.forwarding, .speed = workload.speed};
+  std::optional<engine::Seating> seating;
+  time([&] {
+    seating.emplace(config, workload.map, engine::RankList(world));
+    seating->trees.calls(node);
+    seating->trees.commits(node);
+    return "seating";
+  });
+  const bench::Script script{.seed = workload.seed, .steps = workload.steps};
+  const std::vector<Rank> members = seating->members.expand();
+  for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
+    const bench::Step& step = workload.steps[number];
+    if (!step.moves_data()) continue;
+    const bench::Casting call{script, {.step = number}, {workload.map.shape()}, members};
+    const engine::Issue issue = call.issue();
+    time([&] { return seating->planner.program(problem_of(issue, *seating), node).algorithm; });
+  }
+  return laps;
+}
+
+void report(const bench::Workload& workload) {
+  const std::vector<NodeId> nodes = workload.map.live_nodes();
+  std::vector<std::vector<Lap>> trials;
+  for (std::size_t trial = 0; trial < kTrials; ++trial) {
+    trials.push_back(plan_afresh(workload, nodes[trial * nodes.size() / kTrials]));
+  }
+  const auto total = [](const std::vector<Lap>& laps) {
+    double sum = 0;
+    for (const Lap& lap : laps) sum += lap.milliseconds;
+    return sum;
+  };
+  // The first trial also pays for the process's first touch of its memory and code.
+  fmt::print("first {:.2f}", total(trials.front()));
+  std::ranges::sort(trials, {}, total);
+  fmt::print(", median {:.2f}:", total(trials[kTrials / 2]));
+  for (const Lap& lap : trials[kTrials / 2]) fmt::print(" {} {:.2f}", lap.name, lap.milliseconds);
+  fmt::print("\n");
+}
+
+}  // namespace
+}  // namespace gridcast
+
+int main(int count, char** words) try {
+  if (count < 2) throw std::invalid_argument("usage: time-planning WORKLOAD [SETTING=VALUE]...");
+  gridcast::bench::Overrides overrides;
+  for (const std::string word : std::span(words + 2, words + count)) {
+    const std::size_t equals = word.find('=');
+    overrides.settings[word.substr(0, equals)] = word.substr(equals + 1);
+  }
+  if (const auto scale = overrides.settings.extract("scale")) {
+    overrides.scale = std::stoul(scale.mapped());
+  }
+  gridcast::report(gridcast::bench::read_workload(words[1], overrides));
+} catch (const std::exception& error) {
+  fmt::print(stderr, "time-planning: {}\n", error.what());
+  return 2;
+}
