@@ -64,7 +64,9 @@ bool Router::leads_somewhere(const Route& route) const {
 }
 
 void Router::change(Direction link, LinkChange change) {
-  if (change == LinkChange::connected) resend(link);
+  // Connections may close faster than an emulated link can send it all again. Those resends would
+  // pile up, and hold back every hello. If this one is left out, the neighbour sees a gap and asks.
+  if (change == LinkChange::connected && links_[index(link)].resent_until <= now_) resend(link);
   links_[index(link)].in.push_back({now_, change});
 }
 
@@ -76,6 +78,7 @@ void Router::resend(Direction link) {
     packet.acknowledged = over.session.received();
     packet.head = packet.tail = std::max(now_, packet.tail);
     if (emulated_) over.out.time_control(packet, now_);
+    over.resent_until = packet.tail;
     put_on_wire(link, std::move(packet), {});
   }
 }

@@ -76,6 +76,7 @@ class Router {
     LinkQueue out;
     std::deque<Due> in;
     LinkSession session;
+    Time resent_until;  // When the last packet that was sent again reaches the far end.
     std::uint64_t heard = 0;
   };
 

@@ -180,5 +180,29 @@ TEST(Emulator, ASlowLinkSetsThePaceOfTheWholeRoute) {
   EXPECT_GE(fabric.run({{0, east(3)}}).back(), 1000 * kPacket + 3 * 20us);
 }
 
+// A link that damages every packet reconnects as soon as anything is sent over it.
+TEST(Emulator, ResendsToConnectionsThatCloseAtOnceDoNotPileUpInTheControlLane) {
+  struct Void final : Wire {
+    void transmit(Direction /*to*/, Packet packet, Time /*needed_by*/) override {
+      last_arrival = packet.tail;
+    }
+    Time last_arrival;
+  } wire;
+  constexpr LinkSpeed kSlow{1e6, 2us};
+  Router router({1, 2}, node_id(0), kSlow, true, Forwarding::router, wire);
+  router.open(Epoch{1});
+  Time now = kStart;
+  router.set_time(now);
+  for (int sent = 0; sent < 20; ++sent) {
+    router.send_control({.kind = Kind::control, .route = Route(Direction::east)});
+  }
+  for (; now < kStart + 1s; now += 200us) {
+    router.set_time(now);
+    router.change(Direction::east, LinkChange::connected);
+  }
+  router.send_control({.kind = Kind::hello, .route = Route(Direction::east)});
+  EXPECT_LT(wire.last_arrival - now, 5ms);
+}
+
 }  // namespace
 }  // namespace gridcast::fabric
