@@ -151,6 +151,22 @@ Payload Buffers::combine(const Payload& left, const Payload& right) {
   return memory_.combine(first_.slot, *first_.issue, left, right);
 }
 
+bool Buffers::runs_custom_operation(const plan::Step& step) const {
+  return first_.issue->op == Op::custom &&
+         (step.sources.size() > 1 || (step.sources.front() == plan::kInput && inputs_.size() > 1));
+}
+
+std::vector<Payload> Buffers::read_each_input(Range range) {
+  std::vector<Payload> inputs;
+  inputs.reserve(inputs_.size());
+  for (const Mapping& mapping : inputs_) inputs.push_back(read(mapping, range));
+  return inputs;
+}
+
+Combined Buffers::start_combining(const Operands& operands) {
+  return memory_.start_combining(first_.slot, *first_.issue, operands);
+}
+
 Payload Buffers::join(std::span<const Payload> parts) {
   return parts.size() == 1 ? parts.front() : memory_.join(parts);
 }

@@ -24,6 +24,10 @@ class Buffers {
   Payload read_output(plan::Range range);
   void write_output(std::size_t offset, const Payload& payload);
   Payload combine(const Payload& left, const Payload& right);
+  // Whether the step would run the program's own operation, which needs the next two instead.
+  bool runs_custom_operation(const plan::Step& step) const;
+  std::vector<Payload> read_each_input(plan::Range range);
+  Combined start_combining(const Operands& operands);
   Payload join(std::span<const Payload> parts);
 
  private:

@@ -111,6 +111,8 @@ const plan::Step& Execution::step_of(Index lane) const {
 
 bool Execution::can_fire(Index lane) {
   Cursor& cursor = cursors_[lane];
+  // Its sinks had room when it began, and no other lane writes to them.
+  if (cursor.combined) return cursor.combined->has_value();
   if (cursor.awaiting) {
     const auto is_read = [&](Index sink) {
       return outlets_[sink].credited == outlets_[sink].written;
@@ -157,6 +159,10 @@ bool Execution::run() {
   work_ = 0;
   started_ = std::min(started_, router_.now());
   for (const Index lane : std::exchange(early_, {})) enqueue(lane);
+  std::erase_if(combining_, [&](Index lane) {
+    wake(lane);
+    return !cursors_[lane].combined || cursors_[lane].queued;
+  });
   while (work_ < kWorkPerRun) {
     if (empty_outbox() && !ready_for_port_.empty()) {
       take_turn(pop_front(ready_for_port_));
@@ -204,21 +210,41 @@ void Execution::fire(Index lane) {
   Cursor& cursor = cursors_[lane];
   const plan::Step& step = step_of(lane);
   const plan::Range range{cursor.rest.offset, std::min(cursor.rest.size, program_->packet_bytes)};
+  const std::optional<Payload> value = value_of(lane, range);
+  if (!value) return combining_.push_back(lane);
   cursor.rest = {range.end(), cursor.rest.size - range.size};
   const bool ends_step = cursor.rest.size == 0;
 
-  Payload value = read(step.sources.front(), range);
-  for (std::size_t i = 1; i < step.sources.size(); ++i) {
-    value = buffers_.combine(value, read(step.sources[i], range));
-  }
-  for (const Index sink : step.sinks) write(sink, value, ends_step && step.await_delivery);
-  if (step.keep) buffers_.write_output(range.offset, value);
+  for (const Index sink : step.sinks) write(sink, *value, ends_step && step.await_delivery);
+  if (step.keep) buffers_.write_output(range.offset, *value);
   work_ += std::max(range.size, std::min(kWorkPerFragment, program_->packet_bytes / 64));
 
   if (!ends_step) return;
   if (step.await_delivery) cursor.awaiting = cursor.step;
   ++cursor.step;
   seek(lane);
+}
+
+// Nothing while a custom operation is at work on it. Only this lane waits for that.
+std::optional<Payload> Execution::value_of(Index lane, plan::Range range) {
+  const plan::Step& step = step_of(lane);
+  if (!buffers_.runs_custom_operation(step)) {
+    Payload value = read(step.sources.front(), range);
+    for (std::size_t i = 1; i < step.sources.size(); ++i) {
+      value = buffers_.combine(value, read(step.sources[i], range));
+    }
+    return value;
+  }
+  Combined& combined = cursors_[lane].combined;
+  if (!combined) {
+    Operands operands;
+    for (const plan::Source source : step.sources) {
+      operands.push_back(source == plan::kInput ? buffers_.read_each_input(range)
+                                                : std::vector{read(source, range)});
+    }
+    combined = buffers_.start_combining(operands);
+  }
+  return combined->has_value() ? *std::exchange(combined, nullptr) : std::nullopt;
 }
 
 Payload Execution::read(plan::Source source, plan::Range range) {

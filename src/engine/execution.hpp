@@ -77,6 +77,7 @@ class Execution {
     std::size_t step = 0;
     plan::Range rest;               // Of the current step. Empty once the lane is through.
     std::optional<Index> awaiting;  // The step whose delivery it waits for.
+    Combined combined;              // The next fragment, once its sources have been read.
     bool queued = false;
     bool finished = false;
   };
@@ -90,6 +91,7 @@ class Execution {
   void enqueue(Index lane);
   void take_turn(Index lane);
   void fire(Index lane);
+  std::optional<Payload> value_of(Index lane, plan::Range range);
   Payload read(plan::Source source, plan::Range range);
   Payload take(Index inlet, std::size_t size);
   void return_credit(Index inlet);
@@ -118,6 +120,7 @@ class Execution {
 
   Time started_ = kNever;
   boost::container::small_vector<Index, 4> early_;  // Ready, but ahead of their pace.
+  std::vector<Index> combining_;                    // Waiting for a custom operation.
   Queue<Index> ready_for_port_;
   Queue<Index> ready_otherwise_;
   std::vector<Index> unflushed_;

@@ -7,7 +7,7 @@
 namespace gridcast::engine {
 namespace {
 
-struct Operands {
+struct Vectors {
   std::byte* result;
   const std::byte* left;
   const std::byte* right;
@@ -15,7 +15,7 @@ struct Operands {
 };
 
 template <class T, class Operation>
-void apply(const Operands& operands, Operation operation) {
+void apply(const Vectors& operands, Operation operation) {
   std::byte* __restrict result = operands.result;
   const std::byte* __restrict left = operands.left;
   const std::byte* __restrict right = operands.right;
@@ -32,7 +32,7 @@ void apply(const Operands& operands, Operation operation) {
 
 // `Wrapping` is unsigned for integers, whose overflow is then defined.
 template <class T, class Wrapping = T>
-void combine_as(Op op, const Operands& operands) {
+void combine_as(Op op, const Vectors& operands) {
   // NOLINTBEGIN(misc-redundant-expression): a NaN differs from itself.
   switch (op) {
     case Op::sum:
@@ -47,7 +47,7 @@ void combine_as(Op op, const Operands& operands) {
   // NOLINTEND(misc-redundant-expression)
 }
 
-void combine_built_in(Type type, Op op, const Operands& operands) {
+void combine_built_in(Type type, Op op, const Vectors& operands) {
   switch (type) {
     case Type::i32:
       return combine_as<std::int32_t, std::uint32_t>(op, operands);
@@ -90,6 +90,12 @@ Payload LocalMemory::combine(Slot /*slot*/, const Issue& call, const Payload& le
                      {result.data(), left.bytes().data(), right.bytes().data(), left.size});
   }
   return payload;
+}
+
+Combined LocalMemory::start_combining(Slot slot, const Issue& call, const Operands& operands) {
+  return std::make_shared<std::optional<Payload>>(fold(
+      operands,
+      [&](const Payload& left, const Payload& right) { return combine(slot, call, left, right); }));
 }
 
 Payload LocalMemory::join(std::span<const Payload> parts) {

@@ -2,12 +2,29 @@
 // can put provenance there instead of bytes.
 #pragma once
 
+#include <numeric>
+
 #include "engine/commands.hpp"
 #include "fabric/payload.hpp"
 
 namespace gridcast::engine {
 
 using fabric::Payload;
+
+// Each inner list is combined from left to right, and then their results are, likewise.
+using Operands = std::vector<std::vector<Payload>>;
+// Empty until the driver has the result. It then advances the node.
+using Combined = std::shared_ptr<std::optional<Payload>>;
+
+template <class T, class Operation>
+T fold(const std::vector<std::vector<T>>& operands, Operation operation) {
+  std::vector<T> results;
+  results.reserve(operands.size());
+  for (const std::vector<T>& list : operands) {
+    results.push_back(std::accumulate(list.begin() + 1, list.end(), list.front(), operation));
+  }
+  return std::accumulate(results.begin() + 1, results.end(), results.front(), operation);
+}
 
 class Memory {
  public:
@@ -18,6 +35,9 @@ class Memory {
   // left (op) right, with the operation of the call that `slot` made.
   virtual Payload combine(Slot slot, const Issue& call, const Payload& left,
                           const Payload& right) = 0;
+  // For Op::custom, which is the program's own code and may take any time. A driver with a real
+  // clock runs it elsewhere, and holds back the rank's later notices until it has returned.
+  virtual Combined start_combining(Slot slot, const Issue& call, const Operands& operands) = 0;
   virtual Payload join(std::span<const Payload> parts) = 0;
 };
 
@@ -27,6 +47,7 @@ class LocalMemory : public Memory {
   Payload read(Slot slot, Address address, std::size_t size) override;
   void write(Slot slot, Address address, const Payload& payload) override;
   Payload combine(Slot slot, const Issue& call, const Payload& left, const Payload& right) override;
+  Combined start_combining(Slot slot, const Issue& call, const Operands& operands) override;
   Payload join(std::span<const Payload> parts) override;
 };
 

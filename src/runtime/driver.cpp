@@ -35,11 +35,10 @@ std::string map_text(const Settings& settings, const engine::Status& status) {
 Driver::Driver(Job& job, Poller& poller, Inbox& inbox)
     : settings_(job.settings),
       poller_(poller),
-      inbox_(inbox),
       log_(settings_),
       folder_(settings_),
       recorder_(settings_, folder_),
-      ranks_(settings_, poller),
+      ranks_(settings_, poller, inbox),
       switchboard_(job, poller, *this),
       links_(settings_, poller, switchboard_) {}
 
@@ -63,7 +62,6 @@ void Driver::work() {
   const Time wanted = node_->advance(now);
   if (std::exchange(wanted_, wanted) != wanted) rounded_ = round_up_wait(wanted, now);
   next_work_ = links_.settle(rounded_);
-  if (ranks_.has_orders()) next_work_ = Time();
   if (std::exchange(map_unsaved_, false)) {
     folder_.write_text("map.toml", map_text(settings_, node_->status()));
   }
@@ -72,6 +70,7 @@ void Driver::work() {
 void Driver::finish() {
   ranks_.dismiss();
   links_.hang_up();
+  ranks_.finish_seeing_off();
 }
 
 bool Driver::gather_ranks() {
@@ -130,8 +129,7 @@ void Driver::notify(engine::Slot slot, engine::Notice notice) {
   if (auto* const refused = std::get_if<engine::Refused>(&notice)) refused->reason += troubles();
   admitted_ = admitted_ || std::holds_alternative<engine::Admitted>(notice);
   recorder_.notice(slot, notice);
-  if (slot == 0) return inbox_.put(std::move(notice));
-  ranks_.notify(slot, notice);
+  ranks_.notify(slot, std::move(notice));
 }
 
 void Driver::line_opened(Direction side, LineNumber number, Line line) {

@@ -47,7 +47,6 @@ class Driver final : private engine::Host, private Switchboard::Listener {
 
   const Settings& settings_;
   Poller& poller_;
-  Inbox& inbox_;
   Log log_;
   StateFolder folder_;
   FlightRecorder recorder_;

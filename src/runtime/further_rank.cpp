@@ -53,7 +53,7 @@ class FurtherRank final : public WayToNode {
  public:
   FurtherRank(Settings settings, Descriptor socket, Inbox& inbox)
       : settings_(std::move(settings)),
-        line_(std::move(socket)),
+        line_(std::move(socket), RankLine::Mode::blocking),
         inbox_(inbox),
         thread_(start_library_thread("gridcast-rank", [this] { listen(); })) {}
 
@@ -102,12 +102,8 @@ class FurtherRank final : public WayToNode {
     if (!message) {
       if (!closing_) die_with_node(settings_, "its node's first rank has ended");
       listening_ = false;
-    } else if (auto* const request = std::get_if<PleaseCombine>(&*message)) {
-      const StandardArithmetic arithmetic;
-      const Combine& combine = *reinterpret_cast<const Combine*>(request->combine);
-      combine(request->left.data(), request->right.data(), request->count);
-      end_if_forked_from(process_);
-      send(std::move(request->left));
+    } else if (const auto* const operation = std::get_if<CustomOperation>(&*message)) {
+      send(operation->run(process_));
     } else {
       auto& notice = std::get<engine::Notice>(*message);
       listening_ = !is_last(notice);

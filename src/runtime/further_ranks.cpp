@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "runtime/forks.hpp"
+#include "grid/invariant.hpp"
 
 namespace gridcast::runtime {
 
@@ -24,26 +24,58 @@ std::vector<Rank> FurtherRanks::missing() const {
   return ranks;
 }
 
-std::vector<FurtherRanks::Order> FurtherRanks::take_orders() {
-  for (auto& [slot, rank] : ranks_) {
-    if (rank.watch.take_fired()) hear(slot);
-  }
-  return std::exchange(orders_, {});
+void FurtherRanks::Attached::send(const ToRank& message) {
+  line.send(message);
+  flush();
 }
 
-void FurtherRanks::notify(Slot slot, const engine::Notice& notice) {
+void FurtherRanks::Attached::flush() { watch->change(line.flush() ? EPOLLIN : EPOLLIN | EPOLLOUT); }
+
+std::vector<FurtherRanks::Order> FurtherRanks::take_orders() {
+  std::vector<Order> orders;
+  for (auto& [slot, rank] : ranks_) {
+    if (!rank.watch->take_fired()) continue;
+    rank.flush();
+    hear(slot, orders);
+  }
+  return orders;
+}
+
+void FurtherRanks::notify(Slot slot, engine::Notice notice) {
+  if (slot == 0) {
+    if (first_ranks_operations_.idle()) return inbox_.put(std::move(notice));
+    return first_ranks_operations_.post([this, notice = std::move(notice)] {
+      inbox_.put(notice);
+      poller_.post([] {});  // The thread that waits for the notice may be asleep in the poller.
+    });
+  }
   const auto rank = ranks_.find(slot);
   if (rank == ranks_.end()) return;
-  rank->second.line.send(ToRank(notice));
-  if (is_last(notice)) ranks_.erase(rank);
+  const bool was_last = is_last(notice);
+  rank->second.send(std::move(notice));
+  if (!was_last) return;
+  rank->second.watch.reset();
+  seen_off_.insert(ranks_.extract(rank));
 }
 
-std::optional<fabric::Bytes> FurtherRanks::hear(Slot slot) {
-  std::optional<ToNode> message = ranks_.at(slot).line.receive<ToNode>();
-  if (!message) die_with_node(settings_, fmt::format("rank {} has ended", settings_.rank + slot));
-  if (auto* const result = std::get_if<fabric::Bytes>(&*message)) return std::move(*result);
-  orders_.emplace_back(slot, std::get<engine::Command>(std::move(*message)));
-  return std::nullopt;
+void FurtherRanks::finish_seeing_off() {
+  for (auto& [slot, rank] : seen_off_) rank.line.finish();
+}
+
+void FurtherRanks::hear(Slot slot, std::vector<Order>& orders) {
+  Attached& rank = ranks_.at(slot);
+  std::optional<ToNode> message = rank.line.receive<ToNode>();
+  if (rank.line.closed()) {
+    die_with_node(settings_, fmt::format("rank {} has ended", settings_.rank + slot));
+  }
+  if (!message) return;
+  if (auto* const command = std::get_if<engine::Command>(&*message)) {
+    orders.emplace_back(slot, std::move(*command));
+    return;
+  }
+  GRIDCAST_ASSERT(!rank.combining.empty());
+  *rank.combining.front() = Payload::copy(std::get<fabric::Bytes>(*message));
+  rank.combining.pop_front();
 }
 
 void FurtherRanks::lose_buffer(Slot slot) const {
@@ -64,22 +96,20 @@ void FurtherRanks::write(Slot slot, Address address, const Payload& payload) {
   if (!write_to_process(ranks_.at(slot).process, address, payload.bytes())) lose_buffer(slot);
 }
 
-Payload FurtherRanks::combine(Slot slot, const engine::Issue& call, const Payload& left,
-                              const Payload& right) {
-  if (call.op != Op::custom) return LocalMemory::combine(slot, call, left, right);
+engine::Combined FurtherRanks::start_combining(Slot slot, const engine::Issue& call,
+                                               const engine::Operands& operands) {
+  CustomOperation operation = CustomOperation::of(call, operands);
+  auto combined = std::make_shared<std::optional<Payload>>();
   if (slot == 0) {
-    Payload result = LocalMemory::combine(slot, call, left, right);
-    end_if_forked_from(process_);
-    return result;
+    first_ranks_operations_.post([this, combined, operation = std::move(operation)] {
+      poller_.post(
+          [combined, result = Payload::copy(operation.run(process_))] { *combined = result; });
+    });
+  } else {
+    ranks_.at(slot).combining.push_back(combined);
+    ranks_.at(slot).send(std::move(operation));
   }
-  const auto copy = [](const Payload& payload) {
-    return fabric::Bytes(payload.bytes().begin(), payload.bytes().end());
-  };
-  ranks_.at(slot).line.send(
-      ToRank(PleaseCombine{call.combine, left.size / call.element, copy(left), copy(right)}));
-  for (;;) {
-    if (const std::optional<fabric::Bytes> result = hear(slot)) return Payload::copy(*result);
-  }
+  return combined;
 }
 
 }  // namespace gridcast::runtime

@@ -13,10 +13,14 @@
 namespace gridcast::runtime {
 namespace {
 
+using Length = std::uint32_t;
+
 // Repeats `step(done)`, which moves some more bytes and says how many, until all have moved.
+// Otherwise errno says why not, and is 0 at the end of a stream.
 template <class Step>
-bool move_all(std::size_t size, Step step) {
-  for (std::size_t done = 0; done < size;) {
+bool move_all(std::size_t& done, std::size_t size, Step step) {
+  while (done < size) {
+    errno = 0;
     const ssize_t count = step(done);
     if (count == 0 || (count < 0 && errno != EINTR)) return false;
     done += std::max<ssize_t>(count, 0);
@@ -26,7 +30,8 @@ bool move_all(std::size_t size, Step step) {
 
 bool cross(decltype(::process_vm_readv)* call, pid_t process, engine::Address address,
            std::span<const std::byte> bytes) {
-  return move_all(bytes.size(), [&](std::size_t done) {
+  std::size_t moved = 0;
+  return move_all(moved, bytes.size(), [&](std::size_t done) {
     const iovec here{const_cast<std::byte*>(&bytes[done]), bytes.size() - done};
     const iovec there{reinterpret_cast<void*>(address + done), here.iov_len};
     return call(process, &here, 1, &there, 1, 0);
@@ -35,29 +40,53 @@ bool cross(decltype(::process_vm_readv)* call, pid_t process, engine::Address ad
 
 }  // namespace
 
-RankLine::RankLine(Descriptor socket) : socket_(std::move(socket)) {
+RankLine::RankLine(Descriptor socket, Mode mode)
+    : socket_(std::move(socket)), flags_(mode == Mode::nonblocking ? MSG_DONTWAIT : 0) {
   ::fcntl(socket_.get(), F_SETFL, ::fcntl(socket_.get(), F_GETFL) & ~O_NONBLOCK);
 }
 
-void RankLine::send_bytes(fabric::Bytes bytes) {
-  const std::uint32_t size = bytes.size();
+void RankLine::send_bytes(const fabric::Bytes& bytes) {
+  const Length size = bytes.size();
   const auto prefix = std::as_bytes(std::span(&size, 1));
-  bytes.insert(bytes.begin(), prefix.begin(), prefix.end());
-  move_all(bytes.size(), [&](std::size_t done) {
-    return ::send(socket_.get(), &bytes[done], bytes.size() - done, MSG_NOSIGNAL);
-  });
+  outgoing_.insert(outgoing_.end(), prefix.begin(), prefix.end());
+  outgoing_.insert(outgoing_.end(), bytes.begin(), bytes.end());
+  flush();
 }
 
-fabric::Bytes RankLine::receive_bytes() {
-  const auto fill = [this](std::span<std::byte> bytes) {
-    return move_all(bytes.size(), [&](std::size_t done) {
-      return ::recv(socket_.get(), &bytes[done], bytes.size() - done, 0);
-    });
-  };
-  std::uint32_t size = 0;
-  if (!fill(std::as_writable_bytes(std::span(&size, 1)))) return {};
-  fabric::Bytes bytes(size);
-  return fill(bytes) ? std::move(bytes) : fabric::Bytes();
+bool RankLine::flush() {
+  std::size_t sent = 0;
+  const bool all = move_all(sent, outgoing_.size(), [&](std::size_t done) {
+    return ::send(socket_.get(), &outgoing_[done], outgoing_.size() - done, flags_ | MSG_NOSIGNAL);
+  });
+  if (!all && errno != EAGAIN) sent = outgoing_.size();
+  outgoing_.erase(outgoing_.begin(), outgoing_.begin() + static_cast<std::ptrdiff_t>(sent));
+  return outgoing_.empty();
+}
+
+void RankLine::finish() {
+  // The other end may be blocked in sending, and would then never read.
+  ::shutdown(socket_.get(), SHUT_RD);
+  flags_ = 0;
+  flush();
+}
+
+bool RankLine::fill(std::size_t size) {
+  incoming_.resize(std::max(incoming_.size(), size));
+  const bool all = move_all(received_, size, [&](std::size_t done) {
+    return ::recv(socket_.get(), &incoming_[done], size - done, flags_);
+  });
+  closed_ = closed_ || (!all && errno != EAGAIN);
+  return all;
+}
+
+std::optional<fabric::Bytes> RankLine::receive_bytes() {
+  if (!fill(sizeof(Length))) return std::nullopt;
+  Length size = 0;
+  std::memcpy(&size, incoming_.data(), sizeof size);
+  if (!fill(sizeof size + size)) return std::nullopt;
+  received_ = 0;
+  const std::byte* const begin = incoming_.data() + sizeof size;
+  return fabric::Bytes(begin, begin + size);
 }
 
 bool is_last(const engine::Notice& notice) {

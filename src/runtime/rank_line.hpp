@@ -1,30 +1,25 @@
-// What passes between a node and one of its further ranks, over a unix socket. Both ends always
-// read, so both may block: a rank that is paused pauses its node, as a fault should.
+// What passes between a node and one of its further ranks, over a unix socket. The rank may block
+// on it. The node never does, since it must go on while the rank is stopped or busy. What it holds
+// back meanwhile is bounded by the rank's open calls.
 #pragma once
 
 #include <sys/types.h>
 
 #include "engine/commands.hpp"
+#include "runtime/custom_operation.hpp"
 #include "runtime/descriptor.hpp"
 #include "runtime/settings.hpp"
 
 namespace gridcast::runtime {
 
-// A user's operation can run only in the process that holds it.
-struct PleaseCombine {
-  engine::Address combine = 0;
-  std::size_t count = 0;
-  fabric::Bytes left;
-  fabric::Bytes right;
-  auto fields() { return std::tie(combine, count, left, right); }
-};
-
-using ToRank = std::variant<engine::Notice, PleaseCombine>;
+using ToRank = std::variant<engine::Notice, CustomOperation>;
 using ToNode = std::variant<engine::Command, fabric::Bytes>;
 
 class RankLine {
  public:
-  explicit RankLine(Descriptor socket);
+  enum class Mode : std::uint8_t { blocking, nonblocking };
+
+  RankLine(Descriptor socket, Mode mode);
 
   const Descriptor& socket() const { return socket_; }
   // A message to a process that has ended is lost, which the next receive() shows.
@@ -32,17 +27,32 @@ class RankLine {
   void send(const T& message) {
     send_bytes(fabric::encode(message));
   }
-  // Nothing once the other end has closed.
+  // Sends more of what did not fit into a nonblocking line. Returns whether all has gone.
+  bool flush();
+  // Waits until all has gone, and takes nothing more.
+  void finish();
+
+  // Nothing if the line is closed, or if it is nonblocking and no whole message has come.
   template <class T>
   std::optional<T> receive() {
-    return fabric::decode<T>(receive_bytes());
+    const std::optional<fabric::Bytes> bytes = receive_bytes();
+    std::optional<T> message = bytes ? fabric::decode<T>(*bytes) : std::nullopt;
+    closed_ = closed_ || (bytes && !message);
+    return message;
   }
+  bool closed() const { return closed_; }
 
  private:
-  void send_bytes(fabric::Bytes bytes);
-  fabric::Bytes receive_bytes();
+  void send_bytes(const fabric::Bytes& bytes);
+  std::optional<fabric::Bytes> receive_bytes();
+  bool fill(std::size_t size);
 
   Descriptor socket_;
+  int flags_;
+  fabric::Bytes outgoing_;
+  fabric::Bytes incoming_;  // One message and its length, of which `received_` bytes have come.
+  std::size_t received_ = 0;
+  bool closed_ = false;
 };
 
 // Whether a node says nothing more after this notice.

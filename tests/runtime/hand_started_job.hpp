@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -46,6 +47,10 @@ class RankProcess {
     std::string line;
     for (char letter = 0; read(socket_.get(), &letter, 1) == 1 && letter != '\n';) line += letter;
     return line;
+  }
+  bool says_anything_within(std::chrono::milliseconds time) const {
+    pollfd output{.fd = socket_.get(), .events = POLLIN};
+    return poll(&output, 1, static_cast<int>(time.count())) > 0;
   }
   void dismiss() { shutdown(socket_.get(), SHUT_WR); }
   void signal(int number) const {

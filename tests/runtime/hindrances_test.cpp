@@ -7,8 +7,10 @@
 namespace gridcast::runtime {
 namespace {
 
+using testing::Contains;
 using testing::Each;
 using testing::HasSubstr;
+using testing::Not;
 
 TEST(Hindrances, HungDiskGetsNoNodeEvictedWhenManyCallsFailAtOnce) {
   HandStartedJob job("2x3");
@@ -61,6 +63,67 @@ TEST_F(SignalInsideACall, NodeWorksOnWhileTheHandlerRuns) {
 TEST_F(SignalInsideACall, ChildThatReturnsFromTheHandlerGoesNoFurther) {
   interrupt("handle-signal-and-fork 0");
   expect_the_job_to_go_on();
+}
+
+// On 1x4 with two ranks a node. Rank 2 hosts node 1, and runs the operations of its node.
+class SlowOperation : public testing::Test {
+ protected:
+  void SetUp() override {
+    job.start_the_rest();
+    for (auto& [rank, process] : job.ranks) {
+      process.tell(rank == 2 ? "slow-custom 300000" : "custom 300000");
+    }
+    ASSERT_EQ(job.ranks.at(2).hear(), "combining");
+  }
+
+  // A new map needs node 1's vote, and its report on the open sum.
+  void expect_a_new_map_with_node_one() {
+    job.await(0, [](const AdminReply& reply) { return reply.status->epoch > Epoch{1}; });
+    EXPECT_THAT(job.ask(0).status->dead, Not(Contains(node_id(1))));
+  }
+
+  HandStartedJob job{"1x4", {{"ranks-per-node", "2"}}};
+};
+
+TEST_F(SlowOperation, NodeVotesMeanwhileAndTheSumGoesOnUnderTheNewMap) {
+  job.ask(0, SilentCut{node_id(0), node_id(1)});
+  expect_a_new_map_with_node_one();
+  job.ranks.at(2).tell("");
+  EXPECT_THAT(job.hear_all(), Each("right"));
+}
+
+// The program may destroy the operation as soon as the call returns.
+TEST_F(SlowOperation, CallThatFailsMeanwhileReturnsOnlyAfterTheOperation) {
+  job.ranks.erase(6);
+  job.ranks.erase(7);
+  expect_a_new_map_with_node_one();
+  EXPECT_THAT(job.ranks.at(3).hear(), HasSubstr("left"));
+  EXPECT_FALSE(job.ranks.at(2).says_anything_within(std::chrono::milliseconds(200)));
+  job.ranks.at(2).tell("");
+  for (const Rank rank : {0, 1, 2, 4, 5}) EXPECT_THAT(job.ranks.at(rank).hear(), HasSubstr("left"));
+  EXPECT_THAT(job.all_do("custom 300000"), Each("right"));
+}
+
+// With the ranks in reverse order, it is rank 3 that runs the operations of node 1.
+TEST(Hindrances, NodeVotesWhileTheFurtherRankThatMustCombineIsStopped) {
+  HandStartedJob job("1x4", {{"ranks-per-node", "2"}, {"bandwidth", "100Gbit/s"}});
+  job.start_the_rest();
+  job.all_do("reverse 0");
+  job.ranks.at(3).tell("custom 2000000");
+  job.await(1, [](const AdminReply& reply) {
+    return std::ranges::any_of(reply.status->communicators,
+                               [](const auto& open) { return !open.called.empty(); });
+  });
+  job.ranks.at(3).signal(SIGSTOP);
+  for (const Rank rank : {0, 1, 2, 4, 5, 6, 7}) job.ranks.at(rank).tell("custom 2000000");
+  job.await(0, [](const AdminReply& reply) {
+    return std::ranges::any_of(reply.status->communicators, &engine::Status::Open::matched);
+  });
+  job.ask(0, SilentCut{node_id(0), node_id(1)});
+  job.await(0, [](const AdminReply& reply) { return reply.status->epoch > Epoch{1}; });
+  EXPECT_THAT(job.ask(0).status->dead, testing::IsEmpty());
+  job.ranks.at(3).signal(SIGCONT);
+  EXPECT_THAT(job.hear_all(), Each("right"));
 }
 
 TEST(Hindrances, WithTooFewDescriptorsARankSaysSoAndNoLinkGoesMissing) {

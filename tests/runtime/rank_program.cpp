@@ -8,6 +8,8 @@
 //   fork-and-call 0                             ->  what a barrier throws in a child
 //   fork-amid-threads COUNT                     ->  "forked", once so many children have ended
 //   fork-in-operation COUNT                     ->  as sum; a child returns from the operation
+//   slow-custom COUNT                           ->  as sum; see slow_addition()
+//   reverse 0                                   ->  "done"; later calls have the ranks in reverse
 //   split 0                                     ->  "right", and the rank keeps its row
 //   straggle MILLISECONDS                       ->  "straggling"; a thread calls that late in exit
 //   round-up 0                                  ->  "right" if the program's rounding is not used
@@ -145,6 +147,18 @@ gridcast::Reduction forking_addition() {
   });
 }
 
+// Adds, but the first time it says "combining", and waits for an empty line.
+gridcast::Reduction slow_addition() {
+  return gridcast::custom<long>([](long left, long right) {
+    static bool waited = false;
+    if (std::exchange(waited, true)) return left + right;
+    std::cout << "combining" << std::endl;
+    char letter = 0;
+    std::ignore = read(STDIN_FILENO, &letter, 1);
+    return left + right;
+  });
+}
+
 // Says "handling", and returns once it has read an empty line. A child returns at once.
 template <bool kForks>
 void handle_signal(int /*number*/) {
@@ -208,6 +222,7 @@ int main(int argc, char** argv) try {
   for (std::size_t size = 0; std::cin >> verb >> size; std::cout << std::endl) {
     if (verb == "sum") std::cout << sum(world, size, gridcast::Op::sum);
     if (verb == "custom") std::cout << sum(world, size, gridcast::custom<long>(std::plus()));
+    if (verb == "slow-custom") std::cout << sum(world, size, slow_addition());
     if (verb == "broadcast") std::cout << broadcast(world, size);
     if (verb == "barrier") std::cout << verdict(world.barrier(), true);
     if (verb == "round-up") std::cout << tiny_sum(world);
@@ -241,6 +256,10 @@ int main(int argc, char** argv) try {
     if (verb == "wait-on-duplicates") std::cout << duplicates.wait();
     if (verb.starts_with("handle-signal")) {
       std::signal(SIGUSR1, verb.ends_with("fork") ? handle_signal<true> : handle_signal<false>);
+      std::cout << "done";
+    }
+    if (verb == "reverse") {
+      world = world.split("reverse", 0, -world.rank()).communicator.value();
       std::cout << "done";
     }
     if (verb == "split") {
