@@ -129,10 +129,10 @@ class Writer {
   // The timetable orders only a node's trees among themselves, so it may allow for real cuts.
   std::size_t hops_to_origin(std::size_t tree) const {
     std::size_t hops = 0;
-    for (NodeId node = plan_.shown();
-         const std::optional<Direction> up = packing_.parent(tree, node);
-         node = packing_.wiring().head(node, *up)) {
+    NodeId node = plan_.shown();
+    while (const std::optional<Direction> up = packing_.parent(tree, node)) {
       hops += plan_.actual().map().is_cut(node, *up) ? kHopsRoundCut : 1;
+      node = packing_.wiring().head(node, *up);
     }
     return hops;
   }
