@@ -163,12 +163,13 @@ gridcast::Reduction slow_addition() {
 template <bool kForks>
 void handle_signal(int /*number*/) {
   const int interrupted_errno = errno;
-  if (kForks && fork() == 0) return;
-  if (kForks) wait(nullptr);
-  constexpr std::string_view kLine = "handling\n";
-  std::ignore = write(STDOUT_FILENO, kLine.data(), kLine.size());
-  char letter = 0;
-  std::ignore = read(STDIN_FILENO, &letter, 1);
+  if (!kForks || fork() != 0) {
+    if (kForks) wait(nullptr);
+    constexpr std::string_view kLine = "handling\n";
+    std::ignore = write(STDOUT_FILENO, kLine.data(), kLine.size());
+    char letter = 0;
+    std::ignore = read(STDIN_FILENO, &letter, 1);
+  }
   errno = interrupted_errno;
 }
 
