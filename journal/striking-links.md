@@ -24,8 +24,8 @@ kills and partitions. Instead, seeds from 1,000,000,000 are a second family, and
 
 - **20,000 schedules of the second family**, at 4a18b6d, with one failure (below). 11,786 resumed a
   collective, and 6,564 struck one that had been resumed. Before collectives could go on, 1 of 800
-  hung: with 5% of a bridge's packets damaged, it made 3,815 maps and never finished. After the fix, 22,000
-  more passed, at ba34d07.
+  hung: with 5% of a bridge's packets damaged, it made 3,815 maps and never finished.
+- **22,000 more** at ba34d07, after that one failure was fixed, with none.
 - **900 random faults on real processes**, on up to 64 nodes, with no complaint and no rerun.
 - **Spin** finds no error in these. The model of recovery now lets nodes begin at any moment, and
   holds them to one plan. The model of a stream takes a new map as given.
