@@ -54,6 +54,7 @@ void Router::receive(Direction from, Packet packet) {
   }
   if (packet.kind == Kind::nack) return resend(from);
   if (!in_order) return;
+  if (packet.kind >= Kind::data) data_bytes_heard_ += packet.payload.size;
   if (!emulated_) packet.head = packet.tail = now_;
   if (!may_carry_its_payload(packet)) return change(from, LinkChange::broken);
   if (packet.kind <= Kind::relayed && leads_somewhere(packet.route)) route(from, std::move(packet));

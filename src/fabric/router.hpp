@@ -63,6 +63,7 @@ class Router {
   const LinkSpeed& speed() const { return speed_; }
   std::uint64_t packets_heard(Direction from) const { return links_[index(from)].heard; }
   const Statistics::Link& counters(Direction link) const;
+  std::uint64_t data_bytes_heard() const { return data_bytes_heard_; }  // Over all four links.
   std::uint64_t relayed_bytes() const { return relayed_bytes_; }
   Duration transmission(std::size_t bytes) const { return speed_.transmission(bytes); }
   void set_link_share(Direction link, double share_of_bandwidth);
@@ -107,6 +108,7 @@ class Router {
   ReceivingPort receiving_port_;
   std::deque<Packet> unpaced_;  // Data for this node, with emulation off.
   std::deque<Packet> relays_;
+  std::uint64_t data_bytes_heard_ = 0;
   std::uint64_t relayed_bytes_ = 0;
   std::optional<std::uint64_t> lent_to_;
 

@@ -26,7 +26,8 @@ enum class Probe : std::uint32_t {
   pong_around,  // Echoes it. `amount` acknowledges that many packets of the link's session `tag`.
   dropped,      // Around the link. The sender has ended the link's session `tag`.
   train,        // Packet `amount` of train `sequence`.
-  train_time,   // Over the link. The quickest quarter of train `sequence` took `owner` ns.
+  train_time,   // Over the link. The quickest quarter of train `sequence` took `owner` ns,
+                // and `amount` bytes of data came in beside the train.
 };
 
 class Prober {

@@ -51,8 +51,10 @@ void SpeedTest::watch(Time now) {
     if (bytes == 0) return;
     note_sample(rate_of(bytes, totals.link.busy - before.link.busy) < kSlowShare * expected_rate_,
                 now);
-  } else if (const std::size_t ahead = prober_.session().unacknowledged_data_bytes();
-             ahead > 0 && port_rate < kSlowShare * expected_rate_) {
+  } else if (port_rate >= kSlowShare * expected_rate_) {
+    // A slow link holds the port back for good. The ends of collectives do so only now and then.
+    suspicious_samples_ = 0;
+  } else if (const std::size_t ahead = prober_.session().unacknowledged_data_bytes(); ahead > 0) {
     prober_.send_over(Probe::ping,
                       {.owner = to_word(now), .amount = static_cast<std::uint32_t>(ahead)});
     next_sample_ = now + kBetweenPings;
@@ -84,6 +86,7 @@ void SpeedTest::send_train(Stage stage, const Route& route, Time now) {
       fabric::Payload::copy(std::vector<std::byte>(std::clamp<std::size_t>(each, 1, kMostPadding)));
   stage_ = stage;
   train_sent_ = now;
+  sent_before_train_ = sent_by_other_links();
   train_bytes_ = kTrainPackets * (fabric::kHeaderBytes + padding.size);
   ++train_;
   for (std::uint32_t packet = 0; packet < kTrainPackets; ++packet) {
@@ -93,7 +96,10 @@ void SpeedTest::send_train(Stage stage, const Route& route, Time now) {
 
 // A packet's `tail` is when it arrived. A train that lacks a packet is never answered.
 void SpeedTest::on_train(const fabric::Packet& packet) {
-  if (packet.label.amount == 0) arriving_ = {.train = packet.label.sequence};
+  const std::uint64_t heard = prober_.router().data_bytes_heard();
+  if (packet.label.amount == 0) {
+    arriving_ = {.train = packet.label.sequence, .data_bytes_before = heard};
+  }
   if (packet.label.sequence != arriving_.train || packet.label.amount != arriving_.packets) return;
   if (++arriving_.packets % kQuarter != 0) return;
   const Time began = std::exchange(arriving_.quarter_began, packet.tail);
@@ -102,20 +108,34 @@ void SpeedTest::on_train(const fabric::Packet& packet) {
   if (arriving_.packets < kTrainPackets) return;
   prober_.send_over(Probe::train_time,
                     {.owner = static_cast<std::uint64_t>(arriving_.quickest.count()),
-                     .sequence = arriving_.train});
+                     .sequence = arriving_.train,
+                     .amount = static_cast<std::uint32_t>(heard - arriving_.data_bytes_before)});
 }
 
 SpeedTest::Verdict SpeedTest::on_train_time(const fabric::Label& report, Time now) {
   if (!running() || report.sequence != train_) return Verdict::none;
-  return on_rate(rate_of(train_bytes_ / 4, Duration(report.owner)), now);
+  const Duration quarter(report.owner);
+  return on_rate(rate_of(train_bytes_ / 4, quarter), rate_of(report.amount / 4, quarter), now);
 }
 
 SpeedTest::Verdict SpeedTest::on_tick(Time now) {
-  return running() && now - train_sent_ >= kTrainTimeout ? on_rate(0, now) : Verdict::none;
+  return running() && now - train_sent_ >= kTrainTimeout ? on_rate(0, 0, now) : Verdict::none;
 }
 
-SpeedTest::Verdict SpeedTest::on_rate(double rate, Time now) {
+std::uint64_t SpeedTest::sent_by_other_links() const {
+  std::uint64_t bytes = 0;
+  for (const Direction link : kDirections) {
+    if (link != prober_.link()) bytes += prober_.router().counters(link).data_bytes;
+  }
+  return bytes;
+}
+
+SpeedTest::Verdict SpeedTest::on_rate(double rate, double heard_beside, Time now) {
   rate = std::min(rate, prober_.router().speed().bytes_per_second);
+  const double sent_beside = rate_of(sent_by_other_links() - sent_before_train_, now - train_sent_);
+  // An emulated train is in the control lane, which passes no port.
+  const double port_rate =
+      rate + (prober_.router().emulated() ? 0 : std::max(sent_beside, heard_beside));
   const Stage stage = std::exchange(stage_, Stage::idle);
   if (stage == Stage::retest) {
     rate_over_ = rate;
@@ -127,7 +147,7 @@ SpeedTest::Verdict SpeedTest::on_rate(double rate, Time now) {
     rate_over_ = rate;
     rate_around_ = 0;
     ways_tried_ = 0;
-    return rate < kSlowShare * expected_rate_ ? try_way_around(now) : acquit(now);
+    return port_rate < kSlowShare * expected_rate_ ? try_way_around(now) : acquit(now);
   }
   if (stage == Stage::around) {
     rate_around_ = std::max(rate_around_, rate);
@@ -135,7 +155,7 @@ SpeedTest::Verdict SpeedTest::on_rate(double rate, Time now) {
     send_train(Stage::over_again, Route(prober_.link()), now);
     return Verdict::none;
   }
-  if (rate >= kSlowShare * rate_around_) return acquit(now);
+  if (port_rate >= kSlowShare * rate_around_) return acquit(now);
   // A real port is shared with the job's data during a retest, so the full rate cannot be asked.
   const double slowest_timed = rate_of(train_bytes_, kTrainTimeout);
   rate_to_return_ =

@@ -11,6 +11,10 @@
 //
 // A train counts by the quickest of its last three quarters. A slow link stretches them all, a late
 // wake-up stretches one, and the first may be rushed by a token bucket.
+//
+// On real links a train shares the ports at both ends with the data of their other links, and a
+// busy port may leave it any part of the rate. So a link is judged by the train and that data
+// together.
 #pragma once
 
 #include "membership/prober.hpp"
@@ -49,13 +53,15 @@ class SpeedTest {
   struct Arriving {
     std::uint32_t train = 0;
     std::uint32_t packets = 0;
+    std::uint64_t data_bytes_before = 0;
     Time quarter_began;
     Duration quickest = Duration::max();
   };
 
   void note_sample(bool suspicious, Time now);
   void send_train(Stage stage, const Route& route, Time now);
-  Verdict on_rate(double rate, Time now);
+  std::uint64_t sent_by_other_links() const;
+  Verdict on_rate(double rate, double heard_beside, Time now);
   Verdict try_way_around(Time now);
   Verdict acquit(Time now);
 
@@ -74,6 +80,7 @@ class SpeedTest {
   std::uint32_t train_ = 0;
   std::size_t train_bytes_ = 0;
   Time train_sent_;
+  std::uint64_t sent_before_train_ = 0;  // By the other links.
   std::size_t ways_tried_ = 0;
   double rate_over_ = 0;
   double rate_around_ = 0;
