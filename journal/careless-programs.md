@@ -47,20 +47,26 @@ result. Both turned a good exit into a bad one.
 2. **Python aborted at exit if a daemon thread was inside a call.** The interpreter unwinds such a
    thread when it asks for the GIL, out of a destructor. The thread is now parked.
 
+A later run found a third, in new code. **The planner read a dead stack slot**: a `for` loop's step used
+the variable that its condition declared, whose life GCC 12 ends too soon. It is now a `while` loop.
+
 ThreadSanitizer found no race, in the runtime's tests or in the careless programs. I had expected some,
 since threads had never been tried under faults. It cannot see the rings between processes, nor Python.
 
 ## Runs
 
 All under AddressSanitizer and UndefinedBehaviorSanitizer, half in each language, on 32 cores that were
-busy with other work (a load of 40 to 100).
+busy with other work (a load of 40 to 230).
 
 | seeds | jobs | failed | successes judged | refused | `evicted` or `isolated` | faults | forks | early exits |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 0 to 99 | 200 | 0 | 323,793 | 13,483 | 1,728 | 456 | 1,026 | 62 |
 | 100 to 249 | 300 | 0 | 482,724 | 19,153 | 2,577 | 712 | 1,403 | 98 |
+| 250 to 399 | 300 | 11, all by the third bug | 435,340 | 18,066 | 2,227 | 670 | 1,306 | 103 |
+| the same, with that fixed | 300 | 0 | 450,648 | 18,716 | 2,198 | 673 | 1,365 | 103 |
 
-Each count of outcomes is over all ranks. Heals are not counted as faults.
+Each count of outcomes is over all ranks. Heals are not counted as faults. Links flapped only in the last
+two rows.
 
 ## Limits
 
