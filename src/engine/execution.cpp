@@ -31,13 +31,6 @@ std::size_t bytes_over_all_rounds(const plan::Step& step, std::size_t rounds) {
   return total;
 }
 
-template <class Queue>
-auto pop_front(Queue& queue) {
-  auto front = std::move(queue.front());
-  queue.pop_front();
-  return front;
-}
-
 }  // namespace
 
 Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffers,
@@ -84,7 +77,11 @@ void Execution::resume(std::shared_ptr<const plan::Program> rerouted) {
 void Execution::survey_lane(Index lane) {
   const plan::Lane& loop = program_->lanes[lane];
   for (const plan::Step& step : loop.steps) {
-    for (const Index sink : step.sinks) outlets_[sink].lane = lane;
+    for (const Index sink : step.sinks) {
+      outlets_[sink].lane = lane;
+      auto& known = cursors_[lane].outlets;
+      if (std::ranges::find(known, sink) == known.end()) known.push_back(sink);
+    }
     for (const plan::Source source : step.sources) {
       if (source < 0) continue;
       inlets_[source].lane = lane;
@@ -165,9 +162,9 @@ bool Execution::run() {
   });
   while (work_ < kWorkPerRun) {
     if (empty_outbox() && !ready_for_port_.empty()) {
-      take_turn(pop_front(ready_for_port_));
+      take_turn(ready_for_port_.pop_front());
     } else if (!ready_otherwise_.empty()) {
-      take_turn(pop_front(ready_otherwise_));
+      take_turn(ready_otherwise_.pop_front());
     } else {
       return false;
     }
@@ -179,7 +176,7 @@ bool Execution::empty_outbox() {
   while (!outbox_.empty()) {
     const plan::ChannelEnd& channel = program_->outlets[outbox_.front().outlet];
     if (!router_.port_takes(label_.owner, channel.route.front())) return false;
-    auto [outlet, packet] = pop_front(outbox_);
+    auto [outlet, packet] = outbox_.pop_front();
     std::size_t& left_port = outlets_[outlet].left_port;
     if (packet.position < left_port) around_.resent_bytes += packet.payload.size;
     left_port = std::max(left_port, packet.position + packet.payload.size);
@@ -215,8 +212,11 @@ void Execution::fire(Index lane) {
   cursor.rest = {range.end(), cursor.rest.size - range.size};
   const bool ends_step = cursor.rest.size == 0;
 
-  for (const Index sink : step.sinks) write(sink, *value, ends_step && step.await_delivery);
-  if (step.keep) buffers_.write_output(range.offset, *value);
+  if (step.keep) write_output(lane, range, *value);
+  // A view of the input costs nothing to hold.
+  const auto output_offset = step.keep && value->block ? std::optional(range.offset) : std::nullopt;
+  for (const Index sink : step.sinks)
+    write(sink, *value, output_offset, ends_step && step.await_delivery);
   work_ += std::max(range.size, std::min(kWorkPerFragment, program_->packet_bytes / 64));
 
   if (!ends_step) return;
@@ -259,7 +259,7 @@ Payload Execution::take(Index from, std::size_t size) {
   for (std::size_t wanted = size; wanted > 0; wanted -= parts.back().size) {
     Payload& front = inlet.waiting.front();
     if (front.size <= wanted) {
-      parts.push_back(pop_front(inlet.waiting));
+      parts.push_back(inlet.waiting.pop_front());
     } else {
       parts.push_back(front.slice(0, wanted));
       front = front.slice(wanted, front.size - wanted);
@@ -299,9 +299,39 @@ void Execution::ask_to_resend(Index inlet) {
        .route = channel.route});
 }
 
-void Execution::write(Index to, const Payload& payload, bool awaited) {
+// A sum may write over a partial result that it has sent. Only one lane ever writes these bytes.
+void Execution::write_output(Index lane, plan::Range range, const Payload& value) {
+  const auto overlaps = [&](std::optional<std::size_t> offset, std::size_t size) {
+    return offset && *offset < range.end() && range.offset < *offset + size;
+  };
+  for (const Index to : cursors_[lane].outlets) {
+    Outlet& outlet = outlets_[to];
+    if (overlaps(outlet.unsent_output_offset, outlet.written - outlet.sent))
+      outlet.unsent_output_offset.reset();
+    for (Kept& kept : outlet.kept) {
+      if (overlaps(kept.output_offset, kept.payload.size)) kept = with_its_bytes(kept);
+    }
+  }
+  buffers_.write_output(range.offset, value);
+}
+
+Execution::Kept Execution::with_its_bytes(const Kept& kept) {
+  if (!kept.output_offset) return kept;
+  return {.payload = buffers_.read_output({*kept.output_offset, kept.payload.size}),
+          .position = kept.position,
+          .awaited = kept.awaited};
+}
+
+void Execution::write(Index to, const Payload& payload, std::optional<std::size_t> output_offset,
+                      bool awaited) {
   Outlet& outlet = outlets_[to];
   if (outlet.written - outlet.sent + payload.size > program_->packet_bytes) flush(to);
+  std::optional<std::size_t>& first = outlet.unsent_output_offset;
+  if (outlet.unsent.empty()) {
+    first = output_offset;
+  } else if (first && output_offset != *first + (outlet.written - outlet.sent)) {
+    first.reset();
+  }
   outlet.unsent.push_back(payload);
   outlet.written += payload.size;
   outlet.awaited = awaited;
@@ -312,12 +342,16 @@ void Execution::write(Index to, const Payload& payload, bool awaited) {
 void Execution::flush(Index to) {
   Outlet& outlet = outlets_[to];
   if (outlet.unsent.empty()) return;
-  Kept packet{buffers_.join(outlet.unsent), outlet.sent, outlet.awaited};
+  Kept packet{.payload = buffers_.join({outlet.unsent.data(), outlet.unsent.size()}),
+              .position = outlet.sent,
+              .awaited = outlet.awaited};
   outlet.unsent.clear();
   outlet.sent = outlet.written;
   if (program_->outlets[to].peer == self_)
     return deliver(self_, label_of(to, packet), packet.payload);
   if (!outlet.awaits_resend) outbox_.push_back({to, packet});
+  packet.output_offset = outlet.unsent_output_offset;
+  if (packet.output_offset) packet.payload = {.size = packet.payload.size};
   outlet.kept.push_back(std::move(packet));
 }
 
@@ -369,10 +403,9 @@ void Execution::on_resend(const fabric::Packet& packet) {
   const std::size_t position = outlet.credited + uncredited;
 
   outlet.awaits_resend = false;
-  const auto is_overtaken = [&](const Outgoing& waiting) { return waiting.outlet == to; };
-  outbox_.erase(std::remove_if(outbox_.begin(), outbox_.end(), is_overtaken), outbox_.end());
+  outbox_.erase_if([&](const Outgoing& waiting) { return waiting.outlet == to; });
   for (const Kept& kept : outlet.kept) {
-    if (kept.position >= position) outbox_.push_back({to, kept});
+    if (kept.position >= position) outbox_.push_back({to, with_its_bytes(kept)});
   }
 }
 

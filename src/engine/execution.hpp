@@ -10,12 +10,14 @@
 //
 //   A new map dropped all packets. Every reader says `resend`, and every writer waits for that.
 //
+// Most bytes that a node passes on, it also writes to its output. It then notes where, and holds no
+// second copy, which would push the next packets out of the cache.
+//
 // A reader asks only for bytes that can no longer come, and a route keeps its packets in order. So
 // once a reader has all its bytes no copy of them is left on any link, to meet a later plan's.
 #pragma once
 
-#include <boost/container/deque.hpp>
-#include <unordered_map>
+#include <boost/container/flat_map.hpp>
 
 #include "engine/buffers.hpp"
 #include "engine/surroundings.hpp"
@@ -39,13 +41,12 @@ class Execution {
   const plan::Program& program() const { return *program_; }
 
  private:
-  template <class T>
-  using Queue = boost::container::deque<T>;  // Unlike the standard one, free until it is used.
   using Index = std::uint32_t;
+  using ByName = boost::container::flat_map<std::uint64_t, Index>;
 
   struct Inlet {
     Index lane = 0;
-    Queue<Payload> waiting;
+    fabric::Fifo<Payload> waiting;
     std::size_t total = 0;  // That the stream will ever carry.
     std::size_t received = 0;
     std::size_t read = 0;
@@ -53,14 +54,17 @@ class Execution {
     std::size_t awaited = 0;  // The writer wants to hear when this much has been read.
   };
   struct Kept {
-    Payload payload;
+    Payload payload;  // Only its size counts if the bytes are in the output.
     std::size_t position = 0;
+    std::optional<std::size_t> output_offset;
     bool awaited = false;
   };
   struct Outlet {
     Index lane = 0;
-    std::vector<Payload> unsent;
-    Queue<Kept> kept;  // A packet each, up to `sent`. Those that are wholly credited are dropped.
+    boost::container::small_vector<Payload, 1> unsent;
+    std::optional<std::size_t> unsent_output_offset;  // If the output holds them all, in a row.
+    fabric::Fifo<Kept>
+        kept;  // A packet each, up to `sent`. Those that are wholly credited are dropped.
     std::size_t left_port = 0;  // The furthest position that has ever gone out.
     bool awaits_resend = false;
     std::size_t written = 0;
@@ -77,7 +81,8 @@ class Execution {
     std::size_t step = 0;
     plan::Range rest;               // Of the current step. Empty once the lane is through.
     std::optional<Index> awaiting;  // The step whose delivery it waits for.
-    Combined combined;              // The next fragment, once its sources have been read.
+    boost::container::small_vector<Index, 4> outlets;  // All that the lane writes to.
+    Combined combined;  // The next fragment, once its sources have been read.
     bool queued = false;
     bool finished = false;
   };
@@ -97,7 +102,10 @@ class Execution {
   void return_credit(Index inlet);
   void send_credit(Index inlet, Duration patience);
   void ask_to_resend(Index inlet);
-  void write(Index outlet, const Payload& payload, bool awaited);
+  void write(Index outlet, const Payload& payload, std::optional<std::size_t> output_offset,
+             bool awaited);
+  void write_output(Index lane, plan::Range range, const Payload& value);
+  Kept with_its_bytes(const Kept& kept);
   void flush(Index outlet);
   void deliver(NodeId from, const fabric::Label& label, Payload payload);
   void grant(NodeId from, const fabric::Label& label);
@@ -113,18 +121,18 @@ class Execution {
 
   std::vector<Inlet> inlets_;
   std::vector<Outlet> outlets_;
-  std::unordered_map<std::uint64_t, Index> inlet_by_name_;
-  std::unordered_map<std::uint64_t, Index> outlet_by_name_;
+  ByName inlet_by_name_;
+  ByName outlet_by_name_;
   std::vector<Cursor> cursors_;
   std::size_t unfinished_lanes_;
 
   Time started_ = kNever;
   boost::container::small_vector<Index, 4> early_;  // Ready, but ahead of their pace.
   std::vector<Index> combining_;                    // Waiting for a custom operation.
-  Queue<Index> ready_for_port_;
-  Queue<Index> ready_otherwise_;
+  fabric::Fifo<Index> ready_for_port_;
+  fabric::Fifo<Index> ready_otherwise_;
   std::vector<Index> unflushed_;
-  Queue<Outgoing> outbox_;
+  fabric::Fifo<Outgoing> outbox_;
   std::size_t work_ = 0;  // Since run() began, in bytes.
 };
 

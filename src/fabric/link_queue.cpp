@@ -24,8 +24,7 @@ std::optional<Packet> LinkQueue::pop_data(Time now) {
     turn_ = (turn_ + 1) % flows_.size();
   } while (flows_[turn_].waiting.empty());
   Flow& flow = flows_[turn_];
-  auto [packet, since] = std::move(flow.waiting.front());
-  flow.waiting.pop_front();
+  auto [packet, since] = flow.waiting.pop_front();
   --waiting_;
 
   // A packet that has waited here has had its slack already: the packets scheduled ahead of it.

@@ -1,10 +1,10 @@
 // One direction of one link: its queue, its clock and its conflict counters.
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <vector>
 
+#include "fabric/fifo.hpp"
 #include "fabric/packet.hpp"
 #include "fabric/transmitter.hpp"
 
@@ -39,7 +39,7 @@ class LinkQueue {
   };
   struct Flow {
     NodeId port{};
-    std::deque<Waiting> waiting;
+    Fifo<Waiting> waiting;
     Time leaves_at;  // When its last transmitted packet is off the link.
   };
 

@@ -12,8 +12,7 @@
 // place, and the reader asks the writer for the bytes. So routers hold no payload for resending.
 #pragma once
 
-#include <deque>
-
+#include "fabric/fifo.hpp"
 #include "fabric/packet.hpp"
 
 namespace gridcast::fabric {
@@ -41,7 +40,7 @@ class LinkSession {
   std::uint32_t acknowledged() const { return acknowledged_; }
   // Whether the next packet in order is known to have been lost.
   bool has_gap() const { return has_gap_; }
-  const std::deque<Unacknowledged>& unacknowledged() const { return unacknowledged_; }
+  const Fifo<Unacknowledged>& unacknowledged() const { return unacknowledged_; }
   std::size_t unacknowledged_data_bytes() const { return data_bytes_; }
 
  private:
@@ -49,7 +48,7 @@ class LinkSession {
   std::uint32_t received_ = 0;
   bool has_gap_ = false;
   std::uint32_t acknowledged_ = 0;
-  std::deque<Unacknowledged> unacknowledged_;  // Numbered from `acknowledged_`.
+  Fifo<Unacknowledged> unacknowledged_;  // Numbered from `acknowledged_`.
   std::size_t data_bytes_ = 0;
 };
 

@@ -12,7 +12,7 @@ void ReceivingPort::push(Packet packet) {
          place[-1].port != packet.port) {
     --place;
   }
-  waiting_.insert(place, std::move(packet));
+  waiting_.insert(place - waiting_.begin(), std::move(packet));
 }
 
 // Senders that are waiting when the port comes free take turns. In order of arrival, a packet that
@@ -37,9 +37,7 @@ Time ReceivingPort::wake_at() const {
 std::optional<Packet> ReceivingPort::pop(Time now) {
   const Time arrived = wake_at();
   if (arrived > now) return std::nullopt;
-  const auto next = waiting_.begin() + static_cast<std::ptrdiff_t>(next_in_turn());
-  Packet packet = std::move(*next);
-  waiting_.erase(next);
+  Packet packet = waiting_.take(next_in_turn());
   served_ = packet.port;
   free_at_ = std::max(arrived, now - kSlackPackets * speed_.transmission(wire_size(packet)));
   return packet;

@@ -1,9 +1,9 @@
 // The half of a node's single port that takes data in: one packet at a time, at link bandwidth.
 #pragma once
 
-#include <deque>
 #include <optional>
 
+#include "fabric/fifo.hpp"
 #include "fabric/packet.hpp"
 
 namespace gridcast::fabric {
@@ -22,7 +22,7 @@ class ReceivingPort {
   std::size_t next_in_turn() const;
 
   LinkSpeed speed_;
-  std::deque<Packet> waiting_;  // By the arrival of their heads.
+  Fifo<Packet> waiting_;  // By the arrival of their heads.
   Time free_at_;
   NodeId served_{};  // The sender of the last packet.
 };

@@ -113,10 +113,9 @@ void Router::route(Direction from, Packet packet) {
 
 std::optional<Arrival> Router::next_arrival() {
   for (const Direction from : kDirections) {
-    std::deque<Due>& in = links_[index(from)].in;
+    Fifo<Due>& in = links_[index(from)].in;
     while (!in.empty() && in.front().at <= now_) {
-      Arrival arrival{from, std::move(in.front().what)};
-      in.pop_front();
+      Arrival arrival{from, in.pop_front().what};
       const Packet* packet = std::get_if<Packet>(&arrival.what);
       if (!packet || !belongs_to_epoch(*packet) || (open_ && packet->epoch == epoch_))
         return arrival;
@@ -132,9 +131,7 @@ std::optional<Arrival> Router::next_arrival() {
 
 std::optional<Packet> Router::next_data() {
   if (unpaced_.empty()) return receiving_port_.pop(now_);
-  Packet packet = std::move(unpaced_.front());
-  unpaced_.pop_front();
-  return packet;
+  return unpaced_.pop_front();
 }
 
 void Router::send_relays() {

@@ -75,7 +75,7 @@ class Router {
   };
   struct Link {
     LinkQueue out;
-    std::deque<Due> in;
+    Fifo<Due> in;
     LinkSession session;
     Time resent_until;  // When the last packet that was sent again reaches the far end.
     std::uint64_t heard = 0;
@@ -106,7 +106,7 @@ class Router {
   std::array<Link, 4> links_;
   Transmitter sending_port_;
   ReceivingPort receiving_port_;
-  std::deque<Packet> unpaced_;  // Data for this node, with emulation off.
+  Fifo<Packet> unpaced_;  // Data for this node, with emulation off.
   std::deque<Packet> relays_;
   std::uint64_t data_bytes_heard_ = 0;
   std::uint64_t relayed_bytes_ = 0;

@@ -78,6 +78,7 @@ void Agreement::watch_isolation() {
 }
 
 void Agreement::take_link_news() {
+  if (!neighbours_.take_stirred()) return;
   while (const auto news = neighbours_.next_news()) on_link_news(*news);
   while (const auto conviction = neighbours_.next_conviction()) {
     const NodeId neighbour = *map_.shape().neighbour(self_, conviction->link);

@@ -98,7 +98,8 @@ void LinkWatch::on_probe(const fabric::Packet& probe, Time now) {
   const fabric::LinkSession& session = prober_.session();
   switch (static_cast<Probe>(label.verb)) {
     case Probe::ping:
-      return prober_.send_over(Probe::pong, label);
+      if (label.amount > 0) return prober_.send_over(Probe::pong, label);  // It is being timed.
+      return prober_.send_unhurried(Probe::pong, label, timeouts_.tick() / 4);
     case Probe::pong:
       if (state(now) == LinkState::up) speed_.on_pong(label, now);
       return;

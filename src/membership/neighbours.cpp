@@ -22,6 +22,7 @@ void Neighbours::advance() {
   const bool beats = now >= next_beat_;
   const bool ticks = now >= next_tick_;
   if (!beats && !ticks) return;
+  stirred_ = true;
   if (beats) next_beat_ = now + timeouts_.heartbeat;
   if (ticks) next_tick_ = kNever;
   for (auto& watch : watches_) {
@@ -46,20 +47,24 @@ void Neighbours::on_new_map() {
 }
 
 void Neighbours::on_change(Direction link, fabric::LinkChange change) {
+  stirred_ = true;
   if (auto& watch = watches_[index(link)]) watch->on_change(change, awake_);
 }
 
 void Neighbours::on_hello(Direction link, const fabric::Label& hello) {
+  stirred_ = true;
   if (auto& watch = watches_[index(link)]) watch->on_hello(hello, awake_);
 }
 
 void Neighbours::on_probe(const fabric::Packet& probe) {
+  stirred_ = true;
   const std::optional<Direction> link = shape_.direction(self_, probe.source);
   if (!link) return;
   if (auto& watch = watches_[index(*link)]) watch->on_probe(probe, awake_);
 }
 
 bool Neighbours::on_message(Direction link, const fabric::Packet& message) {
+  stirred_ = true;
   auto& watch = watches_[index(link)];
   return watch && watch->on_message(message, awake_);
 }
@@ -137,6 +142,7 @@ Duration Neighbours::silent_for(Direction link) const {
 }
 
 void Neighbours::set_retired(bool retired) {
+  stirred_ = true;
   for (auto& watch : watches_) {
     if (watch) watch->set_retired(retired, awake_);
   }

@@ -40,6 +40,8 @@ class Neighbours {
   void on_probe(const fabric::Packet& probe);
   // Returns whether the message is to be heeded.
   bool on_message(Direction link, const fabric::Packet& message);
+  // False if there can have been no news and no conviction since it was last asked.
+  bool take_stirred() { return std::exchange(stirred_, false); }
   std::optional<News> next_news();
   std::optional<Conviction> next_conviction();
 
@@ -71,12 +73,13 @@ class Neighbours {
   NodeId self_;
   Timeouts timeouts_;
   fabric::Router& router_;
-  std::array<std::optional<LinkWatch>, 4> watches_;
-  std::array<Told, 4> told_;
   std::optional<Time> now_;
   Time awake_;
   Time next_beat_;
   Time next_tick_ = kNever;
+  bool stirred_ = false;
+  std::array<Told, 4> told_;
+  std::array<std::optional<LinkWatch>, 4> watches_;
 };
 
 }  // namespace gridcast::membership

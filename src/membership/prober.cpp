@@ -47,6 +47,12 @@ void Prober::send(Probe probe, fabric::Label label, Route route, fabric::Payload
                         .payload = std::move(padding)});
 }
 
+void Prober::send_unhurried(Probe probe, fabric::Label label, Duration patience) {
+  label.verb = static_cast<std::uint32_t>(probe);
+  router_.send_control({.kind = fabric::Kind::probe, .label = label, .route = Route(link_)},
+                       patience);
+}
+
 void Prober::send_around(Probe probe, const fabric::Label& label) {
   for (const Route& way : ways_around()) send(probe, label, way);
 }

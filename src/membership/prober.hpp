@@ -46,6 +46,8 @@ class Prober {
 
   void send(Probe probe, fabric::Label label, Route route, fabric::Payload padding = {});
   void send_over(Probe probe, const fabric::Label& label) { send(probe, label, Route(link_)); }
+  // For a probe that only fetches an acknowledgement, and is not worth a wake-up of its own.
+  void send_unhurried(Probe probe, fabric::Label label, Duration patience);
   void send_around(Probe probe, const fabric::Label& label);
 
  private:

@@ -22,7 +22,7 @@ void SilenceTest::on_tick(Time now) {
     wait_ = Wait{session.id(), session.acknowledged(), now};
     return;
   }
-  prober_.send_over(Probe::ping, {.owner = to_word(now)});
+  prober_.send_unhurried(Probe::ping, {.owner = to_word(now)}, timeouts_.tick() / 4);
   if (!std::exchange(wait_->pinged, true)) return;
   if (!wait_->first_asked_around) wait_->first_asked_around = now;
   prober_.send_around(Probe::ping_around, {.owner = to_word(now)});
