@@ -15,6 +15,7 @@ Algorithm row_column_halves_algorithm();
 Algorithm row_column_algorithm();
 Algorithm snake_algorithm();
 Algorithm tree_packing_algorithm();
+Algorithm line_algorithm();
 Algorithm ring_algorithm();
 Algorithm halo_algorithm();
 Algorithm direct_algorithm();
@@ -33,6 +34,7 @@ std::span<const Algorithm> algorithms() {
       row_column_algorithm(),                  //
       snake_algorithm(),                       //
       tree_packing_algorithm(),                //
+      line_algorithm(),                        //
       ring_algorithm(),                        //
       halo_algorithm(),                        //
       direct_algorithm(),                      //

@@ -21,8 +21,12 @@ struct Algorithm {
   Cost (*least_cost)(const Ground&, const Problem&) = nullptr;
   void (*write)(Plan&) = nullptr;
   bool only_when_asked = false;
-  // Users asked for this design by name, so it gives way only to one that is clearly faster.
+  // It gives way only to one that is clearly faster: users asked for it by name, or a cut costs it
+  // less than it costs others, and a sum may not change its algorithm for a cut.
   bool favoured = false;
+  // Where this holds, only an algorithm that is asked for is chosen instead. It is for costs that
+  // rivals cannot see, such as what their relays do to other communicators.
+  bool (*is_unrivalled)(const Ground&) = [](const Ground&) { return false; };
 
   bool serves(Collective collective) const;
 };

@@ -37,7 +37,8 @@ class Contest {
         problem_(problem),
         preferred_(asked_for(ground.site(), problem.collective)) {
     for (const Algorithm& algorithm : algorithms()) {
-      if (algorithm.serves(problem.collective)) entries_.push_back({{&algorithm, Cost()}});
+      if (!algorithm.serves(problem.collective)) continue;
+      entries_.push_back({{&algorithm, Cost()}, algorithm.is_unrivalled(ground)});
     }
     if (is_unopposed(ground.site(), problem)) preferred_ = entries_.front().bid.algorithm->name;
   }
@@ -60,6 +61,7 @@ class Contest {
   enum class Step : std::uint8_t { least_cost, cost, routing, done };
   struct Entry {
     Bid bid;
+    bool is_unrivalled = false;
     Step next = Step::least_cost;
   };
 
@@ -68,6 +70,7 @@ class Contest {
       Entry& leader = *std::ranges::min_element(entries_, {}, [&](const Entry& entry) {
         const Algorithm& algorithm = *entry.bid.algorithm;
         return std::tuple(!entry.bid.cost, algorithm.name != preferred_, algorithm.only_when_asked,
+                          !entry.is_unrivalled,
                           entry.bid.score() / (algorithm.favoured ? kFavour : 1));
       });
       GRIDCAST_ASSERT(leader.bid.cost);

@@ -26,6 +26,8 @@ class Ground {
   const std::vector<NodeId>& members() const { return site_.members; }
   // The map less the nodes that are not members, unless that would part the members.
   const Map& own_map() const { return own_map_; }
+  // Whether working links join the members without the help of other nodes.
+  bool members_are_connected() const { return own_map_.live_count() == members().size(); }
   bool may_borrow() const { return may_borrow_; }
   // From any member, some other is at least this many hops away.
   double least_radius() const;

@@ -79,6 +79,8 @@ class Plan {
   Flow light_flow(NodeId from, NodeId to, std::size_t window_packets = kWindowPackets);
   // Says that the flow carries this fraction of what a flow usually does. Relays are spread by it.
   void weigh(Flow flow, std::size_t parts, std::size_t whole);
+  // Relays are spread around these loads too (see Demand::others).
+  void expect_others(std::vector<std::uint16_t> loads) { demand_.others = std::move(loads); }
   // If so, the shown node needs a lane for each strand in use, that both reads and writes it.
   bool is_courier_of(Flow light) const;
   // Between two lanes of the shown node. No other node need declare it.

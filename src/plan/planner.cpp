@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::size_t kDecisionsKept = 4;
 
-std::string reason_for(const std::vector<Bid>& bids, std::string_view asked) {
+std::string reason_for(const Ground& ground, const std::vector<Bid>& bids, std::string_view asked) {
   const Bid& winner = bids.front();
   if (winner.algorithm->name == asked) return "it was asked for";
   const std::string preface = asked.empty() ? "" : fmt::format("{} cannot run here, and ", asked);
@@ -21,6 +21,9 @@ std::string reason_for(const std::vector<Bid>& bids, std::string_view asked) {
     return bid.cost && !bid.algorithm->only_when_asked;
   });
   if (rival == bids.end()) return preface + "nothing else can run here";
+  if (winner.algorithm->is_unrivalled(ground)) {
+    return preface + "it alone spreads its relays around other communicators' traffic";
+  }
   if (rival->score() < winner.score()) {
     return fmt::format("{}it is the favoured design, and {} costs only {:.1f}% less", preface,
                        rival->algorithm->name, 100 * (winner.score() / rival->score() - 1));
@@ -106,7 +109,8 @@ Program Planner::rerouted(const Problem& problem, NodeId member, const Site& now
 
 Choice Planner::explain(const Problem& problem) {
   const std::vector<Bid> bids = all_bids(state_->ground(problem), problem);
-  Choice choice{.reason = reason_for(bids, asked_for(site(), problem.collective))};
+  Choice choice{
+      .reason = reason_for(state_->ground(problem), bids, asked_for(site(), problem.collective))};
   if (is_unopposed(site(), problem)) choice.reason = "so short a message is not worth a contest";
   for (const Bid& bid : bids) {
     choice.candidates.push_back(

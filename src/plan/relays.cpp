@@ -22,11 +22,15 @@ constexpr std::size_t kMostFlowsToReconsider = 128;
 // small.
 constexpr std::size_t kPartsOfFullLoad = 64;
 constexpr std::size_t kMostParts = 2048;
+// Or it doubles the strain this many times for each full load, up to a like limit.
+constexpr std::size_t kDoublings = 12;
+constexpr std::size_t kMostDoublings = 48;
 
 class Ports {
  public:
-  Ports(const Wiring& wiring, std::span<const Demand::Ends> flows)
-      : wiring_(wiring), loads_(wiring.shape().size()) {
+  Ports(const Wiring& wiring, std::span<const Demand::Ends> flows,
+        std::span<const std::uint16_t> others)
+      : wiring_(wiring), loads_(wiring.shape().size()), has_others_(!others.empty()) {
     std::vector<std::size_t> received(loads_.size());
     for (const Demand::Ends& ends : flows) {
       if (ends.from == ends.to) continue;
@@ -34,6 +38,7 @@ class Ports {
       received[index(ends.to)] += ends.weight;
     }
     std::ranges::transform(loads_, received, loads_.begin(), std::ranges::max);
+    for (std::size_t node = 0; node < others.size(); ++node) loads_[node] += others[node];
     // The median, since a few ports may be far busier than the rest.
     std::erase(received = loads_, 0);
     const auto middle = received.begin() + std::ssize(received) / 2;
@@ -61,9 +66,13 @@ class Ports {
   }
 
  private:
-  // A fourth power, so that eight ports take on a third more before two take on two thirds.
+  // A fourth power, so that eight ports take on a third more before two take on two thirds. Other
+  // communicators may keep some ports twice as busy as the rest. Only an exponential is steep
+  // enough to spare those, without sending flows far out of their way to spare the rest.
   std::size_t strain(std::size_t load) const {
     const std::size_t over = std::max(load, full_load_) - full_load_;
+    if (has_others_)
+      return std::size_t{1} << std::min(over * kDoublings / full_load_, kMostDoublings);
     const std::size_t parts = std::min(over * kPartsOfFullLoad / full_load_, kMostParts);
     return parts * parts * parts * parts;
   }
@@ -71,12 +80,14 @@ class Ports {
   const Wiring& wiring_;
   std::vector<std::size_t> loads_;  // By node: the more of what it sends and what it receives.
   std::size_t full_load_ = 0;       // Ports with less have time to spare.
+  bool has_others_;
 };
 
 }  // namespace
 
 std::vector<Route> spread_relays(const Wiring& wiring, std::span<const Demand::Ends> flows,
-                                 std::span<const std::size_t> far) {
+                                 std::span<const std::size_t> far,
+                                 std::span<const std::uint16_t> others) {
   if (far.empty()) return {};
   std::vector<std::size_t> order(far.size());
   std::iota(order.begin(), order.end(), 0);
@@ -94,10 +105,15 @@ std::vector<Route> spread_relays(const Wiring& wiring, std::span<const Demand::E
     const auto shortest =
         wiring.cheapest_route(ends.from, ends.to, [](NodeId, Direction) { return 1; });
     GRIDCAST_ASSERT(shortest);
-    most_hops.push_back(shortest->hops() + kMostExtraHops);
+    // To get past a whole column of busy ports, each part of a split flow needs a row of its own.
+    const auto is_part = [&](std::size_t other) {
+      return flows[other].from == ends.from && flows[other].to == ends.to;
+    };
+    const std::size_t parts = others.empty() ? 1 : std::ranges::count_if(far, is_part);
+    most_hops.push_back(shortest->hops() + std::max(kMostExtraHops, 2 * parts));
   }
 
-  Ports ports(wiring, flows);
+  Ports ports(wiring, flows, others);
   std::vector<Route> routes(far.size());
   for (int pass = far.size() <= kMostFlowsToReconsider ? 2 : 1; pass > 0; --pass) {
     for (const std::size_t i : order) {

@@ -26,6 +26,7 @@ class Router {
   Router(const Map& map, const Demand& demand, bool borrow, bool may_add_couriers)
       : wiring_(map),
         flows_(demand.flows),
+        others_(demand.others),
         borrow_(borrow),
         may_add_couriers_(may_add_couriers),
         ways_(flows_.size()),
@@ -76,7 +77,7 @@ class Router {
 
   void relay_all() {
     const std::vector<std::size_t> far(waiting_.begin(), waiting_.end());
-    std::vector<Route> routes = spread_relays(wiring_, flows_, far);
+    std::vector<Route> routes = spread_relays(wiring_, flows_, far, others_);
     for (std::size_t i = 0; i < far.size(); ++i) take(far[i], std::move(routes[i]), true);
     waiting_.clear();
   }
@@ -182,6 +183,7 @@ class Router {
 
   Wiring wiring_;
   std::vector<Demand::Ends> flows_;
+  std::span<const std::uint16_t> others_;
   bool borrow_;
   bool may_add_couriers_;
   std::vector<Way> ways_;

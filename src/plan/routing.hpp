@@ -23,6 +23,8 @@ struct Demand {
   std::vector<Ends> flows;
   // Routes that the algorithm chose, by index into `flows`. It answers for any links they share.
   std::vector<std::pair<std::size_t, Route>> chosen;
+  // By node, the weight that other communicators are expected to put on its port. Empty if none.
+  std::vector<std::uint16_t> others;
 };
 
 struct Way {

@@ -9,7 +9,7 @@ namespace gridcast::plan {
 Walk::Walk(const Ground& ground, NodeId start) : visits_(ground.shape().size()), order_{start} {
   const Map& map = ground.own_map();
   std::optional<Paths> shortest;
-  if (map.live_count() != ground.members().size()) shortest.emplace(map, start);
+  if (!ground.members_are_connected()) shortest.emplace(map, start);
   const auto step_from = [&](NodeId node) -> std::optional<NodeId> {
     for (const Direction hop :
          {Direction::east, Direction::west, Direction::south, Direction::north}) {

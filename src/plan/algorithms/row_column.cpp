@@ -3,6 +3,7 @@
 #include "grid/invariant.hpp"
 #include "plan/algorithm.hpp"
 #include "plan/buckets.hpp"
+#include "plan/row/other_rows.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -36,6 +37,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
 void write(Plan& plan) {
   const std::optional<Lattice>& lattice = plan.ground().layout<Rectangle>().lattice;
   GRIDCAST_ASSERT(lattice);
+  row::expect_other_rows(plan, 1);
   write_buckets(plan, *lattice);
 }
 

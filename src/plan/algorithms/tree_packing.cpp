@@ -28,10 +28,6 @@ struct Trees : Packing {
       : Packing(ground.own_map(), trees_for(ground), root) {}
 };
 
-bool members_are_connected(const Ground& ground) {
-  return ground.own_map().live_count() == ground.members().size();
-}
-
 const Packing& packing_for(const Ground& ground, const Problem& problem) {
   const bool has_root =
       problem.collective == Collective::broadcast || problem.collective == Collective::reduce;
@@ -60,7 +56,7 @@ double packet_times_a_hop(Collective collective) {
 }
 
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  if (!members_are_connected(ground) || !is_worth_laying(ground, problem)) return std::nullopt;
+  if (!ground.members_are_connected() || !is_worth_laying(ground, problem)) return std::nullopt;
   const Packing& packing = packing_for(ground, problem);
   const bool goes_both_ways = problem.collective == Collective::allreduce;
   const std::size_t shares =
@@ -95,7 +91,8 @@ Cost least_cost(const Ground& ground, const Problem& problem) {
 // Totals are only copied, so their trees may follow the cuts without changing a bit.
 const Packing& packing_for_totals(const Plan& plan) {
   const Ground& actual = plan.actual();
-  const bool differs = members_are_connected(actual) && actual.own_map() != plan.ground().own_map();
+  const bool differs =
+      actual.members_are_connected() && actual.own_map() != plan.ground().own_map();
   return (differs ? actual : plan.ground()).layout<Trees>();
 }
 

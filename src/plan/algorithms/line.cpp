@@ -1,0 +1,150 @@
+// Any collective of members that lie in one row or one column, with or without holes and cuts.
+//
+//   o → o → o → o → o     1. The members form a line in the order of their places. On a torus it
+//   ↑               ↓        begins after the widest gap, or at the root.
+//   o   o → o → o   o     2. Every piece travels along the line, one member after another, and
+//   ↑   ↑       ↓   ↓        sums are added up on the way. So only the members fix their order.
+//   o ← R   x   o ← o     3. A hop over a hole or a cut is split into several relayed flows.
+//
+// Such a communicator cannot borrow links, and the other rows are most likely running the same
+// collective. So routing is told what their ports carry, and spreads the relays accordingly.
+#include <algorithm>
+#include <ranges>
+
+#include "plan/algorithm.hpp"
+#include "plan/row/axis.hpp"
+#include "plan/row/lanes.hpp"
+#include "plan/row/other_rows.hpp"
+#include "plan/row/stream.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+using row::Axis;
+using row::is_one_piece;
+using row::links_between;
+using row::Stream;
+
+// A member has three links besides the broken one, and its relayed bytes must leave by those.
+constexpr std::size_t kExits = 3;
+// Going the long way round a torus is not worth loading the relays of a wider gap than this.
+constexpr int kWidestGapToCross = 4;
+// Measured. At the start, blocks that are not yet needed take the ports from those that are.
+constexpr double kAllgatherPacketTimesAHop = 3;
+
+Cost cost_of(const row::Streams& streams, const Problem& problem, std::size_t packet_bytes) {
+  const auto& [forth, back] = streams;
+  const auto bytes_leaving = [](const Stream& stream, std::size_t position) {
+    return position < stream.end() ? stream.hops[position].bytes : 0;
+  };
+  std::size_t busiest = 0;
+  for (std::size_t here = 0; here <= forth.end(); ++here) {
+    const std::size_t mirrored = forth.end() - here;
+    const std::size_t sent = bytes_leaving(forth, here) + bytes_leaving(back, mirrored);
+    const std::size_t received = bytes_leaving(forth, here - 1) + bytes_leaving(back, mirrored - 1);
+    busiest = std::max({busiest, sent, received});
+  }
+  std::size_t relayed = 0;
+  for (std::size_t from = 0; from < forth.end(); ++from) {
+    const Stream::Hop& hop = forth.hops[from];
+    const Stream::Hop& reverse = back.hops[forth.end() - 1 - from];
+    // A root that works twice is still busier than the relays, unless they are other rows' roots.
+    if (hop.links == 1 || (forth.root_works_twice && hop.most_ways < row::kMostWays)) continue;
+    const std::size_t ways = std::max(hop.ways(packet_bytes), reverse.ways(packet_bytes));
+    const std::size_t relays = forth.root_works_twice ? ways : std::min(ways, kExits);
+    relayed = std::max(relayed, (hop.bytes + reverse.bytes) / relays);
+  }
+
+  std::size_t depth = 0;
+  for (const Stream& stream : streams) {
+    if (stream.passages.empty()) continue;
+    for (const Stream::Passage* passage : {&stream.passages.front(), &stream.passages.back()}) {
+      depth = std::max(depth, stream.depth(passage->first, passage->last, packet_bytes));
+    }
+  }
+  const std::size_t largest_packet = kMaxWindowBytes / row::kMostWindowPackets - problem.element;
+  return {.port_bytes = static_cast<double>(busiest + relayed),
+          .depth = static_cast<double>(depth) *
+                   (problem.collective == Collective::allgather ? kAllgatherPacketTimesAHop : 1),
+          .hops = static_cast<double>(depth),
+          .piece_bytes = static_cast<double>(std::min(problem.bytes, largest_packet))};
+}
+
+// On a mesh there is one line. A ring may be opened at its widest gap, so that nothing crosses it,
+// or on either side of the root, which then sends or receives the vector only once.
+std::vector<std::vector<NodeId>> lines_for(const Ground& ground, const Problem& problem) {
+  const Axis axis(ground);
+  const std::vector<NodeId>& members = ground.members();
+  if (!axis.is_ring()) return {members};
+  const auto before = [&](std::size_t place) {
+    return members[(place + members.size() - 1) % members.size()];
+  };
+  const auto missing_before = [&](std::size_t place) {
+    return (axis.place(members[place]) - axis.place(before(place)) + axis.length() - 1) %
+           axis.length();
+  };
+  const std::size_t widest = std::ranges::max(
+      std::views::iota(std::size_t{0}, members.size()), {}, [&](std::size_t place) {
+        return std::pair(missing_before(place),
+                         links_between(ground, before(place), members[place]));
+      });
+  std::vector<std::size_t> starts{widest};
+  if (is_one_piece(problem.collective) && missing_before(widest) <= kWidestGapToCross) {
+    starts.push_back(ground.place(problem.root));
+    starts.push_back((starts.back() + 1) % members.size());
+  }
+  std::vector<std::vector<NodeId>> lines;
+  for (const std::size_t start : starts) {
+    std::vector<NodeId>& line = lines.emplace_back(members);
+    std::ranges::rotate(line, line.begin() + static_cast<std::ptrdiff_t>(start));
+  }
+  return lines;
+}
+
+struct Option {
+  std::vector<NodeId> line;
+  Cost cost;
+};
+
+Option best_option(const Ground& ground, const Problem& problem) {
+  std::vector<Option> options;
+  for (std::vector<NodeId>& line : lines_for(ground, problem)) {
+    // How hops are split depends on the packet size, which depends on the cost.
+    const row::Streams streams = row::streams_along(ground, problem, line);
+    const Tuning rough = tune(cost_of(streams, problem, 1), ground.site(), problem);
+    options.push_back({std::move(line), cost_of(streams, problem, rough.packet_bytes)});
+  }
+  return std::ranges::min(options, {}, [&](const Option& option) {
+    return tune(option.cost, ground.site(), problem).score;
+  });
+}
+
+std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
+  const std::vector<NodeId>& members = ground.members();
+  if (members.size() < 2 || ground.may_borrow() || !Axis(ground).holds(members)) return {};
+  return best_option(ground, problem).cost;
+}
+
+// Every algorithm must then relay, and no other minds what the relays' own communicators are doing.
+bool members_lie_apart(const Ground& ground) { return !ground.members_are_connected(); }
+
+void write(Plan& plan) {
+  row::expect_other_rows(plan, plan.problem().collective == Collective::allreduce ? 2 : 1);
+  row::write_lanes(plan, best_option(plan.ground(), plan.problem()).line);
+}
+
+}  // namespace
+
+Algorithm line_algorithm() {
+  return {.name = "line",
+          .collectives = {Collective::broadcast, Collective::scatter, Collective::gather,
+                          Collective::allgather, Collective::reduce, Collective::allreduce,
+                          Collective::reduce_scatter},
+          .summary = "along one row or column, with several relays sharing each hole or cut",
+          .cost = cost,
+          .write = write,
+          .favoured = true,
+          .is_unrivalled = members_lie_apart};
+}
+
+}  // namespace gridcast::plan
