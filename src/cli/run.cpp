@@ -63,8 +63,8 @@ class Run : public launch::Observer {
                                              : fmt::format("was ended by SIG{}", signal_name(exit));
     const std::string story = fmt::format("rank {} on {} {}", process.rank,
                                           options_.job.map.shape().describe(process.node), how);
+    launcher_.publish(fmt::format("{} {}", exit.restarting ? -code : code, story));
     if (exit.restarting) return say(story + ", and is being restarted");
-    launcher_.publish(fmt::format("{} {}", code, story));
     if (options_.fail_fast) launcher_.stop();
   }
 
@@ -77,12 +77,15 @@ class Run : public launch::Observer {
     if (succeeded_) launcher_.publish("0");
   }
 
-  // Each line is an exit code, and for a failure its story.
+  // Each line is an exit code, and for a failure its story. The code is negated if the node is
+  // being restarted, which is no failure of the job unless it can never be admitted again.
   void heard(std::size_t machine, std::string_view line) override {
     const int code = std::stoi(std::string(line));
     any_succeeded_ = any_succeeded_ || code == 0;
     if (code == 0) return;
     const std::string story(line.substr(line.find(' ') + 1));
+    if (!first_death_) first_death_ = {std::abs(code), story};
+    if (code < 0) return;
     if (failures_++ == 0) first_failure_ = {code, story};
     if (machine == launcher_.machine() && failures_ <= kFailuresTold) say(story);
   }
@@ -127,6 +130,9 @@ class Run : public launch::Observer {
       return code;
     };
     const int code = ending.trouble().empty() ? 0 : fail(1, ending.trouble());
+    if (!ending.stranded.empty() && first_death_) {
+      return fail(first_death_->first, "first, " + first_death_->second);
+    }
     if (failures_ > 0) {
       if (options_.job.state.empty() && launcher_.reports()) begin_story();
       return fail(first_failure_.first,
@@ -144,6 +150,7 @@ class Run : public launch::Observer {
   bool any_succeeded_ = false;
   std::size_t failures_ = 0;
   std::pair<int, std::string> first_failure_;
+  std::optional<std::pair<int, std::string>> first_death_;  // Even if it was restarted.
 };
 
 }  // namespace

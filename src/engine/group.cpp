@@ -211,6 +211,13 @@ void Group::finish(Caller& caller, Finished outcome) {
 
 bool Group::busy() const { return attempt_ && first_call().issue->collective != Collective::leave; }
 
+bool Group::has_call_from(Slot slot) const {
+  return std::ranges::any_of(callers_, [&](const Caller& caller) {
+    return caller.slot == slot && !caller.queue.empty() &&
+           caller.queue.front().call.collective != Collective::leave;
+  });
+}
+
 bool Group::needs_decision() const {
   return (attempt_ && attempt_->mismatched()) || deadline() <= around_.now;
 }

@@ -42,6 +42,7 @@ class Group {
   bool advance();
 
   bool busy() const;
+  bool has_call_from(Slot slot) const;  // Closing is none.
   bool needs_decision() const;
   Time deadline() const;
   bool has_ended() const { return ended_; }

@@ -208,6 +208,11 @@ void Groups::evict(Error why) {
   frozen_since_.reset();
 }
 
+bool Groups::has_call_from(Slot slot) const {
+  return std::ranges::any_of(groups_,
+                             [&](const auto& group) { return group->has_call_from(slot); });
+}
+
 std::vector<Status::Open> Groups::status() const {
   std::vector<Status::Open> all;
   all.reserve(groups_.size());

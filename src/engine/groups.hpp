@@ -29,6 +29,7 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   std::optional<Time> frozen_since() const { return frozen_since_; }
   const std::vector<std::pair<Epoch, Time>>& recent_maps() const { return recent_maps_; }
   const std::vector<Link>& cuts() const { return cuts_; }  // Of the last of those maps.
+  bool has_call_from(Slot slot) const;
   std::vector<Status::Open> status() const;
 
   void freeze() override;

@@ -53,6 +53,7 @@ class Node::Parts {
   void see_to_life();
   bool all_asked(Ask ask) const { return std::ranges::count(asked_, ask) == std::ssize(asked_); }
   bool hopeless() const;
+  bool needs_majority() const;
   std::string why_not_admitted() const;
   void finish(const std::string& refusal);
   Counted counted() const;
@@ -160,6 +161,14 @@ bool Node::Parts::hopeless() const {
          });
 }
 
+bool Node::Parts::needs_majority() const {
+  if (agreement_.standing() != Standing::member) return agreement_.standing() == Standing::joiner;
+  for (Slot slot = 0; slot < asked_.size(); ++slot) {
+    if (asked_[slot] != Ask::leave && !groups_.has_call_from(slot)) return false;
+  }
+  return agreement_.lacks_majority();
+}
+
 std::string Node::Parts::why_not_admitted() const {
   const double seconds = std::chrono::duration<double>(config_.timeouts.start).count();
   const std::string missing = name_some(agreement_.missing(), config_.first_map.shape());
@@ -207,6 +216,8 @@ Status Node::Parts::status() const {
                 .epoch = agreement_.epoch(),
                 .member = agreement_.standing() == Standing::member,
                 .recovering = agreement_.recovering(),
+                .needs_majority = needs_majority(),
+                .leaving = all_asked(Ask::leave),
                 .cuts = map.cuts(),
                 .communicators = groups_.status(),
                 .successes = around_.successes,

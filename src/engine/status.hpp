@@ -37,6 +37,10 @@ struct Status {
   Epoch epoch{};
   bool member = false;
   bool recovering = false;
+  // Its last survey found no majority, or it has yet to be admitted; and every one of its ranks has
+  // a call open, or is joining or leaving.
+  bool needs_majority = false;
+  bool leaving = false;  // All its ranks are.
   std::vector<NodeId> dead;
   std::vector<std::pair<NodeId, NodeId>> cuts;
   std::vector<Neighbour> neighbours;
@@ -47,8 +51,8 @@ struct Status {
   std::uint64_t resent_bytes = 0;
 
   auto fields() {
-    return std::tie(node, emulated, epoch, member, recovering, dead, cuts, neighbours,
-                    communicators, successes, failures, relayed_bytes, resent_bytes);
+    return std::tie(node, emulated, epoch, member, recovering, needs_majority, leaving, dead, cuts,
+                    neighbours, communicators, successes, failures, relayed_bytes, resent_bytes);
   }
 };
 

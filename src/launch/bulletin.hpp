@@ -8,6 +8,7 @@
 #include <deque>
 #include <list>
 
+#include "launch/census.hpp"
 #include "launch/channel.hpp"
 #include "launch/layout.hpp"
 
@@ -19,7 +20,12 @@ struct Standing {
   bool idle = false;
   bool finishing = false;
   bool stopped = false;
-  auto fields() { return std::tie(beat, job, idle, finishing, stopped); }
+  bool any_ended = false;  // Of its processes, so that the others take a census.
+  CensusReport census;
+  std::optional<Count> stranded;  // Why it has stopped, if that is why.
+  auto fields() {
+    return std::tie(beat, job, idle, finishing, stopped, any_ended, census, stranded);
+  }
   bool operator==(const Standing&) const = default;
 };
 

@@ -18,6 +18,9 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kGrace = std::chrono::seconds(2);  // Between asking to end, and SIGKILL.
 constexpr std::size_t kTendTicks = 2;
+constexpr std::size_t kCensusTicks = 10;
+// With an isolation timeout up to this, a stranded job is left to hear `isolated` and act on it.
+constexpr Duration kTolerableWait = std::chrono::minutes(1);
 
 std::size_t checked_size(const Layout& layout) {
   check_capacity(layout.ranks.size());
@@ -64,7 +67,7 @@ std::string Ending::trouble() const {
         "with the same hosts, key and port",
         fmt::join(never_came, ", "));
   }
-  if (lost.empty()) return {};
+  if (lost.empty()) return stranded;
   return fmt::format("these machines were lost, and did not come back: {}", fmt::join(lost, ", "));
 }
 
@@ -79,6 +82,7 @@ class Launcher::Parts {
         share_(io_, job_, layout_, scratch_, files_, observer),
         bulletin_(io_, layout_, launchers_key(files_),
                   [&observer](std::size_t machine, auto line) { observer.heard(machine, line); }),
+        census_(io_, layout_.addresses, runtime::Key::read(files_.at("key-file"))),
         standing_{.job = fingerprint(job_)} {
     // By now the share has made the state folder, and checked who controls it.
     if (!job_.state.empty()) leave_directions(job_.state, layout_.addresses, files_.at("key-file"));
@@ -212,6 +216,7 @@ class Launcher::Parts {
     if (std::ranges::any_of(standings, &Standing::stopped)) stop();
     if (++ticks_ % kTendTicks == 0)
       share_.tend(std::ranges::any_of(standings, &Standing::finishing));
+    watch_majority();
     if (share_.idle() && !standing_.idle) observer_.idle();
     bulletin_.deliver();
     standing_.idle = share_.idle();
@@ -224,6 +229,41 @@ class Launcher::Parts {
     if (!machines_that(busy).empty()) return;
     ending_.lost = machines_that([](const Standing& it, auto) { return !it.idle; });
     close();
+  }
+
+  void watch_majority() {
+    const std::vector<Standing>& standings = bulletin_.standings();
+    standing_.any_ended = share_.any_ended();
+    if (!standing_.stopped && share_.isolation_timeout() > kTolerableWait &&
+        ticks_ % kCensusTicks == 0 && std::ranges::any_of(standings, &Standing::any_ended)) {
+      take_census();
+    }
+    standing_.census = census_.report();
+    for (const Standing& standing : standings) {
+      if (!standing_.stranded) standing_.stranded = standing.stranded;
+    }
+    if (!standing_.stranded || !ending_.stranded.empty()) return;
+    ending_.stranded = fmt::format(
+        "the job was ended, because no majority can ever form again: only {} of the {} nodes of "
+        "map "
+        "{} can still vote. The rest have ended, and a restarted node has no vote",
+        standing_.stranded->voters, standing_.stranded->map_size,
+        static_cast<std::uint32_t>(standing_.stranded->epoch));
+    stop();
+  }
+
+  void take_census() {
+    std::vector<CensusReport> reports;
+    for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
+      const Standing& standing = bulletin_.standings()[machine];
+      // The nodes of a machine that is out of reach may be well.
+      if (!standing.idle)
+        reports.push_back(bulletin_.lost(machine) ? CensusReport() : standing.census);
+    }
+    const std::optional<Count> stranded = census_.judge(reports);
+    if (stranded && stranded->leaving == 0) standing_.stranded = stranded;
+    if (stranded) census_.release_those_leaving(share_.running());
+    census_.take(share_.running());
   }
 
   void close() {
@@ -241,6 +281,7 @@ class Launcher::Parts {
   asio::signal_set signals_{io_};
   Share share_;
   Bulletin bulletin_;
+  Census census_;
   Standing standing_;
   Phase phase_ = Phase::gathering;
   Time give_up_at_;

@@ -46,8 +46,9 @@ struct Ending {
   int signal = 0;                       // That interrupted the launcher.
   std::vector<std::string> never_came;  // Machines, by name.
   std::vector<std::string> lost;        // Silent at the end. What they published before was heard.
+  std::string stranded;                 // Why the job was ended, if it could never have gone on.
 
-  // About those machines, for the user. Empty if there are none.
+  // All but the signal, for the user. Empty if there is nothing to tell.
   std::string trouble() const;
 };
 

@@ -77,6 +77,7 @@ Share::Share(asio::io_context& io, const Job& job, const Layout& layout, const S
   texts.merge(common_settings(job, layout));
   // Read here too, so that a bad one is said once, and not by every process.
   const runtime::Settings settings = runtime::read_settings(texts);
+  isolation_timeout_ = settings.timeouts.isolation;
   reserved_ports_ = reserve_ports(layout, settings);
   const auto cores = choose_cores(layout.ranks.size(), settings);
   command_ = {find_program(job.program.at(0)), job.program, runtime::as_variables(texts)};
@@ -88,6 +89,14 @@ Share::Share(asio::io_context& io, const Job& job, const Layout& layout, const S
     nodes_[number].slots.push_back({{layout.ranks[at], number}, at, cores[at]});
     nodes_[number].restarts_left = job.restarts;
   }
+}
+
+std::vector<NodeId> Share::running() const {
+  std::vector<NodeId> numbers;
+  for (const auto& [number, node] : nodes_) {
+    if (node.running()) numbers.push_back(number);
+  }
+  return numbers;
 }
 
 void Share::start() {
@@ -194,6 +203,7 @@ void Share::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   slot.child.reset();
   scratch_.groups()[slot.group] = 0;
   --running_;
+  any_ended_ = true;
   exit.expected = slot.doomed;
   const bool clean = exit.code == 0 && exit.signal == 0;
   finishing_ = finishing_ || clean;

@@ -22,6 +22,10 @@ class Share {
   bool idle() const { return running_ == 0; }
   // Whether any process has exited with 0, so that the job is coming to its end.
   bool finishing() const { return finishing_; }
+  bool any_ended() const { return any_ended_; }
+  // The nodes that have any process left.
+  std::vector<NodeId> running() const;
+  Duration isolation_timeout() const { return isolation_timeout_; }
 
   void start();
   // Of a pause, this only does the stopping.
@@ -73,6 +77,8 @@ class Share {
   Command command_;
   std::size_t running_ = 0;
   std::size_t times_tended_ = 0;
+  Duration isolation_timeout_{};
+  bool any_ended_ = false;
   bool finishing_ = false;
   bool ending_ = false;
   bool seeking_latecomers_ = false;

@@ -45,6 +45,7 @@ class Agreement {
 
   Standing standing() const { return standing_; }
   bool recovering() const { return wave_.has_value(); }
+  bool lacks_majority() const { return isolation_.has_value(); }
   Epoch epoch() const { return last_ ? last_->epoch : Epoch{}; }
   const Map& map() const { return map_; }
   const Neighbours& neighbours() const { return neighbours_; }

@@ -35,7 +35,13 @@ struct CorruptPacket {
   auto fields() { return std::tie(direction); }
 };
 
-using AdminRequest = std::variant<AskStatus, SilentCut, Impairment, ResetLink, CorruptPacket>;
+// Lets a node whose ranks are all leaving go, without waiting for the others. Any other ignores it.
+struct LeaveNow {
+  auto fields() { return std::tie(); }
+};
+
+using AdminRequest =
+    std::variant<AskStatus, SilentCut, Impairment, ResetLink, CorruptPacket, LeaveNow>;
 
 struct AdminQuestion {
   NodeId node{};

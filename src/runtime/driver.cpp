@@ -195,6 +195,9 @@ AdminReply Driver::serve(const AdminRequest& request) {
     if (corrupt->direction > Direction::north) return {.problem = "it has no such link"};
     links_.corrupt_next(corrupt->direction);
   }
+  if (std::holds_alternative<LeaveNow>(request) && node_->status().leaving) {
+    command(0, engine::Ask::retire);
+  }
   SettingTexts job = grid_texts(settings_.first_map(), settings_.ranks_per_node);
   job["bandwidth"] = rate_text(settings_.speed.bytes_per_second);
   job["heartbeat"] = time_text(settings_.timeouts.heartbeat);

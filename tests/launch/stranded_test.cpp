@@ -1,0 +1,99 @@
+// Jobs that lose their majority for good, and jobs that only seem to.
+#include "launch/census.hpp"
+#include "shell.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr const char* kEnded = "no majority can ever form again";
+
+class Stranded : public Shell {
+ protected:
+  // In `script`, `job OPTIONS... -- PLAN...` runs planned_rank.cpp with a plan for each rank.
+  Result run_job(const std::string& script) const {
+    return run(R"(job() { o=(); while [ "$1" != -- ]; do o+=("$1"); shift; done; shift
+        timeout 60 gridcast run "${o[@]}" -- )" GRIDCAST_PLANNED_RANK " \"$@\"; }\n" +
+               script);
+  }
+
+  void expect_ended(const std::string& script, const std::string& count) const {
+    const Result result = run_job(script);
+    EXPECT_EQ(result.code, 7) << result.output;
+    EXPECT_THAT(result.output, AllOf(HasSubstr(kEnded), HasSubstr(count)));
+  }
+
+  void expect_finished(const std::string& script, const std::string& line) const {
+    const Result result = run_job(script);
+    EXPECT_EQ(result.code, 7) << result.output;
+    EXPECT_THAT(result.output, AllOf(Not(HasSubstr(kEnded)), HasSubstr(line)));
+  }
+};
+
+TEST_F(Stranded, TwoNodesEndWithTheCodeOfTheOneThatFailed) {
+  expect_ended("job --grid 1x2 --ranks-per-node 2 -- mm mm mm mx",
+               "only 1 of the 2 nodes of map 1");
+}
+
+TEST_F(Stranded, ARestartedNodeIsNoVoter) {
+  expect_ended("job --grid 1x2 --restarts 1 -- mm mx", "only 1 of the 2 nodes of map 1");
+}
+
+TEST_F(Stranded, DeathsCountAgainstTheLastMap) {
+  expect_ended("job --grid 1x3 -- mmm mmx mx", "only 1 of the 2 nodes of map 2");
+}
+
+TEST_F(Stranded, EveryMachineEndsAlike) {
+  const Result result = run_job(fmt::format(
+      R"(for m in 0 1 2; do (job --grid 3x1 {} --machine $m -- mmm mmx mx; echo code $?) & done 2>&1 |
+         grep -o 'code .$\|{}' | grep -v 'with' | sort -u | xargs)",
+      among("$A,$B,$C"), kEnded));
+  EXPECT_EQ(result.output, fmt::format("code 7 {}\n", kEnded));
+}
+
+TEST_F(Stranded, RanksThatOnlyWaitToLeaveEndWellAndKeepTheirOutput) {
+  expect_finished("job --grid 1x4 --wrap false -- mwwx mwx mwwp mwwp", "[3] done");
+}
+
+TEST_F(Stranded, ARankThatNeedsNoMoreCallsIsLeftToFinish) {
+  expect_finished("job --grid 1x2 -- mwwwwp mwx", "[0] done");
+}
+
+TEST_F(Stranded, DeathsThatAddUpOverSeveralMapsEndNothing) {
+  expect_finished("job --grid 1x5 -- mmmmwwwwmp mmmmmp mmmx mmx mx", "[1] done");
+}
+
+// Nodes 0 and 1 have no majority while node 2 is stopped.
+TEST_F(Stranded, APausedNodeMayStillVote) {
+  expect_finished(R"((await test -s stopped; sleep 8; kill -CONT $(cat stopped)) &
+                     job --grid 2x2 -- mmp mmp msmp mwx)",
+                  "[2] done");
+}
+
+TEST_F(Stranded, AShortIsolationTimeoutIsLeftToRunOut) {
+  expect_finished("job --grid 1x2 --isolation-timeout 4s -- mmp mx", "[0] done");
+}
+
+TEST(Count, TakesNodesThatHoldAnEarlierMapForVoters) {
+  Count count{.epoch = Epoch{1}, .map_size = 9, .nodes = 2, .voters = 0};
+  count.add({.epoch = Epoch{2}, .map_size = 5, .nodes = 2, .voters = 1});
+  EXPECT_FALSE(count.lacks_majority());
+  EXPECT_EQ(count, (Count{.epoch = Epoch{2}, .map_size = 5, .nodes = 4, .voters = 3}));
+}
+
+TEST(Census, TrustsNoReportUntilEveryMachineHasAskedAfresh) {
+  asio::io_context io;
+  const runtime::Digest secret = runtime::random_digest();
+  Census census(io, {}, runtime::Key(std::as_bytes(std::span(secret))));
+  const Count one{.epoch = Epoch{1}, .map_size = 4, .nodes = 1, .voters = 1};
+  EXPECT_FALSE(census.judge({{9, one}, {9, one}}));
+  EXPECT_FALSE(census.judge({{99, one}, {10, one}}));
+  EXPECT_FALSE(census.judge({{99, one}, {}}));
+  EXPECT_FALSE(census.judge({{100, one}, {20, one}}));
+  EXPECT_TRUE(census.judge({{103, one}, {23, one}}));
+}
+
+}  // namespace
+}  // namespace gridcast::launch
