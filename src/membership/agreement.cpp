@@ -98,7 +98,8 @@ void Agreement::leave_out_bad_links() {
 
 // A job that runs without this node is not interrupted for it: the joiner asks its neighbours, who
 // know when a collective ends. Nodes whose neighbours are absent too are likely to be coming back
-// together, so they give each other time to start, and one map admits them all.
+// together, so they give each other time to start, and one map admits them all. So do the
+// stragglers that such a map missed, although it may have admitted their neighbours.
 void Agreement::seek_admission() {
   const Duration waited = neighbours_.awake() - joining_since_;
   if (!last_ || map_.live(self_) || waited >= 2 * timeouts_.return_wait()) return recover();
@@ -106,7 +107,9 @@ void Agreement::seek_admission() {
     const std::optional<NodeId> neighbour = first_map_.across(self_, link);
     return neighbour && !map_.live(*neighbour);
   });
-  if (has_absent_neighbour && waited < timeouts_.suspicion / 2) return;
+  const bool is_straggler =
+      !last_->admitted.empty() && map_.live_count() + 1 < first_map_.live_count();
+  if ((has_absent_neighbour || is_straggler) && waited < timeouts_.suspicion / 2) return;
   for (const Direction link : neighbours_.up_links()) {
     if (asked_to_admit_.insert(link).second) neighbours_.send(link, JoinRequest{epoch()});
   }
