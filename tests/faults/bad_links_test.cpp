@@ -1,0 +1,106 @@
+// Links that are up, but slow or lossy.
+#include "long_sums.hpp"
+
+namespace gridcast::faults {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class BadLink : public testing::TestWithParam<LinkHealth> {
+ protected:
+  static void spoil(LongSums& run, Link link) {
+    run.at(100ms, [&run, link] {
+      if (GetParam() == LinkHealth::slow) return run.simulation.slow(link, 0.1);
+      run.simulation.corrupt(link, 0.02);
+    });
+  }
+
+  // What the two ends say of the link from `west` to the east.
+  static std::vector<Statistics::Link> ends_of(const LongSums& run, Rank west) {
+    return {run.statistics.at(west).links[index(Direction::east)],
+            run.statistics.at(west + 1).links[index(Direction::west)]};
+  }
+  static auto is_named() { return Contains(testing::Field(&Statistics::Link::health, GetParam())); }
+};
+
+TEST_P(BadLink, IsLeftOutAndNamed) {
+  const SumJob job{.sums = 10};
+  const Calm calm(job);
+  LongSums run(job);
+  spoil(run, link(5, 6));
+  run.run();
+  EXPECT_EQ(run.expect_only_delays(), calm.digest);
+  EXPECT_THAT(run.maps, SizeIs(2));
+  EXPECT_LT(run.end(), calm.time + 2s);
+  EXPECT_THAT(run.statistics[0].cut_links, ElementsAre(ElementsAre(5, 6)));
+  EXPECT_THAT(ends_of(run, 5), is_named());
+  for (const Statistics::Link& end : ends_of(run, 5)) {
+    if (end.health != LinkHealth::slow) continue;
+    EXPECT_NEAR(end.slow_bytes_per_second / job.speed.bytes_per_second, 0.1, 0.03);
+  }
+}
+
+TEST_P(BadLink, StaysOutWhileItIsBadAndReturnsWhenItIsWell) {
+  const SumJob job{.speed = {.bytes_per_second = 1.25e6}, .elements = 1 << 17, .sums = 75};
+  LongSums run(job);
+  spoil(run, link(5, 6));
+  std::uint64_t carried = 0;
+  run.at(20s, [&] {
+    EXPECT_THAT(run.status(5).cuts, ElementsAre(link(5, 6)));
+    EXPECT_THAT(run.maps, SizeIs(2));
+    carried = run.status(5).neighbours.at(0).sent.data_bytes;
+    run.simulation.heal(link(5, 6));
+  });
+  run.run();
+  run.expect_only_delays();
+  EXPECT_THAT(run.statistics[0].cut_links, IsEmpty());
+  EXPECT_THAT(ends_of(run, 5),
+              testing::Each(testing::Field(&Statistics::Link::health, LinkHealth::good)));
+  EXPECT_GT(ends_of(run, 5).front().data_bytes, carried);
+}
+
+TEST_P(BadLink, IsKeptWhereItIsTheOnlyWay) {
+  const SumJob job{.shape = {1, 4, false}, .sums = 10};
+  LongSums run(job);
+  spoil(run, link(1, 2));
+  run.run();
+  EXPECT_EQ(run.expect_only_delays(), Calm(job).digest);
+  EXPECT_THAT(run.maps, SizeIs(1));
+}
+
+TEST_P(BadLink, IsTakenBackOnceItIsTheOnlyWay) {
+  const SumJob job{.shape = {1, 4}, .sums = 15};
+  LongSums run(job);
+  spoil(run, link(1, 2));
+  run.at(3s, [&] {
+    EXPECT_THAT(run.status(0).cuts, ElementsAre(link(1, 2)));
+    run.simulation.cut(link(3, 0));
+  });
+  run.run();
+  EXPECT_EQ(run.expect_only_delays(), Calm(job).digest);
+  EXPECT_THAT(run.statistics[0].cut_links, ElementsAre(testing::UnorderedElementsAre(0, 3)));
+  EXPECT_THAT(run.maps, SizeIs(3));
+}
+
+INSTANTIATE_TEST_SUITE_P(, BadLink, testing::Values(LinkHealth::slow, LinkHealth::lossy),
+                         [](const auto& info) {
+                           return info.param == LinkHealth::slow ? "slow" : "lossy";
+                         });
+
+TEST(SlowNode, GetsNoneOfItsLinksConvicted) {
+  LongSums run({.sums = 4});
+  run.at(100ms, [&] {
+    for (const int neighbour : {1, 4, 6, 9}) run.simulation.slow(link(5, neighbour), 0.1);
+  });
+  run.run();
+  run.expect_only_delays();
+  EXPECT_GT(run.end(), 5s);
+  EXPECT_EQ(run.convictions, 0);
+  EXPECT_THAT(run.maps, SizeIs(1));
+}
+
+}  // namespace
+}  // namespace gridcast::faults
