@@ -14,7 +14,7 @@
 
 #include "bench/step.hpp"
 #include "engine/roles.hpp"
-#include "plan/planner.hpp"
+#include "plan/bidding.hpp"
 #include "runtime/settings.hpp"
 #include "sim/provenance.hpp"
 #include "sim/simulation.hpp"
@@ -53,29 +53,22 @@ class Question {
     }
   }
 
+  // Some algorithms bid only when they are asked for.
   json bids() const {
-    plan::Planner planner({.map = settings_.first_map(),
-                           .members = members_,
-                           .speed = settings_.speed,
-                           .forwarding = settings_.forwarding,
-                           .algorithms = settings_.algorithms});
-    json bids = json::array();
-    for (const plan::Candidate& candidate : planner.explain(problem_).candidates) {
-      if (!candidate.cost) continue;
-      bids.push_back({{"algorithm", candidate.algorithm},
-                      {"port_bytes", candidate.cost->port_bytes},
-                      {"depth", candidate.cost->depth},
-                      {"flows", candidate.cost->relays.value_or(plan::Relays()).flows},
-                      {"way", candidate.cost->relays.value_or(plan::Relays()).longest_way},
-                      {"rhops", candidate.cost->relays.value_or(plan::Relays()).hops},
-                      {"fb", candidate.cost->relays.value_or(plan::Relays()).flow_bytes},
-                      {"hap", candidate.cost->hops_a_packet},
-                      {"waits", candidate.cost->borrows && !candidate.cost->joins_neighbours &&
-                                    planner.site().may_borrow()},
-                      {"hops", candidate.cost->hops},
-                      {"packet_bytes", candidate.tuning.packet_bytes},
-                      {"predicted", candidate.tuning.seconds}});
+    plan::Site site{.map = settings_.first_map(),
+                    .members = members_,
+                    .speed = settings_.speed,
+                    .forwarding = settings_.forwarding,
+                    .algorithms = settings_.algorithms};
+    json bids = json::array({winning_bid(site)});
+    for (const std::string_view name : plan::algorithm_names(problem_.collective)) {
+      site.algorithms[problem_.collective] = name;
+      json bid = winning_bid(site);
+      if (bid.at("algorithm") == name && bids.front().at("algorithm") != name) bids.push_back(bid);
     }
+    std::sort(bids.begin() + 1, bids.end(), [](const json& one, const json& other) {
+      return one.at("predicted") < other.at("predicted");
+    });
     return bids;
   }
 
@@ -83,7 +76,7 @@ class Question {
     sim::Provenance memory;
     std::optional<Time> start;
     Time end;
-    bool too_slow = false;
+    std::size_t returned = 0;
     const sim::Setup setup{.first_map = settings_.first_map(),
                            .forwarding = settings_.forwarding,
                            .speed = settings_.speed,
@@ -101,25 +94,35 @@ class Question {
       if (!start) {
         // By then, every rank has left the barrier.
         start = process.now() + setup.first_map.shape().size() * (setup.speed.latency + late);
-        simulation.after(*start + limit - process.now(), [&] {
-          too_slow = true;
-          simulation.stop();
-        });
+        simulation.after(*start + limit - process.now(), [&] { simulation.stop(); });
       }
       process.sleep(*start - process.now());
       if (is_member) {
         require(group.run(call));
         end = process.now();
+        ++returned;
       }
       require(world.barrier());
     });
     const std::optional<std::string> complaint = simulation.run();
-    if (too_slow) return nullptr;
     if (complaint) throw std::runtime_error(*complaint);
+    if (returned < members_.size()) return nullptr;
     return Seconds(end - *start).count();
   }
 
  private:
+  json winning_bid(const plan::Site& site) const {
+    const bool combines = plan::combines(problem_.collective);
+    const plan::Bid bid = plan::winning_bid(
+        combines ? plan::Ground::for_reductions(site) : plan::Ground(site), problem_);
+    return {{"algorithm", bid.algorithm->name},
+            {"port_bytes", bid.cost->port_bytes},
+            {"depth", bid.cost->depth},
+            {"hops", bid.cost->hops},
+            {"packet_bytes", bid.tuning.packet_bytes},
+            {"predicted", bid.tuning.seconds}};
+  }
+
   bool is_whole() const { return members_.size() == settings_.first_map().live_count(); }
 
   // The world keeps ranks for its dead nodes, and a communicator that is split from it does not.

@@ -12,22 +12,24 @@ namespace {
 constexpr double kFavour = 1.03;
 constexpr std::size_t kTinyBytes = 256;
 
-Relays count_relays(Relays relays, const Shape& shape, const Demand& demand,
-                    const Routing& routing) {
-  relays.longest_way = 0;
-  std::vector<std::size_t> weights(shape.size());
+// Puts what routing has found in place of the algorithm's guesses.
+void take_routes(Cost& cost, const Shape& shape, const Demand& demand, const Routing& routing) {
+  Relays& relays = cost.relays.value();
+  std::vector<double> passing(shape.size());
   for (std::size_t flow = 0; flow < demand.flows.size(); ++flow) {
     Way way = routing.way(flow);
+    const auto hops = static_cast<double>(way.route.hops());
+    const double weight = static_cast<double>(demand.flows[flow].weight) / Demand::kWeight;
+    cost.longest_flow =
+        std::max(cost.longest_flow, weight * hops * relays.flow_bytes / cost.port_bytes);
     if (!way.relayed) continue;
-    relays.longest_way = std::max<double>(relays.longest_way, way.route.hops());
-    relays.hops += way.route.hops() - 1;
+    relays.longest_way = std::max(relays.longest_way, hops);
     for (NodeId node = demand.flows[flow].from; way.route.hops() > 1; way.route.pop_front()) {
       node = shape.neighbour(node, way.route.front()).value();
-      weights[index(node)] += demand.flows[flow].weight;
+      passing[index(node)] += weight;
     }
   }
-  relays.flows = static_cast<double>(std::ranges::max(weights)) / Demand::kWeight;
-  return relays;
+  relays.flows = std::ranges::max(passing);
 }
 
 class Contest {
@@ -107,8 +109,8 @@ class Contest {
     bid.algorithm->write(plan);
     const Routing& routing =
         bid.routing.emplace(ground_.map(), plan.demand(), cost.borrows && ground_.may_borrow());
-    cost.relays = count_relays(cost.relays.value(), ground_.shape(), plan.demand(), routing);
-    bid.tuning = predict(cost, ground_.site(), bid.tuning.packet_bytes);
+    take_routes(cost, ground_.shape(), plan.demand(), routing);
+    bid.tuning = predict(cost, ground_.site(), problem_, bid.tuning.packet_bytes);
   }
 
   const Ground& ground_;

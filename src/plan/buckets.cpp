@@ -1,6 +1,7 @@
 #include "plan/buckets.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "plan/pieces.hpp"
 
@@ -15,6 +16,7 @@ struct Pace {
 // A ring has one piece in flight on each link. Were that one packet, every late wake-up would stall
 // the whole ring. An open line has no such cycle, and fills sooner with small pieces.
 constexpr std::size_t kRingPiecePackets = 3;
+constexpr std::size_t kRingWindow = 18;
 constexpr Pace kOpenPace{.piece_packets = 1, .lag = 2, .window = 6};
 
 // Columns are what crosses between machines, with delays far beyond a link's latency. So a ring
@@ -23,7 +25,7 @@ constexpr Pace kOpenPace{.piece_packets = 1, .lag = 2, .window = 6};
 Pace ring_pace(const Plan& plan, std::size_t parts) {
   const std::size_t windows = parts * (plan.actual().may_borrow() ? 6 : 5 + Seat::kWaysRoundCut);
   const std::size_t window =
-      std::min<std::size_t>(18, kMaxWindowBytes / (windows * plan.packet_bytes()));
+      std::min<std::size_t>(kRingWindow, kMaxWindowBytes / (windows * plan.packet_bytes()));
   return {.piece_packets = kRingPiecePackets, .lag = window / kRingPiecePackets, .window = window};
 }
 
@@ -139,6 +141,13 @@ double largest_packet(double piece) {
   return std::max(piece / kRingPiecePackets, std::min(piece, kTiny));
 }
 
+// While one packet of a piece makes its hop round a ring, a node sends the others.
+double overlap_on(const Line& row, double piece) {
+  const double packets =
+      std::min<double>(std::ceil(piece / largest_packet(piece)), kRingPiecePackets);
+  return row.closed() ? 1 - 1 / packets : 0;
+}
+
 Cost allreduce_cost(const Lattice& lattice, double bytes) {
   const auto width = static_cast<double>(lattice.width());
   const auto height = static_cast<double>(lattice.height());
@@ -150,7 +159,11 @@ Cost allreduce_cost(const Lattice& lattice, double bytes) {
           .depth = column_hops / 2 + line_fill,
           .hops = 2 * (width - 1) + column_hops,
           .piece_bytes = largest_packet(bytes / width),
-          .borrows = true};
+          .borrows = true,
+          .idle_depth = 0.5,
+          .overlap = overlap_on(lattice.rows.front(), bytes / width),
+          .window_packets =
+              static_cast<double>(lattice.rows.front().closed() ? kRingWindow : kOpenPace.window)};
 }
 
 Cost blocks_cost(const Lattice& lattice, const Ground& ground, const Problem& problem) {
@@ -169,7 +182,11 @@ Cost blocks_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
       .depth = (lattice.rows.front().closed() ? 0 : width / 2) + std::max(0.5, unevenness) * hops,
       .hops = hops,
       .piece_bytes = largest_packet(largest),
-      .borrows = true};
+      .borrows = true,
+      .idle_depth = std::max(unevenness, lattice.rows.front().closed() ? 0.05 : 0.15),
+      .overlap = overlap_on(lattice.rows.front(), largest),
+      .window_packets = 2,
+      .window_bytes = std::min<double>(largest, kLargestPiece)};
 }
 
 }  // namespace
@@ -179,7 +196,9 @@ Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
                   ? allreduce_cost(lattice, static_cast<double>(problem.bytes))
                   : blocks_cost(lattice, ground, problem);
   cost.joins_neighbours = ground.own_map() == ground.own_map().without_cuts();
-  if (!cost.joins_neighbours) cost.relays = {.flow_bytes = cost.port_bytes};
+  // An open line's two directions share its bytes.
+  const double directions = lattice.rows.front().closed() ? 1 : 2;
+  if (!cost.joins_neighbours) cost.relays = {.flow_bytes = cost.port_bytes / directions};
   return cost;
 }
 

@@ -1,4 +1,5 @@
-// The cost model: how long a schedule takes, and what packets suit it.
+// The cost model: how long a schedule takes, and what packets suit it. benchmarks/choices holds it,
+// and the figures that each algorithm gives it, against the simulator.
 #pragma once
 
 #include <optional>
@@ -7,13 +8,12 @@
 
 namespace gridcast::plan {
 
-// What relaying adds to the port that relays most. An algorithm gives the least that `flows` and
-// `longest_way` can be, and the planner finds the truth by routing its plan.
+// An algorithm gives `flow_bytes` and the least that `flows` can be. If it may then still win, the
+// planner routes its plan and fills in the truth.
 struct Relays {
   double flow_bytes = 0;   // What a flow of the usual weight carries.
-  double flows = 0;        // Of that weight.
+  double flows = 0;        // How many of that weight pass the port that relays most.
   double longest_way = 0;  // In hops.
-  double hops = 0;
 };
 
 // What an algorithm expects of itself, before the packet size is known.
@@ -26,31 +26,44 @@ struct Cost {
   // No packet is larger than this, whatever the packet size. 0 stands for the whole vector.
   double piece_bytes = 0;
   // Whether far flows should cut through other nodes' routers, where the site allows that. If not,
-  // they are relayed. Borrowing may have to wait for the grid to be cleared.
+  // they are relayed. Borrowing must wait for the grid to be cleared.
   bool borrows = false;
-  // A sender that has used up its window waits for an answer: credit, or the next piece of a ring.
-  // This is the latencies of that wait, over the packets that it may send meanwhile.
-  double hops_a_packet = 0.2;
-  // Whether all flows join neighbours unless a link is cut, so that there is nothing to wait for.
+  // Whether no flow is far unless a link is cut later, so that there is no such wait.
   bool joins_neighbours = false;
   // Set this if some flows may have to be relayed, and `port_bytes` leaves that out.
   std::optional<Relays> relays;
 
-  double bytes_with_relays() const {
-    return port_bytes + (relays ? relays->flows * relays->flow_bytes : 0);
-  }
+  // The rest refine the prediction, and leave the packet size alone.
+
+  // The share of `depth` that shows even if no node is late.
+  double idle_depth = 1;
+  // The share of its sending that a node can get on with while `hops` pass.
+  double overlap = 0;
+  // A flow sends one window in the time that it takes there and back. Its window holds so many
+  // packets and so many bytes more. One that carries a part of `port_bytes` counts that part of its
+  // hops.
+  double longest_flow = 1;
+  double window_packets = 8;
+  double window_bytes = 0;
+  // How often the commit crosses the members' radius once the data has arrived.
+  double commit_waves = 2;
+  // A share of its time that it should count for more, for a weakness that no time shows, such as
+  // what a cut would cost it.
+  double risk = 0;
 };
 
 struct Tuning {
   std::size_t packet_bytes = 0;  // A multiple of the element.
   double seconds = 0;            // On an idle host.
-  // The same with an allowance for a busy host, where packets cost CPU and nodes wake late. The
-  // lowest score wins.
+  // The same with an allowance for risks, such as a busy host on which packets cost CPU and nodes
+  // wake late. The lowest score wins.
   double score = 0;
 };
 
 // The packet size that makes `cost` least, and the time that it then predicts.
 Tuning tune(const Cost& cost, const Site& site, const Problem& problem);
-Tuning predict(const Cost& cost, const Site& site, std::size_t packet_bytes);
+// The same for a packet size that is already fixed.
+Tuning predict(const Cost& cost, const Site& site, const Problem& problem,
+               std::size_t packet_bytes);
 
 }  // namespace gridcast::plan

@@ -8,12 +8,11 @@
 namespace gridcast::plan {
 namespace {
 
-// Allows for the legs that go back along the walk. All of the ring moves one window in the time
-// that its longest leg takes there and back.
+// Allows for the legs that go back along the walk.
 template <class Legs>
 Cost with_legs(Cost cost, const Legs& legs, const Ground& ground) {
   cost.hops *= static_cast<double>(legs.hops) / std::max(1.0, ground.members().size() - 1.0);
-  cost.hops_a_packet = 2.0 * static_cast<double>(legs.longest_leg) / Plan::kWindowPackets;
+  if (ground.may_borrow()) cost.longest_flow = static_cast<double>(legs.longest_leg);
   cost.joins_neighbours = legs.joins_neighbours;
   cost.relays.reset();
   if (!legs.joins_neighbours && !ground.may_borrow()) {

@@ -19,9 +19,12 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
 Cost least_cost(const Ground& ground, const Problem& problem) {
   const auto length = static_cast<double>(ground.members().size() - 1);
   Cost cost = bound_of(ground, problem);
-  cost.depth = has_root(problem) ? length : 0;
   cost.hops = problem.collective == Collective::allreduce ? 2 * length : length;
-  if (!has_root(problem)) cost.piece_bytes = static_cast<double>(problem.bytes) / (length + 1);
+  if (has_root(problem)) {
+    cost.depth = length;
+  } else {
+    cost.overlap = 2.0 / 3;
+  }
   return cost;
 }
 

@@ -8,29 +8,24 @@
 namespace gridcast::plan {
 namespace {
 
-// Open rows use their links both ways, so one cut doubles the time, and a sum may not change its
-// algorithm for a cut. This makes a mesh's sums take the snake, which is no slower.
-constexpr double kRiskOfRelay = 1.25;
-// Without routers a cut costs any sum some relays, and fewest if it loads all links. These are just
-// enough to lose a tie to `row-column-halves` on a torus, and to `tree-packing` on a mesh.
-constexpr double kRiskOnClosedRows = 1.02;
-constexpr double kRiskOnOpenRows = 1.08;
+// A sum may not change its algorithm for a cut. Open rows use their links both ways, so one cut
+// doubles the time, and the snake, packed trees or a `line` are little slower. Without routers a
+// cut costs closed rows some relays too, and twice those of `row-column-halves`.
+constexpr double kRiskOnOpenRows = 0.08;
+constexpr double kRiskOnClosedRows = 0.02;
 
 double risk_of_cuts(const Lattice& lattice, const Ground& ground) {
-  if (lattice.height() == 1) return 1;
   const bool closed = lattice.rows.front().closed();
-  if (ground.site().forwarding == Forwarding::port) {
-    return closed ? kRiskOnClosedRows : kRiskOnOpenRows;
-  }
-  return !closed && ground.may_borrow() ? kRiskOfRelay : 1;
+  if (lattice.height() == 1) return closed || ground.may_borrow() ? 0 : kRiskOnOpenRows / 2;
+  if (!closed) return kRiskOnOpenRows;
+  return ground.site().forwarding == Forwarding::port ? kRiskOnClosedRows : 0;
 }
 
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const std::optional<Lattice>& lattice = ground.layout<Rectangle>().lattice;
   if (!lattice) return std::nullopt;
   Cost buckets = bucket_cost(*lattice, ground, problem);
-  if (problem.collective == Collective::allreduce)
-    buckets.port_bytes *= risk_of_cuts(*lattice, ground);
+  if (problem.collective == Collective::allreduce) buckets.risk = risk_of_cuts(*lattice, ground);
   return buckets;
 }
 

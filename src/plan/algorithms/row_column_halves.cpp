@@ -37,6 +37,9 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   Cost both = bucket_cost(lattices.back(), ground, problem);
   both.port_bytes = (both.port_bytes + rows_first.port_bytes) / 2;
   both.piece_bytes = std::min(rows_first.piece_bytes / 2, kLargestPacket);
+  both.idle_depth = 1;
+  // Each half sends while the other waits.
+  both.overlap = (1 + both.overlap) / 2;
   return both;
 }
 

@@ -40,10 +40,10 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
 }
 
 Cost least_cost(const Ground& ground, const Problem& problem) {
-  const auto members = static_cast<double>(ground.members().size());
-  return {.port_bytes = (2 - 1 / members) * static_cast<double>(problem.bytes),
-          .depth = ground.least_radius(),
-          .hops = 2 * ground.least_radius()};
+  Cost cost = bound_of(ground, problem);
+  cost.port_bytes *= 2;
+  cost.overlap = 1;
+  return cost;
 }
 
 void write(Plan& plan) {

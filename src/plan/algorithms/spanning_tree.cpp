@@ -26,28 +26,60 @@ const NearestTree& tree_for(const Ground& ground, const Problem& problem) {
   return ground.layout<NearestTree>(problem.root);
 }
 
-Cost cost_of(const Problem& problem, std::size_t widest, double height) {
-  const bool moves_blocks =
-      problem.collective == Collective::scatter || problem.collective == Collective::gather;
-  const bool both_ways = goes_up_and_down(problem.collective);
-  const std::size_t copies = moves_blocks ? 1 : widest + (both_ways ? 1 : 0);
+// Vectors through the busiest port. A node with the most children has a parent too, unless it has
+// four. Blocks are a small part of the vector on most links, which measures as 15% less.
+double copies(Collective collective, std::size_t widest) {
+  constexpr double kWithBlocks = 0.85;
+  const auto children = static_cast<double>(widest);
+  const double links = widest < kDirections.size() ? children + 1 : children;
+  switch (collective) {
+    case Collective::scatter:
+    case Collective::gather:
+      return 1;
+    case Collective::allreduce:
+      return links;
+    case Collective::reduce_scatter:
+      return kWithBlocks * links;
+    case Collective::allgather:
+      return kWithBlocks * (1 + children);
+    default:
+      return children;
+  }
+}
+
+// Far blocks leave first, and travel while the root sends the near ones, if those take a while. So
+// a scatter can afford packets that hold several blocks.
+bool hides_its_depth(const Problem& problem) {
+  constexpr std::size_t kLongBlock = 4096;
+  return problem.collective == Collective::scatter &&
+         problem.bytes >= kLongBlock * problem.blocks.size();
+}
+
+Cost cost_of(const Shape& shape, const Problem& problem, std::size_t widest, double height) {
+  const Collective collective = problem.collective;
+  const bool both_ways = goes_up_and_down(collective);
   const double hops = height * (both_ways ? 2 : 1);
-  return Cost{
-      .port_bytes = static_cast<double>(copies * problem.bytes), .depth = hops, .hops = hops};
+  const bool copies_or_gathers = !combines(collective) && collective != Collective::scatter;
+  return {.port_bytes = copies(collective, widest) * static_cast<double>(problem.bytes),
+          .depth = hides_its_depth(problem) ? hops / 8 : hops,
+          .hops = hops,
+          .idle_depth = copies_or_gathers ? 0.7 : 1,
+          // On a torus the commit's third wave travels with its second (see commit_trees.hpp).
+          .commit_waves = both_ways && shape.wrap ? 1.0 : 2.0};
 }
 
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const NearestTree& tree = tree_for(ground, problem);
-  Cost cost = cost_of(problem, tree.widest, static_cast<double>(tree.height));
+  Cost cost = cost_of(ground.shape(), problem, tree.widest, static_cast<double>(tree.height));
   cost.piece_bytes = static_cast<double>(std::min(problem.bytes, tree.largest_packet()));
   return cost;
 }
 
-// Members that are too many for one line have a fork somewhere.
+// Members that are too many for two lines all but always have a fork somewhere.
 Cost least_cost(const Ground& ground, const Problem& problem) {
   const Shape& shape = ground.shape();
-  const bool forks = std::ssize(ground.members()) > shape.rows + shape.columns;
-  return cost_of(problem, forks ? 2 : 0, ground.least_radius());
+  const bool forks = std::ssize(ground.members()) > 2 * (shape.rows + shape.columns);
+  return cost_of(shape, problem, forks ? 2 : 0, ground.least_radius());
 }
 
 // The root has nowhere to keep the whole sum, so it deals each block out as soon as it is added up.

@@ -16,7 +16,7 @@ class Layer {
     for (std::size_t share = 0; share < origins.size(); ++share) {
       const auto entered = std::ranges::find(arm.places, origins[share]) - arm.places.begin();
       const auto head_start = std::ranges::count(origins.first(share), origins[share]);
-      shares_[share] = {entered, entered + head_start};
+      shares_[share] = {entered, entered + head_start, head_start};
     }
   }
 
@@ -42,8 +42,9 @@ class Layer {
 
  private:
   struct Share {
-    std::ptrdiff_t entered = 0;  // The place where it first landed in its latest ring.
-    std::ptrdiff_t skipped = 0;  // Its depth at a place that it rides past is this much less.
+    std::ptrdiff_t entered = 0;     // The place where it first landed in its latest ring.
+    std::ptrdiff_t skipped = 0;     // Its depth at a place that it rides past is this much less.
+    std::ptrdiff_t head_start = 0;  // The part of that which it owes to leaving early.
   };
 
   ShareSet& landing(std::size_t place) { return tracks_.landing[index(arm_.places[place])]; }
@@ -59,7 +60,7 @@ class Layer {
       const std::size_t number = furthest_behind();
       Share& share = shares_[number];
       if (target < end_) {
-        reach(target - 1 - share.skipped);
+        reach(share, target - 1);
       } else {
         close_ring(share);
         share.entered = target;
@@ -81,8 +82,10 @@ class Layer {
     return last;
   }
 
-  void close_ring(const Share& share) { reach(share.entered + length_ - 1 - share.skipped); }
-  void reach(std::ptrdiff_t depth) {
+  void close_ring(const Share& share) { reach(share, share.entered + length_ - 1); }
+  void reach(const Share& share, std::ptrdiff_t place) {
+    const std::ptrdiff_t depth = place - share.skipped;
+    tracks_.longest = std::max<std::ptrdiff_t>(tracks_.longest, depth + share.head_start);
     tracks_.depth = std::max<std::ptrdiff_t>(tracks_.depth, depth);
   }
 

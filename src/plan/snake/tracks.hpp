@@ -21,6 +21,7 @@ struct Tracks {
   std::vector<ShareSet> landing;  // A share also lands at its origin.
   // The most places that the last bytes pass, if one origin sends its shares from last to first.
   std::size_t depth = 0;
+  std::size_t longest = 0;       // The most places that any share passes, whenever it was sent.
   std::size_t fullest_jump = 0;  // In shares.
 };
 

@@ -1,0 +1,101 @@
+// What the planner's choice takes into account, and what it must not.
+#include "plan/bidding.hpp"
+
+#include "proofs.hpp"
+
+namespace gridcast::plan::proofs {
+namespace {
+
+Site without_routers(Site site) {
+  site.forwarding = Forwarding::port;
+  return site;
+}
+
+Candidate chosen(const Site& site, Collective collective, std::size_t bytes) {
+  const Problem problem = problem_on(site, collective, bytes / 8, site.members.front());
+  return Planner(site).explain(problem).candidates.front();
+}
+
+Site any_site(Random& random) {
+  const Shape shape{static_cast<int>(1 + random() % 12), static_cast<int>(2 + random() % 12),
+                    random() % 2 == 0};
+  const Site site = whole(damaged(Map(shape), random() % 3, random() % 3, random));
+  return random() % 2 == 0 ? site : without_routers(site);
+}
+
+std::size_t any_elements(Random& random) { return (64 + random() % 64) << random() % 18; }
+
+// Otherwise an algorithm would be passed over where it is the best. A least cost gets a packet size
+// of its own, so it can be a little off.
+TEST(Bids, NeverBeginMuchAboveTheirFinalScore) {
+  Random random(1);
+  for (int trial = 0; trial < 300; ++trial) {
+    const Ground ground(any_site(random));
+    if (ground.members().size() < 5) continue;
+    for (const Collective collective : kPlanned) {
+      const Problem problem =
+          problem_on(ground.site(), collective, any_elements(random), ground.members().back());
+      for (const Bid& bid : all_bids(ground, problem)) {
+        if (!bid.cost || bid.algorithm->least_cost == nullptr) continue;
+        const Cost least = bid.algorithm->least_cost(ground, problem);
+        EXPECT_LE(tune(least, ground.site(), problem).score, 1.03 * bid.score())
+            << bid.algorithm->name << ", " << name(collective) << " of " << problem.bytes << " on "
+            << ground.shape().describe() << " with " << ground.members().size();
+      }
+    }
+  }
+}
+
+TEST(Bids, CountWhatTheBusiestPortMustRelay) {
+  Map map({8, 8});
+  map.set_live(node_id(27), false);
+  for (const char* algorithm : {"ring", "snake", "scatter-collect"}) {
+    const Site site = asking_for(without_routers(whole(map)), Collective::broadcast, algorithm);
+    const Problem problem = problem_on(site, Collective::broadcast, 3'200'000, {});
+    const double busiest = static_cast<double>(prove(site, problem).verdict.traffic.busiest_port());
+    const double predicted = Planner(site).explain(problem).candidates.front().tuning.seconds;
+    EXPECT_GT(predicted, busiest / site.speed.bytes_per_second) << algorithm;
+  }
+}
+
+// A reduction's bits follow from its algorithm and its packet size.
+TEST(Bids, ForAReductionAreTheSameWhateverIsCut) {
+  Random random(2);
+  for (int trial = 0; trial < 200; ++trial) {
+    Site cut = any_site(random);
+    cut.map = damaged(cut.map, 0, 4, random);
+    Site uncut = cut;
+    uncut.map = cut.map.without_cuts();
+    for (const Collective collective :
+         {Collective::reduce, Collective::allreduce, Collective::reduce_scatter}) {
+      const std::size_t bytes = 8 * any_elements(random);
+      const Candidate one = chosen(cut, collective, bytes);
+      const Candidate other = chosen(uncut, collective, bytes);
+      EXPECT_EQ(one.algorithm, other.algorithm);
+      EXPECT_EQ(one.tuning.packet_bytes, other.tuning.packet_bytes);
+    }
+  }
+}
+
+// It is the fastest on a perfect clock, and takes three times as long when nodes wake late.
+TEST(Choice, OfTheMainJobsSumIsNeverOneRingOfAllNodes) {
+  for (const bool wrap : {true, false}) {
+    for (const std::size_t dead : {0, 1, 10}) {
+      Random random(dead);
+      const Site site = whole(damaged(Map({32, 32, wrap}), dead, 0, random));
+      EXPECT_NE(chosen(site, Collective::allreduce, 128'000'000).algorithm, "ring");
+      EXPECT_NE(chosen(without_routers(site), Collective::allreduce, 128'000'000).algorithm,
+                "ring");
+    }
+  }
+}
+
+TEST(Packets, WithoutRoutersOweNothingToOtherNodesThatMightShareAHost) {
+  const auto packet = [](Shape shape) {
+    return chosen(without_routers(whole(shape)), Collective::halo, 1'000'000).tuning.packet_bytes;
+  };
+  EXPECT_EQ(packet({4, 4}), packet({32, 32}));
+}
+
+}  // namespace
+}  // namespace gridcast::plan::proofs
