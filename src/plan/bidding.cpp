@@ -129,7 +129,8 @@ std::string_view asked_for(const Site& site, Collective collective) {
 }
 
 bool is_unopposed(const Site& site, const Problem& problem) {
-  return problem.bytes <= kTinyBytes && asked_for(site, problem.collective).empty();
+  const bool trades_blocks = problem.collective == Collective::allgather || problem.collective == Collective::reduce_scatter;
+  return problem.bytes <= kTinyBytes && !trades_blocks && asked_for(site, problem.collective).empty();
 }
 
 Bid winning_bid(const Ground& ground, const Problem& problem) {
