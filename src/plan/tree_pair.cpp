@@ -56,7 +56,9 @@ Cost tree_pair_cost(const Problem& problem, std::size_t height) {
           .hops = static_cast<double>(height),
           .piece_bytes = bytes / 2,
           .borrows = problem.collective == Collective::reduce,
-          .joins_neighbours = true};
+          .joins_neighbours = true,
+          .idle_depth = 0.85,
+          .commit_waves = 1.6};
 }
 
 }  // namespace gridcast::plan

@@ -50,6 +50,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   Cost cost = tree_pair_cost(problem, (shape.rows + shape.columns) / 2 + 2 * kQuarters.size());
   cost.hops += 2 * (shape.rows + shape.columns);
   cost.joins_neighbours = false;
+  cost.idle_depth = 1;
   return cost;
 }
 

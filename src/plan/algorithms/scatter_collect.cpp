@@ -35,6 +35,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   cost.port_bytes += static_cast<double>(problem.bytes);
   cost.depth += static_cast<double>(tree.height);
   cost.hops += static_cast<double>(tree.height);
+  cost.commit_waves = ground.shape().wrap ? 2.5 : 1.5;  // Measured.
   cost.piece_bytes = std::min(cost.piece_bytes, static_cast<double>(tree.largest_packet()));
   return cost;
 }

@@ -29,11 +29,11 @@ struct Measured {
 Measured measured(const Ground& ground, Collective collective) {
   switch (collective) {
     case Collective::broadcast:
-      return {};
+      return {.idle_depth = 1.1};
     case Collective::reduce:
       // Leaves that keep no pace crowd out what the root is waiting for (see snake/lanes.cpp).
-      return ground.site().forwarding == Forwarding::port ? Measured{0.9, 0, 0.25, 0.75}
-                                                          : Measured{1.2};
+      return ground.site().forwarding == Forwarding::port ? Measured{0.7, 0, 0.25, 0.75}
+                                                          : Measured{1};
     case Collective::allreduce:
       return {.idle_depth = 0.55, .overlap = 0.1, .relays = 0.75};
     default:

@@ -27,9 +27,8 @@ const NearestTree& tree_for(const Ground& ground, const Problem& problem) {
 }
 
 // Vectors through the busiest port. A node with the most children has a parent too, unless it has
-// four. Blocks are a small part of the vector on most links, which measures as 15% less.
+// four.
 double copies(Collective collective, std::size_t widest) {
-  constexpr double kWithBlocks = 0.85;
   const auto children = static_cast<double>(widest);
   const double links = widest < kDirections.size() ? children + 1 : children;
   switch (collective) {
@@ -37,11 +36,10 @@ double copies(Collective collective, std::size_t widest) {
     case Collective::gather:
       return 1;
     case Collective::allreduce:
-      return links;
     case Collective::reduce_scatter:
-      return kWithBlocks * links;
+      return links;
     case Collective::allgather:
-      return kWithBlocks * (1 + children);
+      return 1 + children;
     default:
       return children;
   }
@@ -60,12 +58,16 @@ Cost cost_of(const Shape& shape, const Problem& problem, std::size_t widest, dou
   const bool both_ways = goes_up_and_down(collective);
   const double hops = height * (both_ways ? 2 : 1);
   const bool copies_or_gathers = !combines(collective) && collective != Collective::scatter;
-  return {.port_bytes = copies(collective, widest) * static_cast<double>(problem.bytes),
-          .depth = hides_its_depth(problem) ? hops / 8 : hops,
-          .hops = hops,
-          .idle_depth = copies_or_gathers ? 0.7 : 1,
-          // On a torus the commit's third wave travels with its second (see commit_trees.hpp).
-          .commit_waves = both_ways && shape.wrap ? 1.0 : 2.0};
+  return {
+      .port_bytes = copies(collective, widest) * static_cast<double>(problem.bytes),
+      .depth = hides_its_depth(problem) ? hops / 8 : hops,
+      .hops = hops,
+      .idle_depth = copies_or_gathers ? 0.7 : 1,
+      // On a torus the commit's third wave travels with its second (see commit_trees.hpp), and a
+      // reduce's first sets out from near its middle.
+      .commit_waves = both_ways && shape.wrap            ? 1
+                      : collective == Collective::reduce ? 1.4
+                                                         : 2};
 }
 
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {

@@ -55,7 +55,7 @@ Measured measured(Collective collective) {
     case Collective::allgather:
       return {4.4, 0.36, 1.3, 0.35, 0.01};
     default:
-      return {4.4, 0.51, 1.4, 0.53, 0.01};
+      return {4.4, 0.51, 1.55, 0.53, 0.01};
   }
 }
 
