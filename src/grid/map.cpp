@@ -28,6 +28,23 @@ std::size_t Map::live_count() const {
   return std::ranges::count_if(state_, [](std::uint8_t state) { return (state & kDead) == 0; });
 }
 
+// Searches spend most of their time here, and most nodes lie on no edge.
+std::array<NodeId, 4> Map::around(NodeId node) const {
+  const std::size_t here = index(node);
+  const std::size_t columns = shape_.columns;
+  const std::size_t column = shape_.column(node);
+  if (column > 0 && column + 1 < columns && here > columns && here + columns < state_.size()) {
+    const std::array next = {here + 1, here + columns, here - 1, here - columns};
+    const int damage = state_[next[0]] | state_[next[1]] | state_[next[2]] | state_[next[3]];
+    if ((damage | state_[here]) == 0) {
+      return {node_id(next[0]), node_id(next[1]), node_id(next[2]), node_id(next[3])};
+    }
+  }
+  std::array<NodeId, 4> all{};
+  for (const Direction way : kDirections) all[index(way)] = across(node, way).value_or(node);
+  return all;
+}
+
 std::vector<Link> Map::cuts() const {
   std::vector<Link> links;
   for (std::size_t i = 0; i < state_.size(); ++i) {

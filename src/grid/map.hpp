@@ -1,6 +1,7 @@
 // What is alive: a shape, less its dead nodes and cut links.
 #pragma once
 
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -26,6 +27,8 @@ class Map {
     const auto neighbour = shape_.neighbour(node, direction);
     return neighbour && live(*neighbour) ? neighbour : std::nullopt;
   }
+  // The same for all four Directions at once, with `node` itself in place of nothing.
+  std::array<NodeId, 4> around(NodeId node) const;
   bool is_cut(NodeId node, Direction direction) const {
     return (state_[index(node)] & (1U << index(direction))) != 0;
   }

@@ -9,12 +9,13 @@ Paths::Paths(const Map& map, NodeId source) : entries_(map.shape().size()), orde
   entries_[index(source)] = {0, source};
   for (std::size_t next = 0; next < order_.size(); ++next) {
     const NodeId node = order_[next];
+    const std::array<NodeId, 4> around = map.around(node);
     for (const Direction hop :
          {Direction::south, Direction::north, Direction::east, Direction::west}) {
-      const auto neighbour = map.across(node, hop);
-      if (!neighbour || reaches(*neighbour)) continue;
-      entries_[index(*neighbour)] = {distance(node) + 1, node, hop};
-      order_.push_back(*neighbour);
+      const NodeId neighbour = around[index(hop)];
+      if (reaches(neighbour)) continue;
+      entries_[index(neighbour)] = {distance(node) + 1, node, hop};
+      order_.push_back(neighbour);
     }
   }
 }

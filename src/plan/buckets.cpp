@@ -135,12 +135,6 @@ double line_load(const Line& line) {
   return line.closed() ? (size - 1) / size : (size + 1) / size;
 }
 
-// Pieces are split into packets for a ring's sake, unless they are tiny already.
-double largest_packet(double piece) {
-  constexpr double kTiny = 2048;
-  return std::max(piece / kRingPiecePackets, std::min(piece, kTiny));
-}
-
 // While one packet of a piece makes its hop round a ring, a node sends the others.
 double overlap_on(const Line& row, double piece) {
   const double packets =
@@ -190,6 +184,11 @@ Cost blocks_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
 }
 
 }  // namespace
+
+double largest_packet(double piece) {
+  constexpr double kTiny = 2048;
+  return std::max(piece / kRingPiecePackets, std::min(piece, kTiny));
+}
 
 Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& problem) {
   Cost cost = problem.collective == Collective::allreduce

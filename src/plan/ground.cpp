@@ -30,7 +30,10 @@ Ground::Ground(Site site)
 
 Ground Ground::for_reductions(const Site& site) {
   Site ideal = site;
-  ideal.map = members_only(Map(site.map.shape()), site.members);
+  // A map is connected, so members that are all of it need no search to show that they are.
+  const bool is_whole = site.members.size() == site.map.live_count();
+  ideal.map =
+      is_whole ? site.map.without_cuts() : members_only(Map(site.map.shape()), site.members);
   Ground ground(std::move(ideal));
   ground.may_borrow_ = ground.may_borrow_ && 2 * site.members.size() > site.map.shape().size();
   return ground;

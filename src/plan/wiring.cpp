@@ -1,19 +1,14 @@
 #include "plan/wiring.hpp"
 
+#include <algorithm>
 #include <queue>
 #include <tuple>
 
 namespace gridcast::plan {
 
 Wiring::Wiring(const Map& map) : shape_(map.shape()), heads_(shape_.size() * kDirections.size()) {
-  for (std::size_t i = 0; i < heads_.size(); ++i) heads_[i] = tail_of(i);
   for (std::size_t i = 0; i < shape_.size(); ++i) {
-    for (const Direction direction : {Direction::east, Direction::south}) {
-      const std::optional<NodeId> head = map.across(node_id(i), direction);
-      if (!head) continue;
-      heads_[link_index(node_id(i), direction)] = *head;
-      heads_[link_index(*head, opposite(direction))] = node_id(i);
-    }
+    std::ranges::copy(map.around(node_id(i)), &heads_[link_index(node_id(i), kDirections[0])]);
   }
 }
 

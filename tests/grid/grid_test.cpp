@@ -42,5 +42,19 @@ TEST(Paths, StepAroundADeadNode) {
   EXPECT_EQ(Paths(map, node_id(3)).route(node_id(5)).hops(), 4U);
 }
 
+TEST(Map, GivesTheSameNeighboursAllAtOnceAsOneByOne) {
+  for (const Shape shape : {Shape{1, 5}, Shape{2, 2}, Shape{5, 7}, Shape{7, 5, false}}) {
+    Map map(shape);
+    map.set_live(node_id(shape.size() / 2), false);
+    map.cut(node_id(shape.size() / 4 - 1), Direction::east);
+    for (std::size_t i = 0; i < shape.size(); ++i) {
+      const NodeId node = node_id(i);
+      for (const Direction way : kDirections) {
+        EXPECT_EQ(map.around(node)[index(way)], map.across(node, way).value_or(node));
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace gridcast

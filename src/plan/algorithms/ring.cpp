@@ -1,5 +1,7 @@
 // The safety net for long messages: a chain or a ring through all p members, in the order of a
 // depth-first walk. It shares no link on any connected map and runs at full rate, but is p deep.
+#include <algorithm>
+
 #include "plan/algorithm.hpp"
 #include "plan/buckets.hpp"
 #include "plan/whole_ring.hpp"
@@ -23,6 +25,10 @@ Cost least_cost(const Ground& ground, const Problem& problem) {
   if (has_root(problem)) {
     cost.depth = length;
   } else {
+    const std::size_t piece = problem.blocks.empty()
+                                  ? divide_up(problem.bytes, ground.members().size())
+                                  : std::ranges::max(problem.blocks, {}, &Range::size).size;
+    cost.piece_bytes = largest_packet(static_cast<double>(piece));
     cost.overlap = 2.0 / 3;
   }
   return cost;
