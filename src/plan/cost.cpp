@@ -19,6 +19,9 @@ constexpr double kSecondsLate = 0.5e-3;
 constexpr double kChanceOfBusyHost = 0.15;
 // The most that a plan may be slower on an idle host, for the sake of being faster on a busy one.
 constexpr double kMostAllowance = 0.09;
+// The same where a busy host would cost it whole seconds, as it does a ring of a thousand nodes.
+constexpr double kMostAllowanceForCollapse = 0.15;
+constexpr double kSecondsOfCollapse = 1;
 // Two such packets outlast most late wake-ups. They may make an idle host this much slower.
 constexpr double kSecondsOfSteadyPacket = 1.6 * kSecondsLate;
 constexpr double kShareForSteadyPackets = 0.03;
@@ -117,7 +120,9 @@ Tuning predict(const Cost& cost, const Site& site, const Problem& problem,
   const double busy =
       seconds({toll_bytes(site), latency + kSecondsLate, std::max(cost.idle_depth, 1.0)});
   const double allowance = kChanceOfBusyHost * (busy - idle) + cost.risk * idle;
-  return {packet_bytes, idle, idle + std::min(allowance, kMostAllowance * idle)};
+  const bool collapses = busy - idle > std::max(idle, kSecondsOfCollapse);
+  const double most = collapses ? kMostAllowanceForCollapse : kMostAllowance;
+  return {packet_bytes, idle, idle + std::min(allowance, most * idle)};
 }
 
 }  // namespace gridcast::plan

@@ -41,7 +41,8 @@ Ground Ground::for_reductions(const Site& site) {
 
 // At most 2r(r + 1) other nodes lie within r hops. A whole map also spans its rows and columns.
 double Ground::least_radius() const {
-  if (members().size() == shape().size()) return shape().rows / 2 + shape().columns / 2;
+  const int across = shape().rows / 2 + shape().columns / 2;
+  if (members().size() == shape().size()) return across;
   return std::floor((std::sqrt(2.0 * static_cast<double>(members().size()) - 1) - 1) / 2);
 }
 

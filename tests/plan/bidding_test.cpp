@@ -80,7 +80,7 @@ TEST(Bids, ForAReductionAreTheSameWhateverIsCut) {
 // It is the fastest on a perfect clock, and takes three times as long when nodes wake late.
 TEST(Choice, OfTheMainJobsSumIsNeverOneRingOfAllNodes) {
   for (const bool wrap : {true, false}) {
-    for (const std::size_t dead : {0, 1, 10}) {
+    for (const std::size_t dead : {0, 1, 10, 90, 100, 110}) {
       Random random(dead);
       const Site site = whole(damaged(Map({32, 32, wrap}), dead, 0, random));
       EXPECT_NE(chosen(site, Collective::allreduce, 128'000'000).algorithm, "ring");

@@ -100,7 +100,7 @@ Cost least_cost(const Ground& ground, const Problem& problem) {
   Cost cost = cost_of_height(ground, problem, ground.least_radius());
   cost.port_bytes += bound_of(ground, problem).port_bytes;
   if (ground.members().size() > kMostTrees) {
-    cost.port_bytes += static_cast<double>(problem.bytes / trees_for(ground));
+    cost.port_bytes += cost.piece_bytes;
   }
   return cost;
 }
