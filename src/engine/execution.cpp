@@ -274,10 +274,12 @@ void Execution::return_credit(Index to) {
   Inlet& inlet = inlets_[to];
   const plan::ChannelEnd& channel = program_->inlets[to];
   const bool is_awaited = inlet.credited < inlet.awaited && inlet.awaited <= inlet.read;
-  const bool is_needed = inlet.credited + allowance(channel) < inlet.total;
-  if (!is_awaited && (!is_needed || inlet.read - inlet.credited < credit_batch(channel))) return;
+  if (!is_awaited && inlet.read - inlet.credited < credit_batch(channel)) return;
 
-  const bool is_urgent = is_awaited || inlet.received - inlet.credited >= channel.window;
+  // Near the end of a stream the writer needs no more room, but credit lets it drop what it keeps.
+  const bool needs_room = inlet.credited + allowance(channel) < inlet.total;
+  const bool is_urgent =
+      is_awaited || (needs_room && inlet.received - inlet.credited >= channel.window);
   send_credit(to, is_urgent ? Duration{} : router_.transmission(program_->packet_bytes));
 }
 
