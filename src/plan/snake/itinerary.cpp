@@ -1,15 +1,21 @@
 #include "plan/snake/itinerary.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "plan/program.hpp"
 
 namespace gridcast::plan {
 namespace {
 
-constexpr std::array<std::size_t, 5> kShareCounts = {8, 16, 24, 28, kMostShares};
-
 using Itineraries = std::vector<Itinerary>;
+
+// From the fewest. A row has one jump for each of its nodes, so its length is often the most shares
+// that can leave the first of some stacked rings.
+std::set<std::size_t> share_counts(const Frame& frame) {
+  constexpr std::size_t kFewest = 8;
+  return {kFewest, 16, 24, 28, kMostShares, std::clamp<std::size_t>(frame.columns(), kFewest, kMostShares)};
+}
 
 // The shares' origins are spread evenly over `starts`, which follow one another on a ring.
 void add_itineraries(const Wiring& wiring, const std::shared_ptr<const Snake>& snake,
@@ -19,7 +25,7 @@ void add_itineraries(const Wiring& wiring, const std::shared_ptr<const Snake>& s
   };
   const auto inward = course(starts.back(), Trip::inward, collective != Collective::broadcast);
   const auto outward = course(starts.front(), Trip::outward, collective != Collective::reduce);
-  for (const std::size_t shares : kShareCounts) {
+  for (const std::size_t shares : share_counts(snake->frame())) {
     Itinerary itinerary{snake};
     for (std::size_t share = 0; share < shares; ++share) {
       itinerary.origins.push_back(starts[share * starts.size() / shares]);
