@@ -38,13 +38,15 @@ Map without(Shape shape, bool (*is_dead)(int row, int column)) {
   return map;
 }
 
-void expect_shallow_at_full_rate(const Map& map, std::uint32_t most_stages, Random& random) {
+void expect_shallow_at_full_rate(const Map& map, std::uint32_t most_stages, Random& random,
+                                 std::uint32_t more_for_reduce = 0) {
   const Site site = whole(map);
   for (const Collective collective : kSnaking) {
     SCOPED_TRACE(name(collective));
     const Figures figures = prove_long(site, collective, any_member(site, random));
     EXPECT_LT(figures.load, 1.07);
-    EXPECT_LE(figures.stages, most_stages);
+    EXPECT_LE(figures.stages,
+              most_stages + (collective == Collective::reduce ? more_for_reduce : 0));
   }
 }
 
@@ -118,10 +120,11 @@ TEST(Snake, IsShallowOnTheMainJobsGridWithScatteredDamage) {
 }
 
 // A hundred rows to cross, and 32 shares to draw apart five at a time.
+// A reduce is faster there on stacked rings than on the shallower single one.
 TEST(Snake, IsShallowOnNarrowMeshes) {
   Random random(4);
-  expect_shallow_at_full_rate(Map({5, 100, false}), 160, random);
-  expect_shallow_at_full_rate(Map({100, 5, false}), 160, random);
+  expect_shallow_at_full_rate(Map({5, 100, false}), 160, random, 45);
+  expect_shallow_at_full_rate(Map({100, 5, false}), 160, random, 45);
 }
 
 TEST(Snake, IsShallowOnHostileMaps) {

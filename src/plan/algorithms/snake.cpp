@@ -15,6 +15,8 @@ constexpr int kShortestInLatencies = 4;
 constexpr double kColumnsHandicap = 1.05;
 // Packets on a ring often wait for one that has jumped in.
 constexpr double kPacketTimesPerStage = 1.5;
+// Measured. A reduce on a single ring takes about as long as on stacked rings this much deeper.
+constexpr double kSingleRingReduce = 1.5;
 // Without routers, a cut costs the snake's sums more than it costs packed trees.
 constexpr double kRiskWithoutRouters = 0.04;
 
@@ -62,7 +64,9 @@ double hops_of(const std::optional<Journey>& journey) {
 
 Cost cost_of(const Itinerary& itinerary, const Ground& ground, const Problem& problem) {
   const auto bytes = static_cast<double>(problem.bytes);
-  const auto inward = static_cast<double>(depth_of(itinerary.inward));
+  const bool is_slow = !itinerary.outward && itinerary.snake->rings().size() == 1;
+  const auto inward =
+      static_cast<double>(depth_of(itinerary.inward)) * (is_slow ? kSingleRingReduce : 1);
   const auto outward = static_cast<double>(depth_of(itinerary.outward));
   Cost cost = cost_of(ground, problem, itinerary.shares(), std::max(inward, outward));
   if (!problem.blocks.empty()) cost.depth += std::min(inward, outward);

@@ -14,7 +14,8 @@ using Itineraries = std::vector<Itinerary>;
 // that can leave the first of some stacked rings.
 std::set<std::size_t> share_counts(const Frame& frame) {
   constexpr std::size_t kFewest = 8;
-  return {kFewest, 16, 24, 28, kMostShares, std::clamp<std::size_t>(frame.columns(), kFewest, kMostShares)};
+  const std::size_t jumps = std::clamp<std::size_t>(frame.columns(), kFewest, kMostShares);
+  return {kFewest, 16, 24, 28, kMostShares, jumps};
 }
 
 // The shares' origins are spread evenly over `starts`, which follow one another on a ring.
