@@ -47,7 +47,8 @@ double loaded_bytes(const Cost& cost) {
 // port has a whole socket buffer in hand, and an allreduce measured no faster for them.
 double packet_for_late_nodes(double packet, const Cost& cost, const Site& site,
                              const Problem& problem) {
-  if (site.forwarding != Forwarding::router || problem.collective == Collective::allreduce)
+  if (site.forwarding != Forwarding::router || problem.collective == Collective::allreduce ||
+      !cost.spares_time_for_late_nodes)
     return packet;
   const double wanted = kSecondsOfSteadyPacket * site.speed.bytes_per_second;
   const double affordable = packet + kShareForSteadyPackets * cost.port_bytes /

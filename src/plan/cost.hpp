@@ -32,6 +32,8 @@ struct Cost {
   bool joins_neighbours = false;
   // Set this if some flows may have to be relayed, and `port_bytes` leaves that out.
   std::optional<Relays> relays;
+  // Whether packets may be made larger than is quickest, so that they outlast late wake-ups.
+  bool spares_time_for_late_nodes = true;
 
   // The rest refine the prediction, and leave the packet size alone.
 

@@ -22,7 +22,7 @@ std::string reason_for(const Ground& ground, const std::vector<Bid>& bids, std::
   });
   if (rival == bids.end()) return preface + "nothing else can run here";
   if (winner.algorithm->is_unrivalled(ground)) {
-    return preface + "it alone spreads its relays around other communicators' traffic";
+    return preface + "it alone allows for the traffic of other rows and columns";
   }
   if (rival->score() < winner.score()) {
     return fmt::format("{}it is the favoured design, and {} costs only {:.1f}% less", preface,

@@ -32,6 +32,12 @@ constexpr int kWidestGapToCross = 4;
 // Measured. At the start, blocks that are not yet needed take the ports from those that are.
 constexpr double kAllgatherPacketTimesAHop = 3;
 
+// Measured. Blocks that have far to go travel while the ports are busy with those that have not.
+double idle_depth(Collective collective) {
+  if (collective == Collective::scatter || collective == Collective::gather) return 0.2;
+  return is_one_piece(collective) || collective == Collective::allreduce ? 1 : 0.5;
+}
+
 Cost cost_of(const row::Streams& streams, const Problem& problem, std::size_t packet_bytes) {
   const auto& [forth, back] = streams;
   const auto bytes_leaving = [](const Stream& stream, std::size_t position) {
@@ -67,7 +73,10 @@ Cost cost_of(const row::Streams& streams, const Problem& problem, std::size_t pa
           .depth = static_cast<double>(depth) *
                    (problem.collective == Collective::allgather ? kAllgatherPacketTimesAHop : 1),
           .hops = static_cast<double>(depth),
-          .piece_bytes = static_cast<double>(std::min(problem.bytes, largest_packet))};
+          .piece_bytes = static_cast<double>(std::min(problem.bytes, largest_packet)),
+          // It takes twice the bound as it is, and its packets hold up other rows' relays.
+          .spares_time_for_late_nodes = !forth.root_works_twice,
+          .idle_depth = idle_depth(problem.collective)};
 }
 
 // On a mesh there is one line. A ring may be opened at its widest gap, so that nothing crosses it,
@@ -125,8 +134,12 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   return best_option(ground, problem).cost;
 }
 
-// Every algorithm must then relay, and no other minds what the relays' own communicators are doing.
-bool members_lie_apart(const Ground& ground) { return !ground.members_are_connected(); }
+// Where members lie apart every algorithm must relay, and no other minds what the relays' own
+// communicators are doing. A whole row of a mesh may be carrying such relays, which the long pieces
+// of `row-column` would hold up, and it has no other way round a cut of its own.
+bool is_unrivalled(const Ground& ground) {
+  return !ground.members_are_connected() || !Axis(ground).is_ring();
+}
 
 void write(Plan& plan) {
   row::expect_other_rows(plan, plan.problem().collective == Collective::allreduce ? 2 : 1);
@@ -144,7 +157,7 @@ Algorithm line_algorithm() {
           .cost = cost,
           .write = write,
           .favoured = true,
-          .is_unrivalled = members_lie_apart};
+          .is_unrivalled = is_unrivalled};
 }
 
 }  // namespace gridcast::plan

@@ -17,9 +17,17 @@ static_assert(2 * (kMostPacketsOnHop + kWindowForBlocks) <= kMostWindowPackets);
 // with one side while the other is held up, by its depth or by another row's relays.
 constexpr std::size_t kRootsBacklog = 48;
 
-std::size_t window_of(const Problem& problem, const Stream& stream, std::size_t from) {
-  if (!problem.blocks.empty()) return kWindowForBlocks;
-  return from == stream.hub && stream.root_works_twice ? kRootsBacklog : Plan::kWindowPackets;
+// Of each way of a hop.
+std::size_t window_of(const Plan& plan, const Stream& stream, std::size_t from) {
+  const std::size_t ways = stream.hops[from].ways(plan.packet_bytes());
+  if (plan.problem().blocks.empty()) {
+    const bool leaves_root = from == stream.hub && stream.root_works_twice;
+    return std::min(leaves_root ? kRootsBacklog : Plan::kWindowPackets, kMostPacketsOnHop / ways);
+  }
+  if (ways == 1) return kWindowForBlocks;
+  // At each relay these packets wait behind other rows', which may be several times as large.
+  const std::size_t bytes_on_hop = kMaxWindowBytes / kMostWindowPackets * kMostPacketsOnHop;
+  return std::min(bytes_on_hop / (ways * plan.packet_bytes()), kMostPacketsOnHop);
 }
 
 // The shown node's part in one stream.
@@ -32,8 +40,7 @@ class Seat {
       const Stream::Hop& hop = stream.hops[from];
       if (hop.bytes == 0) continue;
       const std::size_t ways = hop.ways(plan.packet_bytes());
-      const std::size_t window =
-          std::min(window_of(plan.problem(), stream, from), kMostPacketsOnHop / ways);
+      const std::size_t window = window_of(plan, stream, from);
       for (std::size_t way = 0; way < ways; ++way) {
         const Flow flow = plan.flow(stream.nodes[from], stream.nodes[from + 1], window);
         plan.weigh(flow, hop.bytes, ways * plan.problem().bytes);

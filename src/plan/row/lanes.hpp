@@ -5,7 +5,7 @@
 
 namespace gridcast::plan::row {
 
-// A node's windows hold no more packets than this.
+// A node's windows stay within bounds if this many packets would.
 inline constexpr std::size_t kMostWindowPackets = 172;
 
 // `line` fixes the order of combining. Real cuts decide only how hops are split.
