@@ -3,6 +3,7 @@ import collections
 import math
 import zlib
 
+import long_checks
 import model
 from record import ENDINGS
 
@@ -97,7 +98,7 @@ def nothing_partial(record):
 
 
 def buffers_given_back(record):
-    for call in record.returned():
+    for call in filter(has_buffers, record.returned()):
         if call.later and call.later["arena"] != call.result["arena"]:
             yield f"{call} changed a buffer after it had returned"
 
@@ -246,6 +247,12 @@ def no_reruns(record):
             yield f"{call}: its node has begun {call.result['reruns']} collectives again"
 
 
+def few_maps(record):
+    maps = max((call.result["epoch"] for call in record.returned()), default=0)
+    if maps > (record.scenario.most_maps or maps):
+        yield f"it took {maps} maps, and not {record.scenario.most_maps}"
+
+
 def majority_needed(record):
     struck = [event["time_ns"] for event in record.events if event["event"] in ("kill", "cut")]
     struck += [record.events[0]["time_ns"] + at * 1e9 for at, _, _ in record.scenario.signals]
@@ -300,6 +307,7 @@ def no_hang(record):
 def reached_its_aim(record):
     seen = {call.error for call in record.calls}
     seen |= {event for event, lines in record.lines.items() if lines}
+    seen |= {"resent" for call in record.returned() if call.result["resent"]}
     basic = "claim" if record.scenario.corner else "none"
     for wanted in sorted({basic, *record.scenario.expects} - seen):
         yield f"the scenario never produced `{wanted}`"
@@ -308,4 +316,4 @@ def reached_its_aim(record):
 CHECKS = (one_outcome, all_called, exact_result, splits_as_asked, nothing_partial,
           buffers_given_back, same_bits, order, no_silent_change, root_gone, mismatch_named,
           late_named, only_delays, one_map, no_conflicts, no_reruns, majority_needed, admission,
-          refusal_named, claims_hold, no_hang, reached_its_aim)
+          refusal_named, few_maps, claims_hold, no_hang, reached_its_aim, *long_checks.CHECKS)

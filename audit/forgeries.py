@@ -2,6 +2,7 @@
 import dataclasses
 
 import checks
+import long_checks
 
 
 def _success(record, op="allreduce", rounded=False):
@@ -114,6 +115,7 @@ FORGERIES = (
     (checks.only_delays, lambda r: _scenario(r, strikes={})),
     (checks.one_map, lambda r: _a_result(r).update(cuts=[[7, 8]] * 2)),
     (checks.no_reruns, lambda r: _a_result(r).update(reruns=1)),
+    (checks.few_maps, lambda r: _scenario(r, most_maps=1)),
     (checks.no_conflicts, lambda r: _a_result(r).update(conflicts=1)),
     (checks.majority_needed, _go_on_without_a_majority),
     (checks.majority_needed, lambda r: _a_result(r).update(error="isolated")),
@@ -131,12 +133,43 @@ FORGERIES = (
 )
 
 
-def unnoticed(read_record):
-    """The checks that let a forgery pass, or have none. The record needs a death and a return."""
-    yield from (check.__name__ for check in set(checks.CHECKS) - {check for check, _ in FORGERIES})
+def _long(record, element):
+    return next(each for each in long_checks.successes(record)
+                if each.decided[0].issue["element"] == element and
+                each.decided[0].issue["op"] == "allreduce" and each.decided[0].later)
+
+
+def _change_every_twin(record):
+    for _, call in long_checks.float_sums(record):
+        call.result["output"] += 1
+
+
+def _combine_again(record):
+    _long(record, "u64x5").decided[0].result["combined"] += 1
+
+
+LONG_FORGERIES = (
+    (long_checks.long_result, lambda r: _long(r, "u64x5").decided[1].result.update(output=0)),
+    (long_checks.long_result, lambda r: _long(r, "u64x5").decided[1].issue.update(factor=0)),
+    (long_checks.long_result, lambda r: _long(r, "f64").decided[1].issue.update(factor=0)),
+    (long_checks.long_buffers, lambda r: _long(r, "f64").decided[0].later.update(used=1)),
+    (long_checks.long_buffers, lambda r: _all_say(_long(r, "f64"), error="evicted", input=0)),
+    (long_checks.combined_once, _combine_again),
+    (long_checks.bits_as_without_faults, _change_every_twin),
+    (long_checks.bits_as_without_faults, lambda r: r.calm.decided.clear()),
+)
+
+
+def unnoticed(read_record, forgeries):
+    """The checks that let a forgery pass, or have none.
+
+    FORGERIES need a record with a death and a return, and LONG_FORGERIES a run without faults.
+    """
+    forged = {check for check, _ in FORGERIES + LONG_FORGERIES}
+    yield from (check.__name__ for check in set(checks.CHECKS) - forged)
     sound = read_record()
     before = {check: set(check(sound)) for check in checks.CHECKS}
-    for check, doctor in FORGERIES:
+    for check, doctor in forgeries:
         record = read_record()
         doctor(record)
         if not set(check(record)) - before[check]:

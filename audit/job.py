@@ -41,7 +41,13 @@ class Scenario:
     idle: int = 0  # Before one call in so many all ranks idle, and before another, one rank.
     nuisances: bool = False  # A fast timer signal, and rounding upward in the callers' threads.
     bad_wires: bool = False
-    corner: bool = False  # Run the program of this name in client/corners.cpp instead.
+    long_on: str = ""  # Communicators that make the calls of client/long_call.hpp instead.
+    long_bytes: int = 0
+    long_misuse: int = 0  # One in so many has a rank with a short deadline, or a wrong call.
+    abandons: bool = False  # Or, on the world, a rank that abandons it.
+    most_maps: int = None
+    forks: bool = False  # A thread of each rank keeps forking children.
+    corner: bool = False  # Run client/corners.cpp's program of this name, up to a "+", instead.
     patience: int = 60  # Seconds after the last fault, before the job counts as hung.
 
     @property
@@ -67,8 +73,12 @@ class Scenario:
 
     def arithmetic(self):
         steering = [self.settings.get(key) for key in ("bandwidth", "latency", "emulate",
-                                                       "algorithms")]
+                                                       "forwarding", "algorithms")]
         return self.rows, self.columns, self.ranks_per_node, self.wrap, *steering
+
+    def without_faults(self):
+        return dataclasses.replace(self, faults=[], strikes={}, signals=(), bad_wires=False,
+                                   misuse=0, long_misuse=0, forks=False)
 
     def neighbour(self, node, step):
         place = []
@@ -92,6 +102,8 @@ class Scenario:
         keys = {"seed": self.seed, "bytes": self.most_bytes, "calls": self.calls,
                 "splits": self.splits, "brief_splits": self.brief_splits, "misuse": self.misuse,
                 "idle": self.idle, "survivors": self.survivors,
+                "long_on": self.long_on, "long_bytes": self.long_bytes, "forks": int(self.forks),
+                "long_misuse": self.long_misuse, "abandons": int(self.abandons),
                 "nuisances": int(self.nuisances), "bad_wires": int(self.bad_wires)}
         if self.dies_at_end is not None:
             keys["die_at_end"] = self.dies_at_end
@@ -100,7 +112,7 @@ class Scenario:
                 keys[f"strike.{node * self.ranks_per_node}.{start}"] = point
         program = [clients / "client", folder, *(f"{key}={value}" for key, value in keys.items())]
         if self.corner:
-            program = [clients / "corners", folder, self.name]
+            program = [clients / "corners", folder, self.name.partition("+")[0]]
         return [gridcast, "run", *(f"--{key}={value}" for key, value in flags.items()), "--",
                 *program]
 
@@ -186,3 +198,5 @@ def play(scenario, gridcast, clients, folder):
     if not _all_end_soon(pids, folder):
         ending = "processes left behind"
     (folder / "ending").write_text(json.dumps(ending))
+    if scenario.long_on and scenario != scenario.without_faults():
+        play(scenario.without_faults(), gridcast, clients, folder / "calm")

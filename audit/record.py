@@ -69,9 +69,11 @@ class Collective:
 
 
 class Record:
-    def __init__(self, folder, scenario, ending):
+    def __init__(self, folder, scenario):
         self.scenario = scenario
-        self.ending = ending
+        self.ending = json.loads((folder / "ending").read_text())
+        has_twin = (folder / "calm").exists()
+        self.calm = Record(folder / "calm", scenario.without_faults()) if has_twin else None
         self.events = list(_read(folder / "events"))
         self.calls = []
         self.lines = collections.defaultdict(list)  # The other lines, by event.

@@ -283,6 +283,7 @@ def chaos(seed):
     return job
 
 
+RANK_3_DIES = {"ranks_per_node": 2, "gone": (1,), "cut_off": (1,), "exit_code": 137}
 CORNERS = [
     Scenario(name, **{"rows": 3, "columns": 3, "corner": True, "isolation_seconds": 2, **rest})
     for name, rest in {
@@ -302,11 +303,21 @@ CORNERS = [
         "far-behind": {"ranks_per_node": 2},
         "memory-during-a-wait": {"rows": 1, "ranks_per_node": 2},
         "beyond-four-gigabytes": {"rows": 1, "columns": 2, "settings": {"emulate": "false"}},
-        "exit-with-a-call-open": {"ranks_per_node": 2, "gone": (1,), "cut_off": (1,),
-                                  "exit_code": 137},
+        "exit-with-a-call-open": RANK_3_DIES,
+        "unreadable-input": RANK_3_DIES,
+        "unwritable-output": RANK_3_DIES,
+        "many-maps": {"rows": 1, "patience": 200},
+        "memory-during-a-wait+faults": {"rows": 2, "columns": 2, "faults": (
+            trouble("flap", 1, 9, [(0, 1)], period="50ms") + stall(3, 1.5, [(2, 3)]))},
+        "beyond-four-gigabytes+faults": {
+            "rows": 1, "columns": 2, "settings": {"emulate": "false"},
+            "faults": trouble("flap", 1, 0, [(0, 1)], period="200ms")},
         "missing-node": {"settings": {"start-timeout": "4s"}},
     }.items()
 ]
+
+# These show a breach that has not been mended, and are played only when asked for by name.
+OPEN = [Scenario("exit-destroys-a-buffer", 3, 3, corner=True, **RANK_3_DIES)]
 
 # Hundreds of processes to a few cores need longer timeouts, as a user would give them.
 CROWDED = {"bandwidth": "100Mbit/s", "suspicion-timeout": "6s"}

@@ -82,20 +82,9 @@ class Arena {
     const std::size_t mine = step_.block(rank) * step_.element->bytes();
     std::size_t whole = 0;
     for (Rank each = 0; each < size; ++each) whole += step_.block(each) * step_.element->bytes();
-    const std::size_t root = rank == step_.root ? 1 : 0;
-    const std::array<std::array<std::size_t, 2>, 9> by_collective = {{
-        {root * vector, (1 - root) * vector},
-        {root * whole, mine},
-        {mine, root * whole},
-        {mine, whole},
-        {vector, root * vector},
-        {vector, vector},
-        {whole, mine},
-        {0, 0},
-        {4 * vector, 4 * vector},
-    }};
-    in_.bytes = by_collective.at(static_cast<std::size_t>(step_.collective))[0];
-    out_.bytes = by_collective.at(static_cast<std::size_t>(step_.collective))[1];
+    const auto lengths = step_.lengths(vector, mine, whole, rank == step_.root ? 1 : 0);
+    in_.bytes = lengths[0];
+    out_.bytes = lengths[1];
   }
 
   void overlap(Dice& dice) {

@@ -7,6 +7,7 @@
 
 #include "arena.hpp"
 #include "line.hpp"
+#include "long_call.hpp"
 
 namespace audit {
 
@@ -14,7 +15,6 @@ using gridcast::Communicator;
 using gridcast::Error;
 using gridcast::Outcome;
 using gridcast::Sequence;
-using namespace std::chrono_literals;
 
 class Caller {
  public:
@@ -33,6 +33,7 @@ class Caller {
   ~Caller() {
     drain();
     while (!returned_.empty()) retire();
+    retire_long();
   }
 
   Communicator& comm() { return comm_; }
@@ -42,6 +43,7 @@ class Caller {
 
   // Blocks, or leaves up to three calls open, as this rank alone chooses.
   void call(const Step& agreed) {
+    if (script_.long_bytes != 0) return call_long();
     const bool deviant = agreed.deviant == comm_.rank();
     const Step step = deviant ? deviate(agreed, comm_.size(), Dice(next())) : agreed;
     auto open = std::make_unique<Open>(next(), step, comm_, Dice(dice_.below(~0ULL)));
@@ -120,6 +122,38 @@ class Caller {
     std::vector<Rank> ranks;
     for (Rank rank = 0; rank < comm.size(); ++rank) ranks.push_back(comm.world_rank(rank));
     return ranks;
+  }
+
+  void call_long() {
+    const Sequence sequence = next();
+    auto call = std::make_unique<LongCall>(script_, sequence, comm_.rank());
+    call->describe_issue(Line(file_, "issue")("comm", id_)("seq", sequence));
+    comm_.set_deadline(call->deadline());
+    std::optional<gridcast::Request> request;
+    if (call->is_abandoned() || dice_.one_in(2)) {
+      request = comm_.start(call->call());
+      call->take_back_counts();
+    }
+    if (call->is_abandoned() && !request->wait_for(60ms)) {
+      request->abandon();
+      call->take_back();
+    }
+    const Outcome outcome = request ? request->wait() : comm_.run(call->call());
+    call->take_back();
+    comm_.set_deadline(std::nullopt);
+    {
+      Line line(file_, "return");
+      describe(line, sequence, outcome);
+      call->describe_return(line, bool(outcome));
+    }
+    retire_long();
+    last_long_ = {sequence, std::move(call)};
+  }
+
+  void retire_long() {
+    const auto& [sequence, call] = last_long_;
+    if (!call) return;
+    Line(file_, "later")("comm", id_)("seq", sequence)("used", call->used_since_return());
   }
 
   // Looks at the later calls first, so that what it sees there came before the oldest's test().
@@ -205,6 +239,7 @@ class Caller {
     std::uint64_t conflicts = 0;
     for (const auto& link : statistics.links) conflicts += link.conflicts;
     line("conflicts", conflicts)("reruns", statistics.reruns)("cuts", statistics.cut_links);
+    line("resent", statistics.resent_bytes);
     line("epoch", statistics.maps.empty() ? 0 : static_cast<int>(statistics.maps.back().epoch));
   }
 
@@ -221,6 +256,7 @@ class Caller {
   Dice dice_;
   std::deque<std::unique_ptr<Open>> open_;
   std::deque<std::unique_ptr<Open>> returned_;
+  std::pair<Sequence, std::unique_ptr<LongCall>> last_long_;
   bool evicted_ = false;
 };
 

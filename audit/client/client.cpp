@@ -58,9 +58,14 @@ class Incarnation {
  private:
   std::unique_ptr<Caller> caller(const Communicator& comm, bool is_world) const {
     const std::string name = comm.name();
+    const bool is_long =
+        options_.text("long_on").find(name.substr(name.rfind('/') + 1)) != std::string::npos;
     const Script script{.seed = options_.number("seed"),
                         .most_bytes = options_.number("bytes"),
+                        .long_bytes = is_long ? options_.number("long_bytes") : 0,
                         .misuse_odds = options_.number("misuse"),
+                        .long_misuse_odds = options_.number("long_misuse"),
+                        .abandons = is_world && options_.number("abandons") != 0,
                         .split_odds = is_world ? options_.number("brief_splits") : 0,
                         .idle_odds = options_.number("idle"),
                         .halos = is_world || name.ends_with("rows") || name.ends_with("columns")};
@@ -128,6 +133,18 @@ void begin_nuisances() {
   std::fesetround(FE_UPWARD);
 }
 
+// Children that end in each way, at once or a second later, while the parent's calls are open.
+void keep_forking(const std::stop_token& stop) {
+  std::signal(SIGCHLD, SIG_IGN);
+  for (Dice dice(now_ns()); !stop.stop_requested(); std::this_thread::sleep_for(300ms)) {
+    const std::uint64_t way = dice.below(6);
+    if (::fork() != 0) continue;
+    if (way % 2 == 0) ::sleep(1);
+    if (way < 2) std::raise(SIGKILL);
+    std::exit(way < 4 ? 0 : 3);
+  }
+}
+
 int take_part(const Options& options, const std::string& rank) {
   int start = 0;
   const auto path = [&] {
@@ -138,6 +155,8 @@ int take_part(const Options& options, const std::string& rank) {
   gridcast::JoinOptions join;
   const std::string strike = options.text("strike." + rank + "." + std::to_string(start));
   if (!strike.empty()) join.settings["strike"] = strike;
+  std::jthread forker;
+  if (options.number("forks")) forker = std::jthread(keep_forking);
   try {
     for (Communicator world = gridcast::join(join);; world = world.rejoin()) {
       Line(file, "joined")("rejoined", world.rejoined());

@@ -1,6 +1,7 @@
 // Odd but legal programs. Each records what it got beside what the documents say that it must get.
 // usage: corners FOLDER NAME
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -13,6 +14,7 @@
 #include <thread>
 
 #include "line.hpp"
+#include "pages.hpp"
 
 namespace audit {
 namespace {
@@ -221,6 +223,59 @@ void exit_with_a_call_open(Communicator& world) {
   claim_a_right_sum("the rest go on", world);
 }
 
+// Promise 1 does not hold for this program yet: see the findings in README.md.
+void exit_destroys_a_buffer(Communicator& world) {
+  static struct Field {
+    std::vector<std::int64_t> values = std::vector<std::int64_t>(100'000, 1);
+    ~Field() {
+      std::ranges::fill(values, -1);
+      std::this_thread::sleep_for(1s);  // As a log that is flushed may take.
+    }
+  } mine;
+  std::vector<std::int64_t> total(mine.values.size());
+  (void)world.barrier();
+  if (world.rank() != 3) std::this_thread::sleep_for(300ms);
+  gridcast::Request request = world.start(
+      Communicator::typed(Collective::allreduce, std::span(mine.values), std::span(total)));
+  if (world.rank() == 3) std::exit(0);
+  const Outcome first = request.wait();
+  if (first) claim("a success is right", total.back(), world.size());
+  claim_error("it is a death", first ? world.barrier() : first, Error::membership_changed);
+}
+
+// A further rank's memory is reached by system calls, which stop short where a process would crash.
+template <bool kOfInput>
+void inaccessible_page(Communicator& world) {
+  const Pages mine(100'000);
+  const Pages total(100'000);
+  std::ranges::fill(mine.words(), 1);
+  const auto middle = reinterpret_cast<std::uintptr_t>(&(kOfInput ? mine : total).words()[50'000]);
+  (void)world.barrier();
+  if (world.rank() == 3) ::mprotect(reinterpret_cast<void*>(middle & ~4095UL), 4096, PROT_NONE);
+  const Outcome sum = world.allreduce(mine.words(), total.words(), Op::sum);
+  claim("no success with a hole in it", bool(sum), false);
+}
+
+// More maps than 16 bits count, beside sums that live through hundreds each.
+void many_maps(Communicator& world) {
+  constexpr int kMaps = 70'000;
+  Communicator side = *world.duplicate("side").communicator;
+  const std::jthread summing([&side] {
+    for (int turn = 0; turn < 100; ++turn) {
+      std::vector<std::int64_t> values(500'000, turn);
+      const Outcome sum = side.allreduce(std::span(values), std::span(values), Op::sum);
+      claim("a sum", sum ? std::ranges::count(values, turn * side.size()) : 0, values.size());
+    }
+  });
+  int mismatches = 0;
+  for (std::array<int, 2> data{}; mismatches < kMaps; ++mismatches) {
+    const Outcome outcome = world.broadcast(std::span(data).first(1 + (world.rank() == 0)), 0);
+    if (outcome.error() != Error::mismatch) break;
+  }
+  claim("each is told", mismatches, kMaps);
+  claim_a_right_sum("and the job goes on", world);
+}
+
 // A restarted rank ignores a communicator that it was admitted to, and the job must still end.
 void never_reopened(Communicator& world) {
   std::optional<Communicator> row;
@@ -268,6 +323,10 @@ const std::map<std::string, void (*)(Communicator&)> kCorners = {
     {"memory-during-a-wait", memory_during_a_wait},
     {"beyond-four-gigabytes", beyond_four_gigabytes},
     {"exit-with-a-call-open", exit_with_a_call_open},
+    {"exit-destroys-a-buffer", exit_destroys_a_buffer},
+    {"unreadable-input", inaccessible_page<true>},
+    {"unwritable-output", inaccessible_page<false>},
+    {"many-maps", many_maps},
 };
 
 void claim_join_fails(const gridcast::JoinOptions& options, std::string_view naming) {

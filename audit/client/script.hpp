@@ -76,6 +76,22 @@ struct Step {
     return collective == Collective::scatter || collective == Collective::gather ||
            collective == Collective::broadcast || collective == Collective::reduce;
   }
+  // Of the input and the output. `root` is 1 on the root, and 0 elsewhere.
+  std::array<std::size_t, 2> lengths(std::size_t vector, std::size_t mine, std::size_t whole,
+                                     std::size_t root) const {
+    const std::array<std::array<std::size_t, 2>, 9> by_collective = {{
+        {root * vector, (1 - root) * vector},
+        {root * whole, mine},
+        {mine, root * whole},
+        {mine, whole},
+        {vector, root * vector},
+        {vector, vector},
+        {whole, mine},
+        {0, 0},
+        {4 * vector, 4 * vector},
+    }};
+    return by_collective.at(static_cast<std::size_t>(collective));
+  }
   std::size_t block(Rank rank) const {
     if (uneven == 0) return count;
     const std::uint64_t draw = mix(uneven + rank);
@@ -86,7 +102,10 @@ struct Step {
 struct Script {
   std::uint64_t seed = 0;
   std::size_t most_bytes = 0;
+  std::size_t long_bytes = 0;     // If not 0, every call is a LongCall of up to so many.
   std::uint64_t misuse_odds = 0;  // Of a deviant rank, a late one, and wrong calls. 0: never.
+  std::uint64_t long_misuse_odds = 0;
+  bool abandons = false;  // Among the misuses of a LongCall.
   std::uint64_t split_odds = 0;
   std::uint64_t idle_odds = 0;
   int size = 0;
