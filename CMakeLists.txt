@@ -22,7 +22,7 @@ include(cmake/Layers.cmake)
 include(cmake/PcFiles.cmake)
 
 # Lowest first: a folder may use only those before it.
-foreach(folder grid plan fabric membership engine client observe runtime sim history launch bench report cli)
+foreach(folder grid plan fabric membership engine client observe runtime sim history launch bench report check cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
     add_subdirectory(src/${folder})
   endif()

@@ -30,6 +30,7 @@ HostLoad::Ticks HostLoad::read() {
     stat >> spent;
     ticks.passed += spent;
     ticks.others += busy ? spent : 0;
+    ticks.stolen = spent;  // The last one stays.
   }
   tms own{};
   times(&own);
@@ -41,6 +42,11 @@ HostLoad::Ticks HostLoad::read() {
 double HostLoad::others_share() const {
   const Ticks now = read();
   return std::max(0.0, now.others - start_.others) / std::max(1.0, now.passed - start_.passed);
+}
+
+double HostLoad::stolen_share() const {
+  const Ticks now = read();
+  return (now.stolen - start_.stolen) / std::max(1.0, now.passed - start_.passed);
 }
 
 }  // namespace gridcast::bench

@@ -16,11 +16,14 @@ class HostLoad {
  public:
   // Of all cores' time, what went to neither this process nor its ended children.
   double others_share() const;
+  // Of all cores' time, what a virtual machine's host gave to others while this one had work.
+  double stolen_share() const;
 
  private:
   struct Ticks {
     double passed = 0;
     double others = 0;
+    double stolen = 0;
   };
   static Ticks read();
 

@@ -1,34 +1,11 @@
 #include "bench/tally.hpp"
 
-#include <sodium.h>
-
 #include <algorithm>
 
-#include "fabric/codec.hpp"
+#include "bench/printable.hpp"
 
 namespace gridcast::bench {
 namespace {
-
-constexpr int kAlphabet = sodium_base64_VARIANT_ORIGINAL;
-
-std::string printable(const fabric::Bytes& bytes) {
-  std::string line(sodium_base64_encoded_len(bytes.size(), kAlphabet), '\0');
-  sodium_bin2base64(line.data(), line.size(), reinterpret_cast<const unsigned char*>(bytes.data()),
-                    bytes.size(), kAlphabet);
-  line.pop_back();
-  return line;
-}
-
-template <class Message>
-std::optional<Message> from_line(std::string_view line) {
-  fabric::Bytes bytes(line.size() + 1);
-  std::size_t size = 0;
-  if (sodium_base642bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), line.data(),
-                        line.size(), nullptr, &size, nullptr, kAlphabet) != 0) {
-    return std::nullopt;
-  }
-  return fabric::decode<Message>(std::span(bytes).first(size));
-}
 
 template <class T>
 void append(std::vector<T>& to, const std::vector<T>& more) {
@@ -103,11 +80,13 @@ void Report::add(Report more) {
   append(notices, more.notices);
 }
 
-std::string to_line(const Report& report) { return printable(fabric::encode(report)); }
-std::string to_line(const Script& script) { return printable(fabric::encode(script)); }
-std::optional<Report> report_from_line(std::string_view line) { return from_line<Report>(line); }
+std::string to_line(const Report& report) { return to_printable(report); }
+std::string to_line(const Script& script) { return to_printable(script); }
+std::optional<Report> report_from_line(std::string_view line) {
+  return from_printable<Report>(line);
+}
 std::optional<Script> script_from_line(std::string_view line) {
-  std::optional<Script> script = from_line<Script>(line);
+  std::optional<Script> script = from_printable<Script>(line);
   if (script) script->divide();
   return script;
 }

@@ -14,8 +14,6 @@
 namespace gridcast::cli {
 namespace {
 
-constexpr int kBySignal = 128;
-
 runtime::SettingTexts given_settings(const BenchOptions& options) {
   runtime::SettingTexts texts = options.job.settings;
   if (!options.job.cluster.wiring.empty()) texts.emplace("emulate", "false");

@@ -125,11 +125,7 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
   add(command, "--hang-timeout", "Give up when no collective has succeeded for this long.",
       [&](Text text) { options.hang_timeout = runtime::parse_time(text); })
       ->type_name("TIME");
-  add(command, "--wrapper", "Start each rank's command with these words.", [&](Text text) {
-    for (const std::string_view word : runtime::words(text, " ")) {
-      options.job.program.emplace_back(word);
-    }
-  })->type_name("COMMAND");
+  add_wrapper_option(command, options.job);
   add_sweep_options(command, options);
   add_grid_options(command, options.job);
   add_job_options(command, options.job);

@@ -12,8 +12,13 @@ namespace gridcast::cli {
 // Runs after the command line has been parsed, and gives the exit code.
 using Action = std::function<int()>;
 
+// Plus the number of the signal that ended a command, as shells report it.
+inline constexpr int kBySignal = 128;
+
 // Each adds its options to its own subcommand.
 Action define_run(CLI::App& command);
+Action define_check(CLI::App& command);
+Action define_check_probe(CLI::App& command);
 Action define_plan(CLI::App& command);
 Action define_report(CLI::App& command);
 Action define_status(CLI::App& command);

@@ -77,6 +77,16 @@ void add_job_options(CLI::App& command, launch::Job& job) {
 
 void add_grid_options(CLI::App& command, launch::Job& job) { add_settings(command, job, true); }
 
+void add_wrapper_option(CLI::App& command, launch::Job& job) {
+  const auto read = [&job](const std::string& text) {
+    for (const std::string_view word : runtime::words(text, " ")) job.program.emplace_back(word);
+  };
+  command
+      .add_option_function<std::string>("--wrapper", read,
+                                        "Start each rank's command with these words.")
+      ->type_name("COMMAND");
+}
+
 launch::FaultMix RandomFaultOptions::mix_for(bool emulated) const {
   launch::FaultMix possible = mix;
   if (!emulated && !kinds_named) std::erase(possible.kinds, launch::FaultKind::slow);

@@ -12,6 +12,8 @@ namespace gridcast::cli {
 void add_job_options(CLI::App& command, launch::Job& job);
 // The rest of the settings: those that describe the grid, and choose algorithms.
 void add_grid_options(CLI::App& command, launch::Job& job);
+// Fills in the first words of the job's program.
+void add_wrapper_option(CLI::App& command, launch::Job& job);
 
 CLI::Option* add_time(CLI::App& command, const std::string& flag, Duration& time,
                       const std::string& meaning);

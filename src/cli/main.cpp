@@ -18,6 +18,8 @@ struct Command {
 
 constexpr Command kCommands[] = {
     {"run", "Start a program on every node of a grid", define_run},
+    {"check", "Measure a job's links and machines before it runs", define_check},
+    {"check-probe", "", define_check_probe},
     {"plan", "Draw and verify a schedule, and say why it was chosen", define_plan},
     {"report", "Make a web page of one benchmark result, or of two side by side", define_report},
     {"status", "Ask a running job what it is doing, and who is holding it up", define_status},

@@ -13,8 +13,6 @@
 namespace gridcast::cli {
 namespace {
 
-constexpr int kBySignal = 128;  // As shells report it.
-
 struct RunOptions {
   launch::Job job;
   RandomFaultOptions random;

@@ -46,5 +46,6 @@ std::vector<HostPort> listening_places(const Settings& settings, const NodeAddre
 Descriptor reserve(const HostPort& address);
 // Port 0 takes any free one, and is filled in. Throws std::runtime_error.
 Descriptor listen_on(HostPort& address);
+int family_of(const Descriptor& socket);  // Such as AF_INET.
 
 }  // namespace gridcast::runtime

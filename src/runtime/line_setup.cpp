@@ -56,6 +56,8 @@ std::optional<InletFiles> receive_files(Socket& socket) {
   return files;
 }
 
+}  // namespace
+
 // A kernel that lacks one of these options is only slower.
 void tune_tcp(Socket& socket, const Settings& settings) {
   constexpr int kLongestRetransmissionWait = 44;  // TCP_RTO_MAX_MS, since Linux 6.15.
@@ -75,8 +77,6 @@ void tune_tcp(Socket& socket, const Settings& settings) {
   const Duration hopeless = settings.timeouts.suspicion + 2 * settings.timeouts.heartbeat;
   set(TCP_USER_TIMEOUT, std::min<long>(hopeless / std::chrono::milliseconds(1), INT_MAX));
 }
-
-}  // namespace
 
 bool is_local(const Socket& socket) {
   return socket.local_endpoint().protocol().family() == AF_UNIX;

@@ -7,6 +7,7 @@
 namespace gridcast::runtime {
 
 bool is_local(const Socket& socket);
+void tune_tcp(Socket& socket, const Settings& settings);
 
 // Over a unix socket, both ends trade the files of their inlets. TCP is tuned for a link, and
 // gets its keys.

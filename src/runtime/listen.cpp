@@ -92,4 +92,11 @@ Descriptor listen_on(HostPort& address) {
   }
 }
 
+int family_of(const Descriptor& socket) {
+  int family = 0;
+  socklen_t size = sizeof(family);
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_DOMAIN, &family, &size);
+  return family;
+}
+
 }  // namespace gridcast::runtime

@@ -21,16 +21,23 @@ std::string namespace_name(const std::string& kind) {
 
 }  // namespace
 
-std::vector<std::uint32_t> interface_addresses() {
-  std::vector<std::uint32_t> addresses;
+std::vector<Interface> interfaces() {
+  std::vector<Interface> all;
   ifaddrs* first = nullptr;
-  if (::getifaddrs(&first) != 0) return addresses;
+  if (::getifaddrs(&first) != 0) return all;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
     if ((entry->ifa_flags & (IFF_UP | IFF_LOOPBACK)) != IFF_UP) continue;
-    addresses.push_back(ntohl(reinterpret_cast<sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr));
+    all.push_back({static_cast<int>(::if_nametoindex(entry->ifa_name)),
+                   ntohl(reinterpret_cast<sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr)});
   }
   ::freeifaddrs(first);
+  return all;
+}
+
+std::vector<std::uint32_t> interface_addresses() {
+  std::vector<std::uint32_t> addresses;
+  for (const Interface& interface : interfaces()) addresses.push_back(interface.address);
   return addresses;
 }
 

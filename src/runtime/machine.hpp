@@ -7,7 +7,13 @@
 
 namespace gridcast::runtime {
 
-// The IPv4 addresses of the interfaces that are up, loopback aside, in host order.
+struct Interface {
+  int index = 0;
+  std::uint32_t address = 0;  // In host order.
+};
+
+// One for each IPv4 address of the interfaces that are up, loopback aside.
+std::vector<Interface> interfaces();
 std::vector<std::uint32_t> interface_addresses();
 
 // Differs between the time namespaces of one kernel.

@@ -173,9 +173,7 @@ class Switchboard::Desk {
   }
 
   Task<> take_calls(Descriptor listening) {
-    int family = 0;
-    socklen_t size = sizeof(family);
-    ::getsockopt(listening.get(), SOL_SOCKET, SO_DOMAIN, &family, &size);
+    const int family = family_of(listening);
     Acceptor acceptor(context_, Protocol(family, 0), listening.release());
     acceptor.non_blocking(true);
     for (;;) {

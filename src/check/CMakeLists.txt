@@ -1,0 +1,1 @@
+gridcast_layer(check USES gridcast_report gridcast_bench gridcast_launch)

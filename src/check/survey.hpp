@@ -1,0 +1,19 @@
+// Starts a probe for each node of a job, keeps all machines' probes in step, and collects what they
+// measured. Every machine ends with the same Measurements.
+#pragma once
+
+#include "check/measurements.hpp"
+#include "launch/job.hpp"
+
+namespace gridcast::check {
+
+struct Survey {
+  Measurements measurements;
+  int signal = 0;       // That interrupted it.
+  bool reports = true;  // See launch::Launcher::reports().
+};
+
+// The job's program holds only the words to put before each probe's command, if any.
+Survey take_survey(launch::Job job, Duration load_time);
+
+}  // namespace gridcast::check
