@@ -86,12 +86,12 @@ void Bulletin::connect(tcp::socket socket, std::optional<std::size_t> machine) {
   const auto peer =
       std::make_shared<Peer>(Peer{std::make_shared<Channel>(std::move(socket), key_), machine});
   peers_.push_back(peer);
-  const auto receiver = [this](std::span<const std::byte> bytes) {
+  // A channel is closed before its peer is dropped, and uses neither of these once closed.
+  const auto receiver = [this, from = peer.get()](std::span<const std::byte> bytes) {
     if (auto message = fabric::decode<Message>(bytes)) {
-      std::visit([this](auto& held) { take(std::move(held)); }, *message);
+      std::visit([&](auto& held) { take(*from, std::move(held)); }, *message);
     }
   };
-  // A channel is closed before its peer is dropped, and asks no source once closed.
   const auto source = [this, held = peer.get()] { return next_for(*held); };
   if (machine) {
     peer->channel->call(endpoint(layout_.machines[*machine].address), receiver, source);
@@ -111,20 +111,64 @@ void Bulletin::call_missing() {
 }
 
 std::optional<fabric::Bytes> Bulletin::next_for(Peer& peer) {
-  if (peer.entries_sent < log_.size()) return fabric::encode(Message(log_[peer.entries_sent++]));
+  const bool whole =
+      peer.standings_due && !std::ranges::equal(peer.told, standings_, same_but_for_beat);
+  if (whole || finishing_) peer.catch_up_to = log_.size();
+  if (std::optional<fabric::Bytes> entry = next_entry_for(peer)) return entry;
+  if (std::exchange(peer.holdings_due, false)) return fabric::encode(Message(next_number_));
   if (!std::exchange(peer.standings_due, false)) return std::nullopt;
-  return fabric::encode(Message(standings_));
+  if (whole) return fabric::encode(Message(peer.told = standings_));
+  Beats beats;
+  for (const Standing& standing : standings_) beats.push_back(standing.beat);
+  return fabric::encode(Message(std::move(beats)));
+}
+
+std::optional<fabric::Bytes> Bulletin::next_entry_for(Peer& peer) {
+  while (peer.caught_up < peer.catch_up_to || !peer.down_tree.empty()) {
+    const bool catching_up = peer.caught_up < peer.catch_up_to;
+    const Entry& entry = log_[catching_up ? peer.caught_up++ : peer.down_tree.front()];
+    if (!catching_up) peer.down_tree.pop_front();
+    std::uint64_t& held = peer.holds[entry.life];
+    if (entry.number < held) continue;
+    // After a gap it may drop the entry, so it is not known to hold it.
+    if (entry.number == held) ++held;
+    return fabric::encode(Message(entry));
+  }
+  return std::nullopt;
+}
+
+// Counted from the publisher, launcher d passes an entry to d + s, for each power of two s above d.
+bool Bulletin::is_below(const Peer& peer, std::size_t publisher) const {
+  if (!peer.called) return false;
+  const std::size_t count = layout_.machines.size();
+  const std::size_t own = (layout_.self + count - publisher) % count;
+  const std::size_t step = (*peer.called + count - layout_.self) % count;
+  return step > own && own + step < count;
 }
 
 void Bulletin::publish(std::string line) {
-  take(Entry{layout_.self, life_, next_number_[life_], std::move(line)});
+  append({layout_.self, life_, next_number_[life_], std::move(line)});
 }
 
-void Bulletin::take(Entry entry) {
-  if (entry.machine >= standings_.size() || entry.number != next_number_[entry.life]) return;
+void Bulletin::take(Peer& from, Entry entry) {
+  if (entry.machine >= standings_.size()) return;
+  from.holds[entry.life] = std::max(from.holds[entry.life], entry.number + 1);
+  if (entry.number < next_number_[entry.life]) ++repeats_;
+  if (entry.number == next_number_[entry.life]) append(std::move(entry));
+}
+
+void Bulletin::take(Peer& from, const Holdings& theirs) {
+  for (const auto& [life, count] : theirs) from.holds[life] = std::max(from.holds[life], count);
+  from.catch_up_to = log_.size();
+}
+
+void Bulletin::append(Entry entry) {
   ++next_number_[entry.life];
   log_.push_back(std::move(entry));
-  for (const auto& peer : peers_) peer->channel->wake();
+  for (const auto& peer : peers_) {
+    if (is_below(*peer, log_.back().machine)) peer->down_tree.push_back(log_.size() - 1);
+    peer->channel->wake();
+  }
   if (delivered_ + 1 == log_.size()) asio::post(io_, [this] { deliver(); });
 }
 
@@ -145,7 +189,18 @@ void Bulletin::stand(Standing standing) {
   news_ = true;
 }
 
-void Bulletin::take(const std::vector<Standing>& theirs) {
+void Bulletin::take(Peer& from, std::vector<Standing> theirs) {
+  from.heard = std::move(theirs);
+  merge(from.heard);
+}
+
+void Bulletin::take(Peer& from, const Beats& beats) {
+  if (beats.size() != from.heard.size()) return;
+  for (std::size_t at = 0; at < beats.size(); ++at) from.heard[at].beat = beats[at];
+  merge(from.heard);
+}
+
+void Bulletin::merge(const std::vector<Standing>& theirs) {
   if (theirs.size() != standings_.size()) return;
   for (std::size_t machine = 0; machine < theirs.size(); ++machine) {
     Standing& known = standings_[machine];
@@ -186,6 +241,9 @@ void Bulletin::tick() {
   if (++ticks_ % kBeatTicks == 0) {
     ++standings_[layout_.self].beat;
     news_ = true;
+    if (!peers_.empty()) {
+      (*std::next(peers_.begin(), ticks_ / kBeatTicks % peers_.size()))->holdings_due = true;
+    }
   }
   if (news_) spread_standings();
 }

@@ -1,7 +1,15 @@
 // What the launchers of one job tell each other: an append-only log, and how each of them stands.
 //
-// Each calls those 1, 2, 4, ... places after it, and passes on all that it hears. So no launcher is
-// special, any may be lost or come back, and a thousand need only twenty connections each.
+// Each calls those 1, 2, 4, ... places after it. So no launcher is special, any may be lost or come
+// back, and a thousand need only twenty connections each. They share the network with the job, so
+// little is said twice:
+//
+// - A new entry goes down a binomial tree from its publisher, and reaches each launcher once.
+// - That misses whoever is below a lost launcher. So at each beat a launcher tells one of its
+// peers,
+//   in turn, which entries it holds, and is sent the rest.
+// - Standings go to every peer, but whole only when more than a beat has changed. They then follow
+//   all entries that the peer is not known to hold.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -45,6 +53,9 @@ class Bulletin {
   // Judged by this launcher's own ticks, so that no clocks need agree.
   bool lost(std::size_t machine) const;
 
+  // Entries that came when they were already held.
+  std::size_t repeats() const { return repeats_; }
+
   void tick();
   // Gives the listener the lines that it has not had.
   void deliver();
@@ -60,13 +71,22 @@ class Bulletin {
     std::string line;
     auto fields() { return std::tie(machine, life, number, line); }
   };
+  using Holdings = std::map<std::uint64_t, std::uint64_t>;  // How many entries, by life.
+  using Beats = std::vector<std::uint64_t>;                 // By machine.
+  using Message = std::variant<Entry, std::vector<Standing>, Beats, Holdings>;
+
   struct Peer {
     std::shared_ptr<Channel> channel;
     std::optional<std::size_t> called;
-    std::size_t entries_sent = 0;
+    Holdings holds;                     // At least these.
+    std::deque<std::size_t> down_tree;  // Places in the log, to send now.
+    std::size_t caught_up = 0;          // It holds the log up to here,
+    std::size_t catch_up_to = 0;        // and is to be sent what it lacks up to here.
+    std::vector<Standing> told;         // The last whole standings, to it and from it.
+    std::vector<Standing> heard;
     bool standings_due = true;
+    bool holdings_due = false;
   };
-  using Message = std::variant<Entry, std::vector<Standing>>;
 
   void listen();
   void accept();
@@ -74,8 +94,14 @@ class Bulletin {
   void connect(asio::ip::tcp::socket socket, std::optional<std::size_t> machine);
   void call_missing();
   std::optional<fabric::Bytes> next_for(Peer& peer);
-  void take(Entry entry);
-  void take(const std::vector<Standing>& theirs);
+  std::optional<fabric::Bytes> next_entry_for(Peer& peer);
+  bool is_below(const Peer& peer, std::size_t publisher) const;
+  void append(Entry entry);
+  void take(Peer& from, Entry entry);
+  void take(Peer& from, std::vector<Standing> theirs);
+  void take(Peer& from, const Beats& beats);
+  void take(Peer& from, const Holdings& theirs);
+  void merge(const std::vector<Standing>& theirs);
   void spread_standings();
 
   asio::io_context& io_;
@@ -87,7 +113,8 @@ class Bulletin {
   std::uint64_t life_;
   std::deque<Entry> log_;
   std::size_t delivered_ = 0;
-  std::map<std::uint64_t, std::uint64_t> next_number_;  // By life.
+  Holdings next_number_;
+  std::size_t repeats_ = 0;
   std::vector<Standing> standings_;
   std::vector<std::size_t> heard_at_;  // The tick at which each machine's beat last rose.
   std::size_t ticks_ = 0;

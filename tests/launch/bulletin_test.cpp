@@ -1,0 +1,105 @@
+#include "launch/bulletin.hpp"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <random>
+
+namespace gridcast::launch {
+namespace {
+
+// Launchers in one process, whose ticks are the test's own.
+class Bulletins : public testing::Test {
+ protected:
+  static constexpr std::size_t kMachines = 13;
+
+  struct Launcher {
+    Layout layout;
+    asio::io_context io;
+    std::vector<std::string> lines;
+    std::optional<Bulletin> bulletin;
+    bool frozen = false;
+  };
+
+  Bulletins() {
+    const unsigned draw = std::random_device()();
+    Job job{.map = Map({kMachines, 1}),
+            .cluster = {.hosts = fmt::format("127.254.{}.[1-{}]", 1 + draw % 254, kMachines),
+                        .first_port = static_cast<int>(10000 + draw / 254 % 9000)}};
+    for (std::size_t machine = 0; machine < kMachines; ++machine) {
+      job.cluster.machine = std::to_string(machine);
+      Launcher& launcher = *launchers_.emplace_back(new Launcher{Layout(job)});
+      launcher.bulletin.emplace(launcher.io, launcher.layout, key_, [&launcher](auto, auto line) {
+        launcher.lines.emplace_back(line);
+      });
+      launcher.bulletin->stand({.job = 1});
+    }
+    tick(8);
+  }
+
+  // Until a few rounds have passed with nothing to do.
+  void settle() {
+    for (int quiet = 0; quiet < 5;) {
+      std::size_t work = 0;
+      for (const auto& launcher : launchers_) {
+        launcher->io.restart();
+        if (!launcher->frozen) work += launcher->io.poll();
+      }
+      quiet = work == 0 ? quiet + 1 : 0;
+      if (work == 0) ::usleep(200);
+    }
+  }
+
+  void tick(int times) {
+    for (; times > 0; --times) {
+      for (const auto& launcher : launchers_) {
+        if (!launcher->frozen) launcher->bulletin->tick();
+      }
+      settle();
+    }
+  }
+
+  std::size_t holders(std::size_t lines) const {
+    return std::ranges::count_if(launchers_, [=](auto& it) { return it->lines.size() == lines; });
+  }
+
+  Bulletin& bulletin(std::size_t machine) { return *launchers_[machine]->bulletin; }
+
+  runtime::Key key_{std::as_bytes(std::span("a key for the bulletins' tests"))};
+  std::vector<std::unique_ptr<Launcher>> launchers_;
+};
+
+TEST_F(Bulletins, SendALineToEachLauncherOnce) {
+  for (std::size_t machine = 0; machine < kMachines; ++machine) bulletin(machine).publish("line");
+  while (holders(kMachines) < kMachines) settle();
+  tick(30);
+  for (std::size_t machine = 0; machine < kMachines; ++machine) {
+    EXPECT_EQ(bulletin(machine).repeats(), 0) << machine;
+  }
+}
+
+TEST_F(Bulletins, BringALineToThoseBelowAFrozenLauncherEvenIfItsPublisherIsLost) {
+  launchers_[1]->frozen = true;
+  bulletin(0).publish("line");
+  settle();
+  launchers_[0]->frozen = true;
+  ASSERT_LT(holders(1), kMachines - 1);
+  tick(90);
+  EXPECT_EQ(holders(1), kMachines - 1);
+}
+
+TEST_F(Bulletins, ShowNoStandingBeforeTheLinesThatCameFirst) {
+  launchers_[1]->frozen = true;
+  bulletin(0).publish("line");
+  bulletin(0).stand({.job = 1, .idle = true});
+  for (int ticks = 0; ticks < 20; ++ticks) {
+    tick(1);
+    for (const auto& launcher : launchers_) {
+      EXPECT_TRUE(!launcher->bulletin->standings()[0].idle || launcher->lines.size() == 1);
+    }
+  }
+  EXPECT_TRUE(bulletin(3).standings()[0].idle);
+}
+
+}  // namespace
+}  // namespace gridcast::launch
