@@ -69,6 +69,8 @@ class Wire {
   // credits bound what can pile up. The neighbour has no use for the packet before `needed_by`, so
   // a driver need not wake it sooner.
   virtual void transmit(Direction direction, Packet packet, Time needed_by) = 0;
+  // Of all that has been transmitted, what a real transport may still hold.
+  virtual std::size_t unacknowledged_bytes() const { return 0; }
 };
 
 }  // namespace gridcast::fabric

@@ -173,7 +173,10 @@ void Router::pass_control(Packet packet, Duration patience) {
 
 bool Router::port_takes(std::uint64_t owner, Direction first_hop) {
   if (lent_to_ && owner != *lent_to_) return false;
-  if (!emulated_) return true;
+  // A real machine with routers has a card for each link, and so no one queue to keep short.
+  if (!emulated_) {
+    return forwarding_ == Forwarding::router || has_come(pacer_.next_turn(now_, wire_));
+  }
   drain(first_hop);
   if (links_[index(first_hop)].out.holds_data_from(self_)) return false;
   if (sending_port_.has_room(now_)) return true;
@@ -197,6 +200,8 @@ void Router::through_port(Packet packet) {
     packet.head = std::max(now_, sending_port_.free_at());
     packet.tail = packet.head + speed_.transmission(wire_size(packet));
     sending_port_.occupy_until(packet.tail);
+  } else {
+    pacer_.sent(wire_size(packet), now_);
   }
   pass_data(std::move(packet));
 }

@@ -6,6 +6,7 @@
 
 #include "fabric/link_queue.hpp"
 #include "fabric/link_session.hpp"
+#include "fabric/pacer.hpp"
 #include "fabric/receiving_port.hpp"
 #include "grid/forwarding.hpp"
 
@@ -107,6 +108,7 @@ class Router {
   Transmitter sending_port_;
   ReceivingPort receiving_port_;
   Fifo<Packet> unpaced_;  // Data for this node, with emulation off.
+  Pacer pacer_{speed_};   // In place of those two, with emulation off.
   std::deque<Packet> relays_;
   std::uint64_t data_bytes_heard_ = 0;
   std::uint64_t relayed_bytes_ = 0;

@@ -42,6 +42,8 @@ class Connection {
   virtual Time settle(Time until) = 0;
   // Whether it is holding packets back, for want of room at the other end.
   virtual bool has_backlog() const = 0;
+  // What it has been sent, and the neighbour's kernel has not yet acknowledged.
+  virtual std::size_t unacknowledged_bytes() const { return 0; }
   // Tells the neighbour that no more will come, if all has been sent. It then closes its end.
   virtual void finish() = 0;
 };

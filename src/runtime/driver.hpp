@@ -33,6 +33,7 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   void strike(membership::Point point);
 
   void transmit(Direction direction, fabric::Packet packet, Time needed_by) override;
+  std::size_t unacknowledged_bytes() const override { return links_.unacknowledged_bytes(); }
   void observe(const membership::Event& event) override;
   void notify(engine::Slot slot, engine::Notice notice) override;
   engine::Memory& memory() override { return ranks_; }

@@ -129,6 +129,14 @@ Time Links::settle(Time until) {
   return until;
 }
 
+std::size_t Links::unacknowledged_bytes() const {
+  std::size_t bytes = 0;
+  for (const Side& side : sides_) {
+    if (side.connection) bytes += side.connection->unacknowledged_bytes();
+  }
+  return bytes;
+}
+
 // A socket that closes with bytes unread is reset, which loses what it had still to send. So each
 // neighbour is told that no more will come, and closes first.
 void Links::hang_up() {

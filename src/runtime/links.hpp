@@ -22,6 +22,7 @@ class Links {
   Time settle(Time until);
   // Sends what is held back, and waits a moment for the neighbours to have it.
   void hang_up();
+  std::size_t unacknowledged_bytes() const;
 
   // False if it is none of this node's links.
   bool apply(const SilentCut& cut);

@@ -1,3 +1,5 @@
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <deque>
@@ -57,6 +59,12 @@ class TcpConnection final : public Connection {
   }
 
   bool has_backlog() const override { return !backlog_.empty(); }
+
+  std::size_t unacknowledged_bytes() const override {
+    int in_kernel = 0;
+    ::ioctl(line_.socket.get(), SIOCOUTQ, &in_kernel);
+    return gathered_.size() + backlog_bytes_ + in_kernel;
+  }
 
   void finish() override {
     if (backlog_.empty()) ::shutdown(line_.socket.get(), SHUT_WR);

@@ -1,0 +1,40 @@
+#include "fabric/pacer.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace gridcast::fabric {
+namespace {
+
+// Of the lead, what runs out before the next wake-up, so that short packets share one.
+constexpr Duration kBatch = Pacer::kLead / 4;
+// So many may have left the port and still count: TCP acknowledges only every second packet of a
+// connection, and a node has four.
+constexpr std::size_t kPacketsAwaitingAck = 6;
+constexpr int kHighestSpeedFactor = 32;
+
+}  // namespace
+
+Time Pacer::next_turn(Time now, const Wire& wire) {
+  if (free_at_ < now + kLead) return now;
+  const std::size_t held = wire.unacknowledged_bytes();
+  const std::size_t queued = held - std::min(held, kPacketsAwaitingAck * packet_bytes_);
+  const Time by_transport = now + speed_.transmission(queued);
+  if (by_transport < free_at_) gained_ += std::exchange(free_at_, by_transport) - by_transport;
+  if (free_at_ < now + kLead) return now;
+  if (now >= ask_again_at_) {
+    // No event tells of an acknowledgement, so a port that keeps running dry is asked more often.
+    const bool ran_dry = std::exchange(gained_, {}) > kLead / 2;
+    speed_factor_ =
+        std::clamp(ran_dry ? speed_factor_ * 2 : speed_factor_ / 2, 1, kHighestSpeedFactor);
+    ask_again_at_ = now + (free_at_ - now - kLead + kBatch) / speed_factor_;
+  }
+  return ask_again_at_;
+}
+
+void Pacer::sent(std::size_t bytes, Time now) {
+  packet_bytes_ = std::max(bytes, packet_bytes_ - packet_bytes_ / 8);
+  free_at_ = std::max(free_at_, now) + speed_.transmission(bytes);
+}
+
+}  // namespace gridcast::fabric

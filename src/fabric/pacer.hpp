@@ -1,0 +1,40 @@
+// Keeps the queue of a real port short, with emulation off.
+//
+// Sockets take a node's whole windows at once. Those bytes then wait in one first-in, first-out
+// queue at the network card, where credits and urgent data wait behind them, and where a shallow
+// queue drops some. So the port takes a packet only while it has less than kLead of work, and the
+// rest stays with the engine, which knows what to send first.
+//
+// The port's work is the lesser of two estimates:
+//
+// - By the clock, as if the port ran at the `bandwidth` setting. So a node never sends slower than
+//   that, whatever happens to one link or to its acknowledgements.
+// - By the bytes that the transport has not had acknowledged. So a port that is faster than the
+//   setting is not held back to it.
+#pragma once
+
+#include "fabric/packet.hpp"
+
+namespace gridcast::fabric {
+
+class Pacer {
+ public:
+  // Enough to hide a late wake-up.
+  static constexpr Duration kLead = std::chrono::milliseconds(4);
+
+  explicit Pacer(LinkSpeed speed) : speed_(speed) {}
+
+  // `now` if the port takes a packet, and otherwise when to ask again.
+  Time next_turn(Time now, const Wire& wire);
+  void sent(std::size_t bytes, Time now);
+
+ private:
+  LinkSpeed speed_;
+  Time free_at_;                  // When the port will have sent all that it has taken.
+  Time ask_again_at_;             // After the last refusal.
+  Duration gained_{};             // On the clock since then, by acknowledgements.
+  std::size_t packet_bytes_ = 0;  // Of the largest of the last few.
+  int speed_factor_ = 1;          // How many times faster than the setting the port seems to be.
+};
+
+}  // namespace gridcast::fabric
