@@ -9,6 +9,15 @@ namespace {
 // more, early bytes delay the first results. A window must hold it.
 constexpr std::size_t lead_in_rounds(std::size_t hops) { return hops * 7 / 4; }
 
+// A broadcast's ports are full, so a stall is never made up. Real networks stall here and there for
+// tens of milliseconds, and wide windows let the rest of the grid work meanwhile, so that stalls in
+// different places overlap. A node has two inlets.
+std::size_t broadcast_window(const Plan& plan) {
+  return plan.ground().site().forwarding == Forwarding::port
+             ? kMaxWindowBytes / (2 * kMaxPacketBytes)
+             : Plan::kWindowPackets;
+}
+
 }  // namespace
 
 TreePair::TreePair(const Ground& ground, NodeId root, Edges (*lay_tree)(const Facing&))
@@ -32,7 +41,7 @@ void TreePair::write(Plan& plan) const {
   const Deal deal(plan.problem(), trees_.size(), plan.packet_bytes());
   if (plan.problem().collective == Collective::broadcast) {
     for (std::size_t tree = 0; tree < trees_.size(); ++tree) {
-      const Move move = broadcast_move(flows_down(plan, trees_[tree]));
+      const Move move = broadcast_move(flows_down(plan, trees_[tree], broadcast_window(plan)));
       plan.lane(plan.shown(), deal.rounds()).add(deal.hand(tree), move);
     }
     return;
