@@ -100,8 +100,8 @@ Letting tracks negotiate as well found no more routes for rings, and took 4.2 ms
 With emulation off, a leg around a hole is relayed, and its relays carry the vector twice. Splitting
 each leg into six flows that take different ways brings one dead node to 1.38 on the busiest port. At
 1% dead the ways cross, and it is 1.5 to 2.3. Rings of neighbours alone cannot do it: the grid is
-a chessboard, and deaths leave its colours unequal. The many trees above could, and are the next thing
-to try.
+a chessboard, and deaths leave its colours unequal. The many trees above can:
+[ports-without-routers.md](ports-without-routers.md).
 
 ## On real processes
 

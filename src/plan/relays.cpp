@@ -1,7 +1,6 @@
 // Each flow in turn, the heaviest first, takes the route that adds least to a sum over all ports
 // of a steep function of their load. The early flows chose blindly, so each then chooses once more.
-// Such sums are the usual way to minimize congestion (Aspnes, Azar, Fiat, Plotkin and Waarts,
-// 1997).
+// Such sums are the usual way to minimize congestion (Aspnes et al., 1997).
 #include "plan/relays.hpp"
 
 #include <algorithm>

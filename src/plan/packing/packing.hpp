@@ -3,13 +3,7 @@
 // Each tree carries an equal share of a vector. Whether that share goes up the tree and down again,
 // or spreads from one node, it costs a port one share for each of the node's links in the tree (one
 // less, if it only goes one way). A tree has two links a node on average, but a shallow one has
-// many leaves and many forks. So a node that forks in one tree must be a leaf of another:
-//
-//     o - o - o       o   o   o
-//     |               |   |   |       Two trees of a mesh's corner. Few nodes have
-//     o - o - o       o - o - o       more than four links in both together.
-//     |               |   |   |
-//     o - o - o       o   o   o
+// many leaves and many forks. So a node that forks in one tree must be a leaf of another.
 //
 // Only integers are used, so every node finds the same trees.
 #pragma once
