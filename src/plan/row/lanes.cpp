@@ -16,6 +16,9 @@ static_assert(2 * (kMostPacketsOnHop + kWindowForBlocks) <= kMostWindowPackets);
 // A root that serves two sides in step has no time to spare. So it may get this many packets ahead
 // with one side while the other is held up, by its depth or by another row's relays.
 constexpr std::size_t kRootsBacklog = 48;
+// Relays can hold up a side of a reduce for longer than that many small packets last.
+constexpr std::size_t kLeastBacklogOfSums = 4 << 20;
+static_assert(kLeastBacklogOfSums < kMaxWindowBytes / kMostWindowPackets * kRootsBacklog);
 
 // Of each way of a hop.
 std::size_t window_of(const Plan& plan, const Stream& stream, std::size_t from) {
@@ -157,7 +160,8 @@ class Lanes {
   std::optional<Flow> take_in_early(const Seat& seat) {
     const Stream& stream = seat.stream();
     if (!is_hub() || !stream.root_works_twice || stream.hops[stream.hub - 1].links > 1) return {};
-    const Flow backlog = plan_.local(kRootsBacklog);
+    const Flow backlog =
+        plan_.local(std::max(kRootsBacklog, kLeastBacklogOfSums / plan_.packet_bytes()));
     plan_.lane(plan_.shown(), slices_)
         .add(slices(plan_.whole(), slices_, plan_.problem().element),
              {.from = {seat.in(0)}, .to = {backlog}});
