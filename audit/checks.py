@@ -220,7 +220,9 @@ def late_named(record):
 def only_delays(record):
     scenario = record.scenario
     for call in record.returned():
-        out = [call.life[0]] if call.error in ENDINGS else []
+        # With no majority left, anyone may end up isolated, but no map can leave anyone out.
+        unexcused = ("evicted",) if scenario.stalls else ENDINGS
+        out = [call.life[0]] if call.error in unexcused else []
         if call.error == "membership_changed":
             out = [call.comm["ranks"][rank] for rank in call.result["left"]]
         for rank in out:

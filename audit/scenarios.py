@@ -147,7 +147,7 @@ SMALL = [
     Scenario("even-halves", 4, 4, settings=SLOW, seed=10, cut_off=range(16),
              expects=("logged_wait",), faults=cut(3, 9, border(4, 4, range(8)))),
     Scenario("majority-lost", 3, 4, settings=SLOW, seed=11, isolation_seconds=2, stalls=True,
-             patience=10, expects=("isolated",), cut_off=range(12),
+             patience=10, expects=("isolated",),
              faults=pause(2.9, 0.5, *range(12)) + kill(3, *range(6)) +
              restart(5, *range(6), disk="stale")),
     Scenario("shrinking-line", 1, 7, wrap=False, settings=TCP, seed=12, gone=(0, 1, 4, 5, 6),
@@ -156,8 +156,7 @@ SMALL = [
     # Nobody sees node 6 die, so the map that would leave it out still waits when 0 and 1 die too.
     Scenario("deaths-behind-a-death", 1, 7, wrap=False, seed=12, splits="odd", stalls=True,
              settings={**TCP, "suspicion-timeout": "8s"}, isolation_seconds=2, patience=15,
-             cut_off=(2, 3, 4), expects=("isolated",),
-             faults=kill(2, 5, 6) + kill(3, 0) + kill(4, 1)),
+             expects=("isolated",), faults=kill(2, 5, 6) + kill(3, 0) + kill(4, 1)),
     Scenario("damaged-mesh", 4, 5, 2, wrap=False, seed=13, gone=(7, 13), cut_off=(0,),
              settings={**SLOW, "dead": "7,13", "cut": "10-11"}, splits="rows,columns,odd",
              expects=EVICTS, faults=kill(3, 1, 5) + restart(10, 1, 5) + restart(12, 19)),
