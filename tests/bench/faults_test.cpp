@@ -72,6 +72,21 @@ TEST(Faults, ALinkThatMisbehavesCostsTimeAndChangesNoDigest) {
   }
 }
 
+// The stall makes sure that the connection holds something to lose.
+TEST(Faults, WhatAResetLosesIsSentAgainUnderTheSameMap) {
+  const std::string stall =
+      "{kind = 'stall', timestep = 1, after = '100ms', duration = '100ms', links = [[0, 1]]}";
+  const Result stalled = rehearse(workload_text(kSlowGrid, kLongSum, stall));
+  const Result struck = rehearse(
+      workload_text(kSlowGrid, kLongSum,
+                    stall + ", {kind = 'reset', timestep = 1, after = '190ms', links = [[0, 1]]}"));
+  ASSERT_TRUE(struck.promises_held());
+  EXPECT_EQ(stalled.counters.resent_bytes, 0);
+  EXPECT_GT(struck.counters.resent_bytes, 0);
+  EXPECT_EQ(struck.maps.size(), 1);
+  EXPECT_EQ(digests(struck.timesteps.at(1)), digests(stalled.timesteps.at(1)));
+}
+
 TEST(Faults, TheResultNamesEachBadLinkAndCountsNoRerun) {
   const Result result = rehearse(
       workload_text(kSlowGrid, "{op = 'allreduce', bytes = '4MB'}",

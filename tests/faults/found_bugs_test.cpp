@@ -78,13 +78,17 @@ TEST(FoundBug, AParentThatOthersAreClosingStillLeadsToItsChildren) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+// On a ring, probes go round and find the cut. On a line, only a timeout can.
 TEST(FoundBug, ALinkCutOneWayWhileItComesUpStallsNobody) {
-  for (Duration after = 0us; after < 400us; after += 10us) {
-    for (const Link& way : {link(0, 1), link(1, 0)}) {
-      Scenario job({1, 3});
-      job.later(1s, [&] { job.restart(node_id(0)); });
-      job.later(1s + after, [&] { job.cut(way, true); });
-      job.play();
+  for (const bool wrap : {true, false}) {
+    for (Duration after = 0us; after < 400us; after += 10us) {
+      for (const Link& way : {link(0, 1), link(1, 0)}) {
+        Scenario job({1, 3, wrap});
+        job.later(1s, [&] { job.restart(node_id(0)); });
+        job.later(1s + after, [&] { job.cut(way, true); });
+        job.play();
+        EXPECT_THAT(job.reached(Point::leaving, 0s, 20s), testing::Not(testing::IsEmpty()));
+      }
     }
   }
 }
@@ -146,17 +150,21 @@ TEST(FoundBug, ALeavingNodeStaysForThoseItCanReachOverAHealedLink) {
 }
 
 // On a ring, node 0 is cut off and a proposal leaves it out. Before that is decided, node 0 comes
-// back and becomes the only way to node 1.
+// back and becomes the only way to node 1. If it comes back at once, probes find the cut beyond
+// node 1 early. If it comes back late, that link has been silent for the whole timeout.
 TEST(FoundBug, ANodeIsNotEvictedTheMomentThatItsOnlyWayIs) {
-  for (std::uint64_t seed = 0; seed < 5; ++seed) {
-    Scenario job({1, 7}, seed);
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Scenario job({1, 7}, seed % 5);
+    const auto bring_back = [&] {
+      job.heal(link(6, 0));
+      job.heal(link(0, 1));
+    };
     job.at(Point::started, [&](NodeId) {
       job.cut(link(6, 0), false);
       job.cut(link(0, 1), false);
     });
     job.at(Point::proposed, [&](NodeId) {
-      job.heal(link(6, 0));
-      job.heal(link(0, 1));
+      seed < 5 ? bring_back() : job.later(2750ms, bring_back);
       job.simulation().cut(link(1, 2));
     });
     job.at(Point::evicted, [&](NodeId node) { job.pause(node, 100ms); });

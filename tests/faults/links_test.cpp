@@ -95,12 +95,33 @@ TEST(Cuts, AHealedLinkCarriesDataAgain) {
   job.play();
 }
 
-TEST(Cuts, AFlappingLinkIsKeptOutForLongerEachTime) {
+TEST(Cuts, AFlappingLinkIsKeptOut) {
   Scenario job({3, 3});
   for (int flap = 1; flap <= 30; ++flap) job.later(flap * 2s, [&] { job.reset(link(0, 1)); });
   EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
   EXPECT_THAT(job.reached(Point::decided, 1s, 10s), Not(IsEmpty()));
   EXPECT_THAT(job.reached(Point::decided, 10s, 60s), IsEmpty());
+}
+
+// Between its bad spells, the link is well for longer than the first back-off.
+TEST(Cuts, ALinkThatRelapsesIsKeptOutForLongerEachTime) {
+  for (const bool silently : {false, true}) {
+    SCOPED_TRACE(silently);
+    Scenario job({3, 3});
+    for (Duration spell = 1s; spell < 90s; spell += 10s) {
+      if (silently) {
+        job.later(spell, [&] { job.cut(link(0, 1), false); });
+        job.later(spell + 4s, [&] { job.heal(link(0, 1)); });
+      } else {
+        for (const Duration after : {0ms, 100ms, 200ms}) {
+          job.later(spell + after, [&] { job.reset(link(0, 1)); });
+        }
+      }
+    }
+    EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
+    EXPECT_THAT(job.reached(Point::decided, 1s, 20s), SizeIs(3));  // Out, back, and out again.
+    EXPECT_THAT(job.reached(Point::decided, 20s, 90s), IsEmpty());
+  }
 }
 
 }  // namespace

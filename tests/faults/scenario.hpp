@@ -14,9 +14,10 @@ inline Link link(int from, int to) { return {node_id(from), node_id(to)}; }
 
 class Scenario : public Trial {
  public:
+  // The wait after which a job counts as hung grows with the isolation timeout, so that is short.
   explicit Scenario(const Shape& shape, std::uint64_t seed = 0)
-      : Trial({.first_map = Map(shape), .seed = seed}, Script(seed, 8 << 10, Twists::none),
-              nullptr) {
+      : Trial({.first_map = Map(shape), .timeouts = {.isolation = 30s}, .seed = seed},
+              Script(seed, 8 << 10, Twists::none), nullptr) {
     simulation().observe([this](NodeId node, const membership::Event& event) {
       events_.push_back({simulation().now() - sim::kStart, node, event.point});
     });
