@@ -112,7 +112,11 @@ bool Saboteur::strike(NodeId node) {
   if (links.empty()) return false;
   if (kind < 88) return cut({random_.pick(links)});
   if (kind < 93) return flap(random_.pick(links), random_.between(2, 5));
-  trial_.reset(random_.pick(links));
+  // One reset needs no new map. Three do, and the next fault may then strike that recovery.
+  const Link link = random_.pick(links);
+  trial_.reset(link);
+  for (const Duration wait : {50ms, 100ms})
+    trial_.later(wait, [this, link] { trial_.reset(link); });
   return true;
 }
 
