@@ -136,6 +136,13 @@ void LinkWatch::on_heartbeat(Time now) {
   }
 }
 
+// The map may have left this link out on the other end's word, whose hello was then lost. Asking
+// for it back before the next hello would bring the same map again and again.
+void LinkWatch::on_new_map() {
+  prober_.on_new_map();
+  they_distrust_ = true;
+}
+
 bool LinkWatch::needs_ticks() const {
   return up_ && (speed_.running() || !prober_.session().unacknowledged().empty());
 }

@@ -36,7 +36,7 @@ class LinkWatch {
   void on_heartbeat(Time now);
   void on_tick(Time now);
   bool needs_ticks() const;
-  void on_new_map() { prober_.on_new_map(); }
+  void on_new_map();
 
   // A node whose incarnation has ended keeps its links down, and says that it is gone.
   void set_retired(bool retired, Time now);
@@ -96,7 +96,7 @@ class LinkWatch {
   Duration back_off_{};
   Time well_since_;
   std::optional<LinkHealth> awaits_retest_;  // For this fault.
-  bool they_distrust_ = false;
+  bool they_distrust_ = false;  // Or may do: they have said nothing since the last map.
 };
 
 }  // namespace gridcast::membership

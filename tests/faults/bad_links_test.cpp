@@ -90,6 +90,26 @@ INSTANTIATE_TEST_SUITE_P(, BadLink, testing::Values(LinkHealth::slow, LinkHealth
                            return info.param == LinkHealth::slow ? "slow" : "lossy";
                          });
 
+// Only the end that hears a gap counts three losses, and the last one takes its hello with it.
+TEST(LossyLink, ThatOnlyOneEndDistrustsSetsOffNoStormOfMaps) {
+  for (const Link& way : {link(5, 6), link(6, 5)}) {
+    const Link back(way.second, way.first);
+    LongSums run({.sums = 5});
+    run.at(100ms, [&] { run.simulation.cut(way, true); });
+    run.at(150ms, [&] { run.simulation.heal(way); });
+    run.at(600ms, [&] {
+      run.simulation.cut(way);
+      run.simulation.reset(back);
+    });
+    run.at(630ms, [&] { run.simulation.heal(way); });
+    run.at(650ms, [&] { run.simulation.reset(back); });
+    run.run();
+    run.expect_only_delays();
+    EXPECT_EQ(run.convictions, 1);
+    EXPECT_THAT(run.maps, SizeIs(2));
+  }
+}
+
 TEST(SlowNode, GetsNoneOfItsLinksConvicted) {
   LongSums run({.sums = 4});
   run.at(100ms, [&] {
