@@ -144,3 +144,36 @@ expects at its end is untouched by it.
 All three checks were repeated at `85f0bb0`. The independent audit found no breach, at up to 1,024
 processes, and caught all 35 forged records. None of 100,000 seeded schedules failed. 1,000 random
 faults on real processes drew no complaint; the 100 on 32x32 spanned 3,599 successes.
+
+## An independent check of the tests that changed with the promises
+
+Someone who wrote none of it judged every fault test that changed after `20ad715`, when `isolated`
+became final, refused calls took numbers and links began to resume. Bugs were planted where it mattered.
+
+| change | verdict |
+| --- | --- |
+| The random client never gives up. Schedules keep their 30 s, and wait less for a hang. | Stricter. |
+| Hand-written scenarios took the new default isolation timeout | **Weaker**: they waited 2,664 s for a hang, not 564. They keep 30 s now, and wait 384. |
+| The audit's partitions and chaos lost their short isolation timeouts | As strict. An early `isolated` is a breach, and three scenarios still reach one. |
+| The audit listed stranded nodes as cut off | **Weaker**: a forged `evicted` without a majority passed every check. Only `isolated` is excused now. |
+| Wrong calls: `refusal_named`, the checker's sample, the bindings' tests | Stricter. Fewer scenarios make them, but the old ones never left their rank. |
+| An old leader's vote, a deadline in a recovery, a one-way cut's blame | As strict. Each catches its bug. |
+| A corrupt packet | Stricter: the same map, and bytes sent again. |
+| The benchmark's reset need not cost time | **Weaker**: it lost nothing, and passed with no reset at all. A new test makes one lose data. |
+| The kinds of real faults, the model, the renamed plant, `errno` | As strict. |
+| The emulator's rules, the bounds and the timed region | No looser. Probes' padding is new in the control lane, and reaches no collective. |
+
+Four tests that nobody had touched were weaker too. The first three caught their bugs at `20ad715`,
+missed them afterwards, and catch them again.
+
+- A back-off that never grows: the first one now outlasted the test's flapping.
+- Bugs 2 and 7: probes found the cut before the timeout that each story needed.
+- A schedule's reset started no recovery. Of 2,000 schedules, 941 struck one, where 1,037 had. With
+  three resets in a row it is 974.
+
+That last change found a relative of bug 4, in 1 of 20,000 schedules. One end convicted a link and lost
+its hello in the same reset, so the other asked for the link back after every decision. It now waits
+for a hello that came after the map.
+
+All 15 bugs of `tools/plant-bugs` applied and were caught, at `8d7d384`. Spin still misses the older
+vote that outranks a newer.
