@@ -77,8 +77,9 @@ class Scenario:
         return self.rows, self.columns, self.ranks_per_node, self.wrap, *steering
 
     def without_faults(self):
+        """It is long enough for each of the calls that repeat, after those that split."""
         return dataclasses.replace(self, faults=[], strikes={}, signals=(), bad_wires=False,
-                                   misuse=0, long_misuse=0, forks=False)
+                                   calls=16, misuse=0, long_misuse=0, forks=False)
 
     def neighbour(self, node, step):
         place = []

@@ -100,13 +100,15 @@ def float_sums(record):
     for each in successes(record):
         for call in filter(is_float, each.decided):
             place = -1 if call.issue["op"] == "allreduce" else call.rank
-            yield (call.issue["comm"], call.issue["seq"] % 8, each.outcome["members"], place), call
+            what = call.issue["comm"], call.issue["seq"] % 8, call.issue["count"], place
+            yield (*what, each.outcome["members"]), call
 
 
 def bits_as_without_faults(record):
     calm = dict(float_sums(record.calm)) if record.calm else {}
     for key, call in float_sums(record):
-        if record.calm and key not in calm and len(key[2]) == len(call.comm["ranks"]):
+        # A rank that is alone may call with another size, and still succeed.
+        if record.calm and key not in calm and 1 < len(key[-1]) == len(call.comm["ranks"]):
             yield f"{call} has no twin in the run without faults"
         if calm.setdefault(key, call).result["output"] != call.result["output"]:
             yield f"{call} has other bits than {calm[key]}"

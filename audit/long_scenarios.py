@@ -89,6 +89,40 @@ def wandering_cuts(seed):
     return job
 
 
+def never_well(seed):
+    """Many links are in trouble from the start until after the last rank has left."""
+    dice = random.Random(seed)
+    job = long(f"never-well-{seed}", *dice.choice(((1, 2), (2, 2), (5, 1), (2, 5), (3, 3), (4, 4))),
+               dice.choice((1, 1, 3)), wrap=dice.random() < 0.6, seed=3000 + seed,
+               long_bytes=dice.choice((40_000, 600_000)), most_bytes=200_000, patience=120,
+               long_misuse=dice.choice((0, 12)),
+               **dice.choice((ALONE, ALL_THREE, {"splits": "odd,twin", "long_on": "odd,world"})))
+    job.settings = {**PACED, "latency": dice.choice(("20us", "2ms")),
+                    "forwarding": dice.choice(("port", "router")),
+                    "transport": dice.choice(("auto", "tcp")), **dice.choice(({}, HASTY))}
+    nodes = range(job.rows * job.columns)
+    links = sorted({tuple(sorted(link)) for node in nodes
+                    for link in border(job.rows, job.columns, [node], job.wrap)})
+    for link in dice.sample(links, dice.randint(1, len(links))):
+        at = dice.uniform(0.01, 2)
+        job.faults += dice.choice((
+            trouble("flap", at, 0, [link], period=dice.choice(("50ms", "300ms", "1s"))),
+            trouble("corrupt", at, 0, [link], share=dice.choice((0.001, 0.01))),
+            trouble("slow", at, 0, [link], share=dice.choice((0.1, 0.5)))))
+    job.faults += pause(5, 0.3, dice.choice(nodes))
+    return job
+
+
+def deaths_among_cuts(seed):
+    """The same as wandering_cuts, while nodes outside most communicators die and return."""
+    dice, job = random.Random(-seed), wandering_cuts(seed + 100)
+    nodes = range(job.rows * job.columns)
+    splits = dice.choice(("rows,columns", "odd", "rows,odd"))
+    return dataclasses.replace(
+        job, name=f"long-deaths-{seed}", splits=splits, long_on=splits, cut_off=nodes,
+        brief_splits=4, faults=job.faults + restarts(1.6, 0.97, dice.choices(nodes, k=7)))
+
+
 def evictions(seed):
     """A job of `chaos`, in which anyone may be evicted at any time, with long calls."""
     job = chaos(seed + 100)
@@ -124,7 +158,8 @@ LONG = [
          long_on="rows,columns", expects=(*CHANGES, "resent"), forks=True,
          faults=cut(1.5, 0, [(5, 6), (4, 7)]) + restarts(3, 0.7, [1, 9, 2, 10, 1, 9, 0, 11])),
     long("scattered-members", 4, 4, settings=PACED, seed=61, splits="odd", long_on="odd",
-         expects=CHANGES, faults=restarts(2, 0.45, [*range(16)]) + link_storm(61, [(0, 1), (6, 7), (9, 13)], 7)),
+         expects=CHANGES,
+         faults=restarts(2, 0.45, [*range(16)]) + link_storm(61, [(0, 1), (6, 7), (9, 13)], 7)),
     long("many-return", 6, 6, settings=PORT, seed=62, long_bytes=600_000, expects=CHANGES,
          **ALL_THREE,
          faults=(kill(3, *range(12)) + restart(7.5, *range(12), disk="empty") +
@@ -157,9 +192,22 @@ LONG = [
          faults=cut(2.5, 9, border(4, 4, [0, 1])) + pause(3, 7.5, 10)),
 ]
 
-DRAWN = (long_chaos, wandering_cuts, evictions)
+CROWDED = {"bandwidth": "40Mbit/s", "suspicion-timeout": "6s", "dead": "37,90,91,200"}
+LARGE = [
+    long(f"256-nodes-{forwarding}", 16, 16, seed=72, long_bytes=1_000_000, gone=(37, 90, 91, 200),
+         settings={**CROWDED, "forwarding": forwarding}, expects=(*CHANGES, "resent"), patience=90,
+         faults=(link_storm(72, [(node, node + step) for node in range(3, 220, 19)
+                                 for step in (1, 16) if node % 16 < 15], 12) +
+                 kill(8, *range(128, 144)) + restart(13, *range(128, 144))), **work)
+    for forwarding, work in (("port", {"splits": "rows", "long_on": "world,rows"}),
+                             ("router", ALONE))
+]
+
+DRAWN = (long_chaos, wandering_cuts, never_well, deaths_among_cuts, evictions)
 
 # No timeout can fire in it. Its resets go on for longer than its calls need to get going.
 QUICK = long("quick", 3, 3, 2, seed=64, long_bytes=400_000, splits="rows", long_on="world,rows",
              settings={**PORT, "suspicion-timeout": "600s"}, isolation_seconds=600, patience=600,
              faults=trouble("flap", 0.5, 2, [(0, 1), (4, 7)], period="50ms"))
+
+ALL = [*LONG, QUICK, *LARGE]
