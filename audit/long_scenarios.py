@@ -123,6 +123,20 @@ def deaths_among_cuts(seed):
         brief_splits=4, faults=job.faults + restarts(1.6, 0.97, dice.choices(nodes, k=7)))
 
 
+def forced(seed):
+    """wandering_cuts for the algorithms that small grids seldom choose, and without emulation."""
+    job = wandering_cuts(seed + 200)
+    forwarding, algorithms = (
+        ("port", "allreduce=row-column-halves,broadcast=fences,reduce=fences"),
+        ("router", "broadcast=scatter-collect-overlapped,reduce=quartered-fences,allreduce=snake"),
+        ("port", TREE_PACKING),
+        ("router", "broadcast=tree,scatter=direct,reduce=fences,allreduce=row-column"))[seed % 4]
+    job.settings.update(forwarding=forwarding, algorithms=algorithms,
+                        emulate="false" if seed % 3 == 2 else "true")
+    return dataclasses.replace(job, name=f"long-forced-{seed}", wrap=job.wrap or seed % 4 != 2,
+                               long_bytes=500_000, long_misuse=0, **ALONE)
+
+
 def evictions(seed):
     """A job of `chaos`, in which anyone may be evicted at any time, with long calls."""
     job = chaos(seed + 100)
@@ -203,7 +217,7 @@ LARGE = [
                              ("router", ALONE))
 ]
 
-DRAWN = (long_chaos, wandering_cuts, never_well, deaths_among_cuts, evictions)
+DRAWN = (long_chaos, wandering_cuts, never_well, deaths_among_cuts, forced, evictions)
 
 # No timeout can fire in it. Its resets go on for longer than its calls need to get going.
 QUICK = long("quick", 3, 3, 2, seed=64, long_bytes=400_000, splits="rows", long_on="world,rows",
