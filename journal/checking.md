@@ -177,3 +177,26 @@ for a hello that came after the map.
 
 All 15 bugs of `tools/plant-bugs` applied and were caught, at `8d7d384`. Spin still misses the older
 vote that outranks a newer.
+
+## An independent check of going on after a fault
+
+Someone who had written none of the code played the whole audit again, at `8d7d384` and for its two
+largest jobs at `a2e2f14`, and then added long collectives that are struck midway (`audit/long_*.py`).
+The machine's load was 35 to 480, and the builds were from `8d7d384` to `a2e2f14`.
+
+| | jobs | what they held | breaches |
+| --- | --- | --- | --- |
+| The audit as it was | 81 | 1.4 million successful returns | none |
+| Long collectives, on up to 256 nodes | 237 | 142,603 long successes, 6,971 of them with a fault begun midway; 5,072 maps | none |
+| Odd programs | 6 | 70,000 maps beside long sums, 4 GiB over a flapping link, pages out of reach | **one** |
+
+**The breach is a wrong sum, reported as a success, with no fault.** A rank calls `exit()` while a call
+is open on a global vector. `exit()` frees the vector, and the node runs until after all destructors, so
+it sends freed memory, or writes to it. It is not mended, and is now a stated limit. Ending the
+incarnation as `exit()` begins would stop it, but would also deadlock an `exit()` from a signal handler
+inside a call, and evict a rank whose static destructor waits for a worker or a request.
+
+The checks can fail. They caught all 47 forged records, and both planted resends: the one that doubles
+bytes by wrong results, the one that skips them by a hang. The new checker was itself wrong twice, and
+neither correction excuses a result. A run without faults was too short to hold a twin of every sum. And
+a rank that is alone in its communicator may call with another size, so bits are now compared by size too.
