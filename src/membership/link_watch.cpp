@@ -131,9 +131,9 @@ void LinkWatch::on_heartbeat(Time now) {
   const Duration useless_for = std::max(silent_for(now), silence_.stuck_for(now));
   if (their_session_ != 0 && useless_for >= timeouts_.suspicion) return new_session(now);
   say_hello(now, timeouts_.heartbeat);
-  if (up_ && awaits_retest_ && !speed_.running() && now >= well_since_ + back_off_) {
-    speed_.retest(now);
-  }
+  // A neighbour's restart clears the back-off. Trains at every heartbeat would swamp a slow link.
+  const Time retest_at = well_since_ + std::max(back_off_, kLossWindow);
+  if (up_ && awaits_retest_ && !speed_.running() && now >= retest_at) speed_.retest(now);
 }
 
 // The map may have left this link out on the other end's word, whose hello was then lost. Asking

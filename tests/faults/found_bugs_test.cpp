@@ -93,6 +93,20 @@ TEST(FoundBug, ALinkCutOneWayWhileItComesUpStallsNobody) {
   }
 }
 
+// A train takes a second on this link, and a loss cancels the wait for it.
+TEST(FoundBug, RetestsOfABadLinkDoNotPileUpAfterANeighboursRestart) {
+  Scenario job({1, 3, false});
+  for (const Duration at : {1000ms, 1100ms, 1200ms}) job.later(at, [&] { job.reset(link(1, 2)); });
+  job.later(2s, [&] {
+    job.slow(link(1, 2), 0.02, std::nullopt);
+    job.corrupt(link(1, 2), 0.01, std::nullopt);
+    job.restart(node_id(2));
+  });
+  job.later(20s, [] {});
+  job.play();
+  EXPECT_THAT(job.reached(Point::leaving, 0s, 30s), testing::SizeIs(3));
+}
+
 TEST(FoundBug, CallsThatDisagreeNeverMeetOnALink) {
   const sim::Setup setup{.first_map = Map({1, 8}), .algorithms = {{Collective::broadcast, "tree"}}};
   sim::Simulation simulation(setup, [](sim::Process& process) {
