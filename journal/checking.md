@@ -175,6 +175,14 @@ That last change found a relative of bug 4, in 1 of 20,000 schedules. One end co
 its hello in the same reset, so the other asked for the link back after every decision. It now waits
 for a hello that came after the map.
 
+Two of the 10,000 link schedules that followed hung, each on a bad link that was the only way.
+
+- A neighbour's restart cleared a slow, lossy link's back-off, and its retests piled up in the control
+  lane. They now wait 5 s at least.
+- **Open:** `fault-schedules 1000012234` never ends. Its link damages one packet in 20, and always has
+  about 270 unacknowledged. It seems that each resend goes out behind all of those, and is lost if any
+  of them is. New data should wait until they are acknowledged.
+
 All 15 bugs of `tools/plant-bugs` applied and were caught, at `8d7d384`. Spin still misses the older
 vote that outranks a newer.
 
