@@ -7,7 +7,7 @@
 //       The seconds that the planner's choice takes on the virtual clock, from a common start to
 //       the last rank's return. Null if that is more than `limit`.
 //
-// With "members", only those nodes take part. For a halo, "bytes" are all four sides.
+// For a halo, "bytes" are all four sides.
 #include <algorithm>
 #include <iostream>
 #include <nlohmann/json.hpp>
@@ -37,7 +37,7 @@ class Question {
  public:
   explicit Question(const json& asked)
       : settings_(runtime::read_settings(asked.at("settings"))),
-        members_(asked.value("members", settings_.first_map().live_nodes())) {
+        members_(settings_.first_map().live_nodes()) {
     const auto* op = std::ranges::find(bench::kOpNames, asked.at("op").get<std::string>());
     problem_ = {.collective = static_cast<Collective>(op - bench::kOpNames.begin()),
                 .bytes = asked.at("bytes"),
@@ -87,9 +87,7 @@ class Question {
     const std::vector<std::size_t> counts = block_counts();
     sim::Simulation simulation(setup, [&](sim::Process& process) {
       Communicator world = process.join();
-      const bool is_member = std::ranges::binary_search(members_, node_id(process.rank()));
-      Communicator group = is_whole() ? world : *world.split("members", is_member).communicator;
-      const Call call = is_member ? call_of(group.rank(), counts, memory) : Call();
+      const Call call = call_of(world.rank(), counts, memory);
       require(world.barrier());
       if (!start) {
         // By then, every rank has left the barrier.
@@ -97,11 +95,9 @@ class Question {
         simulation.after(*start + limit - process.now(), [&] { simulation.stop(); });
       }
       process.sleep(*start - process.now());
-      if (is_member) {
-        require(group.run(call));
-        end = process.now();
-        ++returned;
-      }
+      require(world.run(call));
+      end = process.now();
+      ++returned;
       require(world.barrier());
     });
     const std::optional<std::string> complaint = simulation.run();
@@ -115,27 +111,14 @@ class Question {
     const bool combines = plan::combines(problem_.collective);
     const plan::Bid bid = plan::winning_bid(
         combines ? plan::Ground::for_reductions(site) : plan::Ground(site), problem_);
-    return {{"algorithm", bid.algorithm->name},
-            {"port_bytes", bid.cost->port_bytes},
-            {"depth", bid.cost->depth},
-            {"hops", bid.cost->hops},
-            {"packet_bytes", bid.tuning.packet_bytes},
-            {"predicted", bid.tuning.seconds}};
-  }
-
-  bool is_whole() const { return members_.size() == settings_.first_map().live_count(); }
-
-  // The world keeps ranks for its dead nodes, and a communicator that is split from it does not.
-  Rank rank_of(NodeId member) const {
-    return static_cast<Rank>(is_whole() ? index(member)
-                                        : std::ranges::find(members_, member) - members_.begin());
+    return {{"algorithm", bid.algorithm->name}, {"predicted", bid.tuning.seconds}};
   }
 
   std::vector<std::size_t> block_counts() const {
     if (problem_.blocks.empty()) return {};
-    std::vector<std::size_t> counts(is_whole() ? settings_.shape.size() : members_.size());
+    std::vector<std::size_t> counts(settings_.shape.size());
     for (std::size_t place = 0; place < members_.size(); ++place) {
-      counts[rank_of(members_[place])] = problem_.blocks[place].size / kElement;
+      counts[index(members_[place])] = problem_.blocks[place].size / kElement;
     }
     return counts;
   }
@@ -150,7 +133,7 @@ class Question {
       memory.fill(reserved, rank);
       return reserved;
     };
-    const Rank root = rank_of(problem_.root);
+    const auto root = static_cast<Rank>(problem_.root);
     const engine::Role role = engine::role_of(problem_.collective, rank == root);
     return {.collective = problem_.collective,
             .input = buffer(role.input),

@@ -14,6 +14,9 @@ first idea, but one that gives 32 kB at scale 10 gives over 256 kB at full size,
 The toll first had a cap of 4,096 bytes. Without it, 128x128 sends 38 million packets, which is what
 lets it be simulated in under ten minutes.
 
+That toll is for a machine with routers. [forwarding.md](forwarding.md) has the one without, and
+[choosing.md](choosing.md) the larger packets that fast links need.
+
 ## Real processes
 
 1,024 processes at scale 10 on an idle 32-core AMD EPYC virtual machine. One run each, so differences
