@@ -30,6 +30,7 @@ void take_routes(Cost& cost, const Shape& shape, const Demand& demand, const Rou
     }
   }
   relays.flows = std::ranges::max(passing);
+  cost.joins_neighbours = !routing.borrows_links();
 }
 
 class Contest {
@@ -129,8 +130,10 @@ std::string_view asked_for(const Site& site, Collective collective) {
 }
 
 bool is_unopposed(const Site& site, const Problem& problem) {
-  const bool trades_blocks = problem.collective == Collective::allgather || problem.collective == Collective::reduce_scatter;
-  return problem.bytes <= kTinyBytes && !trades_blocks && asked_for(site, problem.collective).empty();
+  const bool trades_blocks = problem.collective == Collective::allgather ||
+                             problem.collective == Collective::reduce_scatter;
+  return problem.bytes <= kTinyBytes && !trades_blocks &&
+         asked_for(site, problem.collective).empty();
 }
 
 Bid winning_bid(const Ground& ground, const Problem& problem) {

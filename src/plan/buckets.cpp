@@ -180,7 +180,7 @@ Cost blocks_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
       .idle_depth = std::max(unevenness, lattice.rows.front().closed() ? 0.05 : 0.15),
       .overlap = overlap_on(lattice.rows.front(), largest),
       .window_packets = 2,
-      .window_bytes = std::min<double>(largest, kLargestPiece)};
+      .window_bytes = largest / std::ceil(largest / kLargestPiece)};
 }
 
 }  // namespace
@@ -194,10 +194,11 @@ Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
   Cost cost = problem.collective == Collective::allreduce
                   ? allreduce_cost(lattice, static_cast<double>(problem.bytes))
                   : blocks_cost(lattice, ground, problem);
-  cost.joins_neighbours = ground.own_map() == ground.own_map().without_cuts();
+  cost.joins_neighbours = true;
   // An open line's two directions share its bytes.
   const double directions = lattice.rows.front().closed() ? 1 : 2;
-  if (!cost.joins_neighbours) cost.relays = {.flow_bytes = cost.port_bytes / directions};
+  if (ground.own_map() != ground.own_map().without_cuts())
+    cost.relays = {.flow_bytes = cost.port_bytes / directions};
   return cost;
 }
 

@@ -28,7 +28,7 @@ struct Cost {
   // Whether far flows should cut through other nodes' routers, where the site allows that. If not,
   // they are relayed. Borrowing must wait for the grid to be cleared.
   bool borrows = false;
-  // Whether no flow is far unless a link is cut later, so that there is no such wait.
+  // Whether it has no far flow that borrows, so that there is no such wait. Routing corrects this.
   bool joins_neighbours = false;
   // Set this if some flows may have to be relayed, and `port_bytes` leaves that out.
   std::optional<Relays> relays;

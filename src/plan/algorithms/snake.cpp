@@ -40,7 +40,7 @@ Measured measured(const Ground& ground, Collective collective) {
       return {.idle_depth = 0.55, .overlap = 0.1, .relays = 0.75};
     default:
       // Blocks go to or from the origins while little else moves.
-      return {.idle_depth = 0.35, .lost_vectors = 0.2, .relays = 0.75};
+      return {.idle_depth = 0.45, .lost_vectors = 0.2, .relays = 0.75};
   }
 }
 
