@@ -54,7 +54,16 @@ are large. Milliseconds over the bound at 32x32 and full size, waking up to 1 ms
 
 A scatter's packets must hold two blocks to be any larger, so 100 kB did nothing for it.
 
-LATE
+The main job at full size with `--late 1ms`, as ratios to the bound, from one timestep each:
+
+| | at first | now | the aim |
+| --- | --- | --- | --- |
+| torus | 1.08 | 1.068 | 1.06, **missed** |
+| mesh | 2.04 | 1.148 | 1.15 |
+| `damaged.toml` | 1.13 | 1.111 | 1.10, **missed** |
+
+No packet size closes the rest. By calculation, about 0.04 of each is the commit's waves and the wait to
+borrow links, which wake late at every hop whatever the schedule.
 
 ## Planning time
 
@@ -62,7 +71,15 @@ After a fault every node replans at once, so with 32 nodes on a core each millis
 Bids are now worked out in steps, and only while they lead (`src/plan/bidding.hpp`). Milliseconds of CPU
 for a seating and the main job's four programs at 32x32, from `time-planning`, on a busy machine:
 
-PLANNING
+| map | `router`: before | now | `port`: before | now |
+| --- | --- | --- | --- | --- |
+| whole | 1.48 | 0.51 | 0.94 | 0.59 |
+| one cut | 1.29 | 1.02 | 1.62 | 1.75 |
+| one dead node | 1.75 | 0.86 | 2.06 | 2.13 |
+
+Each is the middle of three runs' medians, which differ by up to a half. A process's first plans take about
+1 ms more. `port` now lays packed trees, at 1 ms a set. With 1% dead and 10 cuts it takes 5 ms, and with
+10% dead 8 ms, where `router` takes 1 to 2.
 
 ## Wrong guesses
 
