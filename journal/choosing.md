@@ -24,7 +24,15 @@ on the cases are the 5,672 under 10 MB and below 32x32, which are the hard ones.
 | `tree-packing` bids at every size, with figures fitted for it | 98.7% | 1.28 |
 | Short allgathers compete too, and five estimates are refined | 99.0% | 1.38 |
 
-RESULT
+Seeds 1 and 2 were used for fitting, so the result is from others (`results/choices/`):
+
+| seed | cases | within 10% | worst |
+| --- | --- | --- | --- |
+| 3, all of it | 7,616 | 99.11% | 1.68, with three cases at about 1.5 or more |
+| 4, once the causes of those three were mended, without 32x32 from 10 MB up | 7,668 | 99.15% | 1.31 |
+
+The margin over 99% is thin, and scatter, gather and halo, which have next to no choice, are three eighths
+of the cases. Under 10 MB and below 32x32, seed 4 has 98.9%.
 
 Corrections that a search proposed were kept only where they also helped on the half of the cases that
 it had not seen: for broadcast and reduce. What still misses are near ties between 3 kB and 300 kB, mostly
