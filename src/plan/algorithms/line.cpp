@@ -30,7 +30,7 @@ constexpr std::size_t kExits = 3;
 // Going the long way round a torus is not worth loading the relays of a wider gap than this.
 constexpr int kWidestGapToCross = 4;
 // Measured. At the start, blocks that are not yet needed take the ports from those that are.
-constexpr double kAllgatherPacketTimesAHop = 3;
+constexpr double kAllgatherPacketTimesAHop = 1.5;
 
 // Measured. Blocks that have far to go travel while the ports are busy with those that have not.
 double idle_depth(Collective collective) {
