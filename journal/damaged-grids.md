@@ -146,3 +146,26 @@ The worst odd shape is an 8x128 mesh, whose length alone is 128 stages. A 4x256 
 One node plans the four collectives in 3.1 ms with 1% dead (worst of 20: 3.5), and 3.4 ms with 10%
 (4.2). The latter was 5.1 (6.1) until snakes along the columns were no longer tried on every map, which
 cost the map of dead ends 0.02.
+
+## Odd meshes, one collective alone
+
+At 128 MB and scale 10, simulated, a 15x67 mesh broadcast at up to 1.24 and reduced at up to 1.30. From
+its middle only 15 shares can leave the first ring, and the snake was offered 8 or 16. With 15 on offer
+those roots take 1.20 and 1.23. A reduce on a single ring also proved slower than its depth says. Charging
+it half as much again took a corner from 1.28 to 1.20, and a 5x100 mesh from 1.43 to 1.20. On six maps with
+10% dead it gained 0.03 on four and lost as much on two. Two of nine roots, both in the odd last column,
+still take 1.29. Mirroring the rings for them only moved that to another root.
+
+I also built combs: a tree for each column, with ribs both ways along every row. They are about half as
+deep and borrow nothing, but load each port 1 + 2/k times, and packets from both sides meet at every port.
+
+| on time, and up to 1 ms late | broadcast: as it was | combs | reduce: as it was | combs |
+| --- | --- | --- | --- | --- |
+| 32x32 torus | 1.10, 1.19 | 1.16, 1.22 | 1.18, 1.27 | 1.25, 1.33 |
+| 31x33 mesh, from the middle | 1.18, 1.35 | 1.19, 1.26 | 1.20, 1.38 | 1.30, 1.37 |
+| 15x67 mesh, from a corner | 1.19, 1.37 | 1.19, 1.34 | 1.28, 1.54 | 1.28, 1.45 |
+
+They win only on meshes whose nodes are late, and leave a sum no idle link for a cut, so they are not in.
+Packed trees, on the torus and on 15x67, won only for that last reduce when late (1.45). With late nodes,
+broadcast and reduce miss their aims: 1.18 on the torus, and 1.25 on these meshes, where they take up to
+1.44 and 1.52. The collectives without a root take 1.20 at most (`results/rows-and-columns/odd-meshes.txt`).

@@ -26,7 +26,7 @@ root, which grants one lease at a time.
 A row, a column or a colour never borrows. On a healthy torus it has no need to: simulated on nine
 random shapes and sizes, every collective over rows or columns took 1.00 to 1.11 of its bound. A row of
 a mesh is a line, and a broadcast from its middle takes 2.0. Around holes, rows relay through each
-other's ports, and a broadcast took up to 5.9.
+other's ports, and a broadcast took up to 5.9. [rows-and-holes.md](rows-and-holes.md) brings one hole to 2.2.
 
 The next thing to try is a lease on a row's own links. It needs an order among overlapping borrowers,
 which the one call root now gives for nothing.
