@@ -34,6 +34,7 @@ void LinkSession::acknowledge(std::uint32_t session, std::uint32_t count) {
   for (; acknowledged_ != count; ++acknowledged_) {
     data_bytes_ -= unacknowledged_.front().data_bytes;
     unacknowledged_.pop_front();
+    if (resent_ > 0) --resent_;
   }
 }
 

@@ -35,6 +35,12 @@ class LinkSession {
   // An acknowledgement that came by another way.
   void acknowledge(std::uint32_t session, std::uint32_t count);
 
+  // Notes that all unacknowledged packets are being sent again.
+  void go_back() { resent_ = unacknowledged_.size(); }
+  // Whether new data must wait. On a link that keeps failing, data that was sent behind a long row
+  // of resent packets would be lost with them every time, and only its headers would ever arrive.
+  bool is_catching_up() const { return resent_ > kMostResentAhead; }
+
   std::uint32_t id() const { return id_; }
   std::uint32_t received() const { return received_; }
   std::uint32_t acknowledged() const { return acknowledged_; }
@@ -44,12 +50,15 @@ class LinkSession {
   std::size_t unacknowledged_data_bytes() const { return data_bytes_; }
 
  private:
+  static constexpr std::size_t kMostResentAhead = 16;
+
   std::uint32_t id_;
   std::uint32_t received_ = 0;
   bool has_gap_ = false;
   std::uint32_t acknowledged_ = 0;
   Fifo<Unacknowledged> unacknowledged_;  // Numbered from `acknowledged_`.
   std::size_t data_bytes_ = 0;
+  std::size_t resent_ = 0;  // How many of them have been sent more than once.
 };
 
 }  // namespace gridcast::fabric

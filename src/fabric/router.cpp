@@ -74,6 +74,7 @@ void Router::change(Direction link, LinkChange change) {
 // What is left of a data packet is as short as a control packet, and pays like one.
 void Router::resend(Direction link) {
   Link& over = links_[index(link)];
+  over.session.go_back();
   for (const LinkSession::Unacknowledged& kept : over.session.unacknowledged()) {
     Packet packet = kept.packet;
     packet.acknowledged = over.session.received();
@@ -152,7 +153,8 @@ Time Router::advance() {
   send_relays();
   Time wake = std::min(std::exchange(asked_for_, kNever), receiving_port_.wake_at());
   for (const Link& link : links_) {
-    wake = std::min({wake, link.out.wake_at(), link.in.empty() ? kNever : link.in.front().at});
+    if (!link.session.is_catching_up()) wake = std::min(wake, link.out.wake_at());
+    wake = std::min(wake, link.in.empty() ? kNever : link.in.front().at);
   }
   return unpaced_.empty() ? wake : now_;
 }
@@ -173,6 +175,7 @@ void Router::pass_control(Packet packet, Duration patience) {
 
 bool Router::port_takes(std::uint64_t owner, Direction first_hop) {
   if (lent_to_ && owner != *lent_to_) return false;
+  if (links_[index(first_hop)].session.is_catching_up()) return false;
   // A real machine with routers has a card for each link, and so no one queue to keep short.
   if (!emulated_) {
     return forwarding_ == Forwarding::router || has_come(pacer_.next_turn(now_, wire_));
@@ -219,6 +222,7 @@ void Router::pass_data(Packet packet) {
 }
 
 void Router::drain(Direction link) {
+  if (links_[index(link)].session.is_catching_up()) return;
   while (std::optional<Packet> packet = links_[index(link)].out.pop_data(now_)) {
     transmit(link, std::move(*packet), {});
   }

@@ -18,6 +18,7 @@ constexpr Duration kLossWindow = 5s;
 // the hellos, and `verb` holds these flags.
 constexpr std::uint32_t kRetired = 1;
 constexpr std::uint32_t kOnProbation = 2;
+constexpr std::uint32_t kMissesHellos = 4;
 
 }  // namespace
 
@@ -84,13 +85,24 @@ void LinkWatch::on_hello(const fabric::Label& hello, Time now) {
     gone_ = false;
   }
   set_up(hello.check == session_ && !they_retired && !retired_, now);
+  if ((hello.verb & kMissesHellos) != 0) send_keepalive();
+}
+
+bool LinkWatch::misses_hellos(Time now) const {
+  return up_ && silent_for(now) >= timeouts_.heartbeat * 5 / 4;
+}
+
+// The silence test needs a packet that goes unacknowledged, and an idle link has none.
+void LinkWatch::send_keepalive() {
+  if (!up_ || !prober_.session().unacknowledged().empty()) return;
+  prober_.router().send_control({.kind = fabric::Kind::agreement, .route = Route(prober_.link())});
 }
 
 // The hello that echoed this end's name may have been lost. A message of the session is as good.
 bool LinkWatch::on_message(const fabric::Packet& message, Time now) {
   if (message.session != prober_.session().id() || retired_) return false;
   set_up(true, now);
-  return true;
+  return message.payload.size > 0;
 }
 
 void LinkWatch::on_probe(const fabric::Packet& probe, Time now) {
@@ -130,7 +142,8 @@ void LinkWatch::on_heartbeat(Time now) {
   // not.
   const Duration useless_for = std::max(silent_for(now), silence_.stuck_for(now));
   if (their_session_ != 0 && useless_for >= timeouts_.suspicion) return new_session(now);
-  say_hello(now, timeouts_.heartbeat);
+  say_hello(now, misses_hellos(now) ? Duration() : timeouts_.heartbeat);
+  if (misses_hellos(now)) send_keepalive();
   // A neighbour's restart clears the back-off. Trains at every heartbeat would swamp a slow link.
   const Time retest_at = well_since_ + std::max(back_off_, kLossWindow);
   if (up_ && awaits_retest_ && !speed_.running() && now >= retest_at) speed_.retest(now);
@@ -239,7 +252,8 @@ void LinkWatch::say_hello(Time now, Duration patience) {
   hello.label.owner = session_;
   hello.label.check = their_session_;
   hello.label.sequence = ++hellos_said_;
-  hello.label.verb = (retired_ ? kRetired : 0) | (on_probation(now) ? kOnProbation : 0);
+  hello.label.verb = (retired_ ? kRetired : 0) | (on_probation(now) ? kOnProbation : 0) |
+                     (misses_hellos(now) ? kMissesHellos : 0);
   prober_.router().send_control(std::move(hello), patience);
 }
 

@@ -31,7 +31,7 @@ class LinkWatch {
   void on_hello(const fabric::Label& hello, Time now);
   // A probe from this neighbour, by whichever way it came.
   void on_probe(const fabric::Packet& probe, Time now);
-  // Returns whether the message belongs to the current session.
+  // Returns whether the message belongs to the current session, and is more than a keepalive.
   bool on_message(const fabric::Packet& message, Time now);
   void on_heartbeat(Time now);
   void on_tick(Time now);
@@ -65,6 +65,8 @@ class LinkWatch {
   void set_up(bool up, Time now);
   void set_gone();
   void say_hello(Time now, Duration patience);
+  bool misses_hellos(Time now) const;
+  void send_keepalive();
 
   bool on_probation(Time now) const;
   void note_loss(Time now);

@@ -22,6 +22,7 @@ constexpr Duration kTrainTimeout = 1s;
 constexpr int kSamplesToSuspect = 2;
 constexpr Duration kBetweenPings = 150ms;
 constexpr Duration kHarmlessDelay = 10ms;  // A busy host adds this much to any round trip.
+constexpr Duration kGrossDelay = 100ms;
 constexpr Duration kShortestRest = 1s;
 constexpr Duration kLongestRest = 32s;
 
@@ -64,8 +65,10 @@ void SpeedTest::watch(Time now) {
 void SpeedTest::on_pong(const fabric::Label& pong, Time now) {
   if (pong.amount == 0 || running()) return;
   const Duration queued = now - time_in(pong) - 2 * prober_.router().speed().latency;
-  note_sample(queued > kHarmlessDelay && rate_of(pong.amount, queued) < kSlowShare * expected_rate_,
-              now);
+  const double share = rate_of(pong.amount, queued) / expected_rate_;
+  // The slower the link, the longer a second sample would take, and the less it would add.
+  if (queued > kGrossDelay && share < kSlowShare / 3) ++suspicious_samples_;
+  note_sample(queued > kHarmlessDelay && share < kSlowShare, now);
 }
 
 void SpeedTest::note_sample(bool suspicious, Time now) {
