@@ -93,7 +93,9 @@ class Probe {
     co_await next_phase();
     co_await call_neighbours();
     co_await next_phase();
-    co_await rest();
+    co_await time_round_trips();
+    co_await next_phase();
+    co_await time_wake_ups();
 
     // One hiccup of the host does not make a starved machine, so the median load counts.
     std::vector<double> stolen;
@@ -213,9 +215,22 @@ class Probe {
     sockets.insert_or_assign(side, std::move(socket));
   }
 
-  Task<> rest() {
+  // A crowd of probes on few cores must not make each other late, so each then does less.
+  Duration spaced(Duration gap) const {
+    constexpr std::size_t kProbesPerCore = 16;
+    const auto factor = static_cast<int>(1 + place_.nodes / (kProbesPerCore * place_.cores));
+    return std::min(gap * factor, kRestTime);
+  }
+
+  // Nor must they all wake at once.
+  Task<> stagger(Duration gap) const {
+    std::random_device random;
+    co_await runtime::pause_for(Duration(random() % spaced(gap).count()));
+  }
+
+  Task<> time_round_trips() {
     std::vector<Task<>> tasks;
-    tasks.push_back(time_wake_ups());
+    tasks.reserve(outgoing_.size() + incoming_.size());
     for (auto& [side, socket] : outgoing_) tasks.push_back(ping(socket, result_.sides[side]));
     for (auto& [side, socket] : incoming_) tasks.push_back(echo(socket));
     co_await all_of(std::move(tasks));
@@ -223,10 +238,11 @@ class Probe {
 
   Task<> time_wake_ups() {
     constexpr std::uint32_t kWakeUpsPerBeacon = 25;
+    co_await stagger(kSleep);
     for (const Time end = clock_now() + kRestTime; clock_now() < end; ++result_.wake_ups) {
       if (result_.wake_ups % kWakeUpsPerBeacon == 0) beacons_.send();
-      const Time due = clock_now() + kSleep;
-      co_await runtime::pause_for(kSleep);
+      const Time due = clock_now() + spaced(kSleep);
+      co_await runtime::pause_for(spaced(kSleep));
       const Duration lateness = clock_now() - due;
       result_.late_wake_ups += lateness > NodeMeasurement::kLate ? 1 : 0;
       result_.latest_wake_up = std::max(result_.latest_wake_up, lateness);
@@ -234,12 +250,13 @@ class Probe {
   }
 
   // Each ping is a byte that says whether more will follow.
-  static Task<> ping(Socket& socket, SideMeasurement& found) {
+  Task<> ping(Socket& socket, SideMeasurement& found) const {
     const Deadline deadline(socket, kRestTime + kPatience);
     const Time end = clock_now() + kRestTime;
     std::vector<Duration> trips;
+    co_await stagger(kPingGap);
     for (char more = 1; more != 0;) {
-      co_await runtime::pause_for(kPingGap);
+      co_await runtime::pause_for(spaced(kPingGap));
       const Time sent = clock_now();
       more = sent < end ? 1 : 0;
       co_await asio::async_write(socket, asio::buffer(&more, 1), use_awaitable);

@@ -7,7 +7,8 @@
 //
 //   listen   Opens the node's addresses.
 //   call     Calls each neighbour, and learns who answers. A connection carries data one way.
-//   rest     With no load: round trips, how late timers fire, and who is on each wire.
+//   ping     Times round trips, with no load.
+//   rest     Sees how late timers fire, and who is on each wire.
 //   4 loads  Every node sends east, as fast as it can, if that leaves its machine. Then south, west
 //            and north. Each port sends one stream and receives one, as in a long collective.
 //   4 more   The same, for those links alone that seemed slow.
@@ -21,11 +22,12 @@
 namespace gridcast::check {
 
 inline constexpr const char* kProbeCommand = "check-probe";
-inline constexpr std::size_t kPhases = 12;
+inline constexpr std::size_t kPhases = 13;
 
 struct Place {
   std::size_t machine = 0;
   std::size_t nodes = 0;  // That the machine runs.
+  std::size_t cores = 1;
 };
 
 // Takes the rest from the settings. Each load lasts `load_time`.

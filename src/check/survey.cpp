@@ -8,6 +8,7 @@
 
 #include "bench/printable.hpp"
 #include "check/probe.hpp"
+#include "launch/capacity.hpp"
 #include "launch/launcher.hpp"
 #include "launch/layout.hpp"
 #include "runtime/quantities.hpp"
@@ -34,10 +35,11 @@ launch::Job with_probes(launch::Job job, Duration load_time) {
   const auto host = [](const launch::Machine& machine) { return machine.address.host; };
   const auto first = std::ranges::find(layout.machines, host(layout.machines[layout.self]), host);
   const auto tasks = std::ranges::count(layout.machines, host(*first), host);
-  job.program.insert(job.program.end(),
-                     {std::filesystem::read_symlink("/proc/self/exe"), kProbeCommand,
-                      std::to_string(first - layout.machines.begin()),
-                      std::to_string(tasks * layout.ranks.size()), runtime::time_text(load_time)});
+  job.program.insert(
+      job.program.end(),
+      {std::filesystem::read_symlink("/proc/self/exe"), kProbeCommand,
+       std::to_string(first - layout.machines.begin()), std::to_string(tasks * layout.ranks.size()),
+       std::to_string(launch::available_cores()), runtime::time_text(load_time)});
   return job;
 }
 

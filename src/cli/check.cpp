@@ -66,6 +66,7 @@ Action define_check_probe(CLI::App& command) {
   const auto load_time = std::make_shared<std::string>();
   command.add_option("machine", place->machine)->required();
   command.add_option("nodes", place->nodes)->required();
+  command.add_option("cores", place->cores)->required()->check(CLI::PositiveNumber);
   command.add_option("load-time", *load_time)->required();
   return [place, load_time] {
     check::run_probe(*place, runtime::parse_time(*load_time));
