@@ -200,7 +200,8 @@ The machine's load was 35 to 480, and the builds were from `8d7d384` to `a2e2f14
 
 **The breach is a wrong sum, reported as a success, with no fault.** A rank calls `exit()` while a call
 is open on a global vector. `exit()` frees the vector, and the node runs until after all destructors, so
-it sends freed memory, or writes to it. It is not mended, and is now a stated limit. Ending the
+it sends freed memory, or writes to it. (Inputs of up to 96 kB had been sent by then; one of 800 kB had
+not.) It is not mended, and is now a stated limit. Ending the
 incarnation as `exit()` begins would stop it, but would also deadlock an `exit()` from a signal handler
 inside a call, and evict a rank whose static destructor waits for a worker or a request.
 
