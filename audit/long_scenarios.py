@@ -204,6 +204,11 @@ LONG = [
     long("evicted-and-isolated", 4, 4, 2, settings=PACED, seed=63, cut_off=(0, 1, 10), forks=True,
          isolation_seconds=4, expects=(*EVICTS, "isolated"), **ALL_THREE,
          faults=cut(2.5, 9, border(4, 4, [0, 1])) + pause(3, 7.5, 10)),
+] + [
+    long(f"lossy-only-way-{name}", 1, 5, wrap=False, seed=73, settings=settings, patience=120,
+         long_bytes=4_000_000, expects=("resent",), **ALONE,
+         faults=trouble("corrupt", 0.5, 0, [(1, 2)], share=0.04) + pause(4, 0.1, 0))
+    for name, settings in (("router", {"latency": "2ms"}), ("port", PORT), ("unpaced", UNPACED))
 ]
 
 CROWDED = {"bandwidth": "40Mbit/s", "suspicion-timeout": "6s", "dead": "37,90,91,200"}
