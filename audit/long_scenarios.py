@@ -193,7 +193,10 @@ LONG = [
          expects=("spoiled", "resent"), faults=pause(8, 0.1, 0), **ALL_THREE),
     long("no-new-map", 4, 4, settings=PACED, seed=69, most_maps=1, expects=("resent",), **ALONE,
          faults=(reset(2, [(0, 1)]) + reset(2.5, [(5, 9)]) + reset(3, [(14, 15)]) + pause(4, 2, 6) +
-                 reset(7, [(10, 11)]))),
+                 reset(7, [(10, 11)]) +
+                 # A reset of an idle link loses nothing, so these take four links each, and once.
+                 [fault for turn, node in enumerate((2, 8, 7, 13))
+                  for fault in reset(7.3 + 0.3 * turn, border(4, 4, [node]))])),
     long("sixteen-return", 6, 6, settings=PACED, seed=71, long_bytes=600_000, expects=CHANGES,
          most_maps=5, **ALONE,  # The first, at most two for the deaths, and two for the return.
          faults=kill(3, *range(6), *range(12, 17), *range(24, 29)) +
