@@ -1,0 +1,50 @@
+# Telling a bad link from a slow node
+
+## The problem
+
+A silent cut waited for the 3 s timeout, which has to outlast a 2 s pause. A link at a tenth of its rate
+was never noticed. The host is often out of CPU, and between machines TCP stalls for up to 2 s on all 32
+links at once. None of those may cost a map.
+
+## Silence
+
+| option | |
+| --- | --- |
+| Heartbeats every 50 ms and a short timeout | Four times the idle wake-ups, and it still cannot tell a pause. Not built. |
+| Probe by any other way, as in SWIM | Goes round the torus during a stall between machines, and blames all 32 links. Not built. |
+| **Watch acknowledgements, and probe round the adjacent squares** | The square crosses the same gap between machines, so a stall looks like a pause. |
+
+The answer that comes round the square says how much has come over the link. A node reads its links
+before it answers, so a slow host can delay the verdict but not falsify it. One-way cuts need no case of
+their own. Stalls of 0.2, 0.5, 1 and 2 s on 32 links cost 0.05, 0.39, 0.57 and 2.0 s, and no map.
+
+Wrong guess: that a cut on an idle link could wait for the 3 s timeout, since it holds nothing up. The
+benchmark charges the time between timesteps to a recovery that is still to come, and three of 20 cuts
+cost 1.3 to 1.5 s that way. A node that misses a hello now sends a keepalive, which starts the test.
+
+## Speed
+
+| option | |
+| --- | --- |
+| The rate of data while the link has a backlog | A shared port, a starved node and a wrong `bandwidth` all look the same. Kept only as the suspicion. |
+| The kernel's TCP statistics | Not in the core, so not in the simulator, and nothing for shared memory. |
+| **Packet trains over the link, round it, and over it again** | Works alike with emulation on and off, and can test a link that carries no data. |
+
+Under emulation the suspicion comes from the transmitter's busy time, which `status` already showed.
+The verdict never does. Links between 60 and 100% of their rate are left in use.
+
+I expected a train to pass a shared port in one piece. It does not: once plans fed four links from one
+port, seven healthy links were dropped in two timesteps on the kernel grid. A link is now judged by the
+train together with the data that both ports moved meanwhile.
+
+## Loss and flapping
+
+Three losses in 5 s put a link on probation. Out of the map it carries five hellos a second, and would
+look well for 20 s at 1% loss, so it must pass a train of 512 packets to return.
+
+With a back-off of 0.5 s that doubled, a link that was cut and healed every second cost 0.73, 0.47,
+0.40 and 0.39 s in four timesteps (simulated). With 2 s, growing fourfold and restarted by any missed
+hello, it costs 0.38 s once.
+
+When the map would fall apart without links on probation, it used to take them all back. It now takes
+only those that it needs, so each one kept has no way round, and nobody asks for it to be dropped again.
