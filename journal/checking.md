@@ -179,9 +179,9 @@ Two of the 10,000 link schedules that followed hung, each on a bad link that was
 
 - A neighbour's restart cleared a slow, lossy link's back-off, and its retests piled up in the control
   lane. They now wait 5 s at least.
-- **Open:** `fault-schedules 1000012234` never ends. Its link damages one packet in 20, and always has
-  about 270 unacknowledged. It seems that each resend goes out behind all of those, and is lost if any
-  of them is. New data should wait until they are acknowledged.
+- `fault-schedules 1000012234` never ended. Its link damages one packet in 20, and always had about 270
+  unacknowledged. Each resend went out behind all of those, and was lost if any of them was. New data
+  now waits until they are acknowledged.
 
 All 15 bugs of `tools/plant-bugs` applied and were caught, at `8d7d384`. Spin still misses the older
 vote that outranks a newer.

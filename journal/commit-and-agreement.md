@@ -71,4 +71,5 @@ Paxos's first phase at no extra cost, and the second phase goes down the tree th
 - A rank that left was to wait 30 s and go. Ranks that finish early would then take the majority with
   them while the others work on a communicator of their own.
 
-What the fault campaigns found afterwards is in [checking.md](checking.md).
+Collectives no longer rerun, and a silent link no longer waits 3 s: see [going-on.md](going-on.md) and
+[judging-links.md](judging-links.md). What the fault campaigns found afterwards is in [checking.md](checking.md).

@@ -46,6 +46,8 @@ Resending a gap needs a copy of every packet until it is acknowledged, on every 
 takes the link down, and the collective reruns. That makes a short cut cost a rerun (2 s at worst in
 the main job), and leaves one path through the code for every kind of fault.
 
+That was later reversed: see [going-on.md](going-on.md).
+
 Writing it showed a hole in that plan: packets that follow a gap can reach their reader before the
 recovery does, when a router holds them for a map that it has yet to install. So each data packet also
 carries its position in its stream, and a reader drops whatever follows a hole.

@@ -31,6 +31,11 @@ TEST_P(LinkSchedules, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Share, LinkSchedules, testing::Range<std::uint64_t>(0, 4));
 
+// Two reductions over a link that damages one packet in 20, with hundreds of packets on it.
+TEST(SeededSchedule, OnALossyOnlyWayDeliversMoreThanHeaders) {
+  EXPECT_THAT(run_schedule(kFirstLinkSchedule + 12'234).complaints, IsEmpty());
+}
+
 TEST(SeededSchedule, ReplaysExactly) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     EXPECT_EQ(run_schedule(kFirstLinkSchedule + seed).fingerprint,
