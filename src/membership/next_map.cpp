@@ -27,7 +27,7 @@ Map without_bad_links(Map map, const Findings& findings, LinkState worst_kept) {
 // Adds links on probation, but only those without which the map would fall apart. The survey itself
 // came over links that are up, so there are enough.
 Map connected_over_best_links(const Map& answered, const Findings& findings) {
-  const Map usable = without_bad_links(answered, findings, LinkState::on_probation);
+  Map usable = without_bad_links(answered, findings, LinkState::on_probation);
   Map map = without_bad_links(answered, findings, LinkState::up);
   while (!map.connected()) {
     const Paths reach(map, map.live_nodes().front());

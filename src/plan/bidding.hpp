@@ -26,8 +26,9 @@ struct Bid {
 // What the user asked for, or nothing.
 std::string_view asked_for(const Site& site, Collective collective);
 // Laying out the rivals for each new root would take longer than the shortest collectives do. So
-// the first algorithm in the table, which can run anywhere, takes those unopposed. Not so an allgather
-// or a reduce-scatter, whose blocks are far shorter than the vector that a tree would carry.
+// the first algorithm in the table, which can run anywhere, takes those unopposed. Not so an
+// allgather or a reduce-scatter, whose blocks are far shorter than the vector that a tree would
+// carry.
 bool is_unopposed(const Site& site, const Problem& problem);
 
 Bid winning_bid(const Ground& ground, const Problem& problem);

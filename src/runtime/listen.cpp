@@ -16,8 +16,9 @@ using Place = std::unique_ptr<addrinfo, void (*)(addrinfo*)>;
 Place place_of(const HostPort& address) {
   const addrinfo hints{.ai_flags = AI_NUMERICHOST, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
-  ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
-  return {found, ::freeaddrinfo};
+  const int error =
+      ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
+  return {error == 0 ? found : nullptr, ::freeaddrinfo};
 }
 
 // `option` says with whom the address may be shared. SO_REUSEADDR: with closed connections that

@@ -58,16 +58,15 @@ Cost cost_of(const Shape& shape, const Problem& problem, std::size_t widest, dou
   const bool both_ways = goes_up_and_down(collective);
   const double hops = height * (both_ways ? 2 : 1);
   const bool copies_or_gathers = !combines(collective) && collective != Collective::scatter;
-  return {
-      .port_bytes = copies(collective, widest) * static_cast<double>(problem.bytes),
-      .depth = hides_its_depth(problem) ? hops / 8 : hops,
-      .hops = hops,
-      .idle_depth = copies_or_gathers ? 0.7 : 1,
-      // On a torus the commit's third wave travels with its second (see commit_trees.hpp), and a
-      // reduce's first sets out from near its middle.
-      .commit_waves = both_ways && shape.wrap            ? 1
-                      : collective == Collective::reduce ? 1.4
-                                                         : 2};
+  return {.port_bytes = copies(collective, widest) * static_cast<double>(problem.bytes),
+          .depth = hides_its_depth(problem) ? hops / 8 : hops,
+          .hops = hops,
+          .idle_depth = copies_or_gathers ? 0.7 : 1,
+          // On a torus the commit's third wave travels with its second (see commit_trees.hpp), and
+          // a reduce's first sets out from near its middle.
+          .commit_waves = both_ways && shape.wrap            ? 1
+                          : collective == Collective::reduce ? 1.4
+                                                             : 2};
 }
 
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
