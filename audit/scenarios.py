@@ -303,6 +303,7 @@ CORNERS = [
         "memory-during-a-wait": {"rows": 1, "ranks_per_node": 2},
         "beyond-four-gigabytes": {"rows": 1, "columns": 2, "settings": {"emulate": "false"}},
         "exit-with-a-call-open": RANK_3_DIES,
+        "exit-destroys-a-buffer": RANK_3_DIES,
         "unreadable-input": RANK_3_DIES,
         "unwritable-output": RANK_3_DIES,
         "many-maps": {"rows": 1, "patience": 200},
@@ -316,7 +317,7 @@ CORNERS = [
 ]
 
 # These show a breach that has not been mended, and are played only when asked for by name.
-OPEN = [Scenario("exit-destroys-a-buffer", 3, 3, corner=True, **RANK_3_DIES)]
+OPEN = []
 
 # Hundreds of processes to a few cores need longer timeouts, as a user would give them.
 CROWDED = {"bandwidth": "100Mbit/s", "suspicion-timeout": "6s"}

@@ -23,6 +23,24 @@ to a failing exit has left by then.
 Closing a split communicator is a collective too, and its members would get `mismatch` before the
 process had died. So a close waits for the rank's next call.
 
+## Exiting with a call open
+
+An independent check found a wrong sum reported as a success. `exit()` destroyed a static buffer while
+the node, which ran until the last destructor, was still sending it. `tests/bindings/exiter.cpp` shows it.
+
+| option | |
+| --- | --- |
+| One handler, registered by `join()` | Runs after the destructor of any newer static object. |
+| A `thread_local` destructor | Runs first, but only on a thread that has one, and cannot tell `exit()` from a thread's end. |
+| Retire the node, as `abandon()` does | Takes the session's lock, which a signal handler may have interrupted. Other threads and ranks hear `evicted` at once, and may rejoin, or exit first and get the blame. |
+| Always `_exit` | Loses the program's unflushed files. Kept for a node that does not halt within a second. |
+| **Each call makes our handler the newest, and it halts the node** | Chosen (`runtime/exit_guard.hpp`). |
+
+A halted node keeps its links open, so the rank still dies with its process. A further rank asks its node
+to halt, and waits for the answer. Since a destructor may wait for a request or join a thread that is in a
+call, waits end with `evicted` after two seconds. Each call pays for a walk over glibc's exit handlers
+and two changes of the signal mask: a barrier on one node went from 8 to 10 or 11 µs of CPU, on a busy machine.
+
 ## Who failed first
 
 The launcher looked for ended processes once a tick, in rank order. It now notes the order in which

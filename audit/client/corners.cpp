@@ -223,7 +223,6 @@ void exit_with_a_call_open(Communicator& world) {
   claim_a_right_sum("the rest go on", world);
 }
 
-// Promise 1 does not hold for this program yet: see the findings in README.md.
 void exit_destroys_a_buffer(Communicator& world) {
   static struct Field {
     std::vector<std::int64_t> values = std::vector<std::int64_t>(100'000, 1);

@@ -50,10 +50,18 @@ class FirstRank final : public WayToNode {
     }
   }
 
+  // The baton may be this very thread's, if the handler of a crash calls exit().
+  bool halt(Time latest) override {
+    halted_ = true;
+    poller_.post([] {});
+    return wait_for_halt(latest,
+                         [this] { return std::unique_lock(baton_, std::try_to_lock).owns_lock(); });
+  }
+
  private:
   enum class Stop : std::uint8_t { done, for_a_signal };
 
-  bool running() const { return driver_ && driver_->running(); }
+  bool running() const { return !halted_ && driver_ && driver_->running(); }
 
   Stop drive_until(Time latest) {
     const BlockedSignals blocked;
@@ -83,6 +91,7 @@ class FirstRank final : public WayToNode {
       baton.lock();
       if (running()) driver_->wait_and_work(Time());
     }
+    if (halted_) return;
     driver_->finish();
     driver_.reset();
   }
@@ -97,6 +106,7 @@ class FirstRank final : public WayToNode {
   Poller idle_;
   Poller::Watch news_{idle_, poller_.file(), EPOLLIN};
   std::mutex baton_;
+  std::atomic<bool> halted_ = false;
   std::unique_ptr<Driver> driver_;
   std::thread thread_;
 };

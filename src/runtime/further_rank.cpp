@@ -75,6 +75,11 @@ class FurtherRank final : public WayToNode {
     catch_up();
   }
 
+  bool halt(Time latest) override {
+    send(Halt{});
+    return wait_for_halt(latest, [this] { return halted_.load(); });
+  }
+
  private:
   void send(const ToNode& message) {
     const std::lock_guard lock(sending_);
@@ -104,6 +109,9 @@ class FurtherRank final : public WayToNode {
       listening_ = false;
     } else if (const auto* const operation = std::get_if<CustomOperation>(&*message)) {
       send(operation->run(process_));
+    } else if (std::holds_alternative<Halt>(*message)) {
+      listening_ = false;
+      halted_ = true;
     } else {
       auto& notice = std::get<engine::Notice>(*message);
       listening_ = !is_last(notice);
@@ -119,6 +127,7 @@ class FurtherRank final : public WayToNode {
   std::mutex hearing_;
   bool listening_ = true;
   std::atomic<bool> closing_ = false;
+  std::atomic<bool> halted_ = false;
   std::thread thread_;
 };
 

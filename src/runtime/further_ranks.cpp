@@ -1,6 +1,7 @@
 #include "runtime/further_ranks.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <cstring>
 
@@ -69,6 +70,7 @@ void FurtherRanks::hear(Slot slot, std::vector<Order>& orders) {
     die_with_node(settings_, fmt::format("rank {} has ended", settings_.rank + slot));
   }
   if (!message) return;
+  if (std::holds_alternative<Halt>(*message)) halt_for(slot);
   if (auto* const command = std::get_if<engine::Command>(&*message)) {
     orders.emplace_back(slot, std::move(*command));
     return;
@@ -76,6 +78,23 @@ void FurtherRanks::hear(Slot slot, std::vector<Order>& orders) {
   GRIDCAST_ASSERT(!rank.combining.empty());
   *rank.combining.front() = Payload::copy(std::get<fabric::Bytes>(*message));
   rank.combining.pop_front();
+}
+
+// The rank's process should end first, so that the launcher blames it and lets it finish its exit.
+// The wait is bounded, since the node's other ranks are held up meanwhile.
+void FurtherRanks::halt_for(Slot slot) {
+  constexpr Duration kLongestExit = std::chrono::seconds(10);
+  constexpr int kMillisecondsPerLook = 10;
+  RankLine& line = ranks_.at(slot).line;
+  line.send(ToRank(Halt{}));
+  for (const Time latest = clock_now() + kLongestExit; !line.closed() && clock_now() < latest;) {
+    line.flush();
+    pollfd socket{.fd = line.socket().get(), .events = POLLIN};
+    ::poll(&socket, 1, kMillisecondsPerLook);
+    line.receive<ToNode>();
+  }
+  die_with_node(settings_,
+                fmt::format("rank {} has exited with a call open", settings_.rank + slot));
 }
 
 void FurtherRanks::lose_buffer(Slot slot) const {

@@ -53,6 +53,7 @@ class FurtherRanks final : public engine::LocalMemory {
   };
 
   void hear(engine::Slot slot, std::vector<Order>& orders);
+  [[noreturn]] void halt_for(engine::Slot slot);
   [[noreturn]] void lose_buffer(engine::Slot slot) const;
 
   const pid_t process_ = ::getpid();

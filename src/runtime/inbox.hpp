@@ -1,6 +1,7 @@
 // Notices on their way from a library thread to the program's own.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -15,11 +16,15 @@ class Inbox {
   std::optional<engine::Notice> take(Time latest);
 
   bool empty();
+  // Whether that many outcomes have come, or the node's last notice. A signal handler may ask.
+  bool has_answered(std::uint64_t calls) const { return ended_ || outcomes_ >= calls; }
 
  private:
   std::mutex mutex_;
   std::condition_variable filled_;
   std::deque<engine::Notice> notices_;
+  std::atomic<std::uint64_t> outcomes_ = 0;
+  std::atomic<bool> ended_ = false;
 };
 
 }  // namespace gridcast::runtime

@@ -4,6 +4,7 @@
 
 #include "client/endpoint.hpp"
 #include "runtime/departure.hpp"
+#include "runtime/exit_guard.hpp"
 #include "runtime/log.hpp"
 #include "runtime/poller.hpp"
 #include "runtime/way_to_node.hpp"
@@ -28,10 +29,15 @@ class RankEndpoint final : public client::Endpoint {
  public:
   explicit RankEndpoint(Job job) : warn_(warn_of_unchecked_failures(job.settings)) {
     const auto start = job.settings.slot() == 0 ? host_node : attach_to_node;
+    const Settings settings = job.settings;
     node_ = start(std::move(job), inbox_);
+    exit_guard_ = std::make_unique<ExitGuard>(settings, *node_, inbox_);
   }
 
-  void post(engine::Command command) override { node_->post(std::move(command)); }
+  void post(engine::Command command) override {
+    if (std::holds_alternative<engine::Issue>(command)) exit_guard_->begin_call();
+    node_->post(std::move(command));
+  }
   std::optional<engine::Notice> receive(bool wait) override {
     if (wait) return receive_by(kNever);
     node_->collect_notices();
@@ -53,6 +59,7 @@ class RankEndpoint final : public client::Endpoint {
   client::Warn warn_;
   Inbox inbox_;
   std::unique_ptr<WayToNode> node_;
+  std::unique_ptr<ExitGuard> exit_guard_;
 };
 
 std::unique_ptr<client::Endpoint> open_endpoint(const JoinOptions& options) {

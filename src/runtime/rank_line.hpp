@@ -12,8 +12,11 @@
 
 namespace gridcast::runtime {
 
-using ToRank = std::variant<engine::Notice, CustomOperation>;
-using ToNode = std::variant<engine::Command, fabric::Bytes>;
+// A rank that exits with a call open sends this, and the node sends it back once it has halted.
+enum class Halt : std::uint8_t {};
+
+using ToRank = std::variant<engine::Notice, CustomOperation, Halt>;
+using ToNode = std::variant<engine::Command, fabric::Bytes, Halt>;
 
 class RankLine {
  public:

@@ -1,6 +1,9 @@
 // The two kinds of rank. Both throw std::runtime_error if they cannot start.
 #pragma once
 
+#include <functional>
+#include <thread>
+
 #include "runtime/inbox.hpp"
 #include "runtime/job.hpp"
 
@@ -18,6 +21,18 @@ class WayToNode {
   virtual void collect_notices() {}
   // Stops the node, if this rank hosts it, and waits until it has closed its links.
   virtual void hang_up() {}
+  // Has the node stop for good, with its links open, so that it dies only when this process does.
+  // Returns whether it had by `latest`. If so, it never touches a buffer again.
+  virtual bool halt(Time latest) = 0;
+
+ protected:
+  static bool wait_for_halt(Time latest, const std::function<bool()>& has_halted) {
+    while (!has_halted()) {
+      if (std::chrono::steady_clock::now() >= latest) return false;
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    return true;
+  }
 };
 
 // A node's first rank, which hosts the node on a progress thread.

@@ -56,6 +56,31 @@ class Departures(ProcessTest):
     def test_a_rank_dies_of_a_python_exception_that_its_process_outlives(self):
         self.check_death_before_exit(*self.python("raise-in-with-and-go-on"))
 
+    def check_exit_with_a_call_open(self, how, layouts=(1, 2)):
+        for ranks_per_node in layouts:
+            with self.subTest(ranks_per_node=ranks_per_node):
+                job = self.launch(self.built("tests/exiter_cpp"), how, ranks_per_node=ranks_per_node)
+                output = self.finish(job, succeeds=False)
+                survivors = 5 * ranks_per_node
+                self.assertEqual(output.count(f"a right sum of {survivors}\n"), survivors, output)
+                self.assertIn("destroyed", output)
+                self.assertEqual(job.returncode, 3, output)
+
+    def test_exit_halts_the_node_before_it_destroys_a_requests_buffer(self):
+        self.check_exit_with_a_call_open("request")
+
+    def test_exit_halts_the_node_before_it_destroys_another_threads_buffer(self):
+        self.check_exit_with_a_call_open("thread")
+
+    def test_a_signal_handler_can_exit_during_a_call(self):
+        self.check_exit_with_a_call_open("signal")
+
+    def test_a_destructor_that_waits_for_a_halted_node_does_not_hang(self):
+        self.check_exit_with_a_call_open("static-request")
+
+    def test_a_custom_operation_can_exit(self):
+        self.check_exit_with_a_call_open("operation", layouts=(1,))  # A first rank runs it.
+
     def test_a_process_that_has_left_can_join_again(self):
         self.assertEqual(self.finish(self.launch(*self.cpp("twice"))), "6 met\n" * 12)
 
