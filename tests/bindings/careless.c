@@ -15,5 +15,6 @@ int main(void) {
   if (gridcast_refuse(world, &barrier, "seen", NULL) == GRIDCAST_OK) return 1;
   if (gridcast_last_outcome()->status != GRIDCAST_REFUSED) return 1;
   gridcast_duplicate(world, gridcast_rank(world) == 0 ? "a" : "b", &part); /* warning */
+  gridcast_free(world);
   return 0;
 }
