@@ -268,6 +268,8 @@ void Agreement::report() {
 
 // Every node keeps these clocks, so that they run on when the leader changes.
 void Agreement::on_stalled(const Stalled& stalled) {
+  // Those whom a minority missed may have been with the majority all the while.
+  if (stalled.has_quorum && isolation_) missing_since_.clear();
   std::map<NodeId, Time> since;
   for (const NodeId node : stalled.missing) {
     const auto known = missing_since_.find(node);

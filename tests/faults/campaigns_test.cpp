@@ -36,6 +36,12 @@ TEST(SeededSchedule, OnALossyOnlyWayDeliversMoreThanHeaders) {
   EXPECT_THAT(run_schedule(kFirstLinkSchedule + 12'234).complaints, IsEmpty());
 }
 
+// A node that has been cut off for 6 s leads the first survey after its return, which misses a node
+// that has been out of reach for only a moment.
+TEST(SeededSchedule, LeavesNobodyOutForWhatAMinorityMissed) {
+  EXPECT_THAT(run_schedule(82'973).complaints, IsEmpty());
+}
+
 TEST(SeededSchedule, ReplaysExactly) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     EXPECT_EQ(run_schedule(kFirstLinkSchedule + seed).fingerprint,
