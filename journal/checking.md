@@ -201,11 +201,16 @@ The machine's load was 35 to 480, and the builds were from `8d7d384` to `a2e2f14
 **The breach is a wrong sum, reported as a success, with no fault.** A rank calls `exit()` while a call
 is open on a global vector. `exit()` frees the vector, and the node runs until after all destructors, so
 it sends freed memory, or writes to it. (Inputs of up to 96 kB had been sent by then; one of 800 kB had
-not.) It is not mended, and is now a stated limit. Ending the
-incarnation as `exit()` begins would stop it, but would also deadlock an `exit()` from a signal handler
-inside a call, and evict a rank whose static destructor waits for a worker or a request.
+not.) [leaving-or-dying.md](leaving-or-dying.md) has the fix.
 
 The checks can fail. They caught all 47 forged records, and both planted resends: the one that doubles
 bytes by wrong results, the one that skips them by a hang. The new checker was itself wrong twice, and
 neither correction excuses a result. A run without faults was too short to hold a twin of every sum. And
 a rank that is alone in its communicator may call with another size, so bits are now compared by size too.
+Later, `long-no-new-map` once missed its aim, as none of its four resets lost data. It now has sixteen more.
+
+**After the last fix**, at `6bf189e`, `audit/run --small --chaos 2` found no breach in 115 jobs, with 1.1
+million successful returns and 11,213 long successes. It took 4 min 16 s at a load of 130 to 210. Twelve
+more ways to exit with a call open each failed the call with "left": from the main thread, another thread or
+a signal handler, on a first or a further rank, with a static buffer from before or after `join()`. The
+jobs of 256 and 1,024 processes were not repeated.
