@@ -214,3 +214,21 @@ million successful returns and 11,213 long successes. It took 4 min 16 s at a lo
 more ways to exit with a call open each failed the call with "left": from the main thread, another thread or
 a signal handler, on a first or a further rank, with a static buffer from before or after `join()`. The
 jobs of 256 and 1,024 processes were not repeated.
+
+## A million schedules, with links that fail
+
+Half were of each family, from seed 30,000, on 25 virtual machines. 472,000 resumed a collective, and
+197,000 struck one that had been resumed. None gave a wrong result, a split outcome, a conflict or a rerun.
+
+| commit | failed | |
+| --- | --- | --- |
+| `793224f`, nearly | 7 | Seed 82,973 left out a node that had been out of reach for 0.2 s. The survey's leader had itself been cut off for 6 s, and its clocks for the missing had run all that time. |
+| `6bf189e`, with that fixed | 6 | The same six as before, below. |
+
+The six are link schedules 133,889, 224,378, 313,664, 350,655, 402,188 and 417,486. Each slows a link to a
+fiftieth for good, and outlasts the tester's patience. The three that were traced push megabytes through
+40 kB/s with no way round. With 20 times the patience all six end and keep every promise. The limit was
+left as it is, so the campaign still reports them.
+
+On real processes, 5,400 faults on the first of those and 2,700 more at `6bf189e` drew no complaint. Those grids
+had up to 64 nodes.

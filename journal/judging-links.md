@@ -21,6 +21,10 @@ their own. Stalls of 0.2, 0.5, 1 and 2 s on 32 links cost 0.05, 0.39, 0.57 and 2
 Wrong guess: that a cut on an idle link could wait for the 3 s timeout, since it holds nothing up. The
 benchmark charges the time between timesteps to a recovery that is still to come, and three of 20 cuts
 cost 1.3 to 1.5 s that way. A node that misses a hello now sends a keepalive, which starts the test.
+Two of 20 still end between timesteps, when checking results fills every core, and cost 0.70 and 1.03 s.
+
+A single TCP connection that stalls for over 0.4 s cannot be told from a cut. Emulated nodes on eight
+machines whose network was too slow for the job made three maps in two timesteps, probably for that reason.
 
 ## Speed
 
@@ -36,6 +40,11 @@ The verdict never does. Links between 60 and 100% of their rate are left in use.
 I expected a train to pass a shared port in one piece. It does not: once plans fed four links from one
 port, seven healthy links were dropped in two timesteps on the kernel grid. A link is now judged by the
 train together with the data that both ports moved meanwhile.
+
+**Not solved: how soon.** Under emulation a link at a tenth of its rate costs 0.7 s. On the 8x8 kernel grid
+it cost 2.06 s at `6ac8cef`, and 3.78 s at `6bf189e`, one run each, against an aim of 2. Two things changed
+between them: nodes now keep the kernel's queue short, which is the queue that a ping is timed in, and one
+gross sample now starts a test. I have not traced it.
 
 ## Loss and flapping
 

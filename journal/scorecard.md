@@ -3,6 +3,40 @@
 Ratios are to the bound, on 1,024 real processes at scale 10, unless a row says otherwise. **Bold** is a
 miss. No run had a wrong result or a split outcome, nor a link conflict except under `naive`.
 
+## Bad links and real wiring
+
+Seconds over a median timestep, on 32 EPYC cores: one run each, [raw](../results/link-faults).
+
+| | asked | first version | now |
+| --- | --- | --- | --- |
+| A reset | 0.15, no map | a rerun | 0.01, no map |
+| A silent cut, 20 of them | 0.8 | 4.1 | 19 at most 0.70; **one 1.03**, which missed its window |
+| A heal | 0.3 | | 0.10 to 0.30 |
+| One packet in 100 damaged; flapping | 0.8, then 0.3 | reruns | 0.11; 0.45, then 0.15 |
+| A link at a tenth of its rate | 2, then 0.3 | never noticed | 0.68, then 0.08 |
+| A restart; a 2 s pause | 0.4; 2.2 | 1.1; 2.0 | 0.25; 1.95 |
+| A kill | 1.16 | 1.35 | **1.25**. A timestep without the node costs 0.36 by itself. |
+| 8x8 kernel grid: a reset, a cut, a slow link | 0.15, 0.8, 2 | | 0.00, 0.23, **3.78** ([judging-links.md](judging-links.md)) |
+| the same, a heal | 0.3 | | **0.51**: the link returns 2 s later, so that timestep runs as the last did |
+| Seeded schedules; real faults | 1,000,000; 5,000 | | **6 too slow for the tester**; 8,100 clean ([checking.md](checking.md)) |
+
+Ratios to the bound:
+
+| | asked | first version | now |
+| --- | --- | --- | --- |
+| `port`, simulated at full size: torus, mesh | 1.02, 1.06 | 1.02, 1.06 | 1.009, 1.050 |
+| one dead node; one cut (worst of 8) | 1.12; 1.20 | 1.33; 1.58 | 1.047; 1.132 |
+| 1% dead and 10 cuts: median, worst of 20 | 1.26, 1.45 | 1.6 to 3.1 | 1.126, 1.142 |
+| 10% dead, median of 11 | 1.8 | 3.7 | 1.144 |
+| Rows and columns, one dead node | 2.2 | 6.6 | 2.19 at 32x32; **2.21 at 16x64** ([rows-and-holes.md](rows-and-holes.md)) |
+| The planner within 10% of the best; its worst | 99%; 1.5 | 92.9%; 5.7 | 99.15%; 1.31 ([choosing.md](choosing.md)) |
+| 64 and 256 machines with no emulator, at plain TCP's rate | 1.15 | | 1.04 and 1.09 ([real-links.md](real-links.md)) |
+
+# The first version, `20ad715`
+
+What follows was not measured again. The tables above overtake its figures for faults, for rows and
+columns and for damage with emulation off, and the weaknesses that go with them.
+
 Two kinds of 32-core virtual machine were used, and the host's CPU often decides. *Xeon* figures are
 from commit `50bbcdd` on an idle machine, one run each, and the code has not changed since. *EPYC* figures
 are from the earlier commits that the linked pages name: a timestep costs about twice the CPU there.
@@ -97,7 +131,6 @@ Behaviour:
 - Naming a late rank is best effort if it calls before a delayed recovery reaches it. By reading, a rank
   that called in time and was then paused might be named.
 - A long pause inside a job's very last collective leaves that node alone, and `bench` calls it a hang.
-- A process that exits with a call open may destroy that call's buffers while its node still reads them.
 - A stopped first rank blocks its node's other ranks, in `test()` too. A stopped further rank blocks its
   node during a custom reduction.
 - Deadlines or mismatches that come faster than a long collective runs will starve it.
