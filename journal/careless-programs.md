@@ -77,3 +77,5 @@ two rows.
   that nobody is left out without cause.
 - Two threads never share a communicator, since the order of their calls would be anyone's guess.
 - C, Fortran and the MPI drop-in have tests written by hand, and no campaign.
+
+Repeated after the last fixes, at `418cf07`: none of 120 jobs failed, with 246,610 successes judged.
