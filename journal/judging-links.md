@@ -42,9 +42,15 @@ port, seven healthy links were dropped in two timesteps on the kernel grid. A li
 train together with the data that both ports moved meanwhile.
 
 **Not solved: how soon.** Under emulation a link at a tenth of its rate costs 0.7 s. On the 8x8 kernel grid
-it cost 2.06 s at `6ac8cef`, and 3.78 s at `6bf189e`, one run each, against an aim of 2. Two things changed
-between them: nodes now keep the kernel's queue short, which is the queue that a ping is timed in, and one
-gross sample now starts a test. I have not traced it.
+it cost 2.06 s at `6ac8cef`, and 3.78 and 3.80 s at `6bf189e`, against an aim of 2. A trace of the last
+shows two causes:
+
+- The first train measured 1.4 MB/s, but the data beside it brought the port to 8.7 of 12.5. That
+  acquitted the link, and the test rested for a second and began again: 2.2 s in all.
+- 640 kB wait in the slow link's queue, so each ping takes 0.5 s and each train 0.7.
+
+Next to try: let the data beside a train excuse it only if the port is nearly full, or not rest after
+such an excuse. Either must be run on real machines, where it could bring the false verdicts back.
 
 ## Loss and flapping
 
