@@ -232,3 +232,7 @@ left as it is, so the campaign still reports them.
 
 On real processes, 5,400 faults on the first of those and 2,700 more at `6bf189e` drew no complaint. Those grids
 had up to 64 nodes.
+
+A last independent reading of the changed tests found none that hides a bug, and three that cover a
+little less. General schedules no longer strike a lone reset, though link schedules do. The audit asks for
+no twin of a sum over one rank. And emulated routers are now 68% of the schedules, where they were 90%.
