@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "fabric/packet.hpp"
@@ -29,6 +30,15 @@ struct Line {
   FrameKey incoming_key;
 };
 
+// What a network has done with the bytes that one connection gave it, since the connection opened.
+struct Delivery {
+  std::uint64_t acknowledged_bytes = 0;  // Counted as Connection::unacknowledged_bytes() counts.
+  std::uint64_t retransmissions = 0;     // Segments or datagrams that were sent again.
+  std::uint64_t timeouts = 0;            // Times that only a timer found a loss.
+  bool receiver_is_full = false;         // Then the neighbour holds bytes up, and not the network.
+};
+std::optional<Delivery> tcp_delivery(const Descriptor& socket);
+
 class Connection {
  public:
   virtual ~Connection() = default;
@@ -44,6 +54,8 @@ class Connection {
   virtual bool has_backlog() const = 0;
   // What it has been sent, and the neighbour's kernel has not yet acknowledged.
   virtual std::size_t unacknowledged_bytes() const { return 0; }
+  // Nothing if no network is involved. It is asked up to 50 times a second.
+  virtual std::optional<Delivery> delivery() const { return std::nullopt; }
   // Tells the neighbour that no more will come, if all has been sent. It then closes its end.
   virtual void finish() = 0;
 };

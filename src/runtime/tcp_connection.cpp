@@ -66,6 +66,8 @@ class TcpConnection final : public Connection {
     return gathered_.size() + backlog_bytes_ + in_kernel;
   }
 
+  std::optional<Delivery> delivery() const override { return tcp_delivery(line_.socket); }
+
   void finish() override {
     if (backlog_.empty()) ::shutdown(line_.socket.get(), SHUT_WR);
   }
