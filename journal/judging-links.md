@@ -23,8 +23,32 @@ benchmark charges the time between timesteps to a recovery that is still to come
 cost 1.3 to 1.5 s that way. A node that misses a hello now sends a keepalive, which starts the test.
 Two of 20 still end between timesteps, when checking results fills every core, and cost 0.70 and 1.03 s.
 
-A single TCP connection that stalls for over 0.4 s cannot be told from a cut. Emulated nodes on eight
-machines whose network was too slow for the job made three maps in two timesteps, probably for that reason.
+## Between machines
+
+One TCP connection that stalls for over 0.4 s looks like a cut from inside. `benchmarks/between-machines`
+shows it on four network namespaces of 16 nodes: 32 such stalls made 27 maps.
+
+| option | |
+| --- | --- |
+| Wait longer on links between machines | Every real cut there would miss the window. |
+| Convict, and take the link back at once | Two maps for each stall, and no back-off for a link that flaps. |
+| Ask the kernel whether it is retransmitting | It is in a real cut too. |
+| **Dial again** | The far kernel answers even if the process is starved, and a cut answers nothing. |
+
+The second connection is already made, so after 250 ms it replaces the first, which ends the stall early.
+With that, 30 stalls made no new map. On a network with under a tenth of the job's need, the two ends' calls
+crossed, and the resets got one link called lossy. Resets during a stall are no longer counted.
+
+Two more things were wrong at first. Any unacknowledged byte counted as a stall, but a delayed
+acknowledgement leaves some, so the connection must still hold the very packet that is stuck. And an
+answer that a starved node had sat on could convict a link whose stall had just ended. The proof must now
+have left after five dials that nobody answered.
+
+With emulation off on such a network, the speed test made 14 and 46 maps: it compared two connections that
+TCP happened to treat differently. No margin is safe against a thousand links that are tested again and
+again, and a detour would cross the same network. So a node that has neighbours both on its own machine
+and on others judges the speed only of links that have their own address. A single connection that
+stays slow between two such machines is therefore kept.
 
 ## Speed
 

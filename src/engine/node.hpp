@@ -48,6 +48,8 @@ class Node {
   // A new connection to a neighbour that holds the job's key, or the end of one for any reason.
   void connected(Direction direction);
   void disconnected(Direction direction);
+  // The neighbour's machine has answered a Wire::redial().
+  void reachable(Direction direction);
   // The neighbour's process is known to be gone: its address refuses connections.
   void gone(Direction direction);
   // A packet whose checksum and lengths were right. `direction` is where the neighbour lies.

@@ -60,6 +60,12 @@ inline std::size_t wire_size(const Packet& packet) {
 
 inline bool is_numbered(const Packet& packet) { return packet.kind >= Kind::agreement; }
 
+// A request for a second connection over a link that delivers nothing.
+struct Redial {
+  std::uint32_t stuck_packet = 0;  // The number of the oldest that is unacknowledged.
+  bool replaces = false;           // Otherwise it only tests the path.
+};
+
 // What the fabric asks of a driver.
 class Wire {
  public:
@@ -71,6 +77,11 @@ class Wire {
   virtual void transmit(Direction direction, Packet packet, Time needed_by) = 0;
   // Of all that has been transmitted, what a real transport may still hold.
   virtual std::size_t unacknowledged_bytes() const { return 0; }
+  // If the link's connection still holds that packet, tries to make another. Should the neighbour's
+  // machine answer, the driver reports LinkChange::reachable.
+  virtual void redial(Direction /*link*/, Redial /*request*/) {}
+  // Whether the link is one of several connections that compete for a machine's network.
+  virtual bool shares_network(Direction /*link*/) const { return false; }
 };
 
 }  // namespace gridcast::fabric

@@ -15,6 +15,7 @@ namespace gridcast::fabric {
 enum class LinkChange : std::uint8_t {
   connected,
   disconnected,  // The session lives on, and what was lost is sent again over the next connection.
+  reachable,     // A second connection was answered, so the first is stalled and not cut.
   gone,          // The neighbour's process has ended.
   gap,           // Packets were lost, and have been asked for again.
   broken,        // Packets were dropped for good, so the session must end.
@@ -60,6 +61,7 @@ class Router {
   bool quiet();
 
   LinkSession& session(Direction link) { return links_[index(link)].session; }
+  Wire& wire() const { return wire_; }
   bool emulated() const { return emulated_; }
   const LinkSpeed& speed() const { return speed_; }
   std::uint64_t packets_heard(Direction from) const { return links_[index(from)].heard; }

@@ -44,6 +44,9 @@ void LinkWatch::on_change(fabric::LinkChange change, Time now) {
     case fabric::LinkChange::disconnected:
     case fabric::LinkChange::gap:
       return note_loss(now);
+    case fabric::LinkChange::reachable:
+      prober_.send_around(Probe::stalled, {});
+      return silence_.on_reachable(now);
     case fabric::LinkChange::broken:
       return new_session(now);
     case fabric::LinkChange::gone:
@@ -128,6 +131,8 @@ void LinkWatch::on_probe(const fabric::Packet& probe, Time now) {
     case Probe::dropped:
       if (label.tag == session.id()) new_session(now);
       return;
+    case Probe::stalled:
+      return silence_.on_reachable(now);
     case Probe::train:
       return speed_.on_train(probe);
     case Probe::train_time:
@@ -172,6 +177,7 @@ void LinkWatch::note_loss(Time now) {
   if (!up_) return;
   if (on_probation(now)) well_since_ = now;
   if (awaits_retest_) return speed_.cancel();
+  if (silence_.stalled_lately(now)) return;
   std::erase_if(recent_losses_, [&](Time loss) { return now - loss > kLossWindow; });
   if (!recent_losses_.empty() && now - recent_losses_.back() < timeouts_.tick()) return;
   recent_losses_.push_back(now);

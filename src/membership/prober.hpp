@@ -25,6 +25,7 @@ enum class Probe : std::uint32_t {
   ping_around,  // `owner` is the sender's time.
   pong_around,  // Echoes it. `amount` acknowledges that many packets of the link's session `tag`.
   dropped,      // Around the link. The sender has ended the link's session `tag`.
+  stalled,      // Around the link. The sender's connection is stalled, and may be replaced.
   train,        // Packet `amount` of train `sequence`.
   train_time,   // Over the link. The quickest quarter of train `sequence` took `owner` ns,
                 // and `amount` bytes of data came in beside the train.

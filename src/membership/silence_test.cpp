@@ -7,6 +7,11 @@ namespace {
 
 // On a real link, a long packet is not acknowledged until all of it has crossed.
 constexpr std::size_t kLongestPacket = 256 << 10;
+// The first packet of a new connection may be lost too.
+constexpr int kRedialsToBlame = 5;
+// A new connection loses what the old one held. Were that repeated, a link so slow that it seems
+// stalled would never deliver a long packet, and one that stalls often would count as lossy.
+constexpr Duration kBetweenReplacements = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -33,7 +38,10 @@ bool SilenceTest::on_pong_around(const fabric::Label& pong, Time now) {
   session.acknowledge(pong.tag, pong.amount);
   if (!is_still_stuck() || !wait_->first_asked_around) return false;
   if (time_in(pong) < *wait_->first_asked_around) return false;
-  if (wait_->blame_from) return time_in(pong) >= *wait_->blame_from;
+  redial(now);
+  if (wait_->blame_from) {
+    return time_in(pong) >= std::max(*wait_->blame_from, wait_->unreachable_from);
+  }
 
   // If the way around was silent too, both may have been in one stall. TCP doubles its wait after
   // each try, so this link may need twice that long again to come out of it.
@@ -43,6 +51,26 @@ bool SilenceTest::on_pong_around(const fabric::Label& pong, Time now) {
       prober_.router().emulated() ? Duration() : prober_.router().transmission(bytes);
   wait_->blame_from = now + timeouts_.link - timeouts_.tick() / 2 + 2 * both_silent + crossing;
   return false;
+}
+
+void SilenceTest::on_reachable(Time now) {
+  reached_at_ = now;
+  if (!wait_) return;
+  wait_->unanswered_redials = 0;
+  wait_->unreachable_from = kNever;
+}
+
+void SilenceTest::redial(Time now) {
+  if (now < wait_->next_redial) return;
+  wait_->next_redial = now + timeouts_.tick() / 2;
+  if (++wait_->unanswered_redials == kRedialsToBlame) {
+    wait_->unreachable_from = now + 3 * timeouts_.tick() / 2;
+  }
+  if (stuck_for(now) >= timeouts_.link && now >= next_replacement_) {
+    wait_->replaces_connection = true;
+    next_replacement_ = now + kBetweenReplacements;
+  }
+  prober_.router().wire().redial(prober_.link(), {wait_->acknowledged, wait_->replaces_connection});
 }
 
 }  // namespace gridcast::membership

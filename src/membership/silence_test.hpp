@@ -5,8 +5,11 @@
 //    answers. Most of the time it just had nothing to carry its acknowledgement.
 // 2. From the next tick on, pings also go around the link. Their answers say how much has come over
 //    the link.
-// 3. The link is at fault once the neighbour has been answering for the link timeout, and has
-//    received nothing more in that time.
+// 3. Each answer that shows no progress has the driver dial the neighbour again. One TCP connection
+//    can wait out retransmission timeouts for seconds on a path that works, and only a second
+//    connection tells that from a cut. After the link timeout, the second takes the first's place.
+// 4. The link is at fault once the neighbour has been answering for the link timeout and has
+//    received nothing more, and the last few attempts to dial it got no answer.
 //
 // A neighbour that is paused or starved answers nothing, and one that answers has read its links
 // first. So a slow host delays the verdict, and cannot make it wrong.
@@ -25,6 +28,11 @@ class SilenceTest {
   void on_tick(Time now);
   // Returns whether the link is now known to be at fault.
   bool on_pong_around(const fabric::Label& pong, Time now);
+  void on_reachable(Time now);
+  // Whether a stalled connection may be being replaced, perhaps by both ends at once.
+  bool stalled_lately(Time now) const {
+    return reached_at_ && now < *reached_at_ + 4 * timeouts_.link;
+  }
   // For how long the oldest unacknowledged packet has been the oldest.
   Duration stuck_for(Time now) const { return is_still_stuck() ? now - wait_->since : Duration(); }
 
@@ -36,13 +44,20 @@ class SilenceTest {
     bool pinged = false;
     std::optional<Time> first_asked_around;
     std::optional<Time> blame_from;  // An answer to a ping that left after this is the proof.
+    Time next_redial;
+    int unanswered_redials = 0;
+    Time unreachable_from = kNever;  // Nor is an answer to a ping that left before this.
+    bool replaces_connection = false;
   };
 
   bool is_still_stuck() const;
+  void redial(Time now);
 
   Prober& prober_;
   Timeouts timeouts_;
   std::optional<Wait> wait_;
+  std::optional<Time> reached_at_;
+  Time next_replacement_;
 };
 
 }  // namespace gridcast::membership

@@ -40,6 +40,7 @@ SpeedTest::SpeedTest(Prober& prober)
 // real link's queue is out of sight, but a ping has to wait in it.
 void SpeedTest::watch(Time now) {
   const fabric::Router& router = prober_.router();
+  if (!router.emulated() && router.wire().shares_network(prober_.link())) return;
   Totals totals{.at = now, .link = router.counters(prober_.link())};
   for (const Direction link : kDirections) totals.port_bytes += router.counters(link).data_bytes;
   const Totals before = std::exchange(last_totals_, totals);

@@ -15,6 +15,10 @@
 // On real links a train shares the ports at both ends with the data of their other links, and a
 // busy port may leave it any part of the rate. So a link is judged by the train and that data
 // together.
+//
+// Where several nodes share a machine's network, their real links are not judged. Each is then a
+// connection whose rate is whatever TCP deals it at the moment, and a detour would cross the same
+// network.
 #pragma once
 
 #include "membership/prober.hpp"

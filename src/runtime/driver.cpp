@@ -34,6 +34,7 @@ std::string map_text(const Settings& settings, const engine::Status& status) {
 
 Driver::Driver(Job& job, Poller& poller, Inbox& inbox)
     : settings_(job.settings),
+      own_wires_(job.own_wires),
       poller_(poller),
       log_(settings_),
       folder_(settings_),
@@ -110,6 +111,10 @@ std::string Driver::troubles() const {
 void Driver::transmit(Direction direction, fabric::Packet packet, Time needed_by) {
   recorder_.transmit(direction, packet);
   links_.send(direction, packet, needed_by);
+}
+
+bool Driver::shares_network(Direction link) const {
+  return !own_wires_.contains(link) && links_.cross_machines_in_part();
 }
 
 void Driver::observe(const membership::Event& event) {

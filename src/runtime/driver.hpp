@@ -34,12 +34,15 @@ class Driver final : private engine::Host, private Switchboard::Listener {
 
   void transmit(Direction direction, fabric::Packet packet, Time needed_by) override;
   std::size_t unacknowledged_bytes() const override { return links_.unacknowledged_bytes(); }
+  void redial(Direction link, fabric::Redial request) override { links_.redial(link, request); }
+  bool shares_network(Direction link) const override;
   void observe(const membership::Event& event) override;
   void notify(engine::Slot slot, engine::Notice notice) override;
   engine::Memory& memory() override { return ranks_; }
 
   void line_opened(Direction side, LineNumber number, Line line) override;
   void neighbour_gone(Direction side) override;
+  void neighbour_reachable(Direction side) override { node_->reachable(side); }
   void line_trouble(Direction side, std::string why, bool hopeless) override;
   void rank_attached(engine::Slot slot, pid_t process, Descriptor socket) override;
   void rank_refused(std::string why) override;
@@ -47,6 +50,7 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   AdminReply serve(const AdminRequest& request) override;
 
   const Settings& settings_;
+  const std::set<Direction>& own_wires_;
   Poller& poller_;
   Log log_;
   StateFolder folder_;

@@ -82,6 +82,7 @@ Job Job::from_files(const Settings& settings) {
     if (const std::optional<NodeId> neighbour = map.across(settings.node(), side)) {
       job.neighbours[side] = addresses[index(*neighbour)].facing(opposite(side));
     }
+    if (own.facing(side).host != own.main.host) job.own_wires.insert(side);
   }
   job.open_local_socket();
   if (settings.slot() == 0) {

@@ -1,6 +1,8 @@
 // All that a process must know and hold to take its place in a job.
 #pragma once
 
+#include <set>
+
 #include "gridcast/gridcast.hpp"
 #include "runtime/addresses.hpp"
 #include "runtime/descriptor.hpp"
@@ -16,7 +18,8 @@ struct Job {
   Settings settings;
   Key key;
   std::map<Direction, HostPort> neighbours;  // Over the links of the first map.
-  std::vector<Descriptor> listeners;         // Only a node's first rank has any.
+  std::set<Direction> own_wires;      // The sides on which the node has an address of their own.
+  std::vector<Descriptor> listeners;  // Only a node's first rank has any.
 
   // From the address file and the key file. A job of one process needs neither.
   static Job from_files(const Settings& settings);

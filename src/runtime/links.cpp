@@ -26,6 +26,8 @@ void Links::open(engine::Node& node, Direction direction, LineNumber number, Lin
     node.disconnected(direction);
   }
   if (std::exchange(side.gone, false) && !side.loses_incoming) node.gone(direction);
+  side.stuck_packet.reset();
+  side.is_on_this_machine = line.same_clock;
   try {
     const auto make = line.own.memory ? make_memory_connection : make_tcp_connection;
     side.connection = make(std::move(line), poller_);
@@ -35,6 +37,29 @@ void Links::open(engine::Node& node, Direction direction, LineNumber number, Lin
   }
   side.number = number;
   node.connected(direction);
+}
+
+// No call would get through a wire that was really cut.
+void Links::redial(Direction direction, fabric::Redial request) {
+  Side& side = sides_[index(direction)];
+  if (side.loses_outgoing || side.loses_incoming) return;
+  if (side.connection && !may_hold(side, request.stuck_packet)) return;
+  switchboard_.redial(direction, side.number, request.replaces);
+}
+
+// Later packets are on their way all the time, and say nothing of this one.
+bool Links::may_hold(Side& side, std::uint32_t packet) {
+  const std::optional<Delivery> delivery = side.connection->delivery();
+  if (!delivery) return false;
+  if (std::exchange(side.stuck_packet, packet) != packet) {
+    side.stuck_before_byte = delivery->acknowledged_bytes + side.connection->unacknowledged_bytes();
+  }
+  return delivery->acknowledged_bytes < side.stuck_before_byte;
+}
+
+bool Links::cross_machines_in_part() const {
+  return std::ranges::count(sides_, std::optional(true), &Side::is_on_this_machine) > 0 &&
+         std::ranges::count(sides_, std::optional(false), &Side::is_on_this_machine) > 0;
 }
 
 void Links::send(Direction direction, const fabric::Packet& packet, Time needed_by) {

@@ -15,6 +15,9 @@ class Links {
 
   void open(engine::Node& node, Direction direction, LineNumber number, Line line);
   void neighbour_gone(Direction direction) { sides_[index(direction)].gone = true; }
+  void redial(Direction direction, fabric::Redial request);
+  // Whether some neighbours are on this machine, and some on others.
+  bool cross_machines_in_part() const;
   void send(Direction direction, const fabric::Packet& packet, Time needed_by);
   // Passes on all that has come, and the news of lines that broke.
   void deliver(engine::Node& node);
@@ -34,8 +37,11 @@ class Links {
   struct Side {
     std::unique_ptr<Connection> connection;
     LineNumber number = LineNumber::none;
-    bool gone = false;                 // News that the node has not had yet.
+    std::optional<bool> is_on_this_machine;  // The neighbour, as of the last line.
+    bool gone = false;                       // News that the node has not had yet.
     std::size_t hellos_held_back = 0;  // And probes, since anything last came from the neighbour.
+    std::optional<std::uint32_t> stuck_packet;  // As of the last redial.
+    std::uint64_t stuck_before_byte = 0;        // Of the connection's stream.
     bool loses_outgoing = false;
     bool loses_incoming = false;
     bool corrupt_next = false;
@@ -48,6 +54,7 @@ class Links {
 
   // The side of this node that the link is on, whichever end it names first.
   Side* side_of(Link link);
+  static bool may_hold(Side& side, std::uint32_t packet);
   bool damages(Side& side, const fabric::Packet& packet);
   // Does what the side's impairment has made due.
   void impair(engine::Node& node, Direction direction);

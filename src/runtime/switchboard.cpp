@@ -77,6 +77,10 @@ class Switchboard::Desk {
     });
   }
 
+  void redial(Direction direction, LineNumber number, bool replaces) {
+    asio::post(context_, [=, this] { spawn(call_again(*sides_.at(direction), number, replaces)); });
+  }
+
  private:
   struct Side {
     Direction direction;
@@ -85,6 +89,7 @@ class Switchboard::Desk {
     LineNumber line = LineNumber::none;
     bool thought_alive = false;
     Duration retry_after = kFirstRetry;
+    LineNumber being_replaced = LineNumber::none;
   };
 
   void spawn(Task<> task) { asio::co_spawn(context_, std::move(task), asio::detached); }
@@ -140,6 +145,23 @@ class Switchboard::Desk {
       report(side.direction, fmt::format("{}: {}", side.address.text(), error.what()), false);
     } catch (const Stranger& stranger) {
       report(side.direction, fmt::format("{}: {}", side.address.text(), stranger.what()), false);
+    }
+  }
+
+  Task<> call_again(Side& side, LineNumber stalled, bool replaces) {
+    try {
+      Socket socket = co_await connect_to(side.address, kConnectPatience);
+      poller_.post(
+          [this, direction = side.direction] { listener_.neighbour_reachable(direction); });
+      if (replaces && side.line == stalled &&
+          std::exchange(side.being_replaced, stalled) != stalled) {
+        co_await call(side, std::move(socket));
+      } else {
+        socket.set_option(Socket::linger(true, 0));  // Leaves no port in TIME_WAIT.
+      }
+    } catch (const std::runtime_error& error) {
+      Log(settings_).debug(
+          fmt::format("no second line to the {}: {}", name(side.direction), error.what()));
     }
   }
 
@@ -308,5 +330,9 @@ Switchboard::~Switchboard() = default;
 void Switchboard::open_lines() { desk_->open_lines(); }
 
 void Switchboard::line_broke(Direction side, LineNumber number) { desk_->line_broke(side, number); }
+
+void Switchboard::redial(Direction side, LineNumber number, bool replaces) {
+  desk_->redial(side, number, replaces);
+}
 
 }  // namespace gridcast::runtime

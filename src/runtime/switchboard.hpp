@@ -24,6 +24,8 @@ class Switchboard {
     virtual void line_opened(Direction side, LineNumber number, Line line) = 0;
     // The neighbour's address has refused a call since its last line broke.
     virtual void neighbour_gone(Direction side) = 0;
+    // The neighbour's machine has answered a redial().
+    virtual void neighbour_reachable(Direction side) = 0;
     // Why a side has no line. If `hopeless`, the settings differ and waiting cannot help.
     virtual void line_trouble(Direction side, std::string why, bool hopeless) = 0;
     virtual void rank_attached(engine::Slot slot, pid_t process, Descriptor socket) = 0;
@@ -40,6 +42,8 @@ class Switchboard {
   // From now on, keeps a line to each neighbour, calling again for as long as it takes.
   void open_lines();
   void line_broke(Direction side, LineNumber number);
+  // Calls a neighbour whose line is stalled. Either end may. The line stays until another is made.
+  void redial(Direction side, LineNumber number, bool replaces);
 
  private:
   class Desk;

@@ -70,6 +70,10 @@ void Incarnation::transmit(Direction direction, fabric::Packet packet, Time need
   stage_.network.carry(node_, direction, std::move(packet), needed_by);
 }
 
+void Incarnation::redial(Direction link, fabric::Redial request) {
+  if (!killed_) stage_.network.redial(node_, link, request);
+}
+
 void Incarnation::observe(const membership::Event& event) {
   for (const Observer& observer : stage_.observers) {
     if (!killed_) observer(node_, event);

@@ -65,10 +65,39 @@ void Network::abort(Link link) {
   reset(link);
 }
 
-void Network::carry(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by) {
+void Network::stall_connection(Link one_way, Time until) {
+  const Direction direction = direction_of(one_way);
+  End& own = end(one_way.first, direction);
+  if (own.stalled == own.connection) return;
+  own.stalled = own.connection;
+  own.held.clear();
+  clock_.at(until, [=, this, &own, stalled = own.stalled] {
+    if (own.stalled != stalled) return;
+    own.stalled = Connection::none;
+    for (fabric::Packet& packet : std::exchange(own.held, {})) {
+      packet.head = std::max(packet.head, until);
+      packet.tail = std::max(packet.tail, until);
+      if (own.known == stalled) carry(one_way.first, direction, std::move(packet), {});
+    }
+  });
+}
+
+void Network::redial(NodeId from, Direction direction, fabric::Redial request) {
   const End& own = end(from, direction);
+  if (own.connection != Connection::none && own.connection != own.stalled) return;
+  if (presence(*own.neighbour) != Presence::listening) return;
+  if (own.loses_sent || far_end(from, direction).loses_sent) return;
+  if (own.sent.stalled_until > clock_.now()) return;
+  post(from, direction, News::reachable);
+  if (request.replaces) reset({from, *own.neighbour});
+}
+
+void Network::carry(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by) {
+  End& own = end(from, direction);
   if (own.loses_sent || own.known == Connection::none) return;
   if (own.known != far_end(from, direction).connection) return;
+  if (!packet.payload.block) packet.payload = packet.payload.owned();
+  if (own.known == own.stalled) return own.held.push_back(std::move(packet));
   if (own.sent.damaged_share > 0 && random_.chance(own.sent.damaged_share)) {
     return reset({*own.neighbour, from});
   }
@@ -77,7 +106,6 @@ void Network::carry(NodeId from, Direction direction, fabric::Packet&& packet, T
     packet.tail = std::max(packet.tail, own.sent.stalled_until);
   }
   ++carried_;
-  if (!packet.payload.block) packet.payload = packet.payload.owned();
   post(*own.neighbour, opposite(direction), News::packet, std::move(packet), needed_by);
 }
 
@@ -120,6 +148,8 @@ void Network::hand_over(NodeId to, Arrival& arrival, engine::Node& node) {
     case News::disconnected:
       end(to, arrival.direction).known = Connection::none;
       return node.disconnected(arrival.direction);
+    case News::reachable:
+      return node.reachable(arrival.direction);
     case News::gone:
       return node.gone(arrival.direction);
   }

@@ -28,6 +28,8 @@ class Network {
   void set_cut(Link one_way, bool cut);
   void reset(Link link);
   void abort(Link link);
+  void stall_connection(Link one_way, Time until);
+  void redial(NodeId from, Direction direction, fabric::Redial request);
   Condition& condition(Link one_way) { return end(one_way.first, direction_of(one_way)).sent; }
   double bandwidth_share(NodeId from, Direction direction) {
     return end(from, direction).sent.bandwidth_share;
@@ -40,7 +42,7 @@ class Network {
 
  private:
   enum class Connection : std::uint32_t { none };
-  enum class News : std::uint8_t { packet, connected, disconnected, gone };
+  enum class News : std::uint8_t { packet, connected, disconnected, reachable, gone };
 
   struct End {
     std::optional<NodeId> neighbour;
@@ -50,6 +52,8 @@ class Network {
     Condition sent;
     bool expects_neighbour = false;  // A refusal before first contact is no news.
     Time last_arrival;
+    Connection stalled{};  // What this one is sent waits in `held`.
+    std::vector<fabric::Packet> held;
   };
   struct Arrival {
     News news{};

@@ -173,6 +173,10 @@ void Simulation::stall(Link link, Duration duration) {
   }
 }
 
+void Simulation::stall_connection(Link link, Duration duration) {
+  world_->stage.network.stall_connection(link, now() + duration);
+}
+
 std::optional<engine::Status> Simulation::status(NodeId node) const {
   const std::shared_ptr<Incarnation>& present = world_->nodes[index(node)];
   return present ? present->status() : std::nullopt;

@@ -96,6 +96,8 @@ class Simulation {
   void slow(Link link, double share);
   // Holds back all that the link carries until the time is over, and loses nothing, as TCP may.
   void stall(Link link, Duration duration);
+  // Does so only to the present connection, and only from the first node to the second.
+  void stall_connection(Link link, Duration duration);
 
   // Nothing unless the node is running.
   std::optional<engine::Status> status(NodeId node) const;

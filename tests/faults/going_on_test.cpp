@@ -171,6 +171,77 @@ TEST(GoingOn, AStallThatEndsLinkByLinkMakesNoNewMap) {
   expect_no_new_map([](sim::Simulation& simulation) { stall_between_rows(simulation, 50ms); });
 }
 
+TEST(GoingOn, AStallOfOneConnectionMakesNoNewMapAndEndsWithANewConnection) {
+  SumJob job{.sums = 4};
+  const Calm calm(job);
+  for (const Duration length : {200ms, 450ms, 1000ms, 2000ms}) {
+    for (job.seed = 1; job.seed <= 8; ++job.seed) {
+      SCOPED_TRACE(testing::Message() << length.count() << " ns, seed " << job.seed);
+      LongSums run(job);
+      const Link way = busiest_link_of(static_cast<Rank>(job.seed), calm, job.shape);
+      run.at(job.seed * 77ms, [&] {
+        if (job.seed % 3 != 0) run.simulation.stall_connection(way, length);
+        if (job.seed % 3 != 1) run.simulation.stall_connection({way.second, way.first}, length);
+      });
+      run.run();
+      EXPECT_EQ(run.expect_only_delays(), calm.digest);
+      EXPECT_THAT(run.maps, SizeIs(1));
+      EXPECT_LT(run.end(), calm.time + std::min<Duration>(length, 300ms) + 200ms);
+    }
+  }
+}
+
+// The first is replaced, and the others are waited out.
+TEST(GoingOn, ConnectionsThatStallAgainAndAgainMakeNoNewMap) {
+  const SumJob job{.sums = 20};
+  const Calm calm(job);
+  LongSums run(job);
+  for (int stall = 0; stall < 8; ++stall) {
+    run.at(100ms + stall * 1100ms,
+           [&] { run.simulation.stall_connection(busiest_link_of(5, calm, job.shape), 700ms); });
+  }
+  run.run();
+  EXPECT_EQ(run.expect_only_delays(), calm.digest);
+  EXPECT_THAT(run.maps, SizeIs(1));
+  EXPECT_GT(run.end(), calm.time + 3s);
+}
+
+// Each row is a machine. Its host takes some nodes' cores away, and its connections stall.
+TEST(GoingOn, StarvedNodesAndStalledConnectionsTogetherMakeNoNewMap) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    LongSums run({.sums = 4, .seed = seed});
+    sim::Random random(seed);
+    for (Duration moment = 50ms; moment < 4s; moment += 100ms) {
+      run.at(moment, [&] {
+        run.simulation.pause(node_id(random.below(16)), random.up_to(300ms));
+        if (!random.percent(30)) return;
+        const auto upper = static_cast<int>(random.below(12));
+        const Link way = random.percent(50) ? link(upper, upper + 4) : link(upper + 4, upper);
+        run.simulation.stall_connection(way, 200ms + random.up_to(1800ms));
+      });
+    }
+    run.run();
+    run.expect_only_delays();
+    EXPECT_THAT(run.maps, SizeIs(1));
+  }
+}
+
+// On a congested network both ends dial, their calls cross, and each closes the other's.
+TEST(GoingOn, ResetsWhileAStalledConnectionIsReplacedDoNotMakeItLossy) {
+  const SumJob job{.sums = 4};
+  LongSums run(job);
+  run.at(100ms, [&] {
+    run.simulation.stall_connection(link(5, 6), 2s);
+    run.simulation.stall_connection(link(6, 5), 2s);
+  });
+  for (const Duration moment : {600ms, 700ms})
+    run.at(moment, [&] { run.simulation.abort(link(5, 6)); });
+  run.run();
+  run.expect_only_delays();
+  EXPECT_THAT(run.maps, SizeIs(1));
+}
+
 // A recovery over links of 1 ms takes longer than the link stays up.
 TEST(GoingOn, ALinkThatResetsEvery20MsDoesNotStopTheJob) {
   const SumJob job{

@@ -52,6 +52,7 @@ class RankProcess {
     pollfd output{.fd = socket_.get(), .events = POLLIN};
     return poll(&output, 1, static_cast<int>(time.count())) > 0;
   }
+  pid_t pid() const { return pid_; }
   void dismiss() { shutdown(socket_.get(), SHUT_WR); }
   void signal(int number) const {
     if (!status_) kill(pid_, number);

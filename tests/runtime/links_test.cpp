@@ -1,6 +1,9 @@
 #include "runtime/links.hpp"
 
+#include <arpa/inet.h>
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <sys/syscall.h>
 
 #include "hand_started_job.hpp"
 #include "runtime/inlet.hpp"
@@ -18,6 +21,7 @@ struct Bystanders final : engine::Host, Switchboard::Listener {
   engine::Memory& memory() override { return bytes; }
   void line_opened(Direction /*side*/, LineNumber /*number*/, Line /*line*/) override {}
   void neighbour_gone(Direction /*side*/) override {}
+  void neighbour_reachable(Direction /*side*/) override {}
   void line_trouble(Direction /*side*/, std::string /*why*/, bool /*hopeless*/) override {}
   void rank_attached(engine::Slot /*slot*/, pid_t /*process*/, Descriptor /*socket*/) override {}
   void rank_refused(std::string /*why*/) override {}
@@ -67,6 +71,40 @@ TEST(Links, OneThatResetsEvery20MsDoesNotStopAJobOn8x8) {
   for (int sum = 0; sum < 20; ++sum) EXPECT_THAT(job.all_do("sum 1000"), testing::Each("right"));
   EXPECT_THAT(job.ask(0).status.value_or(engine::Status()).cuts,
               testing::Contains(Link(node_id(27), node_id(28))));
+}
+
+// Has the kernel drop all that comes to the process's present connections with that address.
+// Returns how many there were, or nothing if this process may not borrow another's sockets.
+std::optional<int> deafen(const RankProcess& process, const HostPort& peer) {
+  const Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process.pid(), 0)));
+  const auto borrow = [&](int file) {
+    return Descriptor(static_cast<int>(syscall(SYS_pidfd_getfd, handle.get(), file, 0)));
+  };
+  if (!borrow(STDIN_FILENO)) return std::nullopt;
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop};
+  int connections = 0;
+  for (int file = 0; file < 256; ++file) {
+    const Descriptor socket = borrow(file);
+    sockaddr_in far{};
+    socklen_t size = sizeof(far);
+    getpeername(socket.get(), reinterpret_cast<sockaddr*>(&far), &size);
+    if (far.sin_family != AF_INET || far.sin_addr.s_addr != inet_addr(peer.host.c_str())) continue;
+    EXPECT_EQ(setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+    ++connections;
+  }
+  return connections;
+}
+
+TEST(Links, AConnectionThatStallsIsReplacedWithNoNewMap) {
+  HandStartedJob job("3x3",
+                     {{"transport", "tcp"}, {"link-timeout", "1s"}, {"suspicion-timeout", "20s"}});
+  job.start_the_rest();
+  const std::optional<int> stalled = deafen(job.ranks.at(0), job.addresses[1].main);
+  if (!stalled) GTEST_SKIP() << "this process may not borrow its children's sockets";
+  ASSERT_EQ(stalled, 1);
+  for (int sum = 0; sum < 3; ++sum) EXPECT_THAT(job.all_do("sum 200000"), testing::Each("right"));
+  EXPECT_EQ(job.ask(0).status.value_or(engine::Status()).epoch, Epoch{1});
 }
 
 }  // namespace
