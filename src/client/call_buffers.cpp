@@ -26,7 +26,7 @@ CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> 
       node_output_(output) {}
 
 CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> output,
-                         const std::function<Scratch()>& take_spare)
+                         const std::function<Scratch()>& take_spare, bool hosts_node)
     : CallBuffers(input, output) {
   if (shared_.empty()) return;
   const std::size_t size = std::min(input.size(), output.size());
@@ -36,10 +36,12 @@ CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> 
   // Such an output is one block, all of which the node writes.
   if (output.size() < input.size()) {
     node_output_ = stand_in;
-  } else {
-    fabric::copy_bytes(input, stand_in.data());
-    node_input_ = stand_in;
+    return;
   }
+  node_input_ = stand_in;
+  copy_ = std::make_unique<engine::InputCopy>(input, stand_in.data());
+  copy_is_lazy_ = hosts_node;
+  if (!hosts_node) copy_->before_access(reinterpret_cast<engine::Address>(input.data()), size);
 }
 
 Scratch CallBuffers::settle(bool success, Endpoint& endpoint) {
@@ -50,10 +52,7 @@ Scratch CallBuffers::settle(bool success, Endpoint& endpoint) {
   } else {
     endpoint.zero({output_.data(), shared_.data()});
     endpoint.zero({shared_.data() + shared_.size(), output_.data() + output_.size()});
-    if (node_input_.data() != input_.data()) {
-      fabric::copy_bytes(node_input_.subspan(shared_.data() - input_.data(), shared_.size()),
-                         shared_.data());
-    }
+    if (copy_) copy_->restore(shared_);
   }
   return std::move(scratch_);
 }

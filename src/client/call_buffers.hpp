@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/endpoint.hpp"
+#include "engine/input_copy.hpp"
 
 namespace gridcast::client {
 
@@ -18,11 +19,13 @@ class CallBuffers {
   CallBuffers() = default;
   // For a refused call, whose buffers the node never sees. It needs no stand-in.
   CallBuffers(std::span<const std::byte> input, std::span<std::byte> output);
+  // A node in this rank's own process is left to fill the input's stand-in, as it goes.
   CallBuffers(std::span<const std::byte> input, std::span<std::byte> output,
-              const std::function<Scratch()>& take_spare);
+              const std::function<Scratch()>& take_spare, bool hosts_node);
 
   std::span<const std::byte> node_input() const { return node_input_; }
   std::span<std::byte> node_output() const { return node_output_; }
+  engine::InputCopy* unfinished_copy() const { return copy_is_lazy_ ? copy_.get() : nullptr; }
 
   // Leaves the caller's buffers as the outcome promises, and gives back the stand-in's memory.
   Scratch settle(bool success, Endpoint& endpoint);
@@ -34,6 +37,8 @@ class CallBuffers {
   std::span<const std::byte> node_input_;
   std::span<std::byte> node_output_;
   Scratch scratch_;
+  std::unique_ptr<engine::InputCopy> copy_;
+  bool copy_is_lazy_ = false;
 };
 
 }  // namespace gridcast::client

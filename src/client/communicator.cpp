@@ -110,9 +110,11 @@ Request Communicator::start(const Call& call) {
   return post(*handle_, call, [&](Pending& pending) {
     client::CheckedCall checked = client::check(call, handle_->identity());
     pending.buffers = {checked.input, checked.output,
-                       [this] { return handle_->session->take_spare(); }};
+                       [this] { return handle_->session->take_spare(); },
+                       handle_->session->hosts_node()};
     pending.combine = call.combine;
     checked.issue.input = address_of(pending.buffers.node_input().data());
+    checked.issue.input_copy = pending.buffers.unfinished_copy();
     checked.issue.output = address_of(pending.buffers.node_output().data());
     checked.issue.combine = address_of(&pending.combine);
     return std::move(checked.issue);

@@ -25,6 +25,8 @@ class Endpoint {
   // After the last notice: returns once no thread of the driver runs.
   virtual void hang_up() {}
 
+  // Whether the node runs in this rank's process, and so can follow a pointer in a command.
+  virtual bool hosts_node() const { return false; }
   // Where to tell of failures that the program did not look at. Empty: nowhere.
   virtual Warn unchecked_failure_log() { return {}; }
   // Clears the output of a call that failed.

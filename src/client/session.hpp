@@ -45,6 +45,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void close(const Identity& communicator);
   Standing snapshot(const Standing& standing);
 
+  bool hosts_node() const { return endpoint_->hosts_node(); }
   Scratch take_spare();
   void issue(Pending& pending, engine::Issue call);
   // With no timeout, it always returns a report.

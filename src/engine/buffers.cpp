@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
+#include "engine/input_copy.hpp"
 #include "engine/problem.hpp"
 #include "engine/roles.hpp"
 #include "grid/invariant.hpp"
@@ -50,6 +51,9 @@ std::vector<std::size_t> block_offsets(const Issue& call, std::size_t ranks) {
 
 Buffers::Buffers(const Seating& seating, std::span<const LocalCall> calls, Memory& memory)
     : memory_(memory), first_(calls.front()), problem_(problem_of(*first_.issue, seating)) {
+  for (const auto& [slot, rank, call] : calls) {
+    if (call->input_copy != nullptr) input_copies_.emplace_back(slot, call->input_copy);
+  }
   if (has_blocks(problem_.collective)) {
     map_blocks(seating, calls);
   } else if (problem_.collective == Collective::halo) {
@@ -115,10 +119,17 @@ void Buffers::map_sides(std::span<const LocalCall> calls) {
   }
 }
 
+void Buffers::before_access(Slot slot, Address address, std::size_t size) {
+  for (const auto& [owner, copy] : input_copies_) {
+    if (owner == slot) copy->before_access(address, size);
+  }
+}
+
 Payload Buffers::read(const Mapping& mapping, Range range) {
   boost::container::small_vector<Payload, 2> parts;
   std::size_t found = 0;
   for_each_piece(mapping, range, [&](Slot slot, Address address, Range piece) {
+    before_access(slot, address, piece.size);
     parts.push_back(memory_.read(slot, address, piece.size));
     found += piece.size;
   });
@@ -142,6 +153,7 @@ Payload Buffers::read_output(Range range) {
 void Buffers::write_output(std::size_t offset, const Payload& payload) {
   for (const Mapping& mapping : outputs_) {
     for_each_piece(mapping, {offset, payload.size}, [&](Slot slot, Address address, Range piece) {
+      before_access(slot, address, piece.size);
       memory_.write(slot, address, payload.slice(piece.offset - offset, piece.size));
     });
   }

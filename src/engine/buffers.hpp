@@ -42,12 +42,14 @@ class Buffers {
   void map_blocks(const Seating& seating, std::span<const LocalCall> calls);
   void map_sides(std::span<const LocalCall> calls);
   Payload read(const Mapping& mapping, plan::Range range);
+  void before_access(Slot slot, Address address, std::size_t size);
 
   Memory& memory_;
   LocalCall first_;
   plan::Problem problem_;
   std::vector<Mapping> inputs_;
   std::vector<Mapping> outputs_;
+  std::vector<std::pair<Slot, InputCopy*>> input_copies_;
 };
 
 }  // namespace gridcast::engine

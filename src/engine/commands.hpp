@@ -30,6 +30,8 @@ struct SplitChoice {
 // Every node hears why a call was refused, so the text is kept short.
 constexpr std::size_t kLongestReason = 240;
 
+class InputCopy;
+
 // One rank's call, already checked. The input and the output never overlap.
 struct Issue {
   CommunicatorId communicator{};
@@ -48,6 +50,9 @@ struct Issue {
   std::string name;  // Of a split.
   SplitBy split_by = SplitBy::colour;
   std::string refusal;  // If set, the call has no arguments. It only fails its number everywhere.
+  // Set if `input` is a copy that is still to be made. Only a rank in the node's own process may
+  // set it, so it is never encoded.
+  InputCopy* input_copy = nullptr;
 
   auto fields() {
     return std::tie(communicator, sequence, collective, type, element, op, combine, root, count,

@@ -27,8 +27,9 @@ client::Warn warn_of_unchecked_failures(const Settings& settings) {
 
 class RankEndpoint final : public client::Endpoint {
  public:
-  explicit RankEndpoint(Job job) : warn_(warn_of_unchecked_failures(job.settings)) {
-    const auto start = job.settings.slot() == 0 ? host_node : attach_to_node;
+  explicit RankEndpoint(Job job)
+      : hosts_node_(job.settings.slot() == 0), warn_(warn_of_unchecked_failures(job.settings)) {
+    const auto start = hosts_node_ ? host_node : attach_to_node;
     const Settings settings = job.settings;
     node_ = start(std::move(job), inbox_);
     exit_guard_ = std::make_unique<ExitGuard>(settings, *node_, inbox_);
@@ -48,6 +49,7 @@ class RankEndpoint final : public client::Endpoint {
     return receive_by(clock_now() + timeout);
   }
   void hang_up() override { node_->hang_up(); }
+  bool hosts_node() const override { return hosts_node_; }
   client::Warn unchecked_failure_log() override { return warn_; }
 
  private:
@@ -56,6 +58,7 @@ class RankEndpoint final : public client::Endpoint {
     return inbox_.take(latest);
   }
 
+  bool hosts_node_;
   client::Warn warn_;
   Inbox inbox_;
   std::unique_ptr<WayToNode> node_;

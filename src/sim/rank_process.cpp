@@ -22,6 +22,7 @@ class RankProcess::Line final : public client::Endpoint {
     process_.notices_.pop_front();
     return notice;
   }
+  bool hosts_node() const override { return process_.slot_ == 0; }
   void zero(std::span<std::byte> bytes) override { process_.home_.zero(bytes); }
   bool abandoned() const override { return process_.home_.killed(); }
 

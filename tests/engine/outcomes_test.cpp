@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "simulated_job.hpp"
 
 namespace gridcast {
@@ -97,6 +99,33 @@ TEST(Outcome, ADeathFailsOneCallWithItsInputIntactAndTheNextRunsWithoutTheDead) 
     EXPECT_EQ(data, Values(data.size(), 16.0));
     EXPECT_EQ(world.broadcast(std::span(data), 9).error(), Error::root_gone);
     EXPECT_EQ(world.successes(), 1U);
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+// The output lies ahead of the input, so totals land on bytes that have not been read yet.
+TEST(Outcome, AnInputThatIsHalfOverwrittenIsRestoredAndThenSummed) {
+  constexpr std::size_t kCount = 300'001;
+  constexpr std::size_t kShift = 100'003;
+  sim::Simulation simulation(kGrid, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Values data(kCount + kShift);
+    std::iota(data.begin(), data.end() - kShift, 1.0);
+    Values expected = data;
+    const auto sum = [&] {
+      return world.allreduce(std::span(data).first(kCount), std::span(data).last(kCount), Op::sum);
+    };
+    if (world.rank() == 0) {
+      simulation.after(25ms, [&] {
+        EXPECT_FALSE(std::equal(data.begin(), data.end() - kShift, expected.begin()));
+        simulation.kill(node_id(4));
+      });
+    }
+    EXPECT_EQ(sum().error(), Error::membership_changed);
+    EXPECT_TRUE(data == expected);
+    EXPECT_TRUE(sum());
+    for (std::size_t i = 0; i < kCount; ++i) expected[kShift + i] = 16.0 * (i + 1);
+    EXPECT_TRUE(data == expected);
   });
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
