@@ -1,10 +1,10 @@
 // A rank's line to its node. Each driver provides one, and the public API is built on it.
 #pragma once
 
-#include <cstring>
 #include <memory>
 
 #include "client/unchecked_failure.hpp"
+#include "client/zero.hpp"
 #include "engine/commands.hpp"
 #include "gridcast/gridcast.hpp"
 
@@ -30,9 +30,7 @@ class Endpoint {
   // Where to tell of failures that the program did not look at. Empty: nowhere.
   virtual Warn unchecked_failure_log() { return {}; }
   // Clears the output of a call that failed.
-  virtual void zero(std::span<std::byte> bytes) {
-    if (!bytes.empty()) std::memset(bytes.data(), 0, bytes.size());
-  }
+  virtual void zero(std::span<std::byte> bytes) { zero_bytes(bytes); }
   // True once the rank's process counts as dead, so that its destructors must not wait for
   // anything.
   virtual bool abandoned() const { return false; }
