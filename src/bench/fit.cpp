@@ -10,7 +10,7 @@
 namespace gridcast::bench {
 namespace {
 
-constexpr double kProcessBytes = 5e6;  // Besides its buffers.
+constexpr double kProcessBytes = 8e6;  // Besides its buffers.
 constexpr double kUsableShare = 0.9;
 constexpr double kBytesPerCoreSecond = 400e6;  // That one core carries through emulated ports.
 constexpr std::size_t kMostScale = 1'000'000'000;

@@ -13,6 +13,8 @@
 
 #include "launch/bulletin.hpp"
 
+#include "runtime/prefault.hpp"
+
 namespace gridcast::launch {
 namespace {
 
@@ -90,7 +92,7 @@ std::size_t available_cores() {
 }
 
 void check_capacity(std::size_t processes) {
-  constexpr std::size_t kProcessBytes = 1'500'000;
+  const std::size_t process_bytes = 2'500'000 + runtime::prefaulted_bytes(processes);
   const auto need = [&](std::size_t wanted, std::size_t limit, const char* what, const char* cure) {
     if (wanted <= limit) return;
     throw std::invalid_argument(
@@ -100,7 +102,7 @@ void check_capacity(std::size_t processes) {
   };
   need(files_needed(processes), raise_limit(RLIMIT_NOFILE), "open files", "raise `ulimit -Hn`, ");
   need(2 * processes, most_threads(), "threads", "raise `ulimit -Hu` or kernel.pid_max, ");
-  need(processes * kProcessBytes / 1'000'000, available_memory() / 1'000'000, "MB of memory", "");
+  need(processes * process_bytes / 1'000'000, available_memory() / 1'000'000, "MB of memory", "");
 }
 
 std::size_t files_to_spare(std::size_t processes) {

@@ -22,7 +22,7 @@ constexpr std::size_t kSlots = 64;
 constexpr std::size_t kLendableBytes = 8 << 20;
 constexpr long kMostLoans = 32;
 // Touched beforehand, since a first touch is slow enough to hold up a pipeline.
-constexpr std::size_t kUsualBytes = 128 << 10;
+constexpr std::size_t kUsualBytes = 384 << 10;
 constexpr std::size_t kArenaBytes = kLendableBytes + kMaxBodyBytes;
 
 struct alignas(kCacheLine) Slot {

@@ -7,6 +7,7 @@
 #include "runtime/exit_guard.hpp"
 #include "runtime/log.hpp"
 #include "runtime/poller.hpp"
+#include "runtime/prefault.hpp"
 #include "runtime/way_to_node.hpp"
 
 namespace gridcast::runtime {
@@ -31,6 +32,7 @@ class RankEndpoint final : public client::Endpoint {
       : hosts_node_(job.settings.slot() == 0), warn_(warn_of_unchecked_failures(job.settings)) {
     const auto start = hosts_node_ ? host_node : attach_to_node;
     const Settings settings = job.settings;
+    if (settings.slot() == 0) prefault_heap(settings.shape);
     node_ = start(std::move(job), inbox_);
     exit_guard_ = std::make_unique<ExitGuard>(settings, *node_, inbox_);
   }
