@@ -30,6 +30,14 @@ std::string map_text(const Settings& settings, const engine::Status& status) {
                      nodes_text(status.dead), links_text(status.cuts));
 }
 
+// A later map is installed while calls wait for every node's CPU. So its files are written once
+// they run again, and by only a few of a machine's nodes at a time.
+Duration delay_to_save(Epoch epoch, NodeId node) {
+  using namespace std::chrono_literals;
+  constexpr std::size_t kTurns = 31;  // A prime, so that the nodes of a row or a column differ.
+  return epoch == Epoch{1} ? 0ms : 200ms + 15ms * static_cast<int>(index(node) % kTurns);
+}
+
 }  // namespace
 
 Driver::Driver(Job& job, Poller& poller, Inbox& inbox)
@@ -63,12 +71,17 @@ void Driver::work() {
   const Time wanted = node_->advance(now);
   if (std::exchange(wanted_, wanted) != wanted) rounded_ = round_up_wait(wanted, now);
   next_work_ = links_.settle(rounded_);
-  if (std::exchange(map_unsaved_, false)) {
-    folder_.write_text("map.toml", map_text(settings_, node_->status()));
-  }
+  if (save_map_at_ <= now) save_map();
+}
+
+void Driver::save_map() {
+  save_map_at_ = kNever;
+  folder_.write_text("map.toml", map_text(settings_, node_->status()));
+  recorder_.save_new_map();
 }
 
 void Driver::finish() {
+  if (save_map_at_ != kNever) save_map();
   ranks_.dismiss();
   links_.hang_up();
   ranks_.finish_seeing_off();
@@ -118,7 +131,13 @@ bool Driver::shares_network(Direction link) const {
 }
 
 void Driver::observe(const membership::Event& event) {
-  if (event.point == membership::Point::installed) map_unsaved_ = folder_.kept();
+  // What follows a new map is slow: planning, zeroing, or a wait for the disk. The neighbours hear
+  // of the map first, or every hop of its way would add that time.
+  if (std::exchange(map_is_new_, event.point == membership::Point::installed)) links_.settle({});
+  if (map_is_new_ && folder_.kept()) {
+    save_map_at_ =
+        std::min(save_map_at_, clock_now() + delay_to_save(event.epoch, settings_.node()));
+  }
   recorder_.observe(event);
   strike(event.point);
 }

@@ -28,6 +28,7 @@ class Driver final : private engine::Host, private Switchboard::Listener {
 
  private:
   bool gather_ranks();
+  void save_map();
   void refuse(const std::string& why);
   std::string troubles() const;
   void strike(membership::Point point);
@@ -65,8 +66,9 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   Time next_work_;
   std::size_t strike_passes_ = 0;
   Time next_shortage_warning_;
+  Time save_map_at_ = kNever;  // No alarm is set for it, since heartbeats wake the node.
   bool admitted_ = false;
-  bool map_unsaved_ = false;
+  bool map_is_new_ = false;  // Its installing was the last event.
   bool stopping_ = false;
 };
 

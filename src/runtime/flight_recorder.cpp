@@ -45,12 +45,18 @@ void FlightRecorder::observe(const membership::Event& event) {
   tape_.observe(event, clock_now());
   log_event(event);
   leaving_ |= event.point == Point::leaving;
-  const bool new_map = event.point == Point::installed && event.epoch > Epoch{1};
+  if (!leaving_ && event.point == Point::installed && event.epoch > Epoch{1}) {
+    map_unsaved_ = save_at_end_ = true;
+  }
   // A lost link may be all that this node ever sees of a fault that ends the job.
   const bool lost_link = event.point == Point::link_down && event.epoch > Epoch{0};
-  if (!leaving_ && (new_map || lost_link || event.point == Point::link_distrusted)) save();
+  if (!leaving_ && (lost_link || event.point == Point::link_distrusted)) save();
   if (event.point == Point::no_majority) save();
   if (event.point == Point::evicted || event.point == Point::isolated) save_and_wait();
+}
+
+void FlightRecorder::save_new_map() {
+  if (map_unsaved_) save();
 }
 
 void FlightRecorder::command(engine::Slot slot, const engine::Command& command) {
@@ -110,6 +116,7 @@ void FlightRecorder::log_event(const membership::Event& event) {
 void FlightRecorder::save() {
   if (!folder_.kept()) return;
   save_at_end_ = true;
+  map_unsaved_ = false;
   folder_.write("the flight recording",
                 [recording = tape_.recording(clock_now())](const std::filesystem::path& folder) {
                   observe::save(recording, folder);

@@ -15,6 +15,8 @@ class FlightRecorder : public membership::Witness {
   ~FlightRecorder() override;
 
   void observe(const membership::Event& event) override;
+  // If one has been installed since the last save. That is in no hurry, so the driver says when.
+  void save_new_map();
   void command(engine::Slot slot, const engine::Command& command);
   // Before the rank hears it, since a program may well exit on a failure.
   void notice(engine::Slot slot, const engine::Notice& notice);
@@ -29,6 +31,7 @@ class FlightRecorder : public membership::Witness {
   StateFolder& folder_;
   bool emulated_;
   bool save_at_end_;
+  bool map_unsaved_ = false;
   bool leaving_ = false;
   Duration patience_{};  // What was left of it after the last wait.
   Time last_waited_;
