@@ -21,6 +21,11 @@ constexpr std::size_t kTollForRelay = 1024;
 // How often a heavy flow may take links from others before it must make do.
 constexpr std::size_t kMostFights = 4;
 
+// A flow of so little weight gives way like a light one, although its plan allows it no courier.
+bool gives_way(const Demand::Ends& ends) {
+  return ends.light || ends.weight <= Demand::kWeight / 16;
+}
+
 class Router {
  public:
   Router(const Map& map, const Demand& demand, bool borrow, bool may_add_couriers)
@@ -33,7 +38,7 @@ class Router {
         links_(wiring_.links()),
         loads_(map.shape().size()) {
     for (const Demand::Ends& ends : flows_) {
-      if (!ends.light) loads_[index(ends.from)] += kTollForHeavyFlow;
+      if (!gives_way(ends)) loads_[index(ends.from)] += kTollForHeavyFlow;
     }
     full_load_ = std::ranges::max(loads_);
     for (const auto& [flow, route] : demand.chosen) {
@@ -42,7 +47,7 @@ class Router {
     }
     for (const bool light : {false, true}) {
       for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
-        if (flows_[flow].light == light && ways_[flow].route.empty()) take_own_link(flow);
+        if (gives_way(flows_[flow]) == light && ways_[flow].route.empty()) take_own_link(flow);
       }
     }
   }
@@ -52,7 +57,7 @@ class Router {
     std::vector<std::size_t> fights(flows_.size());
     while (!waiting_.empty()) {
       const std::size_t flow = next_waiting();
-      const bool may_fight = !flows_[flow].light && fights[flow]++ < kMostFights;
+      const bool may_fight = !gives_way(flows_[flow]) && fights[flow]++ < kMostFights;
       if (!take_detour(flow, may_fight)) take_relay(flow);
     }
     return std::move(ways_);
@@ -84,7 +89,7 @@ class Router {
 
   std::size_t next_waiting() {
     const auto next = std::ranges::min_element(
-        waiting_, {}, [&](std::size_t flow) { return flows_[flow].light; });
+        waiting_, {}, [&](std::size_t flow) { return gives_way(flows_[flow]); });
     const std::size_t flow = *next;
     waiting_.erase(next);
     return flow;
@@ -138,7 +143,7 @@ class Router {
     return ways_[flow].relayed ? tail : flows_[flow].from;
   }
   std::size_t toll_for(std::size_t flow) const {
-    return flows_[flow].light ? kTollForLightFlow : kTollForHeavyFlow;
+    return gives_way(flows_[flow]) ? kTollForLightFlow : kTollForHeavyFlow;
   }
 
   // For the worst of the flows that would have to leave the link to `sender`.
