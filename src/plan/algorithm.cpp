@@ -13,6 +13,7 @@ Algorithm fences_algorithm();
 Algorithm quartered_fences_algorithm();
 Algorithm row_column_halves_algorithm();
 Algorithm row_column_algorithm();
+Algorithm row_column_holes_algorithm();
 Algorithm snake_algorithm();
 Algorithm tree_packing_algorithm();
 Algorithm line_algorithm();
@@ -32,6 +33,7 @@ std::span<const Algorithm> algorithms() {
       quartered_fences_algorithm(),            //
       row_column_halves_algorithm(),           //
       row_column_algorithm(),                  //
+      row_column_holes_algorithm(),            //
       snake_algorithm(),                       //
       tree_packing_algorithm(),                //
       line_algorithm(),                        //

@@ -10,20 +10,6 @@ Line::Kind kind_of(bool closed, std::size_t number) {
   return number % 2 == 0 ? Line::Kind::forward : Line::Kind::backward;
 }
 
-// A line works from both ends to the middle. A ring keeps to its one direction, which leaves links
-// for detours, unless it is so long that the rows could not hide twice its length.
-void add_trees(const Line& column, Edges& sums, Edges& totals) {
-  const std::vector<NodeId>& nodes = column.nodes;
-  constexpr std::size_t kLongestOneWay = 48;
-  const bool one_way = column.closed() && nodes.size() <= kLongestOneWay;
-  const std::size_t root = one_way ? nodes.size() - 1 : nodes.size() / 2;
-  for (std::size_t i = 0; i < nodes.size(); ++i) {
-    if (i == root) continue;
-    sums.push_back({nodes[i < root ? i + 1 : i - 1], nodes[i]});
-    totals.push_back(one_way ? Edge{nodes[i == 0 ? root : i - 1], nodes[i]} : sums.back());
-  }
-}
-
 // The coordinates in use, in order, if there is no gap between them.
 std::optional<std::vector<int>> run_of(const std::vector<bool>& used, bool is_ring) {
   const int size = static_cast<int>(used.size());
@@ -44,13 +30,27 @@ std::optional<std::vector<int>> run_of(const std::vector<bool>& used, bool is_ri
 
 }  // namespace
 
+// A line works from both ends to the middle. A ring keeps to its one direction, which leaves links
+// for detours, unless it is so long that the rows could not hide twice its length.
+void add_column_trees(const Line& column, Edges& sums, Edges& totals) {
+  const std::vector<NodeId>& nodes = column.nodes;
+  constexpr std::size_t kLongestOneWay = 48;
+  const bool one_way = column.closed() && nodes.size() <= kLongestOneWay;
+  const std::size_t root = one_way ? nodes.size() - 1 : nodes.size() / 2;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (i == root) continue;
+    sums.push_back({nodes[i < root ? i + 1 : i - 1], nodes[i]});
+    totals.push_back(one_way ? Edge{nodes[i == 0 ? root : i - 1], nodes[i]} : sums.back());
+  }
+}
+
 // All columns turn the same way. A row's nodes then take time off for them at the same moment, and
 // its ring loses that time once.
 Lattice::Lattice(std::vector<Line> lines, bool closed_columns) : rows(std::move(lines)) {
   for (std::size_t column = 0; column < rows.front().size(); ++column) {
     Line& line = columns.emplace_back(Line{.kind = kind_of(closed_columns, 0)});
     for (const Line& row : rows) line.nodes.push_back(row.nodes[column]);
-    add_trees(line, column_sums, column_totals);
+    add_column_trees(line, column_sums, column_totals);
   }
 }
 
@@ -76,7 +76,7 @@ Rectangle::Rectangle(const Ground& ground) {
     return run.size() == 2 || (shape.wrap && std::ssize(run) == size);
   };
   const std::array closed = {closes(*xs, shape.columns), closes(*ys, shape.rows)};
-  const bool is_tall = 5 * ys->size() > 6 * xs->size();
+  const bool is_tall = plan::is_tall(ys->size(), xs->size());
   std::vector<Line> rows;
   for (const int across : is_tall ? *xs : *ys) {
     Line& row = rows.emplace_back(Line{.kind = kind_of(closed[is_tall ? 1 : 0], rows.size())});

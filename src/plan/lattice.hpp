@@ -25,8 +25,14 @@ struct Lattice {
   Edges column_totals;
 };
 
+// Adds the trees along one column.
+void add_column_trees(const Line& column, Edges& sums, Edges& totals);
+
+// Such short rows cannot hide the depth of the columns.
+constexpr bool is_tall(std::size_t height, std::size_t width) { return 5 * height > 6 * width; }
+
 // The members as they lie on the grid, if they fill a rectangle of it. A tall one is turned on
-// its side, since short rows cannot hide the depth of long columns.
+// its side.
 // Neighbouring rows turn opposite ways, which leaves a short detour around any one link.
 struct Rectangle {
   explicit Rectangle(const Ground& ground);

@@ -167,7 +167,7 @@ TEST(Snake, RelaysThroughANodeThatIsNoMemberAtNoCost) {
   }
 }
 
-TEST(Choice, OfTheMainJobsLongCollectivesIsTheSnakeOnceANodeIsDead) {
+TEST(Choice, OfTheMainJobOnceANodeIsDeadIsTheSnakeForAllButTheAllreduce) {
   Map map({32, 32});
   map.set_live(node_id(530), false);
   Site site = whole(map);
@@ -175,7 +175,8 @@ TEST(Choice, OfTheMainJobsLongCollectivesIsTheSnakeOnceANodeIsDead) {
   Planner planner(site);
   for (const Collective collective : kSnaking) {
     const Problem problem = problem_on(site, collective, 1'600'000, node_id(0));
-    EXPECT_EQ(planner.explain(problem).candidates.front().algorithm, "snake");
+    EXPECT_EQ(planner.explain(problem).candidates.front().algorithm,
+              collective == Collective::allreduce ? "row-column" : "snake");
   }
 }
 
