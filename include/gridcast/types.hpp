@@ -88,6 +88,18 @@ struct Statistics {
     std::chrono::nanoseconds busy{};  // Spent transmitting data_bytes.
     LinkHealth health = LinkHealth::good;
     std::uint64_t slow_bytes_per_second = 0;  // What it was measured at, while it is `slow`.
+
+    // The rest are counted only where a network carries the link.
+    std::uint64_t retransmissions = 0;  // Segments or datagrams that the transport sent again.
+    std::uint64_t timeouts = 0;         // Times that it took a timer to find a loss.
+    // While bytes that were sent over 50 ms ago were still not acknowledged.
+    std::chrono::nanoseconds backed_up{};
+    // While nothing at all was acknowledged, for 100 ms or more.
+    std::chrono::nanoseconds stalled{};
+  };
+  struct Span {
+    std::chrono::steady_clock::time_point from;
+    std::chrono::steady_clock::time_point to;
   };
   struct NewMap {
     Epoch epoch{};
@@ -103,6 +115,13 @@ struct Statistics {
   std::uint64_t reruns = 0;        // Collectives that began again from their first byte.
   std::vector<NewMap> maps;        // The latest few, oldest first.
   std::vector<std::array<int, 2>> cut_links;  // Of the latest map, as pairs of nodes.
+
+  // By how much the node's wake-ups came late, beyond a millisecond each.
+  std::chrono::nanoseconds late{};
+  // How long its emulated port stood idle with a packet ready, because of those.
+  std::chrono::nanoseconds port_time_lost{};
+  std::vector<Span> pauses;  // The latest few times that its process did not run for 50 ms or more.
+  std::array<std::vector<Span>, 4> stalls;  // The latest few of each link.
 };
 
 }  // namespace gridcast

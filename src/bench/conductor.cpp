@@ -6,6 +6,7 @@
 #include <ostream>
 
 #include "bench/diary.hpp"
+#include "bench/inquiry.hpp"
 
 namespace gridcast::bench {
 namespace {
@@ -181,6 +182,7 @@ Result Conductor::conclude(Venue venue) {
     result.notices.push_back(
         fmt::format("the job ended before a fault was due: {}", scheduled->fault.describe()));
   }
+  result.slow_timesteps = explain(production_.workload, result);
   note_substitutes(production_, result);
   abridge(result.problems);
   abridge(result.notices);

@@ -1,10 +1,13 @@
 #include "bench/host.hpp"
 
 #include <sys/times.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 #include <string>
+
+#include "runtime/kernel_counters.hpp"
 
 namespace gridcast::bench {
 
@@ -20,18 +23,10 @@ ProcessMemory process_memory() {
 }
 
 HostLoad::Ticks HostLoad::read() {
-  Ticks ticks;
-  std::ifstream stat("/proc/stat");
-  std::string label;
-  stat >> label;
-  // User, nice, system, idle, I/O wait, interrupts, soft interrupts and stolen.
-  for (const bool busy : {true, true, true, false, false, true, true, true}) {
-    double spent = 0;
-    stat >> spent;
-    ticks.passed += spent;
-    ticks.others += busy ? spent : 0;
-    ticks.stolen = spent;  // The last one stays.
-  }
+  const runtime::CoreTimes cores = runtime::all_cores_times();
+  const auto ticks_a_second = static_cast<double>(::sysconf(_SC_CLK_TCK));
+  Ticks ticks{cores.passed * ticks_a_second, (cores.busy + cores.stolen) * ticks_a_second,
+              cores.stolen * ticks_a_second};
   tms own{};
   times(&own);
   ticks.others -=

@@ -32,6 +32,17 @@ Map best_of(const Map& one, const Map& other) {
   return best;
 }
 
+// A machine may have begun late, but the last call's commit ends the part on all at once.
+void enter_delays(const PartTally& tally, Duration length, Delays& timestep) {
+  for (const auto& [machine, delays] : tally.delays.machines) {
+    const auto timing = tally.timings.find(machine);
+    if (timing == tally.timings.end()) continue;
+    const Time end = timing->second.timed.to;
+    timestep.machines[machine].append(delays, {end - length, end});
+  }
+  for (const auto& [ends, delays] : tally.delays.paths) timestep.paths[ends].append(delays);
+}
+
 }  // namespace
 
 Ledger::Ledger(const Workload& workload, const Script& script, std::size_t machine,
@@ -80,6 +91,7 @@ void Ledger::settle(PartNumber number, const Entry& entry) {
   const Interval timed = place_in_time(entry);
   TimestepResult& timestep = timestep_of(number, timed.from);
   chronicle_.timed(timestep.timestep, timed);
+  timestep.ended = timed.to;
   timestep.seconds += seconds(timed.to - timed.from);
   for (const auto& [index, timing] : tally.steps) {
     StepResult& step = timestep.steps.at(index);
@@ -89,6 +101,7 @@ void Ledger::settle(PartNumber number, const Entry& entry) {
     step.wrong_results += tally.counters.wrong_results;
     step.link_conflicts += tally.counters.link_conflicts;
   }
+  enter_delays(tally, timed.to - timed.from, timestep.delays);
   enter_map(tally, timestep);
   enter_bad_links(tally, timestep.timestep);
   enter_returns(number, tally, timestep);

@@ -1,11 +1,11 @@
 #include <fmt/core.h>
 
-#include <ctime>
 #include <thread>
 
 #include "bench/host.hpp"
 #include "bench/rank_program.hpp"
 #include "bench/real_job.hpp"
+#include "runtime/kernel_counters.hpp"
 #include "runtime/settings.hpp"
 
 namespace gridcast::bench {
@@ -20,11 +20,9 @@ class RankProcess final : public Surroundings {
   void sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
   Store& store(std::uint32_t /*step*/) override { return store_; }
 
-  Duration cpu_time() const override {
-    timespec used{};
-    clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
-    return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
-  }
+  Duration cpu_time() const override { return runtime::process_cpu_time(); }
+  // It is this thread that drives the node during a blocking call.
+  Duration run_queue_wait() const override { return runtime::run_queue_wait_of_this_thread(); }
 
   // The node's first rank maps the same program and the same shared memory.
   std::size_t peak_resident_bytes() const override {

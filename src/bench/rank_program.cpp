@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "bench/delay_gauge.hpp"
 #include "bench/gauges.hpp"
 #include "bench/team.hpp"
 
@@ -154,12 +155,32 @@ class Stay {
                                surroundings_.store(cue.step), team.members())});
   }
 
+  bool hosts_node() const {
+    return surroundings_.rank() % surroundings_.grid().ranks_per_node == 0;
+  }
+
+  Statistics delay_statistics() {
+    if (hosts_node()) return world().communicator().statistics();
+    return {.pauses = surroundings_.pauses()};
+  }
+
+  DelayGauge::Reading read_delays() {
+    return {surroundings_.now(), surroundings_.cpu_time(), surroundings_.run_queue_wait(),
+            delay_statistics()};
+  }
+
   void run_timed(bool opens) {
+    std::optional<DelayGauge> gauge;
+    if (script_.measures_delays)
+      gauge.emplace(surroundings_.rank(), surroundings_.grid(), read_delays());
     const Time start = surroundings_.now();
     const Duration cpu_at_start = surroundings_.cpu_time();
     if (opens) announce(start);
     Time last = start;
+    std::uint32_t step = turns_.empty() ? 0 : turns_.front().cue.step;
     for (Turn& turn : turns_) {
+      if (gauge && turn.cue.step != step) gauge->step_ended(step, delay_statistics());
+      step = turn.cue.step;
       take(turn);
       const Time now = surroundings_.now();
       tally_.steps[turn.cue.step].slowest += now - std::exchange(last, now);
@@ -167,6 +188,7 @@ class Stay {
     }
     tally_.counters.cpu = surroundings_.cpu_time() - cpu_at_start;
     tally_.timings[0].timed = {opens ? start : kNever, last};
+    if (gauge) tally_.delays = gauge->finish(step, read_delays());
   }
 
   void announce(Time start) {
@@ -209,7 +231,7 @@ class Stay {
     const Rank rank = surroundings_.rank();
     const int ranks_per_node = surroundings_.grid().ranks_per_node;
     Loads loads{.memory = {{rank, {surroundings_.peak_resident_bytes(), buffer_bytes}}}};
-    if (rank % ranks_per_node == 0) {
+    if (hosts_node()) {
       gauges_.read(world().communicator().statistics(), node_id(rank / ranks_per_node), tally_,
                    loads);
     }

@@ -26,6 +26,10 @@ class Surroundings {
   virtual void sleep(Duration duration) = 0;
   virtual Store& store(std::uint32_t step) = 0;
   virtual Duration cpu_time() const = 0;
+  // These two are asked only if the script measures delays.
+  virtual Duration run_queue_wait() const { return {}; }
+  // Of a node's further rank, whose pauses the node does not notice.
+  virtual std::vector<Statistics::Span> pauses() const { return {}; }
   // Without what it shares with its node's first rank.
   virtual std::size_t peak_resident_bytes() const = 0;
   virtual void send(Report report) = 0;

@@ -5,8 +5,10 @@
 #include <csignal>
 #include <cstring>
 
+#include "bench/core_history.hpp"
 #include "bench/host.hpp"
 #include "launch/capacity.hpp"
+#include "launch/cores.hpp"
 #include "launch/launcher.hpp"
 #include "runtime/quantities.hpp"
 #include "runtime/settings.hpp"
@@ -19,6 +21,8 @@ using namespace std::chrono_literals;
 // All that is published is kept, so what can wait is gathered up first.
 constexpr Duration kPublishPeriod = 100ms;
 constexpr Duration kLoadsPeriod = 20s;
+// By which one rank may begin a part before another that reported it sooner.
+constexpr Duration kLongestLag = 10s;
 
 launch::Job complete(launch::Job job, const Production& production) {
   const Workload& workload = production.workload;
@@ -54,15 +58,20 @@ class RealJob final : public launch::Observer, public Controls {
 
   Result run() {
     if (launcher_.machines() > 1) publish_regularly();
+    if (production_.script.measures_delays) sample_cores_regularly();
     const HostLoad load;
     const launch::Ending ending = launcher_.run();
     if (ending.signal != 0) throw Interrupted{ending.signal};
     if (!ending.never_came.empty()) throw std::runtime_error(ending.trouble());
     if (!ending.lost.empty()) conductor_.hear({.notices = {ending.trouble()}});
+    std::vector<std::string> names(launcher_.machines());
+    for (std::size_t at = 0; at < names.size(); ++at) names[at] = launcher_.machine_name(at);
     return conductor_.conclude({.processes = production_.workload.processes(),
                                 .machines = launcher_.machines(),
                                 .cores = launch::available_cores(),
-                                .others_share = load.others_share()});
+                                .others_share = load.others_share(),
+                                .machine_names = std::move(names),
+                                .machine_of_node = launcher_.machine_of_node()});
   }
 
   Time now() const override { return std::chrono::steady_clock::now(); }
@@ -104,14 +113,30 @@ class RealJob final : public launch::Observer, public Controls {
  private:
   void take(Report report) {
     for (auto& [number, tally] : report.parts) {
+      tally.delays.place(launcher_.machine(), launcher_.machine_of_node());
       auto timing = tally.timings.extract(0);
-      if (timing) tally.timings[launcher_.machine()] = std::move(timing.mapped());
+      if (!timing) continue;
+      for (auto& [own, delays] : tally.delays.machines)
+        delays.cores = use_of_cores(timing.mapped().timed);
+      tally.timings[launcher_.machine()] = std::move(timing.mapped());
     }
     if (launcher_.machines() > 1 && report.history.empty()) {
       if (!unpublished_) unpublished_.emplace();
       unpublished_->add(report);
     }
     conductor_.hear(std::move(report));
+  }
+
+  void sample_cores_regularly() {
+    cores_.add(now(), runtime::core_times());
+    after(CoreHistory::kPeriod, [this] { sample_cores_regularly(); });
+  }
+
+  CoreUse use_of_cores(Interval timed) {
+    if (timed.from == kNever) return {};
+    if (!cores_.reaches(timed.to)) cores_.add(now(), runtime::core_times());
+    cores_.forget_before(timed.from - kLongestLag);
+    return cores_.during(timed);
   }
 
   void publish_regularly() {
@@ -136,6 +161,7 @@ class RealJob final : public launch::Observer, public Controls {
   Conductor conductor_;
   std::multiset<NodeId> running_;
   std::optional<Report> unpublished_;
+  CoreHistory cores_{launch::allowed_cores()};
   Loads held_loads_;
   Time loads_published_ = now();
 };

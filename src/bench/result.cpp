@@ -73,6 +73,10 @@ Figures::Figures(const Workload& workload, const Result& result) {
   for (const Step& step : workload.steps) calls += step.repeat;
   const bool short_calls = result.timesteps.front().bound_seconds() / calls < kShortCall;
   const double ratio = ratio_at(0.5).value_or(0);
+  const auto held_by_the_network = static_cast<std::size_t>(std::ranges::count_if(
+      result.slow_timesteps,
+      [](const SlowTimestep& slow) { return slow.causes.front().in_the_network(); }));
+  if (2 * held_by_the_network > result.timesteps.size()) return;
   cpu_bound = (busy_share + venue.others_share > kBusy && ratio > kSlow) ||
               (short_calls && ratio > kFarTooSlow);
 }

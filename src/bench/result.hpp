@@ -4,6 +4,7 @@
 #include <iosfwd>
 #include <set>
 
+#include "bench/causes.hpp"
 #include "bench/tally.hpp"
 #include "observe/wording.hpp"
 
@@ -27,11 +28,13 @@ struct StepResult {
 struct TimestepResult {
   std::uint32_t timestep = 0;
   Time began{};
+  Time ended{};
   double seconds = 0;
   double recovery_seconds = 0;  // The share of `seconds` that passed outside its timed parts.
   std::size_t live_nodes = 0;
   Epoch epoch{};
   std::vector<StepResult> steps;
+  Delays delays;  // Empty unless the script measures them.
 
   double bound_seconds() const;
 };
@@ -74,6 +77,8 @@ struct Venue {
   std::size_t machines = 1;
   std::size_t cores = 1;    // Of each machine.
   double others_share = 0;  // Of this machine's cores, which other programs took during the run.
+  std::vector<std::string> machine_names;
+  std::vector<std::size_t> machine_of_node;
   std::map<Collective, std::string> algorithms;
   std::set<std::uint32_t> steps_without_bits;  // Their payloads were replaced by provenance.
 };
@@ -81,6 +86,7 @@ struct Venue {
 struct Result {
   Venue venue;
   std::vector<TimestepResult> timesteps;
+  std::vector<SlowTimestep> slow_timesteps;
   Counters counters;
   std::uint64_t split_outcomes = 0;
   std::uint64_t forbidden_conflicts = 0;  // Those that `naive` cannot be blamed for.

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <ostream>
 
@@ -18,6 +19,10 @@ Json list(const Items& items, Describe describe) {
 }
 
 Json or_null(std::optional<double> number) { return number ? Json(*number) : Json(); }
+
+// To four places, which keeps a table of them short.
+double brief(double number) { return std::round(number * 1e4) / 1e4; }
+double brief(Duration time) { return brief(seconds(time)); }
 
 // Only emulated links can count conflicts and flows.
 Json if_measured(const Venue& venue, std::uint64_t count) {
@@ -74,6 +79,69 @@ Json workload_json(const Workload& workload, const Venue& venue) {
           {"steps", list(workload.steps, step_json)}};
 }
 
+Json path_json(const std::pair<const Path, PathDelays>& entry) {
+  const auto& [ends, path] = entry;
+  return {{"from", ends.first},
+          {"to", ends.second},
+          {"bytes", path.bytes()},
+          {"retransmissions", path.retransmissions},
+          {"timeouts", path.timeouts},
+          {"stalled", brief(path.stalled)},
+          {"longest_stall", brief(path.longest_stall)},
+          {"backed_up", brief(path.backed_up())}};
+}
+
+Json machine_json(std::size_t number, const Delays& delays) {
+  std::uint64_t bytes_in = 0;
+  std::uint64_t bytes_out = 0;
+  PathDelays out;
+  for (const auto& [ends, path] : delays.paths) {
+    if (ends.first != ends.second && ends.second == number) bytes_in += path.bytes();
+    if (ends.first != ends.second && ends.first == number) bytes_out += path.bytes();
+    if (ends.first == number) out.add(path);
+  }
+  const MachineDelays& machine = delays.machines.at(number);
+  const CoreUse& cores = machine.cores;
+  return {{"machine", number},
+          {"steal", brief(cores.share(cores.stolen))},
+          {"busy", brief(cores.share(cores.busy))},
+          {"most_stolen", brief(cores.most_stolen)},
+          {"cpu", brief(machine.cpu)},
+          {"run_queue_wait", brief(machine.run_queue_wait.time)},
+          {"late", brief(machine.late.time)},
+          {"port_time_lost", brief(machine.port_time_lost.time)},
+          {"paused", brief(machine.paused)},
+          {"bytes_in", bytes_in},
+          {"bytes_out", bytes_out},
+          {"retransmissions", out.retransmissions},
+          {"timeouts", out.timeouts},
+          {"longest_stall", brief(out.longest_stall)}};
+}
+
+// Objects with the same keys, as those keys once and a list of values for each.
+Json table(const Json& objects) {
+  if (objects.empty()) return nullptr;
+  const auto key = [](const auto& field) { return field.key(); };
+  const auto values = [](const Json& object) { return list(object, std::identity()); };
+  return {{"columns", list(objects.front().items(), key)}, {"rows", list(objects, values)}};
+}
+
+Json cause_json(const Cause& cause) {
+  Json json = {{"kind", name(cause.kind)}, {"seconds", brief(cause.seconds)}};
+  if (cause.machine) json["machine"] = *cause.machine;
+  if (cause.to_machine) json["to_machine"] = *cause.to_machine;
+  if (!cause.ranks.empty()) json["ranks"] = cause.ranks;
+  if (cause.link) json["link"] = {cause.link->first, cause.link->second};
+  json["text"] = cause.text();
+  return json;
+}
+
+Json slow_json(const SlowTimestep& slow) {
+  return {{"timestep", slow.timestep},
+          {"excess_seconds", brief(slow.excess_seconds)},
+          {"causes", list(slow.causes, cause_json)}};
+}
+
 Json timestep_json(const TimestepResult& timestep, const Workload& workload, const Venue& venue,
                    Time origin) {
   Json steps = Json::array();
@@ -88,14 +156,19 @@ Json timestep_json(const TimestepResult& timestep, const Workload& workload, con
                      {"digest", has_bits ? Json(fmt::format("{:016x}", step.digest)) : Json()},
                      {"root", step.root}});
   }
-  return {{"timestep", timestep.timestep},
-          {"began_seconds", seconds(timestep.began - origin)},
-          {"seconds", timestep.seconds},
-          {"bound_seconds", timestep.bound_seconds()},
-          {"recovery_seconds", timestep.recovery_seconds},
-          {"live_nodes", timestep.live_nodes},
-          {"epoch", timestep.epoch},
-          {"steps", std::move(steps)}};
+  const Delays& delays = timestep.delays;
+  return {
+      {"timestep", timestep.timestep},
+      {"began_seconds", seconds(timestep.began - origin)},
+      {"seconds", timestep.seconds},
+      {"bound_seconds", timestep.bound_seconds()},
+      {"recovery_seconds", timestep.recovery_seconds},
+      {"live_nodes", timestep.live_nodes},
+      {"epoch", timestep.epoch},
+      {"steps", std::move(steps)},
+      {"machines", table(list(delays.machines,
+                              [&](const auto& one) { return machine_json(one.first, delays); }))},
+      {"paths", table(list(delays.paths, path_json))}};
 }
 
 Json recovery_json(const Recovery& recovery, Time origin) {
@@ -148,11 +221,13 @@ Json loads_json(const Loads& loads, const Shape& shape, const Venue& venue) {
 Json head_json(const Workload& workload, const Result& result, Time origin) {
   const Figures figures(workload, result);
   const Venue& venue = result.venue;
+  const std::vector<SlowTimestep>& slow = result.slow_timesteps;
   return {
       {"nodes", workload.map.shape().size()},
       {"processes", venue.processes},
       {"ranks", workload.processes()},
       {"machines", venue.machines},
+      {"machine_names", venue.machine_names},
       {"cores", venue.cores},
       {"other_programs_cpu_share", venue.others_share},
       {"scale", workload.scale},
@@ -178,7 +253,9 @@ Json head_json(const Workload& workload, const Result& result, Time origin) {
        {{"median_ratio", or_null(figures.ratio_at(0.5))},
         {"p99_ratio", or_null(figures.ratio_at(0.99))},
         {"max_ratio", or_null(figures.ratio_at(1))},
-        {"cpu_bound", figures.cpu_bound}}},
+        {"cpu_bound", figures.cpu_bound},
+        {"causes", digest(slow)}}},
+      {"slow_timesteps", list(slow, slow_json)},
       {"problems", result.problems},
       {"notices", result.notices},
       {"workload", workload_json(workload, venue)},

@@ -70,6 +70,18 @@ Script write_script(const Workload& workload, bool steps_apart) {
   return script;
 }
 
+bool steps_are_long(const Workload& workload) {
+  constexpr double kLongStep = 0.01;  // Seconds.
+  constexpr double kShortestCall = 50e-6;
+  double seconds = 0;
+  for (const Step& step : workload.steps) {
+    const std::chrono::duration<double> call =
+        step.time + workload.speed.transmission(step.bytes());
+    seconds += step.repeat * (call.count() + kShortestCall);
+  }
+  return seconds >= kLongStep * static_cast<double>(workload.steps.size());
+}
+
 Footprint footprint(const Step& step, std::size_t ranks) {
   const std::size_t whole = step.bytes();
   const std::size_t least =

@@ -37,6 +37,7 @@ struct Script {
   std::vector<Step> steps;
   std::vector<std::uint32_t> announced;  // Timesteps whose beginning sets off a fault. Ascending.
   bool keeps_history = false;
+  bool measures_delays = false;  // Not where the readings would be a noticeable part of the time.
   bool steps_apart = false;
   std::size_t part_budget = 0;
   std::vector<std::size_t> call_costs;  // By step, against that budget.
@@ -50,13 +51,16 @@ struct Script {
   bool uses(Over over) const;
 
   auto fields() {
-    return std::tie(seed, timesteps, steps, announced, keeps_history, steps_apart, part_budget,
-                    call_costs);
+    return std::tie(seed, timesteps, steps, announced, keeps_history, measures_delays, steps_apart,
+                    part_budget, call_costs);
   }
 };
 
 // With `steps_apart`, no part holds two steps, so that links' counts can be put down to one.
 Script write_script(const Workload& workload, bool steps_apart = false);
+
+// Whether a few microseconds of reading counters after each step would go unnoticed.
+bool steps_are_long(const Workload& workload);
 
 // The buffers of one call, when `ranks` ranks take part.
 struct Footprint {

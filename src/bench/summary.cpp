@@ -11,10 +11,7 @@ namespace {
 using observe::counted;
 using observe::short_size;
 
-std::string time_text(double seconds) {
-  return observe::short_time(
-      std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds)));
-}
+std::string time_text(double seconds) { return observe::short_time(observe::duration_of(seconds)); }
 
 std::string ratio_text(double seconds, double bound) {
   return bound > 0 ? fmt::format("{:.3f}", seconds / bound) : "-";
@@ -82,6 +79,14 @@ void print_bad_links(const Result& result) {
   }
   if (result.bad_links.size() <= kMostListed) return;
   fmt::print("and {} more, which --json lists\n", result.bad_links.size() - kMostListed);
+}
+
+void print_causes(const Result& result) {
+  const std::vector<SlowTimestep>& slow = result.slow_timesteps;
+  if (slow.empty()) return;
+  fmt::print("\nwhy {} of {} {} slow, with figures from the slowest:\n", slow.size(),
+             counted(result.timesteps.size(), "timestep"), slow.size() == 1 ? "was" : "were");
+  for (const std::string& line : digest(slow)) fmt::print("  {}\n", line);
 }
 
 std::string conflicts_text(const Result& result, const Figures& figures) {
@@ -164,6 +169,7 @@ void print_summary(const Workload& workload, const Result& result) {
   print_recoveries(result);
   print_bad_links(result);
   print_host(workload, result, figures);
+  print_causes(result);
 }
 
 void print_verdict(const Result& result) {

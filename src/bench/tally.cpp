@@ -21,11 +21,6 @@ void Return::add(const Return& more) {
   if (left.empty()) left = more.left;
 }
 
-void Interval::cover(const Interval& more) {
-  from = std::min(from, more.from);
-  to = std::max(to, more.to);
-}
-
 void Counters::add(const Counters& more) {
   wrong_results += more.wrong_results;
   order_violations += more.order_violations;
@@ -54,6 +49,7 @@ void PartTally::add(PartTally more) {
   closed += more.closed;
   reruns = std::max(reruns, more.reruns);
   bad_links.merge(more.bad_links);
+  delays.add(more.delays);
   if (more.epoch > epoch) std::tie(epoch, cuts) = std::tie(more.epoch, more.cuts);
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "bench/delays.hpp"
 #include "bench/script.hpp"
 
 namespace gridcast::bench {
@@ -30,14 +31,6 @@ struct Return {
 
 // A group's id, and a sequence number of its communicator.
 using CallNumber = std::pair<std::uint32_t, Sequence>;
-
-struct Interval {
-  Time from = kNever;
-  Time to{};
-
-  void cover(const Interval& more);
-  auto fields() { return std::tie(from, to); }
-};
 
 // Times on one machine's clock, which is compared with no other.
 struct Timing {
@@ -80,11 +73,12 @@ struct PartTally {
   std::vector<Link> cuts;    // Of that epoch's map.
   std::uint64_t reruns = 0;  // The most on any node, since each member counts the same one.
   std::map<std::pair<NodeId, Direction>, LinkHealth> bad_links;  // As the part ended.
+  Delays delays;
 
   void add(PartTally more);
   auto fields() {
     return std::tie(returns, absent, steps, timings, counters, closers, closed, epoch, cuts, reruns,
-                    bad_links);
+                    bad_links, delays);
   }
 };
 

@@ -60,6 +60,8 @@ class Bench {
         settings_.algorithms, [](const auto& asked) { return asked.second == "naive"; });
     production_.script = bench::write_script(production_.workload, naive || sweeping());
     production_.script.keeps_history = !options.history.empty();
+    production_.script.measures_delays =
+        !options.simulate && !sweeping() && bench::steps_are_long(production_.workload);
     production_.timeouts = settings_.timeouts;
     production_.algorithms = settings_.algorithms;
     production_.emulated = settings_.emulate;

@@ -353,7 +353,13 @@ Statistics Session::statistics() {
   Statistics statistics{.emulated = counted.emulated,
                         .relayed_bytes = counted.relayed_bytes,
                         .resent_bytes = counted.resent_bytes,
-                        .reruns = counted.reruns};
+                        .reruns = counted.reruns,
+                        .late = counted.late,
+                        .port_time_lost = counted.port_time_lost,
+                        .pauses = {counted.pauses.begin(), counted.pauses.end()}};
+  for (std::size_t side = 0; side < counted.stalls.size(); ++side) {
+    statistics.stalls.at(side) = {counted.stalls[side].begin(), counted.stalls[side].end()};
+  }
   std::ranges::copy(counted.links, statistics.links.begin());
   for (const auto& [epoch, installed] : counted.maps) statistics.maps.push_back({epoch, installed});
   for (const auto& [from, to] : counted.cuts) {

@@ -156,9 +156,20 @@ struct Closing {
 struct Counted {
   struct LinkCount : Statistics::Link {
     auto fields() {
-      return std::tie(data_bytes, conflicts, max_flows, busy, health, slow_bytes_per_second);
+      return std::tie(data_bytes, conflicts, max_flows, busy, health, slow_bytes_per_second,
+                      retransmissions, timeouts, backed_up, stalled);
     }
   };
+  struct Span : Statistics::Span {
+    auto fields() { return std::tie(from, to); }
+  };
+
+  // Keeps only the latest few.
+  static void remember(std::vector<Span>& spans, Span span) {
+    constexpr std::size_t kKept = 16;
+    if (spans.size() == kKept) spans.erase(spans.begin());
+    spans.push_back(span);
+  }
 
   std::vector<LinkCount> links;
   bool emulated = false;
@@ -167,9 +178,15 @@ struct Counted {
   std::uint64_t reruns = 0;
   std::vector<std::pair<Epoch, Time>> maps;
   std::vector<std::pair<NodeId, NodeId>> cuts;
+  Duration port_time_lost{};
+  // Only a real driver knows these, and the network's counts in `links`. It adds them on the way.
+  Duration late{};
+  std::vector<Span> pauses;
+  std::vector<std::vector<Span>> stalls;  // By Direction.
 
   auto fields() {
-    return std::tie(links, emulated, relayed_bytes, resent_bytes, reruns, maps, cuts);
+    return std::tie(links, emulated, relayed_bytes, resent_bytes, reruns, maps, cuts,
+                    port_time_lost, late, pauses, stalls);
   }
 };
 

@@ -204,7 +204,8 @@ Counted Node::Parts::counted() const {
                   .resent_bytes = around_.resent_bytes,
                   .reruns = around_.reruns,
                   .maps = groups_.recent_maps(),
-                  .cuts = groups_.cuts()};
+                  .cuts = groups_.cuts(),
+                  .port_time_lost = router_.port_time_lost()};
   for (const Direction link : kDirections) counted.links.push_back(count_of(link));
   return counted;
 }
@@ -223,7 +224,8 @@ Status Node::Parts::status() const {
                 .successes = around_.successes,
                 .failures = around_.failures,
                 .relayed_bytes = router_.relayed_bytes(),
-                .resent_bytes = around_.resent_bytes};
+                .resent_bytes = around_.resent_bytes,
+                .port_time_lost = router_.port_time_lost()};
   status.dead = map.dead_nodes();
   const membership::Neighbours& neighbours = agreement_.neighbours();
   for (const Direction link : kDirections) {

@@ -49,10 +49,16 @@ struct Status {
   std::uint64_t failures = 0;
   std::uint64_t relayed_bytes = 0;
   std::uint64_t resent_bytes = 0;
+  Duration port_time_lost{};
+  // A real driver adds the rest, and the network's counts in `neighbours`.
+  Duration late{};
+  Duration run_queue_wait{};  // Of all the threads of the node's process.
+  Duration stolen{};          // From each core of its machine, on average, since that started.
 
   auto fields() {
     return std::tie(node, emulated, epoch, member, recovering, needs_majority, leaving, dead, cuts,
-                    neighbours, communicators, successes, failures, relayed_bytes, resent_bytes);
+                    neighbours, communicators, successes, failures, relayed_bytes, resent_bytes,
+                    port_time_lost, late, run_queue_wait, stolen);
   }
 };
 

@@ -174,6 +174,7 @@ void Router::pass_control(Packet packet, Duration patience) {
 }
 
 bool Router::port_takes(std::uint64_t owner, Direction first_hop) {
+  const bool was_full = std::exchange(port_was_full_, false);
   if (lent_to_ && owner != *lent_to_) return false;
   if (links_[index(first_hop)].session.is_catching_up()) return false;
   // A real machine with routers has a card for each link, and so no one queue to keep short.
@@ -182,7 +183,9 @@ bool Router::port_takes(std::uint64_t owner, Direction first_hop) {
   }
   drain(first_hop);
   if (links_[index(first_hop)].out.holds_data_from(self_)) return false;
+  if (was_full && now_ > sending_port_.free_at()) port_time_lost_ += now_ - sending_port_.free_at();
   if (sending_port_.has_room(now_)) return true;
+  port_was_full_ = true;
   asked_for_ = std::min(asked_for_, sending_port_.needs_more_at());
   return false;
 }
@@ -249,6 +252,7 @@ void Router::open(Epoch epoch) {
 
 void Router::close() {
   open_ = false;
+  port_was_full_ = false;
   lent_to_.reset();
   for (Link& link : links_) link.out.drop_data();
   receiving_port_.drop_all();

@@ -68,6 +68,8 @@ class Router {
   const Statistics::Link& counters(Direction link) const;
   std::uint64_t data_bytes_heard() const { return data_bytes_heard_; }  // Over all four links.
   std::uint64_t relayed_bytes() const { return relayed_bytes_; }
+  // How long the emulated port stood idle because the node came back late with a waiting packet.
+  Duration port_time_lost() const { return port_time_lost_; }
   Duration transmission(std::size_t bytes) const { return speed_.transmission(bytes); }
   void set_link_share(Direction link, double share_of_bandwidth);
 
@@ -108,6 +110,8 @@ class Router {
 
   std::array<Link, 4> links_;
   Transmitter sending_port_;
+  bool port_was_full_ = false;  // When it was last asked.
+  Duration port_time_lost_{};
   ReceivingPort receiving_port_;
   Fifo<Packet> unpaced_;  // Data for this node, with emulation off.
   Pacer pacer_{speed_};   // In place of those two, with emulation off.

@@ -8,16 +8,6 @@
 namespace gridcast::launch {
 namespace {
 
-std::vector<int> allowed_cores() {
-  cpu_set_t allowed{};
-  ::sched_getaffinity(0, sizeof(allowed), &allowed);
-  std::vector<int> cores;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
-  }
-  return cores;
-}
-
 // In hundredths of a second.
 long user_time_of_all_programs() {
   std::string label;
@@ -36,6 +26,16 @@ bool machine_is_idle() {
 }
 
 }  // namespace
+
+std::vector<int> allowed_cores() {
+  cpu_set_t allowed{};
+  ::sched_getaffinity(0, sizeof(allowed), &allowed);
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
+  }
+  return cores;
+}
 
 std::vector<std::optional<int>> choose_cores(std::size_t processes,
                                              const runtime::Settings& settings) {

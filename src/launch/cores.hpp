@@ -10,6 +10,9 @@
 
 namespace gridcast::launch {
 
+// Those that this process may run on.
+std::vector<int> allowed_cores();
+
 // For each of this machine's processes, in rank order.
 std::vector<std::optional<int>> choose_cores(std::size_t processes,
                                              const runtime::Settings& settings);

@@ -310,6 +310,10 @@ const std::string& Launcher::machine_name(std::size_t machine) const {
   return parts_->layout().machines.at(machine).name;
 }
 
+const std::vector<std::size_t>& Launcher::machine_of_node() const {
+  return parts_->layout().machine_of_node;
+}
+
 void Launcher::after(Duration delay, std::function<void()> action) {
   parts_->after(delay, std::move(action));
 }

@@ -61,6 +61,7 @@ class Launcher {
   std::size_t machines() const;
   std::size_t machine() const;
   const std::string& machine_name(std::size_t machine) const;
+  const std::vector<std::size_t>& machine_of_node() const;
   // Whether to report on the job as a whole. Where Slurm or mpirun joins the launchers' output,
   // only the first one in reach does.
   bool reports() const;

@@ -141,9 +141,12 @@ Layout::Layout(const Job& job) : addresses(read_wiring(job)) {
   listen_everywhere = on_loopback(machines[self]) && !std::ranges::all_of(machines, on_loopback);
 
   const std::vector<std::size_t> machine_of = share_out(job, hosts, addresses, machines.size());
+  for (std::size_t node = 0; node < nodes; ++node) {
+    machine_of_node.push_back(machine_of[node * job.ranks_per_node]);
+  }
   std::map<std::string, std::size_t> ports_taken;
   for (std::size_t node = addresses.size(); node < nodes; ++node) {
-    const std::string& host = machines[machine_of[node * job.ranks_per_node]].address.host;
+    const std::string& host = machines[machine_of_node[node]].address.host;
     const std::size_t port = first_port + machines.size() + ports_taken[host]++;
     if (port > UINT16_MAX) {
       throw std::invalid_argument(

@@ -21,6 +21,7 @@ struct Layout {
   std::size_t self = 0;
   bool tasks = false;  // Slurm or mpirun started the launchers, and joins their output.
   std::vector<runtime::NodeAddress> addresses;  // By NodeId.
+  std::vector<std::size_t> machine_of_node;     // That of its first rank.
   std::vector<Rank> ranks;                      // This machine's, without those of dead nodes.
   std::string job_name;
   // Debian gives a machine's own name a loopback address, which the others cannot reach.

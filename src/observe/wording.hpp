@@ -23,5 +23,8 @@ std::string describe_damage(const Map& map);
 std::string_view health_name(LinkHealth health);  // "slow"
 
 inline double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+inline Duration duration_of(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
 
 }  // namespace gridcast::observe

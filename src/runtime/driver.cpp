@@ -5,7 +5,10 @@
 
 #include <csignal>
 #include <cstring>
+#include <thread>
 
+#include "observe/wording.hpp"
+#include "runtime/kernel_counters.hpp"
 #include "runtime/quantities.hpp"
 
 namespace gridcast::runtime {
@@ -68,6 +71,8 @@ void Driver::work() {
   for (auto& [slot, order] : ranks_.take_orders()) command(slot, std::move(order));
   links_.deliver(*node_);
   const Time now = clock_now();
+  wakes_.woke(next_work_, now);
+  links_.watch_delivery(now);
   const Time wanted = node_->advance(now);
   if (std::exchange(wanted_, wanted) != wanted) rounded_ = round_up_wait(wanted, now);
   next_work_ = links_.settle(rounded_);
@@ -151,9 +156,32 @@ void Driver::strike(membership::Point point) {
 
 void Driver::notify(engine::Slot slot, engine::Notice notice) {
   if (auto* const refused = std::get_if<engine::Refused>(&notice)) refused->reason += troubles();
+  if (auto* const counted = std::get_if<engine::Counted>(&notice)) add_delays(*counted);
   admitted_ = admitted_ || std::holds_alternative<engine::Admitted>(notice);
   recorder_.notice(slot, notice);
   ranks_.notify(slot, std::move(notice));
+}
+
+void Driver::add_delays(engine::Counted& counted) const {
+  counted.late = wakes_.late();
+  counted.pauses = wakes_.pauses();
+  for (const Direction side : kDirections) {
+    links_.delivery(side).read(counted.links.at(index(side)));
+    counted.stalls.push_back(links_.delivery(side).stalls());
+  }
+}
+
+engine::Status Driver::status() const {
+  engine::Status status = node_->status();
+  status.late = wakes_.late();
+  status.run_queue_wait = run_queue_wait_of_all_threads();
+  status.stolen = observe::duration_of(all_cores_times().stolen /
+                                       std::max(1U, std::thread::hardware_concurrency()));
+  for (engine::Status::Neighbour& neighbour : status.neighbours) {
+    const std::optional<Direction> side = settings_.shape.direction(status.node, neighbour.node);
+    if (side) links_.delivery(*side).read(neighbour.sent);
+  }
+  return status;
 }
 
 void Driver::line_opened(Direction side, LineNumber number, Line line) {
@@ -226,7 +254,7 @@ AdminReply Driver::serve(const AdminRequest& request) {
   job["bandwidth"] = rate_text(settings_.speed.bytes_per_second);
   job["heartbeat"] = time_text(settings_.timeouts.heartbeat);
   job["suspicion-timeout"] = time_text(settings_.timeouts.suspicion);
-  return {.status = node_->status(), .job = std::move(job)};
+  return {.status = status(), .job = std::move(job)};
 }
 
 }  // namespace gridcast::runtime

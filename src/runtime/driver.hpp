@@ -5,6 +5,7 @@
 #include "runtime/further_ranks.hpp"
 #include "runtime/inbox.hpp"
 #include "runtime/links.hpp"
+#include "runtime/wake_watch.hpp"
 
 namespace gridcast::runtime {
 
@@ -32,6 +33,8 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   void refuse(const std::string& why);
   std::string troubles() const;
   void strike(membership::Point point);
+  void add_delays(engine::Counted& counted) const;
+  engine::Status status() const;
 
   void transmit(Direction direction, fabric::Packet packet, Time needed_by) override;
   std::size_t unacknowledged_bytes() const override { return links_.unacknowledged_bytes(); }
@@ -64,6 +67,7 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   Time wanted_;  // By the node. It is rounded once, so that the alarm stays as it is.
   Time rounded_;
   Time next_work_;
+  WakeWatch wakes_;
   std::size_t strike_passes_ = 0;
   Time next_shortage_warning_;
   Time save_map_at_ = kNever;  // No alarm is set for it, since heartbeats wake the node.

@@ -36,6 +36,7 @@ void Links::open(engine::Node& node, Direction direction, LineNumber number, Lin
     return switchboard_.line_broke(direction, number);
   }
   side.number = number;
+  side.delivery.reconnect();
   node.connected(direction);
 }
 
@@ -160,6 +161,17 @@ std::size_t Links::unacknowledged_bytes() const {
     if (side.connection) bytes += side.connection->unacknowledged_bytes();
   }
   return bytes;
+}
+
+void Links::watch_delivery(Time now) {
+  if (now < next_sample_) return;
+  next_sample_ = now + DeliveryWatch::kPeriod;
+  for (Side& side : sides_) {
+    if (!side.connection) continue;
+    // In the other order, an acknowledgement between the two calls would count its bytes twice.
+    const std::optional<Delivery> delivery = side.connection->delivery();
+    if (delivery) side.delivery.sample(now, *delivery, side.connection->unacknowledged_bytes());
+  }
 }
 
 // A socket that closes with bytes unread is reset, which loses what it had still to send. So each

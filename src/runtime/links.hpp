@@ -5,6 +5,7 @@
 #include <random>
 
 #include "engine/node.hpp"
+#include "runtime/delivery_watch.hpp"
 #include "runtime/switchboard.hpp"
 
 namespace gridcast::runtime {
@@ -26,6 +27,11 @@ class Links {
   // Sends what is held back, and waits a moment for the neighbours to have it.
   void hang_up();
   std::size_t unacknowledged_bytes() const;
+  // Samples the links' delivery, if that is due.
+  void watch_delivery(Time now);
+  const DeliveryWatch& delivery(Direction direction) const {
+    return sides_[index(direction)].delivery;
+  }
 
   // False if it is none of this node's links.
   bool apply(const SilentCut& cut);
@@ -50,6 +56,7 @@ class Links {
     Time reset_at = kNever;
     Time stalled_until;
     std::vector<fabric::Packet> stalled;
+    DeliveryWatch delivery;
   };
 
   // The side of this node that the link is on, whichever end it names first.
@@ -68,6 +75,7 @@ class Links {
   std::array<Side, 4> sides_;
   std::vector<fabric::Packet> arrivals_;
   Time last_arrival_;  // Of anything sent.
+  Time next_sample_;
   std::minstd_rand random_;
 };
 

@@ -1,0 +1,31 @@
+// What the kernel has counted of the CPU: this process's use of it, and the machine's.
+#pragma once
+
+#include <iosfwd>
+#include <map>
+
+#include "grid/shape.hpp"
+
+namespace gridcast::runtime {
+
+Duration process_cpu_time();
+
+// How long threads were ready to run, but had no core. It is 0 on a kernel that does not count it.
+Duration run_queue_wait_of_this_thread();
+Duration run_queue_wait_of_all_threads();
+
+// In seconds since the machine started.
+struct CoreTimes {
+  double passed = 0;
+  double busy = 0;
+  double stolen = 0;  // A virtual machine's host ran something else while this core had work.
+
+  CoreTimes& operator+=(const CoreTimes& more);
+};
+
+// By the core's number, from text like that of /proc/stat.
+std::map<int, CoreTimes> parse_core_times(std::istream& stat);
+std::map<int, CoreTimes> core_times();
+CoreTimes all_cores_times();
+
+}  // namespace gridcast::runtime

@@ -1,0 +1,24 @@
+#include "runtime/wake_watch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/kernel_counters.hpp"
+
+namespace gridcast::runtime {
+
+void WakeWatch::woke(Time asked_for, Time now) {
+  const Time due = std::max(asked_for, std::exchange(last_woke_, now));
+  const Duration delay = due < now ? now - due : Duration();
+  if (delay > kHarmless) late_ += delay - kHarmless;
+  // A long piece of the process's own work, such as planning, is no pause. Its CPU time tells the
+  // two apart, but takes a system call, and so is read only now and then.
+  if (now - cpu_read_at_ < kShortestPause) return;
+  cpu_read_at_ = now;
+  const Duration before = std::exchange(cpu_, process_cpu_time());
+  if (delay >= kShortestPause && cpu_ - before < delay / 2) {
+    engine::Counted::remember(pauses_, {{due, now}});
+  }
+}
+
+}  // namespace gridcast::runtime
