@@ -95,6 +95,7 @@ class SimulatedJob final : public Controls {
             .algorithms = production_.algorithms,
             .seed = workload.seed,
             .jitter = options_.late,
+            .noise = options_.noise,
             .patience = std::chrono::hours(24 * 365),  // The conductor watches for hangs.
             .memory = &pool_.provenance};
   }

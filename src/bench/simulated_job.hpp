@@ -3,6 +3,7 @@
 
 #include "bench/conductor.hpp"
 #include "gridcast/gridcast.hpp"
+#include "sim/noise.hpp"
 
 namespace gridcast::bench {
 
@@ -14,6 +15,7 @@ struct SimulationOptions {
     return on.run(call);
   };
   Duration late{};  // Each wake-up is late by an even draw of up to this.
+  sim::Noise noise;
 };
 
 Result run_simulated(Production production, const SimulationOptions& options = {});

@@ -103,7 +103,8 @@ class Bench {
     announce();
     return bench::run_simulated(
         production_, {.memory = std::min(bench::SimulationOptions().memory, machine_.memory / 4),
-                      .late = options_.late});
+                      .late = options_.late,
+                      .noise = options_.noise});
   }
 
   std::optional<bench::Result> launch() {

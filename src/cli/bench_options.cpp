@@ -110,15 +110,44 @@ void add_workload_options(CLI::App& command, BenchOptions& options) {
       ->type_name("OP=NAME");
 }
 
+void add_noise_options(CLI::App& command, BenchOptions& options) {
+  sim::Noise& noise = options.noise;
+  const auto add_time = [&](Text flags, Text meaning, Duration& time) {
+    return add(command, flags, meaning, [&](Text text) { time = runtime::parse_time(text); })
+        ->type_name("TIME");
+  };
+  const auto read_percent = [&](Text text) {
+    const std::size_t percent = runtime::parse_count(text);
+    if (percent >= 100) throw std::invalid_argument(fmt::format("{} is not below 100", text));
+    noise.stolen_share = static_cast<double>(percent) / 100;
+  };
+  for (CLI::Option* option : {
+           add_time("--late", "Make each wake-up late by an even draw of up to this.", options.late),
+           add(command, "--steal", "Stop each core of four nodes for this share of the time.",
+               read_percent)
+               ->type_name("PERCENT"),
+           add_time("--steal-burst", "For so long at once: 20ms.", noise.stolen_burst),
+           add(command, "--steal-rows", "In so many rows: 8.",
+               [&](Text text) { noise.stolen_rows = count_from(1, text); })
+               ->type_name("N"),
+           add(command, "--row-intake", "The most that a row takes in from the other rows.",
+               [&](Text text) { noise.row_intake = runtime::parse_rate(text); })
+               ->type_name("RATE"),
+           add_time("--row-delay", "Delay each packet between rows by up to this.",
+                    noise.row_delay),
+           add_time("--row-stall", "Stop each row's intake for so long, 1% of the time.",
+                    noise.row_stall),
+       }) {
+    option->needs("--simulate")->group("Simulated noise, with a machine for each row");
+  }
+}
+
 }  // namespace
 
 void add_bench_options(CLI::App& command, BenchOptions& options) {
   add_workload_options(command, options);
   command.add_flag("--simulate", options.simulate, "Run on a virtual clock, in one process.");
-  add(command, "--late", "Make each simulated wake-up late by an even draw of up to this.",
-      [&](Text text) { options.late = runtime::parse_time(text); })
-      ->type_name("TIME")
-      ->needs("--simulate");
+  add_noise_options(command, options);
   command.add_option("--json", options.json, "Write the result here.")->type_name("FILE");
   command.add_option("--history", options.history, "Write this machine's calls for check-history.")
       ->type_name("FILE");

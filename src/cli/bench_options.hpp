@@ -3,6 +3,7 @@
 
 #include "bench/sweep.hpp"
 #include "cli/job_options.hpp"
+#include "sim/noise.hpp"
 
 namespace gridcast::cli {
 
@@ -15,6 +16,7 @@ struct BenchOptions {
   std::optional<std::uint64_t> seed;
   bool simulate = false;
   Duration late{};
+  sim::Noise noise;
   std::string json;
   std::string history;
   std::optional<Duration> hang_timeout;

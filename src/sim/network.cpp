@@ -10,11 +10,13 @@ constexpr Duration kDialling = std::chrono::microseconds(200);
 
 }  // namespace
 
-Network::Network(const Map& first_map, Clock& clock, Duration delay, std::uint64_t seed)
+Network::Network(const Map& first_map, Clock& clock, Duration delay, const Noise& noise,
+                 std::uint64_t seed)
     : shape_(first_map.shape()),
       clock_(clock),
       delay_(delay),
       random_(seed),
+      machines_(noise, shape_, clock, seed),
       stations_(shape_.size()) {
   for (const NodeId node : first_map.live_nodes()) {
     for (const Direction direction : kDirections) {
@@ -105,6 +107,13 @@ void Network::carry(NodeId from, Direction direction, fabric::Packet&& packet, T
     packet.head = std::max(packet.head, own.sent.stalled_until);
     packet.tail = std::max(packet.tail, own.sent.stalled_until);
   }
+  // Machines share no clock, so a packet's times count from when it arrives.
+  const Duration transit = machines_.transit(from, *own.neighbour, wire_size(packet));
+  packet.head += transit;
+  packet.tail += transit;
+  needed_by += transit;
+  Time& last_arrival = far_end(from, direction).last_arrival;
+  last_arrival = std::max(last_arrival, clock_.now() + transit);
   ++carried_;
   post(*own.neighbour, opposite(direction), News::packet, std::move(packet), needed_by);
 }

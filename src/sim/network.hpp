@@ -2,7 +2,7 @@
 #pragma once
 
 #include "engine/node.hpp"
-#include "sim/clock.hpp"
+#include "sim/noise.hpp"
 
 namespace gridcast::sim {
 
@@ -21,7 +21,8 @@ struct Condition {
 
 class Network {
  public:
-  Network(const Map& first_map, Clock& clock, Duration delay, std::uint64_t seed);
+  Network(const Map& first_map, Clock& clock, Duration delay, const Noise& noise,
+          std::uint64_t seed);
 
   // Ends the node's connections, and forgets whatever it has not been given yet.
   void set_presence(NodeId node, Presence presence);
@@ -90,6 +91,7 @@ class Network {
   Clock& clock_;
   Duration delay_;
   Random random_;
+  NoisyMachines machines_;
   std::vector<Station> stations_;
   std::vector<Arrival> in_hand_;
   std::uint32_t connections_ = 0;

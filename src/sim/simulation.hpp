@@ -13,6 +13,7 @@
 
 #include "engine/node.hpp"
 #include "gridcast/gridcast.hpp"
+#include "sim/noise.hpp"
 
 namespace gridcast::sim {
 
@@ -31,6 +32,7 @@ struct Setup {
   std::uint64_t seed = 0;
   Duration jitter{};  // A node or a rank wakes up to this late.
   Duration delay{};   // A connection holds what it carries for up to this long.
+  Noise noise;
   // The job counts as hung once no call has finished on any rank for this long.
   Duration patience = std::chrono::seconds(200);
   engine::Memory* memory = nullptr;             // Real bytes unless given.

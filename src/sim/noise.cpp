@@ -1,0 +1,62 @@
+#include "sim/noise.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace gridcast::sim {
+namespace {
+
+constexpr int kNodesOnCore = 4;
+constexpr double kStalledShare = 0.01;
+
+}  // namespace
+
+NoisyMachines::NoisyMachines(const Noise& noise, const Shape& shape, Clock& clock,
+                             std::uint64_t seed)
+    : noise_(noise),
+      shape_(shape),
+      clock_(clock),
+      bursts_(scramble(seed, 1)),
+      delays_(scramble(seed, 2)),
+      intake_free_at_(shape.rows) {
+  const int stolen_rows = static_cast<int>(std::min<std::size_t>(noise.stolen_rows, shape.rows));
+  for (int machine = 0; machine < stolen_rows; ++machine) {
+    const int row = (2 * machine + 1) * shape.rows / (2 * stolen_rows);
+    for (int first = 0; first < shape.columns; first += kNodesOnCore) {
+      repeat(noise.stolen_share, noise.stolen_burst, {}, [this, row, first](Time end) {
+        const int last = std::min<int>(first + kNodesOnCore, shape_.columns);
+        for (int column = first; column < last; ++column) {
+          const NodeId node = shape_.node(row, column);
+          clock_.hold(node, std::max(clock_.held_until(node), end));
+        }
+      });
+    }
+  }
+  for (int row = 0; row < shape.rows; ++row) {
+    repeat(kStalledShare, noise.row_stall, {},
+           [this, row](Time end) { intake_free_at_[row] = std::max(intake_free_at_[row], end); });
+  }
+}
+
+// The gaps between bursts are exponential, so a burst is as likely at one moment as at any other.
+void NoisyMachines::repeat(double share, Duration burst, Duration after,
+                           const std::function<void(Time)>& begin) {
+  if (share == 0 || burst == Duration{}) return;
+  constexpr std::size_t kSteps = 1 << 30;
+  const double draw = -std::log(static_cast<double>(bursts_.below(kSteps) + 1) / kSteps);
+  const auto gap = std::chrono::duration_cast<Duration>(burst * (draw * (1 - share) / share));
+  clock_.at(clock_.now() + after + gap, [this, share, burst, begin] {
+    begin(clock_.now() + burst);
+    repeat(share, burst, burst, begin);
+  });
+}
+
+Duration NoisyMachines::transit(NodeId from, NodeId to, std::size_t bytes) {
+  if (shape_.row(from) == shape_.row(to)) return {};
+  Time& free_at = intake_free_at_[shape_.row(to)];
+  free_at = std::max(free_at, clock_.now());
+  if (noise_.row_intake > 0) free_at += LinkSpeed{noise_.row_intake}.transmission(bytes);
+  return free_at - clock_.now() + delays_.up_to(noise_.row_delay);
+}
+
+}  // namespace gridcast::sim

@@ -1,0 +1,44 @@
+// What busy virtual machines do to a job that has one row of the grid on each of them.
+#pragma once
+
+#include <vector>
+
+#include "sim/clock.hpp"
+
+namespace gridcast::sim {
+
+struct Noise {
+  // On `stolen_rows` machines, spread evenly, the host takes each core away for this share of the
+  // time, for `stolen_burst` at once. That stops the four neighbouring nodes that run on it.
+  double stolen_share = 0;
+  Duration stolen_burst = std::chrono::milliseconds(20);
+  std::size_t stolen_rows = 8;
+
+  // A machine takes in the other rows' packets one after another, at this many bytes a second.
+  // 0 is no limit. Each packet then takes an even draw of up to `row_delay` more.
+  double row_intake = 0;
+  Duration row_delay{};
+  Duration row_stall{};  // Each machine takes in nothing for this long, 1% of the time.
+};
+
+class NoisyMachines {
+ public:
+  NoisyMachines(const Noise& noise, const Shape& shape, Clock& clock, std::uint64_t seed);
+
+  // How long a packet of this size, which is sent now, spends between two neighbours' machines.
+  Duration transit(NodeId from, NodeId to, std::size_t bytes);
+
+ private:
+  // Calls `begin` with the end of each burst, for ever.
+  void repeat(double share, Duration burst, Duration after, const std::function<void(Time)>& begin);
+
+  Noise noise_;
+  Shape shape_;
+  Clock& clock_;
+  // Apart, so that a seed gives the same bursts whatever packets are sent.
+  Random bursts_;
+  Random delays_;
+  std::vector<Time> intake_free_at_;  // By row.
+};
+
+}  // namespace gridcast::sim
