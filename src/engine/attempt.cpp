@@ -12,6 +12,8 @@ namespace {
 using membership::Point;
 
 constexpr std::size_t kRecentPrograms = 32;
+// Of a plan that borrows, before `go`. The router of a node that is late to call may hold it all.
+constexpr std::size_t kMostBytesBeforeGo = plan::kMaxWindowBytes / 2;
 
 }  // namespace
 
@@ -63,6 +65,7 @@ Attempt::Attempt(Surroundings& around, Seat& seat, Sequence sequence,
   // A refused call agrees with none, even if every rank's was refused alike.
   for (const LocalCall& call : calls) differ_ = differ_ || !call.issue->refusal.empty();
   if (!differ_) plan(calls, resumption);
+  if (!around.grid_is_shared) around.router.pass_only(label_);
 }
 
 void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
@@ -86,6 +89,7 @@ void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
   if (!execution_)
     execution_ = std::make_unique<Execution>(program, std::move(buffers), label_, around_);
   if (resumption) execution_->resume(program);
+  execution_->limit_sending(program->borrows_links ? kMostBytesBeforeGo : SIZE_MAX);
 }
 
 void Attempt::on_packet(fabric::Packet packet) {
@@ -137,7 +141,8 @@ bool Attempt::advance() {
     if (seat_.calls.parent) send(*seat_.calls.parent, Verb::called, differ_ ? 1 : 0);
   }
   if (lease_ != Lease::held) advance_lease();
-  const bool more = execution_ && lease_ == Lease::held && execution_->run();
+  const bool may_send = lease_ == Lease::held || !around_.grid_is_shared;
+  const bool more = execution_ && may_send && execution_->run();
   advance_commit();
   return more;
 }
@@ -165,6 +170,7 @@ void Attempt::begin_clearing() {
 
 void Attempt::on_go() {
   lease_ = Lease::held;
+  if (execution_) execution_->limit_sending(SIZE_MAX);
   send_down(seat_.calls, Verb::go);
 }
 

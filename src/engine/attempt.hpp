@@ -5,12 +5,16 @@
 //   prepared   up the commit tree, from nodes that are matched and hold their output
 //   committed  back down
 //
-// Data does not wait for any of these, unless the plan borrows links. Then it waits for `go` from
-// the call root, since a rank with another call would run another plan over the same links. If
-// other communicators share the grid, the call root, which is the same node for all that may
-// borrow, first lets one collective at a time clear the links: clear_links, links_cleared. It does
-// so only once all members have called, so the borrower depends on no program's next move, and
-// always gives back.
+// Data does not wait for any of these, unless the plan borrows links. A rank with another call
+// would run another plan over the same links, so such a plan needs `go` from the call root:
+//
+// - While the world is the only communicator, a router passes only the data of the call that its
+//   own node has begun. So each link serves one plan, and data may set out at once. A node sends
+//   only a few megabytes before `go`, which bounds what a late node's router must hold.
+// - If other communicators share the grid, all data waits. The call root, which is the same node
+//   for all that may borrow, first lets one collective at a time clear the links: clear_links,
+//   links_cleared. It does so only once all members have called, so the borrower depends on no
+//   program's next move, and always gives back.
 //
 // A new map ends the attempt, but not its Execution. The next attempt runs all the waves afresh,
 // over the new trees and with a new lease, while the data goes on from where it stood.

@@ -149,7 +149,11 @@ void Execution::enqueue(Index lane) {
   if (is_early(lane)) return early_.push_back(lane);
   const bool needs_port = std::ranges::any_of(
       step_of(lane).sinks, [&](Index sink) { return program_->outlets[sink].peer != self_; });
-  (needs_port ? ready_for_port_ : ready_otherwise_).push_back(lane);
+  if (!needs_port) return ready_otherwise_.push_back(lane);
+  const auto priority = [&](Index of) { return program_->lanes[of].priority; };
+  std::size_t place = ready_for_port_.size();
+  while (place > 0 && priority(ready_for_port_[place - 1]) < priority(lane)) --place;
+  ready_for_port_.insert(place, lane);
 }
 
 bool Execution::run() {
@@ -175,8 +179,9 @@ bool Execution::run() {
 bool Execution::empty_outbox() {
   while (!outbox_.empty()) {
     const plan::ChannelEnd& channel = program_->outlets[outbox_.front().outlet];
-    if (!router_.port_takes(label_.owner, channel.route.front())) return false;
+    if (may_send_ == 0 || !router_.port_takes(label_.owner, channel.route.front())) return false;
     auto [outlet, packet] = outbox_.pop_front();
+    may_send_ -= std::min(may_send_, packet.payload.size);
     std::size_t& left_port = outlets_[outlet].left_port;
     if (packet.position < left_port) around_.resent_bytes += packet.payload.size;
     left_port = std::max(left_port, packet.position + packet.payload.size);

@@ -30,6 +30,17 @@ bool catch_up(Group::Start& start, const membership::Decision& decision, const T
 
 }  // namespace
 
+// No call has begun, so the router passes no data yet (see attempt.hpp).
+Groups::Groups(Surroundings& around) : around_(around) {
+  around_.router.pass_only(fabric::Label{});
+}
+
+// From now on, nodes must pass the data of communicators that they are no members of.
+void Groups::share_grid() {
+  around_.grid_is_shared = true;
+  around_.router.pass_only(std::nullopt);
+}
+
 int Groups::world_size() const {
   return static_cast<int>(around_.config.first_map.shape().size() * around_.config.ranks_per_node);
 }
@@ -107,7 +118,7 @@ std::vector<Group::Start> Groups::own_children(const std::shared_ptr<const Famil
 }
 
 std::map<Slot, Opened> Groups::adopt(Family family, const Map& map) {
-  around_.grid_is_shared = true;
+  share_grid();
   std::map<Slot, Opened> opened;
   for (const Group::Start& start : own_children(std::make_shared<Family>(std::move(family)))) {
     opened.merge(open(start, map).opened());
@@ -153,7 +164,7 @@ void Groups::install(const membership::Decision& decision, const Map& map) {
   const Tally verdicts = Tally::decode(decision.verdicts, world_size());
   frozen_since_.reset();
   around_.epoch = decision.epoch;
-  around_.grid_is_shared = verdicts.grid_is_shared;
+  if (verdicts.grid_is_shared) share_grid();
   if (recent_maps_.size() == kRecentMaps) recent_maps_.erase(recent_maps_.begin());
   recent_maps_.emplace_back(decision.epoch, around_.now);
   cuts_ = decision.cuts;

@@ -16,7 +16,7 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   };
   enum class Ending : std::uint8_t { none, all_left, others_go_on };
 
-  explicit Groups(Surroundings& around) : around_(around) {}
+  explicit Groups(Surroundings& around);
 
   void issue(Slot slot, Issue call);
   void close(Slot slot, CommunicatorId id);
@@ -45,6 +45,7 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   void on_outcome(const Group& group, Collective collective, Error error) override;
 
   int world_size() const;
+  void share_grid();
   Group* find(CommunicatorId id);
   Group& open(const Group::Start& start, const Map& map);
   std::vector<Group::Start> own_children(const std::shared_ptr<const Family>& family) const;

@@ -19,7 +19,8 @@ enum class Kind : std::uint8_t {
   relayed,    // Data that takes the port of every node on its way.
 };
 
-// The sender's own words. The fabric reads only `owner`, to lend a node's links to one of them.
+// The sender's own words. The fabric only compares the first three, which name a call, to lend a
+// node's links to one owner or to one call.
 struct Label {
   std::uint64_t owner = 0;
   std::uint64_t check = 0;

@@ -20,6 +20,10 @@ bool may_carry_its_payload(const Packet& packet) {
          packet.kind >= Kind::data;
 }
 
+bool is_same_call(const Label& one, const Label& other) {
+  return one.owner == other.owner && one.sequence == other.sequence && one.check == other.check;
+}
+
 Direction take_hop(Packet& packet) {
   const Direction hop = packet.route.front();
   packet.route.pop_front();
@@ -98,6 +102,11 @@ void Router::route(Direction from, Packet packet) {
     if (packet.epoch < epoch_ || !open_) return;
   }
   const bool is_data = packet.kind >= Kind::data;
+  if (is_data && !packet.route.empty() && passes_only_ &&
+      !is_same_call(packet.label, *passes_only_)) {
+    held_back_.emplace_back(from, std::move(packet));
+    return;
+  }
   const bool passes_through = packet.kind != Kind::relayed && !packet.route.empty();
   if (passes_through && (belongs_to_epoch(packet) || packet.kind == Kind::probe)) {
     return is_data ? pass_data(std::move(packet)) : pass_control(std::move(packet), {});
@@ -258,6 +267,14 @@ void Router::close() {
   receiving_port_.drop_all();
   unpaced_.clear();
   relays_.clear();
+  held_back_.clear();
+}
+
+// Without routers, a link only ever carries what its own node's port has sent.
+void Router::pass_only(const std::optional<Label>& call) {
+  if (forwarding_ == Forwarding::port) return;
+  passes_only_ = call;
+  for (auto& [from, packet] : std::exchange(held_back_, {})) route(from, std::move(packet));
 }
 
 void Router::lend(std::optional<std::uint64_t> owner) { lent_to_ = owner; }

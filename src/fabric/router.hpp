@@ -54,6 +54,10 @@ class Router {
   void open(Epoch epoch);
   void close();
 
+  // Holds back the data that would pass through this node, unless it is of this call. With no call,
+  // as at first, all passes.
+  void pass_only(const std::optional<Label>& call);
+
   // While the links are lent to one owner, no other's data leaves this node's port.
   void lend(std::optional<std::uint64_t> owner);
   std::optional<std::uint64_t> lent_to() const { return lent_to_; }
@@ -119,6 +123,8 @@ class Router {
   std::uint64_t data_bytes_heard_ = 0;
   std::uint64_t relayed_bytes_ = 0;
   std::optional<std::uint64_t> lent_to_;
+  std::optional<Label> passes_only_;
+  std::vector<std::pair<Direction, Packet>> held_back_;
 
   Epoch epoch_{};
   bool open_ = false;

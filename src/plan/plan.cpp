@@ -81,6 +81,11 @@ Plan::LaneWriter Plan::lane(NodeId node, std::size_t rounds, Duration pace) {
   return {this, program_.lanes.size() - 1};
 }
 
+Plan::LaneWriter& Plan::LaneWriter::with_priority(std::size_t priority) {
+  if (plan_ != nullptr) plan_->program_.lanes[lane_].priority = priority;
+  return *this;
+}
+
 Plan::LaneWriter& Plan::LaneWriter::add(const Move& move) {
   const bool has_bytes = move.range.size > 0 && move.range.offset < move.limit;
   if (plan_ != nullptr && has_bytes) {

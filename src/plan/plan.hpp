@@ -42,6 +42,7 @@ class Plan {
   class LaneWriter {
    public:
     explicit operator bool() const { return plan_ != nullptr; }
+    LaneWriter& with_priority(std::size_t priority);
     // A move of nothing is dropped.
     LaneWriter& add(const Move& move);
     LaneWriter& add(const Stripe& stripe, Move move);

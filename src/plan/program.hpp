@@ -70,6 +70,8 @@ struct Lane {
   // Round r begins no sooner than r times this after the program does. That changes no byte, but
   // keeps a lane that waits for nobody from filling the port ahead of more urgent ones.
   Duration pace{};
+  // Of the lanes that are ready, those with the highest priority take the port first.
+  std::size_t priority = 0;
 };
 
 struct Program {
