@@ -50,6 +50,28 @@ void expect_shallow_at_full_rate(const Map& map, std::uint32_t most_stages, Rand
   }
 }
 
+TEST(Overlapped, BroadcastsOnATorusThatHasLostWholeRows) {
+  Random random(7);
+  for (int trial = 0; trial < 60; ++trial) {
+    SCOPED_TRACE(trial);
+    const Shape shape{3 + static_cast<int>(random() % 8), 3 + static_cast<int>(random() % 10),
+                      true};
+    const int first_lost = static_cast<int>(random() % shape.rows);
+    const int lost = 1 + static_cast<int>(random() % (shape.rows - 2));
+    Map map(shape);
+    for (const NodeId node : map.live_nodes())
+      map.set_live(node, (shape.row(node) - first_lost + shape.rows) % shape.rows >= lost);
+    const Site site = asking_for(whole(map), Collective::broadcast, "scatter-collect-overlapped");
+    const std::size_t elements = trial % 2 == 0 ? kElements : 1 + random() % 100;
+    const Problem problem =
+        problem_on(site, Collective::broadcast, elements, any_member(site, random));
+    const Proof proof = prove(site, problem);
+    EXPECT_EQ(proof.first.algorithm, "scatter-collect-overlapped");
+    EXPECT_TRUE(proof.verdict) << proof.verdict.complaint;
+    EXPECT_EQ(proof.verdict.traffic.relayed_bytes, 0);
+  }
+}
+
 TEST(Snake, LoadsNoPortWithMoreThanOneShareExtraHoweverManyNodesAreDead) {
   Random random(1);
   for (int trial = 0; trial < 150; ++trial) {

@@ -1,10 +1,14 @@
 // Scatter/collect with all its phases at once. With the root at (0,0), the root deals each column
 // its share, the columns pass their shares on, and the rows circulate them east. No link is shared,
-// no port carries more than n, and a column carries only n over the length of a row.
+// no port carries more than n, and only n crosses from one row to the next. That matters because
+// rows are what shares a machine.
 //
 // The root's port is busy dealing, so row 0's ring leaves the root out and crosses its router. The
 // share of the root's own column comes to row 0 from the ends of the other columns. That leaves
 // row 0's ports room to start each column both south and north, which halves the columns' depth.
+//
+// Where whole rows are gone, the columns run both ways as far as they can, and have no way back to
+// row 0. So the root's column gets no share, and some ports carry one share more than n.
 #include <algorithm>
 
 #include "plan/algorithm.hpp"
@@ -14,26 +18,51 @@
 namespace gridcast::plan {
 namespace {
 
-struct Layout {
-  Layout(const Ground& ground, NodeId root, bool forked = false) {
+// What is on its way down a column keeps whole rows waiting.
+constexpr std::size_t kUrgent = 1;
+
+// How far the columns reach from row 0.
+struct Reach {
+  Reach(const Ground& ground, NodeId root) {
     const Torus torus(ground, root);
-    for (std::size_t column = 0; column < torus.width(); ++column)
+    const auto is_live = [&](std::size_t row) { return ground.is_member(torus.at(row, 0)); };
+    while (south + 1 < torus.height() && is_live(south + 1)) ++south;
+    closed = south + 1 == torus.height();
+    while (!closed && is_live(torus.height() - 1 - north)) ++north;
+  }
+
+  std::size_t first_share() const { return closed ? 0 : 1; }
+
+  std::size_t south = 0;
+  std::size_t north = 0;
+  bool closed = false;
+};
+
+struct Layout {
+  // A closed column that is `forked` starts both ways, and its way back crosses routers.
+  Layout(const Ground& ground, NodeId root, bool forked = false) : reach(ground, root) {
+    const Torus torus(ground, root);
+    for (std::size_t column = reach.first_share(); column < torus.width(); ++column)
       lay_column(torus, column, forked && column > 0);
-    for (std::size_t row = 0; row < torus.height(); ++row) lay_ring(torus, row);
+    for (std::size_t row = 0; row < torus.height(); ++row) {
+      if (ground.is_member(torus.at(row, 0))) lay_ring(torus, row);
+    }
   }
 
   void lay_column(const Torus& torus, std::size_t column, bool forked) {
     const std::size_t height = torus.height();
-    const std::size_t last_southward = forked ? height / 2 : height - 1;
-    for (std::size_t row = 1; row < height; ++row) {
-      const std::size_t from = row <= last_southward ? row - 1 : row + 1;
-      columns.push_back({torus.at(from, column), torus.at(row, column)});
-    }
+    const std::size_t south = forked ? height / 2 : reach.south;
+    const std::size_t north = reach.south + reach.north - south;
+    for (std::size_t row = 1; row <= south; ++row)
+      columns.push_back({torus.at(row - 1, column), torus.at(row, column)});
+    for (std::size_t row = height - north; row < height; ++row)
+      columns.push_back({torus.at(row + 1, column), torus.at(row, column)});
     if (column == 0) return;
     const NodeId head = torus.at(0, column);
     columns.push_back({torus.at(0, 0), head, Route(Direction::west, torus.width() - column)});
-    const std::size_t end = std::min(last_southward + 1, height - 1);
-    returns.push_back({torus.at(end, column), head, Route(Direction::south, height - end)});
+    if (!reach.closed) return;
+    const std::size_t hops = std::max<std::size_t>(north, 1);
+    returns.push_back({torus.at(height - hops, column), head, Route(Direction::south, hops)});
   }
 
   void lay_ring(const Torus& torus, std::size_t row) {
@@ -44,6 +73,7 @@ struct Layout {
     }
   }
 
+  Reach reach;
   Edges columns;  // One tree, whose root's children are in the order of the columns.
   Edges rings;
   Edges returns;
@@ -89,76 +119,115 @@ class Bands {
  public:
   Bands(std::size_t shares, std::size_t packet_bytes) {
     constexpr std::size_t kMost = 64;
-    constexpr std::size_t kOtherWindows = 3;  // The column, the way back, and the band at the seam.
-    const std::size_t windows = kMaxWindowBytes / (Plan::kWindowPackets * packet_bytes);
-    size_ = divide_up(shares, std::clamp(windows, kOtherWindows + 1, kMost) - kOtherWindows);
+    // The column, the way from it to the ring, and the way back.
+    constexpr std::size_t kOtherWindows = 3;
+    const std::size_t packets =
+        kMaxWindowBytes / packet_bytes - kOtherWindows * Plan::kWindowPackets;
+    if (packets < (shares + 1) * window_) window_ /= 2;
+    size_ = divide_up(shares, std::min(packets / window_, kMost) - 1);  // One is at the seam.
   }
 
+  std::size_t window() const { return window_; }
   std::size_t lane(std::size_t share, std::size_t column) const {
     return 2 * (share / size_) + (share > column ? 1 : 0);
   }
 
  private:
+  std::size_t window_ = Plan::kWindowPackets;
   std::size_t size_;
 };
 
-void circulate(Plan& plan, const Deal& deal, const Fork& column, const Fork& ring,
-               const Fork& way_back) {
+// The shown node's flows.
+struct Forks {
+  Fork column;
+  Fork ring;
+  Fork way_back;
+};
+
+// The column does not wait for the ring, or one late row would hold up all the rows beyond it.
+// Returns the flow from which the ring gets the share.
+Flow pass_down(Plan& plan, const Fork& column, const Stripe& share, std::size_t rounds) {
+  Move move{.from = {column.parent.value()}, .to = column.children};
+  move.to.push_back(plan.local());
+  plan.lane(plan.shown(), rounds).with_priority(kUrgent).add(share, move);
+  return move.to.back();
+}
+
+void circulate(Plan& plan, const Deal& deal, std::size_t first_share, const Bands& bands,
+               const Forks& forks) {
+  const auto& [column, ring, way_back] = forks;
   const Torus torus(plan.ground(), plan.problem().root);
   const std::size_t width = torus.width();
-  const Bands bands(width, plan.packet_bytes());
-  const std::size_t first = way_back.parent ? 1 : 0;
+  const std::size_t first = torus.south(plan.shown()) == 0 ? 1 : 0;  // The ring's first column.
   const std::size_t here = torus.east(plan.shown());
   const std::size_t previous = here == first ? width - 1 : here - 1;
   const std::size_t next = here == width - 1 ? first : here + 1;
 
   std::optional<Plan::LaneWriter> lane;
-  for (std::size_t share = 0; share < width; ++share) {
-    Fork fork = column;
-    if (share != here) fork = {strand(ring.parent.value_or(Flow{}), bands.lane(share, previous))};
+  for (std::size_t share = first_share; share < width; ++share) {
+    const Stripe hand = deal.hand(share - first_share);
+    Fork fork{share == here ? pass_down(plan, column, hand, deal.rounds())
+                            : strand(ring.parent.value(), bands.lane(share, previous))};
     if (share != next) fork.children.push_back(strand(ring.children[0], bands.lane(share, here)));
     if (share == 0 && !way_back.children.empty()) fork.children.push_back(way_back.children[0]);
     if (!lane || share == first || bands.lane(share, here) != bands.lane(share - 1, here)) {
       lane = plan.lane(plan.shown(), deal.rounds());
     }
-    lane->add(deal.hand(share), broadcast_move(share < first ? way_back : fork));
+    lane->add(hand, broadcast_move(share < first ? way_back : fork));
   }
 }
 
 void write(Plan& plan) {
   const Layout& layout = layout_for(plan);
-  const Fork column = flows_down(plan, layout.columns);
-  const Fork ring = flows_down(plan, layout.rings);
-  const Fork way_back = flows_down(plan, layout.returns);
-  const Deal deal(plan.problem(), plan.ground().shape().columns, plan.packet_bytes());
-  if (column.parent) return circulate(plan, deal, column, ring, way_back);
+  const std::size_t width = plan.ground().shape().columns;
+  const Bands bands(width, plan.packet_bytes());
+  const Forks forks{.column = flows_down(plan, layout.columns),
+                    .ring = flows_down(plan, layout.rings, bands.window()),
+                    .way_back = flows_down(plan, layout.returns)};
+  const std::size_t first_share = layout.reach.first_share();
+  const Deal deal(plan.problem(), width - first_share, plan.packet_bytes());
+  if (!plan.shows(plan.problem().root)) return circulate(plan, deal, first_share, bands, forks);
 
   Plan::LaneWriter lane = plan.lane(plan.shown(), deal.rounds());
-  for (std::size_t share = 0; share < column.children.size(); ++share) {
-    lane.add(deal.hand(share), broadcast_move({.children = {column.children[share]}}));
+  for (std::size_t share = 0; share < forks.column.children.size(); ++share) {
+    lane.add(deal.hand(share), broadcast_move({.children = {forks.column.children[share]}}));
   }
+}
+
+// At least two rows of a torus, with all their nodes and no others.
+bool is_whole_rows(const Ground& ground, NodeId root) {
+  const Shape& shape = ground.shape();
+  if (!shape.rows_are_rings() || !ground.may_borrow()) return false;
+  if (Torus::is_full(ground)) return true;
+  const Torus torus(ground, root);
+  const auto follows_its_row = [&](NodeId node) {
+    return ground.is_member(torus.at(torus.south(node), torus.east(node) + 1));
+  };
+  return ground.members().size() > torus.width() &&
+         std::ranges::all_of(ground.members(), follows_its_row);
 }
 
 // Detours go right round the torus, and take a while to find. They are sought only for a long
 // message and a few cuts.
 bool gets_past_cuts(const Ground& ground, const Problem& problem) {
   constexpr std::size_t kMostCuts = 8;
-  if (Torus::is_healthy(ground)) return true;
+  if (ground.map().cuts().empty()) return true;
   const LinkSpeed& speed = ground.site().speed;
   return speed.transmission(problem.bytes) > ground.shape().columns * speed.latency &&
          ground.map().cuts().size() <= kMostCuts && ground.layout<Detours>(problem.root).exist;
 }
 
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  const Shape& shape = ground.shape();
-  const bool fits = Torus::is_full(ground) && shape.rows_are_rings() && ground.may_borrow();
-  if (!fits || !gets_past_cuts(ground, problem)) return std::nullopt;
+  if (!is_whole_rows(ground, problem.root) || !gets_past_cuts(ground, problem)) return std::nullopt;
+  const Reach reach(ground, problem.root);
   const auto bytes = static_cast<double>(problem.bytes);
-  const double depth = shape.rows + shape.columns;
-  return Cost{.port_bytes = bytes,
+  const double width = ground.shape().columns;
+  const double shares = width - static_cast<double>(reach.first_share());
+  const double depth = static_cast<double>(std::max(reach.south, reach.north)) + 1 + width;
+  return Cost{.port_bytes = bytes * width / shares,
               .depth = depth,
-              .hops = depth + shape.columns,
-              .piece_bytes = bytes / shape.columns,
+              .hops = depth + width,
+              .piece_bytes = bytes / shares,
               .borrows = true};
 }
 
