@@ -122,7 +122,8 @@ void add_noise_options(CLI::App& command, BenchOptions& options) {
     noise.stolen_share = static_cast<double>(percent) / 100;
   };
   for (CLI::Option* option : {
-           add_time("--late", "Make each wake-up late by an even draw of up to this.", options.late),
+           add_time("--late", "Make each wake-up late by an even draw of up to this.",
+                    options.late),
            add(command, "--steal", "Stop each core of four nodes for this share of the time.",
                read_percent)
                ->type_name("PERCENT"),

@@ -12,21 +12,43 @@ struct Pace {
   std::size_t piece_packets = 0;
   std::size_t lag = 0;  // Rounds that a row works on other pieces while the columns add up one.
   std::size_t window = 0;
+  std::size_t column_window = 0;
 };
 // A ring has one piece in flight on each link. Were that one packet, every late wake-up would stall
 // the whole ring. An open line has no such cycle, and fills sooner with small pieces.
 constexpr std::size_t kRingPiecePackets = 3;
 constexpr std::size_t kRingWindow = 18;
-constexpr Pace kOpenPace{.piece_packets = 1, .lag = 2, .window = 6};
+constexpr Pace kOpenPace{.piece_packets = 1, .lag = 2, .window = 6, .column_window = 6};
+
+// The node d places after one that has stopped can still send d pieces. So with long pieces, nodes
+// that stop at different times lose that time side by side, and not one after another. But the
+// columns can start only after the rows' first round, and must end before their last. With fewer
+// than four rounds they would need more than twice the port's rate between machines.
+constexpr std::size_t kLeastRounds = 4;
+constexpr std::size_t kLongPiecePackets = 4;
+double long_piece_bytes(const Site& site, double bytes_of_column) {
+  constexpr double kSeconds = 8e-3;
+  return std::min({kSeconds * site.speed.bytes_per_second, bytes_of_column / kLeastRounds,
+                   static_cast<double>(kLongPiecePackets * kMaxPacketBytes)});
+}
 
 // Columns are what crosses between machines, with delays far beyond a link's latency. So a ring
-// lags by as much as its windows can hold, which costs it nothing. It has six, and more beside a
-// cut that is relayed. Each of `parts` rings that run at once has its own.
-Pace ring_pace(const Plan& plan, std::size_t parts) {
-  const std::size_t windows = parts * (plan.actual().may_borrow() ? 6 : 5 + Seat::kWaysRoundCut);
-  const std::size_t window =
-      std::min<std::size_t>(kRingWindow, kMaxWindowBytes / (windows * plan.packet_bytes()));
-  return {.piece_packets = kRingPiecePackets, .lag = window / kRingPiecePackets, .window = window};
+// lags by as much as its windows can hold, which costs it nothing. It has three, and more beside a
+// cut that is relayed. The columns' two may be half as large. Each of `parts` rings that run at
+// once has its own. Cuts must not change the piece, since a sum's bits follow from it.
+Pace ring_pace(const Plan& plan, const Lattice& lattice, std::size_t parts) {
+  const double long_piece =
+      long_piece_bytes(plan.ground().site(), static_cast<double>(plan.problem().bytes) /
+                                                 static_cast<double>(parts * lattice.width()));
+  const bool has_long_pieces = long_piece > kRingPiecePackets * plan.packet_bytes();
+  const std::size_t piece = has_long_pieces ? kLongPiecePackets : kRingPiecePackets;
+  const std::size_t packets = kMaxWindowBytes / (parts * plan.packet_bytes());
+  const std::size_t windows = plan.actual().may_borrow() ? 3 : 2 + Seat::kWaysRoundCut;
+  const std::size_t window = std::min(kRingWindow, packets / (windows + 1));
+  return {.piece_packets = piece,
+          .lag = window / piece,
+          .window = window,
+          .column_window = std::min(window, (packets - windows * window) / 2)};
 }
 
 // Of one round's blocks of one column. A node has up to eleven windows of this size.
@@ -195,6 +217,10 @@ Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
                   ? allreduce_cost(lattice, static_cast<double>(problem.bytes))
                   : blocks_cost(lattice, ground, problem);
   cost.joins_neighbours = true;
+  if (problem.collective == Collective::allreduce && lattice.rows.front().closed()) {
+    const double column = static_cast<double>(problem.bytes) / static_cast<double>(lattice.width());
+    cost.steady_packet_bytes = long_piece_bytes(ground.site(), column) / kLongPiecePackets;
+  }
   // An open line's two directions share its bytes.
   const double directions = lattice.rows.front().closed() ? 1 : 2;
   if (ground.own_map() != ground.own_map().without_cuts())
@@ -207,7 +233,7 @@ Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
 void allreduce(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t parts) {
   const Range range = share_of(plan.problem(), part, parts);
   if (range.size == 0) return;
-  const Pace pace = lattice.rows.front().closed() ? ring_pace(plan, parts) : kOpenPace;
+  const Pace pace = lattice.rows.front().closed() ? ring_pace(plan, lattice, parts) : kOpenPace;
   const Deal deal(range, plan.problem().element, lattice.width(),
                   pace.piece_packets * plan.packet_bytes());
   Shares pieces;
@@ -220,8 +246,9 @@ void allreduce(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t
   for (Share& piece : pieces) piece.front().lag = pace.lag;
   const Flows totals = row.collect(pieces);
 
-  const Fork up = flows_up(plan, lattice.column_sums, pace.window, lattice.width() * 2);
-  const Fork down = flows_down(plan, lattice.column_totals, pace.window, lattice.width() * 2);
+  const Fork up = flows_up(plan, lattice.column_sums, pace.column_window, lattice.width() * 2);
+  const Fork down =
+      flows_down(plan, lattice.column_totals, pace.column_window, lattice.width() * 2);
   allreduce_along(plan, up, down, deal.hand(row.position()), deal.rounds(), row_sum, totals);
 }
 

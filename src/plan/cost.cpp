@@ -44,12 +44,12 @@ double loaded_bytes(const Cost& cost) {
 
 // An emulated port takes two packets in advance, and stands idle if its node wakes later than those
 // last. On fast links that calls for larger packets, if a little more depth pays for them. A real
-// port has a whole socket buffer in hand, and an allreduce measured no faster for them.
+// port has a whole socket buffer in hand. Most allreduces measured no faster for them.
 double packet_for_late_nodes(double packet, const Cost& cost, const Site& site,
                              const Problem& problem) {
-  if (site.forwarding != Forwarding::router || problem.collective == Collective::allreduce ||
-      !cost.spares_time_for_late_nodes)
-    return packet;
+  if (site.forwarding != Forwarding::router) return packet;
+  if (problem.collective == Collective::allreduce || !cost.spares_time_for_late_nodes)
+    return std::max(packet, cost.steady_packet_bytes);
   const double wanted = kSecondsOfSteadyPacket * site.speed.bytes_per_second;
   const double affordable = packet + kShareForSteadyPackets * cost.port_bytes /
                                          std::max(cost.idle_depth * cost.depth, 1.0);

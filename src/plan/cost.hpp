@@ -34,6 +34,8 @@ struct Cost {
   std::optional<Relays> relays;
   // Whether packets may be made larger than is quickest, so that they outlast late wake-ups.
   bool spares_time_for_late_nodes = true;
+  // Or a size for that purpose, if it knows one that adds nothing to its depth.
+  double steady_packet_bytes = 0;
 
   // The rest refine the prediction, and leave the packet size alone.
 
