@@ -13,7 +13,8 @@ namespace {
 constexpr std::string_view kOfTheGrid[] = {"grid",       "wrap",      "ranks-per-node", "ports",
                                            "forwarding", "bandwidth", "latency",        "dead",
                                            "cut",        "algorithms"};
-constexpr std::string_view kOfTheLauncher[] = {"rank", "addresses", "key-file", "state"};
+constexpr std::string_view kOfTheLauncher[] = {"rank", "addresses", "key-file", "state",
+                                               "window-table"};
 
 void add_settings(CLI::App& command, launch::Job& job, bool of_the_grid) {
   for (const runtime::Setting& setting : runtime::setting_table()) {

@@ -74,6 +74,7 @@ Share::Share(asio::io_context& io, const Job& job, const Layout& layout, const S
       }) {
   runtime::SettingTexts texts = files;
   texts["state"] = disks_.root();
+  texts["window-table"] = runtime::WindowTable::path_of(window_table_);
   texts.merge(common_settings(job, layout));
   // Read here too, so that a bad one is said once, and not by every process.
   const runtime::Settings settings = runtime::read_settings(texts);

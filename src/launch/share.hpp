@@ -8,6 +8,7 @@
 #include "launch/scratch.hpp"
 #include "runtime/descriptor.hpp"
 #include "runtime/settings.hpp"
+#include "runtime/shared_window.hpp"
 
 namespace gridcast::launch {
 
@@ -74,6 +75,7 @@ class Share {
   AdminErrands errands_;
   LinkFaults link_faults_;
   std::vector<runtime::Descriptor> reserved_ports_;
+  runtime::Descriptor window_table_ = runtime::WindowTable::make_file();
   Command command_;
   std::size_t running_ = 0;
   std::size_t times_tended_ = 0;

@@ -8,6 +8,7 @@
 #include "fabric/packet.hpp"
 #include "runtime/frame_cipher.hpp"
 #include "runtime/poller.hpp"
+#include "runtime/shared_window.hpp"
 
 namespace gridcast::runtime {
 
@@ -23,8 +24,8 @@ struct InletFiles {
 // What a handshake leaves, for the progress thread to make a Connection of.
 struct Line {
   Descriptor socket;
-  bool same_clock = false;
-  InletFiles own;  // These two are empty for TCP.
+  std::uint64_t other_machine = 0;  // The neighbour's machine_identity(), or 0 if it is this one.
+  InletFiles own;                   // These two are empty for TCP.
   InletFiles neighbours;
   FrameKey outgoing_key;  // These two are for TCP alone.
   FrameKey incoming_key;
@@ -63,7 +64,8 @@ class Connection {
 // A line that holds back more than this is broken, whatever the credits say.
 inline constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 30;
 
-std::unique_ptr<Connection> make_tcp_connection(Line line, Poller& poller);
+std::unique_ptr<Connection> make_tcp_connection(Line line, Poller& poller,
+                                                std::unique_ptr<WindowShare> window = nullptr);
 std::unique_ptr<Connection> make_memory_connection(Line line, Poller& poller);
 
 }  // namespace gridcast::runtime

@@ -55,8 +55,8 @@ using Greeting = std::variant<NeighbourCall, RankCall, AdminCall>;
 struct Welcome {
   bool ready = false;   // Otherwise, call again.
   std::string refusal;  // If calling again cannot help.
-  bool same_clock = false;
-  auto fields() { return std::tie(ready, refusal, same_clock); }
+  std::uint64_t machine = 0;
+  auto fields() { return std::tie(ready, refusal, machine); }
 };
 
 // The other end does not hold the key, or speaks something else.

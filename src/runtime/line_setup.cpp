@@ -82,9 +82,9 @@ bool is_local(const Socket& socket) {
   return socket.local_endpoint().protocol().family() == AF_UNIX;
 }
 
-Task<Line> set_up_line(Socket& socket, const Handshake& handshake, bool same_clock,
+Task<Line> set_up_line(Socket& socket, const Handshake& handshake, std::uint64_t other_machine,
                        const Settings& settings) {
-  Line line{.same_clock = same_clock};
+  Line line{.other_machine = other_machine};
   if (is_local(socket)) {
     line.own = InletFiles::make();
     send_files(socket, line.own);

@@ -11,7 +11,7 @@ void tune_tcp(Socket& socket, const Settings& settings);
 
 // Over a unix socket, both ends trade the files of their inlets. TCP is tuned for a link, and
 // gets its keys.
-Task<Line> set_up_line(Socket& socket, const Handshake& handshake, bool same_clock,
+Task<Line> set_up_line(Socket& socket, const Handshake& handshake, std::uint64_t other_machine,
                        const Settings& settings);
 
 }  // namespace gridcast::runtime

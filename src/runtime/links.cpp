@@ -27,10 +27,12 @@ void Links::open(engine::Node& node, Direction direction, LineNumber number, Lin
   }
   if (std::exchange(side.gone, false) && !side.loses_incoming) node.gone(direction);
   side.stuck_packet.reset();
-  side.is_on_this_machine = line.same_clock;
+  side.is_on_this_machine = line.other_machine == 0;
   try {
-    const auto make = line.own.memory ? make_memory_connection : make_tcp_connection;
-    side.connection = make(std::move(line), poller_);
+    auto window = join_window(direction, line.other_machine);
+    side.connection = line.own.memory
+                          ? make_memory_connection(std::move(line), poller_)
+                          : make_tcp_connection(std::move(line), poller_, std::move(window));
   } catch (const std::system_error& error) {
     Log(settings_).warning(fmt::format("no link to the {}: {}", name(direction), error.what()));
     return switchboard_.line_broke(direction, number);
@@ -61,6 +63,20 @@ bool Links::may_hold(Side& side, std::uint32_t packet) {
 bool Links::cross_machines_in_part() const {
   return std::ranges::count(sides_, std::optional(true), &Side::is_on_this_machine) > 0 &&
          std::ranges::count(sides_, std::optional(false), &Side::is_on_this_machine) > 0;
+}
+
+// A link that cannot share a window is only slower.
+std::unique_ptr<WindowShare> Links::join_window(Direction direction, std::uint64_t other_machine) {
+  if (other_machine == 0 || settings_.path_window == 0 || settings_.window_table.empty())
+    return nullptr;
+  try {
+    if (!window_table_) window_table_.emplace(settings_.window_table);
+  } catch (const std::system_error& error) {
+    Log(settings_).debug(fmt::format("no shared window: {}", error.what()));
+    return nullptr;
+  }
+  const std::uint64_t link = 1 + index(settings_.node()) * kDirections.size() + index(direction);
+  return WindowShare::join(*window_table_, link, other_machine, settings_.path_window);
 }
 
 void Links::send(Direction direction, const fabric::Packet& packet, Time needed_by) {

@@ -62,6 +62,7 @@ class Links {
   // The side of this node that the link is on, whichever end it names first.
   Side* side_of(Link link);
   static bool may_hold(Side& side, std::uint32_t packet);
+  std::unique_ptr<WindowShare> join_window(Direction direction, std::uint64_t other_machine);
   bool damages(Side& side, const fabric::Packet& packet);
   // Does what the side's impairment has made due.
   void impair(engine::Node& node, Direction direction);
@@ -72,6 +73,7 @@ class Links {
   const Settings& settings_;
   Poller& poller_;
   Switchboard& switchboard_;
+  std::optional<WindowTable> window_table_;
   std::array<Side, 4> sides_;
   std::vector<fabric::Packet> arrivals_;
   Time last_arrival_;  // Of anything sent.

@@ -130,6 +130,18 @@ void read_transport(Settings& into, Text text) {
   into.transport = static_cast<Transport>(choose(text, std::array<Text, 2>{"auto", "tcp"}));
 }
 
+void read_path_window(Settings& into, Text text) {
+  // Measured between virtual machines: journal/between-machines.md.
+  constexpr double kUsualBytes = 2e6;
+  constexpr double kUsualSeconds = 0.016;
+  if (text == "auto") {
+    into.path_window = static_cast<std::size_t>(
+        std::max(kUsualBytes, kUsualSeconds * into.speed.bytes_per_second));
+  } else {
+    into.path_window = text == "off" ? 0 : parse_size(text);
+  }
+}
+
 void read_forwarding(Settings& into, Text text) {
   into.forwarding = text == "auto" ? default_forwarding(into.emulate)
                                    : static_cast<Forwarding>(choose(text, kForwardingNames));
@@ -180,6 +192,12 @@ constexpr std::array kTable = std::to_array<Setting>({
      read_timeout<&Timeouts::start>},
     {"transport", "auto", "`tcp`, or `auto`: shared memory between emulated nodes on one machine.",
      read_transport},
+    {"path-window", "auto",
+     "The most that all links to one other machine have in flight, or `off`. `auto`: 2MB, or 16 "
+     "ms of `bandwidth`.",
+     read_path_window},
+    {"window-table", "", "Where a machine's nodes share those windows. The launcher sets it.",
+     [](Settings& into, Text text) { into.window_table = text; }},
     {"encrypt", "false",
      "Whether to encrypt what neighbours send over TCP. It is always authenticated.",
      [](Settings& into, Text text) { into.encrypt = parse_switch(text); }},

@@ -39,6 +39,8 @@ struct Settings {
   std::map<Collective, std::string> algorithms;
   membership::Timeouts timeouts;
   Transport transport = Transport::automatic;
+  std::size_t path_window = 0;  // 0 if links do not share one.
+  std::filesystem::path window_table;
   bool encrypt = false;
   std::optional<bool> pin;
   std::filesystem::path addresses;

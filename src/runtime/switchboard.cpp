@@ -106,9 +106,10 @@ class Switchboard::Desk {
     if (lacks_descriptors(error)) poller_.post([this] { listener_.out_of_descriptors(); });
   }
 
-  Task<> hand_over(Side& side, Socket& socket, const Handshake& handshake, bool same_clock) {
+  Task<> hand_over(Side& side, Socket& socket, const Handshake& handshake, std::uint64_t machine) {
+    const std::uint64_t other_machine = machine == machine_ ? 0 : machine;
     const auto line =
-        std::make_shared<Line>(co_await set_up_line(socket, handshake, same_clock, settings_));
+        std::make_shared<Line>(co_await set_up_line(socket, handshake, other_machine, settings_));
     side.line = static_cast<LineNumber>(++lines_made_);
     side.thought_alive = true;
     side.retry_after = kFirstRetry;
@@ -186,7 +187,7 @@ class Switchboard::Desk {
     Handshake handshake(socket, job_.key, Handshake::Role::caller);
     const auto welcome = Handshake::understand<Welcome>(co_await handshake.greet(greeting));
     if (welcome.ready) {
-      co_await hand_over(side, socket, handshake, welcome.same_clock);
+      co_await hand_over(side, socket, handshake, welcome.machine);
     } else if (welcome.refusal.empty()) {
       report(side.direction, "it is waiting for its ranks", false);
     } else {
@@ -256,12 +257,12 @@ class Switchboard::Desk {
   }
 
   Task<> answer(const NeighbourCall& call, Handshake& handshake, Socket& socket) {
-    Welcome welcome{.refusal = refusal(call), .same_clock = call.machine == machine_};
+    Welcome welcome{.refusal = refusal(call), .machine = machine_};
     welcome.ready = open_ && welcome.refusal.empty();
     co_await handshake.send(fabric::encode(welcome));
     const Direction side = opposite(kDirections[index(call.direction) % kDirections.size()]);
     if (!welcome.refusal.empty()) report(side, welcome.refusal, true);
-    if (welcome.ready) co_await hand_over(*sides_.at(side), socket, handshake, welcome.same_clock);
+    if (welcome.ready) co_await hand_over(*sides_.at(side), socket, handshake, call.machine);
   }
 
   std::string refusal(const RankCall& call, pid_t process) const {

@@ -129,11 +129,14 @@ class Connections : public testing::TestWithParam<std::string> {
   Connections() {
     std::array<int, 2> ends{};
     socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
-    Line near{Descriptor(ends[0]), true, InletFiles::make()};
-    Line far{Descriptor(ends[1]), true, InletFiles::make(), duplicate(near.own)};
+    Line near{Descriptor(ends[0]), 0, InletFiles::make()};
+    Line far{Descriptor(ends[1]), 0, InletFiles::make(), duplicate(near.own)};
     near.neighbours = duplicate(far.own);
     near.outgoing_key = far.incoming_key = {random_digest(), GetParam() == "encrypted"};
-    const auto make = GetParam() == "memory" ? make_memory_connection : make_tcp_connection;
+    const auto make = [](Line line, Poller& poller) {
+      return GetParam() == "memory" ? make_memory_connection(std::move(line), poller)
+                                    : make_tcp_connection(std::move(line), poller);
+    };
     sender_ = make(std::move(near), sender_poller_);
     receiver_ = make(std::move(far), receiver_poller_);
   }

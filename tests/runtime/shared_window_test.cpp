@@ -1,0 +1,160 @@
+#include "runtime/shared_window.hpp"
+
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+#include <fstream>
+
+#include "runtime/connection.hpp"
+#include "temporary_folder.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kPacket = 50'000;
+constexpr std::size_t kWindow = 3 * kPacket;
+constexpr std::uint64_t kPath = 7;
+
+class SharedWindow : public testing::Test {
+ protected:
+  SharedWindow() {
+    for (auto& link : links_) link = join(kPath);
+  }
+
+  std::unique_ptr<WindowShare> join(std::uint64_t path) {
+    return WindowShare::join(table_, ++joined_, path, kWindow);
+  }
+
+  // The link writes as much of `bytes` as it may, a microsecond later.
+  std::size_t offer(WindowShare& link, std::size_t bytes = kPacket) {
+    now_ += 1us;
+    const std::size_t allowed = link.allowance(bytes, now_);
+    link.wrote(allowed, bytes - allowed, now_);
+    return allowed;
+  }
+  std::size_t offer(std::size_t link) { return offer(*links_.at(link)); }
+  void acknowledge(std::size_t link) { links_.at(link)->measured(0, now_); }
+  void fill_window() {
+    for (std::size_t link = 0; link < 3; ++link) ASSERT_EQ(offer(link), kPacket);
+  }
+
+  Descriptor file_ = WindowTable::make_file();
+  WindowTable table_{WindowTable::path_of(file_)};
+  std::uint64_t joined_ = 0;
+  std::array<std::unique_ptr<WindowShare>, 6> links_;
+  Time now_{1h};
+};
+
+TEST_F(SharedWindow, HoldsLinksBackUntilBytesAreAcknowledged) {
+  fill_window();
+  EXPECT_EQ(offer(3), 0);
+  EXPECT_LE(links_[3]->next_look(now_), now_ + 4ms);
+  acknowledge(1);
+  EXPECT_EQ(offer(3), kPacket);
+  EXPECT_EQ(offer(4), 0);
+}
+
+TEST_F(SharedWindow, GivesRoomToTheLinkThatHasWaitedLongest) {
+  fill_window();
+  EXPECT_EQ(offer(5), 0);
+  EXPECT_EQ(offer(4), 0);
+  acknowledge(0);
+  EXPECT_EQ(offer(0), 0);
+  EXPECT_EQ(offer(4), 0);
+  EXPECT_EQ(offer(5), kPacket);
+}
+
+TEST_F(SharedWindow, NeverHoldsShortPacketsOrAnotherPathOrALinkThatIsAlone) {
+  fill_window();
+  EXPECT_EQ(offer(*links_[3], 200), 200);
+  const auto alone = join(kPath + 1);
+  for (int packets = 0; packets < 10; ++packets) EXPECT_EQ(offer(*alone), kPacket);
+  EXPECT_EQ(alone->next_look(now_), kNever);
+}
+
+TEST_F(SharedWindow, StaysShutWhileTheWholePathStalls) {
+  fill_window();
+  std::size_t sent = 0;
+  for (const Time end = now_ + 2s; now_ < end; now_ += 1ms) sent += offer(3);
+  EXPECT_GT(sent, 0);
+  EXPECT_LT(sent, 2 * WindowShare::kShortWrite);
+}
+
+// The three that fill the window never report again, as when they are cut, stopped or killed.
+TEST_F(SharedWindow, OpensPastLinksThatStandStill) {
+  fill_window();
+  EXPECT_EQ(offer(4), 0);  // This one dies while it waits.
+  EXPECT_EQ(offer(3), 0);
+  now_ += WindowShare::kStalled;
+  EXPECT_THAT(offer(3), testing::AllOf(testing::Gt(0), testing::Lt(WindowShare::kShortWrite)));
+  acknowledge(3);
+  for (int packets = 0; packets < 3; ++packets) EXPECT_EQ(offer(3), kPacket);
+  EXPECT_EQ(offer(3), 0);
+}
+
+TEST_F(SharedWindow, ARestartedLinkTakesOverItsEntry) {
+  fill_window();
+  const auto restarted = WindowShare::join(table_, 1, kPath, kWindow);
+  EXPECT_EQ(offer(3), kPacket);
+}
+
+TEST_F(SharedWindow, RefusesAFileThatIsNoTable) {
+  const TemporaryFolder folder;
+  const std::filesystem::path file = folder.path() / "results";
+  std::ofstream(file) << "data";
+  std::filesystem::resize_file(file, std::filesystem::file_size(WindowTable::path_of(file_)));
+  EXPECT_THROW(WindowTable{file}, std::system_error);
+}
+
+// A unix socket's bytes are in flight until they are read, so a reader that waits is a stall.
+TEST_F(SharedWindow, ConnectionsKeepToItAndDeliverAllInOrderPastOneThatIsNeverRead) {
+  constexpr std::size_t kLinks = 8;
+  constexpr std::uint32_t kPackets = 20;
+  Poller poller;
+  std::vector<std::unique_ptr<Connection>> senders;
+  std::vector<std::unique_ptr<Connection>> receivers;
+  std::vector<int> sockets;
+  for (std::size_t link = 0; link < kLinks; ++link) {
+    std::array<int, 2> ends{};
+    socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+    sockets.push_back(ends[1]);
+    senders.push_back(make_tcp_connection({Descriptor(ends[0])}, poller, join(kPath)));
+    receivers.push_back(make_tcp_connection({Descriptor(ends[1])}, poller));
+  }
+  const std::vector<std::byte> bytes(kPacket, std::byte{5});
+  for (const auto& sender : senders) {
+    for (std::uint32_t number = 0; number < kPackets; ++number) {
+      sender->send({.number = number, .payload = fabric::Payload::view(bytes)}, Time(), false);
+    }
+  }
+  std::size_t written = 0;
+  std::vector<std::byte> space(1 << 20);
+  for (const int socket : sockets) {
+    written +=
+        std::max<ssize_t>(0, recv(socket, space.data(), space.size(), MSG_PEEK | MSG_DONTWAIT));
+  }
+  EXPECT_LE(written, kWindow + kPacket);
+
+  std::array<std::vector<fabric::Packet>, kLinks> received;
+  const auto has_all = [](const auto& packets) { return packets.size() == kPackets; };
+  for (const Time end = clock_now() + 60s;
+       !std::all_of(received.begin() + 1, received.end(), has_all);) {
+    ASSERT_LT(clock_now(), end);
+    Time until = end;
+    for (const auto& sender : senders) until = sender->settle(until);
+    poller.wait(until);
+    for (std::size_t link = 0; link < kLinks; ++link) {
+      ASSERT_TRUE(senders[link]->receive(received[0]));
+      ASSERT_TRUE(link == 0 || receivers[link]->receive(received[link]));
+    }
+  }
+  for (std::uint32_t number = 0; number < kPackets; ++number) {
+    EXPECT_EQ(received.back()[number].number, number);
+    EXPECT_TRUE(std::ranges::equal(received.back()[number].payload.bytes(), bytes));
+  }
+}
+
+}  // namespace
+}  // namespace gridcast::runtime
