@@ -1,0 +1,71 @@
+# Stalls between machines
+
+## The problem
+
+At full size each machine holds a row of 32 nodes, so 32 TCP connections join it to the next. Together
+they carry 125 MB/s. On [virtual machines](../results/machines/README.md) they stalled for 0.2 to 2 s,
+with hundreds of retransmission timeouts, and [timesteps missed their window](full-size.md). One
+connection that carried the same bytes did not stall, but some pairs could not reach the rate with it.
+
+## What the network does
+
+A throwaway program sent 125 MB/s round a ring of 8 machines in packets of 100 kB, for 16 s, and timed
+each packet. Its 32 senders either took turns evenly, or all sent at the same moment, as a sum's columns do.
+
+| | lost | worst delay, by pair |
+| --- | --- | --- |
+| UDP, evenly | 0.03 to 2%, in a few bursts; 35% on one pair | 40 to 215 ms |
+| UDP, all at once (3.2 MB) | 15 to 38%, in every burst | 26 to 204 ms |
+| 32 TCP streams, evenly | | 10 to 27 ms on six pairs; 353 and 651 ms |
+| 32 TCP streams, all at once | | 25 to 372 ms; one pair fell 6 s behind |
+| One TCP stream | | 11 to 142 ms; two pairs fell 0.5 and 8 s behind |
+
+So the path is a queue of a little over 2 MB that drops what does not fit. It also stops by itself
+for 20 to 200 ms now and then. A burst overflows it, and so does even traffic during such a stop. Each
+connection has one packet of two segments in flight, and nothing behind it to show a loss. It then waits
+for a timer of 200 ms or more, which turns a short stop into a long stall.
+
+## The options
+
+| design | for | against |
+| --- | --- | --- |
+| One connection for each pair of machines | No timeouts. | Two pairs of eight could not carry the rate in it. Some process must own it, and its death or pause would hit 32 links. A relay process had cost more than it saved. Not built. |
+| Datagrams, resent by Gridcast | A loss is mended in milliseconds. | A quarter of every burst is lost, so it needs a shared window anyway, and with one there is next to nothing to resend. Not built. |
+| A shorter timer, or a fixed rate for each link | One socket option. | Both [were tried](full-size.md): the first had the worst tail of all, and the second slows the scatter. |
+| **A window that the connections share** | No loss, no copy, no further process. Each link keeps its own socket, keys and failures. | Acknowledgements must be polled for. |
+
+The window is a table in shared memory (`src/runtime/shared_window.hpp`). In the throwaway program
+([raw](../results/between-machines/plain-tcp-with-a-window.txt)) it removed every timeout at each size tried.
+But 0.6 MB could not carry the rate on two pairs, and 1 MB was slow to catch up after a stop.
+
+The main job at 8x32, two runs of 10 timesteps each, taken in turn ([raw](../results/between-machines/8x32.txt)):
+
+| | segments sent again | timeouts | median, s | worst, s |
+| --- | --- | --- | --- | --- |
+| `20ad715` | 12,510 | 42 | 5.02 | 5.60 |
+| No window | 9,113 | 26 | 5.00 | 5.27 |
+| 1.5 MB | 1,450 | 0 | 5.01 | 5.25 |
+| 2.2 MB | 1,440 | 0 | 4.96 | 5.21 |
+
+The default is 2 MB. On these eight the times differ by little more than their noise. What is left is the
+path's own stops, which only [the plans](late-nodes.md) can absorb.
+
+## What it must not do
+
+- **Let one link hold up the others.** A cut link's bytes are never acknowledged, and a killed node's entry
+  is never cleared. A lease on entries would run out for everybody whenever the host stops the whole
+  machine, and all would then send at once. So an entry is passed over only on evidence: bytes that were
+  sent 20 ms after it last moved have been acknowledged. A waiting link may always send 1 kB to get that evidence.
+- **Slow a fast network.** Polling limits a window of 2 MB to about 2 GB/s. A link whose round trip is under
+  200 us has no queue ahead of it, and is not held. A link that is alone on its path is never held.
+
+## Wrong guesses, and limits
+
+- I expected to need datagrams. The first measurement showed that the loss was ours.
+- I thought that fewer cores would meet less stolen time, since a row waits for its slowest. On 4 cores of
+  the 8, pinned or not, the median timestep was 5.03 s, against 4.96 on all.
+- The window does not find the queue's size. Behind a switch with a queue of 128 kB (`benchmarks/between-machines
+  --grid 4x32 --mbit 250`, on a busy host) the default was no help: 5.3 to 5.7 s, and 5.0 to 5.8 without.
+  `--path-window 120kB` gave 5.0 to 5.2. Halving it on a timeout would find that, but would also shrink it after
+  each long stop of the virtual machines' path, just when it must catch up.
+- Only the nodes of one launcher share a table. Ranks that are started by hand or by MPI have none.
