@@ -140,7 +140,9 @@ Payload Buffers::read(const Mapping& mapping, Range range) {
 Payload Buffers::read_input(Range range) {
   GRIDCAST_ASSERT(!inputs_.empty());
   Payload value = read(inputs_.front(), range);
-  for (std::size_t i = 1; i < inputs_.size(); ++i) value = combine(value, read(inputs_[i], range));
+  for (std::size_t i = 1; i < inputs_.size(); ++i) {
+    value = combine(std::move(value), read(inputs_[i], range));
+  }
   return value;
 }
 
@@ -159,8 +161,8 @@ void Buffers::write_output(std::size_t offset, const Payload& payload) {
   }
 }
 
-Payload Buffers::combine(const Payload& left, const Payload& right) {
-  return memory_.combine(first_.slot, *first_.issue, left, right);
+Payload Buffers::combine(Payload left, const Payload& right) {
+  return memory_.combine(first_.slot, *first_.issue, std::move(left), right);
 }
 
 bool Buffers::runs_custom_operation(const plan::Step& step) const {

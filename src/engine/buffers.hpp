@@ -23,7 +23,7 @@ class Buffers {
   Payload read_input(plan::Range range);
   Payload read_output(plan::Range range);
   void write_output(std::size_t offset, const Payload& payload);
-  Payload combine(const Payload& left, const Payload& right);
+  Payload combine(Payload left, const Payload& right);
   // Whether the step would run the program's own operation, which needs the next two instead.
   bool runs_custom_operation(const plan::Step& step) const;
   std::vector<Payload> read_each_input(plan::Range range);

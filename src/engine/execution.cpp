@@ -236,7 +236,7 @@ std::optional<Payload> Execution::value_of(Index lane, plan::Range range) {
   if (!buffers_.runs_custom_operation(step)) {
     Payload value = read(step.sources.front(), range);
     for (std::size_t i = 1; i < step.sources.size(); ++i) {
-      value = buffers_.combine(value, read(step.sources[i], range));
+      value = buffers_.combine(std::move(value), read(step.sources[i], range));
     }
     return value;
   }

@@ -2,22 +2,21 @@
 #include <cstring>
 
 #include "engine/memory.hpp"
+#include "fabric/streaming_copy.hpp"
 #include "grid/invariant.hpp"
 
 namespace gridcast::engine {
 namespace {
 
 struct Vectors {
-  std::byte* result;
-  const std::byte* left;
+  std::byte* left;  // Becomes the result.
   const std::byte* right;
   std::size_t size;
 };
 
 template <class T, class Operation>
 void apply(const Vectors& operands, Operation operation) {
-  std::byte* __restrict result = operands.result;
-  const std::byte* __restrict left = operands.left;
+  std::byte* __restrict left = operands.left;
   const std::byte* __restrict right = operands.right;
   const std::size_t count = operands.size / sizeof(T);
   for (std::size_t i = 0; i < count; ++i) {
@@ -26,7 +25,7 @@ void apply(const Vectors& operands, Operation operation) {
     std::memcpy(&a, left + i * sizeof(T), sizeof(T));
     std::memcpy(&b, right + i * sizeof(T), sizeof(T));
     const T value = operation(a, b);
-    std::memcpy(result + i * sizeof(T), &value, sizeof(T));
+    std::memcpy(left + i * sizeof(T), &value, sizeof(T));
   }
 }
 
@@ -73,23 +72,22 @@ Payload LocalMemory::read(Slot /*slot*/, Address address, std::size_t size) {
 }
 
 void LocalMemory::write(Slot /*slot*/, Address address, const Payload& payload) {
-  std::memmove(reinterpret_cast<void*>(address), payload.bytes().data(), payload.size);
+  fabric::streaming_copy(payload.bytes(), reinterpret_cast<std::byte*>(address));
 }
 
-Payload LocalMemory::combine(Slot /*slot*/, const Issue& call, const Payload& left,
-                             const Payload& right) {
+Payload LocalMemory::combine(Slot /*slot*/, const Issue& call, Payload left, const Payload& right) {
   GRIDCAST_ASSERT(left.size == right.size && left.size % call.element == 0);
-  std::span<std::byte> result;
-  Payload payload = Payload::allocate(left.size, result);
+  // Mostly `left` has just come over a link, and is in the cache, which a new buffer would not be.
+  // The program's own operation may count on the alignment of a new one.
+  if (call.op == Op::custom || left.reuse().empty()) left = Payload::copy(left.bytes());
+  const std::span<std::byte> result = left.reuse();
   if (call.op == Op::custom) {
-    fabric::copy_bytes(left.bytes(), result.data());
     const auto& operation = *reinterpret_cast<const Combine*>(call.combine);
     operation(result.data(), right.bytes().data(), left.size / call.element);
   } else {
-    combine_built_in(call.type, call.op,
-                     {result.data(), left.bytes().data(), right.bytes().data(), left.size});
+    combine_built_in(call.type, call.op, {result.data(), right.bytes().data(), left.size});
   }
-  return payload;
+  return left;
 }
 
 Combined LocalMemory::start_combining(Slot slot, const Issue& call, const Operands& operands) {

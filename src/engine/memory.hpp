@@ -32,9 +32,9 @@ class Memory {
 
   virtual Payload read(Slot slot, Address address, std::size_t size) = 0;
   virtual void write(Slot slot, Address address, const Payload& payload) = 0;
-  // left (op) right, with the operation of the call that `slot` made.
-  virtual Payload combine(Slot slot, const Issue& call, const Payload& left,
-                          const Payload& right) = 0;
+  // left (op) right, with the operation of the call that `slot` made. The result takes the
+  // place of a `left` that nothing else holds.
+  virtual Payload combine(Slot slot, const Issue& call, Payload left, const Payload& right) = 0;
   // For Op::custom, which is the program's own code and may take any time. A driver with a real
   // clock runs it elsewhere, and holds back the rank's later notices until it has returned.
   virtual Combined start_combining(Slot slot, const Issue& call, const Operands& operands) = 0;
@@ -46,7 +46,7 @@ class LocalMemory : public Memory {
  public:
   Payload read(Slot slot, Address address, std::size_t size) override;
   void write(Slot slot, Address address, const Payload& payload) override;
-  Payload combine(Slot slot, const Issue& call, const Payload& left, const Payload& right) override;
+  Payload combine(Slot slot, const Issue& call, Payload left, const Payload& right) override;
   Combined start_combining(Slot slot, const Issue& call, const Operands& operands) override;
   Payload join(std::span<const Payload> parts) override;
 };

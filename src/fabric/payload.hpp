@@ -3,12 +3,14 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <span>
 
 namespace gridcast::fabric {
 
-// Keeps a payload's bytes alive. A driver derives from it to lend out its own memory.
+// Keeps a payload's bytes alive. A driver derives from it to lend out its own memory, which must
+// be writable.
 struct Block {
   virtual ~Block() = default;
 };
@@ -26,6 +28,9 @@ struct Payload {
   const std::byte* base = nullptr;
   std::size_t offset = 0;
   std::size_t size = 0;
+  // Of these very bytes, as the last link checked them, so that the next need not work it out
+  // again. Otherwise 0.
+  std::uint64_t checksum = 0;
 
   static Payload view(std::span<const std::byte> bytes);
   static Payload copy(std::span<const std::byte> bytes);
@@ -35,6 +40,12 @@ struct Payload {
   std::span<const std::byte> bytes() const { return {base + offset, size}; }
   Payload slice(std::size_t from, std::size_t count) const {
     return {block, base, offset + from, count};
+  }
+  // The bytes, for their only holder to write over. Empty if anything else can see them.
+  std::span<std::byte> reuse() {
+    if (block.use_count() != 1) return {};
+    checksum = 0;
+    return {const_cast<std::byte*>(base) + offset, size};
   }
   Payload owned() const { return block || size == 0 ? *this : copy(bytes()); }
 };

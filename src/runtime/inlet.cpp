@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "fabric/streaming_copy.hpp"
 #include "runtime/checksum.hpp"
 #include "runtime/forks.hpp"
 
@@ -34,17 +35,18 @@ struct alignas(kCacheLine) Slot {
 };
 
 // Against accidents alone, so it needs no key: only processes of the same user reach an inlet.
-std::uint64_t check_frame(const FrameHeader& header, std::span<const std::byte> payload,
+std::uint64_t check_frame(const FrameHeader& header, std::uint64_t payload_checksum,
                           std::span<const std::byte> route) {
-  return checksum(payload) ^ std::rotl(checksum(route), 1) ^
+  return payload_checksum ^ std::rotl(checksum(route), 1) ^
          std::rotl(checksum(std::as_bytes(std::span(&header, 1))), 2);
 }
 
 // A body is the payload, which so starts on a cache line, and then the route.
 std::optional<Packet> open_frame(const Slot& slot, const Payload& body) {
-  const Payload payload = body.slice(0, slot.header.payload_size);
+  Payload payload = body.slice(0, slot.header.payload_size);
+  payload.checksum = checksum(payload.bytes());
   const std::span<const std::byte> route = body.bytes().subspan(payload.size);
-  if (slot.check != check_frame(slot.header, payload.bytes(), route)) return std::nullopt;
+  if (slot.check != check_frame(slot.header, payload.checksum, route)) return std::nullopt;
   return slot.header.packet(route, payload, Time());
 }
 
@@ -105,16 +107,20 @@ bool InletWriter::write(const Packet& packet, bool corrupt) {
     slot.lease = room->number;
     body = &inlet_->arena[room->offset];
   }
-  fabric::copy_bytes(route_bytes(packet), fabric::copy_bytes(packet.payload.bytes(), body));
+  const Payload& payload = packet.payload;
   slot.header = FrameHeader::of(packet, Time());
-  slot.check = check_frame(slot.header, packet.payload.bytes(), route_bytes(packet));
+  slot.check =
+      check_frame(slot.header, payload.checksum != 0 ? payload.checksum : checksum(payload.bytes()),
+                  route_bytes(packet));
+  fabric::copy_bytes(route_bytes(packet), body + payload.size);
+  fabric::streaming_copy(payload.bytes(), body);
   if (corrupt && size > 0) body[size / 2] ^= std::byte{1};
   if (corrupt && size == 0) slot.header.label.tag ^= 1U;
   inlet_->written.store(++written_);
   return true;
 }
 
-// The lowest gap that fits, which keeps the memory in use small and in cache.
+// The lowest gap that fits, which keeps the memory in use small.
 std::optional<InletWriter::Lease> InletWriter::lease(std::size_t size) {
   leased_ &= ~inlet_->returned_leases.exchange(0);
   std::erase_if(leases_, [this](const Lease& old) { return (leased_ & bit(old.number)) == 0; });

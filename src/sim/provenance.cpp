@@ -214,9 +214,10 @@ void Provenance::write(engine::Slot slot, Address address, const Payload& payloa
   }
 }
 
-Payload Provenance::combine(engine::Slot slot, const engine::Issue& call, const Payload& left,
+Payload Provenance::combine(engine::Slot slot, const engine::Issue& call, Payload left,
                             const Payload& right) {
-  if (is_real(left) && is_real(right)) return LocalMemory::combine(slot, call, left, right);
+  if (is_real(left) && is_real(right))
+    return LocalMemory::combine(slot, call, std::move(left), right);
   GRIDCAST_ASSERT(left.size == right.size);
   std::array<Runs, 2> sides;
   append(sides[0], left);
