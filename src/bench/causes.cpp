@@ -12,7 +12,8 @@ namespace {
 
 using Kind = Cause::Kind;
 
-constexpr std::size_t kMostLinesOfAKind = 3;
+// Faults are all different, but the tenth machine that lost CPU is no news.
+std::size_t most_lines(Kind kind) { return kind == Kind::fault || kind == Kind::new_map ? 8 : 3; }
 
 struct KindWords {
   std::string_view name;
@@ -23,7 +24,7 @@ constexpr std::array<KindWords, 14> kKinds = {{{"fault", "fault"},
                                                {"bad_link", "bad link"},
                                                {"damaged_map", "damaged map"},
                                                {"conflicts", "link conflicts"},
-                                               {"schedule", "the schedule itself"},
+                                               {"schedule", "the schedule"},
                                                {"paused", "paused"},
                                                {"stolen_cpu", "stolen CPU"},
                                                {"busy_cores", "busy cores"},
@@ -73,7 +74,7 @@ std::vector<std::string> digest(const std::vector<SlowTimestep>& slow) {
   std::map<Kind, std::vector<int>> left_over;
   for (const Shared& shared : ordered) {
     const Kind kind = shared.worst->kind;
-    if (++seen[kind] > kMostLinesOfAKind) {
+    if (++seen[kind] > most_lines(kind)) {
       std::ranges::copy(shared.timesteps, std::back_inserter(left_over[kind]));
     } else {
       lines.push_back(fmt::format("{}: {}", observe::listed("timestep", shared.timesteps),
@@ -83,7 +84,7 @@ std::vector<std::string> digest(const std::vector<SlowTimestep>& slow) {
   for (const auto& [kind, timesteps] : left_over) {
     lines.push_back(fmt::format("{}: {}, in {}, which --json lists",
                                 observe::listed("timestep", timesteps), words(kind),
-                                observe::counted(seen[kind] - kMostLinesOfAKind, "other place")));
+                                observe::counted(seen[kind] - most_lines(kind), "other place")));
   }
   return lines;
 }

@@ -30,7 +30,7 @@ struct Cause {
   Kind kind{};
   std::string culprit;  // In words.
   std::string evidence;
-  double seconds = 0;  // That it can account for. It may have cost less, if others overlapped.
+  double seconds = 0;  // That it can account for, or that `not_found` leaves open.
   std::optional<std::size_t> machine;
   std::optional<std::size_t> to_machine;  // For a path, on which `machine` is the sender.
   std::vector<Rank> ranks;

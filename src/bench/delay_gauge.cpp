@@ -37,25 +37,23 @@ void DelayGauge::step_ended(std::uint32_t step, const Statistics& now) {
   before_step_ = now.links;
 }
 
-std::vector<Pause> DelayGauge::pauses(const Reading& last) const {
+void DelayGauge::note_pauses(const std::vector<Statistics::Span>& pauses,
+                             MachineDelays& machine) const {
+  machine.absent.who = rank_;
+  for (const auto& [from, to] : pauses) {
+    if (to > first_.at) machine.absent.time += to - from;
+  }
+  // To the node, a long wait for a core looks like a pause.
+  const bool only_waited = machine.run_queue_wait.time >= machine.absent.time;
   // A rank that is paused in the opening barrier starts late, when the clock is already running.
   // Its wait for a core is not known there, so only a pause that is too long for that counts.
   constexpr Duration kLongerThanAnyQueue = 250ms;
-  std::vector<Pause> before;
-  std::vector<Pause> all;
-  Duration during{};
-  for (const auto& [from, to] : last.statistics.pauses) {
-    if (to > first_.at) {
-      during += to - from;
-    } else if (to - from >= kLongerThanAnyQueue && first_.at - to < kLongerThanAnyQueue) {
-      before.push_back({rank_, {from, to}});
-    } else {
-      continue;
-    }
-    all.push_back({rank_, {from, to}});
+  for (const auto& [from, to] : pauses) {
+    const bool held_the_start =
+        to - from >= kLongerThanAnyQueue && first_.at - to < kLongerThanAnyQueue;
+    if (to > first_.at ? !only_waited : held_the_start)
+      machine.pauses.push_back({rank_, {from, to}});
   }
-  // To the node, a long wait for a core looks like a pause.
-  return last.run_queue_wait - first_.run_queue_wait >= during ? before : all;
 }
 
 Delays DelayGauge::finish(std::uint32_t last_step, const Reading& last) {
@@ -64,8 +62,8 @@ Delays DelayGauge::finish(std::uint32_t last_step, const Reading& last) {
   step_ended(last_step, now);
   MachineDelays& machine = delays_.machines[0];
   machine = {.cpu = last.cpu - first_.cpu,
-             .run_queue_wait = {last.run_queue_wait - first_.run_queue_wait, rank_},
-             .pauses = pauses(last)};
+             .run_queue_wait = {last.run_queue_wait - first_.run_queue_wait, rank_}};
+  note_pauses(now.pauses, machine);
   if (now.maps.empty()) return std::move(delays_);
   machine.late = {now.late - before.late, rank_};
   machine.port_time_lost = {now.port_time_lost - before.port_time_lost, rank_};

@@ -25,7 +25,7 @@ class DelayGauge {
  private:
   // The links that exist, each with the number of its direction.
   std::vector<std::pair<std::size_t, Link>> links() const;
-  std::vector<Pause> pauses(const Reading& last) const;
+  void note_pauses(const std::vector<Statistics::Span>& pauses, MachineDelays& machine) const;
 
   Rank rank_;
   Shape shape_;

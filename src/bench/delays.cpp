@@ -43,6 +43,7 @@ void MachineDelays::add(const MachineDelays& more) {
   run_queue_wait.add(more.run_queue_wait);
   late.add(more.late);
   port_time_lost.add(more.port_time_lost);
+  absent.add(more.absent);
   pauses.insert(pauses.end(), more.pauses.begin(), more.pauses.end());
   if (pauses.size() <= kMostPauses) return;
   std::ranges::sort(pauses, std::greater(),
@@ -58,6 +59,7 @@ void MachineDelays::append(const MachineDelays& part, Interval timed) {
   run_queue_wait.append(part.run_queue_wait);
   late.append(part.late);
   port_time_lost.append(part.port_time_lost);
+  absent.append(part.absent);
 
   std::vector<Interval> within;
   std::map<Rank, Duration> by_rank;

@@ -60,6 +60,7 @@ struct MachineDelays {
   Most<Rank> run_queue_wait;
   Most<Rank> late;
   Most<Rank> port_time_lost;
+  Most<Rank> absent;          // In pauses, or in waits for a core that were as long.
   std::vector<Pause> pauses;  // Only in a part's counts.
   Duration paused{};          // Only in a timestep's figures: while any of its ranks was.
   std::vector<Rank> paused_ranks;
@@ -67,7 +68,9 @@ struct MachineDelays {
   void add(const MachineDelays& more);
   // `timed` is the part's time on this machine's clock.
   void append(const MachineDelays& part, Interval timed);
-  auto fields() { return std::tie(cores, cpu, run_queue_wait, late, port_time_lost, pauses); }
+  auto fields() {
+    return std::tie(cores, cpu, run_queue_wait, late, port_time_lost, absent, pauses);
+  }
 };
 
 // All links from one machine to another, or inside one.

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 
 #include "bench/suspects.hpp"
 
@@ -16,15 +17,16 @@ bool same_link(Link one, Link other) {
   return one == other || one == Link{other.second, other.first};
 }
 
-// Until when a strike is felt, apart from any map that it leads to.
-Time end_of(const Strike& strike, const std::vector<Strike>& all) {
+// Until when the first of these strikes is felt, apart from any map that it leads to.
+Time end_of_first(std::span<const Strike> strikes) {
+  const Strike& strike = strikes.front();
   const launch::Fault& fault = strike.fault;
   const bool lasts = fault.kind == FaultKind::slow || fault.kind == FaultKind::corrupt ||
                      fault.kind == FaultKind::flap;
   if (!lasts) return strike.at + fault.duration;
   std::vector<Link> unhealed = fault.links;
-  for (const Strike& later : all) {
-    if (later.at < strike.at || later.fault.kind != FaultKind::heal) continue;
+  for (const Strike& later : strikes) {
+    if (later.fault.kind != FaultKind::heal) continue;
     for (const Link& healed : later.fault.links) {
       std::erase_if(unhealed, [&](Link link) { return same_link(link, healed); });
     }
@@ -97,9 +99,10 @@ std::vector<Cause> fault_suspects(const Result& result, const TimestepResult& ti
   std::vector<Cause> all;
   const Interval span = span_of(result, timestep);
   const std::vector<const Recovery*> recoveries = recoveries_in(result, timestep);
-  for (const Strike& strike : result.strikes) {
+  for (std::span rest(result.strikes); !rest.empty(); rest = rest.subspan(1)) {
+    const Strike& strike = rest.front();
     const auto its = std::ranges::find(recoveries, strike.at, &Recovery::from);
-    const bool felt = strike.at < span.to && end_of(strike, result.strikes) >= span.from;
+    const bool felt = strike.at < span.to && end_of_first(rest) >= span.from;
     // A heal costs nothing until its link returns.
     if (its == recoveries.end() && (!felt || strike.fault.kind == FaultKind::heal)) continue;
     Cause cause{.kind = Kind::fault,

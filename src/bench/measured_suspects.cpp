@@ -45,7 +45,10 @@ class Suspects {
                       .ranks = std::move(ranks)});
     };
     const CoreUse& cores = machine.cores;
-    add(Kind::stolen_cpu, cores.most_stolen, {},
+    // Time that is stolen in small pieces is partly made up, unless the nodes show otherwise.
+    const Duration felt = std::max({machine.absent.time, machine.port_time_lost.time,
+                                    machine.late.time / kLatenessForEachLoss});
+    add(Kind::stolen_cpu, std::clamp(felt, cores.most_stolen / 2, cores.most_stolen), {},
         fmt::format("its host took {} of its {}, and {} from one",
                     percent(cores.share(cores.stolen)), counted(cores.cores, "core"),
                     short_time(cores.most_stolen)));
@@ -87,7 +90,10 @@ class Suspects {
     const auto found = timestep_.delays.machines.find(number);
     if (found == timestep_.delays.machines.end()) return Duration::max();
     const MachineDelays& machine = found->second;
-    return std::max({machine.paused, machine.cores.most_stolen, machine.late.time});
+    // Short delays hold no acknowledgement up for long, unless they leave the machine far behind.
+    const bool far_behind = seconds(machine.late.time) > timestep_.seconds / 5;
+    return std::max(
+        {machine.paused, machine.absent.time, far_behind ? machine.late.time : Duration()});
   }
 
   // The step in which the path was backed up for longest.
@@ -138,8 +144,9 @@ class Suspects {
       cause.kind = Kind::low_rate;
       cause.seconds = std::min(cost_of_backlog(path), seconds(path.backed_up() - excused));
       cause.link = load.backed_up.who;
-      cause.evidence = fmt::format("queued in the {}, and carried {}", op_name(step),
-                                   rate_text(step, load.bytes));
+      cause.evidence =
+          fmt::format("had a queue for {} of the {}, and carried {}",
+                      short_time(load.backed_up.time), op_name(step), rate_text(step, load.bytes));
     }
     const bool inside = ends.first == ends.second;
     cause.evidence = fmt::format("{} {}; {}, {}",

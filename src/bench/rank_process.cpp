@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <condition_variable>
+#include <mutex>
 #include <thread>
 
 #include "bench/host.hpp"
@@ -7,12 +9,45 @@
 #include "bench/real_job.hpp"
 #include "runtime/kernel_counters.hpp"
 #include "runtime/settings.hpp"
+#include "runtime/wake_watch.hpp"
 
 namespace gridcast::bench {
 namespace {
 
+// Notices the pauses of a process that hosts no node, and so has no timers of its own.
+class PauseWatch {
+ public:
+  std::vector<Statistics::Span> pauses() const {
+    const std::lock_guard lock(mutex_);
+    // Its thread may not yet have run since a pause ended.
+    runtime::WakeWatch wakes = wakes_;
+    wakes.woke(due_, std::chrono::steady_clock::now());
+    return {wakes.pauses().begin(), wakes.pauses().end()};
+  }
+
+ private:
+  void watch(const std::stop_token& stop) {
+    constexpr std::chrono::milliseconds kPeriod(100);
+    for (std::unique_lock lock(mutex_); !stop.stop_requested();) {
+      const Time now = std::chrono::steady_clock::now();
+      wakes_.woke(due_, now);
+      due_ = now + kPeriod;
+      std::condition_variable_any().wait_until(lock, stop, due_, [] { return false; });
+    }
+  }
+
+  mutable std::mutex mutex_;
+  runtime::WakeWatch wakes_;
+  Time due_ = kNever;
+  std::jthread thread_{[this](const std::stop_token& stop) { watch(stop); }};
+};
+
 class RankProcess final : public Surroundings {
  public:
+  explicit RankProcess(const Script& script) {
+    if (script.measures_delays && settings_.slot() > 0) pause_watch_.emplace();
+  }
+
   Grid grid() const override { return grid_of(settings_.shape, settings_.ranks_per_node); }
   Rank rank() const override { return settings_.rank; }
   Communicator join() override { return gridcast::join(); }
@@ -23,6 +58,10 @@ class RankProcess final : public Surroundings {
   Duration cpu_time() const override { return runtime::process_cpu_time(); }
   // It is this thread that drives the node during a blocking call.
   Duration run_queue_wait() const override { return runtime::run_queue_wait_of_this_thread(); }
+
+  std::vector<Statistics::Span> pauses() const override {
+    return pause_watch_ ? pause_watch_->pauses() : std::vector<Statistics::Span>();
+  }
 
   // The node's first rank maps the same program and the same shared memory.
   std::size_t peak_resident_bytes() const override {
@@ -38,6 +77,7 @@ class RankProcess final : public Surroundings {
  private:
   runtime::Settings settings_ = runtime::read_settings();
   RealStore store_;
+  std::optional<PauseWatch> pause_watch_;
 };
 
 }  // namespace
@@ -45,7 +85,7 @@ class RankProcess final : public Surroundings {
 void run_rank_process(std::string_view script_line) {
   const std::optional<Script> script = script_from_line(script_line);
   if (!script) throw std::invalid_argument("only `gridcast bench` starts its ranks this way");
-  RankProcess process;
+  RankProcess process(*script);
   run_rank(*script, process);
 }
 

@@ -42,6 +42,7 @@ class Examination {
     }
     for (const NodeId node : survey_.first_map.live_nodes()) examine_node(node);
     blame_ranks();
+    found_.delays = find_delays(survey_);
     std::ranges::stable_sort(found_.links, {}, &LinkRate::bytes_per_second);
     for (const LinkRate& rate : found_.links) blame_if_slow(rate);
     for (const auto& [link, health] : distrusted_) blame_distrusted(link, health);

@@ -22,6 +22,15 @@ struct LinkRate {
   double bytes_per_second = 0;  // While it was sending.
 };
 
+// Time that a node or a link lost between the two rounds, to its machine or to the network. The
+// job may have made it up, so it is no culprit yet.
+struct Delay {
+  NodeId node{};
+  std::optional<NodeId> toward;  // The far end of a link.
+  Duration lost{};
+  std::string evidence;
+};
+
 struct Culprit {
   enum class Kind : std::uint8_t {
     silent_node,
@@ -49,9 +58,11 @@ struct Diagnosis {
   std::vector<Progress> collectives;            // The longest running first.
   std::vector<LinkRate> links;                  // Those that have carried data, the slowest first.
   std::optional<std::uint64_t> link_conflicts;  // Nothing with emulation off.
+  std::vector<Delay> delays;                    // The longest first.
   std::vector<Culprit> culprits;
 };
 
+std::vector<Delay> find_delays(const Survey& survey);
 Diagnosis diagnose(const Survey& survey);
 std::string_view name(Culprit::Kind kind);
 

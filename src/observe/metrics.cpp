@@ -19,7 +19,7 @@ struct Metric {
   bool needs_emulation = false;
 };
 
-constexpr std::array<Metric<Status>, 5> kNodeMetrics = {{
+constexpr std::array<Metric<Status>, 9> kNodeMetrics = {{
     {"epoch", "The number of the node's map.",
      [](const Status& node) -> double { return static_cast<std::uint32_t>(node.epoch); }},
     {"recovering", "Whether the node is agreeing on a new map.",
@@ -30,10 +30,18 @@ constexpr std::array<Metric<Status>, 5> kNodeMetrics = {{
      [](const Status& node) -> double { return node.failures; }},
     {"relayed_bytes_total", "Bytes relayed through the node's port.",
      [](const Status& node) -> double { return node.relayed_bytes; }},
+    {"late_seconds_total", "By which the node's wake-ups came late, beyond a millisecond each.",
+     [](const Status& node) { return seconds(node.late); }},
+    {"port_lost_seconds_total", "For which late wake-ups left the emulated port idle.",
+     [](const Status& node) { return seconds(node.port_time_lost); }},
+    {"run_queue_wait_seconds_total", "For which the threads of the node's process had no core.",
+     [](const Status& node) { return seconds(node.run_queue_wait); }},
+    {"stolen_seconds_total", "That a host took from the average core of the node's machine.",
+     [](const Status& node) { return seconds(node.stolen); }},
 }};
 
 using End = Status::Neighbour;
-constexpr std::array<Metric<End>, 6> kLinkMetrics = {{
+constexpr std::array<Metric<End>, 10> kLinkMetrics = {{
     {"link_up", "Whether the link works both ways.",
      [](const End& end) -> double { return end.up ? 1 : 0; }},
     {"link_health", "What the node holds against the link: 0 nothing, 1 silent, 2 lossy, 3 slow.",
@@ -44,6 +52,14 @@ constexpr std::array<Metric<End>, 6> kLinkMetrics = {{
      [](const End& end) -> double { return end.sent.data_bytes; }},
     {"link_busy_seconds_total", "Spent sending data.",
      [](const End& end) { return seconds(end.sent.busy); }},
+    {"link_retransmissions_total", "Segments or datagrams that the transport sent again.",
+     [](const End& end) -> double { return end.sent.retransmissions; }},
+    {"link_timeouts_total", "Times that it took the transport a timer to find a loss.",
+     [](const End& end) -> double { return end.sent.timeouts; }},
+    {"link_backed_up_seconds_total", "While bytes sent over 50 ms before were not acknowledged.",
+     [](const End& end) { return seconds(end.sent.backed_up); }},
+    {"link_stalled_seconds_total", "While nothing was acknowledged, for 100 ms or more.",
+     [](const End& end) { return seconds(end.sent.stalled); }},
     {"link_conflicts_total",
      "Data packets that met another sender's. Not measured with emulation off.",
      [](const End& end) -> double { return end.sent.conflicts; }, true},

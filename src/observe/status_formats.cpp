@@ -40,8 +40,8 @@ std::string progress_text(const Progress& progress) {
   return text;
 }
 
-std::vector<LinkRate> slowest(const Diagnosis& diagnosis) {
-  const auto& all = diagnosis.links;
+template <class Item>
+std::vector<Item> first_few(const std::vector<Item>& all) {
   return {all.begin(), all.begin() + std::min(all.size(), kSlowestShown)};
 }
 
@@ -60,7 +60,7 @@ std::string status_text(const Diagnosis& diagnosis) {
                         listed_nodes(diagnosis.unanswered_but_heard));
   }
   return text + '\n' + section("Running", diagnosis.collectives, progress_text) +
-         section("Slowest", slowest(diagnosis),
+         section("Slowest", first_few(diagnosis.links),
                  [](const LinkRate& rate) {
                    return fmt::format("link {}>{} at {}/s", index(rate.link.first),
                                       index(rate.link.second), short_size(rate.bytes_per_second));
@@ -68,6 +68,7 @@ std::string status_text(const Diagnosis& diagnosis) {
          fmt::format(
              "{:12}{}\n", "Conflicts",
              diagnosis.link_conflicts ? std::to_string(*diagnosis.link_conflicts) : kNotMeasured) +
+         section("Delayed", first_few(diagnosis.delays), std::mem_fn(&Delay::evidence)) +
          section("To blame", diagnosis.culprits, std::mem_fn(&Culprit::evidence));
 }
 
@@ -86,6 +87,7 @@ std::string status_json(const Diagnosis& diagnosis) {
                       {"collectives", ordered_json::array()},
                       {"slowest_links", ordered_json::array()},
                       {"link_conflicts", nullptr},
+                      {"delays", ordered_json::array()},
                       {"culprits", ordered_json::array()}};
   if (diagnosis.link_conflicts) all["link_conflicts"] = *diagnosis.link_conflicts;
   for (const Progress& progress : diagnosis.collectives) {
@@ -98,9 +100,15 @@ std::string status_json(const Diagnosis& diagnosis) {
                                   {"nodes_delivered", progress.nodes_delivered},
                                   {"waiting_for", progress.waiting_for}});
   }
-  for (const auto& [link, rate] : slowest(diagnosis)) {
+  for (const auto& [link, rate] : first_few(diagnosis.links)) {
     all["slowest_links"].push_back(
         {{"node", link.first}, {"toward", link.second}, {"bytes_per_second", rate}});
+  }
+  for (const Delay& delay : diagnosis.delays) {
+    ordered_json entry = {
+        {"node", delay.node}, {"seconds", seconds(delay.lost)}, {"evidence", delay.evidence}};
+    if (delay.toward) entry["toward"] = *delay.toward;
+    all["delays"].push_back(std::move(entry));
   }
   for (const Culprit& culprit : diagnosis.culprits) {
     ordered_json entry = {{"kind", name(culprit.kind)}, {"node", culprit.node}};

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "observe/wording.hpp"
+#include "report/page_machines.hpp"
 #include "report/page_schedules.hpp"
 #include "report/result_file.hpp"
 
@@ -47,6 +48,8 @@ class PageData {
             {"bad_links", bad_links()},
             {"timesteps", timesteps()},
             {"events", events()},
+            {"causes", causes()},
+            {"machines", page_machines(result_)},
             {"steps", steps()},
             {"schedules", page_schedules(workload_, maps)}};
   }
@@ -164,9 +167,25 @@ class PageData {
     json all = json::array();
     for (const json& timestep : timesteps_) {
       all.push_back({{"seconds", timestep.at("seconds").get<double>()},
-                     {"bound", timestep.at("bound_seconds").get<double>()}});
+                     {"bound", timestep.at("bound_seconds").get<double>()},
+                     {"causes", json::array()}});
+    }
+    if (!result_.contains("slow_timesteps")) return all;
+    for (const json& slow : list_at(result_, "slow_timesteps")) {
+      const std::uint64_t number = whole_number(slow.at("timestep"), 0, UINT32_MAX);
+      if (number >= all.size()) continue;
+      for (const json& cause : list_at(slow, "causes")) {
+        all[number]["causes"].push_back(cause.at("text").get<std::string>());
+      }
     }
     return all;
+  }
+
+  // Null for a result from before causes were sought.
+  json causes() const {
+    const json& summary = result_.at("summary");
+    return summary.contains("causes") ? json(summary.at("causes").get<std::vector<std::string>>())
+                                      : json();
   }
 
   // In timesteps, with the fraction of one that had passed.

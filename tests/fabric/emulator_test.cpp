@@ -40,7 +40,7 @@ class Fabric {
       moved_ = false;
       for (Router& router : routers) router.set_time(now);
       for (int node = 0; node < std::ssize(routers); ++node) {
-        if (node == sleeper && now < sleeps_until) {
+        if (node == sleeper && now >= sleeps_from && now < sleeps_until) {
           next = std::min(next, sleeps_until);
           continue;
         }
@@ -61,6 +61,7 @@ class Fabric {
 
   std::deque<Router> routers;
   int sleeper = -1;
+  Time sleeps_from;
   Time sleeps_until;
 
  private:
@@ -152,6 +153,18 @@ TEST(Emulator, ALateReceiverMakesUpTwoPacketsAndNoMore) {
   fabric.sleeper = 1;
   fabric.sleeps_until = kStart + 5ms;
   expect_takes(fabric.run({{0, east(1)}}), 5ms + (99 - 2) * kPacket);
+}
+
+TEST(Emulator, APortCountsTheTimeThatItsOwnLateWakeUpLost) {
+  for (const int sleeper : {0, 1}) {
+    Fabric fabric({1, 2});
+    fabric.sleeper = sleeper;
+    fabric.sleeps_from = kStart + 100us;
+    fabric.sleeps_until = kStart + 5ms;
+    fabric.run({{0, east(1)}});
+    const Duration lost = fabric.routers[0].port_time_lost();
+    EXPECT_NEAR(lost / 1us, sleeper == 0 ? 4900 : 0, sleeper == 0 ? 3 * kPacket / 1us : 0);
+  }
 }
 
 TEST(Emulator, ALateRouterMakesUpTwoPacketsAndNoMore) {

@@ -67,6 +67,18 @@ std::vector<std::string> blamed(const Survey& survey) {
   return all;
 }
 
+TEST(Delays, AreWhatWasLostBetweenTheRounds) {
+  Survey survey = Scene().survey();
+  survey.earlier[3].status->late = survey.latest[3].status->late = 5s;
+  survey.latest[4].status->stolen = 300ms;
+  survey.latest[7].status->neighbours.front().sent.backed_up = 800ms;
+  EXPECT_THAT(
+      diagnose(survey).delays,
+      ElementsAre(testing::Field(&Delay::evidence,
+                                 testing::StartsWith("link 7>8 was backed up for 800 ms")),
+                  testing::Field(&Delay::evidence, testing::HasSubstr("300 ms was stolen"))));
+}
+
 TEST(Blame, FindsNobodyInAHealthyJobOnADamagedGrid) {
   Scene scene;
   scene.setup.first_map.set_live(node_id(7), false);

@@ -41,6 +41,13 @@ TEST_F(LiveJob, StatusNamesEachCulpritInTurnAndNoVictim) {
   std::cout << output;
 }
 
+TEST_F(LiveJob, StatusCountsTheTimeThatANodeLost) {
+  const std::string output = examine("--suspicion-timeout 100s", R"sh(
+    kill -STOP $(<pid.$V); sleep 2; kill -CONT $(<pid.$V)
+    gridcast status --patience 3s --prometheus | awk '/^gridcast_late_seconds/ && $2 > 1.5')sh");
+  EXPECT_THAT(output, HasSubstr(R"(gridcast_late_seconds_total{node="V"})"));
+}
+
 TEST_F(LiveJob, StatusTellsNothingWithoutTheKey) {
   EXPECT_THAT(examine("", "gridcast status --key-file key; echo code $?"),
               AllOf(HasSubstr("no node answers"), HasSubstr("code 1\n"), Not(HasSubstr("torus"))));

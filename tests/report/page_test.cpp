@@ -55,6 +55,19 @@ TEST_F(Page, NamesABadLink) {
                     ContainsRegex("0\\s+reruns"), Not(HasSubstr("CONSOLE"))));
 }
 
+TEST_F(Page, SaysWhyTimestepsWereSlowAndListsTheMachines) {
+  run(fmt::format("gridcast bench {}/eventful.toml --bandwidth 300Mbit/s --json result.json",
+                  HERE));
+  run(R"sh(jq '.summary.causes = ["timestep 1: stolen CPU"] | .machine_names = ["ocean7"] |
+              .slow_timesteps = [{timestep: 1, causes: [{machine: 0, text: "stolen CPU"}]}] |
+              .timesteps[].machines.rows[0][1] = 0.33' result.json > slow.json
+           jq 'del(.slow_timesteps, .summary.causes, .timesteps[].machines)' slow.json > old.json)sh");
+  EXPECT_THAT(visit("slow.json"),
+              AllOf(HasSubstr("timestep 1: stolen CPU"),
+                    ContainsRegex("0 \\(ocean7\\)\\s+33%.*\\s1\n"), Not(HasSubstr("CONSOLE"))));
+  EXPECT_THAT(visit("old.json"), AllOf(HasSubstr("from before causes"), Not(HasSubstr("CONSOLE"))));
+}
+
 TEST_F(Page, PutsTwoResultsSideBySide) {
   bench("ours.json");
   bench("naive.json", "--algorithm broadcast=naive");
@@ -67,7 +80,7 @@ TEST_F(Page, ShowsHostileTextAsText) {
   bench("result.json");
   run(R"sh(jq --arg attack '</script><!--<script>console.log(1)</script><img src=x>' \
            '(.workload.name, .faults[].kind, .recoveries[].cause, .timesteps[].steps[].algorithm,
-             .problems[0], .workload.algorithms.broadcast) = $attack' result.json > hostile.json)sh");
+             .problems[0], .summary.causes[0], .workload.algorithms.broadcast) = $attack' result.json > hostile.json)sh");
   EXPECT_THAT(visit("hostile.json"),
               AllOf(HasSubstr("scripts 4, images 0"), HasSubstr("&lt;img src=x&gt; node 20"),
                     Not(HasSubstr("CONSOLE"))));

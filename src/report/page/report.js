@@ -73,20 +73,50 @@ function timelinePanel(result) {
   afterLayout.push(() => drawTimeline(canvas, result));
   return [element("div", {className: "chart"}, canvas),
           key(["━", BLUE, "timestep"], ["╌╌", INK, "bound"], ["┈┈", ORANGE, "window"],
-              ["▲", ORANGE, "fault"], ["◆", INK, "new map"]),
+              ["▲", ORANGE, "fault"], ["◆", INK, "new map"], ["●", ORANGE, "slow"]),
           list(result.events.map(({at, text}) => `Timestep ${Math.floor(at)}: ${text}`))];
+}
+
+function tableRow(tag, ...cells) {
+  return element("tr", {}, ...cells.map(cell => element(tag, {}, cell)));
+}
+
+function machinesTable(machines) {
+  const percent = share => `${Math.round(100 * share)}%`;
+  const columns = [["stolen", "steal", percent], ["busy", "busy", percent],
+                   ["wait for a core", "run_queue_wait", time], ["port time lost", "port_time_lost", time],
+                   ["in", "bytes_in", size], ["out", "bytes_out", size],
+                   ["retransmissions", "retransmissions", mean => count(Math.round(mean))],
+                   ["longest stall", "longest_stall", time], ["named", "named", count]];
+  const row = machine => Object.assign(
+    tableRow("td", machine.name, ...columns.map(([, field, show]) => show(machine[field]))),
+    {className: machine.named > 0 ? "named" : ""});
+  return element("div", {className: "machines"},
+    element("table", {}, tableRow("th", "machine", ...columns.map(([title]) => title)),
+            ...[...machines].sort((a, b) => b.named - a.named).map(row)));
+}
+
+function causesPanel({causes, machines, timesteps}) {
+  if (causes === null) return [element("p", {}, "This result is from before causes were sought.")];
+  const slow = timesteps.filter(timestep => timestep.causes.length > 0).length;
+  const verdict = slow === 0 ? "None was slow." :
+    `${count(slow)} of ${counted(timesteps.length, "timestep")} missed the window, or took clearly ` +
+    "longer than the bound or the median. Each cause has the figures of its slowest timestep.";
+  if (machines.length === 0) return [element("p", {}, verdict), list(causes)];
+  return [element("p", {}, verdict), list(causes), machinesTable(machines),
+          element("p", {}, "Means for a timestep. Waits and lost time are those of the machine's " +
+                           "worst node, and the last column counts the timesteps that name it.")];
 }
 
 function stepsPanel(result) {
   const longest = largest(result.steps.map(step => step.seconds));
-  const row = (tag, ...cells) => element("tr", {}, ...cells.map(cell => element(tag, {}, cell)));
   const bar = ({seconds, bound}) => element("div", {className: "bar", style:
     `width: ${100 * seconds / longest}%; ` +
     `background: linear-gradient(90deg, ${INK} ${100 * bound / seconds}%, #8db8e8 0)`});
   return [element("table", {},
-    row("th", "step", "algorithm", "mean", "/ bound", "■ bound, then excess"),
-    ...result.steps.map(step => row("td", step.title, step.algorithms.join(", "),
-                                    time(step.seconds), times(step.seconds / step.bound), bar(step))))];
+    tableRow("th", "step", "algorithm", "mean", "/ bound", "■ bound, then excess"),
+    ...result.steps.map(step => tableRow("td", step.title, step.algorithms.join(", "),
+                                         time(step.seconds), times(step.seconds / step.bound), bar(step))))];
 }
 
 function describeStage(stage, {flows, most}) {
@@ -135,7 +165,7 @@ const afterLayout = [];
 const results = JSON.parse(document.getElementById("data").textContent);
 document.body.className = results.length > 1 ? "pair" : "single";
 const panels = {summary: summaryPanel, links: linksPanel, timeline: timelinePanel,
-                steps: stepsPanel, schedule: schedulePanel};
+                causes: causesPanel, steps: stepsPanel, schedule: schedulePanel};
 for (const [section, panel] of Object.entries(panels)) {
   const labelled = results.length > 1 || section === "summary";
   document.querySelector(`#${section} .panels`).append(...results.map(result => element("div", {},

@@ -11,7 +11,11 @@ function drawTimeline(canvas, result) {
     type: "scatter", label, pointStyle, pointRadius: 7, backgroundColor: colour, borderColor: "#fff",
     data: events.filter(event => event.kind === label)
                 .map(({at, text}) => ({x: at, y: height * top, text}))});
+  const wrapped = text => text.match(/\S.{0,69}(?=\s|$)|\S+/g) ?? [];
+  const slow = timesteps.flatMap(({seconds, causes}, x) =>
+    causes.length === 0 ? [] : [{x: x + 0.5, y: seconds, text: causes.flatMap(wrapped)}]);
   const datasets = [
+    {type: "scatter", label: "slow", data: slow, pointRadius: 4, backgroundColor: ORANGE},
     marks("fault", 0.96, "triangle", ORANGE),
     marks("new map", 0.9, "rectRot", INK),
     line("window", deadline === null ? [] : across(() => deadline), ORANGE, [2, 4]),

@@ -1,0 +1,73 @@
+// Real causes, on four machines that are network namespaces. This machine may be busy, and then
+// more is named than was made. So each test asks only that its own cause is among them, and that no
+// innocent machine or path is named for the same.
+#include "../launch/shell.hpp"
+
+namespace gridcast::bench {
+namespace {
+
+using testing::AllOf;
+using testing::ContainsRegex;
+using testing::HasSubstr;
+using testing::Not;
+
+class HinderedJob : public launch::Shell {
+ protected:
+  void SetUp() override {
+    if (run("unshare -rnmpf --mount-proc sh -c 'ip link add name hub type bridge && "
+            "tc qdisc add dev hub root htb'")
+            .code != 0) {
+      GTEST_SKIP() << "this needs network namespaces";
+    }
+  }
+
+  // The summary, and each cause in the JSON as a line like "[paused 1 [6]]". The long timeouts keep
+  // a busy machine from making new maps.
+  std::string hinder(const std::string& hindrance, const std::string& options = "") const {
+    return run(fmt::format(R"sh(
+        printf '%s\n' 'name = "test"' 'seed = 1' 'timesteps = 3' \
+          'grid = {{shape = "4x4", bandwidth = "50Mbit/s"}}' \
+          'step = [{{op = "broadcast", bytes = "5MB"}}]' > test.toml
+        GRIDCAST=gridcast RATE=15mbit {}/tools/hindered-job {} test.toml --json=result.json \
+          --suspicion-timeout 60s --link-timeout 30s {}
+        jq -r '.slow_timesteps[].causes[] | "[\(.kind) \([.machine, .to_machine | values] | sort) \(.ranks)]"' result.json
+        jq -r '.timesteps[0].machines | .columns, .rows[] | @csv' result.json)sh",
+                           GRIDCAST_SOURCE, hindrance, options))
+        .output;
+  }
+};
+
+TEST_F(HinderedJob, NothingIsMadeUpInAHealthyRun) {
+  EXPECT_THAT(hinder("none"), AllOf(HasSubstr(R"("machine","steal","busy")"),
+                                    ContainsRegex("\n3,[0-9]"), Not(HasSubstr("[low_rate"))));
+}
+
+TEST_F(HinderedJob, ASlowPathIsNamedAlthoughEveryTimestepIsSlow) {
+  EXPECT_THAT(hinder("path"),
+              AllOf(ContainsRegex("timesteps 0-2: low rate, between machine 1 .* and machine 2 .* "
+                                  "where the plan needs 6.[0-9]* MB/s"),
+                    HasSubstr("[low_rate [1,2]"), Not(ContainsRegex("\\[low_rate \\[(0|2|3)"))));
+}
+
+TEST_F(HinderedJob, ABlackoutIsNamedAsRetransmissionsOnItsPath) {
+  EXPECT_THAT(hinder("blackout"), AllOf(HasSubstr("[retransmissions [1,2]"),
+                                        Not(ContainsRegex("\\[retransmissions \\[(0|2|3)"))));
+}
+
+TEST_F(HinderedJob, AStoppedRankIsNamedAndNotThoseThatWaitedForIt) {
+  EXPECT_THAT(hinder("stop"),
+              AllOf(HasSubstr("[paused [1] [6]]"), Not(ContainsRegex("\\[paused \\[(0|2|3)"))));
+}
+
+TEST_F(HinderedJob, SoIsOneThatHostsNoNode) {
+  EXPECT_THAT(hinder("stop", "--ranks-per-node 4"), HasSubstr("[paused [0] [6]]"));
+}
+
+TEST_F(HinderedJob, AMachineWhoseCoresOthersKeepBusyIsNamed) {
+  if (run("taskset -c 7 true").code != 0) GTEST_SKIP() << "this needs eight cores";
+  EXPECT_THAT(hinder("hogs"),
+              ContainsRegex("busy cores, machine 1 .* 2 cores were (9.|100)% busy"));
+}
+
+}  // namespace
+}  // namespace gridcast::bench
