@@ -35,12 +35,12 @@ void select(std::vector<Cause>& suspects, double excess) {
   for (const Cause& cause : suspects) worst = std::max(worst, std::min(cause.seconds, excess));
   const double least = std::max(kLeastOfOne * excess, kLeastBesideTheWorst * worst);
   std::erase_if(suspects, [&](const Cause& cause) { return cause.seconds < least; });
-  // Stalls and stolen time in different places add up, since each holds everybody up in turn. The
-  // queues for cores are there all the time, and so everywhere at once.
+  // Stalls and pauses in different places add up, since each holds everybody up in turn. Stolen
+  // time and queues for cores come in small pieces, all the time, and so everywhere at once.
   std::map<Kind, double> of_kind;
   for (const Cause& cause : suspects) {
     double& sum = of_kind[cause.kind];
-    const bool at_once = cause.kind == Kind::busy_cores || cause.kind == Kind::late_wakeups;
+    const bool at_once = cause.kind >= Kind::stolen_cpu && cause.kind <= Kind::late_wakeups;
     sum = at_once ? std::max(sum, cause.seconds) : sum + cause.seconds;
   }
   std::erase_if(suspects,
