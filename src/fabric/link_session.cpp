@@ -6,7 +6,7 @@ namespace gridcast::fabric {
 
 void LinkSession::send(Packet& packet) {
   packet.session = id_;
-  packet.number = acknowledged_ + static_cast<std::uint32_t>(unacknowledged_.size());
+  packet.number = sent();
   packet.acknowledged = received_;
   if (!is_numbered(packet)) return;
 

@@ -42,6 +42,9 @@ class LinkSession {
   bool is_catching_up() const { return resent_ > kMostResentAhead; }
 
   std::uint32_t id() const { return id_; }
+  std::uint32_t sent() const {
+    return acknowledged_ + static_cast<std::uint32_t>(unacknowledged_.size());
+  }
   std::uint32_t received() const { return received_; }
   std::uint32_t acknowledged() const { return acknowledged_; }
   // Whether the next packet in order is known to have been lost.

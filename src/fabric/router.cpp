@@ -58,10 +58,20 @@ void Router::receive(Direction from, Packet packet) {
   }
   if (packet.kind == Kind::nack) return resend(from);
   if (!in_order) return;
-  if (packet.kind >= Kind::data) data_bytes_heard_ += packet.payload.size;
+  payload_bytes_heard_ += packet.payload.size;
+  if (packet.kind >= Kind::data) {
+    if (link.arrivals.size() < link.arrivals_to_note)
+      link.arrivals.push_back({now_, packet.payload.size});
+  }
   if (!emulated_) packet.head = packet.tail = now_;
   if (!may_carry_its_payload(packet)) return change(from, LinkChange::broken);
   if (packet.kind <= Kind::relayed && leads_somewhere(packet.route)) route(from, std::move(packet));
+}
+
+void Router::note_arrivals(Direction from) {
+  constexpr std::size_t kMostArrivals = 512;
+  links_[index(from)].arrivals.clear();
+  links_[index(from)].arrivals_to_note = kMostArrivals;
 }
 
 bool Router::leads_somewhere(const Route& route) const {
@@ -178,6 +188,7 @@ void Router::send_control(Packet packet, Duration patience) {
 
 void Router::pass_control(Packet packet, Duration patience) {
   const Direction hop = take_hop(packet);
+  if (packet.source != self_) padding_passed_on_ += packet.payload.size;
   if (emulated_) links_[index(hop)].out.time_control(packet, now_);
   transmit(hop, std::move(packet), patience);
 }

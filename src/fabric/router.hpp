@@ -27,6 +27,11 @@ struct Arrival {
   std::variant<Packet, LinkChange> what;
 };
 
+struct DataArrival {
+  Time at;
+  std::size_t bytes = 0;
+};
+
 class Router {
  public:
   Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Forwarding forwarding,
@@ -70,7 +75,15 @@ class Router {
   const LinkSpeed& speed() const { return speed_; }
   std::uint64_t packets_heard(Direction from) const { return links_[index(from)].heard; }
   const Statistics::Link& counters(Direction link) const;
-  std::uint64_t data_bytes_heard() const { return data_bytes_heard_; }  // Over all four links.
+  std::uint64_t payload_bytes_heard() const {
+    return payload_bytes_heard_;
+  }                                                                       // Over all four links.
+  std::uint64_t padding_passed_on() const { return padding_passed_on_; }  // Of others' probes.
+  // Begins a new list of the data packets that come over the link, which ends at a few hundred.
+  void note_arrivals(Direction from);
+  const std::vector<DataArrival>& arrivals(Direction from) const {
+    return links_[index(from)].arrivals;
+  }
   std::uint64_t relayed_bytes() const { return relayed_bytes_; }
   // How long the emulated port stood idle because the node came back late with a waiting packet.
   Duration port_time_lost() const { return port_time_lost_; }
@@ -88,6 +101,8 @@ class Router {
     LinkSession session;
     Time resent_until;  // When the last packet that was sent again reaches the far end.
     std::uint64_t heard = 0;
+    std::size_t arrivals_to_note = 0;
+    std::vector<DataArrival> arrivals;
   };
 
   void route(Direction from, Packet packet);
@@ -120,7 +135,8 @@ class Router {
   Fifo<Packet> unpaced_;  // Data for this node, with emulation off.
   Pacer pacer_{speed_};   // In place of those two, with emulation off.
   std::deque<Packet> relays_;
-  std::uint64_t data_bytes_heard_ = 0;
+  std::uint64_t payload_bytes_heard_ = 0;
+  std::uint64_t padding_passed_on_ = 0;
   std::uint64_t relayed_bytes_ = 0;
   std::optional<std::uint64_t> lent_to_;
   std::optional<Label> passes_only_;

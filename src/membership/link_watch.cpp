@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 constexpr Duration kFirstBackOff = 2s;
 constexpr Duration kLongestBackOff = 64s;
 constexpr Duration kRecordCleanAfter = 300s;
+constexpr Duration kLongFault = 5s;
+constexpr int kMostGreetingsInATick = 4;
 // Losses count together if they fall within this. It is also the least back-off for a link that is
 // lossy or slow, which must show that it can do without them for as long.
 constexpr Duration kLossWindow = 5s;
@@ -28,6 +30,7 @@ LinkWatch::LinkWatch(const Map& map, NodeId self, Direction direction, const Tim
       prober_(map, self, direction, router),
       silence_(prober_, timeouts),
       speed_(prober_),
+      backlog_(prober_),
       session_(nonce >> 1U | 1U) {
   begin_link_session();
 }
@@ -37,10 +40,7 @@ void LinkWatch::on_change(fabric::LinkChange change, Time now) {
     case fabric::LinkChange::connected:
       gone_ = false;
       if (!up_) last_heard_ = now;
-      // A link that damages every hello would otherwise do nothing but reconnect.
-      if (awaits_retest_ == LinkHealth::lossy && now - last_greeted_ < timeouts_.tick()) return;
-      last_greeted_ = now;
-      return say_hello(now, {});
+      return greet(now);
     case fabric::LinkChange::disconnected:
     case fabric::LinkChange::gap:
       return note_loss(now);
@@ -53,6 +53,16 @@ void LinkWatch::on_change(fabric::LinkChange change, Time now) {
       new_session(now);
       return set_gone();
   }
+}
+
+// A link that damages every hello would do nothing but reconnect, and if it is slow as well, the
+// hellos would queue for it faster than they leave.
+void LinkWatch::greet(Time now) {
+  if (now - greeting_since_ >= timeouts_.tick()) {
+    greeting_since_ = now;
+    greetings_ = 0;
+  }
+  if (++greetings_ <= (awaits_retest_ ? 1 : kMostGreetingsInATick)) say_hello(now, {});
 }
 
 void LinkWatch::new_session(Time now) {
@@ -137,6 +147,12 @@ void LinkWatch::on_probe(const fabric::Packet& probe, Time now) {
       return speed_.on_train(probe);
     case Probe::train_time:
       return on_speed_verdict(speed_.on_train_time(label, now), now);
+    case Probe::mark:
+      return backlog_.on_mark(label);
+    case Probe::no_backlog:
+      return speed_.on_no_backlog(label, now);
+    case Probe::backlog_rate:
+      return on_speed_verdict(speed_.on_backlog_rate(label, now), now);
   }
 }
 
@@ -150,7 +166,9 @@ void LinkWatch::on_heartbeat(Time now) {
   say_hello(now, misses_hellos(now) ? Duration() : timeouts_.heartbeat);
   if (misses_hellos(now)) send_keepalive();
   // A neighbour's restart clears the back-off. Trains at every heartbeat would swamp a slow link.
-  const Time retest_at = well_since_ + std::max(back_off_, kLossWindow);
+  // One that the map cannot do without has little to gain by a test, and the job needs its time.
+  const Time retest_at =
+      well_since_ + (prober_.link_is_in_map() ? kLongestBackOff : std::max(back_off_, kLossWindow));
   if (up_ && awaits_retest_ && !speed_.running() && now >= retest_at) speed_.retest(now);
 }
 
@@ -165,10 +183,10 @@ bool LinkWatch::needs_ticks() const {
   return up_ && (speed_.running() || !prober_.session().unacknowledged().empty());
 }
 
-void LinkWatch::on_tick(Time now) {
+void LinkWatch::on_tick(bool may_test_speed, Time now) {
   if (!up_) return;
   silence_.on_tick(now);
-  if (!awaits_retest_) speed_.watch(now);
+  if (!awaits_retest_) speed_.watch(may_test_speed, now);
   on_speed_verdict(speed_.on_tick(now), now);
 }
 
@@ -223,9 +241,12 @@ void LinkWatch::set_up(bool up, Time now) {
   up_ = up;
   ++changes_;
   if (up) {
-    well_since_ = now;
+    // A link whose first fault was a long one is not flapping.
+    const bool was_mended = back_off_ == kFirstBackOff && now - fell_at_ >= kLongFault;
+    well_since_ = was_mended ? now - back_off_ + timeouts_.heartbeat : now;
     return;
   }
+  fell_at_ = now;
   ++falls_;
   speed_.cancel();
   lengthen_back_off(kFirstBackOff, now);

@@ -13,6 +13,7 @@
 // must pass a packet train as well, since an idle link hides both faults.
 #pragma once
 
+#include "membership/backlog_timer.hpp"
 #include "membership/messages.hpp"
 #include "membership/silence_test.hpp"
 #include "membership/speed_test.hpp"
@@ -34,7 +35,8 @@ class LinkWatch {
   // Returns whether the message belongs to the current session, and is more than a keepalive.
   bool on_message(const fabric::Packet& message, Time now);
   void on_heartbeat(Time now);
-  void on_tick(Time now);
+  void on_tick(bool may_test_speed, Time now);
+  bool occupies_port() const { return speed_.occupies_port(); }
   bool needs_ticks() const;
   void on_new_map();
 
@@ -60,6 +62,7 @@ class LinkWatch {
  private:
   static constexpr std::size_t kLossesToDistrust = 3;
 
+  void greet(Time now);
   void new_session(Time now);
   void begin_link_session();
   void set_up(bool up, Time now);
@@ -78,6 +81,7 @@ class LinkWatch {
   Prober prober_;
   SilenceTest silence_;
   SpeedTest speed_;
+  BacklogTimer backlog_;  // For the neighbour's SpeedTest.
 
   std::uint64_t session_;
   std::uint64_t their_session_ = 0;
@@ -92,10 +96,12 @@ class LinkWatch {
   std::uint32_t hellos_heard_ = 0;  // The number of the last one.
   std::uint64_t packets_heard_ = 0;
   Time last_heard_;
-  Time last_greeted_;  // On a new connection.
+  Time greeting_since_;
+  int greetings_ = 0;  // Hellos that new connections have called for since then.
   std::vector<Time> recent_losses_;
 
   Duration back_off_{};
+  Time fell_at_;
   Time well_since_;
   std::optional<LinkHealth> awaits_retest_;  // For this fault.
   bool they_distrust_ = false;  // Or may do: they have said nothing since the last map.

@@ -25,9 +25,10 @@ void Neighbours::advance() {
   stirred_ = true;
   if (beats) next_beat_ = now + timeouts_.heartbeat;
   if (ticks) next_tick_ = kNever;
+  const auto occupies_port = [](const auto& watch) { return watch && watch->occupies_port(); };
   for (auto& watch : watches_) {
     if (watch && beats) watch->on_heartbeat(awake_);
-    if (watch && ticks) watch->on_tick(awake_);
+    if (watch && ticks) watch->on_tick(std::ranges::none_of(watches_, occupies_port), awake_);
   }
 }
 

@@ -20,15 +20,20 @@ namespace gridcast::membership {
 
 // A probe is all label. The fields that each kind uses are named beside it.
 enum class Probe : std::uint32_t {
-  ping,         // Over the link. `owner` is the sender's time, and `amount` the bytes ahead of it.
-  pong,         // Echoes both.
-  ping_around,  // `owner` is the sender's time.
-  pong_around,  // Echoes it. `amount` acknowledges that many packets of the link's session `tag`.
-  dropped,      // Around the link. The sender has ended the link's session `tag`.
-  stalled,      // Around the link. The sender's connection is stalled, and may be replaced.
-  train,        // Packet `amount` of train `sequence`.
-  train_time,   // Over the link. The quickest quarter of train `sequence` took `owner` ns,
-                // and `amount` bytes of data came in beside the train.
+  ping,          // Over the link. `owner` is the sender's time, and `amount` the bytes ahead of it.
+  pong,          // Echoes both.
+  ping_around,   // `owner` is the sender's time.
+  pong_around,   // Echoes it. `amount` acknowledges that many packets of the link's session `tag`.
+  dropped,       // Around the link. The sender has ended the link's session `tag`.
+  stalled,       // Around the link. The sender's connection is stalled, and may be replaced.
+  train,         // Packet `amount` of train `sequence`.
+  train_time,    // Over the link and around it. The quickest quarter of train `sequence` took
+                 // `owner` ns, and `amount` bytes of data came in beside the train.
+                 // Its last three quarters and that data came at `check` bytes a second.
+  mark,          // Around the link, which has been given `amount` packets. For test `sequence`.
+  no_backlog,    // Around the link, which ran dry during test `sequence`.
+  backlog_rate,  // Around the link. Its data came at `owner` bytes a second during test
+                 // `sequence`, and other links' at `check`.
 };
 
 class Prober {
@@ -41,6 +46,7 @@ class Prober {
   Direction link() const { return link_; }
   fabric::LinkSession& session() const { return router_.session(link_); }
 
+  bool link_is_in_map() const { return map_.across(self_, link_).has_value(); }
   // Empty if the link is the only way to the neighbour.
   const std::vector<Route>& ways_around();
   void on_new_map() { ways_around_.reset(); }
@@ -59,6 +65,10 @@ class Prober {
   std::optional<std::vector<Route>> ways_around_;
 };
 
+inline double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+inline double rate_of(std::size_t bytes, Duration time) {
+  return static_cast<double>(bytes) / seconds(std::max(time, Duration(1)));
+}
 inline std::uint64_t to_word(Time time) { return time.time_since_epoch().count(); }
 inline Time time_in(const fabric::Label& probe) { return Time(Duration(probe.owner)); }
 

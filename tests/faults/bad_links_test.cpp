@@ -121,6 +121,60 @@ TEST(LossyLink, ThatOnlyOneEndDistrustsSetsOffNoStormOfMaps) {
   }
 }
 
+TEST(VerySlowLink, ThatIsTheOnlyWayIsLeftToTheJob) {
+  const SumJob job{.shape = {1, 2}, .speed = {.bytes_per_second = 2e6}, .elements = 1 << 18};
+  const auto time_after = [&](int resets) {
+    LongSums run(job);
+    run.at(10ms, [&] { run.simulation.slow(link(0, 1), 0.02); });
+    for (int reset = 1; reset <= resets; ++reset) {
+      run.at(reset * 100ms, [&] { run.simulation.reset(link(0, 1)); });
+    }
+    run.run();
+    EXPECT_EQ(run.convictions > 0, resets > 0);
+    return run.end();
+  };
+  EXPECT_LT(time_after(3), time_after(0) * 21 / 20);
+}
+
+// Each new connection used to queue a hello, many times faster than the link could send them.
+TEST(VerySlowLink, ThatDamagedEveryPacketWorksSoonAfterThatEnds) {
+  LongSums run({.shape = {2, 2}, .speed = {.bytes_per_second = 2e6}, .elements = 1 << 16});
+  run.at(10ms, [&] { run.simulation.slow(link(0, 1), 0.02); });
+  run.at(6s, [&] {
+    EXPECT_GT(run.convictions, 0);
+    run.simulation.corrupt(link(0, 1), 1);
+  });
+  run.at(20s, [&] { run.simulation.heal(link(0, 1)); });
+  run.at(21s, [&] { EXPECT_TRUE(run.status(0).neighbours.at(0).up); });
+  run.run([&](Communicator& world, sim::Process& process) {
+    run.sum(world);
+    process.sleep(22s);
+  });
+}
+
+TEST(MendedLink, ReturnsAtOnceOnlyAfterALongFirstFault) {
+  const auto is_back_soon_after = [](Duration cut_for, int times) {
+    LongSums run({.elements = 1 << 8});
+    Duration healed{};
+    for (int time = 0; time < times; ++time) {
+      run.at(healed + 5s, [&] { run.simulation.cut(link(5, 6)); });
+      run.at(healed += 5s + cut_for, [&] { run.simulation.heal(link(5, 6)); });
+    }
+    bool is_back = false;
+    run.at(healed + 1s, [&] { is_back = run.status(0).cuts.empty(); });
+    run.run([&](Communicator& world, sim::Process& process) {
+      while (world.successes() < static_cast<std::uint64_t>((healed + 2s) / 100ms)) {
+        run.sum(world);
+        process.sleep(100ms);
+      }
+    });
+    return is_back;
+  };
+  EXPECT_TRUE(is_back_soon_after(8s, 1));
+  EXPECT_FALSE(is_back_soon_after(2s, 1));
+  EXPECT_FALSE(is_back_soon_after(8s, 2));
+}
+
 TEST(SlowNode, GetsNoneOfItsLinksConvicted) {
   LongSums run({.sums = 4});
   run.at(100ms, [&] {
