@@ -227,8 +227,21 @@ Half were of each family, from seed 30,000, on 25 virtual machines. 472,000 resu
 
 The six are link schedules 133,889, 224,378, 313,664, 350,655, 402,188 and 417,486. Each slows a link to a
 fiftieth for good, and outlasts the tester's patience. The three that were traced push megabytes through
-40 kB/s with no way round. With 20 times the patience all six end and keep every promise. The limit was
-left as it is, so the campaign still reports them.
+40 kB/s with no way round. With 20 times the patience all six end and keep every promise. I took that for
+the links' fault. Tracing all six showed otherwise for half of them:
+
+| schedule | why it was late | now |
+| --- | --- | --- |
+| 402,188 | **The system.** While the slow link damaged every packet, each new connection queued a hello, eight times faster than they left. The link stayed down long after it was healed. | At most four such hellos a tick. |
+| 417,486 | **The system.** The link was lossy too, and a retest every 5 s took a third of its time. | A link that the map needs is retested once in 64 s. |
+| 313,664 | Not known. It has passed since stalled connections are dialled again, which shifts a seed's draws. | |
+| 133,889 | The only link. The calls need 132 s on it, nearly all for one, and a call may take 96. | It takes 149 s, with a rest of 2. |
+| 224,378 | The only link. The calls need 239 s, and all may take 144. | 246 s |
+| 350,655 | The only way, after a cut. The calls need 188 s of 144. | 209 s |
+
+No system could pass the last three, so the limit was wrong. It now grows by what the calls' bytes need to
+cross a slow link that has no way round, reckoned from the sizes of the buffers alone. Every other schedule
+keeps its limit. The reckoning ignores the fixed window that may cross before the last rank has called.
 
 On real processes, 5,400 faults on the first of those and 2,700 more at `6bf189e` drew no complaint. Those grids
 had up to 64 nodes.

@@ -67,6 +67,7 @@ class Simulation::World {
   std::vector<std::shared_ptr<Incarnation>> replaced;  // Until the present step is over.
   std::map<Link, std::shared_ptr<Duration>> flapping;  // Each goes on while its period is here.
   bool stopped = false;
+  std::function<Duration(Time since)> time_needed = [](Time /*since*/) { return Duration(); };
 };
 
 Simulation::Simulation(Setup setup, Program program)
@@ -79,7 +80,9 @@ std::optional<std::string> Simulation::run() {
   std::uint64_t steps_at_once = 0;
   while (stage.running_ranks > 0 && !stage.complaint && !world_->stopped) {
     const Time next = stage.clock.next();
-    if (next > stage.last_progress + stage.setup.patience) return world_->describe_hang("hung");
+    const Time limit = stage.last_progress + stage.setup.patience;
+    if (next > limit && next > limit + world_->time_needed(stage.last_progress))
+      return world_->describe_hang("hung");
     steps_at_once = next == now() ? steps_at_once + 1 : 0;
     if (steps_at_once > kMostStepsAtOnce + 1000 * world_->nodes.size())
       return world_->describe_hang("spinning");
@@ -87,6 +90,10 @@ std::optional<std::string> Simulation::run() {
     world_->replaced.clear();
   }
   return stage.complaint;
+}
+
+void Simulation::extend_patience(std::function<Duration(Time since)> needed) {
+  world_->time_needed = std::move(needed);
 }
 
 void Simulation::stop() { world_->stopped = true; }

@@ -64,6 +64,9 @@ class Simulation {
 
   // Runs until every rank has ended. Complains of a hang, or of an exception that left a program.
   std::optional<std::string> run();
+  // Is asked when Setup::patience has run out, for the time that no system could have saved since a
+  // call last finished.
+  void extend_patience(std::function<Duration(Time since)> needed);
   // Makes run() return after the present step.
   void stop();
 

@@ -6,6 +6,15 @@
 
 namespace gridcast::faults {
 
+// One rank's part in a call.
+struct Demand {
+  std::string communicator;
+  Sequence sequence = 0;
+  Collective collective{};
+  std::size_t input_bytes = 0;
+  std::size_t output_bytes = 0;
+};
+
 class Surroundings {
  public:
   virtual ~Surroundings() = default;
@@ -15,6 +24,7 @@ class Surroundings {
   virtual bool shares_clock() const { return false; }  // With all other ranks.
   virtual void sleep(std::chrono::nanoseconds duration) = 0;
   virtual void write(const std::string& line) = 0;
+  virtual void note(const Demand& /*demand*/) {}
 
   // At the end of each phase. The job stops once all ranks vote for it.
   virtual bool votes_to_stop(const Communicator& world) = 0;

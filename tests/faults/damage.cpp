@@ -39,6 +39,14 @@ std::set<NodeId> Damage::part_around(NodeId start) const {
   return part;
 }
 
+std::set<NodeId> Damage::only_reached_over(Link link) const {
+  if (is_cut(link) || !in_main_part(link.first) || !in_main_part(link.second)) return {};
+  Damage without = *this;
+  without.set_cut(link, true);
+  std::set<NodeId> beyond = without.part_around(link.second);
+  return beyond.contains(link.first) ? std::set<NodeId>() : beyond;
+}
+
 std::vector<NodeId> Damage::reassess() {
   std::set<NodeId> best;
   std::ptrdiff_t best_count = 0;

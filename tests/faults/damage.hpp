@@ -21,6 +21,8 @@ class Damage {
   bool is_cut(Link link) const { return cuts_.contains(std::minmax(link.first, link.second)); }
   bool in_main_part(NodeId node) const { return main_part_.contains(node); }
   bool never_out(NodeId node) const { return never_out_.contains(node); }
+  // The nodes at and beyond the link's second end. Empty if there is another way to them.
+  std::set<NodeId> only_reached_over(Link link) const;
   // Those that were never out are a majority of the first map, and so of every map.
   bool majority_survives() const { return 2 * never_out_.size() > first_map_.live_count(); }
 

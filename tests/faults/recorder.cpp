@@ -75,6 +75,8 @@ void Recorder::call(Channel& on, const Recipe& recipe, bool waits, bool has_dead
   const bool blocks = waits && open_.empty();
   Flight& flight = open_.emplace_back(on, recipe, random_.percent(30));
   called(on, flight.specimen.describe_call() + (has_deadline ? " deadline=1" : ""));
+  surroundings_.note({on.name, flight.sequence, recipe.collective, flight.specimen.input_bytes(),
+                      flight.specimen.output_bytes()});
   if (blocks) {
     return land(open_.begin(), on.communicator.run(flight.specimen.call()));
   }

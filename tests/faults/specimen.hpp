@@ -11,6 +11,8 @@ class Specimen {
   Specimen(const Specimen&) = delete;
 
   Call call();
+  std::size_t input_bytes() const { return input_.size; }
+  std::size_t output_bytes() const { return output_.size; }
   // The fields that a history's lines have for it.
   std::string describe_call() const;
   std::string describe_buffers(const Outcome& outcome);

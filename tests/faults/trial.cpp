@@ -49,6 +49,7 @@ class Trial::Rank final : public Surroundings {
   bool shares_clock() const override { return true; }
   void sleep(Duration duration) override { process_.sleep(duration); }
   void write(const std::string& line) override { trial_.record(line); }
+  void note(const Demand& demand) override { trial_.bottlenecks_.called(node_, demand, now()); }
 
   bool votes_to_stop(const Communicator& world) override {
     trial_.phases_ = std::max(trial_.phases_, ++phases_);
@@ -70,9 +71,12 @@ Trial::Trial(const sim::Setup& setup, const Script& script, std::ostream* story)
       story_(story),
       random_(setup.seed),
       damage_(setup.first_map),
+      bottlenecks_(setup.speed),
       simulation_(setup_, [this](sim::Process& process) { Rank(*this, process).run(); }) {
   simulation_.observe(
       [this](NodeId node, const membership::Event& event) { observe(node, event); });
+  simulation_.extend_patience(
+      [this](Time since) { return bottlenecks_.least_time(damage_, since); });
 }
 
 void Trial::tell(const std::string& line) {
@@ -87,6 +91,8 @@ void Trial::record(const std::string& line) {
   verdict_.fingerprint = sim::scramble(verdict_.fingerprint, std::hash<std::string>()(line));
   if (!line.starts_with("returned")) return;
   const history::Line fields(line);
+  bottlenecks_.returned(std::string(fields.word("comm")), fields.number("seq"),
+                        fields.word("error") == "none", simulation_.now());
   if (const auto algorithm = fields.find("algorithm"); algorithm && !algorithm->empty()) {
     verdict_.tally[fmt::format("runs.with.{}", *algorithm)] = 1;
   }
@@ -157,6 +163,7 @@ void Trial::excuse(NodeId node) {
 
 // Without a sure majority, nothing says who may be left out. All the other promises still hold.
 void Trial::reassess() {
+  bottlenecks_.on_new_damage(simulation_.now());
   const std::vector<NodeId> dropped = damage_.reassess();
   for (const NodeId node : damage_.majority_survives() ? dropped : setup_.first_map.live_nodes()) {
     excuse(node);
@@ -218,15 +225,20 @@ void Trial::cut_briefly(Link link, bool one_way, Duration duration) {
   striking("brief_cut", fmt::format("{} for {} us", describe(link), duration.count() / 1000));
   simulation_.cut(link, one_way);
   later(duration, [this, link] {
-    if (!damage_.is_cut(link)) simulation_.heal(link);
+    if (!damage_.is_cut(link)) heal_in_simulation(link);
   });
 }
 
 void Trial::heal(Link link) {
   striking("heal", describe(link));
-  simulation_.heal(link);
+  heal_in_simulation(link);
   damage_.set_cut(link, false);
   reassess();
+}
+
+void Trial::heal_in_simulation(Link link) {
+  simulation_.heal(link);
+  bottlenecks_.heal(link);
 }
 
 void Trial::reset(Link link) {
@@ -269,6 +281,7 @@ void Trial::corrupt(Link link, double share, std::optional<Duration> duration) {
 void Trial::slow(Link link, double share, std::optional<Duration> duration) {
   striking("slow", fmt::format("{} to a share of {}", describe(link), share));
   simulation_.slow(link, share);
+  bottlenecks_.slow(link, share, simulation_.now());
   work_during(duration.value_or(3s));
   if (duration) later(*duration, [this, link] { heal(link); });
 }
@@ -311,7 +324,11 @@ Duration Trial::rest() const {
 
 void Trial::watch_for_end() {
   simulation_.after(1s, [this] {
-    if (simulation_.now() - last_fault_ < 3 * setup_.patience / 2) return watch_for_end();
+    const Duration overdue = simulation_.now() - last_fault_ - 3 * setup_.patience / 2;
+    if (overdue < 0s) return watch_for_end();
+    const Duration needed = bottlenecks_.least_time(damage_, last_fault_);
+    tell(fmt::format("a slow link needs {} s since the last fault", needed / 1s));
+    if (overdue < needed) return watch_for_end();
     verdict_.complaints.emplace_back("collectives go on, but never succeed on all nodes in reach");
     simulation_.stop();
   });

@@ -4,6 +4,7 @@
 
 #include <iosfwd>
 
+#include "bottlenecks.hpp"
 #include "client.hpp"
 #include "damage.hpp"
 #include "sim/random.hpp"
@@ -74,6 +75,7 @@ class Trial {
   bool may_stop() const;
   Duration rest() const;
   void watch_for_end();
+  void heal_in_simulation(Link link);
 
   sim::Setup setup_;
   Script script_;
@@ -81,6 +83,7 @@ class Trial {
   sim::Random random_;
   history::Checker checker_;
   Damage damage_;
+  Bottlenecks bottlenecks_;
   Verdict verdict_;
   std::function<void()> on_start_;
 
