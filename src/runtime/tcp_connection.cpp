@@ -42,7 +42,8 @@ class TcpConnection final : public Connection {
     for (int reads = 0; reads < kMostReads; ++reads) {
       const std::span<std::byte> space = reader_.space();
       const ssize_t count = ::recv(line_.socket.get(), space.data(), space.size(), MSG_DONTWAIT);
-      if (count <= 0) return count < 0 && errno == EAGAIN && !broken_;
+      if (count == 0 || (count < 0 && (errno != EAGAIN || broken_))) return false;
+      if (count < 0) break;
       reader_.filled(count);
       total += count;
       const Time arrival = origin();

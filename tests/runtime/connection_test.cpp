@@ -7,7 +7,9 @@
 #include <random>
 
 #include "fabric/codec.hpp"
+#include "plain_sockets.hpp"
 #include "runtime/frame_stream.hpp"
+#include "runtime/job.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -211,6 +213,38 @@ TEST_P(Connections, WakeASleepingReceiverForTheMostUrgentPacket) {
   receiver_poller_.wait(kNever);
   receiver_->receive(received_);
   EXPECT_EQ(received_.size(), 3);
+}
+
+// It sleeps through most of a long frame. Here the read that ends the frame just fills its buffer.
+TEST(TcpConnection, WakesForAShortFrameAfterALongOne) {
+  const FrameKey key{random_digest(), false};
+  FrameWriter writer(key);
+  Bytes stream = frame_of(writer, numbered_packet(0, 30000));
+  std::ranges::copy(frame_of(writer, numbered_packet(0, 8000)), std::back_inserter(stream));
+  constexpr std::size_t kStart = 1000;
+  FrameReader twin(key);
+  std::memcpy(twin.space().data(), stream.data(), kStart);
+  twin.filled(kStart);
+  ASSERT_FALSE(twin.next({}));
+  const std::size_t full = kStart + twin.space().size();
+  ASSERT_LT(full, stream.size());
+
+  HostPort address{"127.0.0.1"};
+  const Descriptor listener = listen_on(address);
+  const Descriptor sender = dial(address);
+  Poller poller;
+  const auto receiver = make_tcp_connection(
+      {.socket = Descriptor(accept(listener.get(), nullptr, nullptr)), .incoming_key = key},
+      poller);
+  std::vector<Packet> received;
+  std::size_t sent = 0;
+  for (const std::size_t end : {kStart, full, stream.size()}) {
+    say(sender, std::string(reinterpret_cast<const char*>(&stream[sent]), end - sent));
+    sent = end;
+    poller.wait(clock_now() + 5s);
+    ASSERT_TRUE(receiver->receive(received));
+  }
+  EXPECT_EQ(received.size(), 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(All, Connections, testing::Values("tcp", "encrypted", "memory"),
