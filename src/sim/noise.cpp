@@ -7,7 +7,7 @@ namespace gridcast::sim {
 namespace {
 
 constexpr int kNodesOnCore = 4;
-constexpr double kStalledShare = 0.01;
+constexpr double kStalledShare = 0.02;
 
 }  // namespace
 
@@ -33,18 +33,25 @@ NoisyMachines::NoisyMachines(const Noise& noise, const Shape& shape, Clock& cloc
     }
   }
   for (int row = 0; row < shape.rows; ++row) {
-    repeat(kStalledShare, noise.row_stall, {},
-           [this, row](Time end) { intake_free_at_[row] = std::max(intake_free_at_[row], end); });
+    repeat(kStalledShare, noise.row_stall, {}, [this, row](Time /*mean_end*/) {
+      intake_free_at_[row] =
+          std::max(intake_free_at_[row], clock_.now() + exponential(noise_.row_stall));
+    });
   }
+}
+
+Duration NoisyMachines::exponential(Duration mean) {
+  constexpr std::size_t kSteps = 1 << 30;
+  const double draw = -std::log(static_cast<double>(bursts_.below(kSteps) + 1) / kSteps);
+  return std::chrono::duration_cast<Duration>(mean * draw);
 }
 
 // The gaps between bursts are exponential, so a burst is as likely at one moment as at any other.
 void NoisyMachines::repeat(double share, Duration burst, Duration after,
                            const std::function<void(Time)>& begin) {
   if (share == 0 || burst == Duration{}) return;
-  constexpr std::size_t kSteps = 1 << 30;
-  const double draw = -std::log(static_cast<double>(bursts_.below(kSteps) + 1) / kSteps);
-  const auto gap = std::chrono::duration_cast<Duration>(burst * (draw * (1 - share) / share));
+  const Duration gap =
+      exponential(std::chrono::duration_cast<Duration>(burst * (1 - share) / share));
   clock_.at(clock_.now() + after + gap, [this, share, burst, begin] {
     begin(clock_.now() + burst);
     repeat(share, burst, burst, begin);

@@ -18,7 +18,9 @@ struct Noise {
   // 0 is no limit. Each packet then takes an even draw of up to `row_delay` more.
   double row_intake = 0;
   Duration row_delay{};
-  Duration row_stall{};  // Each machine takes in nothing for this long, 1% of the time.
+  // Each machine takes in nothing for 2% of the time, in stalls that are this long on average. One
+  // in seven is more than twice as long.
+  Duration row_stall{};
 };
 
 class NoisyMachines {
@@ -29,6 +31,7 @@ class NoisyMachines {
   Duration transit(NodeId from, NodeId to, std::size_t bytes);
 
  private:
+  Duration exponential(Duration mean);
   // Calls `begin` with the end of each burst, for ever.
   void repeat(double share, Duration burst, Duration after, const std::function<void(Time)>& begin);
 
