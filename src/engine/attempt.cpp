@@ -14,6 +14,8 @@ using membership::Point;
 constexpr std::size_t kRecentPrograms = 32;
 // Of a plan that borrows, before `go`. The router of a node that is late to call may hold it all.
 constexpr std::size_t kMostBytesBeforeGo = plan::kMaxWindowBytes / 2;
+// A collective that keeps a port busy for this long can afford a few more messages.
+constexpr Duration kLongCollective = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -78,6 +80,8 @@ void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
   if (buffers.problem().bytes == 0) return;
   awaits_root_ = ends_at_root(call.collective);
   is_result_root_ = awaits_root_ && buffers.problem().root == seat_.self;
+  swaps_trees_ = awaits_root_ && seating.trees.is_nearer_commit_root(buffers.problem().root);
+  takes_shortcuts_ = around_.router.transmission(buffers.problem().bytes) >= kLongCollective;
   const bool has_new_routes = resumption && resumption->planned_on != seat_.seating;
   const auto program =
       has_new_routes
@@ -113,6 +117,8 @@ void Attempt::on_packet(fabric::Packet packet) {
       break;
     case Verb::root_holds:
       return on_root_holds();
+    case Verb::result_is_held:
+      return on_result_is_held();
     case Verb::clear_links:
       return begin_clearing();
     case Verb::links_cleared:
@@ -163,13 +169,14 @@ void Attempt::advance_lease() {
 }
 
 void Attempt::begin_clearing() {
+  if (lease_ != Lease::wanted) return;
   lease_ = Lease::clearing;
   around_.router.lend(label_.owner);
   send_down(seat_.calls, Verb::clear_links);
 }
 
 void Attempt::on_go() {
-  lease_ = Lease::held;
+  if (std::exchange(lease_, Lease::held) == Lease::held) return;
   if (execution_) execution_->limit_sending(SIZE_MAX);
   send_down(seat_.calls, Verb::go);
 }
@@ -180,33 +187,38 @@ void Attempt::advance_commit() {
     announce(Point::delivered);
     if (is_result_root_) on_root_holds();
   }
-  if (!matched_ && !seat_.calls.parent && all_called() && !differ_ && !awaits_root_) on_matched();
-  if (!prepared_ && matched_ && delivered_) {
+  if (!matched_ && !seat_.calls.parent && all_called() && !differ_) on_matched();
+  if (!prepared_ && matched_ && delivered_ && !awaits_root_) {
     prepared_ = true;
     announce(Point::prepared);
   }
-  if (!said_prepared_ && prepared_ && children_prepared_ == seat_.commits.children.size()) {
+  const plan::Branch& tree = tree_for_commit();
+  if (!said_prepared_ && prepared_ && children_prepared_ == tree.children.size()) {
     said_prepared_ = true;
-    seat_.commits.parent ? send(*seat_.commits.parent, Verb::prepared) : on_committed();
+    tree.parent ? send(*tree.parent, Verb::prepared) : on_committed();
   }
 }
 
 void Attempt::on_root_holds() {
-  awaits_root_ = false;
-  if (seat_.calls.parent) send(*seat_.calls.parent, Verb::root_holds);
+  const std::optional<Route>& parent = tree_for_result().parent;
+  parent ? send(*parent, Verb::root_holds) : on_result_is_held();
+}
+
+void Attempt::on_result_is_held() {
+  if (std::exchange(awaits_root_, false)) send_down(tree_for_result(), Verb::result_is_held);
 }
 
 void Attempt::on_matched() {
-  matched_ = true;
+  if (std::exchange(matched_, true)) return;
   announce(Point::matched);
   send_down(seat_.calls, Verb::matched);
 }
 
 void Attempt::on_committed() {
-  committed_ = true;
+  if (std::exchange(committed_, true)) return;
   announce(Point::committed);
   if (around_.router.lent_to() == label_.owner) around_.router.lend(std::nullopt);
-  send_down(seat_.commits, Verb::committed);
+  send_down(tree_for_commit(), Verb::committed);
 }
 
 void Attempt::send(const Route& route, Verb verb, std::size_t amount) {
@@ -216,6 +228,8 @@ void Attempt::send(const Route& route, Verb verb, std::size_t amount) {
 
 void Attempt::send_down(const plan::Branch& branch, Verb verb) {
   for (const Route& child : branch.children) send(child, verb);
+  if (!takes_shortcuts_) return;
+  for (const Route& shortcut : branch.shortcuts) send(shortcut, verb);
 }
 
 void Attempt::announce(Point point, std::uint32_t detail) const {

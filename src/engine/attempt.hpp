@@ -1,9 +1,16 @@
 // One try at one collective under one map: its data, and the four waves that commit it.
 //
 //   called     up the call tree, with each subtree's fingerprint
-//   matched    back down, if all agree (and the root of a gather or reduce holds its result)
+//   matched    back down, if all agree
 //   prepared   up the commit tree, from nodes that are matched and hold their output
 //   committed  back down
+//
+// In a gather or a reduce, nobody is prepared until it has heard that the root holds the result.
+// That word goes up the call tree (root_holds) and back down (result_is_held). If the root is
+// nearer to the top of the commit tree, the two trees swap these parts, which saves up to one
+// crossing.
+//
+// In a long collective, what goes down a tree takes its shortcuts too, and so may come twice.
 //
 // Data does not wait for any of these, unless the plan borrows links. A rank with another call
 // would run another plan over the same links, so such a plan needs `go` from the call root:
@@ -76,12 +83,15 @@ class Attempt {
   enum class Lease : std::uint8_t { wanted, clearing, cleared, held };
 
   bool all_called() const { return children_called_ == seat_.calls.children.size(); }
+  const plan::Branch& tree_for_result() const { return swaps_trees_ ? seat_.commits : seat_.calls; }
+  const plan::Branch& tree_for_commit() const { return swaps_trees_ ? seat_.calls : seat_.commits; }
   void plan(std::span<const LocalCall> calls, Resumption* resumption);
   void advance_lease();
   void advance_commit();
   void begin_clearing();
   void on_go();
   void on_root_holds();
+  void on_result_is_held();
   void on_matched();
   void on_committed();
 
@@ -100,6 +110,8 @@ class Attempt {
   bool root_gone_ = false;
   bool is_result_root_ = false;
   bool awaits_root_ = false;
+  bool swaps_trees_ = false;
+  bool takes_shortcuts_ = false;
   std::size_t children_called_ = 0;
   bool said_called_ = false;
   bool matched_ = false;

@@ -20,7 +20,8 @@ enum class Verb : std::uint32_t {
   clear_links,
   go,
   matched,
-  // Up the commit tree, and down it.
+  result_is_held,
+  // Up the commit tree, and down it. A gather or a reduce may swap the trees (see attempt.hpp).
   prepared,
   committed,
   // Both ways along the call tree, to nodes that have made no call too: some rank has closed.

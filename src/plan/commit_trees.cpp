@@ -35,7 +35,9 @@ NodeId CommitTrees::call_root(const Map& map, const std::vector<NodeId>& members
 }
 
 CommitTrees::CommitTrees(const Map& map, const std::vector<NodeId>& members)
-    : calls_(map, members, call_root(map, members)), commits_(commit_tree(map, members, calls_)) {}
+    : map_(map),
+      calls_(map, members, call_root(map, members)),
+      commits_(commit_tree(map, members, calls_)) {}
 
 CommitTrees::Tree CommitTrees::commit_tree(const Map& map, const std::vector<NodeId>& members,
                                            const Tree& calls) {
@@ -49,15 +51,15 @@ CommitTrees::Tree CommitTrees::commit_tree(const Map& map, const std::vector<Nod
 
 CommitTrees::Tree::Tree(const Map& map, const std::vector<NodeId>& members, NodeId root)
     : paths_(map, root),
+      is_member_(map.shape().size()),
       above_(map.shape().size(), root),
       first_child_(above_.size(), root),
       next_sibling_(above_.size(), root) {
-  std::vector<bool> is_member(map.shape().size());
-  for (const NodeId node : members) is_member[index(node)] = true;
+  for (const NodeId node : members) is_member_[index(node)] = true;
   for (const NodeId node : paths_.order()) {
     if (node == root) continue;
     const NodeId parent = paths_.parent(node);
-    above_[index(node)] = is_member[index(parent)] ? parent : above_[index(parent)];
+    above_[index(node)] = is_member_[index(parent)] ? parent : above_[index(parent)];
   }
   for (auto member = members.rbegin(); member != members.rend(); ++member) {
     if (*member == root) continue;
@@ -66,7 +68,7 @@ CommitTrees::Tree::Tree(const Map& map, const std::vector<NodeId>& members, Node
   }
 }
 
-Branch CommitTrees::Tree::branch(NodeId member) const {
+Branch CommitTrees::Tree::branch(const Map& map, NodeId member) const {
   Branch branch;
   if (member != paths_.source()) {
     branch.parent = paths_.route(above_[index(member)], member).reversed();
@@ -74,6 +76,13 @@ Branch CommitTrees::Tree::branch(NodeId member) const {
   for (NodeId child = first_child_[index(member)]; child != paths_.source();
        child = next_sibling_[index(child)]) {
     branch.children.push_back(paths_.route(member, child));
+  }
+  for (const Direction hop : kDirections) {
+    const std::optional<NodeId> next = map.across(member, hop);
+    if (next && is_member_[index(*next)] && above_[index(*next)] != member &&
+        paths_.distance(*next) > paths_.distance(member)) {
+      branch.shortcuts.emplace_back(hop);
+    }
   }
   return branch;
 }

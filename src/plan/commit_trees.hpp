@@ -13,6 +13,9 @@ namespace gridcast::plan {
 struct Branch {
   std::optional<Route> parent;
   std::vector<Route> children;
+  // To the other neighbours that are members, and one hop farther from the root. Word that goes to
+  // these too reaches each node by the quickest of many ways, and so passes a late node by.
+  std::vector<Route> shortcuts;
 };
 
 // Calls are counted toward `call_root`, and word that they match spreads back. Who is prepared is
@@ -25,19 +28,23 @@ class CommitTrees {
   // A short reduction is quickest, and wakes the fewest nodes, if it follows Paths from here.
   static NodeId call_root(const Map& map, const std::vector<NodeId>& members);
 
-  Branch calls(NodeId member) const { return calls_.branch(member); }
-  Branch commits(NodeId member) const { return commits_.branch(member); }
+  Branch calls(NodeId member) const { return calls_.branch(map_, member); }
+  Branch commits(NodeId member) const { return commits_.branch(map_, member); }
+  bool is_nearer_commit_root(NodeId member) const {
+    return commits_.paths().distance(member) < calls_.paths().distance(member);
+  }
 
  private:
   // Shortest paths, with the nodes that are not members skipped.
   class Tree {
    public:
     Tree(const Map& map, const std::vector<NodeId>& members, NodeId root);
-    Branch branch(NodeId member) const;
+    Branch branch(const Map& map, NodeId member) const;
     const Paths& paths() const { return paths_; }
 
    private:
     Paths paths_;
+    std::vector<bool> is_member_;
     std::vector<NodeId> above_;  // The nearest member toward the root.
     // Each member's children, as a list in ascending order. The root, being nobody's, ends a list.
     std::vector<NodeId> first_child_;
@@ -46,6 +53,7 @@ class CommitTrees {
 
   static Tree commit_tree(const Map& map, const std::vector<NodeId>& members, const Tree& calls);
 
+  Map map_;
   Tree calls_;
   Tree commits_;
 };
