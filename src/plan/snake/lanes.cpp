@@ -12,7 +12,9 @@ namespace {
 constexpr std::size_t kWireOverhead = 64;
 // Sums at full pace would pile up in the windows once totals share the ports. At half pace, the
 // ports would idle until then.
-constexpr std::size_t kPercentPaceBesideTotals = 140;
+constexpr std::size_t kPercentPaceBesideTotals = 120;
+// A sum still has the whole way back to go, so it takes the port before a total.
+constexpr std::size_t kPriorityOverTotals = 1;
 
 class Writer {
  public:
@@ -62,13 +64,15 @@ class Writer {
     }
   }
 
-  void reduce(std::size_t share, const Fork& up) {
-    lane(up.children.empty() ? pace() : Duration{}).add(stripe(share), reduce_move(up));
+  void reduce(std::size_t share, const Fork& up, std::size_t priority = 0) {
+    lane(up.children.empty() ? pace() : Duration{})
+        .with_priority(priority)
+        .add(stripe(share), reduce_move(up));
   }
 
   void allreduce(std::size_t share, const Fork& up, const Fork& down) {
     if (up.parent) {
-      reduce(share, up);
+      reduce(share, up, kPriorityOverTotals);
       lane().add(stripe(share), broadcast_move(down));
       return;
     }
