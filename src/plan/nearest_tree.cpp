@@ -40,6 +40,17 @@ std::vector<Leg> legs_of(const Plan& plan, const NearestTree& tree, const Fork& 
   return legs;
 }
 
+// The root of a scatter or a gather serves its children in a fixed order. So it stands idle as soon
+// as one of them has used up its window, whichever node below that child has stopped.
+std::size_t window_for_blocks(const Plan& plan, const NearestTree& tree) {
+  constexpr std::size_t kDeepWindow = 32;
+  const Collective collective = plan.problem().collective;
+  if (collective != Collective::scatter && collective != Collective::gather) return tree.window();
+  const std::size_t inlets =
+      collective == Collective::gather ? std::max<std::size_t>(tree.widest, 1) : 1;
+  return std::clamp(kBytesForChildren / (inlets * plan.packet_bytes()), tree.window(), kDeepWindow);
+}
+
 }  // namespace
 
 NearestTree::NearestTree(const Ground& ground, NodeId root) : root(root), order{root} {
@@ -67,7 +78,7 @@ std::size_t NearestTree::largest_packet() const {
 }
 
 void gather_along(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
-  const Fork up = flows_up(plan, tree.edges, tree.window());
+  const Fork up = flows_up(plan, tree.edges, window_for_blocks(plan, tree));
   const Flows to = up.parent ? Flows{*up.parent} : Flows{};
   for (const Leg& leg : legs_of(plan, tree, up, tree.order, plan.problem().blocks)) {
     lane.add({.range = leg.range,
@@ -80,7 +91,7 @@ void gather_along(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
 void scatter_along(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree,
                    const std::vector<NodeId>& order, const std::vector<Range>& blocks,
                    const Flows& sources) {
-  const Fork down = flows_down(plan, tree.edges, tree.window());
+  const Fork down = flows_down(plan, tree.edges, window_for_blocks(plan, tree));
   const Flows from = down.parent ? Flows{*down.parent} : sources;
   for (const Leg& leg : legs_of(plan, tree, down, order, blocks)) {
     lane.add({.range = leg.range,

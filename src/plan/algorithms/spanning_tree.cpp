@@ -46,7 +46,8 @@ double copies(Collective collective, std::size_t widest) {
 }
 
 // Far blocks leave first, and travel while the root sends the near ones, if those take a while. So
-// a scatter can afford packets that hold several blocks.
+// a scatter can afford packets that hold a few blocks. With more, the last packets have far to go.
+constexpr double kMostBlocksInPacket = 4;
 bool hides_its_depth(const Problem& problem) {
   constexpr std::size_t kLongBlock = 4096;
   return problem.collective == Collective::scatter &&
@@ -73,6 +74,10 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const NearestTree& tree = tree_for(ground, problem);
   Cost cost = cost_of(ground.shape(), problem, tree.widest, static_cast<double>(tree.height));
   cost.piece_bytes = static_cast<double>(std::min(problem.bytes, tree.largest_packet()));
+  if (hides_its_depth(problem)) {
+    const double block = cost.port_bytes / static_cast<double>(problem.blocks.size());
+    cost.piece_bytes = std::min(cost.piece_bytes, kMostBlocksInPacket * block);
+  }
   return cost;
 }
 
