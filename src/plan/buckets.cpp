@@ -13,6 +13,7 @@ struct Pace {
   std::size_t lag = 0;  // Rounds that a row works on other pieces while the columns add up one.
   std::size_t window = 0;
   std::size_t column_window = 0;
+  bool staggers_columns = false;
 };
 // A ring has one piece in flight on each link. Were that one packet, every late wake-up would stall
 // the whole ring. An open line has no such cycle, and fills sooner with small pieces.
@@ -48,7 +49,31 @@ Pace ring_pace(const Plan& plan, const Lattice& lattice, std::size_t parts) {
   return {.piece_packets = piece,
           .lag = window / piece,
           .window = window,
-          .column_window = std::min(window, (packets - windows * window) / 2)};
+          .column_window = std::min(window, (packets - windows * window) / 2),
+          .staggers_columns = has_long_pieces && plan.ground().may_borrow()};
+}
+
+struct ColumnTrees {
+  Edges sums;
+  Edges totals;
+};
+
+// Long pieces leave the columns less time, and come in larger bursts. So each closed column is
+// opened at a row of its own, and summed from both ends to the middle. A piece then meets half as
+// many stalls between machines, and the columns' bursts reach a machine at different times.
+ColumnTrees column_trees(const Lattice& lattice, const Pace& pace) {
+  constexpr std::size_t kLeastHeight = 8;  // Shorter columns measured slower for it.
+  if (!pace.staggers_columns || !lattice.columns.front().closed() ||
+      lattice.height() < kLeastHeight)
+    return {lattice.column_sums, lattice.column_totals};
+  ColumnTrees trees;
+  for (std::size_t column = 0; column < lattice.width(); ++column) {
+    Line opened{.nodes = lattice.columns[column].nodes};
+    const auto first = static_cast<std::ptrdiff_t>(column * lattice.height() / lattice.width());
+    std::ranges::rotate(opened.nodes, opened.nodes.begin() + first);
+    add_column_trees(opened, trees.sums, trees.totals);
+  }
+  return trees;
 }
 
 // Of one round's blocks of one column. A node has up to eleven windows of this size.
@@ -246,9 +271,9 @@ void allreduce(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t
   for (Share& piece : pieces) piece.front().lag = pace.lag;
   const Flows totals = row.collect(pieces);
 
-  const Fork up = flows_up(plan, lattice.column_sums, pace.column_window, lattice.width() * 2);
-  const Fork down =
-      flows_down(plan, lattice.column_totals, pace.column_window, lattice.width() * 2);
+  const ColumnTrees trees = column_trees(lattice, pace);
+  const Fork up = flows_up(plan, trees.sums, pace.column_window, lattice.width() * 2);
+  const Fork down = flows_down(plan, trees.totals, pace.column_window, lattice.width() * 2);
   allreduce_along(plan, up, down, deal.hand(row.position()), deal.rounds(), row_sum, totals);
 }
 

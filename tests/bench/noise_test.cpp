@@ -17,6 +17,13 @@ TEST(Noise, StolenCoresOfOneRowDoNotAddUpInASum) {
   EXPECT_LT(ratio, 1.15);
 }
 
+TEST(Noise, StallsBetweenMachinesDoNotAddUpInASum) {
+  const double ratio =
+      ratio_to_bound("shape = '24x24'", "{op = 'allreduce', bytes = '96MB'}",
+                     {.row_intake = 240e6, .row_stall = std::chrono::milliseconds(50)});
+  EXPECT_LT(ratio, 1.06);
+}
+
 TEST(Noise, AMachineThatTakesInTooLittleSlowsABroadcast) {
   const double ratio = ratio_to_bound("shape = '4x16'", "{op = 'broadcast', bytes = '64MB'}",
                                       {.row_intake = 62.5e6});
