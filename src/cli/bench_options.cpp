@@ -136,7 +136,7 @@ void add_noise_options(CLI::App& command, BenchOptions& options) {
                ->type_name("RATE"),
            add_time("--row-delay", "Delay each packet between rows by up to this.",
                     noise.row_delay),
-           add_time("--row-stall", "Stop each row's intake for 2% of the time: so long on average.",
+           add_time("--row-stall", "Stall two rows' links for 2% of the time: so long on average.",
                     noise.row_stall),
        }) {
     option->needs("--simulate")->group("Simulated noise, with a machine for each row");

@@ -18,7 +18,7 @@ NoisyMachines::NoisyMachines(const Noise& noise, const Shape& shape, Clock& cloc
       clock_(clock),
       bursts_(scramble(seed, 1)),
       delays_(scramble(seed, 2)),
-      intake_free_at_(shape.rows) {
+      intakes_(shape.rows) {
   const int stolen_rows = static_cast<int>(std::min<std::size_t>(noise.stolen_rows, shape.rows));
   for (int machine = 0; machine < stolen_rows; ++machine) {
     const int row = (2 * machine + 1) * shape.rows / (2 * stolen_rows);
@@ -34,8 +34,10 @@ NoisyMachines::NoisyMachines(const Noise& noise, const Shape& shape, Clock& cloc
   }
   for (int row = 0; row < shape.rows; ++row) {
     repeat(kStalledShare, noise.row_stall, {}, [this, row](Time /*mean_end*/) {
-      intake_free_at_[row] =
-          std::max(intake_free_at_[row], clock_.now() + exponential(noise_.row_stall));
+      const Time end = clock_.now() + exponential(noise_.row_stall);
+      for (Time* free_at :
+           {&intakes_[row].from_south, &intakes_[(row + 1) % shape_.rows].from_north})
+        *free_at = std::max(*free_at, end);
     });
   }
 }
@@ -60,10 +62,16 @@ void NoisyMachines::repeat(double share, Duration burst, Duration after,
 
 Duration NoisyMachines::transit(NodeId from, NodeId to, std::size_t bytes) {
   if (shape_.row(from) == shape_.row(to)) return {};
-  Time& free_at = intake_free_at_[shape_.row(to)];
-  free_at = std::max(free_at, clock_.now());
-  if (noise_.row_intake > 0) free_at += LinkSpeed{noise_.row_intake}.transmission(bytes);
-  return free_at - clock_.now() + delays_.up_to(noise_.row_delay);
+  Intake& intake = intakes_[shape_.row(to)];
+  const bool goes_south = (shape_.row(from) + 1) % shape_.rows == shape_.row(to);
+  const Duration length =
+      noise_.row_intake > 0 ? LinkSpeed{noise_.row_intake}.transmission(bytes) : Duration{};
+  Time taken_in = clock_.now();
+  for (Time* free_at : {&intake.in_all, goes_south ? &intake.from_north : &intake.from_south}) {
+    *free_at = std::max(*free_at, clock_.now()) + length;
+    taken_in = std::max(taken_in, *free_at);
+  }
+  return taken_in - clock_.now() + delays_.up_to(noise_.row_delay);
 }
 
 }  // namespace gridcast::sim

@@ -18,8 +18,8 @@ struct Noise {
   // 0 is no limit. Each packet then takes an even draw of up to `row_delay` more.
   double row_intake = 0;
   Duration row_delay{};
-  // Each machine takes in nothing for 2% of the time, in stalls that are this long on average. One
-  // in seven is more than twice as long.
+  // The path between two machines carries nothing for 2% of the time, in stalls that are this long
+  // on average. One in seven is more than twice as long.
   Duration row_stall{};
 };
 
@@ -41,7 +41,13 @@ class NoisyMachines {
   // Apart, so that a seed gives the same bursts whatever packets are sent.
   Random bursts_;
   Random delays_;
-  std::vector<Time> intake_free_at_;  // By row.
+  // When a machine will have taken in all that has been sent to it, and all from each side.
+  struct Intake {
+    Time in_all;
+    Time from_north;
+    Time from_south;
+  };
+  std::vector<Intake> intakes_;  // By row.
 };
 
 }  // namespace gridcast::sim
