@@ -45,7 +45,7 @@ TEST_F(HinderedJob, NothingIsMadeUpInAHealthyRun) {
 TEST_F(HinderedJob, ASlowPathIsNamedAlthoughEveryTimestepIsSlow) {
   EXPECT_THAT(hinder("path"),
               AllOf(ContainsRegex("timesteps 0-2: low rate, between machine 1 .* and machine 2 .* "
-                                  "where the plan needs 6.[0-9]* MB/s"),
+                                  "where the plan needs 3.[0-9]* MB/s"),
                     HasSubstr("[low_rate [1,2]"), Not(ContainsRegex("\\[low_rate \\[(0|2|3)"))));
 }
 

@@ -1,7 +1,8 @@
 // Scatter/collect with all its phases at once. With the root at (0,0), the root deals each column
 // its share, the columns pass their shares on, and the rows circulate them east. No link is shared,
-// no port carries more than n, and only n crosses from one row to the next. That matters because
-// rows are what shares a machine.
+// no port carries more than n, and a row takes in only n from other rows. That matters because
+// rows are what shares a machine. Even columns run south and odd ones north, so a stall between two
+// machines holds up only half of what any row is waiting for.
 //
 // The root's port is busy dealing, so row 0's ring leaves the root out and crosses its router. The
 // share of the root's own column comes to row 0 from the ends of the other columns. That leaves
@@ -51,7 +52,8 @@ struct Layout {
 
   void lay_column(const Torus& torus, std::size_t column, bool forked) {
     const std::size_t height = torus.height();
-    const std::size_t south = forked ? height / 2 : reach.south;
+    const bool runs_north = reach.closed && column % 2 == 1;
+    const std::size_t south = forked ? height / 2 : runs_north ? 0 : reach.south;
     const std::size_t north = reach.south + reach.north - south;
     for (std::size_t row = 1; row <= south; ++row)
       columns.push_back({torus.at(row - 1, column), torus.at(row, column)});
@@ -61,8 +63,11 @@ struct Layout {
     const NodeId head = torus.at(0, column);
     columns.push_back({torus.at(0, 0), head, Route(Direction::west, torus.width() - column)});
     if (!reach.closed) return;
-    const std::size_t hops = std::max<std::size_t>(north, 1);
-    returns.push_back({torus.at(height - hops, column), head, Route(Direction::south, hops)});
+    if (forked) {
+      returns.push_back({torus.at(height - north, column), head, Route(Direction::south, north)});
+    } else {
+      returns.push_back({torus.at(runs_north ? 1 : height - 1, column), head});
+    }
   }
 
   void lay_ring(const Torus& torus, std::size_t row) {
@@ -83,7 +88,8 @@ struct ForkedLayout : Layout {
   ForkedLayout(const Ground& ground, NodeId root) : Layout(ground, root, true) {}
 };
 
-// Without forks the links west and north are idle, and mostly suffice for detours around cuts.
+// Without forks, the links west and half of those in the columns are idle. They mostly suffice for
+// detours around cuts.
 struct Detours {
   Detours(const Ground& ground, NodeId root) {
     const Problem any;
