@@ -78,6 +78,9 @@ class Attempt {
   bool root_gone() const { return root_gone_; }
   std::string algorithm() const { return execution_ ? execution_->program().algorithm : ""; }
   Time started_at() const { return started_at_; }
+  void list_working_set(fabric::WorkingSet& set) const {
+    if (execution_) execution_->list_working_set(set);
+  }
 
  private:
   enum class Lease : std::uint8_t { wanted, clearing, cleared, held };

@@ -185,4 +185,12 @@ Payload Buffers::join(std::span<const Payload> parts) {
   return parts.size() == 1 ? parts.front() : memory_.join(parts);
 }
 
+void Buffers::list_working_set(fabric::WorkingSet& set) const {
+  for (const std::vector<Mapping>* mappings : {&inputs_, &outputs_}) {
+    if (mappings->empty()) continue;
+    set.add(mappings->front());
+    set.add_bytes(mappings->front().data(), sizeof(Extent));
+  }
+}
+
 }  // namespace gridcast::engine

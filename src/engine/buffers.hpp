@@ -29,6 +29,7 @@ class Buffers {
   std::vector<Payload> read_each_input(plan::Range range);
   Combined start_combining(const Operands& operands);
   Payload join(std::span<const Payload> parts);
+  void list_working_set(fabric::WorkingSet& set) const;
 
  private:
   struct Extent {

@@ -1,6 +1,7 @@
 #include "engine/execution.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "engine/verbs.hpp"
 #include "grid/invariant.hpp"
@@ -56,6 +57,7 @@ Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffe
     seek(lane);
     wake(lane);
   }
+  note_trails();
 }
 
 void Execution::resume(std::shared_ptr<const plan::Program> rerouted) {
@@ -65,6 +67,7 @@ void Execution::resume(std::shared_ptr<const plan::Program> rerouted) {
   GRIDCAST_ASSERT(std::ranges::equal(program_->inlets, rerouted->inlets, same_channel) &&
                   std::ranges::equal(program_->outlets, rerouted->outlets, same_channel));
   program_ = std::move(rerouted);
+  note_trails();
   outbox_.clear();
   for (Outlet& outlet : outlets_) outlet.awaits_resend = true;
   for (Index inlet = 0; inlet < inlets_.size(); ++inlet) {
@@ -413,6 +416,41 @@ void Execution::on_resend(const fabric::Packet& packet) {
   outbox_.erase_if([&](const Outgoing& waiting) { return waiting.outlet == to; });
   for (const Kept& kept : outlet.kept) {
     if (kept.position >= position) outbox_.push_back({to, with_its_bytes(kept)});
+  }
+}
+
+void Execution::note_trails() {
+  trails_.assign(inlets_.size(), {});
+  for (Index lane = 0; lane < cursors_.size(); ++lane) {
+    for (const plan::Step& step : program_->lanes[lane].steps | std::views::reverse) {
+      for (const plan::Source source : step.sources) {
+        if (source >= 0) trails_[source] = {lane, step.sinks.empty() ? 0 : step.sinks[0], &step};
+      }
+    }
+  }
+}
+
+void Execution::list_working_set(fabric::WorkingSet& set) const {
+  set.add(*this);
+  set.add(*program_);
+  buffers_.list_working_set(set);
+  set.add_bytes(std::to_address(inlet_by_name_.begin()), inlets_.size() * sizeof(ByName::value_type));
+  set.add_items(trails_);
+  set.add_items(unflushed_);
+  ready_for_port_.list_working_set(set);
+  outbox_.list_working_set(set);
+  for (const fabric::Packet& packet : router_.expected_data()) {
+    const auto found = inlet_by_name_.find(channel_name(packet.source, packet.label.tag));
+    if (found == inlet_by_name_.end()) continue;
+    const auto& [lane, outlet, step] = trails_[found->second];
+    set.add(inlets_[found->second]);
+    set.add(program_->inlets[found->second]);
+    set.add(cursors_[lane]);
+    set.add(program_->lanes[lane]);
+    set.add_bytes(step, sizeof(*step));
+    if (outlets_.empty()) continue;
+    set.add(outlets_[outlet]);
+    set.add(program_->outlets[outlet]);
   }
 }
 

@@ -42,11 +42,19 @@ class Execution {
   bool run();
   bool done() const { return unfinished_lanes_ == 0 && outbox_.empty(); }
   const plan::Program& program() const { return *program_; }
+  void list_working_set(fabric::WorkingSet& set) const;
 
  private:
   using Index = std::uint32_t;
   using ByName = boost::container::flat_map<std::uint64_t, Index>;
 
+  // Where an inlet's bytes go first. A broadcast has dozens of lanes, each of which is out of the
+  // cache by its next turn, so this lets its state be listed without being read.
+  struct Trail {
+    Index lane = 0;
+    Index outlet = 0;
+    const plan::Step* step = nullptr;
+  };
   struct Inlet {
     Index lane = 0;
     fabric::Fifo<Payload> waiting;
@@ -91,6 +99,7 @@ class Execution {
   };
 
   void survey_lane(Index lane);
+  void note_trails();
   void seek(Index lane);
   const plan::Step& step_of(Index lane) const;
   bool can_fire(Index lane);
@@ -126,6 +135,7 @@ class Execution {
   std::vector<Outlet> outlets_;
   ByName inlet_by_name_;
   ByName outlet_by_name_;
+  std::vector<Trail> trails_;  // By inlet.
   std::vector<Cursor> cursors_;
   std::size_t unfinished_lanes_;
 

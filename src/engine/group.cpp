@@ -316,4 +316,12 @@ Status::Open Group::status() const {
   return open;
 }
 
+void Group::list_working_set(fabric::WorkingSet& set) const {
+  set.add(*this);
+  set.add(callers_.front());
+  if (!attempt_) return;
+  set.add(callers_.front().queue.front());
+  attempt_->list_working_set(set);
+}
+
 }  // namespace gridcast::engine

@@ -55,6 +55,7 @@ class Group {
   void evict(Error why);
 
   Status::Open status() const;
+  void list_working_set(fabric::WorkingSet& set) const;
 
  private:
   struct Queued {

@@ -232,4 +232,9 @@ std::vector<Status::Open> Groups::status() const {
   return all;
 }
 
+void Groups::list_working_set(fabric::WorkingSet& set) const {
+  set.add_items(groups_);
+  for (const auto& group : groups_) group->list_working_set(set);
+}
+
 }  // namespace gridcast::engine

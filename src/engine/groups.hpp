@@ -31,6 +31,7 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   const std::vector<Link>& cuts() const { return cuts_; }  // Of the last of those maps.
   bool has_call_from(Slot slot) const;
   std::vector<Status::Open> status() const;
+  void list_working_set(fabric::WorkingSet& set) const;
 
   void freeze() override;
   fabric::Bytes report() override;

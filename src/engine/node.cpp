@@ -44,6 +44,7 @@ class Node::Parts {
   Time advance(Time now);
   bool finished() const { return finished_; }
   Status status() const;
+  void list_working_set(fabric::WorkingSet& set) const;
   fabric::Router& router() { return router_; }
 
  private:
@@ -237,6 +238,16 @@ Status Node::Parts::status() const {
   return status;
 }
 
+void Node::Parts::list_working_set(fabric::WorkingSet& set) const {
+  set.add(inbox_, finished_);
+  set.add_items(inbox_);
+  set.add(around_, groups_);
+  router_.list_working_set(set);
+  agreement_.list_working_set(set);
+  set.add_items(asked_);
+  groups_.list_working_set(set);
+}
+
 Node::Node(NodeConfig config, Host& host, Time now)
     : parts_(std::make_unique<Parts>(std::move(config), host, now)) {}
 Node::~Node() = default;
@@ -254,6 +265,7 @@ void Node::command(Slot slot, Command command) { parts_->command(slot, std::move
 Time Node::advance(Time now) { return parts_->advance(now); }
 bool Node::finished() const { return parts_->finished(); }
 Status Node::status() const { return parts_->status(); }
+void Node::list_working_set(fabric::WorkingSet& set) const { parts_->list_working_set(set); }
 void Node::set_link_share(Direction direction, double share_of_bandwidth) {
   parts_->router().set_link_share(direction, share_of_bandwidth);
 }

@@ -8,6 +8,7 @@
 #include "engine/memory.hpp"
 #include "engine/status.hpp"
 #include "fabric/packet.hpp"
+#include "fabric/working_set.hpp"
 #include "grid/forwarding.hpp"
 #include "grid/map.hpp"
 #include "membership/event.hpp"
@@ -63,6 +64,7 @@ class Node {
   // True after Left or Refused went to every rank. The driver sends what it holds, and closes.
   bool finished() const;
   Status status() const;
+  void list_working_set(fabric::WorkingSet& set) const;
   // Makes an emulated outgoing link slower than the rest, as a faulty one would be.
   void set_link_share(Direction direction, double share_of_bandwidth);
 

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "fabric/working_set.hpp"
+
 namespace gridcast::fabric {
 
 // Any change invalidates references to its items.
@@ -50,6 +52,11 @@ class Fifo {
   void clear() {
     items_.clear();
     first_ = 0;
+  }
+  // The next item to leave, and the place of the next to come.
+  void list_working_set(WorkingSet& set) const {
+    if (!empty()) set.add(front());
+    if (items_.size() < items_.capacity()) set.add_bytes(items_.data() + items_.size(), sizeof(T));
   }
 
  private:

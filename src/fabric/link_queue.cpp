@@ -69,4 +69,10 @@ bool LinkQueue::holds_data_from(NodeId port) const {
          });
 }
 
+void LinkQueue::list_working_set(WorkingSet& set) const {
+  if (flows_.empty()) return;
+  set.add(flows_[turn_]);
+  flows_[turn_].waiting.list_working_set(set);
+}
+
 }  // namespace gridcast::fabric

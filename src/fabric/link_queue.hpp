@@ -31,6 +31,7 @@ class LinkQueue {
   Time wake_at() const { return waiting_ == 0 ? kNever : data_.needs_more_at(); }
   Time quiet_at() const { return waiting_ == 0 ? data_.free_at() : kNever; }
   const Statistics::Link& counters() const { return counters_; }
+  void list_working_set(WorkingSet& set) const;
 
  private:
   struct Waiting {

@@ -17,6 +17,7 @@ class ReceivingPort {
   std::optional<Packet> pop(Time now);
   Time wake_at() const;
   void drop_all() { waiting_.clear(); }
+  const Fifo<Packet>& waiting() const { return waiting_; }
 
  private:
   std::size_t next_in_turn() const;

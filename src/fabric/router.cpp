@@ -313,4 +313,20 @@ void Router::set_link_share(Direction link, double share_of_bandwidth) {
   links_[index(link)].out.set_speed({speed_.bytes_per_second * share_of_bandwidth, speed_.latency});
 }
 
+void Router::list_working_set(WorkingSet& set) const {
+  set.add(*this);
+  receiving_port_.waiting().list_working_set(set);
+  for (const Link& link : links_) {
+    if (link.session.unacknowledged().empty()) continue;  // It is idle.
+    link.session.unacknowledged().list_working_set(set);
+    link.out.list_working_set(set);
+    link.in.list_working_set(set);
+  }
+}
+
+std::span<const Packet> Router::expected_data() const {
+  const Fifo<Packet>& waiting = receiving_port_.waiting();
+  return {waiting.begin(), std::min<std::size_t>(waiting.size(), kSlackPackets)};
+}
+
 }  // namespace gridcast::fabric

@@ -89,6 +89,9 @@ class Router {
   Duration port_time_lost() const { return port_time_lost_; }
   Duration transmission(std::size_t bytes) const { return speed_.transmission(bytes); }
   void set_link_share(Direction link, double share_of_bandwidth);
+  void list_working_set(WorkingSet& set) const;
+  // The data that this node is likely to be given next.
+  std::span<const Packet> expected_data() const;
 
  private:
   struct Due {

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <cstring>
 
+#include "fabric/working_set.hpp"
+
 // The sanitizers do not see non-temporal stores.
 #if defined(__SSE2__) && !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 #define GRIDCAST_STREAMING_STORES
@@ -13,7 +15,6 @@ namespace gridcast::fabric {
 
 void streaming_copy(std::span<const std::byte> from, std::byte* to) {
 #ifdef GRIDCAST_STREAMING_STORES
-  constexpr std::size_t kCacheLine = 64;
   // A shorter one belongs to a collective that is over while its bytes are still in the cache.
   constexpr std::size_t kShortest = 16 << 10;
   const auto source = reinterpret_cast<std::uintptr_t>(from.data());

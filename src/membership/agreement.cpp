@@ -402,4 +402,10 @@ void Agreement::announce(Point point) {
   witness_.observe({point, epoch(), index(ballot.leader), ballot.round});
 }
 
+void Agreement::list_working_set(fabric::WorkingSet& set) const {
+  set.add(map_);
+  neighbours_.list_working_set(set);
+  set.add(standing_, return_waits_since_);
+}
+
 }  // namespace gridcast::membership

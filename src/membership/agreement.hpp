@@ -51,6 +51,7 @@ class Agreement {
   const Neighbours& neighbours() const { return neighbours_; }
   // Nodes that the latest stalled wave waited for.
   std::vector<NodeId> missing() const;
+  void list_working_set(fabric::WorkingSet& set) const;
 
  private:
   enum class Phase : std::uint8_t { held, surveying, reported, stalled, accepting, accepted };

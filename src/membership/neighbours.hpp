@@ -59,6 +59,7 @@ class Neighbours {
   Duration silent_for(Direction link) const;
   void set_retired(bool retired);
   void forgive(Direction link);
+  void list_working_set(fabric::WorkingSet& set) const { set.add(shape_, stirred_); }
 
  private:
   struct Told {

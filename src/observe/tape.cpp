@@ -75,6 +75,7 @@ void Tape::transmitted(Direction direction, Time begin, Time end, std::size_t by
   }
   link.back().end = std::max(link.back().end, end);
   link.back().bytes += bytes;
+  last_burst_ = &link.back();
 }
 
 Recording Tape::recording(Time now) const {

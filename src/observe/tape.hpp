@@ -3,6 +3,7 @@
 
 #include <boost/circular_buffer.hpp>
 
+#include "fabric/working_set.hpp"
 #include "observe/recording.hpp"
 
 namespace gridcast::observe {
@@ -21,6 +22,10 @@ class Tape {
   void transmitted(Direction direction, Time begin, Time end, std::size_t bytes);
 
   Recording recording(Time now) const;
+  void list_working_set(fabric::WorkingSet& set) const {
+    set.add(bursts_);
+    if (last_burst_ != nullptr) set.add(*last_burst_);
+  }
 
  private:
   template <class T>
@@ -33,6 +38,7 @@ class Tape {
   Loop<Call> failures_;
   Loop<engine::CommunicatorId> named_;
   std::array<Loop<Burst>, kDirections.size()> bursts_;
+  const Burst* last_burst_ = nullptr;
 };
 
 }  // namespace gridcast::observe

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fabric/packet.hpp"
+#include "fabric/working_set.hpp"
 #include "runtime/frame_cipher.hpp"
 #include "runtime/poller.hpp"
 #include "runtime/shared_window.hpp"
@@ -59,6 +60,7 @@ class Connection {
   virtual std::optional<Delivery> delivery() const { return std::nullopt; }
   // Tells the neighbour that no more will come, if all has been sent. It then closes its end.
   virtual void finish() = 0;
+  virtual void list_working_set(fabric::WorkingSet& set) const { set.add(*this); }
 };
 
 // A line that holds back more than this is broken, whatever the credits say.

@@ -19,7 +19,8 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   bool running() const { return node_ && !stopping_ && !node_->finished(); }
   // Does what is due.
   void work();
-  void wait_and_work(Time latest);
+  // `set` lists what the caller itself will need after the wait.
+  void wait_and_work(Time latest, fabric::WorkingSet& set);
   // Has the poller's file show when there is work again, for whichever thread drives next.
   void set_alarm() { poller_.wake_at(running() ? next_work_ : Time()); }
   void finish();

@@ -63,6 +63,13 @@ class FirstRank final : public WayToNode {
 
   bool running() const { return !halted_ && driver_ && driver_->running(); }
 
+  void wait_and_work(Time latest) {
+    fabric::WorkingSet set;
+    set.add(inbox_);
+    set.add(poller_, driver_);
+    driver_->wait_and_work(latest, set);
+  }
+
   Stop drive_until(Time latest) {
     const BlockedSignals blocked;
     end_if_forked_from(process_);
@@ -73,7 +80,7 @@ class FirstRank final : public WayToNode {
     // Until now the progress thread may have taken the poller's word of a signal.
     bool signalled = blocked.holds_any_back();
     while (!signalled && running() && inbox_.empty() && clock_now() < latest) {
-      driver_->wait_and_work(latest);
+      wait_and_work(latest);
       signalled = signal_watch_.take_fired() && blocked.holds_any_back();
     }
     driver_->set_alarm();
@@ -89,7 +96,7 @@ class FirstRank final : public WayToNode {
       baton.unlock();
       idle_.wait(kNever);
       baton.lock();
-      if (running()) driver_->wait_and_work(Time());
+      if (running()) wait_and_work(Time());
     }
     if (halted_) return;
     driver_->finish();

@@ -21,6 +21,10 @@ class FlightRecorder : public membership::Witness {
   // Before the rank hears it, since a program may well exit on a failure.
   void notice(engine::Slot slot, const engine::Notice& notice);
   void transmit(Direction direction, const fabric::Packet& packet);
+  void list_working_set(fabric::WorkingSet& set) const {
+    set.add(emulated_);
+    tape_.list_working_set(set);
+  }
 
  private:
   void log_event(const membership::Event& event);

@@ -10,13 +10,9 @@ void Inbox::put(engine::Notice notice) {
   {
     const std::lock_guard lock(mutex_);
     notices_.push_back(std::move(notice));
+    empty_ = false;
   }
   filled_.notify_one();
-}
-
-bool Inbox::empty() {
-  const std::lock_guard lock(mutex_);
-  return notices_.empty();
 }
 
 std::optional<engine::Notice> Inbox::take(Time latest) {
@@ -27,6 +23,7 @@ std::optional<engine::Notice> Inbox::take(Time latest) {
   if (notices_.empty()) return std::nullopt;
   engine::Notice notice = std::move(notices_.front());
   notices_.pop_front();
+  empty_ = notices_.empty();
   return notice;
 }
 

@@ -11,12 +11,12 @@
 
 namespace gridcast::runtime {
 
+using fabric::kCacheLine;
 using fabric::Packet;
 using fabric::Payload;
 
 namespace {
 
-constexpr std::size_t kCacheLine = 64;
 constexpr std::size_t kSlots = 64;
 // Only bodies in the arena's first part are lent, and only with half of the leases. So however long
 // the node keeps them, the sender finds room for any frame once the receiver has looked.
@@ -117,6 +117,7 @@ bool InletWriter::write(const Packet& packet, bool corrupt) {
   if (corrupt && size > 0) body[size / 2] ^= std::byte{1};
   if (corrupt && size == 0) slot.header.label.tag ^= 1U;
   inlet_->written.store(++written_);
+  activity_.note_frame();
   return true;
 }
 
@@ -152,6 +153,13 @@ void InletWriter::wake_reader_by(Time time) {
   }
 }
 
+void InletWriter::list_working_set(fabric::WorkingSet& set) const {
+  if (!activity_.lasts_another_wake_up()) return;
+  set.add(inlet_->written, inlet_->reader_wakes);
+  set.add(inlet_->slots[written_ % kSlots]);
+  set.add_items(leases_);
+}
+
 InletReader::InletReader(const InletFiles& files) : inlet_(map_inlet(files.memory)) {}
 
 bool InletReader::read(std::vector<Packet>& packets) {
@@ -164,6 +172,7 @@ bool InletReader::read(std::vector<Packet>& packets) {
     packets.push_back(std::move(*packet));
   }
   inlet_->read.store(read_);
+  activity_.note_frame();
   return true;
 }
 
@@ -184,6 +193,11 @@ std::optional<Packet> InletReader::read_one() {
 bool InletReader::rest_until(Time time) {
   inlet_->reader_wakes.store(time);
   return inlet_->written.load() == read_;
+}
+
+void InletReader::list_working_set(fabric::WorkingSet& set) const {
+  set.add(inlet_->written, inlet_->reader_wakes);
+  if (activity_.lasts_another_wake_up()) set.add(inlet_->slots[read_ % kSlots]);
 }
 
 }  // namespace gridcast::runtime

@@ -12,6 +12,16 @@ namespace gridcast::runtime {
 
 struct Inlet;
 
+// Whether a frame has crossed in the last few wake-ups, so that another is likely to.
+class Activity {
+ public:
+  void note_frame() { wake_ups_left_ = 6; }
+  bool lasts_another_wake_up() const { return wake_ups_left_ > 0 && wake_ups_left_-- > 0; }
+
+ private:
+  mutable int wake_ups_left_ = 0;
+};
+
 class InletWriter {
  public:
   explicit InletWriter(InletFiles files);
@@ -20,6 +30,7 @@ class InletWriter {
   bool write(const fabric::Packet& packet, bool corrupt);
   // Sees to it that the receiver looks by then at what has been written, and wakes it no sooner.
   void wake_reader_by(Time time);
+  void list_working_set(fabric::WorkingSet& set) const;
 
  private:
   struct Lease {
@@ -36,6 +47,7 @@ class InletWriter {
   std::uint64_t leased_ = 0;   // A bit for each number in use.
   Time alarm_time_;
   std::uint64_t alarm_covers_ = 0;  // The alarm is needed until this many frames are read.
+  Activity activity_;
 };
 
 class InletReader {
@@ -46,12 +58,14 @@ class InletReader {
   bool read(std::vector<fabric::Packet>& packets);
   // Promises to read again by then. False if there is something to read already.
   bool rest_until(Time time);
+  void list_working_set(fabric::WorkingSet& set) const;
 
  private:
   std::optional<fabric::Packet> read_one();
 
   std::shared_ptr<Inlet> inlet_;
   std::uint64_t read_ = 0;
+  Activity activity_;
 };
 
 }  // namespace gridcast::runtime

@@ -245,4 +245,13 @@ bool Links::apply(const ResetLink& reset) {
   return side != nullptr;
 }
 
+void Links::list_working_set(fabric::WorkingSet& set) const {
+  for (const Side& side : sides_) {
+    set.add(side.connection, side.stalled_until);
+    if (side.connection) side.connection->list_working_set(set);
+  }
+  set.add(arrivals_, random_);
+  set.add_items(arrivals_);
+}
+
 }  // namespace gridcast::runtime

@@ -44,6 +44,12 @@ class MemoryConnection final : public Connection {
     if (backlog_.empty()) ::shutdown(line_.socket.get(), SHUT_WR);
   }
 
+  void list_working_set(fabric::WorkingSet& set) const override {
+    set.add(*this);
+    reader_.list_working_set(set);
+    writer_.list_working_set(set);
+  }
+
  private:
   struct Waiting {
     Packet packet;
