@@ -13,6 +13,8 @@ namespace gridcast::fabric {
 // be writable.
 struct Block {
   virtual ~Block() = default;
+  // A driver may put off the check of data for this node until the router lets it in and asks this.
+  virtual bool is_intact() const { return true; }
 };
 
 // Returns the end of the copy. GCC 12's std::ranges::copy would move one byte at a time.

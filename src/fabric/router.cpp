@@ -149,9 +149,11 @@ std::optional<Arrival> Router::next_arrival() {
   return std::nullopt;
 }
 
+// A damaged packet goes on as its header, as a lost one does (see LinkSession).
 std::optional<Packet> Router::next_data() {
-  if (unpaced_.empty()) return receiving_port_.pop(now_);
-  return unpaced_.pop_front();
+  std::optional<Packet> packet = unpaced_.empty() ? receiving_port_.pop(now_) : unpaced_.pop_front();
+  if (packet && packet->payload.block && !packet->payload.block->is_intact()) packet->payload = {};
+  return packet;
 }
 
 void Router::send_relays() {
@@ -316,6 +318,9 @@ void Router::set_link_share(Direction link, double share_of_bandwidth) {
 void Router::list_working_set(WorkingSet& set) const {
   set.add(*this);
   receiving_port_.waiting().list_working_set(set);
+  for (const Packet& packet : expected_data()) {
+    if (packet.payload.block) set.add_bytes(packet.payload.block.get(), kCacheLine);
+  }
   for (const Link& link : links_) {
     if (link.session.unacknowledged().empty()) continue;  // It is idle.
     link.session.unacknowledged().list_working_set(set);

@@ -28,7 +28,8 @@ constexpr std::size_t kArenaBytes = kLendableBytes + kMaxBodyBytes;
 
 struct alignas(kCacheLine) Slot {
   FrameHeader header;
-  std::uint64_t check;
+  std::uint64_t payload_checksum;
+  std::uint64_t check;  // Of the header, the route and that checksum.
   std::uint32_t offset;
   std::uint32_t lease;
   std::array<std::byte, 88> short_body;
@@ -41,15 +42,6 @@ std::uint64_t check_frame(const FrameHeader& header, std::uint64_t payload_check
          std::rotl(checksum(std::as_bytes(std::span(&header, 1))), 2);
 }
 
-// A body is the payload, which so starts on a cache line, and then the route.
-std::optional<Packet> open_frame(const Slot& slot, const Payload& body) {
-  Payload payload = body.slice(0, slot.header.payload_size);
-  payload.checksum = checksum(payload.bytes());
-  const std::span<const std::byte> route = body.bytes().subspan(payload.size);
-  if (slot.check != check_frame(slot.header, payload.checksum, route)) return std::nullopt;
-  return slot.header.packet(route, payload, Time());
-}
-
 }  // namespace
 
 // Starts as zeros. Only the pages that are used take memory.
@@ -57,6 +49,7 @@ struct Inlet {
   alignas(kCacheLine) std::atomic<std::uint64_t> written;
   alignas(kCacheLine) std::atomic<std::uint64_t> read;
   std::atomic<std::uint64_t> returned_leases;
+  std::atomic<bool> damaged;  // A body that was lent unchecked has failed its check.
   std::atomic<Time> reader_wakes;
   std::array<Slot, kSlots> slots;
   std::array<std::byte, kArenaBytes> arena;
@@ -79,8 +72,16 @@ struct Loan final : fabric::Block {
   Loan(std::shared_ptr<Inlet> from, std::uint32_t number) : inlet(std::move(from)), lease(number) {}
   ~Loan() override { inlet->returned_leases.fetch_or(bit(lease)); }
 
+  bool is_intact() const override {
+    if (unchecked.empty() || checksum(unchecked) == expected) return true;
+    inlet->damaged = true;
+    return false;
+  }
+
   std::shared_ptr<Inlet> inlet;
   std::uint32_t lease;
+  std::span<const std::byte> unchecked;
+  std::uint64_t expected = 0;
 };
 
 }  // namespace
@@ -109,9 +110,8 @@ bool InletWriter::write(const Packet& packet, bool corrupt) {
   }
   const Payload& payload = packet.payload;
   slot.header = FrameHeader::of(packet, Time());
-  slot.check =
-      check_frame(slot.header, payload.checksum != 0 ? payload.checksum : checksum(payload.bytes()),
-                  route_bytes(packet));
+  slot.payload_checksum = payload.checksum != 0 ? payload.checksum : checksum(payload.bytes());
+  slot.check = check_frame(slot.header, slot.payload_checksum, route_bytes(packet));
   fabric::copy_bytes(route_bytes(packet), body + payload.size);
   fabric::streaming_copy(payload.bytes(), body);
   if (corrupt && size > 0) body[size / 2] ^= std::byte{1};
@@ -163,6 +163,7 @@ void InletWriter::list_working_set(fabric::WorkingSet& set) const {
 InletReader::InletReader(const InletFiles& files) : inlet_(map_inlet(files.memory)) {}
 
 bool InletReader::read(std::vector<Packet>& packets) {
+  if (inlet_->damaged.load()) return false;
   const std::uint64_t written = inlet_->written.load();
   if (written == read_) return true;
   if (written - read_ > kSlots) return false;
@@ -181,18 +182,38 @@ std::optional<Packet> InletReader::read_one() {
   const Slot slot = inlet_->slots[read_ % kSlots];
   const std::size_t size = slot.header.body_size();
   if (!slot.header.possible()) return std::nullopt;
+  std::shared_ptr<Loan> loan;
+  Payload body;
   if (size <= slot.short_body.size()) {
-    return open_frame(slot, Payload::view(std::span(slot.short_body).first(size)));
+    body = Payload::view(std::span(slot.short_body).first(size));
+  } else {
+    if (slot.offset + size > kArenaBytes) return std::nullopt;
+    loan = std::make_shared<Loan>(inlet_, slot.lease);
+    const bool lend = slot.offset + size <= kLendableBytes && inlet_.use_count() <= kMostLoans;
+    body = {lend ? loan : nullptr, inlet_->arena.data(), slot.offset, size};
   }
-  if (slot.offset + size > kArenaBytes) return std::nullopt;
-  const auto loan = std::make_shared<Loan>(inlet_, slot.lease);
-  const bool lend = slot.offset + size <= kLendableBytes && inlet_.use_count() <= kMostLoans;
-  return open_frame(slot, {lend ? loan : nullptr, inlet_->arena.data(), slot.offset, size});
+
+  // A body is the payload, which so starts on a cache line, and then the route.
+  Payload payload = body.slice(0, slot.header.payload_size);
+  payload.checksum = slot.payload_checksum;
+  const std::span<const std::byte> route = body.bytes().subspan(payload.size);
+  if (slot.check != check_frame(slot.header, payload.checksum, route)) return std::nullopt;
+  Packet packet = slot.header.packet(route, payload, Time());
+
+  // Data for this node mostly crosses a wake-up or two before it is due. If it were checked now, it
+  // would be fetched from memory twice.
+  if (body.block && packet.kind >= fabric::Kind::data && route.empty() && packet.tail > clock_now()) {
+    loan->unchecked = payload.bytes();
+    loan->expected = payload.checksum;
+  } else if (checksum(payload.bytes()) != payload.checksum) {
+    return std::nullopt;
+  }
+  return packet;
 }
 
 bool InletReader::rest_until(Time time) {
   inlet_->reader_wakes.store(time);
-  return inlet_->written.load() == read_;
+  return inlet_->written.load() == read_ && !inlet_->damaged.load();
 }
 
 void InletReader::list_working_set(fabric::WorkingSet& set) const {

@@ -54,7 +54,8 @@ class InletReader {
  public:
   explicit InletReader(const InletFiles& files);
 
-  // Adds what has been written. False if any of it is unsound.
+  // Adds what has been written. False if any of it is unsound, or if a payload that was left to
+  // Block::is_intact() has proved so since.
   bool read(std::vector<fabric::Packet>& packets);
   // Promises to read again by then. False if there is something to read already.
   bool rest_until(Time time);
