@@ -434,7 +434,8 @@ void Execution::list_working_set(fabric::WorkingSet& set) const {
   set.add(*this);
   set.add(*program_);
   buffers_.list_working_set(set);
-  set.add_bytes(std::to_address(inlet_by_name_.begin()), inlets_.size() * sizeof(ByName::value_type));
+  set.add_bytes(std::to_address(inlet_by_name_.begin()),
+                inlets_.size() * sizeof(ByName::value_type));
   set.add_items(trails_);
   set.add_items(unflushed_);
   ready_for_port_.list_working_set(set);

@@ -37,6 +37,7 @@ class Node::Parts {
                    groups_, host),
         asked_(config_.ranks_per_node) {
     agreement_.set_time(now);
+    if (config_.merges_wake_ups) router_.merge_wake_ups();
   }
 
   void arrive(fabric::Arrival arrival) { inbox_.push_back(std::move(arrival)); }
@@ -89,7 +90,11 @@ Time Node::Parts::advance(Time now) {
   see_to_life();
   const Time router_wake = router_.advance();
   if (before != std::pair(agreement_.recovering(), agreement_.standing())) return now;
-  return std::max(now, std::min({agreement_.wake_at(), needs.wake_at, router_wake}));
+  const Time work_wake = std::min(needs.wake_at, router_wake);
+  const Time watch_wake = agreement_.wake_at();
+  const bool watch_waits =
+      config_.merges_wake_ups && work_wake - watch_wake < config_.timeouts.tick() / 4;
+  return std::max(now, watch_waits ? work_wake : std::min(work_wake, watch_wake));
 }
 
 void Node::Parts::take_events() {
@@ -239,6 +244,7 @@ Status Node::Parts::status() const {
 }
 
 void Node::Parts::list_working_set(fabric::WorkingSet& set) const {
+  set.add(config_.timeouts, config_.merges_wake_ups);
   set.add(inbox_, finished_);
   set.add_items(inbox_);
   set.add(around_, groups_);

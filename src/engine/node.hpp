@@ -30,6 +30,8 @@ struct NodeConfig {
   LinkSpeed speed;
   membership::Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
+  // For a driver whose wake-ups cost CPU: what is in no hurry waits for one that is near.
+  bool merges_wake_ups = false;
   std::uint64_t nonce = 0;  // Random, and new for every process.
   std::shared_ptr<Sites> sites = make_sites();
 };

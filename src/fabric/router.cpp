@@ -11,6 +11,10 @@ namespace {
 // their senders' windows bound them. More than this is a neighbour gone wrong.
 constexpr std::size_t kMostEarlyBytes = 64 << 20;
 
+// A sending port is let run down to this much work for the sake of fewer wake-ups, and no further,
+// so that it still outlasts most late ones.
+constexpr Duration kLeastInHand = std::chrono::microseconds(2500);
+
 bool belongs_to_epoch(const Packet& packet) { return packet.kind >= Kind::control; }
 
 // The control lane waits for no port and counts no conflicts, so a collective's bytes must never
@@ -151,7 +155,8 @@ std::optional<Arrival> Router::next_arrival() {
 
 // A damaged packet goes on as its header, as a lost one does (see LinkSession).
 std::optional<Packet> Router::next_data() {
-  std::optional<Packet> packet = unpaced_.empty() ? receiving_port_.pop(now_) : unpaced_.pop_front();
+  std::optional<Packet> packet =
+      unpaced_.empty() ? receiving_port_.pop(now_) : unpaced_.pop_front();
   if (packet && packet->payload.block && !packet->payload.block->is_intact()) packet->payload = {};
   return packet;
 }
@@ -172,12 +177,23 @@ void Router::send_relays() {
 Time Router::advance() {
   for (const Direction link : kDirections) drain(link);
   send_relays();
-  Time wake = std::min(std::exchange(asked_for_, kNever), receiving_port_.wake_at());
+  Time wake = std::min(std::exchange(asked_for_, kNever), wake_for_data());
   for (const Link& link : links_) {
     if (!link.session.is_catching_up()) wake = std::min(wake, link.out.wake_at());
     wake = std::min(wake, link.in.empty() ? kNever : link.in.front().at);
   }
   return unpaced_.empty() ? wake : now_;
+}
+
+// What arrives while the sending port has plenty in hand could not go on yet. So it may wait for
+// the wake-up that the port will need anyway, but no longer than the receiving port can make up
+// for.
+Time Router::wake_for_data() const {
+  const Time arrives = receiving_port_.wake_at();
+  if (!merges_wake_ups_ || arrives == kNever) return arrives;
+  const Duration one_packet = speed_.transmission(wire_size(receiving_port_.waiting().front()));
+  return std::max(arrives, std::min({arrives + one_packet, sending_port_.needs_more_at(),
+                                     sending_port_.free_at() - kLeastInHand}));
 }
 
 void Router::send_control(Packet packet, Duration patience) {

@@ -47,6 +47,8 @@ class Router {
   std::optional<Arrival> next_arrival();
   // Moves queued packets on. Returns when there will next be anything to do.
   Time advance();
+  // Lets advance() name a later time where that saves a wake-up, and leaves no port idle.
+  void merge_wake_ups() { merges_wake_ups_ = true; }
 
   // From this node. A packet's route is all of its hops. The receiver may put off a control packet
   // for as long as `patience`, to save a wake-up.
@@ -117,6 +119,7 @@ class Router {
   void drain(Direction link);
   void transmit(Direction link, Packet packet, Duration patience);
   void put_on_wire(Direction link, Packet packet, Duration patience);
+  Time wake_for_data() const;
   std::optional<Packet> next_data();
   void send_relays();
   bool leads_somewhere(const Route& route) const;
@@ -125,6 +128,7 @@ class Router {
   NodeId self_;
   LinkSpeed speed_;
   bool emulated_;
+  bool merges_wake_ups_ = false;
   Forwarding forwarding_;
   Wire& wire_;
   Time now_;

@@ -31,7 +31,8 @@ class WorkingSet {
   // From the start of one member of an object to the end of a later one.
   template <class First, class Last>
   void add(const First& first, const Last& last) {
-    add_bytes(&first, reinterpret_cast<const char*>(&last + 1) - reinterpret_cast<const char*>(&first));
+    add_bytes(&first,
+              reinterpret_cast<const char*>(&last + 1) - reinterpret_cast<const char*>(&first));
   }
   // A vector's items, and the place of the next.
   template <class Vector>

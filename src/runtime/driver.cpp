@@ -22,7 +22,8 @@ engine::NodeConfig config_of(const Settings& settings) {
                             .forwarding = settings.forwarding,
                             .speed = settings.speed,
                             .timeouts = settings.timeouts,
-                            .algorithms = settings.algorithms};
+                            .algorithms = settings.algorithms,
+                            .merges_wake_ups = true};
   std::memcpy(&config.nonce, random_digest().data(), sizeof(config.nonce));
   return config;
 }

@@ -202,7 +202,8 @@ std::optional<Packet> InletReader::read_one() {
 
   // Data for this node mostly crosses a wake-up or two before it is due. If it were checked now, it
   // would be fetched from memory twice.
-  if (body.block && packet.kind >= fabric::Kind::data && route.empty() && packet.tail > clock_now()) {
+  if (body.block && packet.kind >= fabric::Kind::data && route.empty() &&
+      packet.tail > clock_now()) {
     loan->unchecked = payload.bytes();
     loan->expected = payload.checksum;
   } else if (checksum(payload.bytes()) != payload.checksum) {
