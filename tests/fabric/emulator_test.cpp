@@ -102,6 +102,55 @@ TEST(Emulator, OneFlowTakesItsSizeOverTheBandwidthPlusTheLatency) {
   EXPECT_EQ(fabric.east_of(0).conflicts, 0U);
 }
 
+// One router of a ring at 10 MB/s, where a packet takes 4 ms.
+class SlowRouter : public testing::Test, private Wire {
+ protected:
+  static constexpr std::size_t kBytes = 40'000 - kHeaderBytes;
+
+  SlowRouter() {
+    router_.open(Epoch{1});
+    router_.set_time(kStart);
+  }
+  void receive(Duration tail, Payload payload = {.size = kBytes}) {
+    router_.receive(Direction::west, {.kind = Kind::data,
+                                      .number = received_++,
+                                      .epoch = Epoch{1},
+                                      .head = kStart + tail - 4ms,
+                                      .tail = kStart + tail,
+                                      .payload = std::move(payload)});
+  }
+  void send() {
+    router_.send_data({.kind = Kind::data, .route = east(1), .payload = {.size = kBytes - 1}});
+  }
+
+  Router router_{{1, 4}, node_id(1), {1e7, 20us}, true, Forwarding::router, *this};
+
+ private:
+  void transmit(Direction /*link*/, Packet /*packet*/, Time /*needed_by*/) override {}
+  std::uint32_t received_ = 0;
+};
+
+TEST_F(SlowRouter, PutsOffAnArrivalOnlyWhileItsPortHasWorkInHand) {
+  router_.merge_wake_ups();
+  receive(3ms);
+  EXPECT_EQ(router_.advance() - kStart, 3ms);
+  send();
+  EXPECT_EQ(router_.advance() - kStart, 3ms);
+  send();
+  EXPECT_EQ(router_.advance() - kStart, 4ms);  // When the port begins its last packet.
+  send();
+  EXPECT_EQ(router_.advance() - kStart, 7ms);  // By one packet at most.
+}
+
+TEST_F(SlowRouter, LetsInOnlyTheHeaderOfDataThatFailsItsCheck) {
+  struct Damaged final : Block {
+    bool is_intact() const override { return false; }
+  };
+  receive(3ms, {.block = std::make_shared<Damaged>(), .size = kBytes});
+  router_.set_time(kStart + 3ms);
+  EXPECT_EQ(std::get<Packet>(router_.next_arrival().value().what).payload.size, 0);
+}
+
 TEST(Emulator, ALongRouteAddsLatenciesAndNoTransmissions) {
   Fabric fabric({1, 12, false});
   expect_takes(fabric.run({{0, east(11)}}), 100 * kPacket + 11 * 20us);

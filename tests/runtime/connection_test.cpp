@@ -196,6 +196,22 @@ TEST_P(Connections, BreakAtACorruptPacket) {
   EXPECT_EQ(received_.size(), 1);
 }
 
+// Shared memory checks such a packet only when the node is about to use it.
+TEST_P(Connections, BreakAtCorruptDataThatIsNotDueYet) {
+  for (const bool corrupt : {false, true}) {
+    Packet packet = numbered_packet(0, 50000);
+    packet.tail = clock_now() + 1h;
+    sender_->send(packet, Time(), corrupt);
+  }
+  const bool sound_at_first = carry();
+  const auto intact = [](const Packet& packet) { return packet.payload.block->is_intact(); };
+  EXPECT_EQ(std::ranges::count_if(received_, intact), 1);
+  EXPECT_TRUE(intact(received_.at(0)));
+  if (!sound_at_first) return;
+  EXPECT_EQ(receiver_->settle(kNever), Time());
+  EXPECT_FALSE(carry());
+}
+
 TEST_P(Connections, DeliverWhatADyingSenderHadSent) {
   sender_->send(numbered_packet(0, 10), Time(), false);
   sender_->settle(kNever);
