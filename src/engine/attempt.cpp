@@ -12,7 +12,8 @@ namespace {
 using membership::Point;
 
 constexpr std::size_t kRecentPrograms = 32;
-// Of a plan that borrows, before `go`. The router of a node that is late to call may hold it all.
+// On borrowed routes that have not delivered yet, before `go`. The router of a node that is late to
+// call may hold it all.
 constexpr std::size_t kMostBytesBeforeGo = plan::kMaxWindowBytes / 2;
 // A collective that keeps a port busy for this long can afford a few more messages.
 constexpr Duration kLongCollective = std::chrono::milliseconds(10);
@@ -89,11 +90,13 @@ void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
                 buffers.problem(), seat_.self, seating.planner.site()))
           : seat_.program(label_.check, buffers.problem());
   if (program->borrows_links) lease_ = Lease::wanted;
+  // After a new map, old credit says nothing about the routes.
+  starts_before_go_ = !around_.grid_is_shared && !resumption;
   if (resumption) execution_ = std::move(resumption->execution);
   if (!execution_)
     execution_ = std::make_unique<Execution>(program, std::move(buffers), label_, around_);
   if (resumption) execution_->resume(program);
-  execution_->limit_sending(program->borrows_links ? kMostBytesBeforeGo : SIZE_MAX);
+  execution_->limit_untried_routes(program->borrows_links ? kMostBytesBeforeGo : SIZE_MAX);
 }
 
 void Attempt::on_packet(fabric::Packet packet) {
@@ -147,7 +150,7 @@ bool Attempt::advance() {
     if (seat_.calls.parent) send(*seat_.calls.parent, Verb::called, differ_ ? 1 : 0);
   }
   if (lease_ != Lease::held) advance_lease();
-  const bool may_send = lease_ == Lease::held || !around_.grid_is_shared;
+  const bool may_send = lease_ == Lease::held || starts_before_go_;
   const bool more = execution_ && may_send && execution_->run();
   advance_commit();
   return more;
@@ -177,7 +180,7 @@ void Attempt::begin_clearing() {
 
 void Attempt::on_go() {
   if (std::exchange(lease_, Lease::held) == Lease::held) return;
-  if (execution_) execution_->limit_sending(SIZE_MAX);
+  if (execution_) execution_->limit_untried_routes(SIZE_MAX);
   send_down(seat_.calls, Verb::go);
 }
 

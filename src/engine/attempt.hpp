@@ -10,14 +10,15 @@
 // nearer to the top of the commit tree, the two trees swap these parts, which saves up to one
 // crossing.
 //
-// In a long collective, what goes down a tree takes its shortcuts too, and so may come twice.
+// In a long collective, what goes down a tree takes its shortcuts too, and so comes several times.
 //
 // Data does not wait for any of these, unless the plan borrows links. A rank with another call
 // would run another plan over the same links, so such a plan needs `go` from the call root:
 //
 // - While the world is the only communicator, a router passes only the data of the call that its
-//   own node has begun. So each link serves one plan, and data may set out at once. A node sends
-//   only a few megabytes before `go`, which bounds what a late node's router must hold.
+//   own node has begun. So each link serves one plan, and data may set out at once. Until `go`, a
+//   node sends only a few megabytes on routes that have not delivered, which bounds what a late
+//   node's router must hold.
 // - If other communicators share the grid, all data waits. The call root, which is the same node
 //   for all that may borrow, first lets one collective at a time clear the links: clear_links,
 //   links_cleared. It does so only once all members have called, so the borrower depends on no
@@ -125,6 +126,7 @@ class Attempt {
   bool committed_ = false;
 
   Lease lease_ = Lease::held;
+  bool starts_before_go_ = false;
   std::size_t children_cleared_ = 0;
 };
 

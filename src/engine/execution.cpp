@@ -48,6 +48,8 @@ Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffe
       unfinished_lanes_(cursors_.size()) {
   for (Index i = 0; i < inlets_.size(); ++i) {
     inlet_by_name_[channel_name(program_->inlets[i].peer, program_->inlets[i].tag)] = i;
+    // The first credit tells the writer that the route delivers.
+    if (program_->borrows_links && program_->inlets[i].route.hops() > 1) inlets_[i].awaited = 1;
   }
   for (Index i = 0; i < outlets_.size(); ++i) {
     outlet_by_name_[channel_name(program_->outlets[i].peer, program_->outlets[i].tag)] = i;
@@ -182,9 +184,13 @@ bool Execution::run() {
 bool Execution::empty_outbox() {
   while (!outbox_.empty()) {
     const plan::ChannelEnd& channel = program_->outlets[outbox_.front().outlet];
-    if (may_send_ == 0 || !router_.port_takes(label_.owner, channel.route.front())) return false;
+    const bool is_untried =
+        outlets_[outbox_.front().outlet].credited == 0 && channel.route.hops() > 1;
+    if (is_untried && bytes_for_untried_routes_ == 0) return false;
+    if (!router_.port_takes(label_.owner, channel.route.front())) return false;
     auto [outlet, packet] = outbox_.pop_front();
-    may_send_ -= std::min(may_send_, packet.payload.size);
+    if (is_untried)
+      bytes_for_untried_routes_ -= std::min(bytes_for_untried_routes_, packet.payload.size);
     std::size_t& left_port = outlets_[outlet].left_port;
     if (packet.position < left_port) around_.resent_bytes += packet.payload.size;
     left_port = std::max(left_port, packet.position + packet.payload.size);

@@ -32,8 +32,9 @@ class Execution {
   // Goes on under a new map. `rerouted` differs from the present program only in its routes.
   void resume(std::shared_ptr<const plan::Program> rerouted);
 
-  // From now on, no packet leaves the port once so many more bytes have.
-  void limit_sending(std::size_t bytes) { may_send_ = bytes; }
+  // From now on, at most so many more bytes set out through other nodes, on routes that have not
+  // yet been seen to deliver.
+  void limit_untried_routes(std::size_t bytes) { bytes_for_untried_routes_ = bytes; }
 
   void on_data(fabric::Packet packet);
   void on_credit(const fabric::Packet& packet);
@@ -146,7 +147,7 @@ class Execution {
   fabric::Fifo<Index> ready_otherwise_;
   std::vector<Index> unflushed_;
   fabric::Fifo<Outgoing> outbox_;
-  std::size_t may_send_ = SIZE_MAX;
+  std::size_t bytes_for_untried_routes_ = SIZE_MAX;
   std::size_t work_ = 0;  // Since run() began, in bytes.
 };
 

@@ -79,8 +79,7 @@ Branch CommitTrees::Tree::branch(const Map& map, NodeId member) const {
   }
   for (const Direction hop : kDirections) {
     const std::optional<NodeId> next = map.across(member, hop);
-    if (next && is_member_[index(*next)] && above_[index(*next)] != member &&
-        paths_.distance(*next) > paths_.distance(member)) {
+    if (next && is_member_[index(*next)] && above_[index(*next)] != member) {
       branch.shortcuts.emplace_back(hop);
     }
   }

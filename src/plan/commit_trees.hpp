@@ -13,8 +13,8 @@ namespace gridcast::plan {
 struct Branch {
   std::optional<Route> parent;
   std::vector<Route> children;
-  // To the other neighbours that are members, and one hop farther from the root. Word that goes to
-  // these too reaches each node by the quickest of many ways, and so passes a late node by.
+  // To its other neighbours that are members. Word that goes to these too reaches each node by the
+  // quickest of all ways. It passes a late node by, and goes round a torus if two rows are stalled.
   std::vector<Route> shortcuts;
 };
 
