@@ -13,7 +13,8 @@ void WakeWatch::woke(Time asked_for, Time now) {
   if (delay > kHarmless) late_ += delay - kHarmless;
   // A long piece of the process's own work, such as planning, is no pause. Its CPU time tells the
   // two apart, but takes a system call, and so is read only now and then.
-  if (now - cpu_read_at_ < kShortestPause) return;
+  constexpr Duration kCpuPeriod = std::chrono::milliseconds(200);
+  if (delay < kShortestPause && now - cpu_read_at_ < kCpuPeriod) return;
   cpu_read_at_ = now;
   const Duration before = std::exchange(cpu_, process_cpu_time());
   if (delay >= kShortestPause && cpu_ - before < delay / 2) {
