@@ -25,7 +25,7 @@ class HinderedJob : public launch::Shell {
   // a busy machine from making new maps.
   std::string hinder(const std::string& hindrance, const std::string& options = "") const {
     return run(fmt::format(R"sh(
-        printf '%s\n' 'name = "test"' 'seed = 1' 'timesteps = 3' \
+        printf '%s\n' 'name = "test"' 'seed = 1' 'timesteps = 4' \
           'grid = {{shape = "4x4", bandwidth = "50Mbit/s"}}' \
           'step = [{{op = "broadcast", bytes = "5MB"}}]' > test.toml
         GRIDCAST=gridcast RATE=15mbit {}/tools/hindered-job {} test.toml --json=result.json \
@@ -44,7 +44,7 @@ TEST_F(HinderedJob, NothingIsMadeUpInAHealthyRun) {
 
 TEST_F(HinderedJob, ASlowPathIsNamedAlthoughEveryTimestepIsSlow) {
   EXPECT_THAT(hinder("path"),
-              AllOf(ContainsRegex("timesteps 0-2: low rate, between machine 1 .* and machine 2 .* "
+              AllOf(ContainsRegex("timesteps 0-3: low rate, between machine 1 .* and machine 2 .* "
                                   "where the plan needs 3.[0-9]* MB/s"),
                     HasSubstr("[low_rate [1,2]"), Not(ContainsRegex("\\[low_rate \\[(0|2|3)"))));
 }
