@@ -85,6 +85,9 @@ each of 32 machines would explain everything.
 | the same of machine 1's ranks | 1.45 | ranks 4-7, paused for 2 s |
 | machine 1 cut off and killed | 2.47 | nodes 4-7 on machine 1 left |
 
+Since then the broadcast's columns run both ways. The three limits were tried again, and named the same,
+but that the limit out of machine 1 now names the machine.
+
 One run with nothing done to it had a timestep of 1.19, and busy cores were named on two machines. Other
 programs really had 80% of those cores then.
 
