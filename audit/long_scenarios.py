@@ -128,7 +128,7 @@ def forced(seed):
     job = wandering_cuts(seed + 200)
     forwarding, algorithms = (
         ("port", "allreduce=row-column-halves,broadcast=fences,reduce=fences"),
-        ("router", "broadcast=scatter-collect-overlapped,reduce=quartered-fences,allreduce=snake"),
+        ("router", "broadcast=scatter-collect-overlapped,reduce=forked-chains,allreduce=snake"),
         ("port", TREE_PACKING),
         ("router", "broadcast=tree,scatter=direct,reduce=fences,allreduce=row-column"))[seed % 4]
     job.settings.update(forwarding=forwarding, algorithms=algorithms,

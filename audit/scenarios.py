@@ -10,7 +10,7 @@ TCP = {**SLOW, "transport": "tcp"}
 CHANGES = ("membership_changed",)
 EVICTS = ("membership_changed", "evicted")
 MISUSE = ("mismatch", "deadline_missed", "refused")
-ALGORITHMS = ("", "", "broadcast=tree,allreduce=ring,scatter=direct,reduce=quartered-fences",
+ALGORITHMS = ("", "", "broadcast=tree,allreduce=ring,scatter=direct,reduce=forked-chains",
               "broadcast=scatter-collect-overlapped,allreduce=row-column,allgather=row-column",
               "broadcast=snake,reduce=snake,allreduce=snake,reduce_scatter=ring",
               "broadcast=fences,reduce=fences,reduce_scatter=row-column",

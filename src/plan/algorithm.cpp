@@ -10,7 +10,7 @@ Algorithm tree_algorithm();
 Algorithm scatter_collect_overlapped_algorithm();
 Algorithm scatter_collect_algorithm();
 Algorithm fences_algorithm();
-Algorithm quartered_fences_algorithm();
+Algorithm forked_chains_algorithm();
 Algorithm row_column_halves_algorithm();
 Algorithm row_column_algorithm();
 Algorithm row_column_holes_algorithm();
@@ -30,7 +30,7 @@ std::span<const Algorithm> algorithms() {
       scatter_collect_overlapped_algorithm(),  //
       scatter_collect_algorithm(),             //
       fences_algorithm(),                      //
-      quartered_fences_algorithm(),            //
+      forked_chains_algorithm(),               //
       row_column_halves_algorithm(),           //
       row_column_algorithm(),                  //
       row_column_holes_algorithm(),            //

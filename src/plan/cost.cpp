@@ -123,7 +123,7 @@ Tuning predict(const Cost& cost, const Site& site, const Problem& problem,
   const double allowance = kChanceOfBusyHost * (busy - idle) + cost.risk * idle;
   const bool collapses = busy - idle > std::max(idle, kSecondsOfCollapse);
   const double most = collapses ? kMostAllowanceForCollapse : kMostAllowance;
-  return {packet_bytes, idle, idle + std::min(allowance, most * idle)};
+  return {packet_bytes, idle, cost.handicap * (idle + std::min(allowance, most * idle))};
 }
 
 }  // namespace gridcast::plan

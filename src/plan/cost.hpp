@@ -54,6 +54,8 @@ struct Cost {
   // A share of its time that it should count for more, for a weakness that no time shows, such as
   // what a cut would cost it.
   double risk = 0;
+  // What its score is multiplied by, for a weakness that outweighs the most allowed for risks.
+  double handicap = 1;
 };
 
 struct Tuning {

@@ -75,6 +75,11 @@ std::size_t Plan::window_for(std::size_t bytes) const {
   return divide_up(bytes, packet_bytes()) + 2;
 }
 
+Duration Plan::time_for(std::size_t packets, const Stripe& stripe) const {
+  constexpr std::size_t kWireOverhead = 64;  // What a packet carries besides its payload.
+  return ground_.site().speed.transmission(packets * (stripe.range.size + kWireOverhead));
+}
+
 Plan::LaneWriter Plan::lane(NodeId node, std::size_t rounds, Duration pace) {
   if (!shows(node)) return {nullptr, 0};
   program_.lanes.push_back({.rounds = rounds, .pace = pace});

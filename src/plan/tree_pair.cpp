@@ -66,7 +66,7 @@ Cost tree_pair_cost(const Problem& problem, std::size_t height) {
           .piece_bytes = bytes / 2,
           .borrows = problem.collective == Collective::reduce,
           .joins_neighbours = true,
-          .idle_depth = 0.85,
+          .idle_depth = problem.collective == Collective::reduce ? 1.05 : 0.85,
           .commit_waves = 1.6};
 }
 

@@ -124,8 +124,8 @@ TEST(RowCommunicators, NeedNoRelayOnATorusOrAMesh) {
   }
 }
 
-TEST(Fences, ReduceAtFullRateOnToriOfAnyProportions) {
-  for (const std::string_view algorithm : {"fences", "quartered-fences"}) {
+TEST(TreePairs, ReduceAtFullRateOnToriOfAnyProportions) {
+  for (const std::string_view algorithm : {"fences", "forked-chains"}) {
     for (const Shape shape : {Shape{4, 4}, Shape{9, 5}, Shape{4, 60}, Shape{37, 12}}) {
       const Site site = asking_for(whole(shape), Collective::reduce, algorithm);
       const Proof proof = prove_right(site, Collective::reduce, kLong, node_id(6));

@@ -8,8 +8,6 @@
 namespace gridcast::plan {
 namespace {
 
-// Allows for what a packet carries besides its payload.
-constexpr std::size_t kWireOverhead = 64;
 // Sums at full pace would pile up in the windows once totals share the ports. At half pace, the
 // ports would idle until then.
 constexpr std::size_t kPercentPaceBesideTotals = 120;
@@ -150,7 +148,7 @@ class Writer {
     const bool meets_totals = problem_.collective == Collective::allreduce && !holds_totals_back();
     const std::size_t shares = itinerary_.shares();
     const std::size_t packets = meets_totals ? shares * kPercentPaceBesideTotals / 100 : shares + 1;
-    return site.speed.transmission(packets * (stripe(0).range.size + kWireOverhead));
+    return plan_.time_for(packets, stripe(0));
   }
 
   Plan& plan_;

@@ -1,0 +1,52 @@
+# Shallow trees for a broadcast or a reduce
+
+Figures are ratios to the bound for 128 MB at scale 10, on the virtual clock unless they say otherwise. "Late"
+makes every wake-up up to 1 ms late.
+
+## The problem
+
+That vector is only 400 packets, so every 4 stages of a pipeline cost 1%, and as much again in late wake-ups. On
+a 32x32 torus `quartered-fences` reduced at 1.175, with no room left under an aim of 1.18. On odd meshes
+the snake is 80 stages deep or more, and took 1.18 to 1.29, or up to 1.52 late.
+
+## The designs
+
+Every port is full, so a node that branches in one tree must be a leaf of another.
+
+| design | verdict |
+| --- | --- |
+| Combs, a tree for each column | Built earlier ([damaged-grids.md](damaged-grids.md)): 1.25 on the torus. |
+| Two binary trees over 4x4 tiles | On paper. About as shallow, but routers would pass on half as much again as the ports send. |
+| Two combs, whose teeth run opposite ways along each row | On paper. It takes every link of the rows, so no cut has a detour. |
+| Fences in more tiles, with alternating directions | On paper. Both trees meet at every port, which is what made a stage of `quartered-fences` cost 2.4 packet times. |
+| **Short chains that both trees share, and forks only where they branch** | Built: `forked-chains`. A stage of a chain costs one packet time, and uses one link in four. |
+
+| | before | now | late: before | now |
+| --- | --- | --- | --- | --- |
+| 32x32 torus, reduce | 1.175 | 1.099 | 1.27 | 1.186 |
+| the same, waking up to 3 ms late | | | 1.96 | 1.39 |
+@MESH@
+
+Of 600 cases from `benchmarks/choices`, `quartered-fences` was then neither chosen nor fastest in any, so it is gone.
+
+## What it took
+
+- **Pace.** The reduce first took 1.179, where the broadcast took 1.087. A fork's leaf filled its port ahead of the sums.
+  Windows of 2 packets gave 1.119, a lead of 18 rounds 1.091, and pacing the leaf 1.098. The lead collapses if
+  it is too short for the host (1.49 late, with 10 rounds), and the pace cannot, so the pace stayed.
+- **Wide windows on long flows.** The first real runs took 1.9. The root's flow crossed up to 32 routers with a window
+  of 8 packets. Waking up to 3 ms late showed it in simulation too: 2.44, and 1.41 with 32 packets. 1 ms had not.
+- **Links for every root.** With spines across a 15x67 mesh, every root's reduce had a flow with no idle links. With
+  spines along it, 4 of 1,005 had, all on an edge. A deputy for the root made that none, on all three odd meshes.
+- Combs 6 wide and 8 or 16 high were within 0.01 of 8 by 16.
+
+## What it costs
+
+- Routers pass on 23 to 32% more bytes than the ports send. Packets are 31 kB, where the snake's were 16 to 19.
+- Planning takes 0.4 to 0.8 ms, most of it routing.
+- A reduce keeps its trees whatever is cut. None of a torus's 2,048 links lacks a detour. On a 32x32 mesh 56 of 1,984
+  do, and on 15x67 111 of 1,928: such a cut takes the reduce to 1.6, where the snake stayed at 1.2.
+- It sends 12 n from row to row. At full size, with rows that take in 300 MB/s, a mesh's broadcast took 12.5 s against
+  the snake's 2.3. So grids too fast for one host keep the snake.
+- On a torus its broadcast is no better than overlapped scatter/collect, late (1.165 against 1.164) or with 3% of the CPU
+  stolen (1.30 against 1.24). A late router delays a packet too, and its longest way has more hops.

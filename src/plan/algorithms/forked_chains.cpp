@@ -1,0 +1,102 @@
+// A shallow broadcast or reduce for a whole mesh or torus with routers, from any root. Even pieces
+// take one tree and odd pieces another (after Sanders, Speck and Träff, "Two-tree algorithms for
+// full bandwidth broadcast, reduction and scan", 2009). A grid has too few links for their binary
+// trees, so here the trees end in short chains of neighbours, which they share (chains/layout.hpp).
+// Each port carries n, and 32x32 is 25 deep.
+#include "plan/algorithm.hpp"
+#include "plan/chains/layout.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+// A trunk crosses many routers, and so does its credit, and each of them may wake late. So may any
+// flow that routing has pushed aside. This is all the room that a node with two inlets has.
+constexpr std::size_t kWideWindow = kMaxWindowBytes / (2 * kMaxPacketBytes);
+// Both trees' packets meet at a fork's port, and one of its children is served second.
+constexpr double kExtraPacketTimesPerFork = 0.6;
+// On a torus, overlapped scatter/collect passes fewer routers, and is as fast once they wake late.
+constexpr double kRiskOfLateRouters = 0.03;
+
+// Every comb sends three vectors from row to row, which is about what the snake and overlapped
+// scatter/collect send in all. That matters once a grid moves more than one host can, since its
+// rows are then machines, and little gets into one. A torus has no lighter reduce that is nearly as
+// fast.
+double handicap(const Site& site, Collective collective) {
+  constexpr double kMostBytesPerSecondOnOneHost = 40e9;
+  constexpr double kHandicapBetweenMachines = 1.15;
+  const Shape& shape = site.map.shape();
+  const double rate = site.speed.bytes_per_second * static_cast<double>(shape.size());
+  const bool has_lighter_rival = !shape.wrap || collective == Collective::broadcast;
+  return rate > kMostBytesPerSecondOnOneHost && has_lighter_rival ? kHandicapBetweenMachines : 1;
+}
+
+// The plan is routed before it wins, since cuts or a small grid may leave a trunk no idle links.
+std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
+  const Shape& shape = ground.shape();
+  if (ground.members().size() < shape.size() || !ground.may_borrow() || !chains::fits(shape))
+    return std::nullopt;
+  const chains::Depth depth = chains::depth_of(shape);
+  const auto edges = static_cast<double>(depth.edges);
+  const auto bytes = static_cast<double>(problem.bytes);
+  return Cost{.port_bytes = bytes,
+              .depth = edges + kExtraPacketTimesPerFork * static_cast<double>(depth.forks),
+              .hops = edges + (shape.rows + shape.columns) * (shape.wrap ? 0.5 : 1),
+              .piece_bytes = bytes / 2,
+              .borrows = true,
+              .relays = Relays{.flow_bytes = bytes},
+              .window_packets = kWideWindow,
+              .risk = shape.wrap && !combines(problem.collective) ? kRiskOfLateRouters : 0,
+              .handicap = handicap(ground.site(), problem.collective)};
+}
+
+// The shown node's flows in each tree.
+std::array<Fork, 2> declare_flows(Plan& plan) {
+  const auto& layout = plan.ground().layout<chains::Layout>(plan.problem().root);
+  const bool reduces = plan.problem().collective == Collective::reduce;
+  const auto declare = reduces ? flows_up : flows_down;
+  std::array<Fork, 2> forks;
+  const auto add = [](const Fork& more, Fork& fork) {
+    if (more.parent) fork.parent = more.parent;
+    for (const Flow child : more.children) fork.children.push_back(child);
+  };
+  // Partial sums are kept until they are credited, so a wide window on every node would cost
+  // memory.
+  add(declare(plan, layout.chains, reduces ? Plan::kWindowPackets : kWideWindow, 1), forks[0]);
+  add(declare(plan, layout.stem, kWideWindow, 1), forks[0]);
+  forks[1] = forks[0];
+  for (const auto* edges : {&layout.spines, &layout.trunks}) {
+    for (std::size_t tree = 0; tree < forks.size(); ++tree) {
+      add(declare(plan, (*edges)[tree], kWideWindow, forks.size()), forks[tree]);
+    }
+  }
+  return forks;
+}
+
+// A chain takes both trees in turn, over one flow. A fork meets them at different depths, so it
+// needs a lane for each. In a reduce, its leaf's lane always has bytes ready, and would fill the
+// port ahead of the sums that the root is waiting for. So that lane keeps the pace of the trees.
+void write(Plan& plan) {
+  const std::array<Fork, 2> trees = declare_flows(plan);
+  const Deal deal(plan.problem(), trees.size(), plan.packet_bytes());
+  const bool reduces = plan.problem().collective == Collective::reduce;
+  const bool is_fork = trees[0].children.size() != trees[1].children.size();
+  std::optional<Plan::LaneWriter> lane;
+  for (std::size_t tree = 0; tree < trees.size(); ++tree) {
+    const bool is_paced = reduces && is_fork && trees[tree].children.empty();
+    const Duration pace = is_paced ? plan.time_for(trees.size(), deal.hand(tree)) : Duration{};
+    if (!lane || is_fork) lane = plan.lane(plan.shown(), deal.rounds(), pace);
+    lane->add(deal.hand(tree), reduces ? reduce_move(trees[tree]) : broadcast_move(trees[tree]));
+  }
+}
+
+}  // namespace
+
+Algorithm forked_chains_algorithm() {
+  return {.name = "forked-chains",
+          .collectives = {Collective::broadcast, Collective::reduce},
+          .summary = "short chains of neighbours, fed by two binary trees over borrowed links",
+          .cost = cost,
+          .write = write};
+}
+
+}  // namespace gridcast::plan
