@@ -101,8 +101,10 @@ void LinkWatch::on_hello(const fabric::Label& hello, Time now) {
   if ((hello.verb & kMissesHellos) != 0) send_keepalive();
 }
 
+// An idle node reads its hellos only at its own heartbeats, so any longer wait would be two. A
+// hello that is merely late costs a keepalive.
 bool LinkWatch::misses_hellos(Time now) const {
-  return up_ && silent_for(now) >= timeouts_.heartbeat * 5 / 4;
+  return up_ && silent_for(now) >= timeouts_.heartbeat;
 }
 
 // The silence test needs a packet that goes unacknowledged, and an idle link has none.

@@ -8,7 +8,7 @@ namespace gridcast::membership {
 
 // All but `heartbeat` count only the time for which the observer was itself awake.
 struct Timeouts {
-  Duration heartbeat = std::chrono::milliseconds(200);
+  Duration heartbeat = std::chrono::milliseconds(100);
   // A link is dropped if it delivers nothing for this long while its neighbour answers by another
   // way.
   Duration link = std::chrono::milliseconds(250);

@@ -13,7 +13,7 @@ namespace {
 
 using engine::Status;
 
-constexpr int kHeartbeatsOfSilence = 3;
+constexpr int kHeartbeatsOfSilence = 6;
 constexpr double kSlowShare = 0.8;
 // Over less than this, the rounding of short packets' times would pass for slowness.
 constexpr Duration kShortestMeasurement = std::chrono::microseconds(100);

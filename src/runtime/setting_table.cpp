@@ -179,7 +179,7 @@ constexpr std::array kTable = std::to_array<Setting>({
     {"cut", "", "Links that never work, such as 0-1,8-9.", read_cut},
     {"algorithms", "", "Schedules to use instead of the cheapest, such as broadcast=fences.",
      read_algorithms},
-    {"heartbeat", "200ms", "How often an idle link shows that it works.",
+    {"heartbeat", "100ms", "How often an idle link shows that it works.",
      read_timeout<&Timeouts::heartbeat>},
     {"link-timeout", "250ms", "Silence that drops a link whose neighbour answers by another way.",
      read_timeout<&Timeouts::link>},

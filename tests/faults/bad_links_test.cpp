@@ -90,12 +90,12 @@ INSTANTIATE_TEST_SUITE_P(, BadLink, testing::Values(LinkHealth::slow, LinkHealth
                            return info.param == LinkHealth::slow ? "slow" : "lossy";
                          });
 
-TEST(IdleLink, ThatIsCutIsLeftOutWithinASecond) {
+TEST(IdleLink, ThatIsCutIsLeftOutInSixTenthsOfASecond) {
   for (Duration moment = 1s; moment < 1200ms; moment += 25ms) {
     for (const bool one_way : {false, true}) {
       LongSums run({});
       run.at(moment, [&] { run.simulation.cut(link(5, 6), one_way); });
-      run.at(moment + 1s, [&] { EXPECT_THAT(run.status(0).cuts, ElementsAre(link(5, 6))); });
+      run.at(moment + 600ms, [&] { EXPECT_THAT(run.status(0).cuts, ElementsAre(link(5, 6))); });
       run.run([](Communicator& /*world*/, sim::Process& process) { process.sleep(3s); });
     }
   }
