@@ -7,6 +7,7 @@
 #include "runtime/driver.hpp"
 #include "runtime/forks.hpp"
 #include "runtime/library_thread.hpp"
+#include "runtime/short_slice.hpp"
 #include "runtime/way_to_node.hpp"
 
 namespace gridcast::runtime {
@@ -79,7 +80,13 @@ class FirstRank final : public WayToNode {
     news_.change(0);
     // Until now the progress thread may have taken the poller's word of a signal.
     bool signalled = blocked.holds_any_back();
-    while (!signalled && running() && inbox_.empty() && clock_now() < latest) {
+    // Short slices cost four system calls, which a short collective would feel.
+    const Time long_wait_from = clock_now() + std::chrono::milliseconds(2);
+    std::optional<ShortSlices> short_slices;
+    while (!signalled && running() && inbox_.empty()) {
+      const Time now = clock_now();
+      if (now >= latest) break;
+      if (now >= long_wait_from && !short_slices) short_slices.emplace();
       wait_and_work(latest);
       signalled = signal_watch_.take_fired() && blocked.holds_any_back();
     }
@@ -89,6 +96,7 @@ class FirstRank final : public WayToNode {
   }
 
   void keep_driving() {
+    const ShortSlices short_slices;
     std::unique_lock baton(baton_);
     driver_->start();
     while (running()) {
