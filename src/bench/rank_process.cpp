@@ -1,6 +1,8 @@
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <condition_variable>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -54,6 +56,17 @@ class RankProcess final : public Surroundings {
   Time now() const override { return std::chrono::steady_clock::now(); }
   void sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
   Store& store(std::uint32_t /*step*/) override { return store_; }
+
+  // Ranks that share a core all do this at once, and a recovery that falls between two timesteps is
+  // charged to the next. So the work goes to a thread that gives way to the nodes. A thread cannot
+  // raise its priority again, and one that has just computed for long is slow to be woken.
+  void compute_untimed(const std::function<void()>& work) override {
+    constexpr int kNiceness = 5;  // Much more, and other programs would starve it.
+    std::async([&, rank_thread = std::this_thread::get_id()] {
+      if (std::this_thread::get_id() != rank_thread) std::ignore = ::nice(kNiceness);
+      work();
+    }).get();
+  }
 
   Duration cpu_time() const override { return runtime::process_cpu_time(); }
   // It is this thread that drives the node during a blocking call.

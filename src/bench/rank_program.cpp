@@ -29,7 +29,9 @@ std::size_t furnish(std::vector<Turn>& turns, Surroundings& surroundings) {
     for (const std::size_t size : turn.exercise.sizes()) of_store.push_back(size);
   }
   for (const auto& [store, coming] : sizes) store->recycle(coming);
-  for (Turn& turn : turns) turn.exercise.furnish();
+  surroundings.compute_untimed([&] {
+    for (Turn& turn : turns) turn.exercise.furnish();
+  });
   std::size_t bytes = 0;
   for (const auto& [store, coming] : sizes) bytes += store->bytes_taken();
   return bytes;
@@ -238,7 +240,7 @@ class Stay {
     return loads;
   }
 
-  void judge_and_report(Loads loads) {
+  void judge() {
     for (const Turn& turn : turns_) {
       if (!turn.success) continue;
       const Exercise::Verdict verdict = turn.exercise.judge();
@@ -247,6 +249,10 @@ class Stay {
       turn.success->noted->own_digests = verdict.own_digest;
       diary_.judged(turn.success->place_in_diary, verdict);
     }
+  }
+
+  void judge_and_report(Loads loads) {
+    surroundings_.compute_untimed([this] { judge(); });
     turns_.clear();
     diary_.flush();
     Report report{.loads = std::move(loads)};

@@ -22,6 +22,9 @@ class Surroundings {
     return communicator.run(call);
   }
 
+  // For filling and checking buffers, between timed regions. Returns once the work is done.
+  virtual void compute_untimed(const std::function<void()>& work) { work(); }
+
   virtual Time now() const = 0;
   virtual void sleep(Duration duration) = 0;
   virtual Store& store(std::uint32_t step) = 0;
