@@ -63,8 +63,11 @@ TEST(Faults, ALinkThatMisbehavesCostsTimeAndChangesNoDigest) {
                                   kind),
                       3));
     ASSERT_TRUE(struck.promises_held()) << kind;
-    // A reset loses only what the connection holds at that instant, which may be nothing.
-    if (kind != std::string_view("'reset'")) {
+    // A reset loses only what the connection holds at that instant, which may be nothing. A flap
+    // is several resets, and so shows in the verdict on its link.
+    if (std::string_view(kind).starts_with("'flap'")) {
+      EXPECT_THAT(struck.bad_links, ElementsAre(Field(&BadLink::health, LinkHealth::lossy)));
+    } else if (kind != std::string_view("'reset'")) {
       EXPECT_GT(struck.timesteps.at(1).seconds, calm.timesteps[1].seconds) << kind;
     }
     EXPECT_EQ(digests(struck.timesteps[1]), digests(calm.timesteps[1])) << kind;
