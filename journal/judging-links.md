@@ -39,6 +39,10 @@ The second connection is already made, so after 250 ms it replaces the first, wh
 With that, 30 stalls made no new map. On a network with under a tenth of the job's need, the two ends' calls
 crossed, and the resets got one link called lossy. Resets during a stall are no longer counted.
 
+An independent check then found a hang. On a path that drops only long packets, every new connection works
+for a moment, which restarts the suspicion timeout. With a timeout over 5 s, or with the two ends replacing
+in turn, the link was never left out. Replacements by either end now lie further apart than that timeout.
+
 Two more things were wrong at first. Any unacknowledged byte counted as a stall, but a delayed
 acknowledgement leaves some, so the connection must still hold the very packet that is stuck. And an
 answer that a starved node had sat on could convict a link whose stall had just ended. The proof must now

@@ -40,6 +40,7 @@ void LinkWatch::on_change(fabric::LinkChange change, Time now) {
     case fabric::LinkChange::connected:
       gone_ = false;
       if (!up_) last_heard_ = now;
+      silence_.on_connected(now);
       return greet(now);
     case fabric::LinkChange::disconnected:
     case fabric::LinkChange::gap:

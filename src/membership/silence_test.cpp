@@ -9,9 +9,14 @@ namespace {
 constexpr std::size_t kLongestPacket = 256 << 10;
 // The first packet of a new connection may be lost too.
 constexpr int kRedialsToBlame = 5;
+
 // A new connection loses what the old one held. Were that repeated, a link so slow that it seems
-// stalled would never deliver a long packet, and one that stalls often would count as lossy.
-constexpr Duration kBetweenReplacements = std::chrono::seconds(5);
+// stalled would never deliver a long packet, and one that stalls often would count as lossy. And a
+// path that drops long packets stalls every connection: the suspicion timeout must get to end that.
+Duration between_replacements(const Timeouts& timeouts) {
+  using namespace std::chrono_literals;
+  return std::max<Duration>(5s, timeouts.suspicion + 10 * timeouts.heartbeat);
+}
 
 }  // namespace
 
@@ -60,6 +65,11 @@ void SilenceTest::on_reachable(Time now) {
   wait_->unreachable_from = kNever;
 }
 
+// The other end's replacement counts too, or the two could take turns.
+void SilenceTest::on_connected(Time now) {
+  if (stalled_lately(now)) next_replacement_ = now + between_replacements(timeouts_);
+}
+
 void SilenceTest::redial(Time now) {
   if (now < wait_->next_redial) return;
   wait_->next_redial = now + timeouts_.tick() / 2;
@@ -68,7 +78,7 @@ void SilenceTest::redial(Time now) {
   }
   if (stuck_for(now) >= timeouts_.link && now >= next_replacement_) {
     wait_->replaces_connection = true;
-    next_replacement_ = now + kBetweenReplacements;
+    next_replacement_ = now + between_replacements(timeouts_);
   }
   prober_.router().wire().redial(prober_.link(), {wait_->acknowledged, wait_->replaces_connection});
 }

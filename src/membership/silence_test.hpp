@@ -29,6 +29,7 @@ class SilenceTest {
   // Returns whether the link is now known to be at fault.
   bool on_pong_around(const fabric::Label& pong, Time now);
   void on_reachable(Time now);
+  void on_connected(Time now);
   // Whether a stalled connection may be being replaced, perhaps by both ends at once.
   bool stalled_lately(Time now) const {
     return reached_at_ && now < *reached_at_ + 4 * timeouts_.link;

@@ -206,6 +206,28 @@ TEST(GoingOn, ConnectionsThatStallAgainAndAgainMakeNoNewMap) {
   EXPECT_GT(run.end(), calm.time + 3s);
 }
 
+// A path that drops long packets answers every call, and each new connection soon stalls too.
+TEST(GoingOn, ALinkWhoseNewConnectionsAllStallIsLeftOutHoweverLongTheSuspicionTimeout) {
+  for (const Duration suspicion : {3s, 10s}) {
+    const SumJob job{.sums = 2, .timeouts = {.suspicion = suspicion}};
+    const Calm calm(job);
+    const Link way = busiest_link_of(5, calm, job.shape);
+    for (const Duration back_from : {100ms, 2500ms, 60'000ms}) {
+      SCOPED_TRACE(testing::Message() << suspicion / 1s << " s, " << back_from / 1ms << " ms");
+      LongSums run(job);
+      for (Duration moment = 100ms; moment < 60s; moment += 10ms) {
+        run.at(moment, [&, moment] {
+          run.simulation.stall_connection(way, 1h);
+          if (moment >= back_from) run.simulation.stall_connection({way.second, way.first}, 1h);
+        });
+      }
+      run.run();
+      EXPECT_EQ(run.expect_only_delays(), calm.digest);
+      EXPECT_LT(run.end(), calm.time + suspicion + 2s);
+    }
+  }
+}
+
 // Each row is a machine. Its host takes some nodes' cores away, and its connections stall.
 TEST(GoingOn, StarvedNodesAndStalledConnectionsTogetherMakeNoNewMap) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {

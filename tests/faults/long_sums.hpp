@@ -16,6 +16,7 @@ struct SumJob {
   std::uint64_t sums = 1;
   bool in_place = false;
   std::uint64_t seed = 0;
+  membership::Timeouts timeouts;
 };
 
 class LongSums {
@@ -32,6 +33,7 @@ class LongSums {
       : simulation({.first_map = Map(job.shape),
                     .forwarding = job.forwarding,
                     .speed = job.speed,
+                    .timeouts = job.timeouts,
                     .seed = job.seed,
                     .delay = job.seed == 0 ? 0us : 50us},
                    [this](sim::Process& process) {
