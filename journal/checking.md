@@ -239,9 +239,14 @@ the links' fault. Tracing all six showed otherwise for half of them:
 | 224,378 | The only link. The calls need 239 s, and all may take 144. | 246 s |
 | 350,655 | The only way, after a cut. The calls need 188 s of 144. | 209 s |
 
-No system could pass the last three, so the limit was wrong. It now grows by what the calls' bytes need to
-cross a slow link that has no way round, reckoned from the sizes of the buffers alone. Every other schedule
-keeps its limit. The reckoning ignores the fixed window that may cross before the last rank has called.
+No system could pass the last three, so the limit was wrong. It now allows for what the calls' bytes need to
+cross a slow link that has no way round, reckoned from the sizes of the buffers alone. The reckoning ignores
+the fixed window that may cross before the last rank has called.
+
+At first that need was simply added to the limit. An independent check put the old faults back, and 417,486
+then passed: it needs 105 s, took 163, and was allowed 249. So a limit is now the old one, or the need plus a
+third of the old one if that is more. With the old faults, 417,486 and 402,188 fail again, and so does
+133,889, which wasted time too. Without them all six pass.
 
 On real processes, 5,400 faults on the first of those and 2,700 more at `6bf189e` drew no complaint. Those grids
 had up to 64 nodes.

@@ -1,5 +1,5 @@
 // The time that a program's calls need on a slow link with no way round, whatever the system does.
-// A trial's patience is for the time that the system adds to this.
+// A trial's limits must leave the system some time beyond this.
 //
 // It follows from the sizes of the ranks' buffers alone. What the ranks on one side must end with,
 // and cannot make from their own inputs, has to cross the link.

@@ -27,6 +27,12 @@ sim::Setup with_patience(sim::Setup setup) {
   return setup;
 }
 
+// A limit on time grows only if a slow link's `needed` time would leave the system less than a
+// third of it, and then only by enough to leave that third.
+Duration extension(Duration limit, Duration needed) {
+  return std::max(Duration(), needed - 2 * limit / 3);
+}
+
 }  // namespace
 
 class Trial::Rank final : public Surroundings {
@@ -75,8 +81,9 @@ Trial::Trial(const sim::Setup& setup, const Script& script, std::ostream* story)
       simulation_(setup_, [this](sim::Process& process) { Rank(*this, process).run(); }) {
   simulation_.observe(
       [this](NodeId node, const membership::Event& event) { observe(node, event); });
-  simulation_.extend_patience(
-      [this](Time since) { return bottlenecks_.least_time(damage_, since); });
+  simulation_.extend_patience([this](Time since) {
+    return extension(setup_.patience, bottlenecks_.least_time(damage_, since));
+  });
 }
 
 void Trial::tell(const std::string& line) {
@@ -324,11 +331,12 @@ Duration Trial::rest() const {
 
 void Trial::watch_for_end() {
   simulation_.after(1s, [this] {
-    const Duration overdue = simulation_.now() - last_fault_ - 3 * setup_.patience / 2;
+    const Duration limit = 3 * setup_.patience / 2;
+    const Duration overdue = simulation_.now() - last_fault_ - limit;
     if (overdue < 0s) return watch_for_end();
     const Duration needed = bottlenecks_.least_time(damage_, last_fault_);
     tell(fmt::format("a slow link needs {} s since the last fault", needed / 1s));
-    if (overdue < needed) return watch_for_end();
+    if (overdue < extension(limit, needed)) return watch_for_end();
     verdict_.complaints.emplace_back("collectives go on, but never succeed on all nodes in reach");
     simulation_.stop();
   });
