@@ -34,6 +34,12 @@ namespace {
 // What a link may send before the next that waits has its turn.
 constexpr std::size_t kTurn = 64 << 10;
 
+// A link with only short writes in flight is not measured, so its figure may be long out of date.
+// If those counted, idle links could fill a small window for good.
+std::size_t room_taken_by(std::size_t in_flight) {
+  return in_flight < WindowShare::kShortWrite ? 0 : in_flight;
+}
+
 }  // namespace
 
 Descriptor WindowTable::make_file() {
@@ -92,7 +98,7 @@ std::size_t WindowShare::allowance(std::size_t wanted, Time now) {
 
   shared_ = false;
   bool others_wait = false;
-  std::size_t taken = in_flight_;
+  std::size_t taken = room_taken_by(in_flight_);
   const std::uint64_t path = own_.path;
   for (const WindowTable::Entry& other : table_.entries) {
     if (other.link == 0) break;
@@ -149,7 +155,7 @@ Time WindowShare::next_look(Time now) const {
 void WindowShare::publish(Time now) {
   // A link that only waits for its turn is not stuck.
   own_.last_progress = in_flight_ < kShortWrite ? now : last_progress_;
-  own_.in_flight = in_flight_;
+  own_.in_flight = room_taken_by(in_flight_);
   own_.waiting_since = waiting_since_;
   own_.wanted = wanted_;
 }

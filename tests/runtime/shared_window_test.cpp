@@ -74,6 +74,26 @@ TEST_F(SharedWindow, NeverHoldsShortPacketsOrAnotherPathOrALinkThatIsAlone) {
   EXPECT_EQ(alone->next_look(now_), kNever);
 }
 
+// Nobody measures a link that only sends heartbeats, so it never learns that they have arrived.
+TEST_F(SharedWindow, ShortPacketsTakeNoRoom) {
+  std::vector<std::unique_ptr<WindowShare>> idle;
+  while (idle.size() * 3000 < kWindow) {
+    ASSERT_EQ(offer(*idle.emplace_back(join(kPath)), 3000), 3000);
+    ASSERT_FALSE(idle.back()->is_active());
+  }
+  EXPECT_EQ(offer(0), kPacket);
+}
+
+TEST_F(SharedWindow, LinksTakeTurnsInAWindowThatIsSmallerThanAPacket) {
+  const auto one = WindowShare::join(table_, ++joined_, kPath + 1, kPacket / 2);
+  const auto other = WindowShare::join(table_, ++joined_, kPath + 1, kPacket / 2);
+  for (const auto* link : {&one, &other}) offer(**link, 200);
+  EXPECT_EQ(offer(*one), kPacket);
+  EXPECT_EQ(offer(*other), 0);
+  one->measured(200, now_);
+  EXPECT_EQ(offer(*other), kPacket);
+}
+
 TEST_F(SharedWindow, StaysShutWhileTheWholePathStalls) {
   fill_window();
   std::size_t sent = 0;
