@@ -28,7 +28,19 @@ happens to be there already.
 
 Planning the rest of the collective afresh would suit the new map better. It needs a consistent cut
 through every stream, and for sums it is forbidden. The price of not doing so: without routers, a cut
-early in a `fences` broadcast is relayed to the end, which costs 1.4 to 2.1 s (8x8, simulated).
+early in a `fences` broadcast is relayed to the end, which cost 1.4 to 2.1 s (8x8, simulated).
+
+So a long `fences` broadcast without routers now deals each tree's pieces to three flows in turn, with a third of the window each.
+They share a link until it fails, and then take three ways round. For 256 MB at scale 10 on 8x8, simulated, with each of nine links
+cut after 0.1 s:
+
+| | healthy | seconds more with a cut | CPU seconds for three calls, real processes over TCP |
+| --- | --- | --- | --- |
+| one flow | 2.083 s | 0.98 to 1.22 | 25.2, 24.6 |
+| **three** | 2.083 s | 0.52 to 0.97 | 28.3, 26.6 |
+
+The CPU goes on three times as many credits, and the real times did not change. A whole window for each flow would save those,
+but triple what queues on a slow link. `tree-packing` has many flows already, but is predicted to be 2% slower when healthy.
 
 The first campaign hung in 2 of 3,000 schedules. A communicator that the same decision *creates* may
 already have begun a collective on other nodes, and was not told so.

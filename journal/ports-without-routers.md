@@ -152,3 +152,4 @@ dead (worst of 10: 6.8).
 **What is left.** A collective that is under way when a link is cut keeps its channels, so the link's
 bytes take one way round and not three. The rest of a broadcast on `fences` then runs at about half
 speed: on 8x8, cuts early in it cost their timestep 1.4 to 2.1 s. Later collectives are planned afresh.
+[going-on.md](going-on.md) has the cure that `fences` got since.

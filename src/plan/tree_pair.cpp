@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "plan/line.hpp"
+
 namespace gridcast::plan {
 namespace {
 
@@ -16,6 +18,27 @@ std::size_t broadcast_window(const Plan& plan) {
   return plan.ground().site().forwarding == Forwarding::port
              ? kMaxWindowBytes / (2 * kMaxPacketBytes)
              : Plan::kWindowPackets;
+}
+
+// A call that is under way keeps its flows when a link fails, and each flow takes one way round.
+// Without routers those ways pass full ports, so a long call's pieces take several flows in turn.
+std::size_t flows_per_edge(const Plan& plan) {
+  constexpr Duration kLongCall = std::chrono::milliseconds(200);
+  const Site& site = plan.ground().site();
+  const bool is_long = site.speed.transmission(plan.problem().bytes) >= kLongCall;
+  return site.forwarding == Forwarding::port && is_long ? Seat::kWaysRoundCut : 1;
+}
+
+void broadcast(Plan& plan, const std::array<Edges, 2>& trees) {
+  const std::size_t ways = flows_per_edge(plan);
+  const Deal deal(plan.problem(), trees.size() * ways, plan.packet_bytes());
+  for (std::size_t tree = 0; tree < trees.size(); ++tree) {
+    Plan::LaneWriter lane = plan.lane(plan.shown(), deal.rounds());
+    for (std::size_t way = 0; way < ways; ++way) {
+      const Fork fork = flows_down(plan, trees[tree], broadcast_window(plan) / ways, ways);
+      lane.add(deal.hand(way * trees.size() + tree), broadcast_move(fork));
+    }
+  }
 }
 
 }  // namespace
@@ -38,14 +61,8 @@ std::size_t TreePair::depth(std::size_t tree, NodeId node) const {
 // A leaf of a reduction always has bytes ready, and would crowd out those that the root is waiting
 // for. So a node takes both trees in turn, in one lane, and leads in the one where it is deeper.
 void TreePair::write(Plan& plan) const {
+  if (plan.problem().collective == Collective::broadcast) return broadcast(plan, trees_);
   const Deal deal(plan.problem(), trees_.size(), plan.packet_bytes());
-  if (plan.problem().collective == Collective::broadcast) {
-    for (std::size_t tree = 0; tree < trees_.size(); ++tree) {
-      const Move move = broadcast_move(flows_down(plan, trees_[tree], broadcast_window(plan)));
-      plan.lane(plan.shown(), deal.rounds()).add(deal.hand(tree), move);
-    }
-    return;
-  }
   const std::array leads = {lead_in_rounds(depth(0, plan.shown())),
                             lead_in_rounds(depth(1, plan.shown()))};
   const auto [least, most] = std::ranges::minmax(leads);

@@ -7,16 +7,20 @@ namespace {
 constexpr int kTrialsOnAllNodes = 42;
 constexpr int kTrialsOnARow = 21;
 
+Verdict verify_rerouted(Planner& planner, const Site& after, const Problem& problem) {
+  std::vector<Program> programs;
+  programs.reserve(after.members.size());
+  for (const NodeId node : after.members)
+    programs.push_back(planner.rerouted(problem, node, after));
+  return verify(after, problem, programs);
+}
+
 // Returns whether the algorithm can run there.
 bool expect_right_when_rerouted(const Site& before, const Site& after, const Problem& problem) {
   Planner planner(before);
   const std::string& algorithm = before.algorithms.at(problem.collective);
   if (planner.explain(problem).candidates.front().algorithm != algorithm) return false;
-  std::vector<Program> programs;
-  programs.reserve(after.members.size());
-  for (const NodeId node : after.members)
-    programs.push_back(planner.rerouted(problem, node, after));
-  const Verdict verdict = verify(after, problem, programs);
+  const Verdict verdict = verify_rerouted(planner, after, problem);
   // The foil has conflicts on any map.
   EXPECT_TRUE(verdict || (algorithm == "naive" && verdict.flaw == Flaw::link_conflict))
       << verdict.complaint;
@@ -62,6 +66,19 @@ TEST(Rerouting, KeepsEveryAlgorithmRightWithItsOrderOfCombining) {
       EXPECT_GT(runs, 0) << name(collective) << " by " << algorithm;
     }
   }
+}
+
+// On one way round, the relays' ports would carry the vector one and a half times.
+TEST(Rerouting, SpreadsALongFencesBroadcastOverThreeWaysRoundACut) {
+  Site before = asking_for(whole(Shape{8, 8}), Collective::broadcast, "fences");
+  before.forwarding = Forwarding::port;
+  Site after = before;
+  after.map.cut(node_id(27), Direction::east);
+  const Problem problem = problem_on(before, Collective::broadcast, 4'000'000, {});
+  Planner planner(before);
+  const Verdict verdict = verify_rerouted(planner, after, problem);
+  EXPECT_TRUE(verdict) << verdict.complaint;
+  EXPECT_LT(verdict.traffic.busiest_port(), 1.18 * static_cast<double>(problem.bytes));
 }
 
 }  // namespace
