@@ -234,8 +234,8 @@ the links' fault. Tracing all six showed otherwise for half of them:
 | --- | --- | --- |
 | 402,188 | **The system.** While the slow link damaged every packet, each new connection queued a hello, eight times faster than they left. The link stayed down long after it was healed. | At most four such hellos a tick. |
 | 417,486 | **The system.** The link was lossy too, and a retest every 5 s took a third of its time. | A link that the map needs is retested once in 64 s. |
-| 313,664 | Not known. It has passed since stalled connections are dialled again, which shifts a seed's draws. | |
-| 133,889 | The only link. The calls need 132 s on it, nearly all for one, and a call may take 96. | It takes 149 s, with a rest of 2. |
+| 313,664 | **Both.** One call needs 95 s on the only link, and may take 96. Retests made it 148. | 106 s, with only that fixed. |
+| 133,889 | The only link. One call needs 126 s on it, and may take 96. | 149 s for all three open calls |
 | 224,378 | The only link. The calls need 239 s, and all may take 144. | 246 s |
 | 350,655 | The only way, after a cut. The calls need 188 s of 144. | 209 s |
 
@@ -247,6 +247,9 @@ At first that need was simply added to the limit. An independent check put the o
 then passed: it needs 105 s, took 163, and was allowed 249. So a limit is now the old one, or the need plus a
 third of the old one if that is more. With the old faults, 417,486 and 402,188 fail again, and so does
 133,889, which wasted time too. Without them all six pass.
+
+100,000 fresh schedules from seed 3,000,000 passed at `a807f28`, under the first of those two limits. At
+`642a656`, 900 faults on real processes (`tools/process-campaign 7000 links`) drew no complaint.
 
 On real processes, 5,400 faults on the first of those and 2,700 more at `6bf189e` drew no complaint. Those grids
 had up to 64 nodes.

@@ -36,7 +36,7 @@ shows it on four network namespaces of 16 nodes: 32 such stalls made 27 maps.
 | **Dial again** | The far kernel answers even if the process is starved, and a cut answers nothing. |
 
 The second connection is already made, so after 250 ms it replaces the first, which ends the stall early.
-With that, 30 stalls made no new map. On a network with under a tenth of the job's need, the two ends' calls
+With that, 30 stalls made no new map. On a network far too slow for the job, the two ends' calls
 crossed, and the resets got one link called lossy. Resets during a stall are no longer counted.
 
 An independent check then found a hang. On a path that drops only long packets, every new connection works
@@ -48,7 +48,15 @@ acknowledgement leaves some, so the connection must still hold the very packet t
 answer that a starved node had sat on could convict a link whose stall had just ended. The proof must now
 have left after five dials that nobody answered.
 
-With emulation off on such a network, the speed test made 14 and 46 maps: it compared two connections that
+**The maps with no fault had another cause, and I had guessed wrong.** With 32 nodes a machine they came back,
+although the far kernel had acknowledged every byte. A TCP link sleeps until most of a long frame has come. After
+a read that exactly filled its buffer, it kept that low-water mark, and was deaf until 50 kB more arrived. With
+that fixed, the job that had made 3 to 6 maps makes one.
+
+A path that carries under a third of the job's need still makes a few: some connections get nothing for the
+whole suspicion timeout, and nor do the squares beside them.
+
+With emulation off on a congested network, the speed test made 14 and 46 maps: it compared two connections that
 TCP happened to treat differently. No margin is safe against a thousand links that are tested again and
 again, and a detour would cross the same network. So a node that has neighbours both on its own machine
 and on others judges the speed only of links that have their own address. A single connection that
@@ -69,16 +77,34 @@ I expected a train to pass a shared port in one piece. It does not: once plans f
 port, seven healthy links were dropped in two timesteps on the kernel grid. A link is now judged by the
 train together with the data that both ports moved meanwhile.
 
-**Not solved: how soon.** Under emulation a link at a tenth of its rate costs 0.7 s. On the 8x8 kernel grid
-it cost 2.06 s at `6ac8cef`, and 3.78 and 3.80 s at `6bf189e`, against an aim of 2. A trace of the last
-shows two causes:
+### How soon
 
-- The first train measured 1.4 MB/s, but the data beside it brought the port to 8.7 of 12.5. That
-  acquitted the link, and the test rested for a second and began again: 2.2 s in all.
-- 640 kB wait in the slow link's queue, so each ping takes 0.5 s and each train 0.7.
+Under emulation a link at a tenth of its rate costs 0.7 s. On the 8x8 kernel grid it cost 3.8 s at `6bf189e`,
+against an aim of 2. There were two causes. 640 kB wait in the slow link's queue, so each ping took 0.5 s
+and each train 0.7. And under `fences` the other stripe goes on, which keeps the port at 0.6 of its rate:
+just enough to excuse the train, after which the test rested for a second.
 
-Next to try: let the data beside a train excuse it only if the port is nearly full, or not rest after
-such an excuse. Either must be run on real machines, where it could bring the false verdicts back.
+| option | |
+| --- | --- |
+| Send all three trains at once | Still waits for the backlog twice, with the ping. Not built. |
+| The sender's rate of acknowledgements | A starved neighbour acknowledges slowly too. Not built. |
+| The receiver times the backlog itself, while marks sent round the link show that it never ran dry | 2.65 s. The first verdict was still excused, at 7.7 MB/s against 0.6 of a train that had shared the same port. |
+| **That, excused only if the port moves 0.8 of what it did during the train round; and suspected once data is 100 ms old** | The verdict comes after 0.57 s, and the map after 1.0. |
+
+Three runs on a busy machine cost 1.15, 1.28 and 1.13 s, and five other links and moments 0.04 to 1.61
+([raw](../results/link-faults/kernel-grid.txt)). A slow link that is healed waits up to 5 s for its retest, so
+that timestep still runs on the detour: 0.5 to 0.7 s more than the next, against an aim of 0.3.
+
+What is left is not the test's. The survey waits 0.4 s behind the same backlog, and the rest of a `fences`
+broadcast is relayed. Ending the link's session at the verdict would save the first, but the other end would
+then call the link silent.
+
+`benchmarks/link-faults kernel-innocent` looks for false verdicts. It made no map on a healthy grid, with a dead
+node, a cut, 0.5% loss everywhere, or a port at a half or a fifth of its rate, all at a load of 200 or so.
+With `bandwidth` ten times too high it found an old fault: over 20 links convicted in 100 s. Every link was
+suspected, and the 2.5 MB trains met each other. Now other trains count as load on a port, a node sends
+one at a time, their size follows what the port has really moved, and one that times out is no evidence.
+The first three timesteps there went from 39, 10 and 7.7 s to 6.9, 5.6 and 5.6, with no map.
 
 ## Loss and flapping
 
@@ -87,7 +113,9 @@ look well for 20 s at 1% loss, so it must pass a train of 512 packets to return.
 
 With a back-off of 0.5 s that doubled, a link that was cut and healed every second cost 0.73, 0.47,
 0.40 and 0.39 s in four timesteps (simulated). With 2 s, growing fourfold and restarted by any missed
-hello, it costs 0.38 s once.
+hello, it costs 0.38 s once. But those 2 s made a healed link on the kernel grid miss the sum that followed,
+which cost 0.51 s. A link whose first fault lasted 5 s or more is not flapping, and now waits one heartbeat.
+The same heal costs 0.03 to 0.15 s, and the flapping link 0.33 once.
 
 When the map would fall apart without links on probation, it used to take them all back. It now takes
 only those that it needs, so each one kept has no way round, and nobody asks for it to be dropped again.

@@ -16,11 +16,11 @@ Seconds over a median timestep, on 32 EPYC cores: one run each, [raw](../results
 | A link at a tenth of its rate | 2, then 0.3 | never noticed | 0.68, then 0.08 |
 | A restart; a 2 s pause | 0.4; 2.2 | 1.1; 2.0 | 0.25; 1.95 |
 | A kill | 1.16 | 1.35 | **1.25**. A timestep without the node costs 0.36 by itself. |
-| 8x8 kernel grid: a reset, a cut, a slow link | 0.15, 0.8, 2 | | 0.00, 0.23, **3.78** ([judging-links.md](judging-links.md)) |
-| the same, a heal | 0.3 | | **0.51**: the link returns 2 s later, so that timestep runs as the last did |
+| 8x8 kernel grid: a reset, a cut, a slow link | 0.15, 0.8, 2 | | 0.01, 0.21 to 0.30, 1.13 to 1.28 in three runs on a busy machine ([judging-links.md](judging-links.md)) |
+| the same, a heal | 0.3 | | 0.03 to 0.15 after a cut; **0.5 to 0.7** after slowness, as the link waits for its retest |
 | Three runs of 100 healthy timesteps, timed alternately | no slower, no map | median 5.056 | 5.070, p99 5.213, no map. The scatter is 20 ms slower. |
 | 20 timesteps beside busy compilers | no map | | no map |
-| Seeded schedules; real faults | 1,000,000; 5,000 | | **6 too slow for the tester**; 8,100 clean ([checking.md](checking.md)) |
+| Seeded schedules; real faults | 1,000,000; 5,000 | | 6 were too slow, and pass now; 8,100 clean ([checking.md](checking.md)) |
 
 Ratios to the bound:
 
