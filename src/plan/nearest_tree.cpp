@@ -41,14 +41,16 @@ std::vector<Leg> legs_of(const Plan& plan, const NearestTree& tree, const Fork& 
 }
 
 // The root of a scatter or a gather serves its children in a fixed order. So it stands idle as soon
-// as one of them has used up its window, whichever node below that child has stopped.
+// as one of them has used up its window, whichever node below that child has stopped. A higher
+// tree has more that can stop, and so gets deeper windows.
 std::size_t window_for_blocks(const Plan& plan, const NearestTree& tree) {
-  constexpr std::size_t kDeepWindow = 32;
+  constexpr std::size_t kDeepestWindow = 32;
   const Collective collective = plan.problem().collective;
   if (collective != Collective::scatter && collective != Collective::gather) return tree.window();
   const std::size_t inlets =
       collective == Collective::gather ? std::max<std::size_t>(tree.widest, 1) : 1;
-  return std::clamp(kBytesForChildren / (inlets * plan.packet_bytes()), tree.window(), kDeepWindow);
+  const std::size_t most = kBytesForChildren / (inlets * plan.packet_bytes());
+  return std::max(tree.window(), std::min({tree.height, most, kDeepestWindow}));
 }
 
 }  // namespace
