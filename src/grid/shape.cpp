@@ -23,7 +23,10 @@ std::string_view name(Direction direction) {
 }
 
 Duration LinkSpeed::transmission(std::size_t bytes) const {
-  return Duration(std::llround(std::ceil(static_cast<double>(bytes) * 1e9 / bytes_per_second)));
+  // Rounded up by hand: every packet asks, and libm's page would be cold.
+  const double exact = static_cast<double>(bytes) * 1e9 / bytes_per_second;
+  const auto whole = static_cast<Duration::rep>(exact);
+  return Duration(static_cast<double>(whole) < exact ? whole + 1 : whole);
 }
 
 std::optional<Shape> Shape::parse(std::string_view text, bool wrap) {

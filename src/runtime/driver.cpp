@@ -62,16 +62,14 @@ void Driver::start() {
 }
 
 void Driver::wait_and_work(Time latest, fabric::WorkingSet& set) {
-  constexpr std::size_t kStackBytes = 2048;  // That a packet's calls take, below this one.
   set.add(node_, stopping_);
   set.add(ranks_);
+  set.add(kDirections);
   set.add_bytes(this, fabric::kCacheLine);
   links_.list_working_set(set);
-  set.add_bytes(static_cast<char*>(__builtin_frame_address(0)) - kStackBytes, kStackBytes);
   if (node_) node_->list_working_set(set);
   recorder_.list_working_set(set);
-  poller_.wait(std::min(next_work_, latest));
-  set.prefetch();
+  poller_.wait(std::min(next_work_, latest), &set);
   poller_.run_tasks();
   work();
 }

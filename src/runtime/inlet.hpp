@@ -11,6 +11,7 @@
 namespace gridcast::runtime {
 
 struct Inlet;
+struct Lender;
 
 // Whether a frame has crossed in the last few wake-ups, so that another is likely to.
 class Activity {
@@ -65,6 +66,8 @@ class InletReader {
   std::optional<fabric::Packet> read_one();
 
   std::shared_ptr<Inlet> inlet_;
+  std::shared_ptr<Lender> lender_;
+  bool lends_ = false;  // The last frames had long bodies.
   std::uint64_t read_ = 0;
   Activity activity_;
 };

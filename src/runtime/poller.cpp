@@ -1,7 +1,9 @@
 #include "runtime/poller.hpp"
 
 #include <sys/eventfd.h>
+#include <sys/syscall.h>
 #include <sys/timerfd.h>
+#include <unistd.h>
 
 #include <bit>
 
@@ -23,8 +25,9 @@ Descriptor make_bell() {
 }
 
 void set_alarm(const Descriptor& alarm, Time time) {
-  const std::lldiv_t parts = std::lldiv(time.time_since_epoch().count(), std::nano::den);
-  const itimerspec setting{.it_value = {.tv_sec = parts.quot, .tv_nsec = parts.rem}};
+  const std::int64_t ticks = time.time_since_epoch().count();
+  const itimerspec setting{
+      .it_value = {.tv_sec = ticks / std::nano::den, .tv_nsec = ticks % std::nano::den}};
   checked(::timerfd_settime(alarm.get(), TFD_TIMER_ABSTIME, &setting, nullptr), "timerfd_settime");
 }
 
@@ -52,14 +55,17 @@ void Poller::wake_at(Time time) {
   if (std::exchange(alarm_time_, time) != time) set_alarm(alarm_, time);
 }
 
-void Poller::wait(Time until) {
+void Poller::wait(Time until, const fabric::WorkingSet* needed_next) {
   const bool sleep = until > clock_now() + kShortWait;
   if (sleep) wake_at(until);
   std::array<epoll_event, 32> events;
   int count = 0;
   do {
-    count = ::epoll_wait(epoll_.get(), events.data(), events.size(), sleep ? -1 : 0);
+    // glibc's epoll_wait is a cancellation point, which costs two atomic writes to a cold line.
+    count = static_cast<int>(::syscall(SYS_epoll_pwait, epoll_.get(), events.data(), events.size(),
+                                       sleep ? -1 : 0, nullptr, 0));
   } while (count < 0 ? errno == EINTR : count == 0 && clock_now() < until);
+  if (needed_next != nullptr) needed_next->prefetch();
   for (const epoll_event& event : std::span(events).first(checked(count, "epoll_wait"))) {
     static_cast<Watch*>(event.data.ptr)->fired_ = true;
   }

@@ -5,17 +5,24 @@
 
 #include <array>
 #include <atomic>
+#include <ctime>
 #include <functional>
 #include <mutex>
 #include <span>
 #include <vector>
 
+#include "fabric/working_set.hpp"
 #include "grid/shape.hpp"
 #include "runtime/descriptor.hpp"
 
 namespace gridcast::runtime {
 
-inline Time clock_now() { return std::chrono::steady_clock::now(); }
+// The steady clock, without the detour through libstdc++, whose page is cold at every wake-up.
+inline Time clock_now() {
+  timespec now{};
+  ::clock_gettime(CLOCK_MONOTONIC, &now);
+  return Time(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
+}
 
 // Setting a timer and sleeping on it costs about this much CPU, so shorter waits are spent awake.
 inline constexpr Duration kShortWait = std::chrono::microseconds(25);
@@ -55,7 +62,7 @@ class Poller {
   };
 
   // Returns at `until`, or sooner if a watched file or a task is ready.
-  void wait(Time until);
+  void wait(Time until, const fabric::WorkingSet* needed_next = nullptr);
   // Makes the poller's own file readable by then, for another poller that watches it.
   void wake_at(Time time);
   const Descriptor& file() const { return epoll_; }
