@@ -33,7 +33,6 @@ launch::Job complete(launch::Job job, const Production& production) {
   job.settings["latency"] = runtime::time_text(workload.speed.latency);
   job.program.insert(job.program.end(), {std::filesystem::read_symlink("/proc/self/exe"),
                                          kRankCommand, to_line(production.script)});
-  job.fixed_addresses = true;
   return job;
 }
 

@@ -156,6 +156,10 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
       [&](Text text) { options.hang_timeout = runtime::parse_time(text); })
       ->type_name("TIME");
   add_wrapper_option(command, options.job);
+  options.job.fixed_addresses = true;
+  command.add_flag_callback(
+      "--randomize-addresses", [&] { options.job.fixed_addresses = false; },
+      "Leave address space randomization on, which a job on loopback gives up for speed.");
   add_sweep_options(command, options);
   add_grid_options(command, options.job);
   add_job_options(command, options.job);

@@ -23,6 +23,7 @@ class BenchCommand : public testing::Test {
                                             folder_.string(), GRIDCAST_COMMAND, arguments);
     return WEXITSTATUS(std::system(command.c_str()));
   }
+  void write(const char* name, const char* text) const { std::ofstream(folder_ / name) << text; }
   std::string output() const { return read_text(folder_ / "output"); }
   json result() const { return json::parse(read_text(folder_ / "r.json")); }
 
@@ -49,6 +50,13 @@ TEST_F(BenchCommand, WritesEveryFieldOfTheFormat) {
     EXPECT_FALSE(timestep.at("steps").at(3).at(field).is_null()) << field;
   }
   EXPECT_GT(all.at("peak_node_rss_bytes"), 5'120'000);
+}
+
+TEST_F(BenchCommand, LeavesAddressesRandomizedIfAsked) {
+  const std::string text = workload_text("shape = '1x1'", "{op = 'barrier'}");
+  write("wrap", "echo \"personality $(cat /proc/self/personality)\" >&2; exec \"$@\"");
+  ASSERT_EQ(run("w.toml --randomize-addresses --wrapper 'sh wrap'", text), 0) << output();
+  EXPECT_THAT(output(), HasSubstr("personality 00000000"));
 }
 
 TEST_F(BenchCommand, ClaimsNoCountOfConflictsWithEmulationOff) {
