@@ -47,7 +47,7 @@ void LinkWatch::on_change(fabric::LinkChange change, Time now) {
       return note_loss(now);
     case fabric::LinkChange::reachable:
       prober_.send_around(Probe::stalled, {});
-      return silence_.on_reachable(now);
+      return note_stall(now);
     case fabric::LinkChange::broken:
       return new_session(now);
     case fabric::LinkChange::gone:
@@ -203,6 +203,13 @@ void LinkWatch::note_loss(Time now) {
   if (!recent_losses_.empty() && now - recent_losses_.back() < timeouts_.tick()) return;
   recent_losses_.push_back(now);
   if (recent_losses_.size() >= kLossesToDistrust) distrust(LinkHealth::lossy, now);
+}
+
+// Where links compete for a machine's network, any of them may stall, and so might a detour.
+void LinkWatch::note_stall(Time now) {
+  silence_.on_reachable(now);
+  if (!silence_.count_stall(now) || !up_ || awaits_retest_) return;
+  if (!prober_.router().wire().shares_network(prober_.link())) distrust(LinkHealth::lossy, now);
 }
 
 void LinkWatch::on_speed_verdict(SpeedTest::Verdict verdict, Time now) {

@@ -73,6 +73,7 @@ class LinkWatch {
 
   bool on_probation(Time now) const;
   void note_loss(Time now);
+  void note_stall(Time now);
   void on_speed_verdict(SpeedTest::Verdict verdict, Time now);
   void distrust(LinkHealth fault, Time now);
   void lengthen_back_off(Duration least, Time now);

@@ -9,6 +9,10 @@ namespace {
 constexpr std::size_t kLongestPacket = 256 << 10;
 // The first packet of a new connection may be lost too.
 constexpr int kRedialsToBlame = 5;
+// Each costs a retransmission timeout of 200 ms or more, so these take a quarter of the link's
+// time.
+constexpr std::size_t kTooManyStalls = 6;
+constexpr Duration kStallWindow = std::chrono::seconds(5);
 
 // A new connection loses what the old one held. Were that repeated, a link so slow that it seems
 // stalled would never deliver a long packet, and one that stalls often would count as lossy. And a
@@ -63,6 +67,16 @@ void SilenceTest::on_reachable(Time now) {
   if (!wait_) return;
   wait_->unanswered_redials = 0;
   wait_->unreachable_from = kNever;
+}
+
+bool SilenceTest::count_stall(Time now) {
+  if (!is_still_stuck() || !wait_->first_asked_around) return false;
+  if (std::exchange(wait_->counted_as_stall, true)) return false;
+  std::erase_if(recent_stalls_, [&](Time began) { return now - began > kStallWindow; });
+  recent_stalls_.push_back(wait_->since);
+  if (recent_stalls_.size() < kTooManyStalls) return false;
+  recent_stalls_.clear();
+  return true;
 }
 
 // The other end's replacement counts too, or the two could take turns.

@@ -34,6 +34,9 @@ class SilenceTest {
   bool stalled_lately(Time now) const {
     return reached_at_ && now < *reached_at_ + 4 * timeouts_.link;
   }
+  // When this end's own dial was answered. Returns whether the connection has now stalled too
+  // often, which is how a real link's lost packets show, since TCP hides them.
+  bool count_stall(Time now);
   // For how long the oldest unacknowledged packet has been the oldest.
   Duration stuck_for(Time now) const { return is_still_stuck() ? now - wait_->since : Duration(); }
 
@@ -49,6 +52,7 @@ class SilenceTest {
     int unanswered_redials = 0;
     Time unreachable_from = kNever;  // Nor is an answer to a ping that left before this.
     bool replaces_connection = false;
+    bool counted_as_stall = false;
   };
 
   bool is_still_stuck() const;
@@ -59,6 +63,7 @@ class SilenceTest {
   std::optional<Wait> wait_;
   std::optional<Time> reached_at_;
   Time next_replacement_;
+  std::vector<Time> recent_stalls_;  // When each began.
 };
 
 }  // namespace gridcast::membership

@@ -228,6 +228,21 @@ TEST(GoingOn, ALinkWhoseNewConnectionsAllStallIsLeftOutHoweverLongTheSuspicionTi
   }
 }
 
+// TCP hides a real link's lost packets, and waits out a timeout for every few.
+TEST(GoingOn, ALinkWhoseConnectionStallsMostOfTheTimeIsAvoided) {
+  const SumJob job{.sums = 20};
+  const Calm calm(job);
+  LongSums run(job);
+  const Link way = busiest_link_of(5, calm, job.shape);
+  for (Duration moment = 100ms; moment < 6s; moment += 300ms) {
+    run.at(moment, [&] { run.simulation.stall_connection(way, 240ms); });
+  }
+  run.run();
+  EXPECT_EQ(run.expect_only_delays(), calm.digest);
+  EXPECT_THAT(run.maps, SizeIs(testing::Ge(2)));
+  EXPECT_LT(run.end(), calm.time + 2500ms);
+}
+
 // Each row is a machine. Its host takes some nodes' cores away, and its connections stall.
 TEST(GoingOn, StarvedNodesAndStalledConnectionsTogetherMakeNoNewMap) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
