@@ -111,6 +111,16 @@ The first three timesteps there went from 39, 10 and 7.7 s to 6.9, 5.6 and 5.6, 
 Three losses in 5 s put a link on probation. Out of the map it carries five hellos a second, and would
 look well for 20 s at 1% loss, so it must pass a train of 512 packets to return.
 
+Those are losses that Gridcast sees. A real link's are hidden by TCP. With the kernel dropping a tenth of one link's
+packets (4x4, a busy host), every timestep took 11 to 13 s and the link was never found: between its
+timeouts it runs at full speed, so it passes a train. Now six stalls in 5 s count as lossy too. The same job then
+took 8.3, 7.6 and from there 6.6 s, as that small grid does with a cut. Loss of 0.5% or 2% on every link made no map.
+My first count took in the stalls that the other end reports, and convicted a link for one long stall.
+
+Two limits remain. Such a link passes its retest, and costs about 4 s each time that its back-off ends. And links that
+share a machine's network are exempt, so a tenth lost between two machines costs 60 s a timestep
+(`20ad715`: 76 s). The summary names that path.
+
 With a back-off of 0.5 s that doubled, a link that was cut and healed every second cost 0.73, 0.47,
 0.40 and 0.39 s in four timesteps (simulated). With 2 s, growing fourfold and restarted by any missed
 hello, it costs 0.38 s once. But those 2 s made a healed link on the kernel grid miss the sum that followed,
