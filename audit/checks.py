@@ -310,6 +310,7 @@ def reached_its_aim(record):
     seen = {call.error for call in record.calls}
     seen |= {event for event, lines in record.lines.items() if lines}
     seen |= {"resent" for call in record.returned() if call.result["resent"]}
+    seen |= {f"{call.issue['op']}={call.result['algorithm']}" for call in record.returned()}
     basic = "claim" if record.scenario.corner else "none"
     for wanted in sorted({basic, *record.scenario.expects} - seen):
         yield f"the scenario never produced `{wanted}`"

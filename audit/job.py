@@ -7,7 +7,10 @@ import os
 import pathlib
 import signal
 import subprocess
+import sys
 import time
+
+import machines
 
 LAST_FAULT = 60  # Seconds. A job that has not reached its strikes by then is stuck.
 
@@ -20,7 +23,10 @@ class Scenario:
     ranks_per_node: int = 1
     wrap: bool = True
     settings: dict = dataclasses.field(default_factory=dict)
-    faults: list = dataclasses.field(default_factory=list)  # The launcher's [[fault]] tables.
+    # The launcher's [[fault]] tables, and those of machines.FAULTS.
+    faults: list = dataclasses.field(default_factory=list)
+    machines: int = 1  # More are network namespaces, with whole rows each.
+    intake: str = ""  # The rate at which each of them takes bytes in, behind a short queue.
     # By node, where each of its starts in turn is struck, such as "kill:prepared:30".
     strikes: dict = dataclasses.field(default_factory=dict)
     signals: tuple = ()  # (seconds, rank, signal), for one process and not its whole node.
@@ -33,12 +39,17 @@ class Scenario:
     dies_at_end: int = None  # A rank that is killed instead of leaving.
     isolation_seconds: int = 30
     seed: int = 1
+    least_bytes: int = 0
     most_bytes: int = 400_000
     calls: int = 24  # The least number on the world.
     splits: str = "rows,odd"  # Lasting communicators. Each has a thread of its own.
     brief_splits: int = 12  # One world call in so many makes a communicator for three calls.
     misuse: int = 0  # One call in so many has a deviant rank, one a late rank, one wrong calls.
     idle: int = 0  # Before one call in so many all ranks idle, and before another, one rank.
+    camps: bool = False  # A third of the ranks deviate together, and not one.
+    skew_ms: int = 0  # Each rank waits up to so long before each call.
+    only: tuple = ()  # If any, the collectives to choose from, by name.
+    roots: tuple = ()  # Likewise.
     nuisances: bool = False  # A fast timer signal, and rounding upward in the callers' threads.
     bad_wires: bool = False
     long_on: str = ""  # Communicators that make the calls of client/long_call.hpp instead.
@@ -67,6 +78,9 @@ class Scenario:
         killed = {node for fault in self.faults if fault["kind"] in ("kill", "restart")
                   for node in fault["nodes"]}
         killed |= {node for node, points in self.strikes.items() if "kill" in "".join(points)}
+        per_machine = self.rows * self.columns // self.machines
+        killed |= {fault["machine"] * per_machine + place for fault in self.faults
+                   if fault["kind"] in machines.KILLS for place in range(per_machine)}
         if self.dies_at_end is not None:
             killed.add(self.dies_at_end // self.ranks_per_node)
         return killed | set(self.cut_off)
@@ -94,17 +108,20 @@ class Scenario:
                  "wrap": str(self.wrap).lower(), "state": folder / "state",
                  "isolation-timeout": f"{self.isolation_seconds}s", "event-log": folder / "events",
                  "restarts": self.restarts, **self.settings}
-        if self.faults:
+        outside = [fault for fault in self.faults if fault["kind"] in machines.FAULTS]
+        if inside := [fault for fault in self.faults if fault not in outside]:
             flags["faults"] = folder / "faults.toml"
             flags["faults"].write_text("".join(
                 "[[fault]]\n" + "".join(f"{key} = {json.dumps(value)}\n"
                                         for key, value in fault.items())
-                for fault in self.faults))
+                for fault in inside))
         keys = {"seed": self.seed, "bytes": self.most_bytes, "calls": self.calls,
                 "splits": self.splits, "brief_splits": self.brief_splits, "misuse": self.misuse,
                 "idle": self.idle, "survivors": self.survivors,
                 "long_on": self.long_on, "long_bytes": self.long_bytes, "forks": int(self.forks),
                 "long_misuse": self.long_misuse, "abandons": int(self.abandons),
+                "camps": int(self.camps), "skew_ms": self.skew_ms, "only": ",".join(self.only),
+                "least_bytes": self.least_bytes, "roots": ",".join(map(str, self.roots)),
                 "nuisances": int(self.nuisances), "bad_wires": int(self.bad_wires)}
         if self.dies_at_end is not None:
             keys["die_at_end"] = self.dies_at_end
@@ -114,8 +131,13 @@ class Scenario:
         program = [clients / "client", folder, *(f"{key}={value}" for key, value in keys.items())]
         if self.corner:
             program = [clients / "corners", folder, self.name.partition("+")[0]]
-        return [gridcast, "run", *(f"--{key}={value}" for key, value in flags.items()), "--",
-                *program]
+        command = [gridcast, "run", *(f"--{key}={value}" for key, value in flags.items()), "--",
+                   *program]
+        if self.machines == 1:
+            return command
+        (folder / "machines.json").write_text(
+            json.dumps({"machines": self.machines, "intake": self.intake, "faults": outside}))
+        return ["unshare", "-rnm", sys.executable, machines.__file__, folder, *command]
 
 
 def _events(folder):
@@ -155,7 +177,8 @@ def _watch(scenario, launcher, folder):
         _send_due_signals(signals, events)
         if scenario.nap_seconds:
             _wake_sleepers(scenario, events, asleep)
-        struck = sum(event["event"] not in ("start", "end") for event in events)
+        struck = sum(event["event"] not in ("start", "end") and "lasts" not in event
+                     for event in events)
         starts = collections.Counter(event["rank"] for event in events if event["event"] == "start")
         armed = scenario.restarts and any(
             starts[node * scenario.ranks_per_node] <= "".join(points).count("kill")

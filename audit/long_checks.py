@@ -117,7 +117,7 @@ def bits_as_without_faults(record):
 def struck(record):
     """The long successes during which a fault began, after every member had called."""
     faults = [event["time_ns"] for event in record.events
-              if event["event"] not in ("start", "end", "heal")]
+              if event["event"] not in ("start", "end", "heal", "end_of_fault")]
     return [each for each in successes(record)
             if any(max(call.issue["time"] for call in each.decided) < at < each.outcome["time"]
                    for at in faults)]

@@ -17,16 +17,16 @@ ALGORITHMS = ("", "", "broadcast=tree,allreduce=ring,scatter=direct,reduce=forke
               "broadcast=scatter-collect,allgather=ring")
 
 
-def _fault(kind, at, **rest):
+def timed(kind, at, **rest):
     return [{"kind": kind, "after": f"{round(at * 1000)}ms", **rest}]
 
 
 def kill(at, *nodes):
-    return _fault("kill", at, nodes=nodes)
+    return timed("kill", at, nodes=nodes)
 
 
 def restart(at, *nodes, disk="kept"):
-    return _fault("restart", at, nodes=nodes, disk=disk)
+    return timed("restart", at, nodes=nodes, disk=disk)
 
 
 def restarts(at, gap, nodes):
@@ -35,29 +35,29 @@ def restarts(at, gap, nodes):
 
 def pause(at, seconds, *nodes):
     # The empty pause marks the end, so that the job does not stop before it.
-    return (_fault("pause", at, nodes=nodes, duration=f"{round(seconds * 1000)}ms") +
-            _fault("pause", at + seconds + 0.05, nodes=nodes[:1], duration="1ms"))
+    return (timed("pause", at, nodes=nodes, duration=f"{round(seconds * 1000)}ms") +
+            timed("pause", at + seconds + 0.05, nodes=nodes[:1], duration="1ms"))
 
 
 def cut(at, seconds, links, one_way=False):
-    healing = _fault("heal", at + seconds, links=links) if seconds else []
-    return _fault("cut", at, links=links, one_way=one_way) + healing
+    healing = timed("heal", at + seconds, links=links) if seconds else []
+    return timed("cut", at, links=links, one_way=one_way) + healing
 
 
 def reset(at, links):
-    return _fault("reset", at, links=links)
+    return timed("reset", at, links=links)
 
 
 def stall(at, seconds, links):
     # The heal only marks the end.
-    return (_fault("stall", at, links=links, duration=f"{round(seconds * 1000)}ms") +
-            _fault("heal", at + seconds + 0.05, links=links[:1]))
+    return (timed("stall", at, links=links, duration=f"{round(seconds * 1000)}ms") +
+            timed("heal", at + seconds + 0.05, links=links[:1]))
 
 
 def trouble(kind, at, seconds, links, **how):
     """A link that is corrupt, slow or flapping, for good if `seconds` is 0."""
-    healing = _fault("heal", at + seconds, links=links) if seconds else []
-    return _fault(kind, at, links=links, **how) + healing
+    healing = timed("heal", at + seconds, links=links) if seconds else []
+    return timed(kind, at, links=links, **how) + healing
 
 
 def border(rows, columns, nodes, wrap=True):

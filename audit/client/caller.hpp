@@ -21,9 +21,9 @@ class Caller {
   Caller(Communicator comm, Script script, int file)
       : comm_(std::move(comm)),
         id_(comm_.name() + "@" + std::to_string(comm_.world_rank(0))),
-        script_(script),
+        script_(std::move(script)),
         file_(file),
-        dice_(mix(script.seed) + comm_.rank()) {
+        dice_(mix(script_.seed) + comm_.rank()) {
     script_.seed += digest(std::as_bytes(std::span(id_)));
     script_.size = comm_.size();
     Line(file_, "open")("comm", id_)("rank", comm_.rank())("ranks", runs(world_ranks(comm_)))(
@@ -43,8 +43,9 @@ class Caller {
 
   // Blocks, or leaves up to three calls open, as this rank alone chooses.
   void call(const Step& agreed) {
+    if (script_.skew_ms != 0) std::this_thread::sleep_for(dice_.below(script_.skew_ms) * 1ms);
     if (script_.long_bytes != 0) return call_long();
-    const bool deviant = agreed.deviant == comm_.rank();
+    const bool deviant = agreed.deviates(comm_.rank());
     const Step step = deviant ? deviate(agreed, comm_.size(), Dice(next())) : agreed;
     auto open = std::make_unique<Open>(next(), step, comm_, Dice(dice_.below(~0ULL)));
     if (step.late == comm_.rank()) std::this_thread::sleep_for(3 * kDeadline);

@@ -28,15 +28,35 @@ struct Options {
   std::uint64_t number(const std::string& key) const {
     return values.contains(key) ? std::stoull(values.at(key)) : 0;
   }
+  std::vector<std::string> words(const std::string& key) const {
+    std::vector<std::string> found;
+    std::istringstream list(text(key));
+    for (std::string word; std::getline(list, word, ',');) found.push_back(word);
+    return found;
+  }
+  std::vector<Rank> ranks(const std::string& key) const {
+    std::vector<Rank> found;
+    for (const std::string& word : words(key)) found.push_back(std::stoi(word));
+    return found;
+  }
+  std::vector<Collective> collectives(const std::string& key) const {
+    std::vector<Collective> found;
+    for (const std::string& word : words(key)) {
+      int number = 0;
+      while (name(static_cast<Collective>(number)) != word) ++number;
+      found.push_back(static_cast<Collective>(number));
+    }
+    return found;
+  }
 };
 
 class Incarnation {
  public:
   Incarnation(const Communicator& world, const Options& options, int file)
-      : options_(options), file_(file), world_(caller(world, true)) {
-    std::istringstream names(options.text("splits"));
-    for (std::string name; std::getline(names, name, ',');) lasting_.push_back(name);
-  }
+      : options_(options),
+        file_(file),
+        world_(caller(world, true)),
+        lasting_(options.words("splits")) {}
 
   // False if it was evicted.
   bool run() {
@@ -61,6 +81,7 @@ class Incarnation {
     const bool is_long =
         options_.text("long_on").find(name.substr(name.rfind('/') + 1)) != std::string::npos;
     const Script script{.seed = options_.number("seed"),
+                        .least_bytes = options_.number("least_bytes"),
                         .most_bytes = options_.number("bytes"),
                         .long_bytes = is_long ? options_.number("long_bytes") : 0,
                         .misuse_odds = options_.number("misuse"),
@@ -68,6 +89,10 @@ class Incarnation {
                         .abandons = is_world && options_.number("abandons") != 0,
                         .split_odds = is_world ? options_.number("brief_splits") : 0,
                         .idle_odds = options_.number("idle"),
+                        .camps = options_.number("camps") != 0,
+                        .skew_ms = options_.number("skew_ms"),
+                        .only = options_.collectives("only"),
+                        .roots = options_.ranks("roots"),
                         .halos = is_world || name.ends_with("rows") || name.ends_with("columns")};
     return std::make_unique<Caller>(comm, script, file_);
   }

@@ -62,11 +62,15 @@ struct Step {
   std::uint64_t salt = 0;    // Seeds the inputs.
   Rank root = 0;
   Rank deviant = -1;    // Makes another call than the rest.
+  bool camp = false;    // So does every third rank from there.
   bool idle = false;    // Everyone first does nothing for a while, so that changes pile up.
   Rank idler = -1;      // The same, for one rank.
   Rank late = -1;       // Calls after the others' deadline.
   int wrong_every = 0;  // The calls of every so many ranks, `root` among them, are wrong. 0: none.
 
+  bool deviates(Rank rank) const {
+    return deviant >= 0 && (camp ? (rank - deviant) % 3 == 0 : rank == deviant);
+  }
   bool is_wrong_on(Rank rank) const { return wrong_every != 0 && (rank - root) % wrong_every == 0; }
   bool has_blocks() const {
     return collective == Collective::scatter || collective == Collective::gather ||
@@ -101,6 +105,7 @@ struct Step {
 
 struct Script {
   std::uint64_t seed = 0;
+  std::size_t least_bytes = 0;
   std::size_t most_bytes = 0;
   std::size_t long_bytes = 0;     // If not 0, every call is a LongCall of up to so many.
   std::uint64_t misuse_odds = 0;  // Of a deviant rank, a late one, and wrong calls. 0: never.
@@ -108,13 +113,18 @@ struct Script {
   bool abandons = false;  // Among the misuses of a LongCall.
   std::uint64_t split_odds = 0;
   std::uint64_t idle_odds = 0;
+  bool camps = false;
+  std::uint64_t skew_ms = 0;
+  std::vector<Collective> only;  // If any, the collectives to choose from.
+  std::vector<Rank> roots;       // Likewise.
   int size = 0;
   bool halos = false;
 
   Step step(gridcast::Sequence sequence) const {
     Dice dice(mix(seed) + sequence);
     if (dice.one_in(split_odds)) return {.collective = Collective::split, .salt = sequence};
-    Step step = dice.one_in(5) ? recurring_sum(dice) : any_step(dice);
+    Step step = dice.one_in(5) && only.empty() ? recurring_sum(dice) : any_step(dice);
+    step.camp = camps;
     if (dice.one_in(misuse_odds)) {
       step.deviant = static_cast<Rank>(dice.below(size));
     } else if (dice.one_in(misuse_odds)) {
@@ -142,10 +152,13 @@ struct Script {
               .element = &kElements[1 + dice.below(kElements.size() - 1)],
               .salt = dice.below(1ULL << 48),
               .root = static_cast<Rank>(dice.below(size))};
+    if (!only.empty()) step.collective = only[dice.below(only.size())];
+    if (!roots.empty()) step.root = roots[dice.below(roots.size())] % size;
     const auto most = static_cast<double>(most_bytes);
-    const auto bytes =
+    const auto drawn =
         dice.one_in(3) ? dice.below(most_bytes)
                        : static_cast<std::size_t>(std::pow(most, double(dice.below(100)) / 100));
+    const std::size_t bytes = std::max(drawn, least_bytes);
     const std::size_t parts = step.has_blocks()                     ? size
                               : step.collective == Collective::halo ? 4
                                                                     : 1;
@@ -161,6 +174,8 @@ inline Step deviate(Step step, int size, Dice dice) {
   const bool reduces = step.collective == Collective::allreduce;
   if (step.collective == Collective::barrier) {
     step.collective = Collective::allreduce;
+  } else if (step.camp && step.has_root() && step.root != step.deviant) {
+    step.root = step.deviant;  // One of the camp, so that both calls have data to send.
   } else if (way == 0 && step.has_root() && size > 1) {
     step.root = (step.root + 1) % size;
   } else if (way == 1 && step.uneven == 0) {
