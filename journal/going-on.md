@@ -68,6 +68,10 @@ may be using those bytes, so I left it.
 An independent check found a livelock at 5% loss. New data left behind 270 resent headers, was lost
 with them, and joined them. A link with more than 16 resent packets outstanding now takes no data.
 
+## What a new map costs
+
+[first-timestep.md](first-timestep.md) takes a kill and a cut apart, and has what made each cheaper.
+
 ## Coming back
 
 A restarted node used to start a recovery at once, and so failed a collective in mid-flight: 1.1 s. It

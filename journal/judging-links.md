@@ -22,6 +22,7 @@ Wrong guess: that a cut on an idle link could wait for the 3 s timeout, since it
 benchmark charges the time between timesteps to a recovery that is still to come, and three of 20 cuts
 cost 1.3 to 1.5 s that way. A node that misses a hello now sends a keepalive, which starts the test.
 Two of 20 still end between timesteps, when checking results fills every core, and cost 0.70 and 1.03 s.
+[first-timestep.md](first-timestep.md) brought those to 0.46 and 0.36.
 
 ## Between machines
 

@@ -10,12 +10,12 @@ Seconds over a median timestep, on 32 EPYC cores: one run each, [raw](../results
 | | asked | first version | now |
 | --- | --- | --- | --- |
 | A reset | 0.15, no map | a rerun | 0.01, no map |
-| A silent cut, 20 of them | 0.8 | 4.1 | 19 at most 0.70; **one 1.03**, which missed its window |
-| A heal | 0.3 | | 0.10 to 0.30 |
+| A silent cut, 20 of them | 0.8 | 4.1 | at most 0.52 ([first-timestep.md](first-timestep.md)) |
+| A heal | 0.3 | | 0.07 to 0.16 |
 | One packet in 100 damaged; flapping | 0.8, then 0.3 | reruns | 0.11; 0.45, then 0.17 |
 | A link at a tenth of its rate | 2, then 0.3 | never noticed | 0.68, then 0.08 |
-| A restart; a 2 s pause | 0.4; 2.2 | 1.1; 2.0 | 0.25; 1.95 |
-| A kill | 1.16 | 1.35 | **1.25**. A timestep without the node costs 0.36 by itself. |
+| A restart; a 2 s pause | 0.4; 2.2 | 1.1; 2.0 | 0.19; 1.91 |
+| A kill | 1.16 | 1.35 | 1.05. A timestep without the node costs 0.10 by itself. |
 | 8x8 kernel grid: a reset, a cut, a slow link | 0.15, 0.8, 2 | | 0.01, 0.21 to 0.30, 1.13 to 1.28 in three runs on a busy machine ([judging-links.md](judging-links.md)) |
 | the same, a heal | 0.3 | | 0.03 to 0.15 after a cut; **0.5 to 0.7** after slowness, as the link waits for its retest |
 | Three runs of 100 healthy timesteps, timed alternately | no slower, no map | median 5.056 | 5.070, p99 5.213, no map. The scatter is 20 ms slower. |
