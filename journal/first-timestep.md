@@ -68,7 +68,7 @@ had **1.068 for the first**, a median of 1.060 and a worst of 1.074. Two runs wi
 later on began with 1.059 and 1.063. That leaves 0.09 s between the median and the p99's aim.
 
 **The slow timesteps are not explained for certain.** The only two that I caught, 5.29 and 5.19 s, came in a
-run in which the virtual machine waited for its host's CPUs three to seven times as much as in the others.
+run in which the virtual machine waited for its host's CPUs three to ten times as much as in the others.
 In the first, both long collectives ended late, by 70 and 120 ms, with the usual CPU time, page faults and
 wake-ups. Every port is full, so a core that is taken away is never made up for.
 
@@ -130,6 +130,6 @@ Three cuts of idle links in the last 0.3 s of a timestep, with the first two cur
 
 The 20 drawn cuts now cost **at most 0.52 s**, and heals at most 0.16
 ([raw](../results/link-faults/nodes-and-cuts-again.txt)). The two that end between timesteps cost 0.46
-and 0.36, each with its heal. After all this, 13,000 seeded schedules and 1,500 real faults kept every promise.
+and 0.36, each with its heal. After all this, 13,000 seeded schedules and 1,600 real faults kept every promise.
 
 A real program that computes on all its cores between calls is like the first row, if its nodes share cores.
