@@ -18,7 +18,7 @@ constexpr double kShareToReturn = 0.8;
 constexpr std::uint32_t kTrainPackets = 512;
 constexpr std::uint32_t kQuarter = kTrainPackets / 4;
 constexpr Duration kTrainLength = 20ms;  // At the expected rate.
-constexpr double kModestRate = 12.5e6;  // A train for this outlasts a token bucket's burst.
+constexpr double kModestRate = 12.5e6;   // A train for this outlasts a token bucket's burst.
 constexpr std::size_t kMostPadding = 8 << 10;
 constexpr Duration kTrainTimeout = 1s;
 
