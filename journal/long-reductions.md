@@ -66,3 +66,5 @@ Real processes settled the lead at 1.75 ([packet-size.md](packet-size.md)).
 More tiles ran out of idle links and relayed. The same quarters did nothing for a broadcast (1.110
 against 1.081). Overlapped scatter/collect has no mirror image: its deal would become 31 senders on
 one link. So reduce stays the farthest from its bound.
+
+`forked-chains` has since replaced `quartered-fences`: see [shallow-trees.md](shallow-trees.md).

@@ -25,20 +25,49 @@ Every port is full, so a node that branches in one tree must be a leaf of anothe
 | --- | --- | --- | --- | --- |
 | 32x32 torus, reduce | 1.175 | 1.099 | 1.27 | 1.186 |
 | the same, waking up to 3 ms late | | | 1.96 | 1.39 |
-@MESH@
+| 31x33, 33x31 and 15x67 meshes, broadcast, worst of 27 roots | 1.223 | 1.092 | 1.44 | 1.218 |
+| the same, reduce | 1.290 | 1.105 | 1.52 | 1.261 |
+
+The other collectives on those meshes take at most 1.136, and 1.231 late ([raw](../results/shapes/odd-meshes-simulated.txt)).
 
 Of 600 cases from `benchmarks/choices`, `quartered-fences` was then neither chosen nor fastest in any, so it is gone.
+On 1,700 other broadcasts and reduces the choice is within 10% of the fastest in 98.35%, and 1.27 at worst. It was
+98.46% and 1.22, on another seed, before there was this faster rival.
 
 ## What it took
 
 - **Pace.** The reduce first took 1.179, where the broadcast took 1.087. A fork's leaf filled its port ahead of the sums.
   Windows of 2 packets gave 1.119, a lead of 18 rounds 1.091, and pacing the leaf 1.098. The lead collapses if
   it is too short for the host (1.49 late, with 10 rounds), and the pace cannot, so the pace stayed.
-- **Wide windows on long flows.** The first real runs took 1.9. The root's flow crossed up to 32 routers with a window
+- **Wide windows on long flows.** The first real reduces took 1.9. The root's flow crossed up to 32 routers with a window
   of 8 packets. Waking up to 3 ms late showed it in simulation too: 2.44, and 1.41 with 32 packets. 1 ms had not.
 - **Links for every root.** With spines across a 15x67 mesh, every root's reduce had a flow with no idle links. With
   spines along it, 4 of 1,005 had, all on an edge. A deputy for the root made that none, on all three odd meshes.
 - Combs 6 wide and 8 or 16 high were within 0.01 of 8 by 16.
+
+## On real processes
+
+On idle machines of 32 EPYC cores, second calls, one or two runs each ([raw](../results/shapes/real-processes.txt)):
+
+| | aim | measured | CPU seconds for a job of three calls |
+| --- | --- | --- | --- |
+| 32x32 torus, broadcast (overlapped scatter/collect) | 1.18 | 1.134, and 1.128 in place | 61 |
+| the same, reduce | 1.18 | **1.31, 1.37**, and **1.40, 1.46** in place | 85 to 90 |
+| 15x67 mesh, broadcast from a corner | 1.25 | 1.185 | 69 |
+| the same, reduce | 1.25 | **1.75** | 98 |
+| the same, allreduce | 1.25 | 1.166, and 1.248 in place | 137 |
+| 33x31 mesh, reduce from a corner | 1.25 | **1.37** | 90 |
+| the same, reduce-scatter; allgather (`row-column`) | 1.25 | **1.28; 1.39** | 101; 107 |
+
+**The reduce misses its aims there**, as it did with `quartered-fences`. The likely cause is CPU, but that is not proved. What
+misses costs about 28 CPU seconds or more for each second of its bound, set-up included, on 32 cores, and what does not miss costs
+23 or less. Smaller packets, which simulate faster, took the reduce to 1.47. Larger ones saved an eighth of the CPU and no time.
+On 16x16, where cores are to spare, the reduce took 1.12 to 1.15, like the broadcast.
+
+A router's hop costs about 0.6 of a port's, and the trunks run along a few rows, each of which is pinned to one core. The
+busiest has 60 hops to serve, where a plain row has 32. Three layouts that bring that to 47 to 50 took 1.26 to 1.64, which is
+no clear gain, so none is in. Neither the snake's reduce nor `quartered-fences` was run beside the final design on those machines,
+so its gain over them is shown only in simulation.
 
 ## What it costs
 

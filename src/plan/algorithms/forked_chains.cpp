@@ -2,7 +2,7 @@
 // take one tree and odd pieces another (after Sanders, Speck and Träff, "Two-tree algorithms for
 // full bandwidth broadcast, reduction and scan", 2009). A grid has too few links for their binary
 // trees, so here the trees end in short chains of neighbours, which they share (chains/layout.hpp).
-// Each port carries n, and 32x32 is 25 deep.
+// Each port carries n, and 32x32 is about 25 deep.
 #include "plan/algorithm.hpp"
 #include "plan/chains/layout.hpp"
 
