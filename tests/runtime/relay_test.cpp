@@ -4,6 +4,7 @@
 
 #include "hand_started_job.hpp"
 #include "runtime/frame_stream.hpp"
+#include "runtime/poller.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -56,10 +57,13 @@ class Attacker {
       : attack_(attack), strikes_left_(strikes_left) {}
 
   std::string pass_on(std::string& waiting, const std::string& answered) {
+    if (held_.empty()) held_since_ = clock_now();
     std::vector<Frame> frames = std::exchange(held_, {});
     while (std::optional<Frame> frame = Frame::take_from(waiting)) frames.push_back(*frame);
-    // Two chunks can change places only if the first waits for the second.
+    // Two chunks can change places only if the first waits for the second. If that never comes,
+    // as after a stream's last chunk, waiting on would cut the job's only link for good.
     if (attack_ == Attack::reorder && !struck_ && strikes_left_ > 0 &&
+        clock_now() - held_since_ < std::chrono::seconds(1) &&
         std::ranges::count_if(frames, &Frame::carries_a_chunk) == 1) {
       held_ = std::move(frames);
       return {};
@@ -111,6 +115,7 @@ class Attacker {
   FrameCipher cipher_{FrameKey()};
   std::optional<Frame> earlier_;
   std::vector<Frame> held_;
+  Time held_since_;
   bool struck_ = false;
 };
 
