@@ -67,7 +67,8 @@ On 16x16, where cores are to spare, the reduce took 1.12 to 1.15, like the broad
 A router's hop costs about 0.6 of a port's, and the trunks run along a few rows, each of which is pinned to one core. The
 busiest has 60 hops to serve, where a plain row has 32. Three layouts that bring that to 47 to 50 took 1.26 to 1.64, which is
 no clear gain, so none is in. Neither the snake's reduce nor `quartered-fences` was run beside the final design on those machines,
-so its gain over them is shown only in simulation.
+so at this size its gain is shown only in simulation. On a 15x17 mesh of real processes, timed alternately on a busy
+machine, it reduced at 1.070 and 1.075, and the snake at 1.198 and 1.171.
 
 ## What it costs
 
