@@ -25,7 +25,7 @@ class Scenario:
     settings: dict = dataclasses.field(default_factory=dict)
     # The launcher's [[fault]] tables, and those of machines.FAULTS.
     faults: list = dataclasses.field(default_factory=list)
-    machines: int = 1  # More are network namespaces, with whole rows each.
+    machines: int = 1  # More are network namespaces, with as many nodes each.
     intake: str = ""  # The rate at which each of them takes bytes in, behind a short queue.
     # By node, where each of its starts in turn is struck, such as "kill:prepared:30".
     strikes: dict = dataclasses.field(default_factory=dict)

@@ -80,6 +80,13 @@ SMALL = [
 ] + [
     on_machines("dead-paths", 4, 8, settings=NARROW, seed=83, expects=("resent",), **ALONE,
                 faults=lose(2, 7, 1, 2) + lose(12, 7, 3, 0) + lose(12, 7, 0, 3)),
+    # With no other links on its network, a link that loses packets is judged by itself.
+    on_machines("a-node-each", 4, 4, 2, machines=16, seed=89, expects=CHANGES, **ALL_THREE,
+                settings={**PACED, "emulate": "false"},
+                faults=(lose(2, 12, 5, 6, percent=10) + lose(3, 9, 9, 13, percent=30) +
+                        path_storm(89, 16, 2, 6) + away("power_off", 15, 5, 10))),
+    on_machines("split-rows", 4, 6, machines=3, settings=NARROW, seed=79, expects=CHANGES, **ALONE,
+                faults=path_storm(79, 3, 2, 6) + away("power_off", 15, 8, 1)),
     # What a dead or stopped node had in flight must not keep its machine's window shut.
     on_machines("nodes-die", 4, 8, 2, settings=NARROW, seed=84, expects=EVICTS, cut_off=(20,),
                 **ALL_THREE,

@@ -257,3 +257,31 @@ had up to 64 nodes.
 A last independent reading of the changed tests found none that hides a bug, and three that cover a
 little less. General schedules no longer strike a lone reset, though link schedules do. The audit asks for
 no twin of a sum over one rank. And emulated routers are now 68% of the schedules, where they were 90%.
+
+## An independent check of the work on speed
+
+Windows shared between machines, lazy copies, sums in place, late checksums, early starts and the shorter commit
+all touch the promises. Someone who wrote none of them added [scenarios for each](../audit/README.md), and ran those and the
+older ones as the work landed, from `6646db7` to `d1f34b3`, mostly at idle priority and at a load of 70 to 630.
+That was 297 jobs, with 1.5 million successful returns and 52,269 long successes, 4,263 of them struck in the middle.
+Two had 1,024 processes, at `fb37cba`: one on eight namespaces that lost a launcher, and one on a torus with holes.
+**None gave a wrong result, a split outcome, a changed input, other bits, a conflict or a needless eviction.**
+
+**One bug cost nearly all progress.** With `--path-window 64kB`, links between machines crept on at 1 kB in 20 ms for good,
+and collectives took up to 25 s. A link is measured only while it has 4 kB or more in flight, so the heartbeats of idle links
+stayed counted, and a window smaller than a turn was never empty. They no longer count. The default window had room to spare.
+Without the fix, two scenarios end as hung.
+
+Four faults were planted. Two went unnoticed at first, so the scenarios that would have passed for a test of them were none:
+
+| planted | caught by |
+| --- | --- |
+| One page of an in-place input is not restored. | `long-in-place-failures` |
+| A gather's root is prepared before it holds the result. | `gathers-0` |
+| A payload that is checked late is not checked. | Neither of two older kinds of job with corrupt links. `long-late-checks` has links of 10 ms, so that packets are seen before they are due. |
+| Routers pass another call's data. | Not `early-*`. In `camps-*` the links are slow, a third of the ranks name another root, and all four algorithms show conflicts. |
+
+One report of needless evictions was the scenario's fault: it took five rows on three machines for equal shares.
+
+Not covered: real machines and their separate clocks, delay, reordering or corruption on the wire between namespaces (this kernel has no netem),
+`--wiring`, messages over 12 MB under these faults, the sanitizers, and the memory that a late node's router holds.
