@@ -124,6 +124,9 @@ void Trial::observe(NodeId node, const membership::Event& event) {
                      static_cast<std::uint32_t>(event.epoch), event.subject, event.number,
                      event.detail));
   }
+  // A link that damages most packets counts as cut, but may still let a new incarnation in.
+  if (event.point == Point::admitted && !unbearable_links_.empty() && !damage_.in_main_part(node))
+    excuse(node);
   if (event.point == Point::started) open_collectives_.emplace(node, event.subject);
   if (event.point == Point::committed || event.point == Point::failed) {
     open_collectives_.erase({node, event.subject});
@@ -246,6 +249,7 @@ void Trial::heal(Link link) {
 void Trial::heal_in_simulation(Link link) {
   simulation_.heal(link);
   bottlenecks_.heal(link);
+  unbearable_links_.erase(std::minmax(link.first, link.second));
 }
 
 void Trial::reset(Link link) {
@@ -279,6 +283,7 @@ void Trial::corrupt(Link link, double share, std::optional<Duration> duration) {
   simulation_.corrupt(link, share);
   work_during(duration.value_or(3s));
   if (share > kBearableCorruption) {
+    unbearable_links_.insert(std::minmax(link.first, link.second));
     damage_.set_cut(link, true);
     reassess();
   }

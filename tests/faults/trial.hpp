@@ -84,6 +84,7 @@ class Trial {
   history::Checker checker_;
   Damage damage_;
   Bottlenecks bottlenecks_;
+  std::set<Link> unbearable_links_;  // They damage more than kBearableCorruption.
   Verdict verdict_;
   std::function<void()> on_start_;
 
