@@ -285,3 +285,32 @@ One report of needless evictions was the scenario's fault: it took five rows on 
 
 Not covered: real machines and their separate clocks, delay, reordering or corruption on the wire between namespaces (this kernel has no netem),
 `--wiring`, messages over 12 MB under these faults, the sanitizers, and the memory that a late node's router holds.
+
+## An independent reading of early starts, late checksums and redialling
+
+It read every change since `e2d8e76`, and judged each existing test that was changed.
+
+| test | verdict |
+| --- | --- |
+| The schedules' limits on time | The old ones were wrong, but the new ones were **weaker**. They are tightened, as told above. |
+| `SlowTrains` | As strict: the same three verdicts from the same loads, over the new messages. |
+| `IdleLink` | Stricter: 0.6 s, where it allowed 1 s. |
+| The benchmark's flap | As strict. The cost only showed that the fault had struck, and the link's verdict shows that too. |
+| The reordering attacker | The old one was wrong, since it could cut the only link for good. It must still use up all its strikes. |
+| The choice of a sum on a torus with a hole, and a path's need in `hindered_job_test` | They follow the new plans, and are as exact. |
+| The audit | It only gained scenarios. |
+
+- **One hang**, on a path that stalls every connection: see [judging-links.md](judging-links.md).
+- **One mistake of the tester.** In link schedule 989 a node rejoined over its only link while that damaged
+  three packets in ten, and was then cut off for 8 s. The tester had counted the link as cut all along, so it
+  gave the new incarnation no excuse for its eviction. It now gives one, in just that case.
+- The Spin model needs no change. A gather's nodes learn by another way that the root holds the result, but
+  "prepared" means what it did.
+- 45,000 random problems of up to 256 MB, on grids up to 12x17, were each proved before and after random
+  cuts, and rerouted. No sum's order depended on the cuts.
+- 80,000 schedules from seed 600,000 passed. They neither merge wake-ups nor stall a single connection, so
+  30,000 more were made to do both, and passed too.
+- All 16 planted bugs still apply, and are caught.
+- The emulator's pacing, the bound, the benchmark's checks, its timed region and its count of CPU are
+  unchanged. The checking thread runs only between a timestep's closing barrier and the next one's opening.
+  Some first touches of memory now fall in `join()`, before any timestep.
