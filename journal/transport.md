@@ -83,7 +83,8 @@ Open MPI as shipped took 17.1 ms on EPYC ([peers.md](peers.md)).
 
 A plain program with the same steps took 71 and 75 on Xeon a few minutes after the 54. So 60 is met on
 some Xeon runs and missed on EPYC. There is one wake-up a data packet, and longer packets cost
-pipeline depth that the 1.10 does not have. What is left is to make a wake-up touch less memory.
+pipeline depth that the 1.10 does not have. What is left is to make a wake-up touch less memory:
+see [cpu-per-packet.md](cpu-per-packet.md).
 
 ## When a neighbour is gone, and when it is back
 
