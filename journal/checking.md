@@ -272,7 +272,7 @@ and collectives took up to 25 s. A link is measured only while it has 4 kB or mo
 stayed counted, and a window smaller than a turn was never empty. They no longer count. The default window had room to spare.
 Without the fix, two scenarios end as hung.
 
-Four faults were planted. Two went unnoticed at first, so the scenarios that would have passed for a test of them were none:
+Four faults were planted. Two went unnoticed at first, and needed sharper scenarios:
 
 | planted | caught by |
 | --- | --- |
@@ -282,6 +282,9 @@ Four faults were planted. Two went unnoticed at first, so the scenarios that wou
 | Routers pass another call's data. | Not `early-*`. In `camps-*` the links are slow, a third of the ranks name another root, and all four algorithms show conflicts. |
 
 One report of needless evictions was the scenario's fault: it took five rows on three machines for equal shares.
+
+**After the last change to the library**, 82 jobs with fresh seeds at `17dfc76` and then 83 of all kinds at `9afba53` showed no
+breach, in 700,000 successful returns and 29,333 long successes. The jobs of 1,024 processes were not repeated.
 
 Not covered: real machines and their separate clocks, delay, reordering or corruption on the wire between namespaces (this kernel has no netem),
 `--wiring`, messages over 12 MB under these faults, the sanitizers, and the memory that a late node's router holds.
