@@ -317,3 +317,20 @@ It read every change since `e2d8e76`, and judged each existing test that was cha
 - The emulator's pacing, the bound, the benchmark's checks, its timed region and its count of CPU are
   unchanged. The checking thread runs only between a timestep's closing barrier and the next one's opening.
   Some first touches of memory now fall in `join()`, before any timestep.
+
+## A second independent check of the tester's changes
+
+No fault of the system was being excused.
+
+- **The limits on time are sound.** Under the old ones, link schedules 133,889, 224,378 and 350,655 fail, and
+  their bytes alone need 132, 238 and 188 s. A planted standstill of 50 s, and one of 5,000 s, was caught in
+  each of them and in 417,486. One of 20 s was not, since it fits in the third that the system is left. In 6,000
+  link schedules the reckoning never outlasted the run by more than 0.13 s.
+- **Link schedule 989 was the tester's mistake, but its new excuse was too loose.** Node 3's only link was cut for
+  8 s, so it was rightly evicted. But the excuse was given on admission and never lapsed: a wrong eviction, planted
+  20 s after the link had healed, passed. The excuse is now given only when that incarnation ends, and
+  no later than three suspicion timeouts after it is in reach again. `trial_test.cpp` keeps both cases.
+- **The audit** only asks for `forked-chains` where it asked for `quartered-fences`, and the new trees fit every
+  grid that the old ones did.
+- **Still loose, as it always was:** an ordinary excuse never lapses. A node that was cut off, but healed in
+  time, could later be wrongly evicted once without a complaint.

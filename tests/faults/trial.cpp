@@ -22,6 +22,9 @@ Duration longest_agony(const membership::Timeouts& timeouts) {
   return 2 * timeouts.isolation + timeouts.start + 4 * timeouts.suspicion;
 }
 
+// By then a node that is in reach again knows whether it is still in the map.
+Duration time_to_settle(const membership::Timeouts& timeouts) { return 3 * timeouts.suspicion; }
+
 sim::Setup with_patience(sim::Setup setup) {
   setup.patience = 2 * longest_agony(setup.timeouts);
   return setup;
@@ -124,9 +127,7 @@ void Trial::observe(NodeId node, const membership::Event& event) {
                      static_cast<std::uint32_t>(event.epoch), event.subject, event.number,
                      event.detail));
   }
-  // A link that damages most packets counts as cut, but may still let a new incarnation in.
-  if (event.point == Point::admitted && !unbearable_links_.empty() && !damage_.in_main_part(node))
-    excuse(node);
+  follow_incarnation(node, event.point);
   if (event.point == Point::started) open_collectives_.emplace(node, event.subject);
   if (event.point == Point::committed || event.point == Point::failed) {
     open_collectives_.erase({node, event.subject});
@@ -139,6 +140,17 @@ void Trial::observe(NodeId node, const membership::Event& event) {
   if (event.point == Point::frozen) recovering_.insert(node);
   if (event.point == Point::installed) recovering_.erase(node);
   if (event.point == Point::leaving) agreed_to_stop_ = true;
+}
+
+// A link that damages many packets counts as cut, but may still let a new incarnation in. That one
+// never drops out of the main part, so reassess() has no excuse for it. It gets one only when it
+// ends, since an unused excuse would hide a later wrong eviction.
+void Trial::follow_incarnation(NodeId node, Point point) {
+  if (point == Point::admitted && !unbearable_links_.empty() && !damage_.in_main_part(node))
+    excusable_until_[node] = kNever;
+  if (point != Point::evicted && point != Point::isolated) return;
+  const auto until = excusable_until_.extract(node);
+  if (until && simulation_.now() <= until.mapped()) excuse(node);
 }
 
 void Trial::later(Duration wait, std::function<void()> fault) {
@@ -177,6 +189,11 @@ void Trial::reassess() {
   const std::vector<NodeId> dropped = damage_.reassess();
   for (const NodeId node : damage_.majority_survives() ? dropped : setup_.first_map.live_nodes()) {
     excuse(node);
+    excusable_until_.erase(node);
+  }
+  const Time settled = simulation_.now() + time_to_settle(setup_.timeouts);
+  for (auto& [node, until] : excusable_until_) {
+    if (damage_.in_main_part(node)) until = std::min(until, settled);
   }
 }
 
@@ -188,6 +205,7 @@ void Trial::kill(NodeId node, Death death) {
   if (death == Death::amid_sending) simulation_.kill_after(node, random_.below(4));
   if (!damage_.in_main_part(node)) excuse(node);
   wakes_.erase(node);
+  excusable_until_.erase(node);
   damage_.set_away(node, true);
   reassess();
 }
@@ -307,7 +325,7 @@ void Trial::stall(const std::vector<Link>& links, Duration duration) {
 
 void Trial::refused(NodeId node) {
   if (!dead_.insert(node).second) return;
-  const bool had_time = simulation_.now() - last_fault_ > 3 * setup_.timeouts.suspicion;
+  const bool had_time = simulation_.now() - last_fault_ > time_to_settle(setup_.timeouts);
   if (damage_.majority_survives() && damage_.in_main_part(node) && had_time && !agreed_to_stop_) {
     verdict_.complaints.push_back(fmt::format("node {} was in reach, and refused", index(node)));
   }

@@ -67,6 +67,7 @@ class Trial {
   void record(const std::string& line);
   void joined(NodeId node, bool job_was_running);
   void observe(NodeId node, const membership::Event& event);
+  void follow_incarnation(NodeId node, membership::Point point);
   void striking(const std::string& kind, const std::string& where);
   void work_during(Duration duration);
   void excuse(NodeId node);
@@ -91,6 +92,8 @@ class Trial {
   std::set<NodeId> dead_;
   std::set<NodeId> in_job_;
   std::map<NodeId, Time> wakes_;  // Of the nodes in long pauses.
+  // Of the nodes that were admitted over one of the unbearable links.
+  std::map<NodeId, Time> excusable_until_;
   std::set<std::pair<NodeId, std::uint64_t>> open_collectives_;
   std::set<std::pair<NodeId, std::uint64_t>> resumed_;  // Some of those.
   std::set<NodeId> recovering_;

@@ -1,0 +1,49 @@
+// The tester must excuse what the promises allow, and nothing more. A fault that is struck on the
+// simulation, behind the trial's back, stands for a mistake of the system.
+#include "scenario.hpp"
+
+namespace gridcast::faults {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+// Node 2 is evicted, and comes back at 6 s over a link that still counts as cut.
+struct ReturnOverDamage : Scenario {
+  ReturnOverDamage() : Scenario({1, 3, false}) {
+    later(1s, [this] { cut(link(1, 2), false); });
+    later(6s, [this] {
+      simulation().heal(link(1, 2));
+      corrupt(link(1, 2), 1.2 * kBearableCorruption, std::nullopt);
+    });
+  }
+};
+
+TEST(Trial, ExcusesANodeThatCameBackOverADamagedLinkAndWasCutOffAgain) {
+  ReturnOverDamage job;
+  job.later(10s, [&] { job.cut(link(1, 2), false); });
+  job.later(16s, [&] { job.heal(link(1, 2)); });
+  job.play();
+  EXPECT_EQ(job.reached(Point::evicted), (std::multiset{2, 2}));
+}
+
+TEST(Trial, DoesNotExcuseThatNodeLongAfterItsLinkWasHealed) {
+  ReturnOverDamage job;
+  job.later(10s, [&] { job.heal(link(1, 2)); });
+  job.later(30s, [&] { job.simulation().pause(node_id(2), 5s); });
+  job.later(40s, [] {});
+  EXPECT_THAT(job.run().complaints, Contains(HasSubstr("rank 2 was left out for no fault")));
+}
+
+// A Scenario's patience is 384 s.
+TEST(Trial, FindsAHangBehindASlowLinkWithNoWayRound) {
+  Scenario job({1, 3, false});
+  job.later(1s, [&] { job.slow(link(1, 2), 0.02, std::nullopt); });
+  job.later(2s, [&] {
+    for (int node = 0; node < 3; ++node) job.simulation().pause(node_id(node), 390s);
+  });
+  EXPECT_THAT(job.run().complaints, Contains(HasSubstr("hung")));
+}
+
+}  // namespace
+}  // namespace gridcast::faults
