@@ -53,9 +53,12 @@ std::string nodes_text(const Venue& venue, const std::vector<NodeId>& nodes) {
 }
 
 // "nodes 4-7 on machine 1 (b) left". Empty if the timestep ended with the nodes that it began with.
-std::string membership_change(const Result& result, const TimestepResult& timestep) {
-  const auto first_new = std::ranges::lower_bound(result.maps.begin() + 1, result.maps.end(),
-                                                  timestep.timestep, {}, &MapInUse::timestep);
+// A map that came while the ranks checked the timestep before is listed under that one, but its
+// failed call is in this one. So the change counts from the first map that this one is charged for.
+std::string membership_change(const Result& result, const TimestepResult& timestep, Epoch first) {
+  const auto first_new = std::find_if(result.maps.begin() + 1, result.maps.end(), [&](auto& map) {
+    return map.timestep >= timestep.timestep || map.epoch >= first;
+  });
   const Map& before = std::prev(first_new)->map;
   const Map& after = map_after(result, timestep).map;
   std::vector<NodeId> left;
@@ -117,8 +120,9 @@ std::vector<Cause> fault_suspects(const Result& result, const TimestepResult& ti
     }
     all.push_back(std::move(cause));
   }
-  const std::string change = membership_change(result, timestep);
-  if (all.empty() && !change.empty() && !recoveries.empty()) {
+  if (!all.empty() || recoveries.empty()) return all;
+  const std::string change = membership_change(result, timestep, recoveries.front()->epoch);
+  if (!change.empty()) {
     all.push_back({Kind::new_map, change, recovery_text(*recoveries.back()), excess});
   }
   return all;

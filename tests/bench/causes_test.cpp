@@ -87,6 +87,16 @@ TEST_F(Causes, ATimestepThatIsSlowerThanTheMedianIsSlowWithinItsWindow) {
   EXPECT_THAT(slow(), SizeIs(1));
 }
 
+TEST_F(Causes, NodesThatLeftBetweenTwoTimestepsAreNamedForTheSecond) {
+  result_.venue.machine_of_node.assign(workload_.map.shape().size(), 2);
+  for (const double seconds : {4.2, 4.2, 6.5}) add(seconds);
+  Map smaller = workload_.map;
+  smaller.set_live(node_id(9), false);
+  result_.maps.push_back({Epoch{2}, 1, smaller});
+  result_.recoveries.push_back({.epoch = Epoch{2}, .timestep = 2, .seconds = 0.04});
+  EXPECT_THAT(digest(slow()), ElementsAre(HasSubstr("node 9 on machine 2 (n2) left")));
+}
+
 TEST_F(Causes, NoneIsGuessed) {
   add(4.2);
   add(4.2);
