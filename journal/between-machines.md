@@ -50,6 +50,38 @@ The main job at 8x32, two runs of 10 timesteps each, taken in turn ([raw](../res
 The default is 2 MB. On these eight the times differ by little more than their noise. What is left is the
 path's own stops, which only [the plans](late-nodes.md) can absorb.
 
+## On 32 machines
+
+A rehearsal on 32, six timesteps each, gave medians of 5.85 s with no window, 5.55 with 3 MB and 5.39 with 2 MB.
+It also showed that a sum in four long rounds needed 250 MB/s on one path, which [the plans](late-nodes.md)
+then halved. On a second set, one machine took in 64 MB/s, and every variant took 7.5 to 10 s, with the
+window or without. I spent ten minutes on variants there before I ran `gridcast check`, which named it at once.
+
+The third set passed `check --load-time 3s` as dealt, with the thresholds of [check.md](check.md), so no machine was
+turned down. Its paths carried 150 to 430 MB/s. These ran in this order, the new code being `03e4fe1`
+([raw](../results/between-machines)). Every byte was right, with no conflict, and no new map until the last row.
+
+| | timesteps | median / bound | p99 | worst | missed windows | TCP timeouts | CPU s a timestep |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `20ad715` | 6 | 1.317 | | 1.398 | 6 | 247 | 378 |
+| now | 6 | 1.080 | | 1.128 | 0 | 0 | 349 |
+| `20ad715` | 30 | 1.362 | | 2.131 | 30 | 1,038 | 382 |
+| now | 100 | 1.084 | **1.223** | 1.232 | 0 | 125 | 358 |
+| `20ad715` | 30 | 1.318 | | 1.434 | 27 | 1,152 | 394 |
+| now | 50 | 1.117 | | 1.289 | **1** | 133 | 360 |
+| `20ad715` | 30 | 1.312 | | 1.473 | 26 | 1,069 | 389 |
+| now | 50 | 1.091 | | 1.290 | **1** | 61 | 357 |
+| now, after one machine is destroyed | 20 | 1.142 (5.41 s) | | 1.212 | 0 | | 340 |
+
+The median's excess over the bound is 0.23 to 0.37 of the old one's. The worst timestep's is 0.26 of the old
+worst over all runs, but **0.67 and 0.61 of it in the second and third pairs**, where half was asked for.
+
+**The p99 of 1.15 is missed**: 25 of the 200 timesteps were over it, and two took 6.1 s. In the long run, the
+worst came together in 80 s during which hosts took about 20% of several machines' CPU, and paths slowed and
+stalled. Of the two missed windows, one was a path that stalled for 0.5 s in the gather, and the other came while hosts took
+up to a third of three machines' CPU. An emulated port makes up two packets and no more, so in simulation even 5% stolen in
+bursts costs about 1.11 whatever the plan. `check` had seen at most 7% stolen: its verdict lasts minutes.
+
 ## What it must not do
 
 - **Let one link hold up the others.** A cut link's bytes are never acknowledged, and a killed node's entry

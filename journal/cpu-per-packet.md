@@ -76,11 +76,12 @@ Alternately with `20ad715`, three runs of four timesteps each, with all other ch
 
 On Zen 3 the median timestep went from 1.076 of the bound to 1.061, and the slowest from 1.143 to 1.078.
 
-**Two thirds is met narrowly there, and missed on the busy Zen 5.** The three pairs on Zen 3 gave 0.73,
-0.63 and 0.65: the gain is largest when the host's memory is busiest. Zen 5 was never measured idle.
+**Two thirds is met narrowly there, and missed on Zen 5.** The three pairs on Zen 3 gave 0.73,
+0.63 and 0.65: the gain is largest when the host's memory is busiest. Idle, Zen 5 gave 0.98, 0.86 and 0.64
+in three pairs of three timesteps, while its host's other tenants came and went, and later 0.75, 0.92 and 0.82 ([raw](../results/main-job/alternately.txt)).
 
 At full size, one row of 32 nodes on 8 cores went from 9.8 to 5.3, in one run each. But 8 rows on 8
-virtual machines, whose columns cross TCP, went only from 65.1 to 59.6. That was not profiled.
+virtual machines, whose columns cross TCP, went only from 65.1 to 59.6, and 32 rows from 389 to 358. That was not profiled.
 
 What is left on Zen 3 is about 30% bytes, 30% kernel, 9% the prefetch itself, and the rest thinly spread.
 The broadcast still wakes once a packet. A shallower one could afford larger packets.

@@ -3,6 +3,8 @@
 `stratus-forge.toml` at scale 1: 1,024 processes, a row on each of 32
 [virtual machines](../results/machines/README.md) of 8 cores and 32 GB. The bound is 4.73 s.
 
+This page is about the first version. [between-machines.md](between-machines.md) has what was done since.
+
 **It is right, fits and has a good median, but misses the tail that was asked for** (a p99 within 1.15
 and no missed window). The largest grid that held it is 4x32, on 4 machines. Each row is 100
 timesteps, with every byte right, no link conflict and at most 617 MB a node:

@@ -3,6 +3,25 @@
 Ratios are to the bound, on 1,024 real processes at scale 10, unless a row says otherwise. **Bold** is a
 miss. No run had a wrong result or a split outcome, nor a link conflict except under `naive`.
 
+## The slowest 1%
+
+On an idle virtual machine of 32 Zen 5 cores at `63f0688`, unless a row says otherwise.
+
+| | asked | first version | now |
+| --- | --- | --- | --- |
+| Main job, one run of 300 timesteps: p99; the first | 1.08; 1.10 | 1.14; 1.11 to 1.17 | 1.073; 1.066. Median 1.060, worst 1.078 ([raw](../results/main-job)) |
+| Its CPU seconds, timed alternately: on Zen 3; with addresses randomized | two thirds | 99; 105 | 65 (0.65); 71 (0.67) ([cpu-per-packet.md](cpu-per-packet.md)) |
+| the same on Zen 5, in two sets of three pairs | two thirds | 57; 41 | 49 (**0.86**); 34 (**0.82**). The 300 timesteps took 36. |
+| the same at full size, on 32 machines | | 382 to 394 | 357 to 360 |
+| Full size, `--simulate --late 1ms`: torus; mesh; damaged | 1.06; 1.15; 1.10 | 1.08; 2.04; 1.13 | 1.045; 1.139; 1.093 ([late-nodes.md](late-nodes.md)) |
+| Alone at 128 MB: broadcast; allreduce; in place and first calls too | 1.18 | 1.2 to 1.3 | 1.13 to 1.16; 1.03 to 1.04 ([raw](../results/shapes/idle-machine.txt)) |
+| the same, reduce | 1.18 | 1.22 to 1.4 | **1.19 to 1.21**, and 1.31 to 1.46 on Zen 3 ([shallow-trees.md](shallow-trees.md)) |
+| 31x33 and 33x31 meshes, each collective, from a corner | 1.25 | up to 1.3 | at most 1.246. On Zen 3, up to **1.39**. |
+| 15x67 mesh | 1.25 | | 26 of 30 calls. Reduces took up to **1.27** (1.75 on Zen 3), and one allgather **1.30**. |
+| Full size, 100 timesteps on 32 machines as dealt, at `03e4fe1` | p99 1.15, no missed window | Median 1.31 to 1.36; 83 of 90 missed | Median 1.084, **p99 1.223**, none missed. Two more runs of 50 **missed one each** ([between-machines.md](between-machines.md)) |
+| its excess over the bound, to the first version's: median; worst | half; half | | 0.23 to 0.37; 0.20, **0.67, 0.61** |
+| the same after one machine is lost: the median | 6 s | 6.4 to 8.0 s | 5.41 s |
+
 ## Bad links and real wiring
 
 Seconds over a median timestep, on 32 EPYC cores: one run each, [raw](../results/link-faults).
@@ -22,6 +41,9 @@ Seconds over a median timestep, on 32 EPYC cores: one run each, [raw](../results
 | 20 timesteps beside busy compilers | no map | | no map |
 | Seeded schedules; real faults | 1,000,000; 5,000 | | 6 were too slow, and pass now; 8,100 clean ([checking.md](checking.md)) |
 
+At `63f0688` on an idle machine, `link-faults.toml`, `faults.toml` and the kernel grid's reset, cut, heal and slow link
+met every aim again ([raw](../results/link-faults/idle-machine.txt)). The slow link there cost 0.80 s.
+
 Ratios to the bound:
 
 | | asked | first version | now |
@@ -37,7 +59,7 @@ Ratios to the bound:
 # The first version, `20ad715`
 
 What follows was not measured again. The tables above overtake its figures for faults, for rows and
-columns and for damage with emulation off, and the weaknesses that go with them.
+columns, for damage with emulation off, for the main job and for full size, and the weaknesses that go with them.
 
 Two kinds of 32-core virtual machine were used, and the host's CPU often decides. *Xeon* figures are
 from commit `50bbcdd` on an idle machine, one run each, and the code has not changed since. *EPYC* figures

@@ -70,6 +70,10 @@ no clear gain, so none is in. Neither the snake's reduce nor `quartered-fences` 
 so at this size its gain is shown only in simulation. On a 15x17 mesh of real processes, timed alternately on a busy
 machine, it reduced at 1.070 and 1.075, and the snake at 1.198 and 1.171.
 
+On an idle Zen 5 machine, which needs two thirds of that CPU, the torus's reduce took **1.19 to 1.21**. The three odd meshes were
+within 1.25 in 74 of 78 calls: on 15x67, three reduces took **1.25 to 1.27** and an allgather **1.30** ([raw](../results/shapes/idle-machine.txt)).
+Those reduces match the simulator's with late wake-ups, so there the depth is what is left, and not the CPU.
+
 ## What it costs
 
 - Routers pass on 23 to 32% more bytes than the ports send. Packets are 31 kB, where the snake's were 16 to 19.
