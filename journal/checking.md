@@ -224,6 +224,7 @@ Half were of each family, from seed 30,000, on 25 virtual machines. 472,000 resu
 | --- | --- | --- |
 | `793224f`, nearly | 7 | Seed 82,973 left out a node that had been out of reach for 0.2 s. The survey's leader had itself been cut off for 6 s, and its clocks for the missing had run all that time. |
 | `6bf189e`, with that fixed | 6 | The same six as before, below. |
+| `e98b727`, with the fixes and the limits below | 0 | The same million seeds ([raw](../results/link-faults/schedules-again.txt)). |
 
 The six are link schedules 133,889, 224,378, 313,664, 350,655, 402,188 and 417,486. Each slows a link to a
 fiftieth for good, and outlasts the tester's patience. The three that were traced push megabytes through

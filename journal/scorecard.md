@@ -39,7 +39,7 @@ Seconds over a median timestep, on 32 EPYC cores: one run each, [raw](../results
 | the same, a heal | 0.3 | | 0.03 to 0.15 after a cut; **0.5 to 0.7** after slowness, as the link waits for its retest |
 | Three runs of 100 healthy timesteps, timed alternately | no slower, no map | median 5.056 | 5.070, p99 5.213, no map. The scatter is 20 ms slower. |
 | 20 timesteps beside busy compilers | no map | | no map |
-| Seeded schedules; real faults | 1,000,000; 5,000 | | 6 were too slow, and pass now; 8,100 clean ([checking.md](checking.md)) |
+| Seeded schedules; real faults | 1,000,000; 5,000 | | None fails, after two fixes and a corrected time limit; 8,100 clean on earlier code ([checking.md](checking.md)) |
 
 At `63f0688` on an idle machine, `link-faults.toml`, `faults.toml` and the kernel grid's reset, cut, heal and slow link
 met every aim again ([raw](../results/link-faults/idle-machine.txt)). The slow link there cost 0.80 s.
