@@ -54,7 +54,7 @@ path's own stops, which only [the plans](late-nodes.md) can absorb.
 
 A rehearsal on 32, six timesteps each, gave medians of 5.85 s with no window, 5.55 with 3 MB and 5.39 with 2 MB.
 It also showed that a sum in four long rounds needed 250 MB/s on one path, which [the plans](late-nodes.md)
-then halved. On a second set, one machine took in 64 MB/s, and every variant took 7.5 to 10 s, with the
+then halved. On a second set, one machine took in 64 MB/s, and every variant took 7 to 10 s, with the
 window or without. I spent ten minutes on variants there before I ran `gridcast check`, which named it at once.
 
 The third set passed `check --load-time 3s` as dealt, with the thresholds of [check.md](check.md), so no machine was

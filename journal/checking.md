@@ -331,6 +331,8 @@ No fault of the system was being excused.
   8 s, so it was rightly evicted. But the excuse was given on admission and never lapsed: a wrong eviction, planted
   20 s after the link had healed, passed. The excuse is now given only when that incarnation ends, and
   no later than three suspicion timeouts after it is in reach again. `trial_test.cpp` keeps both cases.
+- **That tightening was checked in turn**, with 14 planted scenarios. It hid no hang, and is nowhere looser than before it. Such
+  an incarnation's wrong eviction still passes within 9 s of the heal, or while its link damages over 5% of packets.
 - **The audit** only asks for `forked-chains` where it asked for `quartered-fences`, and the new trees fit every
   grid that the old ones did.
 - **Still loose, as it always was:** an ordinary excuse never lapses. A node that was cut off, but healed in
