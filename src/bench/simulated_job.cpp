@@ -93,6 +93,9 @@ class SimulatedJob final : public Controls {
             .speed = workload.speed,
             .timeouts = production_.timeouts,
             .algorithms = production_.algorithms,
+            .placement = options_.noise.row_intake > 0
+                             ? Placement::row_on_each_machine(workload.map.shape())
+                             : Placement(),
             .seed = workload.seed,
             .jitter = options_.late,
             .noise = options_.noise,

@@ -11,6 +11,7 @@
 #include "fabric/working_set.hpp"
 #include "grid/forwarding.hpp"
 #include "grid/map.hpp"
+#include "grid/placement.hpp"
 #include "membership/event.hpp"
 #include "membership/timeouts.hpp"
 
@@ -30,6 +31,7 @@ struct NodeConfig {
   LinkSpeed speed;
   membership::Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
+  Placement placement;
   // For a driver whose wake-ups cost CPU: what is in no hurry waits for one that is near.
   bool merges_wake_ups = false;
   std::uint64_t nonce = 0;  // Random, and new for every process.

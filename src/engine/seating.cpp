@@ -19,7 +19,7 @@ plan::Site site_of(const Seating& seating, const NodeConfig& config, const Map& 
   for (const Rank rank : seating.by_node) nodes.push_back(seating.node_of(rank));
   std::ranges::sort(nodes);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
-  return {map, nodes, config.speed, config.forwarding, config.algorithms};
+  return {map, nodes, config.speed, config.forwarding, config.algorithms, config.placement};
 }
 
 }  // namespace

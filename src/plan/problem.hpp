@@ -8,6 +8,7 @@
 
 #include "grid/forwarding.hpp"
 #include "grid/map.hpp"
+#include "grid/placement.hpp"
 
 namespace gridcast::plan {
 
@@ -28,6 +29,7 @@ struct Site {
   Forwarding forwarding = Forwarding::router;
   // Algorithms that the user asked for. One that cannot run here gives way to the cheapest.
   std::map<Collective, std::string> algorithms;
+  Placement placement;
 
   // A link belongs to the node at its tail, so plans that send only to neighbours, or relay, can
   // never meet. A plan may borrow other nodes' links only if they have routers, and its members are

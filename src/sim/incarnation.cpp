@@ -101,6 +101,7 @@ void Incarnation::attach() {
                                    .speed = setup.speed,
                                    .timeouts = setup.timeouts,
                                    .algorithms = setup.algorithms,
+                                   .placement = setup.placement,
                                    .nonce = stage_.random.next(),
                                    .sites = stage_.sites},
                 *this, stage_.clock.now());

@@ -28,6 +28,7 @@ struct Setup {
   LinkSpeed speed;
   membership::Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
+  Placement placement;
 
   std::uint64_t seed = 0;
   Duration jitter{};  // A node or a rank wakes up to this late.

@@ -1,0 +1,40 @@
+// Which machine runs which node. Nodes that share a machine share its network.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "grid/shape.hpp"
+
+namespace gridcast {
+
+// It is declared, and the same on every node, so a reduction's order may depend on it. Copies share
+// one table.
+class Placement {
+ public:
+  // By default, a machine's network carries this many times what a node's port does.
+  static constexpr double kDefaultPortsOfBandwidth = 2;
+
+  Placement() = default;  // All nodes on one machine.
+  // Machines are numbered from 0. `bytes_per_second` is the nominal rate of each one's network, in
+  // and out at once. 0 stands for the default.
+  explicit Placement(std::vector<std::uint16_t> machine_of_node, double bytes_per_second = 0);
+  static Placement row_on_each_machine(const Shape& shape);
+
+  std::size_t machines() const { return machines_; }
+  std::size_t machine(NodeId node) const { return table_ ? (*table_)[index(node)] : 0; }
+  bool separates(NodeId one, NodeId other) const { return machine(one) != machine(other); }
+  double bytes_per_second(const LinkSpeed& port) const {
+    return rate_ > 0 ? rate_ : kDefaultPortsOfBandwidth * port.bytes_per_second;
+  }
+
+  bool operator==(const Placement& other) const;
+
+ private:
+  std::shared_ptr<const std::vector<std::uint16_t>> table_;  // Null with one machine.
+  std::size_t machines_ = 1;
+  double rate_ = 0;
+};
+
+}  // namespace gridcast
