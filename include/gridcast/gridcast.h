@@ -180,6 +180,9 @@ typedef struct gridcast_call {
   const size_t* counts;
   gridcast_combine combine; /* For GRIDCAST_CUSTOM. */
   void* context;
+  /* Ranks whose signatures differ get GRIDCAST_MISMATCH. If it is NULL, they must give the same
+   * `combine` from the same executable or library. `context` is never compared. */
+  const char* signature;
 } gridcast_call;
 
 GRIDCAST_NODISCARD gridcast_status gridcast_run(gridcast_comm* comm, const gridcast_call* call);

@@ -110,20 +110,33 @@ struct Call {
   // For a wrapper with checks of its own. If this is set, the call is `refused` for this reason,
   // and `collective` may be `split` too. Leave out the buffers unless both are real memory.
   std::string refusal = {};
+  // Anything else that all ranks' calls must agree on, or the call fails with `mismatch`. If it is
+  // empty, the type of `combine` stands in for it, so two different lambdas do not match.
+  std::string signature = {};
 };
+
+// Names a function by its place in its executable or library, which is the same in every process.
+GRIDCAST_API std::string signature_of(const void* function);
 
 // An operation for reductions: one of Op, or a function of the user's own.
 struct Reduction {
   Reduction(Op built_in) : op(built_in) {}  // NOLINT(google-explicit-constructor)
-  explicit Reduction(Combine own) : op(Op::custom), combine(std::move(own)) {}
+  explicit Reduction(Combine own, std::string own_signature = {})
+      : op(Op::custom), combine(std::move(own)), signature(std::move(own_signature)) {}
   Op op;
   Combine combine;
+  std::string signature;  // See Call.
 };
 
-// Makes a Reduction of `T operation(T, T)`, which must be associative and commutative.
+// Makes a Reduction of `T operation(T, T)`, which must be associative and commutative. Ranks that
+// give different functions get `mismatch`, unless they give them the same `signature`. Values that
+// a function has captured are not compared: put them in the signature if they could differ.
 template <class T, class Operation>
-Reduction custom(Operation operation) {
-  return Reduction([operation](void* into, const void* from, std::size_t count) {
+Reduction custom(Operation operation, std::string signature = {}) {
+  if constexpr (std::is_pointer_v<Operation>) {
+    if (signature.empty()) signature = signature_of(reinterpret_cast<const void*>(operation));
+  }
+  const auto combine = [operation](void* into, const void* from, std::size_t count) {
     for (std::size_t at = 0; at < count * sizeof(T); at += sizeof(T)) {
       T left;
       T right;
@@ -132,7 +145,8 @@ Reduction custom(Operation operation) {
       const T result = operation(left, right);
       __builtin_memcpy(static_cast<std::byte*>(into) + at, &result, sizeof(T));
     }
-  });
+  };
+  return Reduction(combine, std::move(signature));
 }
 
 template <class T>
@@ -230,7 +244,9 @@ class GRIDCAST_API Communicator {
             op.op,
             op.combine,
             root,
-            counts};
+            counts,
+            {},
+            op.signature};
   }
 
   // These are collectives too. `name` is the same on all ranks, and finds the result again after a

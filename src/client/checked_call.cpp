@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/signature.hpp"
 #include "engine/roles.hpp"
 #include "plan/program.hpp"
 
@@ -113,7 +114,8 @@ CheckedCall check(const Call& call, const Identity& communicator) {
   if (call.collective > Collective::halo) {
     throw std::invalid_argument("a Call cannot split or leave: use Communicator::split()");
   }
-  CheckedCall checked{.issue = {.collective = call.collective}};
+  CheckedCall checked{
+      .issue = {.collective = call.collective, .signature = hash_of_signature(call)}};
   if (call.collective == Collective::barrier) return checked;
 
   engine::Issue& issue = checked.issue;

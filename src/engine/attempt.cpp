@@ -24,7 +24,7 @@ std::uint64_t fingerprint(const Issue& call) {
   const auto word = [](auto value) { return static_cast<std::uint64_t>(value); };
   const std::array words = {word(call.collective), word(call.type), word(call.element),
                             word(call.op),         word(call.root), word(call.count),
-                            word(call.split_by)};
+                            word(call.split_by),   call.signature};
   std::uint64_t hash = XXH3_64bits(words.data(), sizeof words);
   hash = XXH3_64bits_withSeed(call.counts.data(), call.counts.size() * sizeof(std::size_t), hash);
   return XXH3_64bits_withSeed(call.name.data(), call.name.size(), hash);

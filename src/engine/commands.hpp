@@ -40,7 +40,8 @@ struct Issue {
   Type type = Type::byte;
   std::size_t element = 1;
   Op op = Op::sum;
-  Address combine = 0;  // Of a gridcast::Combine, for Op::custom.
+  Address combine = 0;          // Of a gridcast::Combine, for Op::custom.
+  std::uint64_t signature = 0;  // A hash of Call::signature, or of what stands in for it.
   Rank root = 0;
   std::size_t count = 0;  // Elements in the vector, in an even block, or in a halo's side.
   std::vector<std::size_t> counts;  // Elements in each rank's block, if they are uneven.
@@ -55,8 +56,8 @@ struct Issue {
   InputCopy* input_copy = nullptr;
 
   auto fields() {
-    return std::tie(communicator, sequence, collective, type, element, op, combine, root, count,
-                    counts, input, output, deadline, name, split_by, refusal);
+    return std::tie(communicator, sequence, collective, type, element, op, combine, signature, root,
+                    count, counts, input, output, deadline, name, split_by, refusal);
   }
 };
 

@@ -114,6 +114,27 @@ static void a_mismatch_names_the_culprit(void) {
   EXPECT(is_only(gridcast_last_outcome()->culprits, 2));
 }
 
+static void keep(void* into, const void* from, size_t count, void* context) {
+  (void)into, (void)from, (void)count, (void)context;
+}
+
+static void different_functions_are_a_mismatch(void) {
+  char mask = 0;
+  char bits = 0;
+  gridcast_call call = {.collective = GRIDCAST_ALLREDUCE,
+                        .op = GRIDCAST_CUSTOM,
+                        .input = &bits,
+                        .input_bytes = 1,
+                        .output = &bits,
+                        .output_bytes = 1,
+                        .combine = rank == 2 ? keep : masked_or,
+                        .context = &mask};
+  EXPECT(gridcast_run(world, &call) == GRIDCAST_MISMATCH);
+  EXPECT(is_only(gridcast_last_outcome()->culprits, 2));
+  call.signature = "alike on zeros";
+  EXPECT_OK(gridcast_run(world, &call));
+}
+
 static void wait_until_all_are_here(void) {
   while (gridcast_barrier(world) != GRIDCAST_OK || gridcast_last_outcome()->members.count < 6) {
     const gridcast_outcome* last = gridcast_last_outcome();
@@ -133,6 +154,7 @@ int main(void) {
     a_request_runs_an_operation_of_our_own();
     wrong_calls_on_one_rank_are_refused_on_all();
     a_mismatch_names_the_culprit();
+    different_functions_are_a_mismatch();
     EXPECT_OK(gridcast_split_rows(world, "rows", &row));
     if (rank == 4) raise(SIGKILL);
     EXPECT(gridcast_barrier(world) == GRIDCAST_MEMBERSHIP_CHANGED);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <cstring>
 #include <numeric>
 
 #include "simulated_job.hpp"
@@ -25,6 +26,30 @@ TEST(Outcome, AMismatchNamesTheOddRanksAndLeavesTheCommunicatorUsable) {
     EXPECT_THAT(sum.culprits(), ElementsAre(5, 16));
     EXPECT_EQ(total, Values(mine.size(), world.rank() == 16 ? 7.0 : 0.0));
     EXPECT_EQ(world.barrier().sequence(), 1U);
+  });
+}
+
+int lesser(int a, int b) { return std::min(a, b); }
+int greater(int a, int b) { return std::max(a, b); }
+void keep(void* /*into*/, const void* /*from*/, std::size_t /*count*/) {}
+void replace(void* into, const void* from, std::size_t count) {
+  std::memcpy(into, from, count * sizeof(int));
+}
+
+TEST(Outcome, DifferentCustomOperationsAreAMismatchUnlessTheyHaveOneSignature) {
+  simulate(kGrid, [](Communicator& world) {
+    const auto culprits = [&](const Reduction& usual, const Reduction& odd) {
+      std::array value = {world.rank()};
+      return world.allreduce(std::span(value), std::span(value), world.rank() == 5 ? odd : usual)
+          .culprits();
+    };
+    const auto add = [](int a, int b) { return a + b; };
+    const auto multiply = [](int a, int b) { return a * b; };
+    EXPECT_THAT(culprits(custom<int>(add), custom<int>(multiply)), ElementsAre(5));
+    EXPECT_THAT(culprits(custom<int>(lesser), custom<int>(greater)), ElementsAre(5));
+    EXPECT_THAT(culprits(Reduction(keep), Reduction(replace)), ElementsAre(5));
+    EXPECT_THAT(culprits(custom<int>(add, "mod 7"), custom<int>(add, "mod 9")), ElementsAre(5));
+    EXPECT_THAT(culprits(custom<int>(add, "sum"), custom<int>(std::plus(), "sum")), ElementsAre());
   });
 }
 

@@ -73,6 +73,9 @@ class Calls(MpiTest):
         self.assertIn("forked child", output)
         self.assertEqual(self.calls(output), (40, 0))
 
+    def test_an_exit_handler_may_make_calls_and_finalize(self):
+        self.assertEqual(self.calls(self.scene("exit_handler")), (8, 0))
+
     def test_threads_use_their_own_communicators_at_once(self):
         self.assertEqual(self.calls(self.scene("threads")), (240, 0))
 
@@ -105,6 +108,12 @@ class Faults(MpiTest):
 
     def test_a_call_that_only_one_rank_leaves_to_the_host_fails_on_all(self):
         self.scene("one_to_the_host")
+
+    def test_different_operations_or_types_of_one_size_fail_on_all(self):
+        self.scene("arithmetic")
+
+    def test_finalize_does_not_complete_the_other_ranks_barrier(self):
+        self.scene("barrier_meets_finalize", summary=0)
 
     def test_a_pause_only_delays(self):
         self.assertEqual(self.calls(self.scene("pause")), (40, 0))

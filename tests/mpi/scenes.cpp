@@ -133,6 +133,54 @@ void one_rank_goes_to_the_host() {
   expect_in_step();
 }
 
+// Rank 3 gives the second operation and type of each case. Their sizes are always equal.
+void different_arithmetic() {
+  MPI_Comm world = MPI_COMM_WORLD;
+  MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+  using Arithmetic = std::pair<MPI_Op, MPI_Datatype>;
+  const auto reduce = [&](Arithmetic usual, Arithmetic odd) {
+    alignas(16) std::array<char, 32> element{};
+    const auto [op, type] = rank == 3 ? odd : usual;
+    return MPI_Allreduce(MPI_IN_PLACE, element.data(), 1, type, op, world);
+  };
+  const std::vector<std::pair<Arithmetic, Arithmetic>> cases = {
+      {{MPI_MINLOC, MPI_DOUBLE_INT}, {MPI_MAXLOC, MPI_DOUBLE_INT}},
+      {{MPI_MINLOC, MPI_FLOAT_INT}, {MPI_MINLOC, MPI_2INT}},
+      {{MPI_LAND, MPI_INT}, {MPI_LOR, MPI_INT}},
+      {{MPI_BAND, MPI_BYTE}, {MPI_BXOR, MPI_BYTE}},
+      {{MPI_SUM, MPI_SHORT}, {MPI_MAX, MPI_SHORT}},
+      {{MPI_MAX, MPI_SHORT}, {MPI_MAX, MPI_UNSIGNED_SHORT}},
+      {{MPI_SUM, MPI_C_FLOAT_COMPLEX}, {MPI_PROD, MPI_C_FLOAT_COMPLEX}},
+      {{MPI_SUM, MPI_C_DOUBLE_COMPLEX}, {MPI_SUM, MPI_LONG_DOUBLE}},
+  };
+  for (const auto& [usual, odd] : cases) expect_failure(reduce(usual, odd), "rank 3");
+  expect(reduce({MPI_BOR, MPI_LONG_LONG}, {MPI_BOR, MPI_INT64_T}) == MPI_SUCCESS,
+         "two names of one type to match");
+
+  int one = 1;
+  int total = 0;
+  expect_failure((rank == 3 ? MPI_Exscan : MPI_Scan)(&one, &total, 1, MPI_INT, MPI_SUM, world),
+                 "rank 3");
+}
+
+void a_barrier_meets_finalize() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  if (rank != 3) expect(MPI_Barrier(MPI_COMM_WORLD) != MPI_SUCCESS, "no barrier without rank 3");
+}
+
+// The handler is older than all that the drop-in makes at its first sum, and so runs after their
+// destructors. Its allocations would overwrite what those had freed.
+void sums_in_an_exit_handler() {
+  std::atexit([] {
+    std::vector<std::vector<char>> litter;
+    for (int bytes = 16; bytes < 4096; bytes += 16) litter.emplace_back(bytes, -1);
+    sum_ones(MPI_COMM_WORLD);
+    MPI_Finalize();
+  });
+  sum_ones(MPI_COMM_WORLD);
+  std::exit(0);
+}
+
 void room_that_differs_from_the_block() {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   const std::vector<int> counts(size, 2);
@@ -270,6 +318,9 @@ int main(int argc, char** argv) {
       {"handled_mismatch", handled_mismatch},
       {"refusals", refusals},
       {"one_to_the_host", one_rank_goes_to_the_host},
+      {"arithmetic", different_arithmetic},
+      {"barrier_meets_finalize", a_barrier_meets_finalize},
+      {"exit_handler", sums_in_an_exit_handler},
       {"room", room_that_differs_from_the_block},
       {"absolute_addresses", long_array_of_structs_at_an_absolute_address},
       {"spellings", one_signature_in_many_spellings},

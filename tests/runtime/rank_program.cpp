@@ -149,14 +149,16 @@ gridcast::Reduction forking_addition() {
 
 // Adds, but the first time it says "combining", and waits for an empty line.
 gridcast::Reduction slow_addition() {
-  return gridcast::custom<long>([](long left, long right) {
-    static bool waited = false;
-    if (std::exchange(waited, true)) return left + right;
-    std::cout << "combining" << std::endl;
-    char letter = 0;
-    std::ignore = read(STDIN_FILENO, &letter, 1);
-    return left + right;
-  });
+  return gridcast::custom<long>(
+      [](long left, long right) {
+        static bool waited = false;
+        if (std::exchange(waited, true)) return left + right;
+        std::cout << "combining" << std::endl;
+        char letter = 0;
+        std::ignore = read(STDIN_FILENO, &letter, 1);
+        return left + right;
+      },
+      "add");
 }
 
 // Says "handling", and returns once it has read an empty line. A child returns at once.
@@ -222,7 +224,7 @@ int main(int argc, char** argv) try {
   std::string verb;
   for (std::size_t size = 0; std::cin >> verb >> size; std::cout << std::endl) {
     if (verb == "sum") std::cout << sum(world, size, gridcast::Op::sum);
-    if (verb == "custom") std::cout << sum(world, size, gridcast::custom<long>(std::plus()));
+    if (verb == "custom") std::cout << sum(world, size, gridcast::custom<long>(std::plus(), "add"));
     if (verb == "slow-custom") std::cout << sum(world, size, slow_addition());
     if (verb == "broadcast") std::cout << broadcast(world, size);
     if (verb == "barrier") std::cout << verdict(world.barrier(), true);

@@ -41,6 +41,10 @@ void translate(const Communicator& communicator, const gridcast_call& call, Call
       call.combine(into, from, count, call.context);
     };
   }
+  if (call.signature != nullptr) result.signature = call.signature;
+  if (result.signature.empty() && result.op == Op::custom) {
+    result.signature = signature_of(reinterpret_cast<const void*>(call.combine));
+  }
 }
 
 Call translated(const Communicator& communicator, const gridcast_call* call) {

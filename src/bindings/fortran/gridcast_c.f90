@@ -41,7 +41,7 @@ module gridcast_c
     integer(c_size_t) :: output_bytes = 0, element_size = 0
     type(c_ptr) :: counts = c_null_ptr
     type(c_funptr) :: combine = c_null_funptr
-    type(c_ptr) :: context = c_null_ptr
+    type(c_ptr) :: context = c_null_ptr, signature = c_null_ptr
   end type
 
   type, bind(c) :: c_buffer

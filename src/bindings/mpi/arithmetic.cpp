@@ -1,16 +1,23 @@
 #include "arithmetic.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <complex>
+#include <typeinfo>
 
 namespace gridcast::mpi {
 namespace {
 
 using Found = std::optional<Reduction>;
 
-template <class Handle>
-bool among(Handle handle, std::initializer_list<Handle> handles) {
-  return std::ranges::find(handles, handle) != handles.end();
+// Numbers the predefined operations, since Open MPI's handles are addresses that differ by rank.
+std::optional<std::size_t> number_of(MPI_Op op) {
+  const std::array predefined = {MPI_SUM,  MPI_PROD, MPI_MIN, MPI_MAX,  MPI_LAND,   MPI_LOR,
+                                 MPI_LXOR, MPI_BAND, MPI_BOR, MPI_BXOR, MPI_MAXLOC, MPI_MINLOC};
+  const auto* const found = std::ranges::find(predefined, op);
+  if (found == predefined.end()) return std::nullopt;
+  return found - predefined.begin();
 }
 
 template <class T>
@@ -76,11 +83,13 @@ struct Row {
   Type type;
   MPI_Count size;
   Found (*find)(MPI_Op);
+  // The C++ type's name. MPI_INT and MPI_INTEGER share one, and so match each other.
+  const char* arithmetic;
 };
 
 template <class T>
 Row row(MPI_Datatype element, Found (*find)(MPI_Op) = integer<T>) {
-  return {element, type_of<T>(), sizeof(T), find};
+  return {element, type_of<T>(), sizeof(T), find, typeid(T).name()};
 }
 
 template <class T>
@@ -95,12 +104,14 @@ Row complexes(MPI_Datatype element) {
 
 template <class Value, class Index = int>
 Row pairs(MPI_Datatype element) {
-  return {element, Type::byte, sizeof(Value) + sizeof(Index), located<Value, Index>};
+  return {element, Type::byte, sizeof(Value) + sizeof(Index), located<Value, Index>,
+          typeid(std::pair<Value, Index>).name()};
 }
 
 // Fortran's default kinds depend on how the host was built, so a row counts only if its size fits.
-const std::vector<Row>& table() {
-  static const std::vector<Row> rows = {
+// It has no destructor, since an exit handler may still make calls.
+std::span<const Row> table() {
+  static const std::array rows = {
       reals<double>(MPI_DOUBLE),
       reals<double>(MPI_DOUBLE_PRECISION),
       reals<double>(MPI_REAL8),
@@ -110,12 +121,12 @@ const std::vector<Row>& table() {
       reals<long double>(MPI_LONG_DOUBLE),
       row<int>(MPI_INT),
       row<long>(MPI_LONG),
-      row<long long>(MPI_LONG_LONG),
+      row<std::int64_t>(MPI_LONG_LONG),
       row<short>(MPI_SHORT),
       row<signed char>(MPI_SIGNED_CHAR),
       row<unsigned>(MPI_UNSIGNED),
       row<unsigned long>(MPI_UNSIGNED_LONG),
-      row<unsigned long long>(MPI_UNSIGNED_LONG_LONG),
+      row<std::uint64_t>(MPI_UNSIGNED_LONG_LONG),
       row<unsigned short>(MPI_UNSIGNED_SHORT),
       row<unsigned char>(MPI_UNSIGNED_CHAR),
       row<std::int8_t>(MPI_INT8_T),
@@ -132,8 +143,8 @@ const std::vector<Row>& table() {
       row<std::int32_t>(MPI_INTEGER4),
       row<std::int64_t>(MPI_INTEGER8),
       row<MPI_Aint>(MPI_AINT),
-      row<MPI_Offset>(MPI_OFFSET),
-      row<MPI_Count>(MPI_COUNT),
+      row<std::int64_t>(MPI_OFFSET),
+      row<std::int64_t>(MPI_COUNT),
       row<std::uint8_t>(MPI_BYTE, bitwise<std::uint8_t>),
       row<std::uint8_t>(MPI_C_BOOL, logical<std::uint8_t>),
       row<std::uint8_t>(MPI_CXX_BOOL, logical<std::uint8_t>),
@@ -163,10 +174,8 @@ const std::vector<Row>& table() {
 
 Call reduction(Collective collective, MPI_Op op, const Datatype& type, MPI_Count count) {
   // A user's function may be neither commutative nor safe on the library's thread.
-  if (!among<MPI_Op>(op, {MPI_SUM, MPI_PROD, MPI_MIN, MPI_MAX, MPI_LAND, MPI_LOR, MPI_LXOR,
-                          MPI_BAND, MPI_BOR, MPI_BXOR, MPI_MAXLOC, MPI_MINLOC})) {
-    throw Declined{"user-defined operation"};
-  }
+  const std::optional<std::size_t> operation = number_of(op);
+  if (!operation) throw Declined{"user-defined operation"};
   // Nothing of one type matches nothing of any other.
   if (type.bytes(count) == 0)
     return {.collective = collective, .type = Type::i32, .element_size = 4};
@@ -181,7 +190,8 @@ Call reduction(Collective collective, MPI_Op op, const Datatype& type, MPI_Count
           .type = row->type,
           .element_size = std::size_t(row->size),
           .op = found->op,
-          .combine = std::move(found->combine)};
+          .combine = std::move(found->combine),
+          .signature = fmt::format("{} of {}", *operation, row->arithmetic)};
 }
 
 }  // namespace gridcast::mpi

@@ -16,7 +16,7 @@ const char* take_or_decline(Communicator& twin, const char* function, Collective
   try {
     take();
   } catch (const Declined& declined) {
-    agree_to_pass_on(twin);
+    agree_to_pass_on(twin, function, declined.reason);
     return declined.reason;
   } catch (const Failed&) {
     throw;

@@ -17,7 +17,11 @@ using Tally = std::map<std::pair<Text, Text>, std::uint64_t>;
 
 bool counting = false;
 std::mutex mutex;
-Tally<std::string_view> own;
+// Never destroyed, since another library's destructor may make calls after this one's have run.
+Tally<std::string_view>& own() {
+  static auto* const calls = new Tally<std::string_view>;
+  return *calls;
+}
 
 struct Totals {
   Tally<std::string> calls;
@@ -36,7 +40,7 @@ std::string own_report(const Communicator* world) {
     }
   }
   std::string report = fmt::format("{} {}\n", sum.data_bytes, sum.conflicts);
-  for (const auto& [what, calls] : own) {
+  for (const auto& [what, calls] : own()) {
     report += fmt::format("{} {}:{}\n", calls, what.first, what.second);
   }
   return report;
@@ -67,7 +71,7 @@ void count_taken(const char* function) { count_passed_on(function, ""); }
 void count_passed_on(const char* function, const char* reason) {
   if (!counting) return;
   const std::scoped_lock lock(mutex);
-  ++own[{function, reason}];
+  ++own()[{function, reason}];
 }
 
 void print_summary(const Communicator* world) {

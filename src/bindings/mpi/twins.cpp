@@ -81,7 +81,8 @@ void close_twins() {
   // The host is served until all ranks are here, and not while they leave: MPICH over UCX's TCP
   // hangs if one rank polls while another is already finalizing.
   // The rank leaves whatever comes of this. A failure is logged, since nobody looks at it.
-  (void)outcome_of(last.at(MPI_COMM_WORLD), {.collective = Collective::barrier});
+  (void)outcome_of(last.at(MPI_COMM_WORLD),
+                   {.collective = Collective::barrier, .signature = "Finalize"});
 }
 
 Communicator* twin_of(MPI_Comm comm) {
@@ -126,9 +127,9 @@ void refuse(Communicator& twin, Collective collective, const std::string& reason
   complete(twin, {.collective = collective, .refusal = reason});
 }
 
-void agree_to_pass_on(Communicator& twin) {
-  // It moves no data, and matches no call that the drop-in takes: those gather bytes or sizes.
-  complete(twin, {.collective = Collective::allgather, .type = Type::f32});
+void agree_to_pass_on(Communicator& twin, std::string_view function, std::string_view reason) {
+  if (function.ends_with("_c")) function.remove_suffix(2);  // It matches the form with int counts.
+  complete(twin, {.signature = fmt::format("{}: {}", function, reason)});
 }
 
 }  // namespace gridcast::mpi

@@ -23,8 +23,9 @@ void complete(Communicator& twin, const Call& call);
 // Stands in for a collective that this rank cannot make, so that it fails on all ranks. Throws
 // Failed.
 void refuse(Communicator& twin, Collective collective, const std::string& reason);
-// Returns only if all ranks leave their call to the host. Otherwise the host's call could end on
-// this rank alone, whose next collective would then meet the others' present one.
-void agree_to_pass_on(Communicator& twin);
+// Returns only if all ranks leave the same function to the host, for the same reason. Otherwise the
+// host's call could end on this rank alone, whose next collective would meet the others' present
+// one.
+void agree_to_pass_on(Communicator& twin, std::string_view function, std::string_view reason);
 
 }  // namespace gridcast::mpi
