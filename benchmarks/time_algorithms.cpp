@@ -59,7 +59,8 @@ class Question {
                     .members = members_,
                     .speed = settings_.speed,
                     .forwarding = settings_.forwarding,
-                    .algorithms = settings_.algorithms};
+                    .algorithms = settings_.algorithms,
+                    .placement = settings_.placement};
     json bids = json::array({winning_bid(site)});
     for (const std::string_view name : plan::algorithm_names(problem_.collective)) {
       site.algorithms[problem_.collective] = name;
@@ -81,6 +82,7 @@ class Question {
                            .forwarding = settings_.forwarding,
                            .speed = settings_.speed,
                            .algorithms = settings_.algorithms,
+                           .placement = settings_.placement,
                            .jitter = late,
                            .patience = std::chrono::hours(24),
                            .memory = &memory};

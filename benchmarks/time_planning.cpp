@@ -37,8 +37,10 @@ std::vector<Lap> plan_afresh(const bench::Workload& workload, NodeId node) {
   };
   std::vector<Rank> world(workload.map.shape().size());
   std::iota(world.begin(), world.end(), 0);
-  const engine::NodeConfig config{
-      .first_map = workload.map, .forwarding = workload.forwarding, .speed = workload.speed};
+  const engine::NodeConfig config{.first_map = workload.map,
+                                  .forwarding = workload.forwarding,
+                                  .speed = workload.speed,
+                                  .placement = workload.placement};
   std::optional<engine::Seating> seating;
   time([&] {
     seating.emplace(config, workload.map, engine::RankList(world));

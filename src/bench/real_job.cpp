@@ -31,6 +31,8 @@ launch::Job complete(launch::Job job, const Production& production) {
   job.settings["forwarding"] = name(workload.forwarding);
   job.settings["bandwidth"] = runtime::rate_text(workload.speed.bytes_per_second);
   job.settings["latency"] = runtime::time_text(workload.speed.latency);
+  job.settings["machine-bandwidth"] =
+      runtime::rate_text(workload.placement.bytes_per_second(workload.speed));
   job.program.insert(job.program.end(), {std::filesystem::read_symlink("/proc/self/exe"),
                                          kRankCommand, to_line(production.script)});
   return job;
@@ -52,7 +54,8 @@ class RealJob final : public launch::Observer, public Controls {
         conductor_(production, *this, launcher_.machine()) {}
 
   Share share() const {
-    return {launcher_.nodes().size() * production_.workload.ranks_per_node, launcher_.reports()};
+    return {launcher_.nodes().size() * production_.workload.ranks_per_node, launcher_.reports(),
+            launcher_.placement()};
   }
 
   Result run() {

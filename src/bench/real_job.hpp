@@ -13,6 +13,7 @@ inline constexpr const char* kRankCommand = "bench-rank";
 struct Share {
   std::size_t processes = 0;
   bool reports = true;
+  Placement placement;  // Of the whole job.
 };
 
 struct Interrupted {

@@ -5,6 +5,7 @@
 #include <ostream>
 
 #include "bench/result.hpp"
+#include "runtime/placement_text.hpp"
 
 namespace gridcast::bench {
 namespace {
@@ -72,6 +73,8 @@ Json workload_json(const Workload& workload, const Venue& venue) {
             {"forwarding", name(workload.forwarding)},
             {"bytes_per_second", workload.speed.bytes_per_second},
             {"latency_seconds", seconds(workload.speed.latency)},
+            {"placement", runtime::placement_text(workload.placement, shape)},
+            {"machine_bytes_per_second", workload.placement.bytes_per_second(workload.speed)},
             {"ranks_per_node", workload.ranks_per_node},
             {"dead", dead_nodes(workload.map)},
             {"cut", links_json(workload.map.cuts())}}},

@@ -93,9 +93,7 @@ class SimulatedJob final : public Controls {
             .speed = workload.speed,
             .timeouts = production_.timeouts,
             .algorithms = production_.algorithms,
-            .placement = options_.noise.row_intake > 0
-                             ? Placement::row_on_each_machine(workload.map.shape())
-                             : Placement(),
+            .placement = workload.placement,
             .seed = workload.seed,
             .jitter = options_.late,
             .noise = options_.noise,
@@ -170,7 +168,14 @@ void SimulatedJob::play(sim::Process& process) {
 
 }  // namespace
 
+void fill_in_placement(Workload& workload, const sim::Noise& noise) {
+  if (workload.placement_given || noise.row_intake == 0) return;
+  workload.placement =
+      workload.placement.with_machines_of(Placement::row_on_each_machine(workload.map.shape()));
+}
+
 Result run_simulated(Production production, const SimulationOptions& options) {
+  fill_in_placement(production.workload, options.noise);
   const std::set<std::uint32_t> too_large = steps_too_large(production, options.memory);
   // Nothing can copy provenance, as a call in place may have to.
   for (const std::uint32_t step : too_large) production.script.steps[step].in_place = false;

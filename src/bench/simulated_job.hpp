@@ -18,6 +18,10 @@ struct SimulationOptions {
   sim::Noise noise;
 };
 
+// A limit on what a row takes in says that each row is a machine, unless a placement was given.
+// The nodes are not told the limit.
+void fill_in_placement(Workload& workload, const sim::Noise& noise);
+
 Result run_simulated(Production production, const SimulationOptions& options = {});
 
 }  // namespace gridcast::bench

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include "runtime/placement_text.hpp"
 
 namespace gridcast::bench {
 namespace {
@@ -115,12 +116,17 @@ void print_host(const Workload& workload, const Result& result, const Figures& f
 
 }  // namespace
 
-void print_heading(const Workload& workload, bool simulated) {
-  fmt::print("{}: {}, {} {}, {} at scale {} ({}/s links{})\n", workload.name,
+void print_heading(const Workload& workload, bool simulated, std::string_view prefix) {
+  fmt::print("{}{}: {}, {} {}, {} at scale {} ({}/s links{})\n", prefix, workload.name,
              observe::describe_damage(workload.map), workload.processes(),
              simulated ? "simulated ranks" : "processes", counted(workload.timesteps, "timestep"),
              workload.scale, short_size(workload.speed.bytes_per_second),
              workload.forwarding == Forwarding::port ? ", no routers" : "");
+  if (const Placement& placement = workload.placement; placement.machines() > 1) {
+    fmt::print("{}Planned for {} machines of {}/s: --placement {:.60}\n", prefix,
+               placement.machines(), short_size(placement.bytes_per_second(workload.speed)),
+               runtime::placement_text(placement, workload.map.shape()));
+  }
   std::fflush(stdout);
 }
 

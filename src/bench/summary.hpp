@@ -5,7 +5,8 @@
 
 namespace gridcast::bench {
 
-void print_heading(const Workload& workload, bool simulated);
+// Each line starts with `prefix`.
+void print_heading(const Workload& workload, bool simulated, std::string_view prefix);
 // A line for each timestep, or for some if they come quickly.
 Progress timestep_printer(const Workload& workload, const Script& script);
 void print_strike(const Strike& strike);

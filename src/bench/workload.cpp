@@ -158,6 +158,8 @@ void Workload::take_grid(const runtime::Settings& settings) {
   map = settings.first_map();
   forwarding = settings.forwarding;
   speed = {settings.speed.bytes_per_second / static_cast<double>(scale), settings.speed.latency};
+  placement = settings.placement.scaled_down(static_cast<double>(scale));
+  placement_given = settings.placement_given;
   ranks_per_node = static_cast<int>(settings.ranks_per_node);
 }
 

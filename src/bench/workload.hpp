@@ -18,7 +18,7 @@ struct ScheduledFault {
   launch::Fault fault;
 };
 
-// Sizes and the bandwidth are already divided by `scale`.
+// Sizes and rates are already divided by `scale`.
 struct Workload {
   std::string name;
   std::uint64_t seed = 0;
@@ -27,6 +27,8 @@ struct Workload {
   Map map = Map();
   Forwarding forwarding = Forwarding::router;
   LinkSpeed speed;
+  Placement placement;
+  bool placement_given = false;
   int ranks_per_node = 1;
   std::vector<Step> steps;
   std::vector<ScheduledFault> faults;

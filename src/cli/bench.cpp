@@ -23,7 +23,8 @@ runtime::SettingTexts given_settings(const BenchOptions& options) {
 bench::WorkloadAtScale workload_source(const BenchOptions& options) {
   if (options.file.empty()) {
     runtime::SettingTexts texts = given_settings(options);
-    if (runtime::read_settings({{"dead", ""}, {"cut", ""}}).shape.size() == 1) {
+    if (runtime::read_settings({{"dead", ""}, {"cut", ""}, {"placement", "auto"}}).shape.size() ==
+        1) {
       texts.emplace("grid", kSweepGrid);
     }
     return [&sweep = options.sweep, grid = runtime::read_settings(texts)](std::size_t scale) {
@@ -99,6 +100,7 @@ class Bench {
   }
 
   std::optional<bench::Result> simulate() {
+    bench::fill_in_placement(production_.workload, options_.noise);
     prepare();
     announce();
     return bench::run_simulated(
@@ -110,6 +112,7 @@ class Bench {
   std::optional<bench::Result> launch() {
     return bench::run_on_processes(production_, options_.job, [this](const bench::Share& share) {
       bench::check_memory(source_, scale_, share.processes, machine_);
+      production_.workload.placement = share.placement;
       prepare();
       if (share.reports) announce();
     });
@@ -132,8 +135,7 @@ class Bench {
                  observe::counted(machine_.cores, "core"),
                  observe::short_size(static_cast<double>(machine_.memory)));
     }
-    if (sweeping()) fmt::print("# ");
-    bench::print_heading(workload, options_.simulate);
+    bench::print_heading(workload, options_.simulate, sweeping() ? "# " : "");
     production_.progress =
         sweeping() ? options_.sweep.printer(workload, production_.script, production_.emulated)
                    : bench::timestep_printer(workload, production_.script);

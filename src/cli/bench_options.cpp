@@ -139,7 +139,8 @@ void add_noise_options(CLI::App& command, BenchOptions& options) {
            add_time("--row-stall", "Stall two rows' links for 2% of the time: so long on average.",
                     noise.row_stall),
        }) {
-    option->needs("--simulate")->group("Simulated noise, with a machine for each row");
+    option->needs("--simulate")
+        ->group("Simulated noise, with a machine for each row or as --placement says");
   }
 }
 

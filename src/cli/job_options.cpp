@@ -10,9 +10,9 @@
 namespace gridcast::cli {
 namespace {
 
-constexpr std::string_view kOfTheGrid[] = {"grid",       "wrap",      "ranks-per-node", "ports",
-                                           "forwarding", "bandwidth", "latency",        "dead",
-                                           "cut",        "algorithms"};
+constexpr std::string_view kOfTheGrid[] = {
+    "grid", "wrap", "ranks-per-node", "ports",     "forwarding",       "bandwidth", "latency",
+    "dead", "cut",  "algorithms",     "placement", "machine-bandwidth"};
 constexpr std::string_view kOfTheLauncher[] = {"rank", "addresses", "key-file", "state",
                                                "window-table"};
 

@@ -85,11 +85,9 @@ int show_plans(const PlanOptions& options) {
   workload.map = settings.first_map();
   workload.forwarding = settings.forwarding;
   workload.speed = settings.speed;
+  workload.placement = settings.placement.scaled_down(static_cast<double>(options.scale));
   workload.ranks_per_node = static_cast<int>(settings.ranks_per_node);
   if (options.file.empty()) workload.steps = {step_from_flags(options, workload)};
-  if (options.view.machines > settings.shape.size()) {
-    throw std::invalid_argument("--machines: there are more machines than nodes");
-  }
   if (std::ranges::none_of(workload.steps, report::has_schedule)) {
     throw std::invalid_argument("there is nothing to plan, since no data moves");
   }
@@ -137,11 +135,17 @@ Action define_plan(CLI::App& command) {
       .add_option("--algorithm", options->algorithms, "NAME or OP=NAME, instead of the cheapest.")
       ->allow_extra_args(false);
   command.add_option("--stage", options->view.stage, "Draw and list one stage's flows alone.");
-  command.add_option("--machines", options->view.machines, "Show the traffic between this many.")
-      ->check(CLI::PositiveNumber);
   command.add_flag("--json", options->json, "Print JSON, with every flow.");
   add_step_options(command, *options, file);
   add_grid_options(command, options->job);
+  command
+      .add_option_function<std::size_t>(
+          "--machines",
+          [options](std::size_t count) {
+            options->job.settings["placement"] = std::to_string(count);
+          },
+          "Plan for so many, and show the traffic between them. The same as --placement N.")
+      ->excludes("--placement");
   command.get_option("--grid")->default_str("8x8");
   command.add_flag_callback(
       "--real-links", [options] { options->job.settings["forwarding"] = "port"; },

@@ -17,10 +17,23 @@ class Placement {
   static constexpr double kDefaultPortsOfBandwidth = 2;
 
   Placement() = default;  // All nodes on one machine.
-  // Machines are numbered from 0. `bytes_per_second` is the nominal rate of each one's network, in
-  // and out at once. 0 stands for the default.
+  // Machines are numbered afresh, from 0 in the order of their first nodes. `bytes_per_second` is
+  // the nominal rate of each one's network, in and out at once. 0 stands for the default.
   explicit Placement(std::vector<std::uint16_t> machine_of_node, double bytes_per_second = 0);
-  static Placement row_on_each_machine(const Shape& shape);
+  // Each machine holds so many rows and columns, or fewer at the grid's edge.
+  static Placement blocks(const Shape& shape, int rows, int columns);
+  static Placement row_on_each_machine(const Shape& shape) {
+    return blocks(shape, 1, shape.columns);
+  }
+  // As the launcher shares nodes out. Long collectives move nearly all their bytes along rows, so a
+  // machine gets whole rows where the numbers allow. journal/placement.md has the figures.
+  static Placement spread(const Shape& shape, std::size_t machines);
+
+  Placement at_rate(double bytes_per_second) const;
+  // The same rate, for the machines of `other`.
+  Placement with_machines_of(const Placement& other) const { return other.at_rate(rate_); }
+  // The same machines, with a rate that keeps its proportion to a bandwidth divided by `scale`.
+  Placement scaled_down(double scale) const { return at_rate(rate_ / scale); }
 
   std::size_t machines() const { return machines_; }
   std::size_t machine(NodeId node) const { return table_ ? (*table_)[index(node)] : 0; }

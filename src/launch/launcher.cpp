@@ -310,6 +310,7 @@ const std::string& Launcher::machine_name(std::size_t machine) const {
   return parts_->layout().machines.at(machine).name;
 }
 
+const Placement& Launcher::placement() const { return parts_->layout().placement; }
 const std::vector<std::size_t>& Launcher::machine_of_node() const {
   return parts_->layout().machine_of_node;
 }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "grid/placement.hpp"
 #include "launch/job.hpp"
 #include "launch/random_faults.hpp"
 
@@ -62,6 +63,7 @@ class Launcher {
   std::size_t machine() const;
   const std::string& machine_name(std::size_t machine) const;
   const std::vector<std::size_t>& machine_of_node() const;
+  const Placement& placement() const;  // That the nodes plan with.
   // Whether to report on the job as a whole. Where Slurm or mpirun joins the launchers' output,
   // only the first one in reach does.
   bool reports() const;

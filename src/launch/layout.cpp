@@ -6,7 +6,6 @@
 #include <asio/ip/address.hpp>
 
 #include "launch/hosts.hpp"
-#include "launch/placement.hpp"
 #include "runtime/quantities.hpp"
 #include "runtime/settings.hpp"
 
@@ -81,9 +80,10 @@ std::vector<Machine> list_machines(const Hosts& hosts, std::size_t count, std::s
   return machines;
 }
 
-// The machine of each rank.
+// The machine of each rank. Nodes go where the settings place them, if that is on as many machines
+// as there are.
 std::vector<std::size_t> share_out(const Job& job, const Hosts& hosts, const Wiring& wiring,
-                                   std::size_t machines) {
+                                   std::size_t machines, const Placement& wanted) {
   const Shape& shape = job.map.shape();
   const std::size_t ranks = shape.size() * job.ranks_per_node;
   const bool task_a_rank = machines == ranks && shape.size() % hosts.size() == 0;
@@ -93,11 +93,15 @@ std::vector<std::size_t> share_out(const Job& job, const Hosts& hosts, const Wir
                     "or exactly one for each rank with whole nodes on a host",
                     machines, shape.describe()));
   }
-  std::vector<std::size_t> of_node = place(shape, std::min(machines, shape.size()));
-  if (!job.cluster.wiring.empty() && job.cluster.hosts.empty() && machines == hosts.size()) {
-    for (std::size_t node = 0; node < shape.size(); ++node) {
-      of_node[node] = std::ranges::find(hosts, wiring[node].main.host) - hosts.begin();
-    }
+  const Placement shares = wanted.machines() == machines
+                               ? wanted
+                               : Placement::spread(shape, std::min(machines, shape.size()));
+  const bool wired =
+      !job.cluster.wiring.empty() && job.cluster.hosts.empty() && machines == hosts.size();
+  std::vector<std::size_t> of_node(shape.size());
+  for (std::size_t node = 0; node < shape.size(); ++node) {
+    of_node[node] = wired ? std::ranges::find(hosts, wiring[node].main.host) - hosts.begin()
+                          : shares.machine(node_id(node));
   }
   std::vector<std::size_t> of_rank(ranks);
   for (std::size_t rank = 0; rank < ranks; ++rank) {
@@ -106,10 +110,23 @@ std::vector<std::size_t> share_out(const Job& job, const Hosts& hosts, const Wir
   return of_rank;
 }
 
-std::string given_name(const Job& job) {
+// Hosts count by the names that they were written with. So a name that comes to mean another
+// computer, or the same one as a second name, changes no plan.
+Placement by_host(const Hosts& hosts, std::size_t machines,
+                  const std::vector<std::size_t>& machine_of_node) {
+  std::map<std::string_view, std::uint16_t> numbers;
+  std::vector<std::uint16_t> host_of_node;
+  for (const std::size_t machine : machine_of_node) {
+    const std::string& host = hosts[machine / (machines / hosts.size())];
+    host_of_node.push_back(numbers.try_emplace(host, numbers.size()).first->second);
+  }
+  return Placement(std::move(host_of_node));
+}
+
+runtime::Settings given_settings(const Job& job) {
   runtime::SettingTexts texts = runtime::grid_texts(job.map, job.ranks_per_node);
   texts.insert(job.settings.begin(), job.settings.end());
-  return runtime::read_settings(texts).job_name;
+  return runtime::read_settings(texts);
 }
 
 bool on_loopback(const Machine& machine) {
@@ -131,7 +148,8 @@ Layout::Layout(const Job& job) : addresses(read_wiring(job)) {
   // Each launcher has a port of its own, and each host's nodes have the ports after all those.
   const std::size_t first_port = job.cluster.first_port == 0 ? kFirstPort : job.cluster.first_port;
   machines = list_machines(hosts, task ? task->count : hosts.size(), first_port);
-  job_name = given_name(job);
+  const runtime::Settings given = given_settings(job);
+  job_name = given.job_name;
   if (job_name.empty()) {
     // Hosts count as they were written, since machines may resolve a name differently.
     job_name = runtime::job_name_from(
@@ -140,9 +158,14 @@ Layout::Layout(const Job& job) : addresses(read_wiring(job)) {
   self = find_self(hosts, job.cluster, task);
   listen_everywhere = on_loopback(machines[self]) && !std::ranges::all_of(machines, on_loopback);
 
-  const std::vector<std::size_t> machine_of = share_out(job, hosts, addresses, machines.size());
+  const std::vector<std::size_t> machine_of =
+      share_out(job, hosts, addresses, machines.size(), given.placement);
   for (std::size_t node = 0; node < nodes; ++node) {
     machine_of_node.push_back(machine_of[node * job.ranks_per_node]);
+  }
+  placement = given.placement;
+  if (!given.placement_given) {
+    placement = placement.with_machines_of(by_host(hosts, machines.size(), machine_of_node));
   }
   std::map<std::string, std::size_t> ports_taken;
   for (std::size_t node = addresses.size(); node < nodes; ++node) {

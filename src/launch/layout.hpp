@@ -1,6 +1,7 @@
 // Where everything in a job is. Every machine works out the same one from the same Job.
 #pragma once
 
+#include "grid/placement.hpp"
 #include "launch/job.hpp"
 #include "runtime/addresses.hpp"
 
@@ -23,6 +24,9 @@ struct Layout {
   std::vector<runtime::NodeAddress> addresses;  // By NodeId.
   std::vector<std::size_t> machine_of_node;     // That of its first rank.
   std::vector<Rank> ranks;                      // This machine's, without those of dead nodes.
+  // What plans are made for. Unless the user gave it, each host is one of its machines, however
+  // many tasks it has.
+  Placement placement;
   std::string job_name;
   // Debian gives a machine's own name a loopback address, which the others cannot reach.
   bool listen_everywhere = false;

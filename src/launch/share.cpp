@@ -9,6 +9,7 @@
 #include "launch/capacity.hpp"
 #include "launch/cores.hpp"
 #include "runtime/job.hpp"
+#include "runtime/placement_text.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -25,6 +26,7 @@ std::vector<NodeId> nodes_of(const std::vector<Rank>& ranks, int ranks_per_node)
 runtime::SettingTexts common_settings(const Job& job, const Layout& layout) {
   runtime::SettingTexts texts = runtime::grid_texts(job.map, job.ranks_per_node);
   texts.insert(job.settings.begin(), job.settings.end());
+  texts["placement"] = runtime::placement_text(layout.placement, job.map.shape());
   if (!job.cluster.wiring.empty()) texts.emplace("emulate", "false");
   if (layout.listen_everywhere) texts.emplace("listen", "0.0.0.0");
   return texts;

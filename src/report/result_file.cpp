@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "runtime/placement_text.hpp"
+
 namespace gridcast::report {
 namespace {
 
@@ -94,6 +96,10 @@ bench::Workload read_workload(const json& workload) {
                            whole_number(grid.at("ranks_per_node"), 1, kMostRanksPerNode))};
   if (grid.contains("forwarding")) {
     read.forwarding = static_cast<Forwarding>(choice(grid.at("forwarding"), kForwardingNames));
+  }
+  if (grid.contains("placement")) {
+    read.placement = runtime::parse_placement(grid.at("placement").get<std::string>(), shape)
+                         .at_rate(number(grid.at("machine_bytes_per_second"), 1e-3, 1e19));
   }
   for (const json& step : list_at(workload, "steps")) read.steps.push_back(read_step(step));
   return read;

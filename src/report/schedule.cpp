@@ -4,7 +4,6 @@
 
 #include "bench/bound.hpp"
 #include "engine/problem.hpp"
-#include "launch/placement.hpp"
 
 namespace gridcast::report {
 namespace {
@@ -87,14 +86,16 @@ Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorit
   }
   const bench::Script script{.seed = workload.seed, .steps = workload.steps};
   bench::Bound bound(workload.map, workload.speed);
-  Schedule schedule{.map = workload.map, .step = workload.steps[cue.step]};
+  Schedule schedule{
+      .map = workload.map, .placement = workload.placement, .step = workload.steps[cue.step]};
   schedule.verdict.traffic.nodes.resize(workload.map.shape().size());
   const engine::NodeConfig config{
       .first_map = workload.map,
       .ranks_per_node = static_cast<engine::Slot>(workload.ranks_per_node),
       .forwarding = workload.forwarding,
       .speed = workload.speed,
-      .algorithms = algorithms};
+      .algorithms = algorithms,
+      .placement = workload.placement};
   for (const bench::Group& group : groups(workload, schedule.step.over)) {
     engine::Seating seating(config, config.first_map, roster_of(group));
     const std::vector<Rank> ranks = seating.members.expand();
@@ -119,18 +120,18 @@ Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorit
   return schedule;
 }
 
-std::vector<Crossing> crossings(const Schedule& schedule, std::size_t machines) {
+std::vector<Crossing> crossings(const Schedule& schedule) {
   const Shape& shape = schedule.map.shape();
-  const std::vector<std::size_t> machine = launch::place(shape, machines);
-  std::vector<Crossing> all(machines);
+  const Placement& placement = schedule.placement;
+  std::vector<Crossing> all(placement.machines());
   for (std::size_t node = 0; node < shape.size(); ++node) {
     for (const Direction direction : kDirections) {
       const auto next = shape.neighbour(node_id(node), direction);
-      if (!next || machine[index(*next)] == machine[node]) continue;
+      if (!next || !placement.separates(node_id(node), *next)) continue;
       const std::uint64_t bytes =
           schedule.verdict.traffic.nodes[node].links[index(direction)].bytes;
-      all[machine[node]].out += bytes;
-      all[machine[index(*next)]].in += bytes;
+      all[placement.machine(node_id(node))].out += bytes;
+      all[placement.machine(*next)].in += bytes;
     }
   }
   return all;

@@ -13,6 +13,7 @@ using Algorithms = std::map<Collective, std::string>;
 // up, and the other fields are those of the first.
 struct Schedule {
   Map map;
+  Placement placement;
   bench::Step step;
   std::optional<NodeId> root;
   plan::Choice choice;
@@ -34,6 +35,6 @@ struct Crossing {
   std::uint64_t in = 0;
   std::uint64_t out = 0;
 };
-std::vector<Crossing> crossings(const Schedule& schedule, std::size_t machines);
+std::vector<Crossing> crossings(const Schedule& schedule);
 
 }  // namespace gridcast::report

@@ -98,17 +98,17 @@ std::string traffic_text(const plan::Traffic& traffic) {
       counted(flows, "sender"), size(traffic.relayed_bytes));
 }
 
-std::string crossing_text(const Schedule& schedule, std::size_t machines) {
+std::string crossing_text(const Schedule& schedule) {
   std::uint64_t total = 0;
   std::uint64_t most = 0;
-  for (const auto& [in, out] : crossings(schedule, machines)) {
+  for (const auto& [in, out] : crossings(schedule)) {
     total += in;
     most = std::max({most, in, out});
   }
   const double seconds = schedule.chosen().tuning.seconds;
   return fmt::format(
       "Machines  {} crosses between {}; the busiest takes or sends {}, so it needs {}/s\n",
-      size(total), counted(machines, "machine"), size(most),
+      size(total), counted(schedule.placement.machines(), "machine"), size(most),
       observe::short_size(seconds > 0 ? static_cast<double>(most) / seconds : 0));
 }
 
@@ -128,7 +128,7 @@ std::string schedule_text(const Schedule& schedule, const ScheduleView& view) {
   return fmt::format("{}\n{}\n{}\n{}\n{}{}{}", heading(schedule), draw(schedule, flows),
                      view.stage ? flows_text(flows) : stages_text(flows), choice_text(schedule),
                      traffic_text(schedule.verdict.traffic),
-                     view.machines > 1 ? crossing_text(schedule, view.machines) : "",
+                     schedule.placement.machines() > 1 ? crossing_text(schedule) : "",
                      verdict_text(schedule.verdict));
 }
 
@@ -154,7 +154,7 @@ ordered_json schedule_json(const Schedule& schedule, const ScheduleView& view) {
                                  {"seconds", candidate.tuning.seconds},
                                  {"packet_bytes", candidate.tuning.packet_bytes}});
   }
-  for (const auto& [in, out] : crossings(schedule, view.machines)) {
+  for (const auto& [in, out] : crossings(schedule)) {
     all["machines"].push_back({{"bytes_in", in}, {"bytes_out", out}});
   }
   all["flows"] = ordered_json::array();

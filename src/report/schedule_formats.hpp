@@ -8,7 +8,6 @@
 namespace gridcast::report {
 
 struct ScheduleView {
-  std::size_t machines = 1;
   std::optional<std::uint32_t> stage;  // Draw and list the flows of this one alone.
 };
 

@@ -23,6 +23,7 @@ engine::NodeConfig config_of(const Settings& settings) {
                             .speed = settings.speed,
                             .timeouts = settings.timeouts,
                             .algorithms = settings.algorithms,
+                            .placement = settings.placement,
                             .merges_wake_ups = true};
   std::memcpy(&config.nonce, random_digest().data(), sizeof(config.nonce));
   return config;

@@ -1,5 +1,5 @@
 // Finding the key and the neighbours through another launcher's channel, in two rounds. The first
-// tells whether the job leaves this machine, so that one that does not listens on loopback alone.
+// tells which nodes share a machine, so that a job that stays on one listens on loopback alone.
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
@@ -82,6 +82,18 @@ HostPort find_way(const Card& own, Card other) {
           other.listening.port};
 }
 
+// Each greeting starts with its rank's machine_identity(). A host name would not do: ranks that
+// have network namespaces of their own share a name, and no network.
+Placement placement_of(const Settings& settings, const std::vector<std::string>& greetings) {
+  std::map<std::string, std::uint16_t> numbers;
+  std::vector<std::uint16_t> machine_of_node;
+  for (std::size_t rank = 0; rank < greetings.size(); rank += settings.ranks_per_node) {
+    const std::string machine = greetings[rank].substr(0, greetings[rank].find(' '));
+    machine_of_node.push_back(numbers.try_emplace(machine, numbers.size()).first->second);
+  }
+  return settings.placement.with_machines_of(Placement(std::move(machine_of_node)));
+}
+
 }  // namespace
 
 Job Job::from_exchange(const Settings& settings, const Exchange& exchange) {
@@ -93,6 +105,7 @@ Job Job::from_exchange(const Settings& settings, const Exchange& exchange) {
   const bool one_machine = std::ranges::all_of(
       greetings, [&](const std::string& greeting) { return greeting.starts_with(machine); });
   Job job{.settings = settings, .key = Key(std::as_bytes(std::span(greetings.front())))};
+  if (!settings.placement_given) job.settings.placement = placement_of(settings, greetings);
 
   own.listening.host = one_machine ? "127.0.0.1" : "0.0.0.0";
   if (!settings.listen.empty()) own.listening.host = settings.listen;

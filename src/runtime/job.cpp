@@ -8,6 +8,7 @@
 #include "runtime/checksum.hpp"
 #include "runtime/local_socket.hpp"
 #include "runtime/machine.hpp"
+#include "runtime/placement_text.hpp"
 #include "runtime/quantities.hpp"
 #include "sources.hpp"
 
@@ -119,6 +120,8 @@ Terms Job::terms() const {
           {"forwarding", std::string(name(settings.forwarding))},
           {"bandwidth", rate_text(settings.speed.bytes_per_second)},
           {"latency", time_text(settings.speed.latency)},
+          {"placement", shortened(placement_text(settings.placement, settings.shape))},
+          {"machine-bandwidth", rate_text(settings.placement.bytes_per_second(settings.speed))},
           {"dead", shortened(nodes_text(std::vector(dead.begin(), dead.end())))},
           {"cut", shortened(links_text(map.cuts()))},
           {"algorithms", shortened(algorithms)},

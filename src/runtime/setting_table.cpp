@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "plan/algorithm.hpp"
+#include "runtime/placement_text.hpp"
 #include "runtime/quantities.hpp"
 #include "runtime/settings.hpp"
 
@@ -147,6 +148,15 @@ void read_forwarding(Settings& into, Text text) {
                                    : static_cast<Forwarding>(choose(text, kForwardingNames));
 }
 
+void read_placement(Settings& into, Text text) {
+  into.placement_given = text != "auto";
+  if (into.placement_given) into.placement = parse_placement(text, into.shape);
+}
+
+void read_machine_bandwidth(Settings& into, Text text) {
+  if (text != "auto") into.placement = into.placement.at_rate(parse_rate(text));
+}
+
 void read_log(Settings& into, Text text) {
   into.log =
       static_cast<LogLevel>(choose(text, std::array<Text, 4>{"debug", "info", "warning", "off"}));
@@ -175,6 +185,13 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) { into.speed.bytes_per_second = parse_rate(text); }},
     {"latency", "20us", "Of a link, likewise.",
      [](Settings& into, Text text) { into.speed.latency = parse_time(text); }},
+    {"placement", "auto",
+     "Which nodes share a machine, for plans: `rows`, `nodes`, 32, 4x8, 0,0,1,1. `auto`: as "
+     "launched.",
+     read_placement},
+    {"machine-bandwidth", "auto",
+     "What a machine's network carries each way, for plans. `auto`: twice `bandwidth`.",
+     read_machine_bandwidth},
     {"dead", "", "Nodes that never start, such as 5,77.", read_dead},
     {"cut", "", "Links that never work, such as 0-1,8-9.", read_cut},
     {"algorithms", "", "Schedules to use instead of the cheapest, such as broadcast=fences.",

@@ -11,6 +11,7 @@
 
 #include "grid/forwarding.hpp"
 #include "grid/map.hpp"
+#include "grid/placement.hpp"
 #include "membership/event.hpp"
 #include "membership/timeouts.hpp"
 #include "runtime/impairment.hpp"
@@ -34,6 +35,8 @@ struct Settings {
   bool emulate = true;
   Forwarding forwarding = Forwarding::router;
   LinkSpeed speed;
+  Placement placement;
+  bool placement_given = false;  // If not, it is one machine until whoever knows better says so.
   std::vector<NodeId> dead;
   std::vector<Link> cut;
   std::map<Collective, std::string> algorithms;

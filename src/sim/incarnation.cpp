@@ -11,7 +11,7 @@ Stage::Stage(Setup given, Program every_rank)
       program(std::move(every_rank)),
       random(setup.seed),
       clock(kStart, setup.first_map.shape().size(), setup.jitter, random.next()),
-      network(setup.first_map, clock, setup.delay, setup.noise, random.next()) {}
+      network(setup.first_map, setup.placement, clock, setup.delay, setup.noise, random.next()) {}
 
 Incarnation::Incarnation(Stage& stage, NodeId node, int number)
     : stage_(stage), node_(node), number_(number), running_(stage.setup.ranks_per_node) {

@@ -10,13 +10,13 @@ constexpr Duration kDialling = std::chrono::microseconds(200);
 
 }  // namespace
 
-Network::Network(const Map& first_map, Clock& clock, Duration delay, const Noise& noise,
-                 std::uint64_t seed)
+Network::Network(const Map& first_map, const Placement& placement, Clock& clock, Duration delay,
+                 const Noise& noise, std::uint64_t seed)
     : shape_(first_map.shape()),
       clock_(clock),
       delay_(delay),
       random_(seed),
-      machines_(noise, shape_, clock, seed),
+      machines_(noise, shape_, placement, clock, seed),
       stations_(shape_.size()) {
   for (const NodeId node : first_map.live_nodes()) {
     for (const Direction direction : kDirections) {

@@ -21,8 +21,8 @@ struct Condition {
 
 class Network {
  public:
-  Network(const Map& first_map, Clock& clock, Duration delay, const Noise& noise,
-          std::uint64_t seed);
+  Network(const Map& first_map, const Placement& placement, Clock& clock, Duration delay,
+          const Noise& noise, std::uint64_t seed);
 
   // Ends the node's connections, and forgets whatever it has not been given yet.
   void set_presence(NodeId node, Presence presence);

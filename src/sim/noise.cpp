@@ -6,39 +6,56 @@
 namespace gridcast::sim {
 namespace {
 
-constexpr int kNodesOnCore = 4;
+constexpr std::size_t kNodesOnCore = 4;
 constexpr double kStalledShare = 0.02;
 
 }  // namespace
 
-NoisyMachines::NoisyMachines(const Noise& noise, const Shape& shape, Clock& clock,
-                             std::uint64_t seed)
+NoisyMachines::NoisyMachines(const Noise& noise, const Shape& shape, const Placement& placement,
+                             Clock& clock, std::uint64_t seed)
     : noise_(noise),
-      shape_(shape),
+      placement_(placement.machines() > 1 ? placement : Placement::row_on_each_machine(shape)),
       clock_(clock),
       bursts_(scramble(seed, 1)),
       delays_(scramble(seed, 2)),
-      intakes_(shape.rows) {
-  const int stolen_rows = static_cast<int>(std::min<std::size_t>(noise.stolen_rows, shape.rows));
-  for (int machine = 0; machine < stolen_rows; ++machine) {
-    const int row = (2 * machine + 1) * shape.rows / (2 * stolen_rows);
-    for (int first = 0; first < shape.columns; first += kNodesOnCore) {
-      repeat(noise.stolen_share, noise.stolen_burst, {}, [this, row, first](Time end) {
-        const int last = std::min<int>(first + kNodesOnCore, shape_.columns);
-        for (int column = first; column < last; ++column) {
-          const NodeId node = shape_.node(row, column);
-          clock_.hold(node, std::max(clock_.held_until(node), end));
-        }
+      machine_free_at_(placement_.machines()) {
+  const std::size_t stolen = std::min(noise.stolen_rows, placement_.machines());
+  for (std::size_t nth = 0; nth < stolen; ++nth) {
+    steal_cores(shape, (2 * nth + 1) * placement_.machines() / (2 * stolen));
+  }
+  stall_paths(shape);
+}
+
+void NoisyMachines::steal_cores(const Shape& shape, std::size_t machine) {
+  std::vector<std::vector<NodeId>> cores;
+  for (std::size_t node = 0; node < shape.size(); ++node) {
+    if (placement_.machine(node_id(node)) != machine) continue;
+    if (cores.empty() || cores.back().size() == kNodesOnCore) cores.emplace_back();
+    cores.back().push_back(node_id(node));
+  }
+  for (const std::vector<NodeId>& nodes : cores) {
+    repeat(noise_.stolen_share, noise_.stolen_burst, {}, [this, nodes](Time end) {
+      for (const NodeId node : nodes) clock_.hold(node, std::max(clock_.held_until(node), end));
+    });
+  }
+}
+
+// Both ways between two machines stall together. A mesh draws stalls for the wrap links that it
+// lacks, so that a seed gives it the same noise as a torus.
+void NoisyMachines::stall_paths(const Shape& shape) {
+  const Shape torus{shape.rows, shape.columns, true};
+  for (std::size_t node = 0; node < torus.size(); ++node) {
+    for (const Direction direction : {Direction::east, Direction::south}) {
+      const std::optional<NodeId> next = torus.neighbour(node_id(node), direction);
+      if (!next || !placement_.separates(node_id(node), *next)) continue;
+      const Path there{placement_.machine(node_id(node)), placement_.machine(*next)};
+      if (path_free_at_.contains(there)) continue;
+      const std::array ways = {&path_free_at_[there], &path_free_at_[{there.second, there.first}]};
+      repeat(kStalledShare, noise_.row_stall, {}, [this, ways](Time /*mean_end*/) {
+        const Time end = clock_.now() + exponential(noise_.row_stall);
+        for (Time* free_at : ways) *free_at = std::max(*free_at, end);
       });
     }
-  }
-  for (int row = 0; row < shape.rows; ++row) {
-    repeat(kStalledShare, noise.row_stall, {}, [this, row](Time /*mean_end*/) {
-      const Time end = clock_.now() + exponential(noise_.row_stall);
-      for (Time* free_at :
-           {&intakes_[row].from_south, &intakes_[(row + 1) % shape_.rows].from_north})
-        *free_at = std::max(*free_at, end);
-    });
   }
 }
 
@@ -61,13 +78,12 @@ void NoisyMachines::repeat(double share, Duration burst, Duration after,
 }
 
 Duration NoisyMachines::transit(NodeId from, NodeId to, std::size_t bytes) {
-  if (shape_.row(from) == shape_.row(to)) return {};
-  Intake& intake = intakes_[shape_.row(to)];
-  const bool goes_south = (shape_.row(from) + 1) % shape_.rows == shape_.row(to);
+  if (!placement_.separates(from, to)) return {};
+  const Path path{placement_.machine(from), placement_.machine(to)};
   const Duration length =
       noise_.row_intake > 0 ? LinkSpeed{noise_.row_intake}.transmission(bytes) : Duration{};
   Time taken_in = clock_.now();
-  for (Time* free_at : {&intake.in_all, goes_south ? &intake.from_north : &intake.from_south}) {
+  for (Time* free_at : {&machine_free_at_[path.second], &path_free_at_[path]}) {
     *free_at = std::max(*free_at, clock_.now()) + length;
     taken_in = std::max(taken_in, *free_at);
   }

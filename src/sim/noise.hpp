@@ -1,8 +1,11 @@
-// What busy virtual machines do to a job that has one row of the grid on each of them.
+// What busy virtual machines do to a job. They hold the nodes that its placement says, or a row
+// each if that has only one machine. "Row" in the names below means a machine.
 #pragma once
 
+#include <map>
 #include <vector>
 
+#include "grid/placement.hpp"
 #include "sim/clock.hpp"
 
 namespace gridcast::sim {
@@ -25,29 +28,30 @@ struct Noise {
 
 class NoisyMachines {
  public:
-  NoisyMachines(const Noise& noise, const Shape& shape, Clock& clock, std::uint64_t seed);
+  NoisyMachines(const Noise& noise, const Shape& shape, const Placement& placement, Clock& clock,
+                std::uint64_t seed);
 
   // How long a packet of this size, which is sent now, spends between two neighbours' machines.
   Duration transit(NodeId from, NodeId to, std::size_t bytes);
 
  private:
+  using Path = std::pair<std::size_t, std::size_t>;  // From one machine to another.
+
+  void steal_cores(const Shape& shape, std::size_t machine);
+  void stall_paths(const Shape& shape);
   Duration exponential(Duration mean);
   // Calls `begin` with the end of each burst, for ever.
   void repeat(double share, Duration burst, Duration after, const std::function<void(Time)>& begin);
 
   Noise noise_;
-  Shape shape_;
+  Placement placement_;
   Clock& clock_;
   // Apart, so that a seed gives the same bursts whatever packets are sent.
   Random bursts_;
   Random delays_;
-  // When a machine will have taken in all that has been sent to it, and all from each side.
-  struct Intake {
-    Time in_all;
-    Time from_north;
-    Time from_south;
-  };
-  std::vector<Intake> intakes_;  // By row.
+  // When a machine will have taken in all that has been sent to it, and all on one path.
+  std::vector<Time> machine_free_at_;
+  std::map<Path, Time> path_free_at_;
 };
 
 }  // namespace gridcast::sim

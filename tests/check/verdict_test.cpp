@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "launch/placement.hpp"
+#include "grid/placement.hpp"
 
 namespace gridcast::check {
 namespace {
@@ -22,17 +22,17 @@ constexpr double kMegabit = 1e6 / 8;
 class Judgement : public testing::Test {
  protected:
   void deal(std::size_t machines, double between, double inside = 0) {
-    const std::vector<std::size_t> machine_of = launch::place(shape_, machines);
+    const Placement placement = Placement::spread(shape_, machines);
     found_ = {.map = Map(shape_)};
     for (std::size_t at = 0; at < machines; ++at) {
       found_.machine_names.push_back(fmt::format("m{}", at));
     }
     for (const NodeId node : found_.map.live_nodes()) {
       NodeMeasurement& one = found_.nodes[node];
-      one = {.node = node, .machine = machine_of[index(node)], .wake_ups = 100};
+      one = {.node = node, .machine = placement.machine(node), .wake_ups = 100};
       for (const Direction side : kDirections) {
         const bool local =
-            machine_of[index(shape_.neighbour(node, side).value_or(node))] == one.machine;
+            placement.machine(shape_.neighbour(node, side).value_or(node)) == one.machine;
         one.sides[side] = {.carrier = local ? Carrier::inside : Carrier::network,
                            .round_trip = local ? 10us : 200us,
                            .rate_in = rate(local ? inside : between)};

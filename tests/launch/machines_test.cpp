@@ -1,5 +1,4 @@
 #include "launch/hosts.hpp"
-#include "launch/placement.hpp"
 #include "shell.hpp"
 
 namespace gridcast::launch {
@@ -15,12 +14,6 @@ TEST(Hosts, ExpandAsSlurmWritesThem) {
   for (const char* bad : {"", "n[1-", "n]1[", "n[3-1]", "n[x]", "n[0-99999999]", "/no/file"}) {
     EXPECT_THROW(expand_hosts(bad), std::invalid_argument) << bad;
   }
-}
-
-TEST(Placement, KeepsRowsWholeUnlessThatOverloadsAMachine) {
-  EXPECT_THAT(place({5, 2}, 2), ElementsAre(0, 0, 0, 0, 0, 0, 1, 1, 1, 1));
-  EXPECT_THAT(place({3, 2}, 2), ElementsAre(0, 0, 0, 1, 1, 1));
-  EXPECT_THAT(place({2, 4}, 4), ElementsAre(0, 0, 1, 1, 2, 2, 3, 3));
 }
 
 TEST_F(Machines, EachStartsItsOwnShareInAnyOrder) {
