@@ -19,7 +19,7 @@ void take_routes(Cost& cost, const Shape& shape, const Demand& demand, const Rou
   for (std::size_t flow = 0; flow < demand.flows.size(); ++flow) {
     Way way = routing.way(flow);
     const auto hops = static_cast<double>(way.route.hops());
-    const double weight = static_cast<double>(demand.flows[flow].weight) / Demand::kWeight;
+    const double weight = static_cast<double>(demand.flows[flow].bytes) / relays.flow_bytes;
     cost.longest_flow =
         std::max(cost.longest_flow, weight * hops * relays.flow_bytes / cost.port_bytes);
     if (!way.relayed) continue;

@@ -79,28 +79,31 @@ ColumnTrees column_trees(const Lattice& lattice, const Pace& pace) {
 // Of one round's blocks of one column. A node has up to eleven windows of this size.
 constexpr std::size_t kLargestPiece = 512 << 10;
 
+std::size_t bytes_of(const Line& column, const Ground& ground, const std::vector<Range>& blocks) {
+  std::size_t bytes = 0;
+  for (const NodeId node : column.nodes) bytes += blocks[ground.place(node)].size;
+  return bytes;
+}
+
 std::size_t largest_column(const Lattice& lattice, const Ground& ground,
                            const std::vector<Range>& blocks) {
   std::size_t largest = 0;
-  for (const Line& column : lattice.columns) {
-    std::size_t bytes = 0;
-    for (const NodeId node : column.nodes) bytes += blocks[ground.place(node)].size;
-    largest = std::max(largest, bytes);
-  }
+  for (const Line& column : lattice.columns)
+    largest = std::max(largest, bytes_of(column, ground, blocks));
   return largest;
 }
 
 // The shown node's row and column, when every node owns a block. Each round moves a slice of each.
 class Crossing {
  public:
-  Crossing(Plan& plan, const Lattice& lattice, const std::vector<Range>& blocks)
+  Crossing(Plan& plan, const Lattice& lattice, const std::vector<Range>& blocks, Collective phase)
       : plan_(plan),
         lattice_(lattice),
         blocks_(blocks),
         largest_(largest_column(lattice, plan.ground(), blocks)),
         rounds_(divide_up(largest_, kLargestPiece)),
-        row_(plan, lattice.rows, rounds_, window()),
-        column_(plan, lattice.columns, rounds_, window(), lattice.width()) {}
+        row_(plan, lattice.rows, row_cargo(phase), rounds_, window()),
+        column_(plan, lattice.columns, column_cargo(phase), rounds_, window()) {}
 
   void reduce_scatter() {
     Flows row_sum = row_.reduce_scatter(row_shares(&Sweep::ahead));
@@ -134,6 +137,19 @@ class Crossing {
   }
 
  private:
+  Cargo column_cargo(Collective phase) const {
+    return {phase, [this](NodeId node) { return blocks_[plan_.ground().place(node)].size; }};
+  }
+  // In its row, a node stands for its whole column.
+  Cargo row_cargo(Collective phase) const {
+    std::vector<std::size_t> owned(plan_.ground().shape().size());
+    for (const Line& column : lattice_.columns) {
+      const std::size_t bytes = bytes_of(column, plan_.ground(), blocks_);
+      for (const NodeId node : column.nodes) owned[index(node)] = bytes;
+    }
+    return {phase, [owned = std::move(owned)](NodeId node) { return owned[index(node)]; }};
+  }
+
   // Slices are rounded up to whole elements.
   std::size_t window() const {
     const std::size_t piece = largest_ / rounds_ + lattice_.height() * plan_.problem().element;
@@ -265,15 +281,17 @@ void allreduce(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t
   for (std::size_t column = 0; column < lattice.width(); ++column) {
     pieces.push_back({deal.hand(column)});
   }
-  Seat row(plan, lattice.rows, deal.rounds() + pace.lag, pace.window);
+  const std::size_t owned = range.size / lattice.width();
+  const Cargo cargo{Collective::allreduce, [&](NodeId) { return owned; }};
+  Seat row(plan, lattice.rows, cargo, deal.rounds() + pace.lag, pace.window);
   Flows row_sum = row.reduce_scatter(pieces);
   row_sum.push_back(Flow::input);
   for (Share& piece : pieces) piece.front().lag = pace.lag;
   const Flows totals = row.collect(pieces);
 
   const ColumnTrees trees = column_trees(lattice, pace);
-  const Fork up = flows_up(plan, trees.sums, pace.column_window, lattice.width() * 2);
-  const Fork down = flows_down(plan, trees.totals, pace.column_window, lattice.width() * 2);
+  const Fork up = flows_up(plan, trees.sums, owned, pace.column_window);
+  const Fork down = flows_down(plan, trees.totals, owned, pace.column_window);
   allreduce_along(plan, up, down, deal.hand(row.position()), deal.rounds(), row_sum, totals);
 }
 
@@ -282,14 +300,14 @@ void write_buckets(Plan& plan, const Lattice& lattice) {
   if (problem.collective == Collective::allreduce) {
     allreduce(plan, lattice, 0, 1);
   } else if (problem.collective == Collective::reduce_scatter) {
-    Crossing(plan, lattice, problem.blocks).reduce_scatter();
+    Crossing(plan, lattice, problem.blocks, Collective::reduce_scatter).reduce_scatter();
   } else {
     allgather(plan, lattice, problem.blocks, Flow::input);
   }
 }
 
 void allgather(Plan& plan, const Lattice& lattice, const std::vector<Range>& blocks, Flow source) {
-  Crossing(plan, lattice, blocks).allgather(source);
+  Crossing(plan, lattice, blocks, Collective::allgather).allgather(source);
 }
 
 }  // namespace gridcast::plan

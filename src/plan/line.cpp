@@ -1,5 +1,7 @@
 #include "plan/line.hpp"
 
+#include <algorithm>
+
 namespace gridcast::plan {
 namespace {
 
@@ -29,39 +31,70 @@ Sweeps sweeps(const Line& line, std::size_t position) {
                          {forward.ahead.rbegin(), forward.ahead.rend()}}};
 }
 
-Seat::Seat(Plan& plan, std::span<const Line> lines, std::size_t rounds, std::size_t window,
-           std::size_t lightness)
-    : plan_(plan), window_(window), lightness_(lightness) {
+Seat::Seat(Plan& plan, std::span<const Line> lines, const Cargo& cargo, std::size_t rounds,
+           std::size_t window)
+    : plan_(plan), window_(window) {
   tracks_ = {{plan.lane(plan.shown(), rounds)}, {plan.lane(plan.shown(), rounds)}};
   for (const Line& line : lines) {
-    for (std::size_t here = 0; here < line.size(); ++here) {
-      if (plan.shows(line.nodes[here])) {
-        position_ = here;
-        closed_ = line.closed();
-        sweeps_ = plan::sweeps(line, here);
-      }
-      const std::size_t next = here + 1 < line.size() ? here + 1 : 0;
-      if (next == here || (next == 0 && !line.closed())) continue;
-      if (line.kind != Line::Kind::backward) join(line, here, next, 0);
-      if (line.kind != Line::Kind::forward) join(line, next, here, line.closed() ? 0 : 1);
+    join_all(line, cargo);
+    const auto shown = std::ranges::find(line.nodes, plan.shown());
+    if (shown == line.nodes.end()) continue;
+    position_ = shown - line.nodes.begin();
+    closed_ = line.closed();
+    sweeps_ = plan::sweeps(line, position_);
+  }
+}
+
+// On a ring, a sum never leaves its owner and a total never returns to it. On an open line, sums go
+// toward their owners and totals away from them.
+void Seat::join_all(const Line& line, const Cargo& cargo) {
+  const auto owned = [&](std::size_t position) { return cargo.owned(line.nodes[position]); };
+  const auto carried = [&](std::size_t sums, std::size_t totals) {
+    return (cargo.is_reduced() ? sums : 0) + (cargo.is_collected() ? totals : 0);
+  };
+  std::size_t all = 0;
+  for (std::size_t here = 0; here < line.size(); ++here) all += owned(here);
+  std::size_t so_far = 0;
+  for (std::size_t here = 0; here < line.size(); ++here) {
+    const std::size_t next = here + 1 < line.size() ? here + 1 : 0;
+    if (next == here || (next == 0 && !line.closed())) continue;
+    if (!line.closed()) {
+      so_far += owned(here);
+      join(line, here, next, 0, carried(all - so_far, so_far));
+      join(line, next, here, 1, carried(so_far, all - so_far));
+      continue;
+    }
+    const std::size_t from = line.kind == Line::Kind::forward ? here : next;
+    const std::size_t to = line.kind == Line::Kind::forward ? next : here;
+    if (line.routes.empty() && is_relayed_cut(plan_.actual(), line.nodes[from], line.nodes[to])) {
+      join_round_cut(line, from, to, cargo);
+    } else {
+      join(line, from, to, 0, carried(all - owned(from), all - owned(to)));
     }
   }
 }
 
-void Seat::join(const Line& line, std::size_t from, std::size_t to, std::size_t sweep) {
+void Seat::join(const Line& line, std::size_t from, std::size_t to, std::size_t sweep,
+                std::size_t bytes) {
   const NodeId sender = line.nodes[from];
   const NodeId receiver = line.nodes[to];
-  const bool splits =
-      line.closed() && line.routes.empty() && is_relayed_cut(plan_.actual(), sender, receiver);
-  const std::size_t ways = splits ? kWaysRoundCut : 1;
-  for (std::size_t way = 0; way < ways; ++way) {
-    const Flow flow = line.routes.empty()
-                          ? plan_.flow(sender, receiver, window_)
-                          : plan_.flow(sender, receiver, line.routes[from], window_);
-    plan_.weigh(flow, 1, ways * lightness_);
-    if (plan_.shows(sender)) tracks_[sweep].out.flows.push_back(flow);
-    if (plan_.shows(receiver)) tracks_[sweep].in.flows.push_back(flow);
-  }
+  const Flow flow = line.routes.empty()
+                        ? plan_.flow(sender, receiver, bytes, window_)
+                        : plan_.flow(sender, receiver, bytes, line.routes[from], window_);
+  if (plan_.shows(sender)) tracks_[sweep].out.flows.push_back(flow);
+  if (plan_.shows(receiver)) tracks_[sweep].in.flows.push_back(flow);
+}
+
+// Shares take the ways in turn, in the order in which reduce_scatter() and collect() send them.
+void Seat::join_round_cut(const Line& line, std::size_t from, std::size_t to, const Cargo& cargo) {
+  std::vector<std::size_t> owners;
+  if (cargo.is_reduced()) owners = plan::sweeps(line, from).front().ahead;
+  if (cargo.is_collected())
+    std::ranges::copy(plan::sweeps(line, to).front().behind, std::back_inserter(owners));
+  std::array<std::size_t, kWaysRoundCut> ways{};
+  for (std::size_t turn = 0; turn < owners.size(); ++turn)
+    ways[turn % ways.size()] += cargo.owned(line.nodes[owners[turn]]);
+  for (const std::size_t bytes : ways) join(line, from, to, 0, bytes);
 }
 
 Flows Seat::local_flows() const {

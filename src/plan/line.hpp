@@ -1,6 +1,7 @@
 // Reduce-scatter and collect along lines of members: the two halves of every bucket algorithm.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "plan/plan.hpp"
@@ -32,17 +33,25 @@ Sweeps sweeps(const Line& line, std::size_t position);
 using Share = boost::container::small_vector<Stripe, 1>;
 using Shares = std::vector<Share>;
 
+// What some lines carry in all their rounds together.
+struct Cargo {
+  Collective phases{};  // A reduce_scatter, an allgather for a collect, or an allreduce for both.
+  std::function<std::size_t(NodeId)> owned;  // The bytes of each node's share.
+
+  bool is_reduced() const { return phases != Collective::allgather; }
+  bool is_collected() const { return phases != Collective::reduce_scatter; }
+};
+
 // The shown node's place on one of some lines. Each sweep is one lane, and the Flows below are
 // local ones: one for each sweep, in order. A `window` must hold a round of the largest share.
-// The lines carry `lightness` times less than the plan's heaviest flows.
 class Seat {
  public:
   // Where a closed line's link is cut and must be relayed, shares take these ways round it in turn.
   // Each is a flow with a window of its own. The link's ends have no more links to offer.
   static constexpr std::size_t kWaysRoundCut = 3;
 
-  Seat(Plan& plan, std::span<const Line> lines, std::size_t rounds, std::size_t window,
-       std::size_t lightness = 1);
+  Seat(Plan& plan, std::span<const Line> lines, const Cargo& cargo, std::size_t rounds,
+       std::size_t window);
 
   std::size_t position() const { return position_; }
   const Sweeps& sweeps() const { return sweeps_; }
@@ -70,11 +79,13 @@ class Seat {
     Ways out;
   };
 
-  void join(const Line& line, std::size_t from, std::size_t to, std::size_t sweep);
+  void join_all(const Line& line, const Cargo& cargo);
+  void join(const Line& line, std::size_t from, std::size_t to, std::size_t sweep,
+            std::size_t bytes);
+  void join_round_cut(const Line& line, std::size_t from, std::size_t to, const Cargo& cargo);
 
   Plan& plan_;
   std::size_t window_;
-  std::size_t lightness_;
   std::size_t position_ = 0;
   bool closed_ = false;
   Sweeps sweeps_;

@@ -53,6 +53,17 @@ std::size_t window_for_blocks(const Plan& plan, const NearestTree& tree) {
   return std::max(tree.window(), std::min({tree.height, most, kDeepestWindow}));
 }
 
+// By node: the bytes of its own block and of all those below it.
+std::vector<std::size_t> bytes_below(const Plan& plan, const NearestTree& tree,
+                                     const std::vector<Range>& blocks) {
+  std::vector<std::size_t> below(plan.ground().shape().size());
+  for (auto edge = tree.edges.rbegin(); edge != tree.edges.rend(); ++edge) {
+    below[index(edge->child)] += blocks[plan.ground().place(edge->child)].size;
+    below[index(edge->parent)] += below[index(edge->child)];
+  }
+  return below;
+}
+
 }  // namespace
 
 NearestTree::NearestTree(const Ground& ground, NodeId root) : root(root), order{root} {
@@ -80,7 +91,8 @@ std::size_t NearestTree::largest_packet() const {
 }
 
 void gather_along(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
-  const Fork up = flows_up(plan, tree.edges, window_for_blocks(plan, tree));
+  const Fork up = flows_up(plan, tree.edges, bytes_below(plan, tree, plan.problem().blocks),
+                           window_for_blocks(plan, tree));
   const Flows to = up.parent ? Flows{*up.parent} : Flows{};
   for (const Leg& leg : legs_of(plan, tree, up, tree.order, plan.problem().blocks)) {
     lane.add({.range = leg.range,
@@ -93,7 +105,8 @@ void gather_along(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
 void scatter_along(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree,
                    const std::vector<NodeId>& order, const std::vector<Range>& blocks,
                    const Flows& sources) {
-  const Fork down = flows_down(plan, tree.edges, window_for_blocks(plan, tree));
+  const Fork down =
+      flows_down(plan, tree.edges, bytes_below(plan, tree, blocks), window_for_blocks(plan, tree));
   const Flows from = down.parent ? Flows{*down.parent} : sources;
   for (const Leg& leg : legs_of(plan, tree, down, order, blocks)) {
     lane.add({.range = leg.range,

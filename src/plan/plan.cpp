@@ -33,29 +33,25 @@ Plan::Plan(const Ground& ground, const Problem& problem, std::size_t packet_byte
   program_.packet_bytes = packet_bytes;
 }
 
-Flow Plan::flow(NodeId from, NodeId to, std::size_t window_packets) {
+Flow Plan::flow(NodeId from, NodeId to, std::size_t bytes, std::size_t window_packets) {
   GRIDCAST_ASSERT(demand_.flows.size() < kStrandStride);
   const auto flow = static_cast<Flow>(demand_.flows.size());
-  demand_.flows.push_back({from, to});
+  demand_.flows.push_back({from, to, bytes});
   if (shows(from) || shows(to)) windows_[flow] = window_packets * packet_bytes();
   return flow;
 }
 
-Flow Plan::flow(NodeId from, NodeId to, Route route, std::size_t window_packets) {
+Flow Plan::flow(NodeId from, NodeId to, std::size_t bytes, Route route,
+                std::size_t window_packets) {
   if (!route.empty()) demand_.chosen.emplace_back(demand_.flows.size(), std::move(route));
-  return flow(from, to, window_packets);
+  return flow(from, to, bytes, window_packets);
 }
 
-Flow Plan::light_flow(NodeId from, NodeId to, std::size_t window_packets) {
-  const Flow light = flow(from, to, window_packets);
+Flow Plan::light_flow(NodeId from, NodeId to, std::size_t bytes, std::size_t window_packets) {
+  const Flow light = flow(from, to, bytes, window_packets);
   demand_.flows.back().light = true;
-  weigh(light, 1, 4);
   if (is_courier_of(light)) windows_[light] = window_packets * packet_bytes();
   return light;
-}
-
-void Plan::weigh(Flow flow, std::size_t parts, std::size_t whole) {
-  demand_.flows[static_cast<std::size_t>(flow)].weight = divide_up(Demand::kWeight * parts, whole);
 }
 
 bool Plan::is_courier_of(Flow light) const {

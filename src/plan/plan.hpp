@@ -72,16 +72,17 @@ class Plan {
   NodeId shown() const { return shown_; }
   bool shows(NodeId node) const { return node == shown_; }
 
-  // Both ends are members, and may be the same one. Routing finds the links.
-  Flow flow(NodeId from, NodeId to, std::size_t window_packets = kWindowPackets);
+  // Both ends are members, and may be the same one. Routing finds the links. `bytes` is all that
+  // the flow will carry, to within rounding: routes and the plan's predicted time follow from it.
+  Flow flow(NodeId from, NodeId to, std::size_t bytes, std::size_t window_packets = kWindowPackets);
   // The same, over links of the algorithm's choice if it can have them (see Routing).
-  Flow flow(NodeId from, NodeId to, Route route, std::size_t window_packets = kWindowPackets);
+  Flow flow(NodeId from, NodeId to, std::size_t bytes, Route route,
+            std::size_t window_packets = kWindowPackets);
   // One that gives way to the others where links are scarce, and may even need a courier.
-  Flow light_flow(NodeId from, NodeId to, std::size_t window_packets = kWindowPackets);
-  // Says that the flow carries this fraction of what a flow usually does. Relays are spread by it.
-  void weigh(Flow flow, std::size_t parts, std::size_t whole);
+  Flow light_flow(NodeId from, NodeId to, std::size_t bytes,
+                  std::size_t window_packets = kWindowPackets);
   // Relays are spread around these loads too (see Demand::others).
-  void expect_others(std::vector<std::uint16_t> loads) { demand_.others = std::move(loads); }
+  void expect_others(std::vector<std::size_t> bytes) { demand_.others = std::move(bytes); }
   // If so, the shown node needs a lane for each strand in use, that both reads and writes it.
   bool is_courier_of(Flow light) const;
   // Between two lanes of the shown node. No other node need declare it.

@@ -107,6 +107,16 @@ Program Planner::rerouted(const Problem& problem, NodeId member, const Site& now
   return std::move(plan).finish(decision.bid.algorithm->name, decision.rerouting->second);
 }
 
+Load Planner::load(const Problem& problem) {
+  const NodeId anyone = site().members.front();
+  program(problem, anyone);
+  const Decision& decision = state_->decide(problem);
+  Plan plan(state_->ground(problem), problem, decision.bid.tuning.packet_bytes, anyone, nullptr,
+            &state_->real);
+  decision.bid.algorithm->write(plan);
+  return {site(), plan.demand(), decision.routing.value()};
+}
+
 Choice Planner::explain(const Problem& problem) {
   const std::vector<Bid> bids = all_bids(state_->ground(problem), problem);
   Choice choice{

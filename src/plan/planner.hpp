@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "plan/cost.hpp"
+#include "plan/load.hpp"
 #include "plan/program.hpp"
 
 namespace gridcast::plan {
@@ -35,6 +36,8 @@ class Planner {
   // The same lanes and channels as program() gives, with routes for another map that has the same
   // members. A collective that is under way goes on with this.
   Program rerouted(const Problem& problem, NodeId member, const Site& now);
+  // What all the members' programs carry, over the real routes. It must not outlive the planner.
+  Load load(const Problem& problem);
   Choice explain(const Problem& problem);
 
  private:

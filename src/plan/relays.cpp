@@ -28,18 +28,19 @@ constexpr std::size_t kMostDoublings = 48;
 class Ports {
  public:
   Ports(const Wiring& wiring, std::span<const Demand::Ends> flows,
-        std::span<const std::uint16_t> others)
+        std::span<const std::size_t> others)
       : wiring_(wiring), loads_(wiring.shape().size()), has_others_(!others.empty()) {
     std::vector<std::size_t> received(loads_.size());
     for (const Demand::Ends& ends : flows) {
       if (ends.from == ends.to) continue;
-      loads_[index(ends.from)] += ends.weight;
-      received[index(ends.to)] += ends.weight;
+      loads_[index(ends.from)] += ends.bytes;
+      received[index(ends.to)] += ends.bytes;
     }
     std::ranges::transform(loads_, received, loads_.begin(), std::ranges::max);
     for (std::size_t node = 0; node < others.size(); ++node) loads_[node] += others[node];
     // The median, since a few ports may be far busier than the rest.
     std::erase(received = loads_, 0);
+    if (received.empty()) return;
     const auto middle = received.begin() + std::ssize(received) / 2;
     std::ranges::nth_element(received, middle);
     full_load_ = *middle;
@@ -53,14 +54,14 @@ class Ports {
         return {};
       }
       const std::size_t load = loads_[index(head)];
-      return 1 + strain(load + ends.weight) - strain(load);
+      return 1 + strain(load + ends.bytes) - strain(load);
     };
     return wiring_.cheapest_route(ends.from, ends.to, toll).value();
   }
 
   void add(const Demand::Ends& ends, const Route& route, int times) {
     wiring_.follow(ends.from, route, [&](NodeId tail, Direction) {
-      if (tail != ends.from) loads_[index(tail)] += static_cast<std::size_t>(times * ends.weight);
+      if (tail != ends.from) loads_[index(tail)] += static_cast<std::size_t>(times) * ends.bytes;
     });
   }
 
@@ -78,7 +79,7 @@ class Ports {
 
   const Wiring& wiring_;
   std::vector<std::size_t> loads_;  // By node: the more of what it sends and what it receives.
-  std::size_t full_load_ = 0;       // Ports with less have time to spare.
+  std::size_t full_load_ = 1;       // Ports with less have time to spare.
   bool has_others_;
 };
 
@@ -86,12 +87,12 @@ class Ports {
 
 std::vector<Route> spread_relays(const Wiring& wiring, std::span<const Demand::Ends> flows,
                                  std::span<const std::size_t> far,
-                                 std::span<const std::uint16_t> others) {
+                                 std::span<const std::size_t> others) {
   if (far.empty()) return {};
   std::vector<std::size_t> order(far.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(),
-                           [&](std::size_t i) { return flows[far[i]].weight; });
+                           [&](std::size_t i) { return flows[far[i]].bytes; });
 
   std::vector<std::size_t> most_hops;
   most_hops.reserve(far.size());

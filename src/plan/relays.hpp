@@ -9,9 +9,9 @@
 namespace gridcast::plan {
 
 // A route for each of the `far` flows, which are indices into `flows`. Relays never conflict, so
-// the only aim is to keep the busiest port's load low, by Demand::Ends::weight and Demand::others.
+// the only aim is to keep the busiest port's load low, by Demand::Ends::bytes and Demand::others.
 std::vector<Route> spread_relays(const Wiring& wiring, std::span<const Demand::Ends> flows,
                                  std::span<const std::size_t> far,
-                                 std::span<const std::uint16_t> others);
+                                 std::span<const std::size_t> others);
 
 }  // namespace gridcast::plan

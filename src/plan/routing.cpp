@@ -21,10 +21,9 @@ constexpr std::size_t kTollForRelay = 1024;
 // How often a heavy flow may take links from others before it must make do.
 constexpr std::size_t kMostFights = 4;
 
-// A flow of so little weight gives way like a light one, although its plan allows it no courier.
-bool gives_way(const Demand::Ends& ends) {
-  return ends.light || ends.weight <= Demand::kWeight / 16;
-}
+// A flow that carries this many times less than the heaviest gives way like a light one, although
+// its plan allows it no courier.
+constexpr std::size_t kTimesLessToGiveWay = 12;
 
 class Router {
  public:
@@ -37,6 +36,7 @@ class Router {
         ways_(flows_.size()),
         links_(wiring_.links()),
         loads_(map.shape().size()) {
+    for (const Demand::Ends& ends : flows_) most_bytes_ = std::max(most_bytes_, ends.bytes);
     for (const Demand::Ends& ends : flows_) {
       if (!gives_way(ends)) loads_[index(ends.from)] += kTollForHeavyFlow;
     }
@@ -68,6 +68,10 @@ class Router {
     boost::container::small_vector<std::uint32_t, 2> flows;
     std::size_t fights = 0;
   };
+
+  bool gives_way(const Demand::Ends& ends) const {
+    return ends.light || ends.bytes * kTimesLessToGiveWay < most_bytes_;
+  }
 
   void take_own_link(std::size_t flow) {
     const Demand::Ends& ends = flows_[flow];
@@ -188,7 +192,8 @@ class Router {
 
   Wiring wiring_;
   std::vector<Demand::Ends> flows_;
-  std::span<const std::uint16_t> others_;
+  std::size_t most_bytes_ = 0;  // Of any one flow.
+  std::span<const std::size_t> others_;
   bool borrow_;
   bool may_add_couriers_;
   std::vector<Way> ways_;

@@ -11,20 +11,18 @@ namespace gridcast::plan {
 
 // Who sends to whom. Flows from one node may share links, since its port sends a packet at a time.
 struct Demand {
-  static constexpr std::uint16_t kWeight = 96;  // Of a usual flow. It divides by 3 and by 32.
-
   struct Ends {
     NodeId from{};
     NodeId to{};
-    bool light = false;  // Carries so little that relaying it costs its ports next to nothing.
-    std::uint16_t weight = kWeight;  // In proportion to its bytes.
+    std::size_t bytes = 0;  // In the whole collective, over all its strands.
+    bool light = false;     // It gives way to other flows, and may be given a courier.
   };
 
   std::vector<Ends> flows;
   // Routes that the algorithm chose, by index into `flows`. It answers for any links they share.
   std::vector<std::pair<std::size_t, Route>> chosen;
-  // By node, the weight that other communicators are expected to put on its port. Empty if none.
-  std::vector<std::uint16_t> others;
+  // By node, the bytes that other communicators are expected to put on its port. Empty if none.
+  std::vector<std::size_t> others;
 };
 
 struct Way {

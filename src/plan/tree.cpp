@@ -3,32 +3,42 @@
 namespace gridcast::plan {
 namespace {
 
-template <class Declare>
-Fork declare_flows(Plan& plan, const Edges& edges, std::size_t lightness, Declare declare) {
+template <class BytesOf>
+Fork declare_flows(Plan& plan, const Edges& edges, bool go_down, std::size_t window,
+                   BytesOf bytes_of) {
   Fork fork;
-  for (const Edge& edge : edges) {
-    const Flow flow = declare(edge);
-    if (lightness > 1) plan.weigh(flow, 1, lightness);
-    if (plan.shows(edge.parent)) fork.children.push_back(flow);
-    if (plan.shows(edge.child)) fork.parent = flow;
+  for (const auto& [parent, child, route] : edges) {
+    const NodeId from = go_down ? parent : child;
+    const NodeId to = go_down ? child : parent;
+    const Flow flow = route.empty() ? plan.flow(from, to, bytes_of(child), window)
+                                    : plan.flow(from, to, bytes_of(child),
+                                                go_down ? route : route.reversed(), window);
+    if (plan.shows(parent)) fork.children.push_back(flow);
+    if (plan.shows(child)) fork.parent = flow;
   }
   return fork;
 }
 
 }  // namespace
 
-Fork flows_down(Plan& plan, const Edges& edges, std::size_t window, std::size_t lightness) {
-  return declare_flows(plan, edges, lightness, [&](const Edge& edge) {
-    return edge.route.empty() ? plan.flow(edge.parent, edge.child, window)
-                              : plan.flow(edge.parent, edge.child, edge.route, window);
-  });
+Fork flows_down(Plan& plan, const Edges& edges, std::size_t bytes, std::size_t window) {
+  return declare_flows(plan, edges, true, window, [&](NodeId) { return bytes; });
 }
 
-Fork flows_up(Plan& plan, const Edges& edges, std::size_t window, std::size_t lightness) {
-  return declare_flows(plan, edges, lightness, [&](const Edge& edge) {
-    return edge.route.empty() ? plan.flow(edge.child, edge.parent, window)
-                              : plan.flow(edge.child, edge.parent, edge.route.reversed(), window);
-  });
+Fork flows_up(Plan& plan, const Edges& edges, std::size_t bytes, std::size_t window) {
+  return declare_flows(plan, edges, false, window, [&](NodeId) { return bytes; });
+}
+
+Fork flows_down(Plan& plan, const Edges& edges, std::span<const std::size_t> bytes,
+                std::size_t window) {
+  return declare_flows(plan, edges, true, window,
+                       [&](NodeId child) { return bytes[index(child)]; });
+}
+
+Fork flows_up(Plan& plan, const Edges& edges, std::span<const std::size_t> bytes,
+              std::size_t window) {
+  return declare_flows(plan, edges, false, window,
+                       [&](NodeId child) { return bytes[index(child)]; });
 }
 
 Move broadcast_move(const Fork& down, Flow source) {
@@ -43,7 +53,7 @@ Move reduce_move(const Fork& up, Flows own) {
 }
 
 void store_and_forward(Plan& plan, const Edges& edges) {
-  const Fork down = flows_down(plan, edges);
+  const Fork down = flows_down(plan, edges, plan.problem().bytes);
   Plan::LaneWriter lane = plan.lane(plan.shown());
   if (down.parent) lane.add({.range = plan.whole(), .from = {*down.parent}, .keep = true});
   const Flow message = down.parent ? Flow::output : Flow::input;

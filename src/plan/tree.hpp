@@ -1,6 +1,8 @@
 // Trees of members, and the pipelines that run along them.
 #pragma once
 
+#include <span>
+
 #include "plan/plan.hpp"
 
 namespace gridcast::plan {
@@ -20,12 +22,16 @@ struct Fork {
   Flows children;
 };
 
-// Declare a flow along every edge, away from the root or toward it. Each carries `lightness` times
-// less than the plan's heaviest flows.
-Fork flows_down(Plan& plan, const Edges& edges, std::size_t window = Plan::kWindowPackets,
-                std::size_t lightness = 1);
-Fork flows_up(Plan& plan, const Edges& edges, std::size_t window = Plan::kWindowPackets,
-              std::size_t lightness = 1);
+// Declare a flow along every edge, away from the root or toward it. Each carries `bytes`.
+Fork flows_down(Plan& plan, const Edges& edges, std::size_t bytes,
+                std::size_t window = Plan::kWindowPackets);
+Fork flows_up(Plan& plan, const Edges& edges, std::size_t bytes,
+              std::size_t window = Plan::kWindowPackets);
+// The same where each edge has its own number of bytes, by the index of its child.
+Fork flows_down(Plan& plan, const Edges& edges, std::span<const std::size_t> bytes,
+                std::size_t window = Plan::kWindowPackets);
+Fork flows_up(Plan& plan, const Edges& edges, std::span<const std::size_t> bytes,
+              std::size_t window = Plan::kWindowPackets);
 
 // The shown node's one move in a pipeline. The root broadcasts `source`.
 Move broadcast_move(const Fork& down, Flow source = Flow::input);

@@ -35,7 +35,8 @@ void broadcast(Plan& plan, const std::array<Edges, 2>& trees) {
   for (std::size_t tree = 0; tree < trees.size(); ++tree) {
     Plan::LaneWriter lane = plan.lane(plan.shown(), deal.rounds());
     for (std::size_t way = 0; way < ways; ++way) {
-      const Fork fork = flows_down(plan, trees[tree], broadcast_window(plan) / ways, ways);
+      const Fork fork = flows_down(plan, trees[tree], plan.problem().bytes / (trees.size() * ways),
+                                   broadcast_window(plan) / ways);
       lane.add(deal.hand(way * trees.size() + tree), broadcast_move(fork));
     }
   }
@@ -70,7 +71,8 @@ void TreePair::write(Plan& plan) const {
   for (std::size_t tree = 0; tree < trees_.size(); ++tree) {
     Stripe pieces = deal.hand(tree);
     pieces.lag = most - leads[tree];
-    lane.add(pieces, reduce_move(flows_up(plan, trees_[tree])));
+    lane.add(pieces,
+             reduce_move(flows_up(plan, trees_[tree], plan.problem().bytes / trees_.size())));
   }
 }
 

@@ -18,7 +18,7 @@ void write(Plan& plan) {
   const NodeId root = plan.problem().root;
   Plan::LaneWriter sending = plan.lane(root);
   for (const NodeId owner : farthest_first(plan.ground().layout<NearestTree>(root))) {
-    const Flow flow = plan.flow(root, owner);
+    const Flow flow = plan.flow(root, owner, plan.block(owner).size);
     sending.add({.range = plan.block(owner), .from = {Flow::input}, .to = {flow}});
     plan.lane(owner).add({.range = plan.block(owner), .from = {flow}, .keep = true});
   }

@@ -53,7 +53,10 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
 std::array<Fork, 2> declare_flows(Plan& plan) {
   const auto& layout = plan.ground().layout<chains::Layout>(plan.problem().root);
   const bool reduces = plan.problem().collective == Collective::reduce;
-  const auto declare = reduces ? flows_up : flows_down;
+  const auto declare = [&](const Edges& edges, std::size_t window, std::size_t parts) {
+    const std::size_t bytes = plan.problem().bytes / parts;
+    return reduces ? flows_up(plan, edges, bytes, window) : flows_down(plan, edges, bytes, window);
+  };
   std::array<Fork, 2> forks;
   const auto add = [](const Fork& more, Fork& fork) {
     if (more.parent) fork.parent = more.parent;
@@ -61,12 +64,12 @@ std::array<Fork, 2> declare_flows(Plan& plan) {
   };
   // Partial sums are kept until they are credited, so a wide window on every node would cost
   // memory.
-  add(declare(plan, layout.chains, reduces ? Plan::kWindowPackets : kWideWindow, 1), forks[0]);
-  add(declare(plan, layout.stem, kWideWindow, 1), forks[0]);
+  add(declare(layout.chains, reduces ? Plan::kWindowPackets : kWideWindow, 1), forks[0]);
+  add(declare(layout.stem, kWideWindow, 1), forks[0]);
   forks[1] = forks[0];
   for (const auto* edges : {&layout.spines, &layout.trunks}) {
     for (std::size_t tree = 0; tree < forks.size(); ++tree) {
-      add(declare(plan, (*edges)[tree], kWideWindow, forks.size()), forks[tree]);
+      add(declare((*edges)[tree], kWideWindow, forks.size()), forks[tree]);
     }
   }
   return forks;

@@ -19,7 +19,7 @@ void write(Plan& plan) {
     for (const NodeId member : ground.members()) {
       const auto neighbour = ground.shape().neighbour(member, direction);
       if (!neighbour || !ground.is_member(*neighbour)) continue;
-      const Flow flow = plan.flow(member, *neighbour);
+      const Flow flow = plan.flow(member, *neighbour, side);
       plan.lane(member).add({.range = quarter, .from = {Flow::input}, .to = {flow}});
       plan.lane(*neighbour).add({.range = quarter, .from = {flow}, .keep = true});
     }

@@ -142,7 +142,7 @@ bool is_unrivalled(const Ground& ground) {
 }
 
 void write(Plan& plan) {
-  row::expect_other_rows(plan, plan.problem().collective == Collective::allreduce ? 2 : 1);
+  row::expect_other_rows(plan);
   row::write_lanes(plan, best_option(plan.ground(), plan.problem()).line);
 }
 

@@ -39,8 +39,8 @@ void write(Plan& plan) {
   if (!has_root(problem)) return write_buckets(plan, plan.ground().layout<WholeRing>().lattice);
   const Edges& chain = plan.ground().layout<Chain>(problem.root).edges;
   const Move move = problem.collective == Collective::broadcast
-                        ? broadcast_move(flows_down(plan, chain))
-                        : reduce_move(flows_up(plan, chain));
+                        ? broadcast_move(flows_down(plan, chain, problem.bytes))
+                        : reduce_move(flows_up(plan, chain, problem.bytes));
   plan.lane(plan.shown()).add({plan.whole()}, move);
 }
 

@@ -32,7 +32,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
 void write(Plan& plan) {
   const std::optional<Lattice>& lattice = plan.ground().layout<Rectangle>().lattice;
   GRIDCAST_ASSERT(lattice);
-  row::expect_other_rows(plan, 1);
+  row::expect_other_rows(plan);
   write_buckets(plan, *lattice);
 }
 

@@ -108,7 +108,13 @@ void write(Plan& plan) {
     const NodeId owner = *std::ranges::find_if(layout.lattice.columns[column].nodes, in_this_row);
     pieces[std::ranges::find(ring, owner) - ring.begin()].push_back(deal.hand(column));
   }
-  Seat row(plan, layout.lattice.rows, deal.rounds() + lag, window);
+  const std::size_t piece_bytes = plan.problem().bytes / width;
+  std::vector<std::size_t> owned(shape.size());
+  for (const Line& column : layout.lattice.columns) {
+    for (const NodeId owner : column.nodes) owned[index(owner)] += piece_bytes;
+  }
+  const Cargo cargo{Collective::allreduce, [&](NodeId node) { return owned[index(node)]; }};
+  Seat row(plan, layout.lattice.rows, cargo, deal.rounds() + lag, window);
   Flows row_sum = row.reduce_scatter(pieces);
   row_sum.push_back(Flow::input);
   for (Share& share : pieces) {
@@ -123,8 +129,8 @@ void write(Plan& plan) {
     Edges sum_tree;
     Edges total_tree;
     add_column_trees(layout.lattice.columns[column], sum_tree, total_tree);
-    const Fork up = flows_up(plan, sum_tree, window, 2 * width);
-    const Fork down = flows_down(plan, total_tree, window, 2 * width);
+    const Fork up = flows_up(plan, sum_tree, piece_bytes, window);
+    const Fork down = flows_down(plan, total_tree, piece_bytes, window);
     if (!up.parent && up.children.empty()) continue;
     const Flow sum = plan.local(window);
     const Flow total = plan.local(window);

@@ -88,16 +88,40 @@ struct ForkedLayout : Layout {
   ForkedLayout(const Ground& ground, NodeId root) : Layout(ground, root, true) {}
 };
 
+// The shown node's flows.
+struct Forks {
+  Fork column;
+  Fork ring;
+  Fork way_back;
+};
+
+// A ring brings a node every share but its own column's. Row 0 has the root's from the ways back.
+Forks declare_flows(Plan& plan, const Layout& layout, std::size_t ring_window) {
+  const std::size_t bytes = plan.problem().bytes;
+  const Torus torus(plan.ground(), plan.problem().root);
+  const std::size_t first_share = layout.reach.first_share();
+  const std::size_t share = bytes / (torus.width() - first_share);
+  std::vector<std::size_t> on_rings(plan.ground().shape().size());
+  for (const Edge& edge : layout.rings) {
+    const bool is_in_row_0 = torus.south(edge.child) == 0;
+    const bool is_in_column_0 = torus.east(edge.child) == 0;
+    const std::size_t spared =
+        layout.reach.closed ? (is_in_row_0 ? 2 : 1) : (is_in_column_0 ? 0 : 1);
+    on_rings[index(edge.child)] = bytes - spared * share;
+  }
+  return {.column = flows_down(plan, layout.columns, share),
+          .ring = flows_down(plan, layout.rings, on_rings, ring_window),
+          .way_back = flows_down(plan, layout.returns, share)};
+}
+
 // Without forks, the links west and half of those in the columns are idle. They mostly suffice for
 // detours around cuts.
 struct Detours {
   Detours(const Ground& ground, NodeId root) {
-    const Problem any;
+    const Problem any{.bytes = kMaxPacketBytes, .root = root};
     Plan plan(ground, any, 1, root);
     const auto& layout = ground.layout<Layout>(root);
-    for (const Edges* edges : {&layout.columns, &layout.rings, &layout.returns}) {
-      flows_down(plan, *edges);
-    }
+    declare_flows(plan, layout, Plan::kWindowPackets);
     exist = Routing(ground.map(), plan.demand(), true).relayed_flows() == 0;
   }
 
@@ -143,13 +167,6 @@ class Bands {
   std::size_t size_;
 };
 
-// The shown node's flows.
-struct Forks {
-  Fork column;
-  Fork ring;
-  Fork way_back;
-};
-
 // The column does not wait for the ring, or one late row would hold up all the rows beyond it.
 // Returns the flow from which the ring gets the share.
 Flow pass_down(Plan& plan, const Fork& column, const Stripe& share, std::size_t rounds) {
@@ -187,9 +204,7 @@ void write(Plan& plan) {
   const Layout& layout = layout_for(plan);
   const std::size_t width = plan.ground().shape().columns;
   const Bands bands(width, plan.packet_bytes());
-  const Forks forks{.column = flows_down(plan, layout.columns),
-                    .ring = flows_down(plan, layout.rings, bands.window()),
-                    .way_back = flows_down(plan, layout.returns)};
+  const Forks forks = declare_flows(plan, layout, bands.window());
   const std::size_t first_share = layout.reach.first_share();
   const Deal deal(plan.problem(), width - first_share, plan.packet_bytes());
   if (!plan.shows(plan.problem().root)) return circulate(plan, deal, first_share, bands, forks);

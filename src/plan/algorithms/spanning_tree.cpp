@@ -90,7 +90,7 @@ Cost least_cost(const Ground& ground, const Problem& problem) {
 
 // The root has nowhere to keep the whole sum, so it deals each block out as soon as it is added up.
 void reduce_scatter(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
-  const Fork up = flows_up(plan, tree.edges, tree.window());
+  const Fork up = flows_up(plan, tree.edges, plan.problem().bytes, tree.window());
   const Move sum = reduce_move(up);
   if (up.parent) plan.lane(plan.shown()).add({plan.whole()}, sum);
   scatter_along(plan, lane, tree, plan.ground().members(), plan.problem().blocks, sum.from);
@@ -98,15 +98,18 @@ void reduce_scatter(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree)
 
 void allgather(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
   gather_along(plan, lane, tree);
-  Move spread = broadcast_move(flows_down(plan, tree.edges, tree.window()), Flow::output);
+  Move spread = broadcast_move(flows_down(plan, tree.edges, plan.problem().bytes, tree.window()),
+                               Flow::output);
   if (plan.shows(tree.root)) spread.keep = false;
   if (!tree.edges.empty()) lane.add({plan.whole()}, spread);
 }
 
 void write(Plan& plan) {
   const NearestTree& tree = tree_for(plan.ground(), plan.problem());
-  const auto up = [&] { return flows_up(plan, tree.edges, tree.window()); };
-  const auto down = [&] { return flows_down(plan, tree.edges, tree.window()); };
+  const auto up = [&] { return flows_up(plan, tree.edges, plan.problem().bytes, tree.window()); };
+  const auto down = [&] {
+    return flows_down(plan, tree.edges, plan.problem().bytes, tree.window());
+  };
   const Stripe whole{plan.whole()};
   Plan::LaneWriter lane = plan.lane(plan.shown());
   switch (plan.problem().collective) {

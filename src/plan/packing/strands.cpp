@@ -1,15 +1,52 @@
 #include "plan/packing/strands.hpp"
 
 #include <bit>
+#include <utility>
+
+#include "plan/pieces.hpp"
 
 namespace gridcast::plan {
+namespace {
+
+// By node and then by tree: the bytes of the tree's share that the node and those below it own.
+std::vector<std::size_t> blocks_below(const Plan& plan, const Packing& packing) {
+  const std::size_t trees = packing.trees();
+  std::vector<std::size_t> below(packing.wiring().shape().size() * trees);
+  for (std::size_t tree = 0; tree < trees; ++tree) {
+    for (auto [node, range] : pieces_of(plan, share_of(plan.problem(), tree, trees))) {
+      while (const std::optional<Direction> up = packing.parent(tree, node)) {
+        below[index(node) * trees + tree] += range.size;
+        node = packing.wiring().head(node, *up);
+      }
+    }
+  }
+  return below;
+}
+
+}  // namespace
 
 Strands::Strands(Plan& plan, const Packing* inward, const Packing* outward, std::size_t window) {
   const Packing& either = inward != nullptr ? *inward : *outward;
+  const Problem& problem = plan.problem();
+  const std::size_t trees = either.trees();
+  const std::vector<std::size_t> below =
+      problem.blocks.empty() ? std::vector<std::size_t>() : blocks_below(plan, either);
+  // A block crosses each link once: away from its owner, or toward it if it is a sum.
+  const auto bytes_of = [&](NodeId from, NodeId to, std::uint64_t strands) {
+    if (below.empty()) return std::popcount(strands) * problem.bytes / trees;
+    std::size_t bytes = 0;
+    for (; strands != 0; strands &= strands - 1) {
+      const std::size_t tree = std::countr_zero(strands) % kMostTrees;
+      const bool goes_up = std::cmp_less(std::countr_zero(strands), kMostTrees);
+      const std::size_t under = below[index(goes_up ? from : to) * trees + tree];
+      const bool carries_those = goes_up == (problem.collective == Collective::allgather);
+      bytes += carries_those ? under : share_of(problem, tree, trees).size - under;
+    }
+    return bytes;
+  };
   const auto declare = [&](NodeId from, Direction way, std::uint64_t strands) {
     const NodeId to = either.wiring().head(from, way);
-    const Flow flow = plan.flow(from, to, window);
-    plan.weigh(flow, std::popcount(strands), either.trees());
+    const Flow flow = plan.flow(from, to, bytes_of(from, to, strands), window);
     if (!plan.shows(from) && !plan.shows(to)) return;
     auto& table = plan.shows(from) ? sent_[index(way)] : received_[index(opposite(way))];
     for (; strands != 0; strands &= strands - 1) {

@@ -45,8 +45,8 @@ class Seat {
       const std::size_t ways = hop.ways(plan.packet_bytes());
       const std::size_t window = window_of(plan, stream, from);
       for (std::size_t way = 0; way < ways; ++way) {
-        const Flow flow = plan.flow(stream.nodes[from], stream.nodes[from + 1], window);
-        plan.weigh(flow, hop.bytes, ways * plan.problem().bytes);
+        const Flow flow =
+            plan.flow(stream.nodes[from], stream.nodes[from + 1], hop.bytes / ways, window);
         if (from == here_) out_.push_back(flow);
         if (from + 1 == here_) in_.push_back(flow);
       }

@@ -6,8 +6,8 @@
 
 namespace gridcast::plan::row {
 
-// Tells routing of that load, if the members lie in one row. Most members' ports carry so many
-// `flows` of the usual weight. A wrong guess makes relays longer than they need be, and no more.
-void expect_other_rows(Plan& plan, std::size_t flows);
+// Tells routing of that load, if the members lie in one row. A wrong guess makes relays longer than
+// they need be, and no more.
+void expect_other_rows(Plan& plan);
 
 }  // namespace gridcast::plan::row

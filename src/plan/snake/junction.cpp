@@ -1,5 +1,7 @@
 #include "plan/snake/junction.hpp"
 
+#include "plan/pieces.hpp"
+
 namespace gridcast::plan {
 namespace {
 
@@ -8,8 +10,39 @@ constexpr std::size_t kPartsOfRelayedLeg = 6;
 
 }  // namespace
 
-Legs::Legs(Plan& plan, const Itinerary& itinerary, std::size_t window) {
+Freight::Freight(const Plan& plan, const Itinerary& itinerary, Trip trip)
+    : journey_(trip == Trip::inward ? itinerary.inward : itinerary.outward),
+      shares_(itinerary.shares()),
+      vector_bytes_(plan.problem().bytes) {
+  if (!journey_ || !carries_blocks(plan.problem().collective, trip)) return;
+  below_.resize(plan.ground().shape().size() * shares_);
+  for (std::size_t share = 0; share < shares_; ++share) {
+    for (auto [node, range] : pieces_of(plan, share_of(plan.problem(), share, shares_))) {
+      for (; node != itinerary.origins[share]; node = journey_->parent(share, node))
+        below_[index(node) * shares_ + share] += range.size;
+    }
+  }
+}
+
+std::size_t Freight::bytes(NodeId child, ShareSet shares) const {
+  if (below_.empty()) return shares.count() * vector_bytes_ / shares_;
+  std::size_t sum = 0;
+  for (std::size_t share = 0; share < shares_; ++share) {
+    if (shares[share]) sum += below_[index(child) * shares_ + share];
+  }
+  return sum;
+}
+
+std::size_t Freight::bytes_along_ring(NodeId child, ShareSet shares) const {
+  return journey_ ? bytes(child, shares & ~journey_->tracks.landing[index(child)]) : 0;
+}
+
+Legs::Legs(Plan& plan, const Itinerary& itinerary, std::size_t window)
+    : inward(plan, itinerary, Trip::inward), outward(plan, itinerary, Trip::outward) {
   const bool borrows = plan.ground().may_borrow();
+  std::vector<ShareSet> parts(borrows ? 1 : kPartsOfRelayedLeg);
+  for (std::size_t share = 0; share < itinerary.shares(); ++share)
+    parts[share % parts.size()].set(share);
   const auto is_used = [&](const std::optional<Journey>& journey, NodeId ahead) {
     return journey && journey->tracks.landing[index(ahead)].count() < itinerary.shares();
   };
@@ -18,9 +51,10 @@ Legs::Legs(Plan& plan, const Itinerary& itinerary, std::size_t window) {
       const NodeId from = ring[place].node;
       const NodeId to = ring[place + 1 < ring.size() ? place + 1 : 0].node;
       if (!is_used(itinerary.inward, from) && !is_used(itinerary.outward, to)) continue;
-      for (std::size_t part = 0; part < (borrows ? 1 : kPartsOfRelayedLeg); ++part) {
-        const Flow leg = plan.flow(from, to, borrows ? ring[place].leg : Route(), window);
-        if (!borrows) plan.weigh(leg, 1, kPartsOfRelayedLeg);
+      for (const ShareSet part : parts) {
+        const std::size_t bytes =
+            inward.bytes_along_ring(from, part) + outward.bytes_along_ring(to, part);
+        const Flow leg = plan.flow(from, to, bytes, borrows ? ring[place].leg : Route(), window);
         if (plan.shows(from)) out.push_back(leg);
         if (plan.shows(to)) in.push_back(leg);
       }
@@ -40,9 +74,10 @@ Junction::Junction(Plan& plan, const Itinerary& itinerary, const Journey& journe
     const ShareSet shares = journey.tracks.leaving[index(node)];
     if (shares.none()) continue;
     const NodeId target = journey.course->jumps[index(node)];
-    const Flow jump = trip == Trip::outward ? plan.light_flow(node, target, window)
-                                            : plan.light_flow(target, node, window);
-    plan.weigh(jump, shares.count(), itinerary.shares());
+    const std::size_t bytes =
+        (trip == Trip::outward ? legs.outward : legs.inward).bytes(target, shares);
+    const Flow jump = trip == Trip::outward ? plan.light_flow(node, target, bytes, window)
+                                            : plan.light_flow(target, node, bytes, window);
     if (node == shown_) leaving_ = jump;
     if (target == shown_) landing_ = jump;
     if (plan.is_courier_of(jump)) errands_.push_back({jump, target, shares});

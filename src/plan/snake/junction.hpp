@@ -6,11 +6,35 @@
 
 namespace gridcast::plan {
 
+// The bytes that one trip moves between each node and its parents.
+class Freight {
+ public:
+  Freight(const Plan& plan, const Itinerary& itinerary, Trip trip);
+
+  // Of these shares together.
+  std::size_t bytes(NodeId child, ShareSet shares) const;
+  // The same for those of them that reach `child` along its ring. 0 if there is no such trip.
+  std::size_t bytes_along_ring(NodeId child, ShareSet shares) const;
+
+ private:
+  const std::optional<Journey>& journey_;
+  std::size_t shares_;
+  std::size_t vector_bytes_;
+  std::vector<std::size_t> below_;  // By node and share, where only the blocks below it pass.
+};
+
+// Whether the trip takes each block between its owner and its origin, and nowhere else.
+constexpr bool carries_blocks(Collective collective, Trip trip) {
+  return collective == (trip == Trip::inward ? Collective::allgather : Collective::reduce_scatter);
+}
+
 // Both trips go the same way round the rings, so they share the legs.
 // Where a leg may have to be relayed it is several flows, which routing spreads over several ways.
 struct Legs {
   Legs(Plan& plan, const Itinerary& itinerary, std::size_t window);
 
+  Freight inward;
+  Freight outward;
   Flows in;
   Flows out;
 };

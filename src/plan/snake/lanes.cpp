@@ -103,14 +103,11 @@ class Writer {
   }
 
   void run_errands(const Junction& junction, Trip trip) {
-    const bool carries_blocks =
-        problem_.collective ==
-        (trip == Trip::inward ? Collective::allgather : Collective::reduce_scatter);
     for (const Junction::Errand& errand : junction.errands()) {
       for (std::size_t share = 0; share < itinerary_.shares(); ++share) {
         if (!errand.shares[share]) continue;
         const Move pass{.from = {strand(errand.flow, share)}, .to = {strand(errand.flow, share)}};
-        if (!carries_blocks) {
+        if (!carries_blocks(problem_.collective, trip)) {
           lane().add(stripe(share), pass);
           continue;
         }

@@ -1,0 +1,87 @@
+#include "plan/load.hpp"
+
+#include <fmt/format.h>
+
+#include "plan/wiring.hpp"
+
+namespace gridcast::plan {
+
+using Kind = Resource::Kind;
+
+double capacity(const Site& site, Resource resource) {
+  const bool is_network = resource.kind == Kind::machine_out || resource.kind == Kind::machine_in;
+  return is_network ? site.placement.bytes_per_second(site.speed) : site.speed.bytes_per_second;
+}
+
+std::string describe(const Shape& shape, Resource resource) {
+  const auto [kind, number] = resource;
+  const std::string_view way =
+      kind == Kind::port_out || kind == Kind::machine_out ? "out of" : "into";
+  if (kind == Kind::machine_out || kind == Kind::machine_in)
+    return fmt::format("the network {} machine {}", way, number);
+  if (kind == Kind::link) {
+    return fmt::format("the link {} from {}", name(kDirections[number % kDirections.size()]),
+                       shape.describe(tail_of(number)));
+  }
+  return fmt::format("the port {} {}", way, shape.describe(node_id(number)));
+}
+
+Load::Load(const Site& site) : site_(&site) {
+  const std::size_t nodes = site.map.shape().size();
+  of(Kind::port_out).resize(nodes);
+  of(Kind::port_in).resize(nodes);
+  of(Kind::link).resize(nodes * kDirections.size());
+  of(Kind::machine_out).resize(site.placement.machines());
+  of(Kind::machine_in).resize(site.placement.machines());
+}
+
+Load::Load(const Site& site, const Demand& demand, const Routing& routing) : Load(site) {
+  for (std::size_t flow = 0; flow < demand.flows.size(); ++flow) {
+    const auto bytes = static_cast<double>(demand.flows[flow].bytes);
+    const Way way = routing.way(flow);
+    add(demand.flows[flow].from, way, bytes);
+    if (const auto other = way.goes_on_with)
+      add(demand.flows[*other].from, routing.way(*other), bytes);
+  }
+}
+
+void Load::add(NodeId from, const Way& way, double bytes) {
+  const Placement& placement = site_->placement;
+  NodeId tail = from;
+  for (Route rest = way.route; !rest.empty();) {
+    const NodeId head = site_->map.shape().neighbour(tail, rest.front()).value();
+    of(Kind::link)[link_index(tail, rest.front())] += bytes;
+    rest.pop_front();
+    if (tail == from || way.relayed) of(Kind::port_out)[index(tail)] += bytes;
+    if (rest.empty() || way.relayed) of(Kind::port_in)[index(head)] += bytes;
+    if (placement.separates(tail, head)) {
+      of(Kind::machine_out)[placement.machine(tail)] += bytes;
+      of(Kind::machine_in)[placement.machine(head)] += bytes;
+    }
+    tail = head;
+  }
+}
+
+Burden Load::burden(Resource resource) const {
+  return {resource, bytes(resource), capacity(*site_, resource)};
+}
+
+Burden Load::fullest(Kind kind) const {
+  Burden fullest = burden({kind, 0});
+  for (std::size_t number = 1; number < count(kind); ++number) {
+    const Burden next = burden({kind, number});
+    if (next.seconds() > fullest.seconds()) fullest = next;
+  }
+  return fullest;
+}
+
+Burden Load::fullest() const {
+  Burden of_all;
+  for (const Kind kind : Resource::kKinds) {
+    const Burden next = fullest(kind);
+    if (kind == Resource::kKinds.front() || next.seconds() > of_all.seconds()) of_all = next;
+  }
+  return of_all;
+}
+
+}  // namespace gridcast::plan

@@ -1,0 +1,63 @@
+// The one model of load: what a routed plan puts on each resource, and what each can carry.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "plan/problem.hpp"
+#include "plan/routing.hpp"
+
+namespace gridcast::plan {
+
+// Something that carries bytes one after another.
+struct Resource {
+  enum class Kind : std::uint8_t { port_out, port_in, link, machine_out, machine_in };
+  static constexpr std::array kKinds = {Kind::port_out, Kind::port_in, Kind::link,
+                                        Kind::machine_out, Kind::machine_in};
+
+  Kind kind = Kind::port_out;
+  std::size_t number = 0;  // A node's index, a link_index, or a machine's number.
+};
+
+// In bytes a second. Plans learn the rate of a resource nowhere else.
+double capacity(const Site& site, Resource resource);
+std::string describe(const Shape& shape, Resource resource);  // "the port out of node 5 at (0,5)"
+
+// A resource with the bytes that a plan puts on it.
+struct Burden {
+  Resource resource;
+  double bytes = 0;
+  double bytes_per_second = 1;
+
+  double seconds() const { return bytes / bytes_per_second; }
+};
+
+// Payload only. A flow loads the ports at its ends, every link on its route, and the networks of
+// both machines wherever a link joins two. A relayed flow also loads each port on its way, in and
+// out.
+class Load {
+ public:
+  explicit Load(const Site& site);  // Nothing yet. The site must outlive it.
+  Load(const Site& site, const Demand& demand, const Routing& routing);
+
+  // Negative bytes take a flow off again.
+  void add(NodeId from, const Way& way, double bytes);
+
+  std::size_t count(Resource::Kind kind) const { return of(kind).size(); }
+  double bytes(Resource resource) const { return of(resource.kind)[resource.number]; }
+  Burden burden(Resource resource) const;
+  // The one that takes longest. Of equals, the first in the order of kinds and numbers.
+  Burden fullest(Resource::Kind kind) const;
+  Burden fullest() const;
+
+ private:
+  const std::vector<double>& of(Resource::Kind kind) const {
+    return bytes_[static_cast<std::size_t>(kind)];
+  }
+  std::vector<double>& of(Resource::Kind kind) { return bytes_[static_cast<std::size_t>(kind)]; }
+
+  const Site* site_;
+  std::array<std::vector<double>, Resource::kKinds.size()> bytes_;
+};
+
+}  // namespace gridcast::plan
