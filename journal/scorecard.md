@@ -157,7 +157,8 @@ Behaviour:
 - A long pause inside a job's very last collective leaves that node alone, and `bench` calls it a hang.
 - A stopped first rank blocks its node's other ranks, in `test()` too. A stopped further rank blocks its
   node during a custom reduction.
-- Deadlines or mismatches that come faster than a long collective runs will starve it.
+- Deadlines or mismatches that come faster than a long collective runs will starve it
+  (since [mended](repeated-failures.md)).
 - A lost machine's nodes are listed as `evicted`, and a killed rank's counts for that timestep are lost.
 - One hang of real processes was never explained. It probably mixed two builds, which now refuse each
   other.

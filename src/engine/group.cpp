@@ -218,11 +218,8 @@ bool Group::has_call_from(Slot slot) const {
   });
 }
 
-bool Group::needs_decision() const {
-  return (attempt_ && attempt_->mismatched()) || deadline() <= around_.now;
-}
-
-Time Group::deadline() const {
+Time Group::decision_due() const {
+  if (attempt_ && attempt_->mismatched()) return around_.now;
   Time first = kNever;
   for (const Caller& caller : callers_) {
     if (!caller.queue.empty()) first = std::min(first, caller.queue.front().deadline);

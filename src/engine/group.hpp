@@ -43,8 +43,8 @@ class Group {
 
   bool busy() const;
   bool has_call_from(Slot slot) const;  // Closing is none.
-  bool needs_decision() const;
-  Time deadline() const;
+  // When a deadline passes, or the present if the calls are known to disagree.
+  Time decision_due() const;
   bool has_ended() const { return ended_; }
 
   // A recovery: report, then settle under the old map, then move to the new one.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 namespace gridcast::engine {
 namespace {
@@ -11,6 +12,18 @@ constexpr std::size_t kRecentMaps = 64;
 const Progress* verdict_on(const Tally& verdicts, CommunicatorId id) {
   const auto found = verdicts.communicators.find(id);
   return found == verdicts.communicators.end() ? nullptr : &found->second;
+}
+
+// See Groups::start_cool_down().
+constexpr int kCoolDownPerCost = 8;
+// A recovery that lasts longer was held up by some fault, which says nothing about the next one.
+constexpr Duration kLongestUsualRecovery = std::chrono::milliseconds(125);
+
+// Whether a communicator asked for this decision while another had a call open.
+bool interrupted_a_bystander(const Tally& verdicts) {
+  const auto progress = verdicts.communicators | std::views::values;
+  return std::ranges::any_of(progress, &Progress::shows_failure) &&
+         std::ranges::count_if(progress, &Progress::some_called) > 1;
 }
 
 // A newcomer starts after the collective that its own coming fails. Returns false for a
@@ -76,13 +89,16 @@ Groups::Needs Groups::advance() {
   // Communicators take turns to be first at the port. A split adds to them as this runs.
   if (groups_.size() > 1) std::rotate(groups_.begin(), groups_.begin() + 1, groups_.end());
   bool busy = false;
+  Time decision_due = kNever;
   for (std::size_t i = 0; i < groups_.size(); ++i) {
     Group& group = *groups_[i];
     needs.wake_at = std::min(needs.wake_at, group.advance() ? around_.now : kNever);
-    needs.wake_at = std::min(needs.wake_at, group.deadline());
-    needs.decision = needs.decision || group.needs_decision();
+    decision_due = std::min(decision_due, group.decision_due());
     busy = busy || group.busy();
   }
+  decision_due = std::max(decision_due, cool_down_ends_);
+  needs.wake_at = std::min(needs.wake_at, decision_due);
+  needs.decision = decision_due <= around_.now;
   drop_ended();
   needs.is_between_collectives = std::exchange(just_finished_, false) || !busy;
   return needs;
@@ -162,6 +178,7 @@ fabric::Bytes Groups::judge(const fabric::Bytes& merged, bool admits_anyone) {
 void Groups::install(const membership::Decision& decision, const Map& map) {
   if (ending_ != Ending::none) return;
   const Tally verdicts = Tally::decode(decision.verdicts, world_size());
+  if (interrupted_a_bystander(verdicts)) start_cool_down();
   frozen_since_.reset();
   around_.epoch = decision.epoch;
   if (verdicts.grid_is_shared) share_grid();
@@ -178,6 +195,17 @@ void Groups::install(const membership::Decision& decision, const Map& map) {
     group->move_to(map, decision.admitted, verdict_on(verdicts, group->id()));
   }
   drop_ended();
+}
+
+// A recovery stops every communicator and drops its packets, so a program that repeats a failing
+// call could starve all the others. Each of them loses the recovery's time and the packet that it
+// was sending, so the next such recovery waits for several times that. Every node reads the same
+// verdicts, so all cool down together.
+void Groups::start_cool_down() {
+  const Duration frozen_for = around_.awake - frozen_since_.value_or(around_.awake);
+  const Duration cost = std::min(frozen_for, kLongestUsualRecovery) +
+                        around_.router.transmission(plan::kMaxPacketBytes);
+  cool_down_ends_ = around_.now + kCoolDownPerCost * cost;
 }
 
 void Groups::admit(const membership::Decision& decision, const Map& map, const Tally& verdicts) {

@@ -50,6 +50,7 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   Group* find(CommunicatorId id);
   Group& open(const Group::Start& start, const Map& map);
   std::vector<Group::Start> own_children(const std::shared_ptr<const Family>& family) const;
+  void start_cool_down();
   void admit(const membership::Decision& decision, const Map& map, const Tally& verdicts);
   void drop_ended();
 
@@ -57,6 +58,8 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   std::vector<std::unique_ptr<Group>> groups_;
   std::vector<fabric::Packet> for_unborn_;  // From nodes that learnt of a split sooner.
   std::optional<Time> frozen_since_;
+  // Until then, no deadline, mismatch or refusal starts a recovery. Faults of links and nodes do.
+  Time cool_down_ends_;
   bool just_finished_ = false;
   Ending ending_ = Ending::none;
   Error why_out_ = Error::evicted;  // What calls get, from evict() until the next admission.

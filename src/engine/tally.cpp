@@ -94,8 +94,7 @@ void Tally::conclude(bool admits_anyone) {
   });
   grid_is_shared = grid_is_shared || !families.empty();
   for (auto& [id, progress] : communicators) {
-    const bool calls_agree = progress.callers.size() < 2 && progress.refusals.ranks.empty();
-    if (calls_agree && !progress.missed_deadline) progress.callers.clear();
+    if (!progress.shows_failure()) progress.callers.clear();
   }
   if (!admits_anyone) families.clear();
 }

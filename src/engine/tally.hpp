@@ -32,6 +32,12 @@ struct Progress {
   std::pair<Duration, Rank> latest_caller{Duration::max(), 0};
   Refusals refusals;  // Among the callers.
 
+  bool some_called() const { return latest_caller.first != Duration::max(); }
+  // A missed deadline, a mismatch or a refusal, though failure_in() may not be able to name it yet.
+  bool shows_failure() const {
+    return missed_deadline || callers.size() > 1 || !refusals.ranks.empty();
+  }
+
   auto fields() {
     return std::tie(next, successes, some_lag, some_begun, all_prepared, root_gone, is_last,
                     missed_deadline, callers, latest_caller, refusals);
