@@ -16,14 +16,6 @@ namespace {
 
 }  // namespace
 
-toml::table parse_toml(std::string_view text, const std::string& source) {
-  try {
-    return toml::parse(text, source);
-  } catch (const toml::parse_error& error) {
-    refuse_at(error.source(), error.description());
-  }
-}
-
 Section::Section(const toml::table& table, std::string title, std::initializer_list<Key> known)
     : table_(&table), title_(std::move(title)) {
   for (const auto& [key, ignored] : table) {

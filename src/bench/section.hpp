@@ -1,17 +1,14 @@
 // One table of a TOML file. Whatever is wrong in it throws std::invalid_argument, with the line.
 #pragma once
 
-#include <toml++/toml.h>
-
 #include <span>
 #include <string>
 #include <vector>
 
 #include "grid/map.hpp"
+#include "runtime/toml.hpp"
 
 namespace gridcast::bench {
-
-toml::table parse_toml(std::string_view text, const std::string& source);
 
 // Getters require their key. Ask has() first for one that is optional.
 class Section {

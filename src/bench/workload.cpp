@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <fstream>
-#include <sstream>
 
 #include "bench/group.hpp"
 #include "bench/section.hpp"
@@ -172,19 +170,9 @@ runtime::SettingTexts grid_settings(const Shape& shape) {
           {"cut", ""}};
 }
 
-std::string read_text(const std::filesystem::path& file) {
-  std::ifstream in(file);
-  if (!in || std::filesystem::is_directory(file)) {
-    throw std::invalid_argument(fmt::format("cannot read the file {}", file.string()));
-  }
-  std::ostringstream text;
-  text << in.rdbuf();
-  return text.str();
-}
-
 Workload parse_workload(std::string_view text, const std::string& source,
                         const Overrides& overrides) {
-  const toml::table table = parse_toml(text, source);
+  const toml::table table = runtime::parse_toml(text, source);
   const Section file(table, "a workload",
                      {"name", "seed", "timesteps", "window", "grid", "step", "fault"});
   Workload workload{.name = file.text("name"), .scale = overrides.scale};
@@ -206,7 +194,7 @@ Workload read_workload(const std::filesystem::path& file, const Overrides& overr
 }
 
 std::vector<launch::TimedFault> read_fault_file(const std::filesystem::path& file, const Map& map) {
-  const toml::table table = parse_toml(read_text(file), file);
+  const toml::table table = runtime::parse_toml(read_text(file), file);
   std::vector<launch::TimedFault> faults;
   for (const Section& fault : Section(table, "a file of faults", {"fault"})
                                   .sections("fault", {"kind", "after", "nodes", "links", "duration",

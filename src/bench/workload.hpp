@@ -8,6 +8,7 @@
 
 #include "bench/step.hpp"
 #include "launch/fault.hpp"
+#include "runtime/read_text.hpp"
 #include "runtime/settings.hpp"
 
 namespace gridcast::bench {
@@ -54,7 +55,7 @@ runtime::SettingTexts grid_settings(const Shape& shape);
 Workload read_workload(const std::filesystem::path& file, const Overrides& overrides = {});
 Workload parse_workload(std::string_view text, const std::string& source,
                         const Overrides& overrides = {});
-std::string read_text(const std::filesystem::path& file);
+using runtime::read_text;
 // A file of [[fault]] tables that have no `timestep`.
 std::vector<launch::TimedFault> read_fault_file(const std::filesystem::path& file, const Map& map);
 

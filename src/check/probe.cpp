@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <asio/basic_socket_acceptor.hpp>
 #include <asio/co_spawn.hpp>
 #include <asio/detached.hpp>
 #include <asio/read.hpp>
@@ -20,6 +19,7 @@
 #include "check/beacons.hpp"
 #include "check/capacities.hpp"
 #include "check/rate_meter.hpp"
+#include "runtime/call_taker.hpp"
 #include "runtime/line_setup.hpp"
 #include "runtime/machine.hpp"
 
@@ -88,7 +88,7 @@ class Probe {
 
   Task<> run() {
     for (runtime::Descriptor& listener : job_.listeners) {
-      asio::co_spawn(io_, take_calls(std::move(listener)), asio::detached);
+      asio::co_spawn(io_, call_taker_.take_calls(std::move(listener)), asio::detached);
     }
     co_await next_phase();
     co_await call_neighbours();
@@ -149,16 +149,8 @@ class Probe {
     if (carrier != Carrier::own_wire && (place_.nodes > 1 || far.nodes > 1)) shared_.insert(side);
   }
 
-  Task<> take_calls(runtime::Descriptor listener) {
-    const runtime::Protocol protocol(runtime::family_of(listener), 0);
-    asio::basic_socket_acceptor<runtime::Protocol> acceptor(io_, protocol, listener.release());
-    for (;;) {
-      Socket socket = co_await acceptor.async_accept(use_awaitable);
-      asio::co_spawn(io_, take_call(std::move(socket)), asio::detached);
-    }
-  }
-
-  Task<> take_call(Socket socket) {
+  Task<> take_call(std::shared_ptr<Socket> call) {
+    Socket& socket = *call;
     const Deadline deadline(socket, kPatience);
     Handshake handshake(socket, job_.key, Handshake::Role::callee);
     co_await handshake.trade_nonces();
@@ -187,7 +179,22 @@ class Probe {
     }
   }
 
+  // In a flood of strangers, the neighbour may hang up on a call before it has proved itself.
   Task<Socket> connect(Direction side, const runtime::HostPort& address) {
+    for (const Time latest = clock_now() + kPatience;;) {
+      try {
+        co_return co_await connect_once(side, address);
+      } catch (const std::system_error& error) {
+        const bool hung_up = error.code() == asio::error::eof ||
+                             error.code() == asio::error::connection_reset ||
+                             error.code() == asio::error::broken_pipe;
+        if (!hung_up || clock_now() > latest) throw;
+      }
+      co_await runtime::pause_for(kSleep);
+    }
+  }
+
+  Task<Socket> connect_once(Direction side, const runtime::HostPort& address) {
     Socket socket = co_await runtime::connect_to(address, kPatience);
     const Deadline deadline(socket, kPatience);
     Handshake handshake(socket, job_.key, Handshake::Role::caller);
@@ -361,6 +368,7 @@ class Probe {
   runtime::Job job_;
   std::vector<runtime::NodeAddress> addresses_;
   Beacons beacons_;
+  runtime::CallTaker call_taker_{[this](auto call) { return take_call(std::move(call)); }};
   NodeMeasurement result_;
   std::uint64_t identity_ = runtime::machine_identity();
   std::map<Direction, Socket> outgoing_;

@@ -6,10 +6,12 @@
 namespace gridcast::launch {
 namespace {
 
-// On the wire: a challenge, then frames of a length, a signature and a message. The first message
-// each way is empty, so a stranger cannot make a launcher hold anything.
+// On the wire: a challenge, then frames of a length, the length's signature, the message's
+// signature and the message. So nobody without the key can make a launcher hold more than a header.
+// The first message each way is empty, and only proves the key.
 using Length = std::uint32_t;
-constexpr std::size_t kHeader = sizeof(Length) + sizeof(runtime::Digest);
+constexpr std::size_t kSignature = sizeof(runtime::Digest);
+constexpr std::size_t kHeader = sizeof(Length) + 2 * kSignature;
 
 template <class T>
 void append(fabric::Bytes& bytes, const T& value) {
@@ -20,7 +22,7 @@ void append(fabric::Bytes& bytes, const T& value) {
 }  // namespace
 
 Channel::Channel(asio::ip::tcp::socket socket, const runtime::Key& key)
-    : socket_(std::move(socket)), key_(key) {}
+    : socket_(std::move(socket)), key_(key), length_key_(key.subkey("sizes")) {}
 
 void Channel::accept(Receiver receiver, Source source) {
   receiver_ = std::move(receiver);
@@ -66,11 +68,15 @@ bool Channel::take_message() {
   if (unread_.size() < kHeader) return false;
   Length length = 0;
   std::memcpy(&length, unread_.data(), sizeof(length));
-  if (!proven() && length > 0) close();
+  const auto header = std::span(unread_).first(kHeader);
+  if (!length_key_.signed_it(context(false, header.first(sizeof(Length))),
+                             header.subspan(sizeof(Length), kSignature))) {
+    close();
+    return false;
+  }
   if (unread_.size() < kHeader + length) return false;
-  const auto signature = std::span(unread_).subspan(sizeof(Length), sizeof(runtime::Digest));
   const auto message = std::span(unread_).subspan(kHeader, length);
-  if (!key_.signed_it(context(false, message), signature)) {
+  if (!key_.signed_it(context(false, message), header.last(kSignature))) {
     close();
     return false;
   }
@@ -103,6 +109,7 @@ void Channel::wake() {
 void Channel::send(const fabric::Bytes& message) {
   fabric::Bytes frame;
   append(frame, static_cast<Length>(message.size()));
+  append(frame, length_key_.sign(context(true, frame)));
   append(frame, key_.sign(context(true, message)));
   frame.insert(frame.end(), message.begin(), message.end());
   ++sent_;

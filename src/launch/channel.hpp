@@ -42,6 +42,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   asio::ip::tcp::socket socket_;
   runtime::Key key_;
+  runtime::Key length_key_;
   Receiver receiver_;
   Source source_;
   runtime::Digest mine_ = runtime::random_digest();

@@ -79,6 +79,11 @@ std::optional<asio::ip::address> look_up(const std::string& host) {
   asio::error_code error;
   const auto found = asio::ip::tcp::resolver(io).resolve(host, "", error);
   if (error || found.empty()) return std::nullopt;
+  // IPv4 comes first on every machine. One that finds itself at a loopback address listens on all
+  // its IPv4 addresses, and anybody could be at the others.
+  for (const auto& entry : found) {
+    if (entry.endpoint().address().is_v4()) return entry.endpoint().address();
+  }
   return found.begin()->endpoint().address();
 }
 

@@ -45,10 +45,8 @@ runtime::SettingTexts write_files(const Job& job, const Layout& layout, const Sc
 
 // Made from the job's name too, so that a launcher of another job with the same key is not heard.
 runtime::Key launchers_key(const runtime::SettingTexts& files) {
-  const runtime::Digest secret =
-      runtime::Key::read(files.at("key-file"))
-          .derive("launchers", std::as_bytes(std::span(files.at("job-name"))));
-  return runtime::Key(std::as_bytes(std::span(secret)));
+  return runtime::Key::read(files.at("key-file"))
+      .subkey("launchers", std::as_bytes(std::span(files.at("job-name"))));
 }
 
 // Paths and addresses may differ from machine to machine, so they are left out.

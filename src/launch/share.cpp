@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <csignal>
+#include <set>
 
 #include "launch/capacity.hpp"
 #include "launch/cores.hpp"
@@ -33,18 +34,19 @@ runtime::SettingTexts common_settings(const Job& job, const Layout& layout) {
 }
 
 // Otherwise another user could take a node's port before it starts or while it restarts, to sit in
-// the middle of its link or to keep it out. A port that cannot be had is left for its node to
-// report.
+// the middle of its link or to keep it out.
 std::vector<runtime::Descriptor> reserve_ports(const Layout& layout,
                                                const runtime::Settings& settings) {
   // Half is left for asking the nodes how they are.
   const std::size_t most = files_to_spare(layout.ranks.size()) / 2;
   std::vector<runtime::Descriptor> ports;
+  std::set<runtime::HostPort> seen;  // Nodes in different network namespaces may have the same one.
   for (const Rank rank : layout.ranks) {
     if (rank % settings.ranks_per_node != 0) continue;
     const runtime::NodeAddress& own = layout.addresses[rank / settings.ranks_per_node];
     for (const runtime::HostPort& place : runtime::listening_places(settings, own)) {
-      if (ports.size() < most) ports.push_back(runtime::reserve(place));
+      if (ports.size() < most && seen.insert(place).second)
+        ports.push_back(runtime::reserve(place));
     }
   }
   return ports;

@@ -25,6 +25,10 @@ struct Seal {
   Digest signature{};
 };
 
+// The most that is read on a stranger's word. A longer message's seal is followed by a signature of
+// its size alone. Only answers may be longer.
+constexpr std::size_t kMostUnsignedBytes = 4096;
+
 template <class T>
 asio::mutable_buffer buffer_of(T& plain) {
   return {&plain, sizeof(plain)};
@@ -52,6 +56,9 @@ Task<std::vector<asio::ip::tcp::endpoint>> resolve(const HostPort& address) {
   const auto found = co_await resolver.async_resolve(
       address.host, port, asio::ip::resolver_base::numeric_service, use_awaitable);
   places.assign(found.begin(), found.end());
+  // For a name, a node listens on IPv4 alone. Anybody could be at the name's IPv6 addresses.
+  const auto is_v6 = [](const asio::ip::tcp::endpoint& place) { return place.address().is_v6(); };
+  if (!std::ranges::all_of(places, is_v6)) std::erase_if(places, is_v6);
   co_return places;
 }
 
@@ -81,17 +88,27 @@ Digest Handshake::secret(Role sender) const {
 
 Task<> Handshake::send(Bytes message) {
   Seal seal{static_cast<std::uint32_t>(message.size()), key_.sign(transcript(role_, message))};
-  const std::array<asio::const_buffer, 2> parts = {buffer_of(seal), asio::buffer(message)};
+  const Digest of_size = key_.subkey("sizes").sign(transcript(role_, fabric::encode(seal.size)));
+  const std::array<asio::const_buffer, 3> parts = {
+      buffer_of(seal), asio::buffer(of_size, seal.size > kMostUnsignedBytes ? sizeof(of_size) : 0),
+      asio::buffer(message)};
   co_await asio::async_write(socket_, parts, use_awaitable);
 }
 
 Task<Bytes> Handshake::receive() {
-  constexpr std::size_t kLongestGreeting = 4096;
   constexpr std::size_t kLongestAnswer = 64 << 20;
   const bool callee = role_ == Role::callee;
   Seal seal;
   co_await asio::async_read(socket_, buffer_of(seal), use_awaitable);
-  if (seal.size > (callee ? kLongestGreeting : kLongestAnswer)) throw Stranger("it sent garbage");
+  if (seal.size > (callee ? kMostUnsignedBytes : kLongestAnswer)) throw Stranger("it sent garbage");
+  if (seal.size > kMostUnsignedBytes) {
+    std::array<std::byte, sizeof(Digest)> of_size{};
+    co_await asio::async_read(socket_, asio::buffer(of_size), use_awaitable);
+    if (!key_.subkey("sizes").signed_it(transcript(other_role(), fabric::encode(seal.size)),
+                                        of_size)) {
+      throw Stranger("it holds another key");
+    }
+  }
   Bytes message(seal.size);
   co_await asio::async_read(socket_, asio::buffer(message), use_awaitable);
   const Bytes expected = transcript(other_role(), message);

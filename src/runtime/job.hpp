@@ -45,7 +45,8 @@ struct Job {
 // The numeric addresses on which a node listens.
 std::vector<HostPort> listening_places(const Settings& settings, const NodeAddress& own);
 // Keeps other users from an address for as long as it is held, while listen_on() still works for
-// this user. Calls are refused as if it were free. Empty if the address cannot be had.
+// this user. Calls are refused as if it were free. Empty if this process has no such address.
+// Throws std::invalid_argument if someone else has it.
 Descriptor reserve(const HostPort& address);
 // Port 0 takes any free one, and is filled in. Throws std::runtime_error.
 Descriptor listen_on(HostPort& address);

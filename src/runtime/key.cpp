@@ -2,13 +2,14 @@
 
 #include <fcntl.h>
 #include <sodium.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
-#include <fstream>
 #include <set>
 
 #include "grid/invariant.hpp"
+#include "runtime/descriptor.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -37,16 +38,24 @@ Key Key::read(const std::filesystem::path& file) {
   };
   const std::string advice = "; make one with: (umask 077; head -c 32 /dev/urandom > FILE)";
 
+  // What is judged must be what is read, even if the name is given to another file meanwhile.
+  const Descriptor in(::open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   std::string secret(4096, '\0');
-  std::ifstream in(file, std::ios::binary);
-  if (!in) throw std::invalid_argument("cannot read the key file " + file.string());
-  secret.resize(in.read(secret.data(), std::ssize(secret)).gcount());
+  const ssize_t size = ::read(in.get(), secret.data(), secret.size());
+  struct stat opened {};
+  struct stat named {};  // The symbolic link, if it is one.
+  if (size < 0 || ::fstat(in.get(), &opened) != 0 || ::lstat(file.c_str(), &named) != 0) {
+    throw std::invalid_argument("cannot read the key file " + file.string());
+  }
+  if (opened.st_uid != ::geteuid() || (named.st_uid != ::geteuid() && named.st_uid != 0)) {
+    refuse("belongs to another user" + advice);
+  }
+  secret.resize(size);
   if (secret.size() < kShortest) refuse("holds under 16 bytes" + advice);
   if (std::set(secret.begin(), secret.end()).size() < kFewestValues) {
     refuse("is not random" + advice);
   }
-  using std::filesystem::perms;
-  if ((status(file).permissions() & (perms::group_all | perms::others_all)) != perms::none) {
+  if ((opened.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     refuse("is open to other users; chmod 600 it, and replace it if anyone may have read it");
   }
   return Key(std::as_bytes(std::span(secret)));
@@ -83,6 +92,11 @@ Digest Key::derive(std::string_view purpose, std::span<const std::byte> context)
                                            context.size(), bytes_.data(), bytes_.size(), nullptr,
                                            personal.data());
   return secret;
+}
+
+Key Key::subkey(std::string_view purpose, std::span<const std::byte> context) const {
+  const Digest secret = derive(purpose, context);
+  return Key(std::as_bytes(std::span(secret)));
 }
 
 Digest random_digest() {

@@ -14,7 +14,7 @@ using Digest = std::array<unsigned char, 32>;
 class Key {
  public:
   explicit Key(std::span<const std::byte> secret);
-  // These throw std::invalid_argument. A key file must be random, and open to its owner alone.
+  // These throw std::invalid_argument. A key file must be random, and this user's alone.
   static Key read(const std::filesystem::path& file);
   static void create_file(const std::filesystem::path& file);
 
@@ -23,6 +23,8 @@ class Key {
   // A new secret, unrelated to any signature and to that of any other purpose or context. A purpose
   // has at most 16 characters.
   Digest derive(std::string_view purpose, std::span<const std::byte> context) const;
+  // A key made of such a secret.
+  Key subkey(std::string_view purpose, std::span<const std::byte> context = {}) const;
 
  private:
   Digest bytes_{};

@@ -37,22 +37,50 @@ bool nobody_listens(const addrinfo& place) {
 }
 
 // A restarted node may find its predecessor still dying, so an address in use is tried for a while.
-Descriptor bind_and_listen(const addrinfo& place) {
+// `take` gives no socket while it is in use.
+template <class Take>
+Descriptor take_when_free(Take take) {
   const auto latest = std::chrono::steady_clock::now() + std::chrono::seconds(3);
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
-    Descriptor socket = open_socket(place.ai_family);
-    bool bound = bind_with(SO_REUSEADDR, socket, place);
-    if (!bound && errno != EADDRINUSE) checked(-1, "bind");
-    // A reservation does not listen. Two nodes that shared an address would split its calls.
-    bound = bound || (nobody_listens(place) && bind_with(SO_REUSEPORT, socket, place));
-    if (bound) {
-      checked(::listen(socket.get(), SOMAXCONN), "listen");
-      return socket;
-    }
+    if (Descriptor socket = take()) return socket;
     if (std::chrono::steady_clock::now() > latest) {
       throw std::system_error(std::make_error_code(std::errc::address_in_use));
     }
   }
+}
+
+Descriptor try_to_listen(const addrinfo& place) {
+  Descriptor socket = open_socket(place.ai_family);
+  bool bound = bind_with(SO_REUSEADDR, socket, place);
+  if (!bound && errno != EADDRINUSE) checked(-1, "bind");
+  // A reservation does not listen. Two nodes that shared an address would split its calls.
+  bound = bound || (nobody_listens(place) && bind_with(SO_REUSEPORT, socket, place));
+  if (!bound) return {};
+  checked(::listen(socket.get(), SOMAXCONN), "listen");
+  return socket;
+}
+
+// A reservation is a bound socket with SO_REUSEPORT and without SO_REUSEADDR.
+Descriptor try_to_reserve(const addrinfo& place) {
+  const auto new_socket = [&] {
+    return Descriptor(checked(::socket(place.ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  };
+  // This shows that no listener has the address, nor another job of this user's. It also makes
+  // Linux forget that all sockets on the port allow reuse, which would let later ones bind
+  // unchecked.
+  if (const Descriptor trial = new_socket();
+      !bind_with(SO_REUSEADDR, trial, place) || ::listen(trial.get(), 0) != 0) {
+    if (errno != EADDRINUSE) checked(-1, "bind");
+    return {};
+  }
+  Descriptor socket = new_socket();
+  if (bind_with(SO_REUSEPORT, socket, place)) return socket;
+  // Closed connections linger there, or someone has bound it and does not listen. Once the option
+  // is off again, they never can.
+  if (!bind_with(SO_REUSEADDR, socket, place)) return {};
+  const int off = 0;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &off, sizeof(off));
+  return nobody_listens(place) ? std::move(socket) : Descriptor();
 }
 
 std::uint16_t bound_port(const Descriptor& socket) {
@@ -67,13 +95,15 @@ std::uint16_t bound_port(const Descriptor& socket) {
 Descriptor reserve(const HostPort& address) {
   const Place place = place_of(address);
   if (!place) return {};
-  const auto bound_with = [&](int option) {
-    Descriptor socket(::socket(place->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    return bind_with(option, socket, *place) ? std::move(socket) : Descriptor();
-  };
-  // The first only shows that no other job of this user's has the address.
-  if (!bound_with(SO_REUSEADDR)) return {};
-  return bound_with(SO_REUSEPORT);
+  try {
+    return take_when_free([&] { return try_to_reserve(*place); });
+  } catch (const std::system_error& error) {
+    // An address of another network namespace, for one, is left for its node to judge.
+    if (error.code() != std::errc::address_in_use) return {};
+    throw std::invalid_argument(
+        fmt::format("cannot keep {} for a node: {}; choose another --port, or other addresses",
+                    address.text(), error.code().message()));
+  }
 }
 
 Descriptor listen_on(HostPort& address) {
@@ -82,7 +112,7 @@ Descriptor listen_on(HostPort& address) {
     throw std::runtime_error(fmt::format("listen: \"{}\" is not a numeric address", address.host));
   }
   try {
-    Descriptor socket = bind_and_listen(*place);
+    Descriptor socket = take_when_free([&] { return try_to_listen(*place); });
     address.port = bound_port(socket);
     return socket;
   } catch (const std::system_error& error) {

@@ -1,13 +1,14 @@
 #include "runtime/settings.hpp"
 
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <cstdlib>
 #include <sstream>
 
 #include "runtime/quantities.hpp"
+#include "runtime/read_text.hpp"
+#include "runtime/toml.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -44,16 +45,11 @@ std::string flatten(const toml::node& value, std::string_view between) {
 }
 
 void add_file(Givens& givens, const std::string& path) {
-  try {
-    for (const auto& [key, value] : toml::parse_file(path)) {
-      std::string name(key.str());
-      std::ranges::replace(name, '_', '-');
-      const std::string origin = fmt::format("{}:{}: {}", path, key.source().begin.line, key.str());
-      givens.emplace(find_setting(name, origin).name, Given{flatten(value, ","), origin});
-    }
-  } catch (const toml::parse_error& error) {
-    throw std::invalid_argument(
-        fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
+  for (const auto& [key, value] : parse_toml(read_text(path), path)) {
+    std::string name(key.str());
+    std::ranges::replace(name, '_', '-');
+    const std::string origin = fmt::format("{}:{}: {}", path, key.source().begin.line, key.str());
+    givens.emplace(find_setting(name, origin).name, Given{flatten(value, ","), origin});
   }
 }
 

@@ -2,16 +2,14 @@
 
 #include <fmt/format.h>
 
-#include <asio/basic_socket_acceptor.hpp>
 #include <asio/co_spawn.hpp>
 #include <asio/detached.hpp>
 #include <asio/post.hpp>
 #include <asio/redirect_error.hpp>
 #include <asio/use_awaitable.hpp>
-#include <list>
 #include <set>
 
-#include "runtime/forks.hpp"
+#include "runtime/call_taker.hpp"
 #include "runtime/library_thread.hpp"
 #include "runtime/line_setup.hpp"
 #include "runtime/log.hpp"
@@ -22,13 +20,11 @@ namespace gridcast::runtime {
 namespace {
 
 using namespace std::chrono_literals;
-using Acceptor = asio::basic_socket_acceptor<Protocol>;
 
 constexpr Duration kConnectPatience = 1s;
 constexpr Duration kHandshakePatience = 5s;
 constexpr Duration kFirstRetry = 2ms;
 constexpr Duration kLastRetry = 200ms;
-constexpr std::size_t kMostUnprovenCallers = 128;
 
 // One end of each link calls. The other only probes, to learn whether the caller has died.
 bool calls(Direction side) { return side == Direction::east || side == Direction::south; }
@@ -48,7 +44,7 @@ class Switchboard::Desk {
     // Asio opens its own descriptors at their first use. If there are none, this thread must hear.
     const asio::steady_timer first_use(context_);
     for (Descriptor& socket : std::exchange(job.listeners, {}))
-      spawn(take_calls(std::move(socket)));
+      spawn(call_taker_.take_calls(std::move(socket)));
     thread_ = start_library_thread("gridcast-calls", [this] { context_.run(); });
   }
 
@@ -195,38 +191,6 @@ class Switchboard::Desk {
     }
   }
 
-  Task<> take_calls(Descriptor listening) {
-    const int family = family_of(listening);
-    Acceptor acceptor(context_, Protocol(family, 0), listening.release());
-    acceptor.non_blocking(true);
-    for (;;) {
-      co_await acceptor.async_wait(Acceptor::wait_read, asio::use_awaitable);
-      // Asio's own accept would leave a moment in which a child inherits the socket.
-      const int accepted = close_on_fork(
-          [&] { return ::accept4(acceptor.native_handle(), nullptr, nullptr, SOCK_CLOEXEC); });
-      if (accepted < 0) {
-        if (errno == EAGAIN) continue;
-        note_shortage(errno);
-        co_await pause_for(50ms);
-        continue;
-      }
-      const auto socket = std::make_shared<Socket>(context_, Protocol(family, 0), accepted);
-      if (family != AF_UNIX) make_room_for(socket);
-      spawn(take_call(socket));
-    }
-  }
-
-  // A crowd of silent strangers pushes out its own oldest, and cannot keep a neighbour out.
-  void make_room_for(const std::shared_ptr<Socket>& socket) {
-    unproven_.remove_if([](const std::weak_ptr<Socket>& caller) { return caller.expired(); });
-    if (unproven_.size() >= kMostUnprovenCallers) {
-      std::error_code ignored;
-      unproven_.front().lock()->close(ignored);
-      unproven_.pop_front();
-    }
-    unproven_.push_back(socket);
-  }
-
   Task<> take_call(std::shared_ptr<Socket> socket) {
     const Deadline deadline(*socket, kHandshakePatience);
     try {
@@ -314,7 +278,8 @@ class Switchboard::Desk {
   Listener& listener_;
   const std::uint64_t machine_ = machine_identity();
   std::map<Direction, Side*> sides_;  // Each belongs to its keep_line().
-  std::list<std::weak_ptr<Socket>> unproven_;
+  CallTaker call_taker_{[this](auto socket) { return take_call(std::move(socket)); },
+                        [this](int error) { note_shortage(error); }};
   std::set<Rank> attached_;
   std::uint64_t lines_made_ = 0;
   bool open_ = false;

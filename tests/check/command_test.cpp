@@ -88,6 +88,27 @@ TEST_F(Check, FailsIfAMachineNeverComesOrAProbeDies) {
   EXPECT_THAT(dead.output, HasSubstr("unfinished: node 2 at (1,0)"));
 }
 
+TEST_F(Check, CallsNoLinkBrokenBecauseOfACrowdOfStrangers) {
+  const Result result = run(R"sh(printf "$A:%s\n" 9011 9012 > wiring
+      echo '[ $GRIDCAST_RANK = 0 ] && await test -e flooded; exec "$@"' > wrap
+      cat > flood.py <<'END'
+import collections, os, socket, sys, time
+crowd = collections.deque(maxlen=800)
+while not os.path.exists("checked"):
+    stranger = socket.socket()
+    stranger.settimeout(0.1)
+    if stranger.connect_ex((sys.argv[1], 9012)) == 0 or crowd:
+        crowd.append(stranger)
+    if len(crowd) == crowd.maxlen:
+        open("flooded", "w").close()
+    time.sleep(0.0005)
+END
+      python3 flood.py $A &
+      (ulimit -n 300; gridcast check --grid 1x2 --wiring wiring --wrapper 'bash wrap' --json out)
+      touch checked; wait; echo $(grep -o '"rate":[1-9]' out | wc -l) links)sh");
+  EXPECT_THAT(result.output, AllOf(names_no_link(), HasSubstr("\n2 links")));
+}
+
 TEST_F(Check, NamesAMachineWhoseProcessesAreKeptWaiting) {
   const Result result = run(R"(echo '(while kill -STOP $$; do sleep 0.02; kill -CONT $$; sleep 0.002
       done) >/dev/null 2>&1 & exec "$@"' > wrap; gridcast check --grid 1x2 --wrapper 'sh wrap')");

@@ -9,6 +9,7 @@ namespace {
 using testing::AllOf;
 using testing::EndsWith;
 using testing::HasSubstr;
+using testing::Not;
 using Strangers = Shell;
 
 TEST_F(Strangers, FloodAtTheLaunchersPortCannotStopARestart) {
@@ -48,6 +49,89 @@ END
       gridcast run --restarts 1 --no-labels -- bash -c 'python3 squat.py
         random-client 1 64 0 > /dev/null && echo ran; [ -e again ] || ! touch again' 2> /dev/null)sh");
   EXPECT_EQ(result.output, "kept\nran\nkept\nran\n");
+}
+
+// It could answer the node's neighbour, then give the port up, and pass on all that the two say.
+TEST_F(Strangers, WhoListensOnANodesPortFirstKeepsTheJobFromStarting) {
+  const Result result = run(fmt::format(R"sh(port='{}'; cat > squat.py <<'END'
+import socket, subprocess, sys
+stranger = socket.create_server((sys.argv[1], int(sys.argv[2]) + 1))
+print("code", subprocess.call(sys.argv[3:]))
+END
+      python3 squat.py $A ${{port#* }} gridcast run {} -- echo started)sh",
+                                        port(), among("$A")));
+  EXPECT_THAT(result.output, AllOf(HasSubstr("Address already in use"), EndsWith("code 2\n"),
+                                   Not(HasSubstr("started"))));
+}
+
+// A closed connection that lingers on the port must not stop the job, nor spoil the reservation.
+TEST_F(Strangers, WhoHadANodesPortFirstCannotListenThereLater) {
+  const Result result = run(fmt::format(R"sh(port='{}'; cat > squat.py <<'END'
+import socket, subprocess, sys
+place = (sys.argv[1], int(sys.argv[2]) + 1)
+with socket.create_server(place) as earlier, socket.create_connection(place):
+    earlier.accept()[0].close()
+stranger = socket.socket()
+stranger.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+stranger.bind(place)
+job = subprocess.Popen(sys.argv[3:], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+job.stdout.readline()
+try:
+    stranger.listen()
+except OSError:
+    print("kept")
+print(job.communicate("\n")[0], end="")
+END
+      python3 squat.py $A ${{port#* }} gridcast run {} --no-labels -- bash -c 'echo up; read
+        random-client 1 64 0 > /dev/null && echo ran')sh",
+                                        port(), among("$A")));
+  EXPECT_EQ(result.output, "kept\nran\n");
+}
+
+TEST_F(Strangers, AreNotCalledAtTheIpv6AddressOfANodesName) {
+  if (run("unshare -rnm sh -c 'ip link set lo up && ip address show lo | grep -q inet6'").code !=
+      0) {
+    GTEST_SKIP() << "this needs namespaces and IPv6";
+  }
+  const Result result = run(R"sh(cat > listen.py <<'END'
+import select, socket, subprocess, sys
+strangers = [socket.create_server(("::1", port), family=socket.AF_INET6) for port in (7200, 7201)]
+print("code", subprocess.call(sys.argv[1:]))
+print("calls", len(select.select(strangers, [], [], 0)[0]))
+END
+      printf '%s twin\n' ::1 127.0.0.1 > hosts; printf 'twin:%s\n' 7200 7201 > wiring
+      unshare -rnm sh -c 'ip link set lo up; mount --bind hosts /etc/hosts
+        python3 listen.py gridcast run --grid 1x2 --wiring wiring --start-timeout 20s -- \
+          sh -c "random-client 1 64 0 > /dev/null"')sh");
+  EXPECT_EQ(result.output, "code 0\ncalls 0\n");
+}
+
+TEST_F(Strangers, CannotMakeStatusTakeALongReply) {
+  const Result result = run(R"sh(cat > pose.py <<'END'
+import socket, struct, subprocess, sys
+stranger = socket.create_server((sys.argv[1], 0))
+with open("addresses", "w") as file:
+    print("%s:%d" % stranger.getsockname(), file=file)
+status = subprocess.Popen(sys.argv[2:], stderr=subprocess.DEVNULL)
+try:
+    length = 64 << 20
+    stranger.accept()[0].sendall(b"gridcst2" + bytes(32) + struct.pack("I", length) + bytes(length))
+    print("swallowed")
+except OSError:
+    print("hung up")
+status.wait()
+END
+      python3 pose.py $A gridcast status --addresses addresses --key-file key --patience 60s)sh");
+  EXPECT_EQ(result.output, "hung up\n");
+}
+
+TEST_F(Strangers, KeyFileOfAnotherUserIsRefused) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can give a file to another user";
+  for (const char* plant :
+       {"cp key file; chown nobody file", "ln -sf key file; chown -h nobody file"}) {
+    EXPECT_THAT(run(fmt::format("{}; gridcast run --key-file file -- true", plant)).output,
+                HasSubstr("belongs to another user"));
+  }
 }
 
 TEST_F(Strangers, SecondJobCannotShareTheFirstOnesPorts) {

@@ -73,6 +73,17 @@ TEST(Settings, ErrorsSayWhichSettingAndWhere) {
   EXPECT_THAT(reading({{"strike", "kill:nowhere:1"}}), complains("prepared"));
 }
 
+TEST(Settings, AMalformedFileIsAnErrorAndNeverAnAbort) {
+  const TemporaryFolder folder;
+  std::string deep = "a";
+  for (int depth = 0; depth < 500'000; ++depth) deep += ".a";
+  for (const std::string& line : {std::string("[[[step]]]"), std::string("[=]"), deep + " = 1"}) {
+    EXPECT_THAT(reading({{"settings", folder.write("a.toml", "\n" + line)}}),
+                complains("a.toml:2"));
+  }
+  EXPECT_THAT(reading({{"settings", folder.path()}}), complains("cannot read"));
+}
+
 TEST(Settings, ForwardingFollowsEmulationUnlessItIsGiven) {
   EXPECT_EQ(read_settings({}).forwarding, Forwarding::router);
   EXPECT_EQ(read_settings({{"emulate", "false"}}).forwarding, Forwarding::port);
