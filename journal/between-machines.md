@@ -52,8 +52,19 @@ path's own stops, which only [the plans](late-nodes.md) can absorb.
 
 ## On 32 machines
 
-A rehearsal on 32, six timesteps each, gave medians of 5.85 s with no window, 5.55 with 3 MB and 5.39 with 2 MB.
-It also showed that a sum in four long rounds needed 250 MB/s on one path, which [the plans](late-nodes.md)
+The first set of 32 failed `gridcast check`: hosts took up to 35% of six machines' CPU. Rehearsals there
+([raw](../results/between-machines/rehearsals/first-32)):
+
+| | timesteps | median, s | worst, s | missed windows |
+| --- | --- | --- | --- | --- |
+| `20ad715` | 6 | 5.87 | 6.07 | 1 |
+| No window | 6 | 5.85 | 6.03 | 1 |
+| 3 MB | 6 | 5.54 | 5.72 | 0 |
+| 2 MB, first run | 12 | 5.98 | 6.73 | **6** |
+| 2 MB, second run | 6 | 5.39 | 5.59 | 0 |
+
+The two runs with 2 MB are the worst and the best, so these say nothing about the window. In the first, a host took
+44% of one machine's CPU. They did show that a sum in four long rounds needed 250 MB/s on one path, which [the plans](late-nodes.md)
 then halved. On a second set, one machine took in 64 MB/s, and every variant took 7 to 10 s, with the
 window or without. I spent ten minutes on variants there before I ran `gridcast check`, which named it at once.
 
@@ -72,6 +83,8 @@ turned down. Its paths carried 150 to 430 MB/s. These ran in this order, the new
 | `20ad715` | 30 | 1.312 | | 1.473 | 26 | 1,069 | 389 |
 | now | 50 | 1.091 | | 1.290 | **1** | 61 | 357 |
 | now, after one machine is destroyed | 20 | 1.142 (5.41 s) | | 1.212 | 0 | | 340 |
+
+The last row leaves out the four timesteps up to the loss, one of which took 6.11 s and missed its window.
 
 The median's excess over the bound is 0.23 to 0.37 of the old one's. The worst timestep's is 0.26 of the old
 worst over all runs, but **0.67 and 0.61 of it in the second and third pairs**, where half was asked for.
@@ -100,4 +113,6 @@ bursts costs about 1.11 whatever the plan. `check` had seen at most 7% stolen: i
   --grid 4x32 --mbit 250`, on a busy host) the default was no help: 5.3 to 5.7 s, and 5.0 to 5.8 without.
   `--path-window 120kB` gave 5.0 to 5.2. Halving it on a timeout would find that, but would also shrink it after
   each long stop of the virtual machines' path, just when it must catch up.
+- I timed damage only on one host, and a lost machine here. At `7ce3f8c`, one dead node missed the window in a simulation
+  of these machines ([raw](../results/between-machines/one-dead-simulated.txt)), since the way round it crosses the next machine.
 - Only the nodes of one launcher share a table. Ranks that are started by hand or by MPI have none.

@@ -31,3 +31,6 @@ A column of a simulated 4x4 torus sums 16 MB while two other ranks keep missing 
 | 1 Gbit/s, 1 ms | 0.204 | not measured | 0.246 |
 
 Repeated mismatches and refusals cost the same, within 0.01 s.
+
+On real processes, 4x4 at 1 Gbit/s on a busy host, with a rank that is 5 s late: the sum took 0.19 to 0.20 s alone.
+Beside the missed deadlines it took 5.21 to 5.24 s before and 0.22 to 0.24 s after, in three runs each.

@@ -66,3 +66,12 @@ difference, but that was not profiled. The main job's usual transport is shared 
   at both ends of a unix socket, which leaves no middle to sit in.
 - **The state folder** held a copy of the key, and its writers followed links. It now holds only the
   key file's name, and every file is created afresh and renamed into place.
+
+## What an independent check found later
+
+| hole | cure, and why that one |
+| --- | --- |
+| The launcher ignored a port that it could not reserve. | Nothing starts. But a closed connection that lingers on the port also failed the reservation, so it now binds beside those, and then forbids reuse. |
+| Callers tried a name's IPv6 address first, and nodes listen on IPv4. | Callers keep to IPv4 if the name has any. Listening on both would need IPv6 on every machine, and would not cover `localhost` or `listen`. |
+| A reply's or a launcher's length was believed before its signature came. | Lengths are signed too. A lower limit would still be multiplied by 512 nodes that are asked at once. |
+| toml++ 3.3 aborts on `[[[step]]]`. | Its assertions are compiled out. In 1.5 million random inputs under AddressSanitizer, three of them were false, and the parser went on without harm each time. |
