@@ -13,6 +13,7 @@ program checks
   else
     call any_type_and_rank_is_a_buffer()
     call wrong_buffers_are_refused()
+    call a_polymorphic_buffer_is_whole_or_refused()
     call world%broadcast(rank, merge(1, 0, rank == 2), outcome)
     rank = world%rank()
     call expect(outcome%status == gridcast_mismatch .and. only(outcome%culprits, 2), "a culprit")
@@ -109,6 +110,40 @@ contains
                      gridcast_buffer(waves%re))
     call request%wait(outcome)
     call expect_refusal("not contiguous")
+  end subroutine
+
+  subroutine a_polymorphic_buffer_is_whole_or_refused()
+    type :: cell
+      integer :: number = 0
+    end type
+    type, extends(cell) :: wet_cell
+      double precision :: depth = 0
+    end type
+    class(cell), allocatable :: one, list(:)
+    class(*), allocatable :: anything
+    type(wet_cell) :: plain(1)
+    character(5) :: word
+    allocate (one, source=wet_cell(rank, rank))
+    allocate (list(1), source=one)
+    allocate (anything, source=one)
+    call world%broadcast(one, 2, outcome)
+    call expect_refusal("polymorphic")
+    call world%broadcast(list, 2, outcome)
+    call expect_refusal("polymorphic")
+    call world%broadcast(anything, 2, outcome)
+    call expect_refusal("polymorphic")
+    call world%broadcast_scalar(one, 2)
+    select type (one)
+    type is (wet_cell)
+      plain = one
+    end select
+    call expect(plain(1)%number == 2 .and. plain(1)%depth == 2, "all of the dynamic type")
+    plain%depth = rank
+    call world%broadcast(plain, 3)
+    call expect(plain(1)%depth == 3, "an array of a fixed type")
+    word = merge("ocean", "     ", rank == 3)
+    call world%broadcast_scalar(word, 3)
+    call expect(word == "ocean", "all of a word")
   end subroutine
 
   subroutine expect_refusal(words)

@@ -1,10 +1,12 @@
 /* Fortran cannot ask an argument of any type and rank what it is, but C can. */
 #include <ISO_Fortran_binding.h>
+#include <stdio.h>
+#include <stdlib.h>
 
 #include "gridcast/gridcast.h"
 
 /* Both are mirrored in gridcast_c.f90. */
-enum Flaw { kNone, kStrided, kAssumedSize };
+enum Flaw { kNone, kStrided, kAssumedSize, kMaybePolymorphic };
 
 struct Buffer {
   void* start;
@@ -22,19 +24,46 @@ static gridcast_type type_of(const CFI_cdesc_t* array) {
   return GRIDCAST_BYTE;
 }
 
+/* A polymorphic variable comes with the length of its declared type. An array's stride gives away
+ * that its elements are longer. A scalar has none, and looks just like one of the declared type. */
+static int may_be_longer(const CFI_cdesc_t* array) {
+  if (array->type != CFI_type_struct && array->type != CFI_type_other &&
+      array->type != CFI_type_cptr) {
+    return 0;
+  }
+  return array->rank == 0 || array->dim[0].sm != (CFI_index_t)array->elem_len;
+}
+
 struct Buffer gridcast_fortran_describe(const CFI_cdesc_t* array) {
   struct Buffer buffer = {array->base_addr, array->elem_len, array->elem_len, type_of(array),
                           kNone};
+  int has_elements = 1;
   for (int i = 0; i < array->rank; ++i) {
     const CFI_dim_t* dimension = &array->dim[i];
+    if (dimension->extent == 0) has_elements = 0;
     if (dimension->extent > 1 && dimension->sm != (CFI_index_t)buffer.bytes) buffer.flaw = kStrided;
     if (dimension->extent < 0) buffer.flaw = kAssumedSize;
     buffer.bytes *= dimension->extent;
   }
   if (buffer.bytes == 0) buffer.flaw = kNone;
+  if (buffer.flaw == kNone && has_elements && may_be_longer(array)) buffer.flaw = kMaybePolymorphic;
   return buffer;
 }
 
 struct Buffer gridcast_fortran_buffer(const CFI_cdesc_t* variable) {
   return gridcast_fortran_describe(variable);
+}
+
+static void say_why(void) {
+  fputs(
+      "gridcast: a request went out of scope, or was started again, while it was open: wait for "
+      "it first, and keep no copy of it\n",
+      stderr);
+}
+
+/* The routine is freeing its arrays, so nothing may come before the node halts, which is exit()'s
+ * first act. ERROR STOP would print a backtrace first. */
+void gridcast_fortran_die_of_open_request(void) {
+  atexit(say_why);
+  exit(EXIT_FAILURE);
 }

@@ -5,8 +5,8 @@
 !   if (.not. outcome%ok()) print *, outcome%message
 !   call world%free()
 !
-! A buffer is a scalar or a contiguous array of any type and rank. Ranks count from 0. A call that
-! fails without an `outcome` argument stops the program with the message.
+! A buffer is a contiguous array of any type and rank, or a scalar of an intrinsic type. Ranks count
+! from 0. A call that fails without an `outcome` argument stops the program with the message.
 module gridcast
   use gridcast_c
   use gridcast_outcomes
@@ -26,11 +26,13 @@ module gridcast
     gridcast_north = 4
 
   ! Only wait() or test() closes a request. Until then its buffers must exist, and should have the
-  ! `asynchronous` attribute.
+  ! `asynchronous` attribute. An open one that goes out of scope, or is started again, stops the
+  ! program. So does a copy of it.
   type, public :: gridcast_request
     type(c_ptr), private :: handle = c_null_ptr
   contains
     procedure :: wait, test
+    final :: require_closed
   end type
 
   type, public :: gridcast_comm
@@ -38,7 +40,7 @@ module gridcast
   contains
     procedure :: is_open, rank => rank_of, size => size_of, members, grid, locate, free
     procedure :: barrier, broadcast, scatter, gather, allgather, reduce, allreduce, &
-      reduce_scatter, halo, start
+      reduce_scatter, halo, start, broadcast_scalar
     procedure :: split, split_rows, split_columns, duplicate
     procedure :: set_deadline, rejoin, rejoined, reopen, next_sequence, successes
   end type
@@ -128,6 +130,32 @@ contains
     call issue(comm, c_call(gridcast_broadcast, root=root), outcome, &
       c_describe(data), c_describe(data))
   end subroutine
+
+  ! For a scalar of a derived type, which may be polymorphic. All of its dynamic type is sent.
+  subroutine broadcast_scalar(comm, data, root, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    class(*), target, intent(inout) :: data
+    integer, intent(in) :: root
+    type(gridcast_outcome), intent(out), optional :: outcome
+    integer, parameter :: wide = selected_char_kind("ISO_10646")
+    type(c_buffer) :: whole
+    integer(c_size_t) :: bytes
+    select type (data)  ! gfortran's storage_size() would give the size of one character.
+    type is (character(*))
+      call broadcast(comm, data, root, outcome)
+    type is (character(*, wide))
+      call broadcast(comm, data, root, outcome)
+    class default
+      bytes = storage_size(data, c_size_t)/8
+      whole = c_buffer(address_of(data), bytes, bytes, 0, flawless)
+      call issue(comm, c_call(gridcast_broadcast, root=root), outcome, whole, whole)
+    end select
+  end subroutine
+
+  type(c_ptr) function address_of(variable)
+    type(*), target :: variable
+    address_of = c_loc(variable)
+  end function
 
   subroutine scatter(comm, blocks, mine, root, counts, outcome)
     class(gridcast_comm), intent(in) :: comm
@@ -269,6 +297,9 @@ contains
       flaw = "an assumed-size array has no length: pass a section, such as a(1:n)"
     else if (any([input%flaw, output%flaw] == strided)) then
       flaw = "a buffer is not contiguous: copy the section into an array of its own"
+    else if (any([input%flaw, output%flaw] == maybe_polymorphic)) then
+      flaw = "a buffer of a derived type may be polymorphic, and longer than it seems: use "// &
+        "broadcast_scalar, or an array of a fixed type"
     end if
     ! A refusal zeroes the output, so it must not be given memory that is not one piece.
     if (any([input%flaw, output%flaw] /= flawless)) return
@@ -278,6 +309,11 @@ contains
     what%input_bytes = input%bytes
     what%output = output%start
     what%output_bytes = output%bytes
+  end subroutine
+
+  impure elemental subroutine require_closed(request)
+    type(gridcast_request), intent(inout) :: request
+    if (c_associated(request%handle)) call die_of_open_request()
   end subroutine
 
   subroutine wait(request, outcome)

@@ -18,7 +18,7 @@ module gridcast_c
     enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max
   end enum
   enum, bind(c)
-    enumerator :: flawless = 0, strided, assumed_size
+    enumerator :: flawless = 0, strided, assumed_size, maybe_polymorphic
   end enum
 
   type, bind(c) :: c_ranks
@@ -162,7 +162,9 @@ module gridcast_c
       import
       type(*), dimension(..), asynchronous, intent(inout) :: variable
     end function
-    integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
+    subroutine die_of_open_request() bind(c, name="gridcast_fortran_die_of_open_request")
+    end subroutine
+    pure integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
       import
       type(c_ptr), value :: text
     end function

@@ -52,11 +52,11 @@ contains
     ranks = theirs
   end function
 
+  ! gfortran keeps a deferred length in a static variable, which all threads would share.
   function text_at(start) result(text)
     type(c_ptr), intent(in) :: start
-    character(:), allocatable :: text
+    character(c_strlen(start)) :: text
     character(kind=c_char), pointer :: letters(:)
-    allocate (character(c_strlen(start)) :: text)
     call c_f_pointer(start, letters, [len(text)])
     text = transfer(letters, text)
   end function
