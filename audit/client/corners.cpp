@@ -104,7 +104,7 @@ void deep_pipeline(Communicator& world) {
     const std::span one(&value, 1);
     requests.push_back(world.start(Communicator::typed(Collective::allreduce, one, one)));
   }
-  while (!requests.empty()) requests.pop_back();
+  for (; !requests.empty(); requests.pop_back()) (void)requests.back().wait();
   claim("every sum is right", std::ranges::count(values, world.size()), values.size());
 }
 
@@ -131,6 +131,7 @@ void colliding_names(Communicator& world) {
     requests.push_back(held[index].start(Communicator::typed(Collective::allreduce, one, one)));
   }
   held.clear();
+  for (gridcast::Request& request : requests) (void)request.wait();
   requests.clear();
   claim("namesakes stay apart", values,
         Ranks{world.size(), 100 * world.size(), 10'000 * world.size()});

@@ -192,11 +192,14 @@ GRIDCAST_NODISCARD gridcast_status gridcast_start(gridcast_comm* comm, const gri
  * Leave out its buffers unless both are real memory. With a `request` it only starts. */
 GRIDCAST_NODISCARD gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call,
                                                    const char* reason, gridcast_request** request);
-/* With any outcome, these give the buffers back, free the request and set it to NULL. Nothing else
- * does: freeing the communicator leaves its requests open. */
+/* With any outcome, these give the buffers back, free the request and set it to NULL. Freeing the
+ * communicator leaves its requests open. */
 GRIDCAST_NODISCARD gridcast_status gridcast_wait(gridcast_request** request);
 /* Returns GRIDCAST_PENDING while the collective runs. */
 GRIDCAST_NODISCARD gridcast_status gridcast_test(gridcast_request** request);
+/* For an error path: takes the buffers back at once, and sets the request to NULL. If it is still
+ * open, that is logged and ends the node's incarnation, so later calls give GRIDCAST_EVICTED. */
+void gridcast_request_free(gridcast_request** request);
 
 /* These are collectives too. `name` is the same on all ranks. `part` becomes NULL after a failure,
  * and for a negative colour. */

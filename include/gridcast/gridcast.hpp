@@ -61,7 +61,8 @@ class [[nodiscard]] GRIDCAST_API Outcome {
 GRIDCAST_API std::ostream& operator<<(std::ostream& out, const Outcome& outcome);
 
 // A collective in flight. Its buffers belong to the library until wait() or test() gives an outcome
-// of any kind. Destroying an open request waits for its outcome, so declare it after its buffers.
+// of any kind. Destroying an open request is a mistake: it does what abandon() does, and logs it.
+// Declare it after its buffers, so that an exception destroys it before them.
 class [[nodiscard]] GRIDCAST_API Request {
  public:
   Request(Request&&) noexcept;
@@ -260,6 +261,9 @@ class GRIDCAST_API Communicator {
   // Later calls from this rank propose `deadline_missed` if still open after this long.
   void set_deadline(std::optional<std::chrono::nanoseconds> deadline);
 
+  // Ends the node's incarnation, as Request::abandon() does, whether or not a call is open. Any
+  // thread may call it, so it is the way out of another thread's blocking call or split.
+  void abandon();
   // After `evicted` or `isolated`: returns the world, once every rank of this node has asked and a
   // map has admitted it. Older Communicators go on failing. Several threads may each call this, and
   // all get the same world. Throws JoinError like join().

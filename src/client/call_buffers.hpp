@@ -23,6 +23,7 @@ class CallBuffers {
   CallBuffers(std::span<const std::byte> input, std::span<std::byte> output,
               const std::function<Scratch()>& take_spare, bool hosts_node);
 
+  bool empty() const { return input_.empty() && output_.empty(); }
   std::span<const std::byte> node_input() const { return node_input_; }
   std::span<std::byte> node_output() const { return node_output_; }
   engine::InputCopy* unfinished_copy() const { return copy_is_lazy_ ? copy_.get() : nullptr; }

@@ -47,6 +47,12 @@ std::optional<Communicator> adopt(Handle& parent, std::string_view name,
   return Access::communicator(std::move(child));
 }
 
+// The split has succeeded everywhere. A rank that threw here would be out of step, so it dies.
+std::optional<Communicator> open_child(Handle& parent, const engine::Opened& created) noexcept {
+  const client::ProcessMutex::Lock lock(parent.children_mutex);
+  return adopt(parent, created.name, client::Session::open(created, parent.identity()));
+}
+
 Split split_by(Handle& handle, SplitBy by, std::string_view name, engine::SplitChoice choice = {}) {
   const auto prepare = [&](Pending& pending) {
     engine::Issue call{.collective = Collective::split, .name = std::string(name), .split_by = by};
@@ -60,13 +66,9 @@ Split split_by(Handle& handle, SplitBy by, std::string_view name, engine::SplitC
     return call;
   };
   Request request = post(handle, {.collective = Collective::split}, prepare);
-  Split split{request.wait()};
-  if (const std::optional<engine::Opened>& created = Access::pending(request).created) {
-    const client::ProcessMutex::Lock lock(handle.children_mutex);
-    split.communicator =
-        adopt(handle, created->name, client::Session::open(*created, handle.identity()));
-  }
-  return split;
+  Outcome outcome = request.wait();
+  const std::optional<engine::Opened>& created = Access::pending(request).created;
+  return {std::move(outcome), created ? open_child(handle, *created) : std::nullopt};
 }
 
 }  // namespace
@@ -141,6 +143,8 @@ void Communicator::set_deadline(std::optional<std::chrono::nanoseconds> deadline
   if (deadline && deadline->count() < 0) throw std::invalid_argument("a deadline is not negative");
   handle_->deadline = deadline > kFarthest ? std::nullopt : deadline;
 }
+
+void Communicator::abandon() { handle_->session->retire(handle_->identity()); }
 
 Communicator Communicator::rejoin() {
   return Access::communicator(handle_->session->rejoin(handle_->identity()));

@@ -25,6 +25,13 @@ class Endpoint {
   // After the last notice: returns once no thread of the driver runs.
   virtual void hang_up() {}
 
+  // False if exit() may have destroyed the buffers of a call that this thread begins now.
+  virtual bool may_lend_buffers() { return true; }
+  // During exit(): returns once the node has stopped for good. Its last notice comes a little
+  // later.
+  virtual void halt() {}
+  virtual void warn(std::string_view /*text*/) {}
+
   // Whether the node runs in this rank's process, and so can follow a pointer in a command.
   virtual bool hosts_node() const { return false; }
   // Where to tell of failures that the program did not look at. Empty: nowhere.

@@ -1,33 +1,60 @@
-// A forked child has a copy of the rank's objects, but none of its threads, and any lock may have
-// been held at the fork. Whatever the child did with them could corrupt the job or hang. Every way
-// to the node passes through this mutex, so refusing it to a child shuts them all.
+// Every way to the node passes through this mutex, so refusing it shuts them all. It is refused to
+//
+// - a forked child, which has a copy of the rank's objects but none of its threads, and in which
+// any
+//   lock may have been held at the fork;
+// - a thread that called exit() from inside the library, as a signal handler does. The code that it
+//   interrupted never goes on, and may hold the lock or be halfway through a change.
+//
+// Whatever either did with the rank's objects could corrupt the job or hang.
 #pragma once
 
 #include <unistd.h>
 
+#include <atomic>
 #include <mutex>
 #include <stdexcept>
 
 namespace gridcast::client {
 
 class ProcessMutex {
+  // Counts this thread as inside, from before it takes a lock until after it has let go for good.
+  struct Entry {
+    Entry() { add_entries(1); }
+    Entry(const Entry&) = delete;
+    ~Entry() { add_entries(-1); }
+  };
+
  public:
-  // Throws std::invalid_argument in any process but the one that made the mutex.
-  class Lock : public std::unique_lock<std::mutex> {
+  // Throws std::invalid_argument if the mutex is refused.
+  class Lock : private Entry, public std::unique_lock<std::mutex> {
    public:
     explicit Lock(ProcessMutex& mutex) : unique_lock(mutex.own()) {}
   };
 
   bool inherited() const { return ::getpid() != owner_; }
+  static bool interrupted() { return interrupted_; }
+  bool refused() const { return interrupted() || inherited(); }
+
+  // exit() has begun on this thread. Returns interrupted().
+  static bool note_exit() { return interrupted_ = entries_ > 0; }
 
  private:
-  std::mutex& own() {
-    if (!inherited()) return mutex_;
-    throw std::invalid_argument(
-        "a forked child cannot use its parent's communicators: only the process that joined is the "
-        "rank");
+  // Atomic only for the sake of this thread's signal handlers.
+  static void add_entries(int change) {
+    entries_.store(entries_.load(std::memory_order_relaxed) + change, std::memory_order_relaxed);
   }
 
+  std::mutex& own() {
+    if (!refused()) return mutex_;
+    throw std::invalid_argument(
+        inherited() ? "a forked child cannot use its parent's communicators: only the process that "
+                      "joined is the rank"
+                    : "exit() has interrupted a call on this thread, so the rank has died");
+  }
+
+  static inline thread_local std::atomic<int> entries_ = 0;
+  static inline thread_local bool interrupted_ = false;
   const pid_t owner_ = ::getpid();
   std::mutex mutex_;
 };

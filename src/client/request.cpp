@@ -12,7 +12,13 @@ Request& Request::operator=(Request&& other) noexcept {
 }
 
 Request::~Request() {
-  if (pending_) pending_->session->outwait(*pending_);
+  if (!pending_) return;
+  // The session may still list the call, and this thread cannot take it off. So it is leaked.
+  if (client::ProcessMutex::interrupted()) {
+    std::construct_at(&pending_);
+    return;
+  }
+  pending_->session->discard(*pending_);
 }
 
 Outcome Request::wait() {

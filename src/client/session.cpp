@@ -1,5 +1,7 @@
 #include "client/session.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <iterator>
 #include <utility>
@@ -38,17 +40,23 @@ void adopt_orphans(std::vector<engine::Opened>& all) {
   }
 }
 
+// It reads only what no other thread writes.
+std::shared_ptr<const Report> evicted(const Report& call) {
+  return std::make_shared<Report>(Report{call.identity, call.collective, call.sequence, call.root,
+                                         Error::evicted, std::make_shared<std::vector<Rank>>()});
+}
+
 }  // namespace
 
 void Session::release(Session* session) {
-  if (session->inherited()) return;
+  if (session->out_of_reach()) return;
   std::unique_ptr<Session> last(session);
   if (const Heir heir = std::move(last->heir_)) heir(std::move(last));
 }
 
 void Session::leave() noexcept {
   try {
-    if (never_leaves_ || inherited() || endpoint_->abandoned()) return;
+    if (never_leaves_ || halted_ || out_of_reach() || endpoint_->abandoned()) return;
     Lock lock(mutex_);
     // exit() destroys no local variable, so a failure that one holds is logged now.
     for (const auto& known : std::exchange(unchecked_, {})) {
@@ -62,6 +70,19 @@ void Session::leave() noexcept {
     endpoint_->hang_up();
   } catch (...) {  // NOLINT(bugprone-empty-catch): only an abandoned endpoint throws.
   }
+}
+
+// A call counts as open until this session has concluded it, which may write to its output.
+void Session::halt_if_a_call_is_open() {
+  if (mutex_.inherited()) return;
+  if (ProcessMutex::interrupted()) return halt();
+  const Lock lock(mutex_);
+  if (!open_calls_.empty()) halt();
+}
+
+void Session::halt() {
+  halted_ = true;
+  endpoint_->halt();
 }
 
 // Returns whether `done` came true. Once the node has ended, nothing more can.
@@ -102,8 +123,9 @@ std::optional<engine::Notice> Session::receive(Lock& lock, std::optional<Duratio
   return endpoint_->receive(!timeout);
 }
 
-void Session::on_notice(engine::Notice notice) {
+void Session::on_notice(engine::Notice notice) noexcept {
   if (auto* finished = std::get_if<engine::Finished>(&notice)) {
+    if (halted_) return;
     const auto call = open_calls_.extract({finished->communicator, finished->sequence});
     if (call) conclude(*call.mapped(), std::move(*finished));
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
@@ -140,7 +162,7 @@ void Session::close_unwanted() {
   }
 }
 
-void Session::conclude(Pending& pending, engine::Finished finished) {
+void Session::conclude(Pending& pending, engine::Finished finished) noexcept {
   Report& report = pending.report;
   Standing& standing = *pending.standing;
   report.error = finished.error;
@@ -159,8 +181,11 @@ void Session::conclude(Pending& pending, engine::Finished finished) {
     ++standing.successes;
     pending.created = std::move(finished.created);
   }
-  Scratch used = pending.buffers.settle(report.error == Error::none, *endpoint_);
-  if (used.size > spare_.size) spare_ = std::move(used);
+  // After a halt, exit() may have destroyed the buffers. No success is concluded then.
+  if (report.error == Error::none || !halted_) {
+    Scratch used = pending.buffers.settle(report.error == Error::none, *endpoint_);
+    if (used.size > spare_.size) spare_ = std::move(used);
+  }
   if (report.error != Error::none) watch(report);
   pending.outcome = std::make_shared<Report>(report);
 }
@@ -226,7 +251,7 @@ std::shared_ptr<Handle> Session::rejoin(const Identity& from) {
 
 bool Session::rejoined() {
   std::optional<Lock> lock;
-  if (!inherited()) lock.emplace(mutex_);
+  if (!out_of_reach()) lock.emplace(mutex_);
   return admitted_ && admitted_->job_was_running;
 }
 
@@ -260,7 +285,7 @@ std::shared_ptr<Standing> Session::reopen(const Identity& parent, std::string_vi
 }
 
 void Session::close(const Identity& communicator) {
-  if (inherited()) return;
+  if (out_of_reach()) return;
   const Lock lock(mutex_);
   if (communicator.id == engine::CommunicatorId::world) return;
   closes_.emplace_back(communicator.incarnation, communicator.id);
@@ -275,34 +300,38 @@ void Session::post_closes() {
 }
 
 Standing Session::snapshot(const Standing& standing) {
-  if (inherited()) return standing;
+  if (out_of_reach()) return standing;
   const Lock lock(mutex_);
   return standing;
 }
 
 Scratch Session::take_spare() {
+  if (ProcessMutex::interrupted()) return {};
   const Lock lock(mutex_);
   return std::exchange(spare_, {});
 }
 
 void Session::issue(Pending& pending, engine::Issue call) {
+  pending.report = {pending.standing->identity, call.collective, 0, call.root};
+  if (ProcessMutex::interrupted()) return;
   Lock lock(mutex_);
   // Other threads run on during exit(), but the node takes no call after the rank's last.
   wait_until(lock, std::nullopt, [&] { return !leaving_; });
+  if (!ended_ && !pending.buffers.empty() && !endpoint_->may_lend_buffers()) halt();
   post_closes();
   const Identity& communicator = *pending.standing->identity;
   call.communicator = communicator.id;
-  call.sequence = pending.standing->next++;
-  pending.report = {pending.standing->identity, call.collective, call.sequence, call.root};
+  pending.report.sequence = call.sequence = pending.standing->next++;
   if (ended_) note_ending(communicator, Error::evicted);
   if (communicator.incarnation < std::ssize(endings_)) {
     return conclude(pending, {.error = endings_[communicator.incarnation]});
   }
   open_calls_[{call.communicator, call.sequence}] = &pending;
-  endpoint_->post(std::move(call));
+  if (!halted_) endpoint_->post(std::move(call));
 }
 
 std::shared_ptr<const Report> Session::await(Pending& pending, std::optional<Duration> timeout) {
+  if (ProcessMutex::interrupted()) return evicted(pending.report);
   Lock lock(mutex_);
   wait_until(lock, timeout, [&] { return pending.outcome != nullptr; });
   // The node may have sent the outcome and begun a later call, whose bytes the caller could see.
@@ -311,31 +340,58 @@ std::shared_ptr<const Report> Session::await(Pending& pending, std::optional<Dur
   return pending.outcome;
 }
 
-void Session::outwait(Pending& pending) noexcept {
-  if (inherited()) return;
-  try {
-    if (!endpoint_->abandoned()) await(pending, std::nullopt);
-  } catch (...) {  // NOLINT(bugprone-empty-catch): only an abandoned endpoint throws.
-  }
-  const Lock lock(mutex_);
-  if (!pending.outcome)
-    open_calls_.erase({pending.standing->identity->id, pending.report.sequence});
+void Session::abandon(Pending& pending) {
+  if (ProcessMutex::interrupted()) return;
+  Lock lock(mutex_);
+  retire_if_open(lock, pending);
 }
 
-// A call without an outcome is of the present incarnation, since rejoin() waits for all. So a late
-// abandon() cannot end the next.
-void Session::abandon(Pending& pending) {
+// Waiting for the outcome instead could hang the job, since the others may be waiting for this rank
+// in a call that it will now never make.
+void Session::discard(Pending& pending) noexcept {
+  if (out_of_reach()) return;
   Lock lock(mutex_);
+  try {
+    if (halted_) {
+      halt();  // An interrupted thread may have only just begun it.
+    } else if (!endpoint_->abandoned() && retire_if_open(lock, pending)) {
+      const Identity& communicator = *pending.report.identity;
+      endpoint_->warn(fmt::format(
+          "rank {} destroyed the open request of collective {} ({}) of {}, which ends its node's "
+          "incarnation: wait for a request first, or abandon() it",
+          communicator.world_rank(communicator.rank), pending.report.sequence,
+          name(pending.report.collective), communicator.name));
+    }
+  } catch (...) {
+    if (!endpoint_->abandoned()) std::terminate();  // The node may still have the buffers.
+  }
+  if (!pending.outcome) open_calls_.erase({pending.report.identity->id, pending.report.sequence});
+}
+
+// Returns whether the call was open. One without an outcome is of the present incarnation, since
+// rejoin() waits for all. So a late abandon() cannot end the next.
+bool Session::retire_if_open(Lock& lock, Pending& pending) {
   if (!pending.outcome) catch_up(lock);
-  if (pending.outcome) return;
-  endpoint_->post(Ask::retire);
-  catch_up(lock);
-  // The call may have finished first, and then no outcome has told of the ending.
-  note_ending(*pending.standing->identity, Error::evicted);
+  if (pending.outcome) return false;
+  retire(lock, *pending.standing->identity);
   wait_until(lock, std::nullopt, [&] { return pending.outcome != nullptr; });
   // This failure is the one that the program asked for.
   const Report& report = pending.report;
   if (report.error == Error::evicted && report.unchecked) report.unchecked->dismiss();
+  return true;
+}
+
+void Session::retire(Lock& lock, const Identity& communicator) {
+  if (!is_current(communicator)) return;
+  endpoint_->post(Ask::retire);
+  catch_up(lock);
+  // Every call may have finished first, and then no outcome has told of the ending.
+  note_ending(communicator, Error::evicted);
+}
+
+void Session::retire(const Identity& communicator) {
+  Lock lock(mutex_);
+  retire(lock, communicator);
 }
 
 // Notices come in order, so the answer to any question follows all that the node had said before.

@@ -17,9 +17,10 @@ class Session : public std::enable_shared_from_this<Session> {
   Session& operator=(const Session&) = delete;
   ~Session() { leave(); }
 
-  // Whether this is a forked child's copy. It is never destroyed. What would reach the node then
-  // throws, or does nothing if destructors call it.
-  bool inherited() const { return mutex_.inherited(); }
+  // Whether this is a forked child's copy, or exit() has interrupted this thread in here. It is
+  // then never destroyed. What would reach the node does nothing if destructors call it, and
+  // otherwise throws. Only a call after such an exit() has an outcome instead, which is `evicted`.
+  bool out_of_reach() const { return mutex_.refused(); }
 
   // The deleter for a session's shared pointers. A driver that can see how the process ends may
   // take the session over instead, to leave later or not at all (runtime/departure.hpp).
@@ -33,6 +34,9 @@ class Session : public std::enable_shared_from_this<Session> {
 
   // Waits for the other ranks to leave too. With a call still open, it does nothing.
   void leave() noexcept;
+  // During exit(). If it halts the node, then neither the node nor this session touches any call's
+  // buffers again, and all outcomes are `evicted`.
+  void halt_if_a_call_is_open();
 
   // These two return the world, or throw JoinError.
   std::shared_ptr<Handle> admission();
@@ -50,10 +54,12 @@ class Session : public std::enable_shared_from_this<Session> {
   void issue(Pending& pending, engine::Issue call);
   // With no timeout, it always returns a report.
   std::shared_ptr<const Report> await(Pending& pending, std::optional<Duration> timeout);
-  // Both return once the node has let go of the call's buffers. The first waits for the outcome,
-  // and the second ends the incarnation if there is none yet.
-  void outwait(Pending& pending) noexcept;
+  // Both return once the node has let go of the call's buffers, and end the incarnation if there is
+  // no outcome yet. The second is for a request that is destroyed, and logs that as a mistake.
   void abandon(Pending& pending);
+  void discard(Pending& pending) noexcept;
+  // Ends the incarnation to which the communicator belongs, unless that is over.
+  void retire(const Identity& communicator);
   Statistics statistics();
 
  private:
@@ -64,8 +70,13 @@ class Session : public std::enable_shared_from_this<Session> {
   std::optional<engine::Notice> receive(Lock& lock, std::optional<Duration> timeout);
   void catch_up(Lock& lock);
   void post_closes();
-  void on_notice(engine::Notice notice);
-  void conclude(Pending& pending, engine::Finished finished);
+  bool retire_if_open(Lock& lock, Pending& pending);
+  void retire(Lock& lock, const Identity& communicator);
+  void halt();
+  // A notice cannot be had twice. So if memory runs out in these, the rank dies: the others can go
+  // on after a death, but not with a rank that has lost an outcome.
+  void on_notice(engine::Notice notice) noexcept;
+  void conclude(Pending& pending, engine::Finished finished) noexcept;
   void close_unwanted();
   void watch(Report& failure);
   void note_ending(const Identity& communicator, Error error);
@@ -76,6 +87,7 @@ class Session : public std::enable_shared_from_this<Session> {
   ProcessMutex mutex_;
   std::condition_variable news_;
   bool receiving_ = false;
+  std::atomic<bool> halted_ = false;  // An interrupted thread sets it without the lock.
 
   Heir heir_;
   bool never_leaves_ = false;

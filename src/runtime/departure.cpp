@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "client/session.hpp"
+#include "runtime/blocked_signals.hpp"
 #include "runtime/library_thread.hpp"
 
 namespace gridcast::runtime {
@@ -56,8 +57,12 @@ class Departure {
     if (exit_ != Exit::failure) released_.reset();
   }
 
+  void halt_if_a_call_is_open() {
+    if (const auto session = in_use_.lock()) session->halt_if_a_call_is_open();
+  }
+
   void finish_at_exit() {
-    if (exit_ != Exit::success) return;
+    if (exit_ != Exit::success || client::ProcessMutex::interrupted()) return;
     finish();
     if (const auto session = in_use_.lock()) session->leave();
   }
@@ -73,6 +78,7 @@ class Departure {
     const bool thrown = std::uncaught_exceptions() > exceptions_at_join_;
     if (thrown || exit_ == Exit::failure) session->never_leave();
     if (!awaits_exit_ || exit_ == Exit::success) return;
+    const BlockedSignals blocked;  // A handler's exit() would wait for this lock.
     const std::lock_guard lock(mutex_);
     released_ = std::move(session);
     try {
@@ -107,5 +113,7 @@ void arrange_departure(const Communicator& world, Launcher launcher) {
 }
 
 void finish_departures() { Departure::for_each(&Departure::finish); }
+
+void halt_nodes_with_calls_open() { Departure::for_each(&Departure::halt_if_a_call_is_open); }
 
 }  // namespace gridcast::runtime

@@ -23,4 +23,7 @@ void arrange_departure(const Communicator& world, Launcher launcher);
 // Before a join(): the node of an earlier one must give up its addresses.
 void finish_departures();
 
+// During exit(), for each join() of this process (runtime/exit_guard.hpp).
+void halt_nodes_with_calls_open();
+
 }  // namespace gridcast::runtime

@@ -1,16 +1,18 @@
 #include "runtime/exit_guard.hpp"
 
 #include <cxxabi.h>
-#include <dlfcn.h>
 #include <fmt/format.h>
-#include <gnu/lib-names.h>
-#include <pthread.h>
+#include <unistd.h>
 
+#include <atomic>
+#include <csignal>
 #include <cstdio>
-#include <set>
+#include <ctime>
 
-#include "grid/invariant.hpp"
+#include "client/process_mutex.hpp"
 #include "runtime/blocked_signals.hpp"
+#include "runtime/departure.hpp"
+#include "runtime/exit_hook.hpp"
 #include "runtime/library_thread.hpp"
 #include "runtime/poller.hpp"
 
@@ -21,83 +23,89 @@ constexpr Duration kWaitForHalt = std::chrono::seconds(1);
 // A thread that waits for an outcome should just end with the process, or it might exit() too, with
 // another status. But a destructor may be waiting for it, so after this long it hears `evicted`.
 constexpr Duration kWaitForProcessEnd = std::chrono::seconds(2);
+// An exit() that has interrupted the library may wait for ever for a lock that its own thread
+// holds, such as the allocator's. This is as long as Slurm gives a process after SIGTERM.
+constexpr std::chrono::seconds kLongestInterruptingExit{30};
 
-// glibc passes such a handler the exit status. The last argument is a key for __cxa_finalize.
-using AtExit = int(void (*handler)(void*, int), void* argument, void* key);
+// A child that is forked during exit() inherits these, but is not exiting.
+std::atomic<pid_t> exiting_process = 0;
+std::atomic<bool> several_threads_exit = false;
+std::atomic<int> exit_status = 0;
+thread_local bool this_thread_exits = false;
+// Whether a check is registered that has not run yet. One of each kind is enough.
+thread_local bool checks_after_handler = false;
+thread_local bool checks_after_destructor = false;
 
-// The name alone would give static_objects.cpp's stub, or a sanitizer's version, which hides the
-// status and registers a handler of its own each time.
-AtExit* find_cxa_atexit() {
-  void* const function = ::dlsym(::dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD), "__cxa_atexit");
-  GRIDCAST_ASSERT(function != nullptr);
-  return reinterpret_cast<AtExit*>(function);
+// The kernel's timer needs no thread and no memory of ours.
+void kill_this_process_after(std::chrono::seconds wait) {
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = SIGKILL;
+  const itimerspec once{.it_value = {.tv_sec = wait.count()}};
+  timer_t timer{};
+  if (::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0) {
+    ::timer_settime(timer, 0, &once, nullptr);
+  }
 }
 
-struct Guards {
-  AtExit* const cxa_atexit = find_cxa_atexit();
-  std::mutex mutex;  // Held only with signals blocked, since a signal handler may call exit().
-  std::set<ExitGuard*> all;
-  std::atomic<pid_t> latest_process = 0;
-};
-
-Guards& guards() {
-  static Guards one;
-  return one;
+void begin_exit(int status) {
+  const BlockedSignals blocked;
+  exit_status = status;
+  const bool was_exiting = exiting_process.exchange(::getpid()) == ::getpid();
+  if (!std::exchange(this_thread_exits, true) && was_exiting) several_threads_exit = true;
+  if (client::ProcessMutex::note_exit()) kill_this_process_after(kLongestInterruptingExit);
+  halt_nodes_with_calls_open();
 }
 
-// A child that was forked while the handler was being renewed would find glibc's list locked for
-// ever. Before glibc 2.36, fork() holds a lock meanwhile that __cxa_finalize needs.
-void keep_forks_from_renewals() {
-#if __GLIBC_PREREQ(2, 36)
-  const auto unlock = [] { guards().mutex.unlock(); };
-  [[maybe_unused]] static const int registered =
-      ::pthread_atfork([] { guards().mutex.lock(); }, unlock, unlock);
-#endif
+void check(void* is_registered) {
+  const BlockedSignals blocked;
+  *static_cast<bool*>(is_registered) = false;
+  halt_nodes_with_calls_open();
 }
 
-thread_local bool renewing = false;
+// What is registered during exit() is the newest, and so runs next. thread_local destructors have a
+// list of their own, and nothing tells which of the two lists is being run.
+void check_when_this_handler_returns() {
+  if (!std::exchange(checks_after_handler, true)) {
+    ::on_exit([](int /*status*/, void* flag) { check(flag); }, &checks_after_handler);
+  }
+  if (!std::exchange(checks_after_destructor, true)) {
+    abi::__cxa_thread_atexit(check, &checks_after_destructor, &exit_status);
+  }
+}
 
 }  // namespace
 
-ExitGuard::ExitGuard(const Settings& settings, WayToNode& node, Inbox& inbox)
-    : log_(settings), rank_(settings.rank), node_(node), inbox_(inbox) {
-  keep_forks_from_renewals();
-  const BlockedSignals blocked;
-  const std::lock_guard lock(guards().mutex);
-  guards().all.insert(this);
-  guards().latest_process = process_;
+void guard_exits(const Settings& settings) {
+  if (!settings.exit_hook) {
+    ::on_exit([](int status, void* /*unused*/) { begin_exit(status); }, nullptr);
+    return;
+  }
+  try {
+    [[maybe_unused]] static const bool hooked = (hook_exit(begin_exit), true);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format(
+        "cannot guard open calls against exit(): {}. If the program never exits with a call open, "
+        "set GRIDCAST_EXIT_HOOK=off",
+        error.what()));
+  }
 }
 
-ExitGuard::~ExitGuard() {
-  {
-    const BlockedSignals blocked;
-    const std::lock_guard lock(guards().mutex);
-    guards().all.erase(this);
-  }
+bool may_lend_buffers() {
+  if (exiting_process == 0 || exiting_process != ::getpid()) return true;
+  if (!this_thread_exits || several_threads_exit) return false;
+  check_when_this_handler_returns();
+  return true;
+}
+
+ExitHalt::~ExitHalt() {
   if (ends_waits_.joinable()) ends_waits_.join();
 }
 
-// The only way to remove a handler is to have __cxa_finalize run it. glibc then uses its slot
-// again, so the list does not grow.
-void ExitGuard::begin_call() {
-  ++calls_;
-  const BlockedSignals blocked;
-  const std::lock_guard lock(guards().mutex);
-  renewing = true;
-  abi::__cxa_finalize(&guards());
-  renewing = false;
-  guards().cxa_atexit(at_exit, nullptr, &guards());
-}
-
-void ExitGuard::at_exit(void* /*unused*/, int status) {
-  if (renewing || guards().latest_process != ::getpid()) return;
-  const BlockedSignals blocked;
-  const std::lock_guard lock(guards().mutex);
-  for (ExitGuard* guard : guards().all) guard->halt_if_a_call_is_open(status);
-}
-
-void ExitGuard::halt_if_a_call_is_open(int status) {
-  if (process_ != ::getpid() || ends_waits_.joinable() || inbox_.has_answered(calls_)) return;
+void ExitHalt::halt() {
+  const BlockedSignals blocked;  // A handler that called exit() would come here again.
+  const std::lock_guard lock(mutex_);
+  if (ends_waits_.joinable()) return;
   log_.warning(fmt::format("rank {} dies, because it exits with a call open", rank_));
   try {
     if (node_.halt(clock_now() + kWaitForHalt)) {
@@ -114,7 +122,7 @@ void ExitGuard::halt_if_a_call_is_open(int status) {
       "buffers",
       rank_));
   ::fcloseall();  // Unlike fflush(nullptr), it does not wait for a thread that is reading stdin.
-  ::_exit(status);
+  ::_exit(exit_status);
 }
 
 }  // namespace gridcast::runtime

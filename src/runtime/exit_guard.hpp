@@ -1,17 +1,18 @@
 // Keeps a node off the buffers that exit() destroys.
 //
-// exit() runs handlers and destructors from the newest to the oldest. Each call makes the library's
-// handler the newest, so it runs before the destructor of any object that the call could have been
-// given. If the node then still holds a call's buffers, the handler halts it:
+// Invariant: from the first instant of exit() (runtime/exit_hook.hpp), the node runs a call that
+// has buffers only while the exit handler or destructor that began it is still running. It is
+// halted
 //
-//   the node halts             exit() goes on, and the rank dies with its process
-//   it does not, in a second   the process flushes stdio and ends at once, with the program's
-//   status
+//   1. as exit() begins, if a call is open;
+//   2. when another thread than the exiting one begins a call with buffers, since they may be gone;
+//   3. when a handler or destructor returns, if it leaves a call open.
+//
+// Once the node has halted, exit() goes on, and the rank dies with its process. If it does not halt
+// in a second, the process flushes stdio and ends at once, with the program's status.
 #pragma once
 
-#include <unistd.h>
-
-#include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "runtime/log.hpp"
@@ -19,26 +20,31 @@
 
 namespace gridcast::runtime {
 
-class ExitGuard {
- public:
-  ExitGuard(const Settings& settings, WayToNode& node, Inbox& inbox);
-  ExitGuard(const ExitGuard&) = delete;
-  ExitGuard& operator=(const ExitGuard&) = delete;
-  ~ExitGuard();
+// From now on, all of this process's sessions are asked to halt at the moments 1 and 3. Throws
+// std::runtime_error if exit() cannot be hooked.
+void guard_exits(const Settings& settings);
 
-  // Before the node hears of the call.
-  void begin_call();
+// For moment 2: whether the node may have the buffers of a call that this thread begins now.
+bool may_lend_buffers();
+
+// Halts one rank's node, for good.
+class ExitHalt {
+ public:
+  ExitHalt(const Settings& settings, WayToNode& node, Inbox& inbox)
+      : log_(settings), rank_(settings.rank), node_(node), inbox_(inbox) {}
+  ExitHalt(const ExitHalt&) = delete;
+  ExitHalt& operator=(const ExitHalt&) = delete;
+  ~ExitHalt();
+
+  // It returns, on any number of threads, only once the node has halted.
+  void halt();
 
  private:
-  static void at_exit(void* unused, int status);
-  void halt_if_a_call_is_open(int status);
-
-  const pid_t process_ = ::getpid();
   const Log log_;
   const Rank rank_;
   WayToNode& node_;
   Inbox& inbox_;
-  std::atomic<std::uint64_t> calls_ = 0;
+  std::mutex mutex_;
   std::thread ends_waits_;  // Started once the node has halted.
 };
 

@@ -1,12 +1,8 @@
 #include "runtime/inbox.hpp"
 
-#include "runtime/rank_line.hpp"
-
 namespace gridcast::runtime {
 
 void Inbox::put(engine::Notice notice) {
-  if (std::holds_alternative<engine::Finished>(notice)) ++outcomes_;
-  if (is_last(notice)) ended_ = true;
   {
     const std::lock_guard lock(mutex_);
     notices_.push_back(std::move(notice));

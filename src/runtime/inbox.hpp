@@ -16,16 +16,12 @@ class Inbox {
   std::optional<engine::Notice> take(Time latest);
 
   bool empty() const { return empty_; }
-  // Whether that many outcomes have come, or the node's last notice. A signal handler may ask.
-  bool has_answered(std::uint64_t calls) const { return ended_ || outcomes_ >= calls; }
 
  private:
   std::mutex mutex_;
   std::condition_variable filled_;
   std::deque<engine::Notice> notices_;
   std::atomic<bool> empty_ = true;  // So that the question at every wake-up takes no lock.
-  std::atomic<std::uint64_t> outcomes_ = 0;
-  std::atomic<bool> ended_ = false;
 };
 
 }  // namespace gridcast::runtime

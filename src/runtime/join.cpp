@@ -29,18 +29,17 @@ client::Warn warn_of_unchecked_failures(const Settings& settings) {
 class RankEndpoint final : public client::Endpoint {
  public:
   explicit RankEndpoint(Job job)
-      : hosts_node_(job.settings.slot() == 0), warn_(warn_of_unchecked_failures(job.settings)) {
+      : hosts_node_(job.settings.slot() == 0),
+        log_(job.settings),
+        warn_(warn_of_unchecked_failures(job.settings)) {
     const auto start = hosts_node_ ? host_node : attach_to_node;
     const Settings settings = job.settings;
     if (settings.slot() == 0) prefault_heap(settings.shape);
     node_ = start(std::move(job), inbox_);
-    exit_guard_ = std::make_unique<ExitGuard>(settings, *node_, inbox_);
+    exit_halt_ = std::make_unique<ExitHalt>(settings, *node_, inbox_);
   }
 
-  void post(engine::Command command) override {
-    if (std::holds_alternative<engine::Issue>(command)) exit_guard_->begin_call();
-    node_->post(std::move(command));
-  }
+  void post(engine::Command command) override { node_->post(std::move(command)); }
   std::optional<engine::Notice> receive(bool wait) override {
     if (wait) return receive_by(kNever);
     node_->collect_notices();
@@ -51,6 +50,9 @@ class RankEndpoint final : public client::Endpoint {
     return receive_by(clock_now() + timeout);
   }
   void hang_up() override { node_->hang_up(); }
+  bool may_lend_buffers() override { return runtime::may_lend_buffers(); }
+  void halt() override { exit_halt_->halt(); }
+  void warn(std::string_view text) override { log_.warning(text); }
   bool hosts_node() const override { return hosts_node_; }
   client::Warn unchecked_failure_log() override { return warn_; }
 
@@ -61,10 +63,11 @@ class RankEndpoint final : public client::Endpoint {
   }
 
   bool hosts_node_;
+  Log log_;
   client::Warn warn_;
   Inbox inbox_;
   std::unique_ptr<WayToNode> node_;
-  std::unique_ptr<ExitGuard> exit_guard_;
+  std::unique_ptr<ExitHalt> exit_halt_;
 };
 
 std::unique_ptr<client::Endpoint> open_endpoint(const JoinOptions& options) {
@@ -74,6 +77,7 @@ std::unique_ptr<client::Endpoint> open_endpoint(const JoinOptions& options) {
       throw std::invalid_argument(settings.shape.describe(settings.node()) +
                                   " is declared dead, so it must not be started");
     }
+    guard_exits(settings);
     Job job = options.exchange ? Job::from_exchange(settings, options.exchange)
                                : Job::from_files(settings);
     return std::make_unique<RankEndpoint>(std::move(job));

@@ -218,6 +218,9 @@ constexpr std::array kTable = std::to_array<Setting>({
     {"encrypt", "false",
      "Whether to encrypt what neighbours send over TCP. It is always authenticated.",
      [](Settings& into, Text text) { into.encrypt = parse_switch(text); }},
+    {"exit-hook", "true",
+     "Whether a call that is open at `exit()` is made safe, by changing that function.",
+     [](Settings& into, Text text) { into.exit_hook = parse_switch(text); }},
     {"pin", "auto",
      "Whether the launcher pins processes to cores. `auto`: 16 or more a core, if idle.",
      [](Settings& into, Text text) {

@@ -45,6 +45,7 @@ struct Settings {
   std::size_t path_window = 0;  // 0 if links do not share one.
   std::filesystem::path window_table;
   bool encrypt = false;
+  bool exit_hook = true;
   std::optional<bool> pin;
   std::filesystem::path addresses;
   std::filesystem::path key_file;

@@ -9,7 +9,6 @@
 int main() {
   gridcast::Communicator world = gridcast::join();
   world.run({.refusal = "dropped call"});          // warning
-  world.start({.refusal = "dropped request"});     // warning
   world.barrier();                                 // warning
   world.duplicate(world.rank() == 0 ? "a" : "b");  // warning
   {
@@ -33,6 +32,12 @@ int main() {
     wait(nullptr);
     if (late) return 1;
   }
+  {
+    const gridcast::Request request = world.start({.refusal = "dropped request"});
+    if (!world.barrier()) return 1;  // Calls end in order, so the request is no longer open.
+  }
   const gridcast::Outcome never_destroyed = world.run({.refusal = "dropped at exit"});
   std::exit(0);
+  // Only for the compiler, since dropping an open request ends the incarnation.
+  world.start({});  // warning
 }

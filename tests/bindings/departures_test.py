@@ -25,6 +25,7 @@ class Departures(ProcessTest):
         self.assertNotIn("different call", output)
         self.assertRegex(output, f"first, rank {6 * ranks_per_node - 1} .* with code {code}")
         self.assertEqual(job.returncode, code)
+        return output
 
     def check_death_before_exit(self, *command):
         job = self.launch(*command)
@@ -41,6 +42,22 @@ class Departures(ProcessTest):
 
     def test_freeing_and_then_failing_is_a_death_in_c(self):
         self.check_death(self.built("tests/quitter_c"))
+
+    def test_freeing_an_open_request_ends_the_incarnation_and_says_so(self):
+        self.assertIn("rank 5 destroyed the open request of collective 0 (barrier) of world/later",
+                      self.check_death(self.built("tests/quitter_c"), "with-a-request"))
+
+    def test_a_fortran_request_that_goes_out_of_scope_open_stops_the_program_and_says_so(self):
+        job = self.launch(self.built("endings/ending_fortran"), "return", "local", 0)
+        self.assertIn("a request went out of scope", self.finish(job, succeeds=False))
+
+    def test_a_rank_with_no_memory_for_an_outcome_dies_and_does_not_lose_it(self):
+        for number in range(1, 100):
+            output = self.execute(self.built("tests/short_of_memory_cpp"), number, succeeds=None)
+            self.assertRegex(output, r"\A(none failed|one failed|terminate called)")
+            if "none failed" in output:
+                return self.assertGreater(number, 2)
+        self.fail("the allocations never end")
 
     def test_a_python_exception_is_a_death(self):
         self.check_death(*self.python("raise"), code=1)
@@ -80,6 +97,11 @@ class Departures(ProcessTest):
 
     def test_a_custom_operation_can_exit(self):
         self.check_exit_with_a_call_open("operation", layouts=(1,))  # A first rank runs it.
+
+    def test_without_the_exit_hook_a_rank_that_exits_with_a_call_open_still_dies(self):
+        job = self.launch("env", "GRIDCAST_EXIT_HOOK=off", self.built("endings/ending_c"),
+                          "exit_handler", "static", 0)
+        self.assertIn("dies, because it exits with a call open", self.finish(job, succeeds=None))
 
     def test_a_process_that_has_left_can_join_again(self):
         self.assertEqual(self.finish(self.launch(*self.cpp("twice"))), "6 met\n" * 12)

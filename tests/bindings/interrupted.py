@@ -1,5 +1,7 @@
-"""A signal handler raises in a blocking call that only rank 0 makes. Two threads then rejoin."""
+"""usage: interrupted.py allreduce|split. A signal handler raises in such a call, which only rank 0
+makes. Two threads then rejoin."""
 import signal
+import sys
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -21,6 +23,9 @@ if world.rank == 0:
     signal.setitimer(signal.ITIMER_REAL, 0.5)
     total = numpy.ones(1000)
     try:
+        if sys.argv[1] == "split":
+            total.fill(0)
+            unanswered.split_rows()
         unanswered.allreduce(numpy.ones(1000), total)
     except TimeoutError:
         # The traceback is still alive here, with all that the call's frames refer to.

@@ -67,9 +67,19 @@ class Languages(ProcessTest):
     def test_a_python_program_has_every_collective_and_outlives_a_node(self):
         self.check_api(*self.python("tests/bindings/checks.py"))
 
-    def test_an_interrupted_python_call_takes_its_arrays_back(self):
-        output = self.on_grid(*self.python("tests/bindings/interrupted.py"))
+    def check_interruption(self, call):
+        output = self.on_grid(*self.python("tests/bindings/interrupted.py"), call)
         self.assertEqual(output.count("passed"), 6, output)
+
+    def test_an_interrupted_python_call_takes_its_arrays_back(self):
+        self.check_interruption("allreduce")
+
+    def test_a_python_split_can_be_interrupted(self):
+        self.check_interruption("split")
+
+    def test_fortran_has_no_variable_that_threads_would_share(self):
+        symbols = self.execute("nm", self.built("libgridcast_fortran.a"))
+        self.assertNotRegex(symbols, " [bd] ")
 
 
 if __name__ == "__main__":

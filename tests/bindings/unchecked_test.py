@@ -51,17 +51,18 @@ class Log(ProcessTest):
         self.check([sys.executable, "-c", """if True:
             import contextlib, gridcast
             world = gridcast.join()
-            world.barrier(dropped=1, wait=False)
+            request = world.barrier(dropped=1, wait=False)
             with contextlib.suppress(gridcast.Refused):
-                world.barrier(seen=1)"""], "dropped'")
+                world.barrier(seen=1)
+            del request"""], "dropped'")
 
     def test_a_loop_of_ignored_failures_does_not_flood_the_log(self):
         self.built("python")
         lines = self.logged(sys.executable, "-c", """if True:
             import gridcast
             world = gridcast.join()
-            for _ in range(600):
-                world.barrier(dropped=1, wait=False)""")
+            requests = [world.barrier(dropped=1, wait=False) for _ in range(600)]
+            world.barrier()""")
         self.assertEqual(list(map(len, lines)), [100 + len([128, 256, 512])] * 2)
 
     def test_the_log_setting_silences_it(self):

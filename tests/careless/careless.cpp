@@ -109,7 +109,12 @@ class Loop {
     }
     Request request = on_.start(call);
     misbehave();
-    if (!retries_ && random_.percent(20)) return std::nullopt;
+    if (!retries_ && random_.percent(20)) {
+      // Dropping it while it is open ends the incarnation, and a job that always did would be
+      // short.
+      if (!random_.percent(1)) std::ignore = request.wait();
+      return std::nullopt;
+    }
     if (random_.percent(50)) return request.wait();
     std::optional<Outcome> outcome = request.test();
     while (!outcome) outcome = request.wait_for(1ms);

@@ -1,5 +1,6 @@
 """careless.py SEED: the twin of careless.cpp, with the habits of a Python programmer."""
 import concurrent.futures
+import contextlib
 import os
 import random
 import signal
@@ -150,6 +151,10 @@ class Loop:
         request = exercise.call(False, *spoilers)
         self.misbehave()
         if not self.retries and self.random.random() < 0.2:
+            # Dropping it while it is open ends the incarnation, as in careless.cpp.
+            if self.random.random() >= 0.01:
+                with contextlib.suppress(gridcast.Failure):
+                    request.wait()
             return None
         if self.random.random() < 0.5:
             return request.wait()

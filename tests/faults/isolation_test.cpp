@@ -42,14 +42,18 @@ TEST(Isolation, ACallWaitsOutALongPauseOfHalfTheNodesAndSaysWhy) {
   EXPECT_THAT(waiting, testing::ElementsAre(3, 4, 5));
 }
 
-TEST(Isolation, DestroyingAnOpenRequestWaitsForItsOutcome) {
+TEST(Isolation, DestroyingAnOpenRequestEndsTheIncarnationAtOnce) {
   sim::Simulation simulation({.first_map = Map({1, 2})}, [](sim::Process& process) {
     Communicator world = process.join();
     process.sleep(2s);
+    if (world.rank() == 1) return;
+    const Time before = process.now();
     Values data(kCount, 1);
     std::ignore =
         world.start(Communicator::typed(Collective::allreduce, std::span(data), std::span(data)));
-    EXPECT_EQ(data, Values(kCount, 2));
+    EXPECT_LT(process.now() - before, 1s);
+    EXPECT_EQ(data, Values(kCount, 1));
+    EXPECT_EQ(world.barrier().error(), Error::evicted);
   });
   simulation.after(1s, [&] { pause_nodes(simulation, {1}, 100s); });
   EXPECT_EQ(simulation.run(), std::nullopt);

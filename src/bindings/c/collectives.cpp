@@ -162,6 +162,10 @@ gridcast_status gridcast_test(gridcast_request** request) {
   return collect(request, [](Request& open) { return open.test(); });
 }
 
+void gridcast_request_free(gridcast_request** request) {
+  if (request != nullptr) delete std::exchange(*request, nullptr);
+}
+
 gridcast_status gridcast_barrier(gridcast_comm* comm) {
   return guarded([&] { return unwrap(comm).barrier(); });
 }

@@ -5,8 +5,10 @@
 namespace gridcast::c {
 namespace {
 
-gridcast_comm* wrap(std::optional<Communicator> communicator) {
-  return communicator ? new gridcast_comm{std::move(*communicator)} : nullptr;
+// The others count on this rank's communicator by now, so with no memory for it the rank dies.
+gridcast_comm* wrap(std::optional<Communicator> communicator) noexcept {
+  if (!communicator) return nullptr;
+  return std::make_unique<gridcast_comm>(gridcast_comm{std::move(*communicator)}).release();
 }
 
 template <class... Arguments>

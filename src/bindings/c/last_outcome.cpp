@@ -1,3 +1,5 @@
+#include <pthread.h>
+
 #include "boundary.hpp"
 
 namespace gridcast::c {
@@ -16,7 +18,31 @@ struct Last {
   gridcast_outcome view{};
 };
 
-thread_local Last last;
+// A thread's destructors and exit handlers may make calls, however late they run. So its outcome is
+// never destroyed, but only emptied as the thread ends, which logs a failure that nobody fetched.
+Last& this_threads_last() {
+  alignas(Last) thread_local std::byte room[sizeof(Last)];
+  thread_local Last* const last = new (room) Last;
+  return *last;
+}
+
+// Swapping frees a string's memory, which assigning need not.
+[[gnu::destructor]] void forget_last() {
+  Last forgotten;
+  std::swap(forgotten, this_threads_last());
+}
+
+// A key's destructor runs after those of thread_local objects, and again if it is set again.
+Last& last_to_fill() {
+  static const std::optional<pthread_key_t> key = []() -> std::optional<pthread_key_t> {
+    pthread_key_t made{};
+    if (::pthread_key_create(&made, [](void* /*last*/) { forget_last(); }) != 0) return {};
+    return made;
+  }();
+  Last& last = this_threads_last();
+  if (key) ::pthread_setspecific(*key, &last);
+  return last;
+}
 
 gridcast_ranks view_of(const std::vector<Rank>& ranks) { return {ranks.data(), ranks.size()}; }
 
@@ -24,13 +50,13 @@ gridcast_ranks view_of(const std::vector<Rank>& ranks) { return {ranks.data(), r
 
 gridcast_status remember(const Outcome& outcome) {
   const Error error = outcome.peek();
-  last = {.status = error == Error::refused ? GRIDCAST_REFUSED : gridcast_status(error),
-          .outcome = outcome};
-  return last.status;
+  const auto status = error == Error::refused ? GRIDCAST_REFUSED : gridcast_status(error);
+  last_to_fill() = {.status = status, .outcome = outcome};
+  return status;
 }
 
 gridcast_status remember(gridcast_status status, std::string message) {
-  last = {.status = status, .message = std::move(message)};
+  last_to_fill() = {.status = status, .message = std::move(message)};
   return status;
 }
 
@@ -51,6 +77,7 @@ gridcast_status remember_current_exception() {
 // The view is made on demand, so that a success that nobody asks about costs no message.
 const gridcast_outcome* gridcast_last_outcome() {
   using namespace gridcast::c;
+  Last& last = this_threads_last();
   last.view = {.status = last.status, .algorithm = "", .reason = ""};
   if (const auto& outcome = last.outcome) {
     if (last.message.empty()) last.message = outcome->message();

@@ -5,6 +5,8 @@
 #include <pybind11/stl.h>
 #include <unistd.h>
 
+#include <future>
+
 #include "gridcast/gridcast.hpp"
 
 namespace gridcast::python {
@@ -33,7 +35,7 @@ class GilReleased {
 };
 using WithoutGil = py::call_guard<GilReleased>;
 
-// Destroying a Request or the last Communicator waits for other ranks.
+// Destroying a Request waits for the node, and the last Communicator for other ranks.
 struct DeleteWithoutGil {
   template <class T>
   void operator()(T* object) const {
@@ -71,13 +73,18 @@ Held start(Communicator& communicator, Collective collective, const py::array& i
 }
 
 // Python runs signal handlers only when asked, so the wait is cut into slices. A handler may raise.
-Outcome wait(Held& held) {
+template <class WaitFor>
+auto wait_in_slices(WaitFor wait_for) {
   constexpr std::chrono::milliseconds kSlice{100};
   while (PyErr_CheckSignals() == 0) {
     const GilReleased release;
-    if (std::optional<Outcome> outcome = held.request->wait_for(kSlice)) return *outcome;
+    if (auto result = wait_for(kSlice)) return std::move(*result);
   }
   throw py::error_already_set();
+}
+
+Outcome wait(Held& held) {
+  return wait_in_slices([&](auto slice) { return held.request->wait_for(slice); });
 }
 
 // The rest of a blocking call, which must have its arrays back before it raises anything. This is
@@ -129,10 +136,28 @@ void define_words(py::module_& module) {
       .def("__repr__", &Outcome::message);
 }
 
+// A split has no request. So it runs on a thread of its own, while this one watches for signals. If
+// no thread is to be had, it is deferred, and runs here in get().
+Split split_or_abandon(Communicator& communicator, const std::function<Split()>& split) {
+  std::future<Split> made = std::async(std::launch::async | std::launch::deferred, split);
+  try {
+    return wait_in_slices([&](auto slice) {
+      const bool runs_on = made.wait_for(slice) == std::future_status::timeout;
+      return runs_on ? std::nullopt : std::optional(made.get());
+    });
+  } catch (const py::error_already_set&) {
+    const GilReleased release;
+    communicator.abandon();
+    (void)made.get().outcome.error();  // The program hears of the signal instead.
+    throw;
+  }
+}
+
 template <class... Arguments>
 auto as_pair(Split (Communicator::*method)(Arguments...)) {
   return [method](Communicator& communicator, Arguments... arguments) {
-    Split split = (communicator.*method)(arguments...);
+    Split split =
+        split_or_abandon(communicator, [&] { return (communicator.*method)(arguments...); });
     return std::pair(std::move(split.outcome), std::move(split.communicator));
   };
 }
@@ -162,10 +187,10 @@ void define_communicator(py::module_& module) {
            })
       .def("world_rank", &Communicator::world_rank)
       .def("start", start)
-      .def("split", as_pair(&Communicator::split), WithoutGil())
-      .def("split_rows", as_pair(&Communicator::split_rows), WithoutGil())
-      .def("split_columns", as_pair(&Communicator::split_columns), WithoutGil())
-      .def("duplicate", as_pair(&Communicator::duplicate), WithoutGil())
+      .def("split", as_pair(&Communicator::split))
+      .def("split_rows", as_pair(&Communicator::split_rows))
+      .def("split_columns", as_pair(&Communicator::split_columns))
+      .def("duplicate", as_pair(&Communicator::duplicate))
       .def("set_deadline", &Communicator::set_deadline)
       .def("rejoin", &Communicator::rejoin, WithoutGil())
       .def("rejoined", &Communicator::rejoined)

@@ -21,7 +21,8 @@ def join(**settings):
 class Request:
     """A collective in flight. It keeps its arrays alive, and they are not to be touched.
 
-    Dropping an open request waits for its outcome. An interrupted wait() leaves it open.
+    Dropping an open request is logged, and ends this node's incarnation: later calls raise Evicted.
+    An interrupted wait() leaves it open.
     """
 
     def __init__(self, native):

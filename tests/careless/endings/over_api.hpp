@@ -1,0 +1,41 @@
+// How ending.cpp makes its calls on the C++ API.
+#pragma once
+
+#include "gridcast/gridcast.hpp"
+#include "script.h"
+
+class Job {
+ public:
+  Script begin(int seed) {
+    const Script script = script_begin(seed, world_.rank(), world_.size(), world_.rejoined());
+    while (world_.successes() == 0) {
+      gridcast::Split split = world_.duplicate("later");
+      later_ = std::move(split.communicator);
+      if (needs_rejoin(split.outcome.error())) break;
+    }
+    return script;
+  }
+
+  int timestep() const { return static_cast<int>(world_.successes()); }
+
+  gridcast::Request start_sum(std::int64_t* buffer, std::size_t count) {
+    return world_.start(gridcast::Communicator::typed(gridcast::Collective::allreduce,
+                                                      std::span(buffer, count),
+                                                      std::span(buffer + count, count)));
+  }
+
+  // A call that the others never come to, since they wait for this rank's next sum.
+  gridcast::Request start_ahead() { return later_.value().start({}); }
+
+  // False once this rank is out of the job.
+  bool sum(std::int64_t* buffer, std::size_t count) {
+    script_dawdle();
+    const gridcast::Outcome sum = start_sum(buffer, count).wait();
+    if (sum) script_judge(buffer, sum.members().data(), static_cast<int>(sum.members().size()));
+    return !needs_rejoin(sum.error());
+  }
+
+ private:
+  gridcast::Communicator world_ = gridcast::join();
+  std::optional<gridcast::Communicator> later_;
+};
