@@ -78,4 +78,4 @@ A restarted node used to start a recovery at once, and so failed a collective in
 now asks its neighbours, who wait for a collective to end, or for 5 s. A node whose neighbours are
 absent too first waits 1.5 s for them. I thought that this would bring a machine back in two maps, but
 a row that restarted in no order over 2 s took six. A node that an admitting map missed now waits
-again, and it takes two.
+again, and it takes two. A machine that the placement names takes one ([placement.md](placement.md)).

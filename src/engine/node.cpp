@@ -33,8 +33,8 @@ class Node::Parts {
                 config_.forwarding, host),
         around_{config_, host, router_, now},
         groups_(around_),
-        agreement_(config_.first_map, config_.node, config_.timeouts, config_.nonce, router_,
-                   groups_, host),
+        agreement_(config_.first_map, config_.placement, config_.node, config_.timeouts,
+                   config_.nonce, router_, groups_, host),
         asked_(config_.ranks_per_node) {
     agreement_.set_time(now);
     if (config_.merges_wake_ups) router_.merge_wake_ups();

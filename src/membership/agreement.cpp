@@ -25,8 +25,9 @@ void merge(Findings& all, Findings more, Ledger& ledger) {
 
 }  // namespace
 
-Agreement::Agreement(const Map& first_map, NodeId self, const Timeouts& timeouts,
-                     std::uint64_t nonce, fabric::Router& router, Ledger& ledger, Witness& witness)
+Agreement::Agreement(const Map& first_map, const Placement& placement, NodeId self,
+                     const Timeouts& timeouts, std::uint64_t nonce, fabric::Router& router,
+                     Ledger& ledger, Witness& witness)
     : self_(self),
       timeouts_(timeouts),
       nonce_(nonce),
@@ -35,7 +36,8 @@ Agreement::Agreement(const Map& first_map, NodeId self, const Timeouts& timeouts
       witness_(witness),
       first_map_(first_map),
       map_(first_map),
-      neighbours_(map_, self, timeouts, nonce, router) {}
+      neighbours_(map_, self, timeouts, nonce, router),
+      roll_call_(first_map_, placement, self, timeouts) {}
 
 void Agreement::on_arrival(const fabric::Arrival& arrival) {
   if (ended_) return;
@@ -63,6 +65,9 @@ void Agreement::advance() {
   neighbours_.advance();
   take_link_news();
   if (standing_ == Standing::joiner && settled_in()) seek_admission();
+  if (std::vector<NodeId> answers = roll_call_.take_news(); !answers.empty()) {
+    neighbours_.flood(RollAnswers{epoch(), std::move(answers)}, std::nullopt);
+  }
   if (wave_) step();
   if (isolation_ && standing_ == Standing::member) watch_isolation();
 }
@@ -97,12 +102,16 @@ void Agreement::leave_out_bad_links() {
 }
 
 // A job that runs without this node is not interrupted for it: the joiner asks its neighbours, who
-// know when a collective ends. Nodes whose neighbours are absent too are likely to be coming back
-// together, so they give each other time to start, and one map admits them all. So do the
-// stragglers that such a map missed, although it may have admitted their neighbours.
+// know when a collective ends. The nodes of a lost machine first wait for each other. Any others
+// whose neighbours are absent too may also be coming back together, so they give each other a
+// moment to start. So do the stragglers that a map missed, although it may have admitted their
+// neighbours.
 void Agreement::seek_admission() {
+  if (!last_ || map_.live(self_)) return recover();
+  const Duration since_roll_call = neighbours_.awake() - answer_roll();
+  if (since_roll_call < Duration::zero()) return;
+  if (since_roll_call >= 2 * timeouts_.return_wait()) return recover();
   const Duration waited = neighbours_.awake() - joining_since_;
-  if (!last_ || map_.live(self_) || waited >= 2 * timeouts_.return_wait()) return recover();
   const bool has_absent_neighbour = std::ranges::any_of(kDirections, [&](Direction link) {
     const std::optional<NodeId> neighbour = first_map_.across(self_, link);
     return neighbour && !map_.live(*neighbour);
@@ -113,6 +122,14 @@ void Agreement::seek_admission() {
   for (const Direction link : neighbours_.up_links()) {
     if (asked_to_admit_.insert(link).second) neighbours_.send(link, JoinRequest{epoch()});
   }
+}
+
+// Returns when this node stops waiting for the rest of its machine.
+Time Agreement::answer_roll() {
+  if (!roll_call_.concerns_self()) return joining_since_;
+  roll_call_.hear({self_}, neighbours_.awake());
+  return std::clamp(roll_call_.end(), joining_since_,
+                    joining_since_ + timeouts_.wait_for_machine());
 }
 
 void Agreement::on_link_news(const Neighbours::News& news) {
@@ -127,6 +144,9 @@ void Agreement::on_link_news(const Neighbours::News& news) {
   if (standing_ == Standing::retired || ended_) return;
   // This goes first, so that no neighbour hears of a wave before the map that it follows.
   if (news.up && last_) neighbours_.send(news.link, *last_);
+  if (const std::set<NodeId>& answered = roll_call_.answered(); news.up && !answered.empty()) {
+    neighbours_.send(news.link, RollAnswers{epoch(), {answered.begin(), answered.end()}});
+  }
   if (wave_ || (standing_ == Standing::member && news.fell && map_.across(self_, news.link)))
     lead();
 }
@@ -138,6 +158,8 @@ void Agreement::on_message(Direction from, Message message) {
     if (decision->epoch > epoch()) install(*decision, from);
   } else if (const auto* request = std::get_if<JoinRequest>(&message)) {
     if (request->last_map == epoch()) join_requests_.insert(from);
+  } else if (const auto* answers = std::get_if<RollAnswers>(&message)) {
+    if (answers->last_map == epoch()) roll_call_.hear(answers->nodes, neighbours_.awake());
   } else {
     say_farewell();
     ledger_.job_ended();
@@ -203,9 +225,9 @@ bool Agreement::settled_in() const {
   const Duration patience = last_ ? timeouts_.suspicion / 4 : timeouts_.suspicion;
   return standing_ != Standing::joiner || neighbours_.awake() - joining_since_ >= patience ||
          std::ranges::all_of(kDirections, [&](Direction link) {
-           const auto neighbour = map_.shape().neighbour(self_, link);
-           return !neighbour || !map_.live(*neighbour) || map_.is_cut(self_, link) ||
-                  neighbours_.up(link);
+           const auto neighbour = first_map_.across(self_, link);
+           if (!neighbour || map_.is_cut(self_, link) || neighbours_.up(link)) return true;
+           return !map_.live(*neighbour) && !roll_call_.answered().contains(*neighbour);
          });
 }
 
@@ -331,6 +353,7 @@ void Agreement::install(const Decision& decision, std::optional<Direction> from)
   join_requests_.clear();
   return_waits_since_.reset();
   neighbours_.on_new_map();
+  roll_call_.on_new_map(map_);
   witness_.observe({Point::installed, epoch(), index(decision.origin.leader), map_.live_count()});
   neighbours_.flood(decision, from);
   take_standing(decision, is_next);

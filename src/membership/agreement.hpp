@@ -14,6 +14,7 @@
 #include "membership/event.hpp"
 #include "membership/ledger.hpp"
 #include "membership/neighbours.hpp"
+#include "membership/roll_call.hpp"
 
 namespace gridcast::membership {
 
@@ -25,8 +26,8 @@ enum class Standing : std::uint8_t {
 
 class Agreement {
  public:
-  Agreement(const Map& first_map, NodeId self, const Timeouts& timeouts, std::uint64_t nonce,
-            fabric::Router& router, Ledger& ledger, Witness& witness);
+  Agreement(const Map& first_map, const Placement& placement, NodeId self, const Timeouts& timeouts,
+            std::uint64_t nonce, fabric::Router& router, Ledger& ledger, Witness& witness);
 
   void set_time(Time now) { neighbours_.set_time(now); }
   void on_arrival(const fabric::Arrival& arrival);
@@ -83,6 +84,7 @@ class Agreement {
 
   void leave_out_bad_links();
   void seek_admission();
+  Time answer_roll();
   void lead();
   void enter(Ballot ballot, std::optional<Direction> parent);
   bool settled_in() const;
@@ -108,6 +110,7 @@ class Agreement {
   Map first_map_;
   Map map_;
   Neighbours neighbours_;
+  RollCall roll_call_;
 
   Standing standing_ = Standing::joiner;
   Time joining_since_;

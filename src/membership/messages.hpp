@@ -105,7 +105,14 @@ struct JoinRequest {
   auto fields() { return std::tie(last_map); }
 };
 
-using Message = std::variant<WaveMessage, Decision, Farewell, JoinRequest>;
+// These nodes of lost machines have started, and have their links up. See roll_call.hpp.
+struct RollAnswers {
+  Epoch last_map{};
+  std::vector<NodeId> nodes;
+  auto fields() { return std::tie(last_map, nodes); }
+};
+
+using Message = std::variant<WaveMessage, Decision, Farewell, JoinRequest, RollAnswers>;
 
 // Whether every node and link that these name exists.
 bool fits(const Decision& decision, const Shape& shape);

@@ -21,6 +21,10 @@ struct Timeouts {
 
   // The longest that a healed link or a restarted node waits for an open collective to end.
   Duration return_wait() const { return std::min<Duration>(std::chrono::seconds(5), start / 4); }
+  // The nodes of a machine that is coming back wait so long for each next one to start, and at most
+  // so long for all of them.
+  Duration wait_for_next_node() const { return 2 * return_wait(); }
+  Duration wait_for_machine() const { return start / 4; }
   // How often links are looked at while any packet is unacknowledged.
   Duration tick() const { return link / 6; }
 };

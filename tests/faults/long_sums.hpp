@@ -17,6 +17,7 @@ struct SumJob {
   bool in_place = false;
   std::uint64_t seed = 0;
   membership::Timeouts timeouts;
+  Placement placement;
 };
 
 class LongSums {
@@ -34,6 +35,7 @@ class LongSums {
                     .forwarding = job.forwarding,
                     .speed = job.speed,
                     .timeouts = job.timeouts,
+                    .placement = job.placement,
                     .seed = job.seed,
                     .delay = job.seed == 0 ? 0us : 50us},
                    [this](sim::Process& process) {

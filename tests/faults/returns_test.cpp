@@ -4,6 +4,10 @@
 namespace gridcast::faults {
 namespace {
 
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::Ge;
+using testing::Lt;
 using testing::SizeIs;
 
 constexpr Duration kRestart = 500ms;
@@ -59,6 +63,89 @@ TEST(Returns, ARowThatRestartsOverASecondOrTwoTakesTwoMapsAtMost) {
       EXPECT_EQ(run.sums[0].back().members, 4U * kColumns);
     }
   }
+}
+
+constexpr Shape kGrid{6, 8};
+
+// Nodes die at once, and later some restart. Short sums leave many chances for a map.
+struct Outage {
+  struct Restart {
+    NodeId node{};
+    Duration after{};
+  };
+
+  Outage(const Placement& placement, const std::vector<NodeId>& lost,
+         const std::vector<Restart>& restarts) {
+    LongSums run({.shape = kGrid, .elements = 1 << 8, .placement = placement});
+    constexpr Duration kFirstRestart = 5s;
+    for (const NodeId node : lost) run.at(100ms, [&, node] { run.simulation.kill(node); });
+    for (const auto [node, after] : restarts) {
+      run.at(kFirstRestart + after, [&, node = node] { run.simulation.restart(node); });
+    }
+    run.run([&](Communicator& world, sim::Process& process) {
+      while (world.successes() < 100) {
+        run.sum(world);
+        process.sleep(300ms);
+      }
+    });
+    for (const auto& [epoch, time] : run.maps) {
+      if (time >= kFirstRestart) maps.push_back(time - kFirstRestart);
+    }
+    EXPECT_EQ(run.sums[0].back().members, kGrid.size() - lost.size() + restarts.size());
+  }
+
+  std::vector<Duration> maps;  // From the first restart on.
+};
+
+std::vector<NodeId> nodes_on(const Placement& placement, const std::set<std::size_t>& machines) {
+  std::vector<NodeId> nodes = Map(kGrid).live_nodes();
+  std::erase_if(nodes, [&](NodeId node) { return !machines.contains(placement.machine(node)); });
+  return nodes;
+}
+
+// As on a machine whose processes compete for its cores: two are ready long before the others.
+std::vector<Outage::Restart> two_early(const std::vector<NodeId>& nodes) {
+  std::vector<Outage::Restart> restarts;
+  for (std::size_t turn = 0; turn < nodes.size(); ++turn) {
+    const Duration after = turn < 2 ? 0s : 6s + Duration(5s) * turn / (nodes.size() - 1);
+    restarts.push_back({nodes[turn * 5 % nodes.size()], after});
+  }
+  return restarts;
+}
+
+TEST(Returns, AMachineTakesOneMapAsSoonAsItsLastNodeIsUp) {
+  std::vector<std::uint16_t> scattered(kGrid.size());
+  for (const int node : {9, 13, 27, 38}) scattered[node] = 1;
+  for (const Placement& placement :
+       {Placement::row_on_each_machine(kGrid), Placement::blocks(kGrid, 3, 3),
+        Placement::blocks(kGrid, kGrid.rows, 1), Placement(scattered)}) {
+    const std::vector<NodeId> lost = nodes_on(placement, {1});
+    EXPECT_THAT(Outage(placement, lost, two_early(lost)).maps,
+                ElementsAre(AllOf(Ge(11s), Lt(11'500ms))))
+        << placement.machines() << " machines";
+  }
+}
+
+TEST(Returns, TwoMachinesThatStartTogetherTakeOneMap) {
+  const Placement rows = Placement::row_on_each_machine(kGrid);
+  std::vector<Outage::Restart> restarts = two_early(nodes_on(rows, {2}));
+  for (const NodeId node : nodes_on(rows, {1})) restarts.push_back({node, 1s});
+  EXPECT_THAT(Outage(rows, nodes_on(rows, {1, 2}), restarts).maps, SizeIs(1));
+}
+
+TEST(Returns, AMachineDoesNotWaitForEverForANodeThatNeverStarts) {
+  const Placement rows = Placement::row_on_each_machine(kGrid);
+  const std::vector<NodeId> lost = nodes_on(rows, {1});
+  std::vector<Outage::Restart> restarts;
+  for (const NodeId node : std::span(lost).subspan(1)) restarts.push_back({node, 0s});
+  EXPECT_THAT(Outage(rows, lost, restarts).maps, ElementsAre(Lt(10'500ms)));
+}
+
+TEST(Returns, ANodeWhoseMachineIsInTheMapWaitsForNobody) {
+  EXPECT_THAT(
+      Outage(Placement::row_on_each_machine(kGrid), {node_id(9), node_id(13)}, {{node_id(9), 0s}})
+          .maps,
+      ElementsAre(Lt(300ms)));
 }
 
 }  // namespace
