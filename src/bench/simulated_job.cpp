@@ -98,7 +98,10 @@ class SimulatedJob final : public Controls {
             .jitter = options_.late,
             .noise = options_.noise,
             .patience = std::chrono::hours(24 * 365),  // The conductor watches for hangs.
-            .memory = &pool_.provenance};
+            .memory = &pool_.provenance,
+            .warn = [this](std::string_view text) {
+              conductor_.hear({.notices = {std::string(text)}});
+            }};
   }
 
   void strike_next() {

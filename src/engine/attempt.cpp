@@ -1,5 +1,6 @@
 #include "engine/attempt.hpp"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -89,6 +90,7 @@ void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
           ? std::make_shared<const plan::Program>(resumption->planned_on->planner.rerouted(
                 buffers.problem(), seat_.self, seating.planner.site()))
           : seat_.program(label_.check, buffers.problem());
+  warn_of_fallback(call.collective, *program);
   if (program->borrows_links) lease_ = Lease::wanted;
   // After a new map, old credit says nothing about the routes.
   starts_before_go_ = !around_.grid_is_shared && !resumption;
@@ -97,6 +99,20 @@ void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
     execution_ = std::make_unique<Execution>(program, std::move(buffers), label_, around_);
   if (resumption) execution_->resume(program);
   execution_->limit_untried_routes(program->borrows_links ? kMostBytesBeforeGo : SIZE_MAX);
+}
+
+// Every member finds the same, and remembers it. Only the first says so, and only the first time.
+void Attempt::warn_of_fallback(Collective collective, const plan::Program& program) {
+  const auto asked = around_.config.algorithms.find(collective);
+  if (asked == around_.config.algorithms.end() || asked->second == program.algorithm) return;
+  const bool is_news = around_.known_to_fall_back.insert(collective).second;
+  const std::vector<NodeId>& members = seat_.seating->nodes();
+  if (!is_news || seat_.self != members.front()) return;
+  around_.host.warn(fmt::format(
+      "{}={} was asked for, but cannot run this call over {} nodes of map {}, so {} does instead; "
+      "this is said only once",
+      name(collective), asked->second, members.size(), static_cast<std::uint32_t>(around_.epoch),
+      program.algorithm));
 }
 
 void Attempt::on_packet(fabric::Packet packet) {

@@ -90,6 +90,7 @@ class Attempt {
   const plan::Branch& tree_for_result() const { return swaps_trees_ ? seat_.commits : seat_.calls; }
   const plan::Branch& tree_for_commit() const { return swaps_trees_ ? seat_.calls : seat_.commits; }
   void plan(std::span<const LocalCall> calls, Resumption* resumption);
+  void warn_of_fallback(Collective collective, const plan::Program& program);
   void advance_lease();
   void advance_commit();
   void begin_clearing();

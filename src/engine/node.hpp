@@ -42,6 +42,7 @@ class Host : public fabric::Wire, public membership::Witness {
  public:
   virtual void notify(Slot slot, Notice notice) = 0;
   virtual Memory& memory() = 0;
+  virtual void warn(std::string_view text) = 0;  // For the job's log.
 };
 
 // A driver makes the node once all its ranks are attached, and ends it if any of them dies.

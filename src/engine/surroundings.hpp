@@ -1,6 +1,8 @@
 // What all of a node's communicators share.
 #pragma once
 
+#include <set>
+
 #include "engine/node.hpp"
 #include "fabric/router.hpp"
 
@@ -20,6 +22,7 @@ struct Surroundings {
   std::uint64_t failures = 0;
   std::uint64_t resent_bytes = 0;
   std::uint64_t reruns = 0;
+  std::set<Collective> known_to_fall_back;  // The algorithm that was asked for could not run.
 
   void announce(membership::Point point, CommunicatorId communicator, Sequence sequence,
                 std::uint32_t detail = 0) const {

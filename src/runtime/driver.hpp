@@ -44,6 +44,7 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   void observe(const membership::Event& event) override;
   void notify(engine::Slot slot, engine::Notice notice) override;
   engine::Memory& memory() override { return ranks_; }
+  void warn(std::string_view text) override { log_.warning(text); }
 
   void line_opened(Direction side, LineNumber number, Line line) override;
   void neighbour_gone(Direction side) override;

@@ -90,6 +90,10 @@ engine::Memory& Incarnation::memory() {
   return stage_.setup.memory ? *stage_.setup.memory : stage_.real_bytes;
 }
 
+void Incarnation::warn(std::string_view text) {
+  if (!killed_ && stage_.setup.warn) stage_.setup.warn(text);
+}
+
 void Incarnation::attach() {
   if (++attached_ < ranks_.size()) return;
   const Setup& setup = stage_.setup;

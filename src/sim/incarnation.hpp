@@ -43,6 +43,7 @@ class Incarnation final : public engine::Host, public Home {
   void observe(const membership::Event& event) override;
   void notify(engine::Slot slot, engine::Notice notice) override;
   engine::Memory& memory() override;
+  void warn(std::string_view text) override;
 
   NodeId node() const override { return node_; }
   int incarnation() const override { return number_; }

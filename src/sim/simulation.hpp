@@ -38,6 +38,7 @@ struct Setup {
   Duration patience = std::chrono::seconds(200);
   engine::Memory* memory = nullptr;             // Real bytes unless given.
   std::function<void(fabric::Packet&)> tamper;  // May change each packet as it is sent.
+  std::function<void(std::string_view)> warn;   // Takes the warnings for the job's log.
 };
 
 // What a rank's program has in place of an operating system. Its own code takes no time, so a loop

@@ -19,6 +19,7 @@ struct Bystanders final : engine::Host, Switchboard::Listener {
   void observe(const membership::Event& /*event*/) override {}
   void notify(engine::Slot /*slot*/, engine::Notice /*notice*/) override {}
   engine::Memory& memory() override { return bytes; }
+  void warn(std::string_view /*text*/) override {}
   void line_opened(Direction /*side*/, LineNumber /*number*/, Line /*line*/) override {}
   void neighbour_gone(Direction /*side*/) override {}
   void neighbour_reachable(Direction /*side*/) override {}
