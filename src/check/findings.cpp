@@ -10,6 +10,8 @@ namespace gridcast::check {
 namespace {
 
 using Kind = Finding::Kind;
+using report::kLeastHeadroom;
+using report::kWindowMargin;
 
 std::vector<std::size_t> both(std::size_t one, std::size_t other) {
   return one == other ? std::vector{one} : std::vector{one, other};
@@ -164,7 +166,7 @@ std::vector<Finding> judge(const Measurements& measurements, const Capacities& c
                            const Forecast& forecast) {
   std::vector<Finding> findings;
   if (forecast.emulated) find_shortfalls(measurements, capacities, forecast, findings);
-  if (forecast.window && forecast.seconds * kWindowMargin > observe::seconds(*forecast.window)) {
+  if (forecast.window && !report::keeps(*forecast.window, forecast.seconds)) {
     findings.push_back(
         {Kind::missed_window,
          fmt::format("a timestep of {} needs about {:.3g} s, and its window of {} must leave "

@@ -6,11 +6,9 @@
 namespace gridcast::check {
 
 // docs/cluster.md lists these thresholds, and journal/check.md says where they come from.
-inline constexpr double kSlowShare = 0.5;       // Of the median of like paths.
-inline constexpr double kMostStolen = 0.10;     // Of a machine's CPU time.
-inline constexpr double kMostLate = 0.10;       // Of a machine's wake-ups.
-inline constexpr double kLeastHeadroom = 1.25;  // A measured rate over an emulated job's need.
-inline constexpr double kWindowMargin = 1.10;   // The window over the forecast.
+inline constexpr double kSlowShare = 0.5;    // Of the median of like paths.
+inline constexpr double kMostStolen = 0.10;  // Of a machine's CPU time.
+inline constexpr double kMostLate = 0.10;    // Of a machine's wake-ups.
 
 struct Finding {
   enum class Kind : std::uint8_t {

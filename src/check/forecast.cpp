@@ -1,7 +1,5 @@
 #include "check/forecast.hpp"
 
-#include "observe/wording.hpp"
-
 namespace gridcast::check {
 namespace {
 
@@ -44,25 +42,13 @@ std::vector<Load> list_loads(const Map& map, const Capacities& capacities) {
   return all;
 }
 
-// Also raises each resource's need to what this step asks of it.
-double seconds_of(const report::Schedule& schedule, LinkSpeed speed, std::vector<Load>& loads) {
-  const std::vector<plan::Traffic::Node>& nodes = schedule.verdict.traffic.nodes;
-  double planned = std::max(schedule.chosen().tuning.seconds, schedule.bound_seconds);
-  for (const plan::Traffic::Node& node : nodes) {
-    const auto bytes = static_cast<double>(std::max(node.sent, node.received));
-    planned = std::max(planned, bytes / speed.bytes_per_second);
+double bytes_through(const Load& load, const report::Schedule& schedule) {
+  double bytes = 0;
+  for (const auto& [node, side] : load.senders) {
+    bytes +=
+        static_cast<double>(schedule.verdict.traffic.nodes[index(node)].links[index(side)].bytes);
   }
-  double seconds = planned;
-  for (auto& [resource, senders] : loads) {
-    double bytes = 0;
-    for (const auto& [node, side] : senders) {
-      bytes += static_cast<double>(nodes[index(node)].links[index(side)].bytes);
-    }
-    if (bytes == 0) continue;
-    resource.need = std::max(resource.need, bytes / planned);
-    seconds = std::max(seconds, bytes / std::max(resource.rate, 1.0));
-  }
-  return seconds;
+  return bytes;
 }
 
 }  // namespace
@@ -72,20 +58,27 @@ Forecast make_forecast(bench::Workload workload, const runtime::Settings& settin
   if (!settings.emulate && capacities.speed) workload.speed = *capacities.speed;
   Forecast forecast{workload.name, settings.emulate, workload.window};
   std::vector<Load> loads = list_loads(workload.map, capacities);
-  const Shape& shape = workload.map.shape();
-  for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
-    const bench::Step& step = workload.steps[number];
-    double seconds = observe::seconds(step.time);
-    if (report::has_schedule(step)) {
-      seconds = seconds_of(report::rehearse(workload, {.step = number}, settings.algorithms),
-                           workload.speed, loads);
+  const auto seconds_of = [&](const report::Schedule& schedule, double headroom) {
+    double seconds = report::planned_seconds(schedule, workload.speed);
+    for (const Load& load : loads) {
+      const double rate = std::max(load.resource.rate / headroom, 1.0);
+      seconds = std::max(seconds, bytes_through(load, schedule) / rate);
     }
-    // A call commits with a wave to the middle of the grid and one back, which no plan counts.
-    if (step.calls_library()) {
-      seconds += (shape.rows + shape.columns) * observe::seconds(workload.speed.latency);
+    return seconds;
+  };
+  const auto noting_needs = [&](const report::Schedule& schedule) {
+    const double planned = report::planned_seconds(schedule, workload.speed);
+    for (Load& load : loads) {
+      load.resource.need = std::max(load.resource.need, bytes_through(load, schedule) / planned);
     }
-    forecast.seconds += seconds * step.repeat;
-  }
+    return seconds_of(schedule, 1);
+  };
+  forecast.seconds = report::timestep_seconds(workload, settings.algorithms, noting_needs);
+  // For the job as it is, a lack of headroom is a finding of its own. Here it must show as time.
+  const double headroom = report::headroom(capacities.machines.size(), workload.map);
+  forecast.one_dead = report::worst_death(
+      workload, settings.algorithms,
+      [&](const report::Schedule& schedule) { return seconds_of(schedule, headroom); });
   for (const Load& load : loads) forecast.resources.push_back(load.resource);
   return forecast;
 }

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "check/capacities.hpp"
-#include "report/schedule.hpp"
+#include "report/timestep.hpp"
 
 namespace gridcast::check {
 
@@ -24,6 +24,7 @@ struct Forecast {
   bool emulated = false;
   std::optional<Duration> window;
   double seconds = 0;  // Of a timestep.
+  std::optional<report::WorstDeath> one_dead;
   std::vector<Resource> resources;
 };
 

@@ -62,7 +62,7 @@ class Surveyor final : public launch::Observer {
     if (found_.troubles.empty() && found_.nodes.size() < found_.map.live_count()) {
       found_.troubles.emplace_back("another machine stopped the check");
     }
-    return {std::move(found_), ending.signal, launcher_.reports()};
+    return {std::move(found_), ending.signal, launcher_.reports(), launcher_.placement()};
   }
 
   void started(const launch::Process& process) override { probes_.insert(process.pid); }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "check/measurements.hpp"
+#include "grid/placement.hpp"
 #include "launch/job.hpp"
 
 namespace gridcast::check {
@@ -11,6 +12,7 @@ struct Survey {
   Measurements measurements;
   int signal = 0;       // That interrupted it.
   bool reports = true;  // See launch::Launcher::reports().
+  Placement placement;  // That a job would be given on these machines.
 };
 
 // The job's program holds only the words to put before each probe's command, if any.

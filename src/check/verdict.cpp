@@ -90,6 +90,10 @@ std::string Verdict::forecast_text() const {
   std::string text =
       fmt::format("{}: about {:.3g} s a timestep", forecast_->workload, forecast_->seconds);
   if (forecast_->window) text += fmt::format(", in a window of {}", short_time(*forecast_->window));
+  if (forecast_->one_dead) {
+    text += "\nwith one node dead: " +
+            describe(*forecast_->one_dead, measurements_.map.shape(), forecast_->window);
+  }
   const auto tightest = std::ranges::max_element(forecast_->resources, {}, [](const Resource& it) {
     return it.need / std::max(it.rate, 1.0);
   });
@@ -170,6 +174,13 @@ Json Verdict::json() const {
   }
   if (forecast_) all["timestep_s"] = forecast_->seconds;
   if (forecast_ && forecast_->window) all["window_s"] = observe::seconds(*forecast_->window);
+  if (forecast_ && forecast_->one_dead) {
+    const report::WorstDeath& death = *forecast_->one_dead;
+    all["one_dead"] = {{"node", death.node}, {"timestep_s", death.seconds}};
+    if (forecast_->window) {
+      all["one_dead"]["keeps_window"] = report::keeps(*forecast_->window, death.seconds);
+    }
+  }
   all["machines"] = machines_json();
   all["links"] = links_json();
   return all;

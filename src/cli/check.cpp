@@ -36,6 +36,7 @@ int run_check(CheckOptions options) {
 
   check::Survey survey = check::take_survey(options.job, options.load_time);
   if (survey.signal != 0) return kBySignal + survey.signal;
+  if (workload) workload->placement = workload->placement.with_machines_of(survey.placement);
   const check::Verdict verdict(std::move(survey.measurements), settings, workload);
   if (survey.reports) fmt::print("{}", verdict.text());
   if (survey.reports && !options.json.empty()) {

@@ -5,7 +5,9 @@
 #include "bench/group.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
+#include "observe/wording.hpp"
 #include "report/schedule_formats.hpp"
+#include "report/timestep.hpp"
 #include "runtime/quantities.hpp"
 #include "runtime/settings.hpp"
 
@@ -77,6 +79,19 @@ bool as_promised(const report::Schedule& schedule) {
                               schedule.chosen().algorithm == "naive");
 }
 
+void print_forecast(const bench::Workload& workload, const report::Algorithms& algorithms) {
+  const auto seconds_of = [&](const report::Schedule& schedule) {
+    return report::nominal_seconds(schedule, workload.speed);
+  };
+  const double seconds = report::timestep_seconds(workload, algorithms, seconds_of);
+  fmt::print("\n\nOn {} machines of {}/s: {}\n", workload.placement.machines(),
+             observe::short_size(workload.placement.bytes_per_second(workload.speed)),
+             report::describe_timestep(seconds, workload.window));
+  if (const auto death = report::worst_death(workload, algorithms, seconds_of)) {
+    fmt::print("With one node dead: {}\n", describe(*death, workload.map.shape(), workload.window));
+  }
+}
+
 int show_plans(const PlanOptions& options) {
   bench::Workload workload;
   if (!options.file.empty())
@@ -105,7 +120,11 @@ int show_plans(const PlanOptions& options) {
       fmt::print("{}{}", std::exchange(between, "\n\n"), schedule_text(schedule, options.view));
     }
   }
-  if (options.json) fmt::print("{}\n", all.dump());
+  if (options.json) {
+    fmt::print("{}\n", all.dump());
+  } else if (!options.file.empty() && workload.placement.machines() > 1) {
+    print_forecast(workload, settings.algorithms);
+  }
   return all_sound ? 0 : 1;
 }
 

@@ -80,6 +80,15 @@ TEST_F(Judgement, FailsAWorkloadThatTheLinksAreAllTooSlowFor) {
   EXPECT_THAT(findings(), ElementsAre(StartsWith("missed window")));
 }
 
+TEST_F(Judgement, SaysWhetherTheWindowOutlastsADeadNode) {
+  deal(64, 200);
+  EXPECT_THAT(verdict(false).text(), testing::ContainsRegex("one node dead: .* keeps the window"));
+  EXPECT_GT(verdict(false).json()["one_dead"]["timestep_s"], 0);
+  deal(64, 80);
+  EXPECT_THAT(verdict(false).text(), testing::ContainsRegex("one node dead: .* misses the window"));
+  EXPECT_EQ(verdict(false).json()["one_dead"]["keeps_window"], false);
+}
+
 TEST_F(Judgement, NamesASlowLinkAndWhatItDoesToTheWindow) {
   deal(64, 100);
   node(28).sides[Direction::west].rate_in = rate(10);

@@ -55,6 +55,14 @@ TEST_F(PlanCommand, CountsTheBytesThatCrossBetweenMachines) {
             "[[0,1000000],[1000000,0]]\n");
 }
 
+TEST_F(PlanCommand, SaysWhetherTheWindowOutlastsADeadNode) {
+  const std::string job = "gridcast plan " HERE "/../../workloads/stratus-forge.toml --grid 8x8 ";
+  EXPECT_THAT(run(job + "--machines 8 --bandwidth 2Gbit/s").output,
+              testing::ContainsRegex("one node dead: .* keeps the window of 6 s \\(node"));
+  EXPECT_THAT(run(job + "--machines 8 --machine-bandwidth 500Mbit/s").output,
+              testing::ContainsRegex("one node dead: .* misses the window"));
+}
+
 TEST_F(PlanCommand, RefusesBadInputInOneLine) {
   for (const char* flags : {"--root 64", "--op barrier", "--bytes lots", "--bytes 900000GB",
                             "--dead 64", "--machines 65", "--algorithm quick", "missing.toml"}) {
