@@ -1,8 +1,9 @@
 add_library(random_client STATIC client.cpp recorder.cpp script.cpp specimen.cpp values.cpp)
 target_link_libraries(random_client PUBLIC gridcast_sim gridcast_history)
 
-add_library(fault_schedules STATIC bottlenecks.cpp damage.cpp saboteur.cpp schedule.cpp trial.cpp)
-target_link_libraries(fault_schedules PUBLIC random_client gridcast_plan)
+add_library(fault_schedules STATIC bottlenecks.cpp damage.cpp placements.cpp saboteur.cpp
+            schedule.cpp trial.cpp)
+target_link_libraries(fault_schedules PUBLIC random_client gridcast_plan gridcast_runtime)
 
 add_executable(fault-schedules schedules_main.cpp)
 target_link_libraries(fault-schedules PRIVATE fault_schedules nlohmann_json::nlohmann_json)
@@ -16,6 +17,6 @@ target_compile_definitions(real_trial PRIVATE GRIDCAST_RANDOM_CLIENT="$<TARGET_F
 add_dependencies(real_trial random-client)
 
 add_executable(process-faults processes_main.cpp)
-target_link_libraries(process-faults PRIVATE real_trial)
+target_link_libraries(process-faults PRIVATE fault_schedules real_trial)
 
 gridcast_tests(faults USES fault_schedules real_trial)

@@ -5,7 +5,9 @@
 
 #include <ostream>
 
+#include "placements.hpp"
 #include "plan/algorithm.hpp"
+#include "runtime/placement_text.hpp"
 #include "saboteur.hpp"
 
 namespace gridcast::faults {
@@ -64,6 +66,7 @@ sim::Setup draw_setup(std::uint64_t seed, Random& random) {
   if (Random(~seed).percent(25)) {
     setup.forwarding = setup.emulated ? Forwarding::port : Forwarding::router;
   }
+  setup.placement = draw_placement(seed, setup.first_map.shape(), setup.speed);
   if (setup.first_map.live_count() > 64) setup.ranks_per_node = 1;
   // Heartbeats through the two long waits would otherwise take most of a campaign's time.
   setup.timeouts.isolation = 30s;
@@ -81,10 +84,12 @@ std::string describe(const sim::Setup& setup) {
   }
   return fmt::format(
       "{} with {} live and {} cut, {} ranks a node, emulated {}, forwarding {}, {} B/s, "
-      "jitter {} ns, delay {} ns, {}\n",
+      "placement {} at {} B/s, jitter {} ns, delay {} ns, {}\n",
       setup.first_map.shape().describe(), setup.first_map.live_count(),
       setup.first_map.cuts().size(), setup.ranks_per_node, setup.emulated, name(setup.forwarding),
-      setup.speed.bytes_per_second, setup.jitter.count(), setup.delay.count(),
+      setup.speed.bytes_per_second,
+      runtime::placement_text(setup.placement, setup.first_map.shape()),
+      setup.placement.bytes_per_second(setup.speed), setup.jitter.count(), setup.delay.count(),
       fmt::join(algorithms, " "));
 }
 
@@ -122,6 +127,7 @@ Verdict run_schedule(std::uint64_t seed, std::ostream* story) {
   for (const auto& [point, count] : saboteur.points_struck())
     verdict.tally["struck_at." + point] = count;
   verdict.tally[setup.first_map.shape().size() < 256 ? "runs.up_to_8x8" : "runs.from_16x16"] = 1;
+  if (setup.placement.machines() > 1) verdict.tally["runs.on_several_machines"] = 1;
   if (malice != Malice::harmless || !verdict.complaints.empty()) return verdict;
 
   sim::Setup other_timing = setup;
