@@ -31,6 +31,57 @@ Two shapes do worse, and `gridcast plan --machines N` says so. A 32x32 mesh need
 a tall grid the allreduce turns on its side and the broadcast does not, so no placement suits both:
 64x16 on 32 machines needs 4.03 GB for the allreduce, where 16x64 on 16 needs 256 MB. Make it wide.
 
+## Telling the plans
+
+The placement may decide a sum's order, so it is a setting, and never something that nodes find out.
+
+| how to write it | why not, or why |
+| --- | --- |
+| Only a number of machines | It cannot say what `mpirun --map-by node` or a wiring file does. |
+| A machine for each node, in a list or a file | 87 kB in every rank's environment at 16,384 nodes, or a file on every machine. |
+| **Names for the usual shares, and a list with runs** | `rows`, `4x8`, `0-4,...`. Each placement has one shortest form, which neighbours compare and results print. |
+
+The launcher counts hosts by their names as written, and not by their addresses, so a name that is
+given to a replacement changes nothing. The MPI drop-in cannot use host names: the kernel grid's ranks
+share one, and each has a network of its own. It uses the identity that its exchange already traded.
+
+## Would it keep its window with a node dead?
+
+Planning and verifying a timestep of the main job takes 1.7 s, so all 1,024 deaths would take half an
+hour. `check` and `plan --machines` try four to six places at once. My first forecast let each network
+carry its full rate, and promised 4.98 s where the simulator takes 6.6: a network that is nearly full
+never catches up after a stall. It now allows the quarter of headroom that `check` already asked for.
+With 32 machines of 240 MB/s, and the plans of `7ce3f8c`:
+
+| seconds a timestep | healthy | a cut | one dead | a mesh | two dead in a row |
+| --- | --- | --- | --- | --- | --- |
+| Forecast | 4.85 | 5.38 | 5.90 | 5.92 | 8.46 |
+| With the 10% that a window must leave | 5.34 | 5.92 | 6.49 | 6.51 | 9.31 |
+| Simulated, under the machines' noise | 5.32 | 5.95 | 6.6 | 6.7 | 8.1 |
+
+## A machine that comes back
+
+On 32 virtual machines, two nodes of a returning row were admitted a map before the other 30, and that
+timestep took 11.2 s. A node used to wait 1.5 s from its own start, but the benchmark's ranks first touch
+512 MB each, on shared cores, which is the likely reason that they were further apart. A simulated row whose last
+node starts 11 s after its first took three maps.
+
+| option | why not, or why |
+| --- | --- |
+| Wait longer | Every return pays the whole wait, and any fixed one is too short somewhere. |
+| The launcher holds its ranks until all are ready | It does not know when they call `join()`, and not every job has one. |
+| The survey turns away an incomplete machine | Each try freezes the job. |
+| **A roll call** | The placement says whom to wait for. One map, within half a second of the last node's start. |
+
+It applies only where the map has no node of the machine, so a node that crashed alone is as quick as
+before. The price: if only some of a lost machine's nodes ever start, they wait 10 s, where it was 1.5.
+A map that some other fault brings about still admits whoever has started.
+
+`benchmarks/machine-returns` tries it on real processes, with a launcher for each row on one host.
+At full size on 4x8, with two nodes 4 s early, it took two maps before and takes one now. Those timesteps
+took 4.74 and 4.77 s, and 4.81 s now, against 4.7 s healthy: on one host a part of a row costs nothing.
+So the rest of a return is cheap: one failed call, planning, and the newcomers' making of their inputs.
+
 ## How results come together
 
 Any machine may be lost, the first included, and there may be no shared disk.

@@ -32,6 +32,16 @@ class BenchCommand : public testing::Test {
       std::filesystem::temp_directory_path() / fmt::format("gridcast-bench-test-{}", getpid());
 };
 
+TEST_F(BenchCommand, PrintsThePlacementAndScalesTheMachinesRate) {
+  ASSERT_EQ(run(WORKLOADS "/stratus-forge.toml --grid 2x3 --scale 100 --timesteps 1 "
+                          "--placement 0:3,1:3 --machine-bandwidth 300MB/s"),
+            0)
+      << output();
+  EXPECT_THAT(output(), HasSubstr("2 machines of 3 MB/s: --placement rows"));
+  EXPECT_EQ(result()["workload"]["grid"]["placement"], "rows");
+  EXPECT_EQ(result()["workload"]["grid"]["machine_bytes_per_second"], 3e6);
+}
+
 TEST_F(BenchCommand, WritesEveryFieldOfTheFormat) {
   ASSERT_EQ(run(WORKLOADS "/stratus-forge.toml --grid 2x3 --scale 100 --timesteps 1"), 0)
       << output();

@@ -106,6 +106,29 @@ TEST_F(Machines, AWiringFileSaysWhichNodesEachOneRunsAndTurnsEmulationOff) {
             "[1] false\n[2] false\n");
 }
 
+TEST_F(Machines, ThePlacementCountsHostsAndNotTasks) {
+  EXPECT_EQ(run(fmt::format(R"(export SLURM_STEP_NUM_TASKS=4 SLURM_STEP_NODELIST=$A,$B
+        for task in 0 1 2 3; do
+          SLURM_PROCID=$task SLURM_LOCALID=$((task % 2)) \
+            gridcast run --grid 4x3 {} --no-labels -- printenv GRIDCAST_PLACEMENT &
+        done | uniq)",
+                            among("''")))
+                .output,
+            "2x3\n");
+}
+
+TEST_F(Machines, APlacementThatIsGivenIsKeptAndFollowedIfItHasAsManyMachines) {
+  const auto second_share = [&](const char* placement) {
+    return run(fmt::format(R"(for m in $A $B; do
+          gridcast run --grid 2x2 {} --machine $m --placement {} -- printenv GRIDCAST_PLACEMENT > $m &
+        done; wait; sort $B)",
+                           among("$A,$B"), placement))
+        .output;
+  };
+  EXPECT_EQ(second_share("columns"), "[1] columns\n[3] columns\n");
+  EXPECT_EQ(second_share("nodes"), "[2] nodes\n[3] nodes\n");
+}
+
 TEST_F(Machines, SlurmTasksShareOutANodesRanks) {
   EXPECT_EQ(run(fmt::format(R"(export SLURM_STEP_NUM_TASKS=4 SLURM_STEP_NODELIST=$A,$B
         for task in 0 1 2 3; do

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "runtime/settings.hpp"
+#include "runtime/job.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -78,6 +78,19 @@ TEST(PlacementText, AMachineCarriesTwiceTheBandwidthUnlessTold) {
   };
   EXPECT_EQ(rate({{"bandwidth", "5MB/s"}}), 10e6);
   EXPECT_EQ(rate({{"machine-bandwidth", "7MB/s"}, {"placement", "rows"}}), 7e6);
+}
+
+// Rank 0 hears that the last node is on its own machine, and the two between on another.
+TEST(PlacementText, AnExchangeFillsItInUnlessItIsGiven) {
+  const auto found = [](SettingTexts texts) {
+    texts.merge(SettingTexts{{"grid", "1x4"}, {"wrap", "false"}, {"listen", "127.0.0.1"}});
+    const Job job = Job::from_exchange(read_settings(texts), [](const std::string& mine) {
+      return std::vector<std::string>{mine, "7 127.0.0.1 1", "7 127.0.0.1 2", mine};
+    });
+    return job.terms().at("placement");
+  };
+  EXPECT_EQ(found({}), "0,1:2,...");
+  EXPECT_EQ(found({{"placement", "1"}}), "1");
 }
 
 }  // namespace

@@ -193,6 +193,16 @@ TEST(Relay, CannotFlipEncryptedBits) {
   EXPECT_TRUE(flipped);
 }
 
+TEST(Relay, NeighboursMustAgreeOnTheMachines) {
+  for (const auto& [setting, text] :
+       SettingTexts{{"placement", "nodes"}, {"machine-bandwidth", "1MB/s"}}) {
+    HandStartedJob job("1x2");
+    job.start(1);
+    EXPECT_THAT(job.start(0, {{setting, text}}).hear(),
+                HasSubstr("`" + setting + "` must be the same"));
+  }
+}
+
 TEST(Relay, NeighboursMustAgreeOnEncryption) {
   HandStartedJob job("1x2", {{"transport", "tcp"}});
   job.start(1);
