@@ -9,6 +9,7 @@
 
 #include "observe/wording.hpp"
 #include "runtime/kernel_counters.hpp"
+#include "runtime/placement_text.hpp"
 #include "runtime/quantities.hpp"
 
 namespace gridcast::runtime {
@@ -58,6 +59,9 @@ Driver::Driver(Job& job, Poller& poller, Inbox& inbox)
 
 void Driver::start() {
   if (!gather_ranks()) return;
+  if (log_.shows(LogLevel::info)) {
+    log_.info("the placement is " + placement_text(settings_.placement, settings_.shape));
+  }
   node_.emplace(config_of(settings_), static_cast<Host&>(*this), clock_now());
   switchboard_.open_lines();
 }

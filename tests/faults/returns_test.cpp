@@ -148,5 +148,47 @@ TEST(Returns, ANodeWhoseMachineIsInTheMapWaitsForNobody) {
       ElementsAre(Lt(300ms)));
 }
 
+// Nodes die, restart and pause, and links fail, both on the returning machine and beside it.
+TEST(Returns, FaultsDuringARollCallKeepNobodyOut) {
+  constexpr Shape kShape{4, 4};
+  constexpr std::size_t kSums = 150;
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    sim::Random random(seed);
+    const Placement placement =
+        Placement::blocks(kShape, 1 + static_cast<int>(seed % 2), seed % 2 == 0 ? 4 : 2);
+    LongSums run({.shape = kShape, .elements = 1 << 8, .seed = seed, .placement = placement});
+    sim::Simulation& simulation = run.simulation;
+    for (const NodeId node : Map(kShape).live_nodes()) {
+      if (placement.machine(node) != 1) continue;
+      run.at(100ms, [&, node] { simulation.kill(node); });
+      run.at(1s + random.up_to(8s), [&, node] { simulation.restart(node); });
+    }
+    for (int fault = 0; fault < 3; ++fault) {
+      const NodeId node = node_id(1 + random.below(kShape.size() - 1));
+      const Link link{node, *kShape.neighbour(node, random.pick(kDirections))};
+      const Duration when = 1s + random.up_to(9s);
+      const Duration length = random.up_to(2s);
+      if (fault == 0) run.at(when, [&, node] { simulation.restart(node); });
+      if (fault == 1) run.at(when, [&, node, length] { simulation.pause(node, length); });
+      if (fault == 2) {
+        run.at(when, [&, link] { simulation.cut(link); });
+        run.at(when + length, [&, link] { simulation.heal(link); });
+      }
+    }
+    run.run([&](Communicator& world, sim::Process& process) {
+      while (world.successes() < kSums) {
+        run.sum(world);
+        if (needs_rejoin(run.sums[world.rank()].back().error)) world = world.rejoin();
+        process.sleep(200ms);
+      }
+    });
+    for (const auto& [rank, sums] : run.sums) {
+      EXPECT_EQ(sums.back().members, kShape.size()) << "on rank " << rank;
+      EXPECT_EQ(sums.back().digest, run.sums[0].back().digest) << "on rank " << rank;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace gridcast::faults
