@@ -80,7 +80,9 @@ A map that some other fault brings about still admits whoever has started.
 `benchmarks/machine-returns` tries it on real processes, with a launcher for each row on one host.
 At full size on 4x8, with two nodes 4 s early, it took two maps before and takes one now. Those timesteps
 took 4.74 and 4.77 s, and 4.81 s now, against 4.7 s healthy: on one host a part of a row costs nothing.
-So the rest of a return is cheap: one failed call, planning, and the newcomers' making of their inputs.
+Simulated on 32x32 under the machines' noise, with two nodes 5 s early, the timesteps of the two maps
+took 9.64 and 6.17 s. The same two now take 5.61 and 5.57 s. So the rest of a return is cheap: one
+failed call, planning, and the newcomers' making of their inputs.
 
 ## How results come together
 
