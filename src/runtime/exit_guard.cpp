@@ -106,9 +106,11 @@ void ExitHalt::halt() {
   const BlockedSignals blocked;  // A handler that called exit() would come here again.
   const std::lock_guard lock(mutex_);
   if (ends_waits_.joinable()) return;
-  log_.warning(fmt::format("rank {} dies, because it exits with a call open", rank_));
   try {
-    if (node_.halt(clock_now() + kWaitForHalt)) {
+    // First, since writing to the log takes long, and a Fortran routine may be freeing its arrays.
+    const bool has_halted = node_.halt(clock_now() + kWaitForHalt);
+    log_.warning(fmt::format("rank {} dies, because it exits with a call open", rank_));
+    if (has_halted) {
       ends_waits_ = start_library_thread("gridcast-exit", [this] {
         std::this_thread::sleep_for(kWaitForProcessEnd);
         inbox_.put(engine::Refused{"the process is exiting"});

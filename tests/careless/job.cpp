@@ -1,4 +1,5 @@
-// careless-job SEED PROGRAM...: runs one job of careless ranks under faults, and judges it.
+// careless-job [--no-faults] SEED PROGRAM...: runs one job of careless ranks under faults, and
+// judges it.
 //
 // It prints all that happens, and last its verdict as a line of JSON. A rank's line that starts
 // with WRONG is a complaint. The first word of any other is counted, and one that starts with
@@ -128,8 +129,10 @@ class Referee final : public launch::Observer {
 
 int main(int count, char** arguments) {
   using namespace gridcast;
+  const bool strikes = count < 2 || arguments[1] != std::string_view("--no-faults");
+  if (!strikes) --count, ++arguments;
   if (count < 3) {
-    std::fputs("usage: careless-job SEED PROGRAM...\n", stderr);
+    std::fputs("usage: careless-job [--no-faults] SEED PROGRAM...\n", stderr);
     return 2;
   }
   std::vector<std::string> program(arguments + 2, arguments + count);
@@ -138,5 +141,7 @@ int main(int count, char** arguments) {
   const launch::Job job = careless::draw_job(random, std::move(program));
   fmt::print("{}, {} ranks a node, {} restarts, {}\n", job.map.shape().describe(),
              job.ranks_per_node, job.restarts, job.settings);
-  return careless::Referee(job, careless::draw_faults(job.map.shape(), random)).run() ? 0 : 1;
+  std::vector<launch::TimedFault> faults;
+  if (strikes) faults = careless::draw_faults(job.map.shape(), random);
+  return careless::Referee(job, std::move(faults)).run() ? 0 : 1;
 }
