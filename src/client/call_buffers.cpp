@@ -44,6 +44,20 @@ CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> 
   if (!hosts_node) copy_->before_access(reinterpret_cast<engine::Address>(input.data()), size);
 }
 
+bool CallBuffers::reads_output_of(const CallBuffers& other) const {
+  return !overlap(input_, other.output_).empty();
+}
+
+void CallBuffers::copy_input() {
+  if (copy_) {
+    return copy_->before_access(reinterpret_cast<engine::Address>(input_.data()), input_.size());
+  }
+  early_copy_.reset(new (std::nothrow) std::byte[input_.size()]);
+  if (!early_copy_) return;
+  fabric::copy_bytes(input_, early_copy_.get());
+  node_input_ = {early_copy_.get(), input_.size()};
+}
+
 Scratch CallBuffers::settle(bool success, Endpoint& endpoint) {
   if (success) {
     if (node_output_.data() != output_.data()) fabric::copy_bytes(node_output_, output_.data());

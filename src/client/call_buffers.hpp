@@ -28,6 +28,11 @@ class CallBuffers {
   std::span<std::byte> node_output() const { return node_output_; }
   engine::InputCopy* unfinished_copy() const { return copy_is_lazy_ ? copy_.get() : nullptr; }
 
+  bool reads_output_of(const CallBuffers& other) const;
+  // Copies the input now, so that the node never reads the caller's. With no memory it does
+  // nothing.
+  void copy_input();
+
   // Leaves the caller's buffers as the outcome promises, and gives back the stand-in's memory.
   Scratch settle(bool success, Endpoint& endpoint);
 
@@ -38,6 +43,7 @@ class CallBuffers {
   std::span<const std::byte> node_input_;
   std::span<std::byte> node_output_;
   Scratch scratch_;
+  std::unique_ptr<std::byte[]> early_copy_;
   std::unique_ptr<engine::InputCopy> copy_;
   bool copy_is_lazy_ = false;
 };

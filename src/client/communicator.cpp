@@ -38,6 +38,23 @@ Request post(Handle& handle, const Call& call, Prepare prepare) try {
   std::terminate();
 }
 
+enum class Caller : std::uint8_t { waits, goes_on };
+
+Request begin(Handle& handle, const Call& call, Caller caller) {
+  return post(handle, call, [&](Pending& pending) {
+    client::CheckedCall checked = client::check(call, handle.identity());
+    pending.buffers = {checked.input, checked.output, [&] { return handle.session->take_spare(); },
+                       handle.session->hosts_node()};
+    if (caller == Caller::goes_on) handle.session->copy_short_input(pending.buffers);
+    pending.combine = call.combine;
+    checked.issue.input = address_of(pending.buffers.node_input().data());
+    checked.issue.input_copy = pending.buffers.unfinished_copy();
+    checked.issue.output = address_of(pending.buffers.node_output().data());
+    checked.issue.combine = address_of(&pending.combine);
+    return std::move(checked.issue);
+  });
+}
+
 std::optional<Communicator> adopt(Handle& parent, std::string_view name,
                                   std::shared_ptr<client::Standing> standing) {
   if (!standing) return std::nullopt;
@@ -108,22 +125,9 @@ Rank Communicator::world_rank(Rank rank) const {
   return handle_->identity().world_rank(rank);
 }
 
-Request Communicator::start(const Call& call) {
-  return post(*handle_, call, [&](Pending& pending) {
-    client::CheckedCall checked = client::check(call, handle_->identity());
-    pending.buffers = {checked.input, checked.output,
-                       [this] { return handle_->session->take_spare(); },
-                       handle_->session->hosts_node()};
-    pending.combine = call.combine;
-    checked.issue.input = address_of(pending.buffers.node_input().data());
-    checked.issue.input_copy = pending.buffers.unfinished_copy();
-    checked.issue.output = address_of(pending.buffers.node_output().data());
-    checked.issue.combine = address_of(&pending.combine);
-    return std::move(checked.issue);
-  });
-}
+Request Communicator::start(const Call& call) { return begin(*handle_, call, Caller::goes_on); }
 
-Outcome Communicator::run(const Call& call) { return start(call).wait(); }
+Outcome Communicator::run(const Call& call) { return begin(*handle_, call, Caller::waits).wait(); }
 
 Split Communicator::split(std::string_view name, int colour, int key) {
   return split_by(*handle_, SplitBy::colour, name, {colour, key});

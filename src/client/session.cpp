@@ -311,6 +311,19 @@ Scratch Session::take_spare() {
   return std::exchange(spare_, {});
 }
 
+void Session::copy_short_input(CallBuffers& buffers) {
+  constexpr std::size_t kMostCallsToSearch = 64;
+  const std::size_t size = buffers.node_input().size();
+  if (size == 0 || size > endpoint_->longest_input_to_copy() || out_of_reach()) return;
+  const Lock lock(mutex_);
+  // An earlier call's output may not have been written yet.
+  const auto feeds = [&](const auto& open) {
+    return buffers.reads_output_of(open.second->buffers);
+  };
+  if (open_calls_.size() > kMostCallsToSearch || std::ranges::any_of(open_calls_, feeds)) return;
+  buffers.copy_input();
+}
+
 void Session::issue(Pending& pending, engine::Issue call) {
   pending.report = {pending.standing->identity, call.collective, 0, call.root};
   if (ProcessMutex::interrupted()) return;

@@ -51,6 +51,10 @@ class Session : public std::enable_shared_from_this<Session> {
 
   bool hosts_node() const { return endpoint_->hosts_node(); }
   Scratch take_spare();
+  // For a request that is about to be issued. A scope that is left too soon may free the input just
+  // before it destroys the request, as gfortran does. In those microseconds a node can send all of
+  // a short input, so it is given a copy.
+  void copy_short_input(CallBuffers& buffers);
   void issue(Pending& pending, engine::Issue call);
   // With no timeout, it always returns a report.
   std::shared_ptr<const Report> await(Pending& pending, std::optional<Duration> timeout);

@@ -69,6 +69,19 @@ static void a_request_runs_an_operation_of_our_own(void) {
   EXPECT(gridcast_wait(&request) == GRIDCAST_INVALID_ARGUMENT);
 }
 
+/* Only the first may copy its input as it starts. */
+static void a_request_can_read_the_output_of_the_one_before(void) {
+  int32_t values[3] = {1, 0, 0};
+  gridcast_request* requests[2];
+  for (int i = 0; i < 2; ++i) {
+    const gridcast_call call = {
+        GRIDCAST_ALLREDUCE, GRIDCAST_I32, GRIDCAST_SUM, 0, &values[i], 4, &values[i + 1], 4};
+    EXPECT_OK(gridcast_start(world, &call, &requests[i]));
+  }
+  for (int i = 0; i < 2; ++i) EXPECT_OK(gridcast_wait(&requests[i]));
+  EXPECT(values[2] == 36);
+}
+
 /* Rank 3 makes the wrong call, and the others a barrier. */
 #define EXPECT_REFUSAL(call, words) \
   expect_refusal(rank == 3 ? (call) : gridcast_barrier(world), words)
@@ -152,6 +165,7 @@ int main(void) {
   } else {
     blocks_go_out_and_come_back();
     a_request_runs_an_operation_of_our_own();
+    a_request_can_read_the_output_of_the_one_before();
     wrong_calls_on_one_rank_are_refused_on_all();
     a_mismatch_names_the_culprit();
     different_functions_are_a_mismatch();

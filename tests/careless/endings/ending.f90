@@ -117,7 +117,11 @@ contains
     allocate (freed_late(2*script%count), soon_freed(2*script%count))
     if (storage == "static") call start_sum(field, request)
     if (storage == "local") call start_sum(freed_late, request)
-    if (storage == "local_freed_first") call start_sum(soon_freed, request)
+    if (storage == "local_freed_first") then
+      ! If the array is unmapped, the node may die of that before the request can stop it.
+      if (has("return")) call script_say("frees.an_open_buffer"//c_null_char)
+      call start_sum(soon_freed, request)
+    end if
     if (has("return")) return
     if (has("start_again")) call start_sum(field, request)
     call atexit(c_funloc(destroy))  ! Newer than the call.
