@@ -76,6 +76,6 @@ two rows.
   unadmitted, having lost their majority or come back to a job that was over. The other campaigns check
   that nobody is left out without cause.
 - Two threads never share a communicator, since the order of their calls would be anyone's guess.
-- C, Fortran and the MPI drop-in have tests written by hand, and no campaign.
+- For C, Fortran and the MPI drop-in, the campaign has only [the endings](endings.md).
 
 Repeated after the last fixes, at `418cf07`: none of 120 jobs failed, with 246,610 successes judged.

@@ -34,7 +34,7 @@ the node, which ran until the last destructor, was still sending it. `tests/bind
 | A `thread_local` destructor | Runs first, but only on a thread that has one, and cannot tell `exit()` from a thread's end. |
 | Retire the node, as `abandon()` does | Takes the session's lock, which a signal handler may have interrupted. Other threads and ranks hear `evicted` at once, and may rejoin, or exit first and get the blame. |
 | Always `_exit` | Loses the program's unflushed files. Kept for a node that does not halt within a second. |
-| **Each call makes our handler the newest, and it halts the node** | Chosen (`runtime/exit_guard.hpp`). |
+| **Each call makes our handler the newest, and it halts the node** | Chosen then. It still ran too late for some buffers, and [endings.md](endings.md) replaces it. |
 
 A halted node keeps its links open, so the rank still dies with its process. A further rank asks its node
 to halt, and waits for the answer. Since a destructor may wait for a request or join a thread that is in a

@@ -147,12 +147,19 @@ Address map_page_near(Address from) {
   throw std::runtime_error("no address near the C library is free");
 }
 
+// ThreadSanitizer takes code to be read-only, and would crash at a write that it saw.
+[[gnu::no_sanitize("thread")]] void copy_unseen(const void* from, std::size_t size, Address to) {
+  for (std::size_t at = 0; at < size; ++at) {
+    reinterpret_cast<volatile char*>(to)[at] = static_cast<const char*>(from)[at];
+  }
+}
+
 // The page stays executable throughout, since other threads may be running its other functions.
 template <class T>
 void write_code(Address begin, const T& code) {
   const Address end = begin + sizeof code;
   protect(begin, end, PROT_READ | PROT_WRITE | PROT_EXEC);
-  std::memcpy(reinterpret_cast<void*>(begin), &code, sizeof code);
+  copy_unseen(&code, sizeof code, begin);
   __builtin___clear_cache(reinterpret_cast<char*>(begin), reinterpret_cast<char*>(end));
   protect(begin, end, PROT_READ | PROT_EXEC);
 }

@@ -115,6 +115,7 @@ class FurtherRank final : public WayToNode {
     } else {
       auto& notice = std::get<engine::Notice>(*message);
       listening_ = !is_last(notice);
+      halted_ = !listening_;  // A node that has seen this rank off answers no more.
       inbox_.put(std::move(notice));
     }
   }

@@ -15,6 +15,9 @@ void* operator new(std::size_t size) {
   if (allocations_until_failure > 0 && --allocations_until_failure == 0) throw std::bad_alloc();
   return std::malloc(size);
 }
+void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept {
+  return std::malloc(size);
+}
 void operator delete(void* memory) noexcept { std::free(memory); }
 void operator delete(void* memory, std::size_t /*size*/) noexcept { std::free(memory); }
 

@@ -10,6 +10,7 @@ static Script script;
 static int own_rank;
 static int ranks;
 static unsigned own_draws;
+static int victim_computes;
 static atomic_int ending;
 
 Script script_begin(int seed, int rank, int size, int rejoined) {
@@ -22,6 +23,7 @@ Script script_begin(int seed, int rank, int size, int rejoined) {
   script.status = random() % 2 * 3;
   script.delay = 1 + random() % (hurries ? 2000 : 40000);
   script.victim = rejoined ? -1 : random() % size;
+  victim_computes = !hurries && random() % 2;
   own_rank = rank;
   ranks = size;
   own_draws = seed * size + rank;
@@ -40,6 +42,7 @@ void script_fill(int64_t* buffer) {
 
 void script_dawdle(void) {
   if (script.count > 1 && own_rank != script.victim) usleep(rand_r(&own_draws) % 10000);
+  if (ending && victim_computes) usleep(script.delay + 20000);
 }
 
 void script_judge(int64_t* buffer, const int* members, int count) {

@@ -28,7 +28,8 @@ typedef struct Script {
 Script script_begin(int seed, int rank, int size, int rejoined);
 void script_say(const char* line);
 void script_fill(int64_t* buffer);
-/* Before each call: the victim's neighbours are often late, so that its data has to wait. */
+/* Before each call: the victim's neighbours are often late, so that its data has to wait. In
+ * some jobs the victim is late itself, so that its exit() begins between two calls. */
 void script_dawdle(void);
 /* With no members, all ranks are. It spoils the output for the next time. */
 void script_judge(int64_t* buffer, const int* members, int count);

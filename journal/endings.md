@@ -1,0 +1,66 @@
+# Endings
+
+## The problem
+
+An independent check of `7ce3f8c` found wrong results reported as successes where a program ends. The node
+runs on a thread of its own, and went on sending buffers that `exit()` was destroying. Our handler halted it,
+but ran after the `thread_local` destructors and any newer handler, and let other threads begin new calls.
+
+## Hearing of `exit()`
+
+The check tried three remedies. The counts in the first four columns are its own: jobs with a wrong success,
+of 20, or 30 in the first row. The *latch* keeps other threads' calls from the node once `exit()` has begun.
+
+| | `7ce3f8c` | latch | latch, and interposing `exit` and `main` | latch, and a `thread_local` destructor for each call | **latch, and a hook in `exit()`** |
+| --- | --- | --- | --- | --- | --- |
+| A watchdog thread exits | 27 | 0 | 0 | 0 | none |
+| A `thread_local` buffer, then `exit` | 19 | 18 | 0 | 0 | none |
+| the same from a signal handler; through `errx` | 4; 9 | 4; 9 | 0; 10 | 0; 0 | none |
+| A newer `atexit` handler | 1 | 1 | 0 | 0 | none |
+
+The last column is from the campaign below. Each of the other three tries to be the newest thing in a list
+that the program adds to too, or to stand in a doorway that glibc goes round. The best of them covers only
+the thread that made the call, and so by reasoning not a watchdog's own `thread_local` buffer, nor a newer
+handler that a watchdog's `exit()` runs. The campaign has both. It also leaks 48 bytes a call.
+
+But every way out passes through one call instruction at the end of glibc's `exit()`, or its twin in
+`quick_exit()`. `join()` redirects those (`runtime/exit_hook.hpp`), so nothing can run first, and there is no
+order to win. A call pays nothing for it. The price is code for each processor, and a library that changes
+another's. Where it cannot, `join()` refuses, since a silent fallback would be the old hole.
+
+Not built:
+
+| option | why not |
+| --- | --- |
+| Copy every input | 256 MB a node in the main job. Outputs are read again and sent on, so they would need it too. |
+| Checksum the input at the call, and again as it is sent | Another pass over every byte. It misses outputs, and a call that begins on junk. |
+| Interpose `__cxa_atexit` and `__cxa_thread_atexit` | Misses `dlopen`, the drop-in, and any program that finds glibc before us. |
+| Nobody is prepared until each rank has come to `wait()` | Another wave, and a request would no longer finish while its program computes. |
+
+## What I got wrong
+
+- **Being first was not enough: the hook itself destroyed a buffer.** After a return from `main`, it ran on the
+  stack where `main`'s arrays lay. A C program that returned in mid-call gave a wrong sum in 19 of 300 jobs,
+  always in the last 5 kB. With a stack of its own, and a jump in place of the call, it was 0 of 300.
+- **A Fortran finaliser is too late for some arrays.** gfortran 12 cleans up in the reverse order of the variables'
+  names. With the array freed first, the others got a wrong sum in 9 of 300 jobs, all that I traced of one element. A
+  program that aimed at that moment with up to 96 kB hit it in 13 of 6,000. A request's input of up to 64 KiB is
+  now copied, in every language: 0 of 600, and 0 of 6,000. For a longer input, or an output, the
+  moment remains, and was never hit. Copying outputs too would give stale bytes to a request that reads an earlier one's.
+- **Faults hid the hangs.** Any change of members ends the call that a destroyed request waited for, so the first
+  campaign saw 1 hang in the 5 jobs that had one. Half of its jobs now have no faults.
+- **The first victims were nearly always inside a call**, so the latch went untested. Some now compute between calls.
+
+## The rest
+
+- **A signal handler's `exit()`** may have interrupted the library with its lock held. That thread is now shut
+  out as a forked child is. The allocator's lock is not ours, so such an exit is killed after 30 s.
+- **Destroying an open request** abandons it, with a warning. C gains `gridcast_request_free` for that.
+- **The C binding's last outcome** is emptied as its thread ends, and never destroyed. Its only relatives outside
+  the drop-in were in Fortran: the lengths of an outcome's texts were static, and so shared by threads.
+- **A polymorphic scalar** reaches a `type(*)` argument exactly as one of its declared type does. `class(*)` of any
+  rank has the true size, but gfortran 12 gets characters and descriptors wrong for it. So all scalars of derived
+  types are refused, which also stops programs that were right, and `broadcast_scalar` takes them.
+- **No memory for an outcome** is a death. Throwing would let the program call again, a step behind the others.
+- **A Python split** runs on a second thread, while the first watches for signals.
+
