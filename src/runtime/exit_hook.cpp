@@ -148,7 +148,7 @@ Address map_page_near(Address from) {
 }
 
 // ThreadSanitizer takes code to be read-only, and would crash at a write that it saw.
-[[gnu::no_sanitize("thread")]] void copy_unseen(const void* from, std::size_t size, Address to) {
+[[gnu::no_sanitize_thread]] void copy_unseen(const void* from, std::size_t size, Address to) {
   for (std::size_t at = 0; at < size; ++at) {
     reinterpret_cast<volatile char*>(to)[at] = static_cast<const char*>(from)[at];
   }
