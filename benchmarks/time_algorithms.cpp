@@ -84,6 +84,7 @@ class Question {
                            .algorithms = settings_.algorithms,
                            .placement = settings_.placement,
                            .jitter = late,
+                           .noise = {.row_intake = intake()},
                            .patience = std::chrono::hours(24),
                            .memory = &memory};
     const std::vector<std::size_t> counts = block_counts();
@@ -109,11 +110,18 @@ class Question {
   }
 
  private:
+  double intake() const {
+    const Placement& placement = settings_.placement;
+    return placement.machines() > 1 ? placement.bytes_per_second(settings_.speed) : 0;
+  }
+
   json winning_bid(const plan::Site& site) const {
     const bool combines = plan::combines(problem_.collective);
     const plan::Bid bid = plan::winning_bid(
         combines ? plan::Ground::for_reductions(site) : plan::Ground(site), problem_);
-    return {{"algorithm", bid.algorithm->name}, {"predicted", bid.tuning.seconds}};
+    return {{"algorithm", bid.algorithm->name},
+            {"predicted", bid.prediction.seconds()},
+            {"packet", bid.prediction.packet_bytes}};
   }
 
   std::vector<std::size_t> block_counts() const {

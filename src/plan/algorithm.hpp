@@ -21,9 +21,6 @@ struct Algorithm {
   Cost (*least_cost)(const Ground&, const Problem&) = nullptr;
   void (*write)(Plan&) = nullptr;
   bool only_when_asked = false;
-  // It gives way only to one that is clearly faster: users asked for it by name, or a cut costs it
-  // less than it costs others, and a sum may not change its algorithm for a cut.
-  bool favoured = false;
   // Where this holds, only an algorithm that is asked for is chosen instead. It is for costs that
   // rivals cannot see, such as what their relays do to other communicators.
   bool (*is_unrivalled)(const Ground&) = [](const Ground&) { return false; };
@@ -40,6 +37,11 @@ std::span<const Algorithm> algorithms();
 
 // What a user may ask for. Empty for a collective that moves no data.
 std::vector<std::string_view> algorithm_names(Collective collective);
+
+// Whether the whole vector starts or ends at the root.
+constexpr bool is_one_piece(Collective collective) {
+  return collective == Collective::broadcast || collective == Collective::reduce;
+}
 
 constexpr bool combines(Collective collective) {
   return collective == Collective::reduce || collective == Collective::allreduce ||

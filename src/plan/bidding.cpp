@@ -9,29 +9,9 @@
 namespace gridcast::plan {
 namespace {
 
-constexpr double kFavour = 1.03;
 constexpr std::size_t kTinyBytes = 256;
-
-// Puts what routing has found in place of the algorithm's guesses.
-void take_routes(Cost& cost, const Shape& shape, const Demand& demand, const Routing& routing) {
-  Relays& relays = cost.relays.value();
-  std::vector<double> passing(shape.size());
-  for (std::size_t flow = 0; flow < demand.flows.size(); ++flow) {
-    Way way = routing.way(flow);
-    const auto hops = static_cast<double>(way.route.hops());
-    const double weight = static_cast<double>(demand.flows[flow].bytes) / relays.flow_bytes;
-    cost.longest_flow =
-        std::max(cost.longest_flow, weight * hops * relays.flow_bytes / cost.port_bytes);
-    if (!way.relayed) continue;
-    relays.longest_way = std::max(relays.longest_way, hops);
-    for (NodeId node = demand.flows[flow].from; way.route.hops() > 1; way.route.pop_front()) {
-      node = shape.neighbour(node, way.route.front()).value();
-      passing[index(node)] += weight;
-    }
-  }
-  relays.flows = std::ranges::max(passing);
-  cost.joins_neighbours = !routing.borrows_links();
-}
+// A reduction may score this much worse than the best, for the sake of a cut that may never come.
+constexpr double kMostPremium = 1.06;
 
 class Contest {
  public:
@@ -68,50 +48,84 @@ class Contest {
     Step next = Step::least_cost;
   };
 
+  // Scores count only among entries of the same standing. The lowest is the best.
+  auto standing(const Entry& entry) const {
+    const Algorithm& algorithm = *entry.bid.algorithm;
+    return std::tuple(!entry.bid.cost, algorithm.name != preferred_, algorithm.only_when_asked,
+                      !entry.is_unrivalled);
+  }
+
   Entry& run() {
     for (;;) {
       Entry& leader = *std::ranges::min_element(entries_, {}, [&](const Entry& entry) {
-        const Algorithm& algorithm = *entry.bid.algorithm;
-        return std::tuple(!entry.bid.cost, algorithm.name != preferred_, algorithm.only_when_asked,
-                          !entry.is_unrivalled,
-                          entry.bid.score() / (algorithm.favoured ? kFavour : 1));
+        return std::pair(standing(entry), entry.bid.score());
       });
       GRIDCAST_ASSERT(leader.bid.cost);
-      if (leader.next == Step::done) return leader;
+      if (leader.next == Step::done) return combines(problem_.collective) ? safest(leader) : leader;
       advance(leader);
     }
   }
 
+  // A cut lowers no score, so a rival that is already behind the safest need not be worked out.
+  Entry& safest(Entry& leader) {
+    Entry* safest = &leader;
+    const auto may_win = [&](const Entry& rival) {
+      return standing(rival) == standing(leader) &&
+             rival.bid.score() < kMostPremium * leader.bid.score() &&
+             rival.bid.score() < score_with_cut(safest->bid);
+    };
+    for (Entry& rival : entries_) {
+      if (&rival == &leader) continue;
+      while (rival.next != Step::done && may_win(rival)) advance(rival);
+      if (may_win(rival) && score_with_cut(rival.bid) < score_with_cut(safest->bid))
+        safest = &rival;
+    }
+    return *safest;
+  }
+
   void advance(Entry& entry) const {
-    const Algorithm& algorithm = *entry.bid.algorithm;
+    Bid& bid = entry.bid;
+    const Algorithm& algorithm = *bid.algorithm;
     if (entry.next == Step::least_cost) {
-      if (algorithm.least_cost != nullptr)
-        offer(entry.bid, algorithm.least_cost(ground_, problem_));
+      if (algorithm.least_cost != nullptr) offer(bid, algorithm.least_cost(ground_, problem_));
       entry.next = Step::cost;
     } else if (entry.next == Step::cost) {
-      offer(entry.bid, algorithm.cost(ground_, problem_));
-      const bool may_relay = entry.bid.cost && entry.bid.cost->relays;
-      entry.next = may_relay ? Step::routing : Step::done;
+      offer(bid, algorithm.cost(ground_, problem_));
+      entry.next = bid.cost ? Step::routing : Step::done;
     } else {
-      charge_for_relays(entry.bid);
+      bid.routed = route(bid, ground_, bid.routing);
+      bid.prediction = predict_with(bid, bid.routed);
       entry.next = Step::done;
     }
   }
 
   void offer(Bid& bid, const std::optional<Cost>& cost) const {
     bid.cost = cost;
-    if (cost) bid.tuning = tune(*cost, ground_.site(), problem_);
+    if (cost) bid.prediction = predict(*cost, ground_.site(), problem_);
   }
 
-  // The packets keep their size, since the flows that were routed may depend on it.
-  void charge_for_relays(Bid& bid) const {
-    Cost& cost = bid.cost.value();
-    Plan plan(ground_, problem_, bid.tuning.packet_bytes, ground_.members().front());
+  // The packets keep their size, since the flows that are routed may depend on it.
+  Routed route(const Bid& bid, const Ground& actual, std::optional<Routing>& routing) const {
+    Plan plan(ground_, problem_, bid.prediction.packet_bytes, ground_.members().front(), nullptr,
+              &actual);
     bid.algorithm->write(plan);
-    const Routing& routing =
-        bid.routing.emplace(ground_.map(), plan.demand(), cost.borrows && ground_.may_borrow());
-    take_routes(cost, ground_.shape(), plan.demand(), routing);
-    bid.tuning = predict(cost, ground_.site(), problem_, bid.tuning.packet_bytes);
+    routing.emplace(actual.map(), plan.demand(), bid.cost.value().borrows && ground_.may_borrow());
+    return take_stock(actual.site(), plan.demand(), *routing);
+  }
+
+  Prediction predict_with(const Bid& bid, const Routed& routed) const {
+    return predict(bid.cost.value(), ground_.site(), bid.prediction.packet_bytes, routed);
+  }
+
+  // A cut that parts the members ends the communicator, whatever its algorithm.
+  double score_with_cut(Bid& bid) const {
+    if (bid.score_with_cut) return *bid.score_with_cut;
+    double score = bid.score();
+    if (const std::optional<Ground> cut = ground_.with_cut(bid.routed.typical_link)) {
+      std::optional<Routing> routing;
+      score = std::max(score, predict_with(bid, route(bid, *cut, routing)).score());
+    }
+    return bid.score_with_cut.emplace(score);
   }
 
   const Ground& ground_;
@@ -122,7 +136,9 @@ class Contest {
 
 }  // namespace
 
-double Bid::score() const { return cost ? tuning.score : std::numeric_limits<double>::infinity(); }
+double Bid::score() const {
+  return cost ? prediction.score() : std::numeric_limits<double>::infinity();
+}
 
 std::string_view asked_for(const Site& site, Collective collective) {
   const auto asked = site.algorithms.find(collective);

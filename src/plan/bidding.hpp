@@ -1,13 +1,17 @@
 // Finds the algorithm with the lowest score, while working out as little as it can about the rest.
 //
-// A bid is worked out in three steps, each dearer than the last, and none lowers its score:
+// A bid is worked out in steps, each dearer than the last, and none lowers its score:
 //
 //   1. Algorithm::least_cost, from the grid's size alone.
 //   2. Algorithm::cost, which may lay the schedule out.
-//   3. Routing, which finds the ports that must relay.
+//   3. Writing and routing its flows, which gives their Load.
 //
 // The bid in the lead always takes the next step, so the first to take them all has won. All of it
 // looks only at `ground`. For a reduction that hides the cuts, so they cannot change its bits.
+//
+// A reduction must therefore live with its algorithm when a link is cut. So the bids that come
+// close to the winner are routed once more, each with one of its full links cut, and the best of
+// those wins.
 #pragma once
 
 #include "plan/algorithm.hpp"
@@ -17,8 +21,10 @@ namespace gridcast::plan {
 struct Bid {
   const Algorithm* algorithm = nullptr;
   std::optional<Cost> cost;  // Nothing if it cannot run here.
-  Tuning tuning;
-  std::optional<Routing> routing;  // On the ground's own map, if the score needed it.
+  Prediction prediction;
+  Routed routed;
+  std::optional<Routing> routing;        // On the ground's own map, once it has been routed.
+  std::optional<double> score_with_cut;  // If that decided the contest.
 
   double score() const;
 };

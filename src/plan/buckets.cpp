@@ -198,52 +198,39 @@ double line_load(const Line& line) {
   return line.closed() ? (size - 1) / size : (size + 1) / size;
 }
 
-// While one packet of a piece makes its hop round a ring, a node sends the others.
-double overlap_on(const Line& row, double piece) {
-  const double packets =
-      std::min<double>(std::ceil(piece / largest_packet(piece)), kRingPiecePackets);
-  return row.closed() ? 1 - 1 / packets : 0;
-}
-
 Cost allreduce_cost(const Lattice& lattice, double bytes) {
   const auto width = static_cast<double>(lattice.width());
   const auto height = static_cast<double>(lattice.height());
   const double rows = lattice.rows.front().closed() ? 2 * (width - 1) / width : 2;
   const double columns = std::min(height - 1, 2.0) / width;
   const double column_hops = (lattice.columns.front().closed() ? 2 : 1) * (height - 1);
-  const double line_fill = lattice.rows.front().closed() ? 0 : width;
+  const bool closed = lattice.rows.front().closed();
+  const double row_hops = 2 * (width - 1);
   return {.port_bytes = (rows + columns) * bytes,
-          .depth = column_hops / 2 + line_fill,
-          .hops = 2 * (width - 1) + column_hops,
-          .piece_bytes = largest_packet(bytes / width),
-          .borrows = true,
-          .idle_depth = 0.5,
-          .overlap = overlap_on(lattice.rows.front(), bytes / width),
-          .window_packets =
-              static_cast<double>(lattice.rows.front().closed() ? kRingWindow : kOpenPace.window)};
+          .depth = column_hops / 2 + (closed ? 0 : width),
+          .hops = column_hops + (closed ? 0 : row_hops),
+          .hidden_hops = closed ? row_hops : 0,
+          .largest_packet = largest_packet(bytes / width),
+          .borrows = true};
 }
 
 Cost blocks_cost(const Lattice& lattice, const Ground& ground, const Problem& problem) {
   const auto bytes = static_cast<double>(problem.bytes);
   const auto width = static_cast<double>(lattice.width());
-  const auto hops = static_cast<double>(lattice.width() + lattice.height() - 2);
   const double largest = problem.blocks.empty()
                              ? bytes / width
                              : static_cast<double>(largest_column(lattice, ground, problem.blocks));
-  // A column that holds more than its share goes along the rows as a pipeline. Even blocks have no
-  // depth on paper, but measure as if they had some.
+  // A block crosses its column before it can go along the rows. A column that holds more than its
+  // share then goes along them as a pipeline.
+  const auto column_hops = static_cast<double>(lattice.height() - 1);
   const double unevenness = 1 - bytes / width / largest;
-  return {
-      .port_bytes =
-          line_load(lattice.rows.front()) * bytes + line_load(lattice.columns.front()) * largest,
-      .depth = (lattice.rows.front().closed() ? 0 : width / 2) + std::max(0.5, unevenness) * hops,
-      .hops = hops,
-      .piece_bytes = largest_packet(largest),
-      .borrows = true,
-      .idle_depth = std::max(unevenness, lattice.rows.front().closed() ? 0.05 : 0.15),
-      .overlap = overlap_on(lattice.rows.front(), largest),
-      .window_packets = 2,
-      .window_bytes = largest / std::ceil(largest / kLargestPiece)};
+  return {.port_bytes = line_load(lattice.rows.front()) * bytes +
+                        line_load(lattice.columns.front()) * largest,
+          .depth = column_hops + unevenness * (width - 1),
+          .hops = column_hops,
+          .hidden_hops = width - 1,
+          .largest_packet = largest_packet(largest),
+          .borrows = true};
 }
 
 }  // namespace
@@ -257,15 +244,11 @@ Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
   Cost cost = problem.collective == Collective::allreduce
                   ? allreduce_cost(lattice, static_cast<double>(problem.bytes))
                   : blocks_cost(lattice, ground, problem);
-  cost.joins_neighbours = true;
-  if (problem.collective == Collective::allreduce && lattice.rows.front().closed()) {
+  if (problem.collective == Collective::allreduce && lattice.rows.front().closed() &&
+      ground.site().forwarding == Forwarding::router) {
     const double column = static_cast<double>(problem.bytes) / static_cast<double>(lattice.width());
-    cost.steady_packet_bytes = long_piece_bytes(ground.site(), column) / kLongPiecePackets;
+    cost.least_packet = long_piece_bytes(ground.site(), column) / kLongPiecePackets;
   }
-  // An open line's two directions share its bytes.
-  const double directions = lattice.rows.front().closed() ? 1 : 2;
-  if (ground.own_map() != ground.own_map().without_cuts())
-    cost.relays = {.flow_bytes = cost.port_bytes / directions};
   return cost;
 }
 

@@ -4,126 +4,170 @@
 #include <cmath>
 
 #include "plan/program.hpp"
+#include "plan/wiring.hpp"
 
 namespace gridcast::plan {
 namespace {
 
 constexpr double kHeaderBytes = 64;
+constexpr double kRounding = 0.001;
+
+// A machine's cores are taken to move bytes as fast as this many ports, since a job is scaled to
+// suit its machines. Handling a packet costs them as much as moving so many bytes.
+constexpr double kPortsOfCpu = 4096;
+constexpr double kCpuBytesOfPacket = 10240;
+// A node that falls behind handles several packets at each wake-up. So however small they are, they
+// add no more than this share to the time of sending them.
+constexpr double kMostShareForPackets = 0.5;
+// So many of a machine's nodes have a core each, and need not wait for the others.
+constexpr double kCores = 32;
+// For this share of the time, a node is late by more than the packets in hand can cover. All that
+// comes after it on the longest path then waits, and is never made up.
+constexpr double kShareStalled = 3e-4;
+
 constexpr double kLeastTollBytes = 192;
 constexpr double kLeastSplitBytes = 256;  // No piece is cut into smaller packets than this.
 // A system call to receive a packet and one to send it, on a core that the node has to itself.
 constexpr double kSecondsToHandlePacket = 5e-6;
-// On a busy host, a node wakes this late on average.
-constexpr double kSecondsLate = 0.5e-3;
-// The share of calls that are expected to meet a busy host.
-constexpr double kChanceOfBusyHost = 0.15;
-// The most that a plan may be slower on an idle host, for the sake of being faster on a busy one.
-constexpr double kMostAllowance = 0.09;
-// The same where a busy host would cost it whole seconds, as it does a ring of a thousand nodes.
-constexpr double kMostAllowanceForCollapse = 0.15;
-constexpr double kSecondsOfCollapse = 1;
-// Two such packets outlast most late wake-ups. They may make an idle host this much slower.
-constexpr double kSecondsOfSteadyPacket = 1.6 * kSecondsLate;
-constexpr double kShareForSteadyPackets = 0.03;
-// Credit comes back in batches, so the engine lets a writer run up to half a window further ahead.
-constexpr double kUsableWindow = 1.15;
+// Two such packets outlast most late wake-ups. They may cost this share of the time in depth.
+constexpr double kSecondsOfSteadyPacket = 0.8e-3;
+constexpr double kShareForSteadyPackets = 0.04;
 
 // Small packets make pipelines quick, and use up CPU. So each pays a toll, in bytes that a port
-// could have sent instead. A machine with routers is the emulator's: its nodes share the host's
-// cores, so its toll grows with the grid. Without routers, each node is a computer of its own.
+// could have sent instead. A grid with routers is the emulator's, and its packets are sized as for
+// one host: where it has several, they have fewer cores or faster ports.
 double toll_bytes(const Site& site) {
+  const auto nodes = static_cast<double>(site.map.shape().size());
   const double toll = site.forwarding == Forwarding::router
-                          ? 2.5 * static_cast<double>(site.map.shape().size())
+                          ? nodes * kCpuBytesOfPacket / kPortsOfCpu
                           : kSecondsToHandlePacket * site.speed.bytes_per_second;
   return std::max(toll, kLeastTollBytes);
 }
 
-double loaded_bytes(const Cost& cost) {
-  return cost.port_bytes + (cost.relays ? cost.relays->flows * cost.relays->flow_bytes : 0);
-}
-
 // An emulated port takes two packets in advance, and stands idle if its node wakes later than those
 // last. On fast links that calls for larger packets, if a little more depth pays for them. A real
-// port has a whole socket buffer in hand. Most allreduces measured no faster for them.
-double packet_for_late_nodes(double packet, const Cost& cost, const Site& site,
-                             const Problem& problem) {
+// port has a whole socket buffer in hand.
+double packet_for_late_nodes(double packet, const Cost& cost, const Site& site) {
   if (site.forwarding != Forwarding::router) return packet;
-  if (problem.collective == Collective::allreduce || !cost.spares_time_for_late_nodes)
-    return std::max(packet, cost.steady_packet_bytes);
   const double wanted = kSecondsOfSteadyPacket * site.speed.bytes_per_second;
-  const double affordable = packet + kShareForSteadyPackets * cost.port_bytes /
-                                         std::max(cost.idle_depth * cost.depth, 1.0);
+  const double affordable =
+      packet + kShareForSteadyPackets * cost.port_bytes / std::max(cost.depth, 1.0);
   return affordable < wanted / 3 ? packet : std::max(packet, std::min(wanted, affordable));
+}
+
+// Every node is taken to send as much as the busiest.
+double crowding(const Site& site, double port_bytes, double packet, double router_bytes) {
+  const double nodes =
+      static_cast<double>(site.map.shape().size()) / static_cast<double>(site.placement.machines());
+  const double toll =
+      std::min(nodes * kCpuBytesOfPacket / kPortsOfCpu / packet, kMostShareForPackets);
+  const double bytes = toll * (port_bytes + router_bytes / nodes) + router_bytes / kPortsOfCpu;
+  return std::max(1 - kCores / nodes, 0.0) * bytes / site.speed.bytes_per_second;
+}
+
+// A few links may be far fuller than the rest, and a cut will seldom hit those. So this is one that
+// is as full as the link on which an average byte finds itself, from the middle of the grid.
+Link typical_link(const Map& map, const Load& load) {
+  const std::size_t links = load.count(Resource::Kind::link);
+  const auto bytes = [&](std::size_t link) { return load.bytes({Resource::Kind::link, link}); };
+  double squares = 0;
+  for (std::size_t link = 0; link < links; ++link) squares += bytes(link) * bytes(link);
+  const double mean = squares / std::max(load.total(Resource::Kind::link), 1.0);
+  const Shape& shape = map.shape();
+  const std::size_t middle =
+      link_index(shape.node(shape.rows / 2, shape.columns / 2), kDirections[0]);
+  std::size_t nearest = middle;
+  for (std::size_t link = middle + 1; link != middle; link = link + 1 < links ? link + 1 : 0) {
+    if (std::abs(bytes(link) - mean) < std::abs(bytes(nearest) - mean)) nearest = link;
+  }
+  const NodeId tail = tail_of(nearest);
+  return {tail, map.across(tail, direction_of(nearest)).value_or(tail)};
+}
+
+// The commit is a wave in and a wave out, each about as long as the way from the middle member to
+// the farthest.
+double hops_of_commit(const Site& site) {
+  const Shape& shape = site.map.shape();
+  const std::size_t radius =
+      std::min<std::size_t>(shape.rows / 2 + shape.columns / 2, site.members.size() / 2);
+  return 2 * static_cast<double>(radius);
+}
+
+}  // namespace
+
+Routed take_stock(const Site& site, const Demand& demand, const Routing& routing) {
+  using Kind = Resource::Kind;
+  Load load(site, demand, routing);
+  const double passed = load.total(Kind::link) - load.total(Kind::port_out);
+  // A relay shares its port with its own communicator.
+  for (std::size_t node = 0; node < demand.others.size(); ++node) {
+    const Resource port{Kind::port_out, node};
+    if (load.bytes(port) > 0) load.add(port, static_cast<double>(demand.others[node]));
+  }
+  const Burden port = load.fullest({Kind::port_out, Kind::port_in, Kind::link});
+  const Burden network = load.fullest({Kind::machine_out, Kind::machine_in});
+  Routed routed{.fullest = network.seconds() > port.seconds() ? network : port,
+                .port_seconds = port.seconds(),
+                .typical_link = typical_link(site.map, load),
+                .router_bytes = passed / static_cast<double>(site.placement.machines())};
+  for (std::size_t flow = 0; flow < demand.flows.size(); ++flow) {
+    const Way way = routing.way(flow);
+    const Demand::Ends& ends = demand.flows[flow];
+    const auto hops = static_cast<double>(way.route.hops());
+    const double windows = static_cast<double>(ends.bytes) / static_cast<double>(ends.window);
+    routed.credit_hops = std::max(routed.credit_hops, 2 * hops * (windows - 1));
+    if (hops < 2) continue;
+    routed.detour =
+        std::max(routed.detour, hops - fewest_hops(site.map.shape(), ends.from, ends.to));
+    if (way.relayed) routed.relays = std::max(routed.relays, hops - 1);
+  }
+  return routed;
 }
 
 // Minimizes port_bytes * toll / packet + depth * packet.
 std::size_t best_packet_bytes(const Cost& cost, const Site& site, const Problem& problem) {
-  const double best = std::sqrt(loaded_bytes(cost) * toll_bytes(site) / std::max(cost.depth, 1.0));
-  const double piece = cost.piece_bytes > 0 ? cost.piece_bytes : static_cast<double>(problem.bytes);
-  const double least = std::clamp(toll_bytes(site), kLeastSplitBytes, 2 * kLeastSplitBytes);
+  const double toll = toll_bytes(site);
+  const double best = std::sqrt(cost.port_bytes * toll / std::max(cost.depth, 1.0));
+  const double least =
+      std::max(std::clamp(toll, kLeastSplitBytes, 2 * kLeastSplitBytes), cost.least_packet);
+  const double largest =
+      cost.largest_packet > 0 ? cost.largest_packet : static_cast<double>(problem.bytes);
   const double bytes =
-      std::min(std::max(packet_for_late_nodes(best, cost, site, problem), least), std::ceil(piece));
+      std::min(std::max(packet_for_late_nodes(best, cost, site), least), std::ceil(largest));
   const auto elements = static_cast<std::size_t>(std::ceil(bytes / problem.element));
   return std::max<std::size_t>(std::min(elements, kMaxPacketBytes / problem.element), 1) *
          problem.element;
 }
 
-// About how far the farthest member is from the middle one.
-double radius(const Site& site) {
-  const Shape& shape = site.map.shape();
-  return std::min<std::size_t>(shape.rows / 2 + shape.columns / 2, site.members.size() / 2);
-}
-
-// What a packet and a hop cost on some host.
-struct Host {
-  double overhead_bytes = 0;
-  double hop_seconds = 0;
-  double depth_share = 1;
-};
-
-double seconds_on(const Host& host, const Cost& cost, const Site& site, const Problem& problem,
-                  double packet_bytes) {
-  const double transmission = (packet_bytes + host.overhead_bytes) / site.speed.bytes_per_second;
-  // A relay stores each packet before it passes it on, where a router only adds its latency.
-  const double way = cost.relays ? cost.relays->longest_way : 0;
-  const double stores = std::max(way, 1.0);
-  const double round_trip =
-      cost.longest_flow * (2 * host.hop_seconds + (way > 0 ? transmission : 0));
-  const double window = kUsableWindow * (cost.window_packets + cost.window_bytes / packet_bytes);
-  const double packets = loaded_bytes(cost) / packet_bytes;
-  // The last packets wait for no credit.
-  const double sending = std::max(packets * transmission,
-                                  (cost.port_bytes / packet_bytes / window - 0.5) * round_trip);
-  const double filling = (host.depth_share * cost.depth + stores - 1) * transmission;
-  const double travelling = std::max(cost.hops * host.hop_seconds - cost.overlap * sending, 0.0);
-
-  // Clearing the grid is a wave in and a wave out. So is the word that a root has its result.
-  const bool clears = cost.borrows && !cost.joins_neighbours && site.may_borrow();
-  const bool ends_at_root =
-      problem.collective == Collective::reduce || problem.collective == Collective::gather;
-  const double waves = cost.commit_waves + (clears ? 2 : 0) + (ends_at_root ? 1 : 0);
-  return sending + filling + travelling + waves * radius(site) * host.hop_seconds;
-}
-
-}  // namespace
-
-Tuning tune(const Cost& cost, const Site& site, const Problem& problem) {
-  return predict(cost, site, problem, best_packet_bytes(cost, site, problem));
-}
-
-Tuning predict(const Cost& cost, const Site& site, const Problem& problem,
-               std::size_t packet_bytes) {
-  const auto seconds = [&](const Host& host) {
-    return seconds_on(host, cost, site, problem, static_cast<double>(packet_bytes));
-  };
+Prediction predict(const Cost& cost, const Site& site, std::size_t packet_bytes,
+                   const Routed& routed) {
+  const auto packet = static_cast<double>(packet_bytes);
+  const double rate = site.speed.bytes_per_second;
   const double latency = std::chrono::duration<double>(site.speed.latency).count();
-  const double idle = seconds({kHeaderBytes, latency, cost.idle_depth});
-  const double busy =
-      seconds({toll_bytes(site), latency + kSecondsLate, std::max(cost.idle_depth, 1.0)});
-  const double allowance = kChanceOfBusyHost * (busy - idle) + cost.risk * idle;
-  const bool collapses = busy - idle > std::max(idle, kSecondsOfCollapse);
-  const double most = collapses ? kMostAllowanceForCollapse : kMostAllowance;
-  return {packet_bytes, idle, cost.handicap * (idle + std::min(allowance, most * idle))};
+  const double packet_time = (packet + kHeaderBytes) / rate;
+
+  Prediction time{.packet_bytes = packet_bytes,
+                  .fullest = routed.fullest,
+                  .depth = cost.depth + routed.relays,
+                  .hops = cost.hops + routed.detour + hops_of_commit(site)};
+  const double with_headers = (packet + kHeaderBytes) / packet;
+  const auto [waiting, cause] = std::max<std::pair<double, std::string_view>>(
+      {{cost.port_bytes / rate * with_headers, "the bytes that ports carry one after another"},
+       {cost.hidden_hops * (packet_time + latency), "hops that outlast the sending"},
+       {routed.credit_hops / cost.strands * latency, "a far flow's wait for credit"}});
+  time.sending = std::max(routed.fullest.seconds() * with_headers, waiting);
+  if (waiting > routed.fullest.seconds() * with_headers * (1 + kRounding))
+    time.held_back_by = cause;
+  time.network_excess = time.sending - std::max(routed.port_seconds * with_headers, waiting);
+  time.filling = time.depth * packet_time;
+  time.travelling = time.hops * latency;
+  time.crowding = crowding(site, cost.port_bytes, packet, routed.router_bytes);
+  time.stalling = kShareStalled * (time.depth + cost.hidden_hops) * time.seconds();
+  return time;
+}
+
+Prediction predict(const Cost& cost, const Site& site, const Problem& problem) {
+  return predict(cost, site, best_packet_bytes(cost, site, problem));
 }
 
 }  // namespace gridcast::plan

@@ -1,75 +1,74 @@
-// The cost model: how long a schedule takes, and what packets suit it. benchmarks/choices holds it,
-// and the figures that each algorithm gives it, against the simulator.
+// The cost model: how long a plan takes, and what packets suit it. docs/algorithms.md works through
+// an example, and benchmarks/choices holds the model against the simulator.
 #pragma once
 
-#include <optional>
-
-#include "plan/problem.hpp"
+#include "plan/load.hpp"
 
 namespace gridcast::plan {
 
-// An algorithm gives `flow_bytes` and the least that `flows` can be. If it may then still win, the
-// planner routes its plan and fills in the truth.
-struct Relays {
-  double flow_bytes = 0;   // What a flow of the usual weight carries.
-  double flows = 0;        // How many of that weight pass the port that relays most.
-  double longest_way = 0;  // In hops.
-};
-
-// What an algorithm expects of itself, before the packet size is known.
+// What an algorithm can count from its layout, before the packet size is known. Nothing here is
+// measured. Relays, detours and machines are left to the Load of its routed plan.
 struct Cost {
   // Bytes that go one after another through the busiest port, or through ports that take turns.
   double port_bytes = 0;
   // How often, besides that, the longest path waits for one whole packet: the pipeline's depth.
   double depth = 0;
   double hops = 0;  // Latencies on the longest path.
-  // No packet is larger than this, whatever the packet size. 0 stands for the whole vector.
-  double piece_bytes = 0;
+  // Further stages of that path, during which every port has other packets to send, as on a ring.
+  // They cost time only if they take longer than all the sending.
+  double hidden_hops = 0;
+  // How many strands share each flow's bytes, each with a window of its own.
+  double strands = 1;
+  double least_packet = 0;
+  double largest_packet = 0;  // 0 stands for the whole vector.
   // Whether far flows should cut through other nodes' routers, where the site allows that. If not,
-  // they are relayed. Borrowing must wait for the grid to be cleared.
+  // they are relayed.
   bool borrows = false;
-  // Whether it has no far flow that borrows, so that there is no such wait. Routing corrects this.
-  bool joins_neighbours = false;
-  // Set this if some flows may have to be relayed, and `port_bytes` leaves that out.
-  std::optional<Relays> relays;
-  // Whether packets may be made larger than is quickest, so that they outlast late wake-ups.
-  bool spares_time_for_late_nodes = true;
-  // Or a size for that purpose, if it knows one that adds nothing to its depth.
-  double steady_packet_bytes = 0;
-
-  // The rest refine the prediction, and leave the packet size alone.
-
-  // The share of `depth` that shows even if no node is late.
-  double idle_depth = 1;
-  // The share of its sending that a node can get on with while `hops` pass.
-  double overlap = 0;
-  // A flow sends one window in the time that it takes there and back. Its window holds so many
-  // packets and so many bytes more. One that carries a part of `port_bytes` counts that part of its
-  // hops.
-  double longest_flow = 1;
-  double window_packets = 8;
-  double window_bytes = 0;
-  // How often the commit crosses the members' radius once the data has arrived.
-  double commit_waves = 2;
-  // A share of its time that it should count for more, for a weakness that no time shows, such as
-  // what a cut would cost it.
-  double risk = 0;
-  // What its score is multiplied by, for a weakness that outweighs the most allowed for risks.
-  double handicap = 1;
 };
 
-struct Tuning {
+// What routing a plan adds to its Cost.
+struct Routed {
+  Burden fullest;
+  double port_seconds = 0;  // Of the fullest port or link.
+  Link typical_link{};      // Of those that carry much. Both ends are the same if there is none.
+  double router_bytes = 0;  // What the routers of one machine pass on, on average.
+  double relays = 0;        // The most ports that pass one flow on.
+  double detour = 0;        // The most hops that one flow goes out of its way.
+  // A flow sends one window each time that its credit goes there and back. This is the most hops
+  // that one flow spends so.
+  double credit_hops = 0;
+};
+Routed take_stock(const Site& site, const Demand& demand, const Routing& routing);
+
+// All in seconds.
+struct Prediction {
   std::size_t packet_bytes = 0;  // A multiple of the element.
-  double seconds = 0;            // On an idle host.
-  // The same with an allowance for risks, such as a busy host on which packets cost CPU and nodes
-  // wake late. The lowest score wins.
-  double score = 0;
+  Burden fullest;
+  double depth = 0;  // With relays.
+  double hops = 0;   // With the longest detour and the commit.
+  // What takes longer than the fullest resource, if anything does, and so sets `sending`.
+  std::string_view held_back_by;
+
+  double sending = 0;         // The fullest resource's packets.
+  double filling = 0;         // The depth, times one packet's time.
+  double travelling = 0;      // The hops, times the latency.
+  double crowding = 0;        // The CPU of the nodes that share a machine.
+  double stalling = 0;        // Late wake-ups along the longest path.
+  double network_excess = 0;  // The part of `sending` that only a full network causes.
+
+  // On a perfect clock, as in the simulator.
+  double seconds() const { return sending + filling + travelling; }
+  // The same if machines' networks had no limit, for those who know their real rates.
+  double seconds_without_networks() const { return seconds() - network_excess; }
+  // The lowest wins.
+  double score() const { return seconds() + crowding + stalling; }
 };
 
-// The packet size that makes `cost` least, and the time that it then predicts.
-Tuning tune(const Cost& cost, const Site& site, const Problem& problem);
-// The same for a packet size that is already fixed.
-Tuning predict(const Cost& cost, const Site& site, const Problem& problem,
-               std::size_t packet_bytes);
+std::size_t best_packet_bytes(const Cost& cost, const Site& site, const Problem& problem);
+// Without `routed`, it is the least that the plan can take.
+Prediction predict(const Cost& cost, const Site& site, std::size_t packet_bytes,
+                   const Routed& routed = {});
+// The same, with the best packets.
+Prediction predict(const Cost& cost, const Site& site, const Problem& problem);
 
 }  // namespace gridcast::plan

@@ -16,6 +16,11 @@ Map members_only(const Map& map, const std::vector<NodeId>& members) {
   return own.connected() ? own : map;
 }
 
+// If so, the other nodes are probably dead. If not, they are probably other communicators.
+bool are_most_of_grid(const Site& site) {
+  return 2 * site.members.size() > site.map.shape().size();
+}
+
 }  // namespace
 
 Ground::Ground(Site site)
@@ -35,15 +40,28 @@ Ground Ground::for_reductions(const Site& site) {
   ideal.map =
       is_whole ? site.map.without_cuts() : members_only(Map(site.map.shape()), site.members);
   Ground ground(std::move(ideal));
-  ground.may_borrow_ = ground.may_borrow_ && 2 * site.members.size() > site.map.shape().size();
+  ground.may_borrow_ = ground.may_borrow_ && are_most_of_grid(site);
   return ground;
 }
 
-// At most 2r(r + 1) other nodes lie within r hops. A whole map also spans its rows and columns.
+std::optional<Ground> Ground::with_cut(Link link) const {
+  if (link.first == link.second) return std::nullopt;
+  Site site = site_;
+  if (!are_most_of_grid(site)) site.map = Map(shape());
+  site.map.cut(link);
+  if (!site.map.connected()) return std::nullopt;
+  Ground ground(std::move(site));
+  ground.may_borrow_ = may_borrow_;
+  return ground;
+}
+
+// At most 2r(r + 1) other nodes lie within r hops. A whole map also spans its rows and columns, and
+// each missing member can shorten that by one hop at most.
 double Ground::least_radius() const {
   const int across = shape().rows / 2 + shape().columns / 2;
-  if (members().size() == shape().size()) return across;
-  return std::floor((std::sqrt(2.0 * static_cast<double>(members().size()) - 1) - 1) / 2);
+  const auto missing = static_cast<double>(shape().size() - members().size());
+  return std::max(across - missing,
+                  std::floor((std::sqrt(2.0 * static_cast<double>(members().size()) - 1) - 1) / 2));
 }
 
 const void* Ground::recall(std::type_index type, NodeId root) const {

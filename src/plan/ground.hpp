@@ -3,6 +3,7 @@
 
 #include <list>
 #include <memory>
+#include <optional>
 #include <typeindex>
 
 #include "plan/problem.hpp"
@@ -19,6 +20,9 @@ class Ground {
   // really live is not to be known, so it counts on borrowing only if the members are most of the
   // grid.
   static Ground for_reductions(const Site& site);
+  // What a reduction may expect to find once this link is cut. Nothing if it is no link, or the
+  // only way between two nodes.
+  std::optional<Ground> with_cut(Link link) const;
 
   const Site& site() const { return site_; }
   const Map& map() const { return site_.map; }

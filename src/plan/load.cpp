@@ -2,15 +2,21 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "plan/wiring.hpp"
 
 namespace gridcast::plan {
 
 using Kind = Resource::Kind;
 
+// Many flows meet in a machine's network, in bursts, and it must also catch up after each stall. So
+// one that is nearly full is slow, where a port that is kept busy by its one node is not.
 double capacity(const Site& site, Resource resource) {
+  constexpr double kUsableShareOfNetwork = 0.8;
   const bool is_network = resource.kind == Kind::machine_out || resource.kind == Kind::machine_in;
-  return is_network ? site.placement.bytes_per_second(site.speed) : site.speed.bytes_per_second;
+  return is_network ? kUsableShareOfNetwork * site.placement.bytes_per_second(site.speed)
+                    : site.speed.bytes_per_second;
 }
 
 std::string describe(const Shape& shape, Resource resource) {
@@ -20,7 +26,7 @@ std::string describe(const Shape& shape, Resource resource) {
   if (kind == Kind::machine_out || kind == Kind::machine_in)
     return fmt::format("the network {} machine {}", way, number);
   if (kind == Kind::link) {
-    return fmt::format("the link {} from {}", name(kDirections[number % kDirections.size()]),
+    return fmt::format("the link {} from {}", name(direction_of(number)),
                        shape.describe(tail_of(number)));
   }
   return fmt::format("the port {} {}", way, shape.describe(node_id(number)));
@@ -62,6 +68,10 @@ void Load::add(NodeId from, const Way& way, double bytes) {
   }
 }
 
+double Load::total(Kind kind) const {
+  return std::accumulate(of(kind).begin(), of(kind).end(), 0.0);
+}
+
 Burden Load::burden(Resource resource) const {
   return {resource, bytes(resource), capacity(*site_, resource)};
 }
@@ -75,13 +85,17 @@ Burden Load::fullest(Kind kind) const {
   return fullest;
 }
 
-Burden Load::fullest() const {
+Burden Load::fullest(std::initializer_list<Kind> kinds) const {
   Burden of_all;
-  for (const Kind kind : Resource::kKinds) {
+  for (const Kind kind : kinds) {
     const Burden next = fullest(kind);
-    if (kind == Resource::kKinds.front() || next.seconds() > of_all.seconds()) of_all = next;
+    if (kind == *kinds.begin() || next.seconds() > of_all.seconds()) of_all = next;
   }
   return of_all;
+}
+
+Burden Load::fullest() const {
+  return fullest({Kind::port_out, Kind::port_in, Kind::link, Kind::machine_out, Kind::machine_in});
 }
 
 }  // namespace gridcast::plan

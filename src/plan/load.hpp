@@ -19,7 +19,7 @@ struct Resource {
   std::size_t number = 0;  // A node's index, a link_index, or a machine's number.
 };
 
-// In bytes a second. Plans learn the rate of a resource nowhere else.
+// What plans may count on, in bytes a second. They learn the rate of a resource nowhere else.
 double capacity(const Site& site, Resource resource);
 std::string describe(const Shape& shape, Resource resource);  // "the port out of node 5 at (0,5)"
 
@@ -42,12 +42,15 @@ class Load {
 
   // Negative bytes take a flow off again.
   void add(NodeId from, const Way& way, double bytes);
+  void add(Resource resource, double bytes) { of(resource.kind)[resource.number] += bytes; }
 
   std::size_t count(Resource::Kind kind) const { return of(kind).size(); }
   double bytes(Resource resource) const { return of(resource.kind)[resource.number]; }
+  double total(Resource::Kind kind) const;
   Burden burden(Resource resource) const;
   // The one that takes longest. Of equals, the first in the order of kinds and numbers.
   Burden fullest(Resource::Kind kind) const;
+  Burden fullest(std::initializer_list<Resource::Kind> kinds) const;
   Burden fullest() const;
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "grid/invariant.hpp"
+#include "plan/row/other_rows.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -31,12 +32,14 @@ Plan::Plan(const Ground& ground, const Problem& problem, std::size_t packet_byte
       shown_(shown),
       routing_(routing) {
   program_.packet_bytes = packet_bytes;
+  demand_.others = row::load_of_other_rows(ground, problem);
 }
 
 Flow Plan::flow(NodeId from, NodeId to, std::size_t bytes, std::size_t window_packets) {
   GRIDCAST_ASSERT(demand_.flows.size() < kStrandStride);
   const auto flow = static_cast<Flow>(demand_.flows.size());
-  demand_.flows.push_back({from, to, bytes});
+  demand_.flows.push_back(
+      {.from = from, .to = to, .bytes = bytes, .window = window_packets * packet_bytes()});
   if (shows(from) || shows(to)) windows_[flow] = window_packets * packet_bytes();
   return flow;
 }

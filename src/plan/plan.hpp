@@ -81,8 +81,6 @@ class Plan {
   // One that gives way to the others where links are scarce, and may even need a courier.
   Flow light_flow(NodeId from, NodeId to, std::size_t bytes,
                   std::size_t window_packets = kWindowPackets);
-  // Relays are spread around these loads too (see Demand::others).
-  void expect_others(std::vector<std::size_t> bytes) { demand_.others = std::move(bytes); }
   // If so, the shown node needs a lane for each strand in use, that both reads and writes it.
   bool is_courier_of(Flow light) const;
   // Between two lanes of the shown node. No other node need declare it.

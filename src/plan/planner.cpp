@@ -25,11 +25,11 @@ std::string reason_for(const Ground& ground, const std::vector<Bid>& bids, std::
     return preface + "it alone allows for the traffic of other rows and columns";
   }
   if (rival->score() < winner.score()) {
-    return fmt::format("{}it is the favoured design, and {} costs only {:.1f}% less", preface,
-                       rival->algorithm->name, 100 * (winner.score() / rival->score() - 1));
+    return fmt::format("{}it suffers less from a cut than {}, which scores only {:.1f}% lower",
+                       preface, rival->algorithm->name,
+                       100 * (1 - rival->score() / winner.score()));
   }
-  return fmt::format("{}it costs least on idle and busy hosts together, ahead of {}", preface,
-                     rival->algorithm->name);
+  return fmt::format("{}it scores lowest, ahead of {}", preface, rival->algorithm->name);
 }
 
 // What all members' programs for one problem have in common.
@@ -82,7 +82,7 @@ Program Planner::program(const Problem& problem, NodeId member) {
   GRIDCAST_ASSERT(problem.bytes > 0 && state_->real.is_member(member));
   Decision& decision = state_->decide(problem);
   const Bid& bid = decision.bid;
-  Plan plan(state_->ground(problem), problem, bid.tuning.packet_bytes, member,
+  Plan plan(state_->ground(problem), problem, bid.prediction.packet_bytes, member,
             decision.routing ? &*decision.routing : nullptr, &state_->real);
   bid.algorithm->write(plan);
   if (!decision.routing) {
@@ -97,7 +97,7 @@ Program Planner::rerouted(const Problem& problem, NodeId member, const Site& now
   Decision& decision = state_->decide(problem);
   if (!decision.routing) program(problem, member);
   const Routing& first = decision.routing.value();
-  Plan plan(state_->ground(problem), problem, decision.bid.tuning.packet_bytes, member, &first,
+  Plan plan(state_->ground(problem), problem, decision.bid.prediction.packet_bytes, member, &first,
             &state_->real);
   decision.bid.algorithm->write(plan);
   if (!decision.rerouting || decision.rerouting->first != now.map) {
@@ -111,7 +111,7 @@ Load Planner::load(const Problem& problem) {
   const NodeId anyone = site().members.front();
   program(problem, anyone);
   const Decision& decision = state_->decide(problem);
-  Plan plan(state_->ground(problem), problem, decision.bid.tuning.packet_bytes, anyone, nullptr,
+  Plan plan(state_->ground(problem), problem, decision.bid.prediction.packet_bytes, anyone, nullptr,
             &state_->real);
   decision.bid.algorithm->write(plan);
   return {site(), plan.demand(), decision.routing.value()};
@@ -123,8 +123,8 @@ Choice Planner::explain(const Problem& problem) {
       .reason = reason_for(state_->ground(problem), bids, asked_for(site(), problem.collective))};
   if (is_unopposed(site(), problem)) choice.reason = "so short a message is not worth a contest";
   for (const Bid& bid : bids) {
-    choice.candidates.push_back(
-        {bid.algorithm->name, bid.algorithm->summary, bid.cost, bid.tuning});
+    choice.candidates.push_back({bid.algorithm->name, bid.algorithm->summary, bid.cost,
+                                 bid.prediction, bid.score_with_cut});
   }
   return choice;
 }

@@ -16,7 +16,8 @@ struct Candidate {
   std::string_view algorithm;
   std::string_view summary;
   std::optional<Cost> cost;  // Nothing if it cannot run on this site.
-  Tuning tuning;
+  Prediction prediction;
+  std::optional<double> score_with_cut;  // For a reduction that had a close rival.
 };
 
 struct Choice {

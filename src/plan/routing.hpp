@@ -14,8 +14,9 @@ struct Demand {
   struct Ends {
     NodeId from{};
     NodeId to{};
-    std::size_t bytes = 0;  // In the whole collective, over all its strands.
-    bool light = false;     // It gives way to other flows, and may be given a courier.
+    std::size_t bytes = 0;   // In the whole collective, over all its strands.
+    bool light = false;      // It gives way to other flows, and may be given a courier.
+    std::size_t window = 0;  // In bytes, of each strand.
   };
 
   std::vector<Ends> flows;

@@ -76,17 +76,14 @@ void TreePair::write(Plan& plan) const {
   }
 }
 
-// The two trees' packets meet at ports, so a hop costs more than one packet's time.
+// Half of the way down a tree is its rail, where every other packet waits for its twin.
 Cost tree_pair_cost(const Problem& problem, std::size_t height) {
   const auto bytes = static_cast<double>(problem.bytes);
   return {.port_bytes = bytes,
-          .depth = 1.25 * static_cast<double>(height),
+          .depth = static_cast<double>(height) + static_cast<double>(height) / 4,
           .hops = static_cast<double>(height),
-          .piece_bytes = bytes / 2,
-          .borrows = problem.collective == Collective::reduce,
-          .joins_neighbours = true,
-          .idle_depth = problem.collective == Collective::reduce ? 1.05 : 0.85,
-          .commit_waves = 1.6};
+          .largest_packet = bytes / 2,
+          .borrows = problem.collective == Collective::reduce};
 }
 
 }  // namespace gridcast::plan

@@ -6,22 +6,6 @@
 #include "plan/buckets.hpp"
 
 namespace gridcast::plan {
-namespace {
-
-// Allows for the legs that go back along the walk.
-template <class Legs>
-Cost with_legs(Cost cost, const Legs& legs, const Ground& ground) {
-  cost.hops *= static_cast<double>(legs.hops) / std::max(1.0, ground.members().size() - 1.0);
-  if (ground.may_borrow()) cost.longest_flow = static_cast<double>(legs.longest_leg);
-  cost.joins_neighbours = legs.joins_neighbours;
-  cost.relays.reset();
-  if (!legs.joins_neighbours && !ground.may_borrow()) {
-    cost.relays = {.flow_bytes = cost.port_bytes, .flows = 1};
-  }
-  return cost;
-}
-
-}  // namespace
 
 Chain::Chain(const Ground& ground, NodeId start) {
   const Walk walk(ground, start);
@@ -31,23 +15,23 @@ Chain::Chain(const Ground& ground, NodeId start) {
     Route route = walk.route(order[i - 1], order[i]);
     const bool is_far = route.hops() > 1;
     hops += route.hops();
-    longest_leg = std::max(longest_leg, route.hops());
-    joins_neighbours &= !is_far;
     edges.push_back({order[i - 1], order[i], is_far && ground.may_borrow() ? route : Route()});
   }
 }
 
-Cost Chain::cost(const Ground& ground, const Problem& problem) const {
-  const auto length = static_cast<double>(edges.size());
-  const Cost pipeline{.port_bytes = static_cast<double>(problem.bytes),
-                      .depth = length,
-                      .hops = length,
-                      .borrows = true};
-  return with_legs(pipeline, *this, ground);
+Cost Chain::cost(const Problem& problem) const {
+  return {.port_bytes = static_cast<double>(problem.bytes),
+          .depth = static_cast<double>(edges.size()),
+          .hops = static_cast<double>(hops),
+          .borrows = true};
 }
 
+// A leg that goes back along the walk crosses routers, which add only their latencies.
 Cost WholeRing::cost(const Ground& ground, const Problem& problem) const {
-  return with_legs(bucket_cost(lattice, ground, problem), *this, ground);
+  Cost cost = bucket_cost(lattice, ground, problem);
+  const auto legs = static_cast<double>(ground.members().size());
+  cost.hops += cost.hidden_hops * std::max(static_cast<double>(hops) / legs - 1, 0.0);
+  return cost;
 }
 
 // Routing finds the way back to the start: at worst, the rest of the walk is still free.
@@ -62,8 +46,6 @@ WholeRing::WholeRing(const Ground& ground) {
   ring.routes.emplace_back();
   const int way_back = Paths(ground.map(), start).distance(ring.nodes.back());
   hops = chain.hops + way_back;
-  longest_leg = std::max<std::size_t>(chain.longest_leg, way_back);
-  joins_neighbours = chain.joins_neighbours && way_back <= 1;
   lattice = Lattice({std::move(ring)}, false);
 }
 

@@ -12,12 +12,10 @@ struct Chain {
   Chain(const Ground& ground, NodeId start);
 
   // Of a pipeline along it.
-  Cost cost(const Ground& ground, const Problem& problem) const;
+  Cost cost(const Problem& problem) const;
 
   Edges edges;
   std::size_t hops = 0;
-  std::size_t longest_leg = 0;  // In hops.
-  bool joins_neighbours = true;
 };
 
 // The chain from the first member, closed. It is a lattice of one row.
@@ -29,8 +27,6 @@ struct WholeRing {
 
   Lattice lattice;
   std::size_t hops = 0;
-  std::size_t longest_leg = 0;  // In hops.
-  bool joins_neighbours = true;
 };
 
 }  // namespace gridcast::plan

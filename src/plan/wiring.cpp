@@ -19,12 +19,12 @@ std::optional<Direction> Wiring::direction(NodeId from, NodeId to) const {
   return std::nullopt;
 }
 
-std::size_t Wiring::fewest_hops(NodeId from, NodeId to) const {
+std::size_t fewest_hops(const Shape& shape, NodeId from, NodeId to) {
   const auto along = [&](int offset, int size) {
-    return shape_.wrap ? std::min(std::abs(offset), size - std::abs(offset)) : std::abs(offset);
+    return shape.wrap ? std::min(std::abs(offset), size - std::abs(offset)) : std::abs(offset);
   };
-  return along(shape_.row(from) - shape_.row(to), shape_.rows) +
-         along(shape_.column(from) - shape_.column(to), shape_.columns);
+  return along(shape.row(from) - shape.row(to), shape.rows) +
+         along(shape.column(from) - shape.column(to), shape.columns);
 }
 
 // A* (Hart, Nilsson and Raphael, 1968). Of equal prospects, the one that has come furthest goes

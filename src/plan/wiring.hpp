@@ -15,6 +15,11 @@ constexpr std::size_t link_index(NodeId tail, Direction direction) {
   return index(tail) * kDirections.size() + index(direction);
 }
 constexpr NodeId tail_of(std::size_t link) { return node_id(link / kDirections.size()); }
+constexpr Direction direction_of(std::size_t link) {
+  return kDirections[link % kDirections.size()];
+}
+
+std::size_t fewest_hops(const Shape& shape, NodeId from, NodeId to);  // Were nothing damaged.
 
 class Wiring {
  public:
@@ -31,7 +36,9 @@ class Wiring {
     return neighbour == node ? std::nullopt : std::optional(neighbour);
   }
   std::optional<Direction> direction(NodeId from, NodeId to) const;
-  std::size_t fewest_hops(NodeId from, NodeId to) const;  // Were nothing damaged.
+  std::size_t fewest_hops(NodeId from, NodeId to) const {
+    return plan::fewest_hops(shape_, from, to);
+  }
 
   // Calls visit(tail, direction) for each hop. False, and stops, at a link that does not work.
   template <class Visit>

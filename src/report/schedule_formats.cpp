@@ -39,19 +39,40 @@ std::string heading(const Schedule& schedule) {
   return fmt::format("{} on the {}\n", text, observe::describe_damage(schedule.map));
 }
 
+// Enough to check the prediction by hand, with docs/algorithms.md.
+std::string terms_text(const Schedule& schedule) {
+  const plan::Prediction& terms = schedule.chosen().prediction;
+  const auto& [resource, bytes, rate] = terms.fullest;
+  std::string text;
+  const auto add = [&](std::string_view name, double seconds, const std::string& why) {
+    if (seconds > 0) text += fmt::format("  {:11}{:>9}  {}\n", name, time(seconds), why);
+  };
+  add("sending", terms.sending,
+      terms.held_back_by.empty() ? "the fullest, with headers" : std::string(terms.held_back_by));
+  add("filling", terms.filling, fmt::format("{:.0f} packets deep", terms.depth));
+  add("travelling", terms.travelling, fmt::format("{:.0f} hops, with the commit's", terms.hops));
+  add("crowding", terms.crowding, "the CPU of nodes that share a machine");
+  add("stalling", terms.stalling, "late wake-ups along the longest path");
+  return fmt::format("Fullest   {}: {} at {}/s, in packets of {}\n{}",
+                     describe(schedule.map.shape(), resource), observe::short_size(bytes),
+                     observe::short_size(rate), size(terms.packet_bytes), text);
+}
+
 std::string choice_text(const Schedule& schedule) {
   const plan::Candidate& chosen = schedule.chosen();
-  std::string text = fmt::format("Chosen    {}: {}\nWhy       {}\n\n", chosen.algorithm,
-                                 chosen.summary, schedule.choice.reason);
-  constexpr auto kRow = "  {:30}{:>10}{:>9}{:>10}\n";
-  text += fmt::format(kRow, "algorithm", "predicted", "x bound", "packet");
+  std::string text = fmt::format("Chosen    {}: {}\nWhy       {}\n{}\n", chosen.algorithm,
+                                 chosen.summary, schedule.choice.reason, terms_text(schedule));
+  constexpr auto kRow = "  {:30}{:>10}{:>9}{:>10}{:>12}{:>10}\n";
+  text += fmt::format(kRow, "algorithm", "predicted", "x bound", "score", "with a cut", "packet");
   for (const plan::Candidate& candidate : schedule.choice.candidates) {
     if (!candidate.cost) continue;
-    const double seconds = candidate.tuning.seconds;
+    const double seconds = candidate.prediction.seconds();
     const double bound = schedule.bound_seconds;
     text += fmt::format(kRow, candidate.algorithm, time(seconds),
                         bound > 0 ? fmt::format("{:.2f}", seconds / bound) : "",
-                        size(candidate.tuning.packet_bytes));
+                        time(candidate.prediction.score()),
+                        candidate.score_with_cut ? time(*candidate.score_with_cut) : "",
+                        size(candidate.prediction.packet_bytes));
   }
   return text + fmt::format("  {:30}{:>10}\n", "(the bound)", time(schedule.bound_seconds));
 }
@@ -105,7 +126,7 @@ std::string crossing_text(const Schedule& schedule) {
     total += in;
     most = std::max({most, in, out});
   }
-  const double seconds = schedule.chosen().tuning.seconds;
+  const double seconds = schedule.chosen().prediction.seconds_without_networks();
   return fmt::format(
       "Machines  {} crosses between {}; the busiest takes or sends {}, so it needs {}/s\n",
       size(total), counted(schedule.placement.machines(), "machine"), size(most),
@@ -151,8 +172,9 @@ ordered_json schedule_json(const Schedule& schedule, const ScheduleView& view) {
   for (const plan::Candidate& candidate : schedule.choice.candidates) {
     if (!candidate.cost) continue;
     all["candidates"].push_back({{"algorithm", candidate.algorithm},
-                                 {"seconds", candidate.tuning.seconds},
-                                 {"packet_bytes", candidate.tuning.packet_bytes}});
+                                 {"seconds", candidate.prediction.seconds()},
+                                 {"score", candidate.prediction.score()},
+                                 {"packet_bytes", candidate.prediction.packet_bytes}});
   }
   for (const auto& [in, out] : crossings(schedule)) {
     all["machines"].push_back({{"bytes_in", in}, {"bytes_out", out}});

@@ -41,7 +41,7 @@ bool keeps(Duration window, double forecast_seconds) {
 
 double planned_seconds(const Schedule& schedule, const LinkSpeed& speed) {
   const auto busiest_port = static_cast<double>(schedule.verdict.traffic.busiest_port());
-  return std::max({schedule.chosen().tuning.seconds, schedule.bound_seconds,
+  return std::max({schedule.chosen().prediction.seconds_without_networks(), schedule.bound_seconds,
                    busiest_port / speed.bytes_per_second});
 }
 

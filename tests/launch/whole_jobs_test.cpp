@@ -26,10 +26,12 @@ END
   }
 };
 
+// The placement is a setting that may decide a sum's order, so it is given outright.
 TEST_F(WholeJob, EveryMachineEndsWithTheBitsThatOneAloneGets) {
   const Result result = run(fmt::format(R"sh(
-      gridcast bench calm.toml --json alone > log || cat log
-      for m in $A $B $C; do gridcast bench calm.toml {} --machine $m --json $m > $m.log & done; wait
+      bench() {{ gridcast bench calm.toml --placement rows "$@"; }}
+      bench --json alone > log || cat log
+      for m in $A $B $C; do bench {} --machine $m --json $m > $m.log & done; wait
       for json in alone $A $B $C; do
         tell $json "len(t), [each['steps'][0]['digest'] for each in t]"
       done | uniq -c | awk '{{print $1, $2}}'; tell $B "r['machines']")sh",

@@ -26,7 +26,7 @@ Site any_site(Random& random) {
 std::size_t any_elements(Random& random) { return (64 + random() % 64) << random() % 18; }
 
 // Otherwise an algorithm would be passed over where it is the best. A least cost gets a packet size
-// of its own, so it can be a little off.
+// of its own, which may spend 4% on outlasting late wake-ups.
 TEST(Bids, NeverBeginMuchAboveTheirFinalScore) {
   Random random(1);
   for (int trial = 0; trial < 300; ++trial) {
@@ -38,7 +38,7 @@ TEST(Bids, NeverBeginMuchAboveTheirFinalScore) {
       for (const Bid& bid : all_bids(ground, problem)) {
         if (!bid.cost || bid.algorithm->least_cost == nullptr) continue;
         const Cost least = bid.algorithm->least_cost(ground, problem);
-        EXPECT_LE(tune(least, ground.site(), problem).score, 1.03 * bid.score())
+        EXPECT_LE(predict(least, ground.site(), problem).score(), 1.04 * bid.score())
             << bid.algorithm->name << ", " << name(collective) << " of " << problem.bytes << " on "
             << ground.shape().describe() << " with " << ground.members().size();
       }
@@ -53,7 +53,7 @@ TEST(Bids, CountWhatTheBusiestPortMustRelay) {
     const Site site = asking_for(without_routers(whole(map)), Collective::broadcast, algorithm);
     const Problem problem = problem_on(site, Collective::broadcast, 3'200'000, {});
     const double busiest = static_cast<double>(prove(site, problem).verdict.traffic.busiest_port());
-    const double predicted = Planner(site).explain(problem).candidates.front().tuning.seconds;
+    const double predicted = Planner(site).explain(problem).candidates.front().prediction.seconds();
     EXPECT_GT(predicted, busiest / site.speed.bytes_per_second) << algorithm;
   }
 }
@@ -72,7 +72,7 @@ TEST(Bids, ForAReductionAreTheSameWhateverIsCut) {
       const Candidate one = chosen(cut, collective, bytes);
       const Candidate other = chosen(uncut, collective, bytes);
       EXPECT_EQ(one.algorithm, other.algorithm);
-      EXPECT_EQ(one.tuning.packet_bytes, other.tuning.packet_bytes);
+      EXPECT_EQ(one.prediction.packet_bytes, other.prediction.packet_bytes);
     }
   }
 }
@@ -92,7 +92,8 @@ TEST(Choice, OfTheMainJobsSumIsNeverOneRingOfAllNodes) {
 
 TEST(Packets, WithoutRoutersOweNothingToOtherNodesThatMightShareAHost) {
   const auto packet = [](Shape shape) {
-    return chosen(without_routers(whole(shape)), Collective::halo, 1'000'000).tuning.packet_bytes;
+    return chosen(without_routers(whole(shape)), Collective::halo, 1'000'000)
+        .prediction.packet_bytes;
   };
   EXPECT_EQ(packet({4, 4}), packet({32, 32}));
 }

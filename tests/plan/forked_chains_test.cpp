@@ -63,7 +63,9 @@ TEST(ForkedChains, LeaveTheMainJobsBroadcastToLighterRivals) {
     const Problem problem = problem_on(site, Collective::broadcast, elements, {});
     return winning_bid(Ground(site), problem).algorithm->name;
   };
-  EXPECT_EQ(chosen(whole(Shape{32, 32, false}), 32'000'000), "snake");
+  Site mesh = whole(Shape{32, 32, false});
+  mesh.placement = Placement::row_on_each_machine(mesh.map.shape());
+  EXPECT_NE(chosen(mesh, 32'000'000), "forked-chains");
   EXPECT_EQ(chosen(whole(Shape{32, 32}), 32'000'000), "scatter-collect-overlapped");
   EXPECT_EQ(chosen(slow_links(Map({32, 32})), 3'200'000), "scatter-collect-overlapped");
 }

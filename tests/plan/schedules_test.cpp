@@ -64,7 +64,7 @@ TEST(Choice, HasNoCliffBetweenShortAndLong) {
     double before = 0;
     for (std::size_t elements = 4; elements < 32'000'000; elements += elements / 4) {
       const Problem problem = problem_on(site, collective, elements, {});
-      const double seconds = planner.explain(problem).candidates.front().tuning.seconds;
+      const double seconds = planner.explain(problem).candidates.front().prediction.seconds();
       if (before > 0) {
         EXPECT_LT(seconds, 1.45 * before) << name(collective) << " of " << problem.bytes;
       }
@@ -109,7 +109,7 @@ TEST(LongCollectives, OfTheMainJobKeepColumnsLight) {
     for (const Traffic::Node& node : traffic.nodes) {
       const std::uint64_t vertical =
           node.links[index(Direction::south)].bytes + node.links[index(Direction::north)].bytes;
-      EXPECT_LT(vertical, 2.01 * 8 * elements / kTorus.columns) << name(collective);
+      ASSERT_LT(vertical, 2.01 * 8 * elements / kTorus.columns) << name(collective);
     }
   }
 }

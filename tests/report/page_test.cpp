@@ -29,7 +29,7 @@ class Page : public launch::Shell {
 };
 
 TEST_F(Page, ShowsLoadsFaultsMapsAndDetoursWithoutTheNetwork) {
-  bench("result.json");
+  bench("result.json", "--algorithm allreduce=snake");
   EXPECT_THAT(visit("result.json"),
               AllOf(HasSubstr("The report is at file://"), HasSubstr("drawn 3 of 3"),
                     HasSubstr("requests 0"), HasSubstr("Timestep 1: kill node 20"),

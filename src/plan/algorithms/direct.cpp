@@ -10,7 +10,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const auto bytes = static_cast<double>(problem.bytes);
   return Cost{.port_bytes = bytes,
               .hops = static_cast<double>(ground.layout<NearestTree>(problem.root).height),
-              .piece_bytes = bytes / static_cast<double>(ground.members().size()),
+              .largest_packet = bytes / static_cast<double>(ground.members().size()),
               .borrows = true};
 }
 

@@ -12,25 +12,8 @@ namespace {
 // A trunk crosses many routers, and so does its credit, and each of them may wake late. So may any
 // flow that routing has pushed aside. This is all the room that a node with two inlets has.
 constexpr std::size_t kWideWindow = kMaxWindowBytes / (2 * kMaxPacketBytes);
-// Both trees' packets meet at a fork's port, and one of its children is served second.
-constexpr double kExtraPacketTimesPerFork = 0.6;
-// On a torus, overlapped scatter/collect passes fewer routers, and is as fast once they wake late.
-constexpr double kRiskOfLateRouters = 0.03;
 
-// Every comb sends three vectors from row to row, which is about what the snake and overlapped
-// scatter/collect send in all. That matters once a grid moves more than one host can, since its
-// rows are then machines, and little gets into one. A torus has no lighter reduce that is nearly as
-// fast.
-double handicap(const Site& site, Collective collective) {
-  constexpr double kMostBytesPerSecondOnOneHost = 40e9;
-  constexpr double kHandicapBetweenMachines = 1.15;
-  const Shape& shape = site.map.shape();
-  const double rate = site.speed.bytes_per_second * static_cast<double>(shape.size());
-  const bool has_lighter_rival = !shape.wrap || collective == Collective::broadcast;
-  return rate > kMostBytesPerSecondOnOneHost && has_lighter_rival ? kHandicapBetweenMachines : 1;
-}
-
-// The plan is routed before it wins, since cuts or a small grid may leave a trunk no idle links.
+// At a fork, every other packet waits for its twin. The trunks together cross the grid.
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const Shape& shape = ground.shape();
   if (ground.members().size() < shape.size() || !ground.may_borrow() || !chains::fits(shape))
@@ -39,14 +22,10 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const auto edges = static_cast<double>(depth.edges);
   const auto bytes = static_cast<double>(problem.bytes);
   return Cost{.port_bytes = bytes,
-              .depth = edges + kExtraPacketTimesPerFork * static_cast<double>(depth.forks),
+              .depth = edges + static_cast<double>(depth.forks) / 2,
               .hops = edges + (shape.rows + shape.columns) * (shape.wrap ? 0.5 : 1),
-              .piece_bytes = bytes / 2,
-              .borrows = true,
-              .relays = Relays{.flow_bytes = bytes},
-              .window_packets = kWideWindow,
-              .risk = shape.wrap && !combines(problem.collective) ? kRiskOfLateRouters : 0,
-              .handicap = handicap(ground.site(), problem.collective)};
+              .largest_packet = bytes / 2,
+              .borrows = true};
 }
 
 // The shown node's flows in each tree.

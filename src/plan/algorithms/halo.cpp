@@ -8,7 +8,7 @@ namespace {
 
 std::optional<Cost> cost(const Ground& /*ground*/, const Problem& problem) {
   const auto bytes = static_cast<double>(problem.bytes);
-  return Cost{.port_bytes = bytes, .depth = 4, .hops = 1, .piece_bytes = bytes / 4};
+  return Cost{.port_bytes = bytes, .depth = 4, .hops = 1, .largest_packet = bytes / 4};
 }
 
 void write(Plan& plan) {

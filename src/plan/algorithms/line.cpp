@@ -14,14 +14,12 @@
 #include "plan/algorithm.hpp"
 #include "plan/row/axis.hpp"
 #include "plan/row/lanes.hpp"
-#include "plan/row/other_rows.hpp"
 #include "plan/row/stream.hpp"
 
 namespace gridcast::plan {
 namespace {
 
 using row::Axis;
-using row::is_one_piece;
 using row::links_between;
 using row::Stream;
 
@@ -29,14 +27,6 @@ using row::Stream;
 constexpr std::size_t kExits = 3;
 // Going the long way round a torus is not worth loading the relays of a wider gap than this.
 constexpr int kWidestGapToCross = 4;
-// Measured. At the start, blocks that are not yet needed take the ports from those that are.
-constexpr double kAllgatherPacketTimesAHop = 1.5;
-
-// Measured. Blocks that have far to go travel while the ports are busy with those that have not.
-double idle_depth(Collective collective) {
-  if (collective == Collective::scatter || collective == Collective::gather) return 0.2;
-  return is_one_piece(collective) || collective == Collective::allreduce ? 1 : 0.5;
-}
 
 Cost cost_of(const row::Streams& streams, const Problem& problem, std::size_t packet_bytes) {
   const auto& [forth, back] = streams;
@@ -70,13 +60,9 @@ Cost cost_of(const row::Streams& streams, const Problem& problem, std::size_t pa
   }
   const std::size_t largest_packet = kMaxWindowBytes / row::kMostWindowPackets - problem.element;
   return {.port_bytes = static_cast<double>(busiest + relayed),
-          .depth = static_cast<double>(depth) *
-                   (problem.collective == Collective::allgather ? kAllgatherPacketTimesAHop : 1),
+          .depth = static_cast<double>(depth),
           .hops = static_cast<double>(depth),
-          .piece_bytes = static_cast<double>(std::min(problem.bytes, largest_packet)),
-          // It takes twice the bound as it is, and its packets hold up other rows' relays.
-          .spares_time_for_late_nodes = !forth.root_works_twice,
-          .idle_depth = idle_depth(problem.collective)};
+          .largest_packet = static_cast<double>(std::min(problem.bytes, largest_packet))};
 }
 
 // On a mesh there is one line. A ring may be opened at its widest gap, so that nothing crosses it,
@@ -120,11 +106,12 @@ Option best_option(const Ground& ground, const Problem& problem) {
   for (std::vector<NodeId>& line : lines_for(ground, problem)) {
     // How hops are split depends on the packet size, which depends on the cost.
     const row::Streams streams = row::streams_along(ground, problem, line);
-    const Tuning rough = tune(cost_of(streams, problem, 1), ground.site(), problem);
-    options.push_back({std::move(line), cost_of(streams, problem, rough.packet_bytes)});
+    const std::size_t packet =
+        best_packet_bytes(cost_of(streams, problem, 1), ground.site(), problem);
+    options.push_back({std::move(line), cost_of(streams, problem, packet)});
   }
   return std::ranges::min(options, {}, [&](const Option& option) {
-    return tune(option.cost, ground.site(), problem).score;
+    return predict(option.cost, ground.site(), problem).score();
   });
 }
 
@@ -134,17 +121,16 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   return best_option(ground, problem).cost;
 }
 
-// Where members lie apart every algorithm must relay, and no other minds what the relays' own
+// Round a hole or a cut every algorithm must relay, and no other minds what the relays' own
 // communicators are doing. A whole row of a mesh may be carrying such relays, which the long pieces
 // of `row-column` would hold up, and it has no other way round a cut of its own.
 bool is_unrivalled(const Ground& ground) {
-  return !ground.members_are_connected() || !Axis(ground).is_ring();
+  const Axis axis(ground);
+  return !axis.is_ring() || std::ssize(ground.members()) < axis.length() ||
+         ground.own_map() != ground.own_map().without_cuts();
 }
 
-void write(Plan& plan) {
-  row::expect_other_rows(plan);
-  row::write_lanes(plan, best_option(plan.ground(), plan.problem()).line);
-}
+void write(Plan& plan) { row::write_lanes(plan, best_option(plan.ground(), plan.problem()).line); }
 
 }  // namespace
 
@@ -156,7 +142,6 @@ Algorithm line_algorithm() {
           .summary = "along one row or column, with several relays sharing each hole or cut",
           .cost = cost,
           .write = write,
-          .favoured = true,
           .is_unrivalled = is_unrivalled};
 }
 

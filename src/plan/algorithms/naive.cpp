@@ -49,7 +49,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   return Cost{.port_bytes = turns * static_cast<double>(problem.bytes),
               .depth = turns,
               .hops = 2 * turns,
-              .piece_bytes = std::max(static_cast<double>(problem.bytes) / 128, 1024.0),
+              .largest_packet = std::max(static_cast<double>(problem.bytes) / 128, 1024.0),
               .borrows = true};
 }
 

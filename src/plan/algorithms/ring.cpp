@@ -9,34 +9,31 @@
 namespace gridcast::plan {
 namespace {
 
-bool has_root(const Problem& problem) {
-  return problem.collective == Collective::broadcast || problem.collective == Collective::reduce;
-}
-
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  return has_root(problem) ? ground.layout<Chain>(problem.root).cost(ground, problem)
-                           : ground.layout<WholeRing>().cost(ground, problem);
+  return is_one_piece(problem.collective) ? ground.layout<Chain>(problem.root).cost(problem)
+                                          : ground.layout<WholeRing>().cost(ground, problem);
 }
 
 Cost least_cost(const Ground& ground, const Problem& problem) {
   const auto length = static_cast<double>(ground.members().size() - 1);
   Cost cost = bound_of(ground, problem);
-  cost.hops = problem.collective == Collective::allreduce ? 2 * length : length;
-  if (has_root(problem)) {
-    cost.depth = length;
+  if (is_one_piece(problem.collective)) {
+    cost.depth = cost.hops = length;
   } else {
+    cost.hops = 0;
+    cost.hidden_hops = problem.collective == Collective::allreduce ? 2 * length : length;
     const std::size_t piece = problem.blocks.empty()
                                   ? divide_up(problem.bytes, ground.members().size())
                                   : std::ranges::max(problem.blocks, {}, &Range::size).size;
-    cost.piece_bytes = largest_packet(static_cast<double>(piece));
-    cost.overlap = 2.0 / 3;
+    cost.largest_packet = largest_packet(static_cast<double>(piece));
   }
   return cost;
 }
 
 void write(Plan& plan) {
   const Problem& problem = plan.problem();
-  if (!has_root(problem)) return write_buckets(plan, plan.ground().layout<WholeRing>().lattice);
+  if (!is_one_piece(problem.collective))
+    return write_buckets(plan, plan.ground().layout<WholeRing>().lattice);
   const Edges& chain = plan.ground().layout<Chain>(problem.root).edges;
   const Move move = problem.collective == Collective::broadcast
                         ? broadcast_move(flows_down(plan, chain, problem.bytes))

@@ -3,36 +3,19 @@
 #include "grid/invariant.hpp"
 #include "plan/algorithm.hpp"
 #include "plan/buckets.hpp"
-#include "plan/row/other_rows.hpp"
 
 namespace gridcast::plan {
 namespace {
 
-// A sum may not change its algorithm for a cut. Open rows use their links both ways, so one cut
-// doubles the time, and the snake, packed trees or a `line` are little slower. Without routers a
-// cut costs closed rows some relays too, and twice those of `row-column-halves`.
-constexpr double kRiskOnOpenRows = 0.08;
-constexpr double kRiskOnClosedRows = 0.02;
-
-double risk_of_cuts(const Lattice& lattice, const Ground& ground) {
-  const bool closed = lattice.rows.front().closed();
-  if (lattice.height() == 1) return closed || ground.may_borrow() ? 0 : kRiskOnOpenRows / 2;
-  if (!closed) return kRiskOnOpenRows;
-  return ground.site().forwarding == Forwarding::port ? kRiskOnClosedRows : 0;
-}
-
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const std::optional<Lattice>& lattice = ground.layout<Rectangle>().lattice;
   if (!lattice) return std::nullopt;
-  Cost buckets = bucket_cost(*lattice, ground, problem);
-  if (problem.collective == Collective::allreduce) buckets.risk = risk_of_cuts(*lattice, ground);
-  return buckets;
+  return bucket_cost(*lattice, ground, problem);
 }
 
 void write(Plan& plan) {
   const std::optional<Lattice>& lattice = plan.ground().layout<Rectangle>().lattice;
   GRIDCAST_ASSERT(lattice);
-  row::expect_other_rows(plan);
   write_buckets(plan, *lattice);
 }
 
@@ -43,8 +26,7 @@ Algorithm row_column_algorithm() {
           .collectives = {Collective::allreduce, Collective::reduce_scatter, Collective::allgather},
           .summary = "buckets along the rows, overlapped with a lighter phase along the columns",
           .cost = cost,
-          .write = write,
-          .favoured = true};
+          .write = write};
 }
 
 }  // namespace gridcast::plan

@@ -36,10 +36,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const Cost rows_first = bucket_cost(lattices.front(), ground, problem);
   Cost both = bucket_cost(lattices.back(), ground, problem);
   both.port_bytes = (both.port_bytes + rows_first.port_bytes) / 2;
-  both.piece_bytes = std::min(rows_first.piece_bytes / 2, kLargestPacket);
-  both.idle_depth = 1;
-  // Each half sends while the other waits.
-  both.overlap = (1 + both.overlap) / 2;
+  both.largest_packet = std::min(rows_first.largest_packet / 2, kLargestPacket);
   return both;
 }
 
@@ -57,8 +54,7 @@ Algorithm row_column_halves_algorithm() {
           .collectives = {Collective::allreduce},
           .summary = "half of the vector along the rows first, and half along the columns first",
           .cost = cost,
-          .write = write,
-          .favoured = true};
+          .write = write};
 }
 
 }  // namespace gridcast::plan

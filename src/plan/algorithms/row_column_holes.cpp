@@ -84,9 +84,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   // Every window must hold a round of all that a node owns.
   const std::size_t packets = layout.windows() * layout.most_pieces * kPiecePackets;
   const std::size_t largest_packet = kMaxWindowBytes / packets - problem.element;
-  cost.piece_bytes = std::min(cost.piece_bytes, static_cast<double>(largest_packet));
-  cost.joins_neighbours = false;
-  cost.relays = {.flow_bytes = cost.port_bytes};
+  cost.largest_packet = std::min(cost.largest_packet, static_cast<double>(largest_packet));
   return cost;
 }
 

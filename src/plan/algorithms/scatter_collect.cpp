@@ -35,15 +35,13 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   cost.port_bytes += static_cast<double>(problem.bytes);
   cost.depth += static_cast<double>(tree.height);
   cost.hops += static_cast<double>(tree.height);
-  cost.commit_waves = ground.shape().wrap ? 2.5 : 1.5;  // Measured.
-  cost.piece_bytes = std::min(cost.piece_bytes, static_cast<double>(tree.largest_packet()));
+  cost.largest_packet = std::min(cost.largest_packet, static_cast<double>(tree.largest_packet()));
   return cost;
 }
 
 Cost least_cost(const Ground& ground, const Problem& problem) {
   Cost cost = bound_of(ground, problem);
   cost.port_bytes *= 2;
-  cost.overlap = 1;
   return cost;
 }
 

@@ -248,7 +248,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   return Cost{.port_bytes = bytes * width / shares,
               .depth = depth,
               .hops = depth + width,
-              .piece_bytes = bytes / shares,
+              .largest_packet = bytes / shares,
               .borrows = true};
 }
 
@@ -259,8 +259,7 @@ Algorithm scatter_collect_overlapped_algorithm() {
           .collectives = {Collective::broadcast},
           .summary = "deal shares to the columns while the rows circulate them",
           .cost = cost,
-          .write = write,
-          .favoured = true};
+          .write = write};
 }
 
 }  // namespace gridcast::plan

@@ -54,29 +54,22 @@ bool hides_its_depth(const Problem& problem) {
          problem.bytes >= kLongBlock * problem.blocks.size();
 }
 
+// On a torus, the way down the tree is also one of the commit's waves (see commit_trees.hpp).
 Cost cost_of(const Shape& shape, const Problem& problem, std::size_t widest, double height) {
-  const Collective collective = problem.collective;
-  const bool both_ways = goes_up_and_down(collective);
-  const double hops = height * (both_ways ? 2 : 1);
-  const bool copies_or_gathers = !combines(collective) && collective != Collective::scatter;
-  return {.port_bytes = copies(collective, widest) * static_cast<double>(problem.bytes),
-          .depth = hides_its_depth(problem) ? hops / 8 : hops,
-          .hops = hops,
-          .idle_depth = copies_or_gathers ? 0.7 : 1,
-          // On a torus the commit's third wave travels with its second (see commit_trees.hpp), and
-          // a reduce's first sets out from near its middle.
-          .commit_waves = both_ways && shape.wrap            ? 1
-                          : collective == Collective::reduce ? 1.4
-                                                             : 2};
+  const bool both_ways = goes_up_and_down(problem.collective);
+  const double stages = height * (both_ways ? 2 : 1);
+  return {.port_bytes = copies(problem.collective, widest) * static_cast<double>(problem.bytes),
+          .depth = hides_its_depth(problem) ? std::min(stages, kMostBlocksInPacket) : stages,
+          .hops = shape.wrap ? height : stages};
 }
 
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const NearestTree& tree = tree_for(ground, problem);
   Cost cost = cost_of(ground.shape(), problem, tree.widest, static_cast<double>(tree.height));
-  cost.piece_bytes = static_cast<double>(std::min(problem.bytes, tree.largest_packet()));
+  cost.largest_packet = static_cast<double>(std::min(problem.bytes, tree.largest_packet()));
   if (hides_its_depth(problem)) {
     const double block = cost.port_bytes / static_cast<double>(problem.blocks.size());
-    cost.piece_bytes = std::min(cost.piece_bytes, kMostBlocksInPacket * block);
+    cost.largest_packet = std::min(cost.largest_packet, kMostBlocksInPacket * block);
   }
   return cost;
 }

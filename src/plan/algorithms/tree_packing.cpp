@@ -12,10 +12,6 @@
 namespace gridcast::plan {
 namespace {
 
-// The trees load columns as much as rows, and columns are what crosses between the emulator's
-// machines. Where routers carry the snake round holes for nothing, that must be clearly worth it.
-constexpr double kRiskWithRouters = 0.08;
-
 // The busiest port is usually one share over the mean, so more trees are better. But each takes
 // time to lay and lengthens the queue at every hop, and a large grid has more of both.
 std::size_t trees_for(const Ground& ground) {
@@ -29,48 +25,25 @@ struct Trees : Packing {
 };
 
 const Packing& packing_for(const Ground& ground, const Problem& problem) {
-  const bool has_root =
-      problem.collective == Collective::broadcast || problem.collective == Collective::reduce;
-  return has_root ? ground.layout<Trees>(problem.root) : ground.layout<Trees>();
-}
-
-// Packets of different trees meet at every port, and a sum also waits for its timetable. Few trees
-// are as high as the highest.
-struct Measured {
-  double packet_times_a_hop = 0;
-  double idle_depth = 0;
-  double heights = 0;  // Of latency.
-  double overlap = 0;
-  double lost_vectors = 0;  // The time for which full ports nonetheless stand idle.
-};
-
-Measured measured(Collective collective) {
-  switch (collective) {
-    case Collective::broadcast:
-      return {2.1, 0.73, 0.7, 0, 0.02};
-    case Collective::reduce:
-      return {4.4, 0.62, 0.7, 0, 0.05};
-    case Collective::allreduce:
-      return {2.8, 0.79, 1.6, 0.24, 0};
-    case Collective::allgather:
-      return {4.4, 0.36, 1.3, 0.35, 0.01};
-    default:
-      return {4.4, 0.51, 1.55, 0.53, 0.01};
-  }
+  return is_one_piece(problem.collective) ? ground.layout<Trees>(problem.root)
+                                          : ground.layout<Trees>();
 }
 
 // All but the bytes of the busiest port.
 Cost cost_of_height(const Ground& ground, const Problem& problem, double height) {
-  const Measured found = measured(problem.collective);
-  return {
-      .port_bytes = found.lost_vectors * static_cast<double>(problem.bytes),
-      .depth = found.packet_times_a_hop * height,
-      .hops = found.heights * height,
-      .piece_bytes = static_cast<double>(problem.bytes) / static_cast<double>(trees_for(ground)),
-      .idle_depth = found.idle_depth,
-      .overlap = found.overlap,
-      .window_packets = static_cast<double>(trees_for(ground) * packed_window(problem.collective)),
-      .risk = ground.may_borrow() ? kRiskWithRouters : 0};
+  const auto trees = static_cast<double>(trees_for(ground));
+  // At a fork, a sum waits for the packets of both children, and every other copy waits for its
+  // twin.
+  Cost cost{.depth = (combines(problem.collective) ? 2 : 1.5) * height,
+            .hops = height,
+            .strands = trees,
+            .largest_packet = static_cast<double>(problem.bytes) / trees};
+  if (is_one_piece(problem.collective)) return cost;
+  // Without a root there are two trips. The trees start all over the grid, so every port is busy
+  // during the first. A block's owner is on average halfway down its tree.
+  cost.hidden_hops = height;
+  if (!problem.blocks.empty()) cost.hops = height / 2;
+  return cost;
 }
 
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
@@ -87,7 +60,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
       kMaxWindowBytes / (std::max<std::size_t>(channels, 1) * packed_window(problem.collective));
   Cost cost = cost_of_height(ground, problem, static_cast<double>(packing.height()));
   cost.port_bytes += static_cast<double>(shares) * share;
-  cost.piece_bytes = std::min<double>(share, largest_packet - problem.element);
+  cost.largest_packet = std::min<double>(share, largest_packet - problem.element);
   if (!problem.blocks.empty()) {
     // An owner has its own block on one more link than it has the others'.
     cost.port_bytes += static_cast<double>(std::ranges::max(problem.blocks, {}, &Range::size).size);
@@ -100,7 +73,7 @@ Cost least_cost(const Ground& ground, const Problem& problem) {
   Cost cost = cost_of_height(ground, problem, ground.least_radius());
   cost.port_bytes += bound_of(ground, problem).port_bytes;
   if (ground.members().size() > kMostTrees) {
-    cost.port_bytes += cost.piece_bytes;
+    cost.port_bytes += cost.largest_packet;
   }
   return cost;
 }

@@ -77,8 +77,7 @@ class Packer {
   void handicap(NodeId node, int links) { links_[index(node)] += links; }
   int most_links() const { return std::ranges::max(links_); }
 
-  // Returns the tree's height.
-  int grow(std::size_t tree, NodeId origin) {
+  void grow(std::size_t tree, NodeId origin) {
     const TreeSet bit = TreeSet{1} << tree;
     const int due = 2 * static_cast<int>(tree) + 1;
     const auto enqueue = [&](NodeId node) {
@@ -113,7 +112,6 @@ class Packer {
         nearer_[link_index(node, way)] |= is_nearer ? bit : 0;
       }
     }
-    return std::ranges::max(hops_);
   }
 
   // Where the busiest nodes cannot get down to `limit`, it is raised.
@@ -197,17 +195,27 @@ Packing::Packing(const Map& map, std::size_t trees, std::optional<NodeId> root)
   origins_ = spread_origins(nodes, trees);
   Packer packer(wiring_, nodes, parents_);
   if (root) packer.handicap(*root, static_cast<int>(trees));
-  std::vector<std::size_t> heights;
-  heights.reserve(trees);
-  for (std::size_t tree = 0; tree < trees; ++tree) {
-    heights.push_back(packer.grow(tree, origins_[tree]));
-  }
+  for (std::size_t tree = 0; tree < trees; ++tree) packer.grow(tree, origins_[tree]);
   packer.balance(2 * static_cast<int>(trees));
   most_links_ = packer.most_links();
   for (std::size_t tree = 0; tree < trees; ++tree) {
-    height_ = std::max(height_, heights[tree] + (root ? depth(tree, *root) : 0));
     if (root) turn_toward(tree, *root);
+    height_ = std::max(height_, height_of(tree));
   }
+}
+
+std::size_t Packing::height_of(std::size_t tree) const {
+  std::vector<std::pair<NodeId, std::size_t>> reached = {{origins_[tree], 0}};
+  reached.reserve(wiring_.shape().size());
+  for (std::size_t next = 0; next < reached.size(); ++next) {
+    const auto [node, depth] = reached[next];
+    for (const Direction way : kDirections) {
+      const NodeId head = wiring_.head(node, way);
+      if (head != node && (to_parent(head, opposite(way)) >> tree & 1U) != 0)
+        reached.emplace_back(head, depth + 1);
+    }
+  }
+  return reached.back().second;
 }
 
 void Packing::turn_toward(std::size_t tree, NodeId root) {
@@ -233,14 +241,6 @@ std::optional<Direction> Packing::parent(std::size_t tree, NodeId node) const {
     if ((to_parent(node, way) >> tree & 1U) != 0) return way;
   }
   return std::nullopt;
-}
-
-std::size_t Packing::depth(std::size_t tree, NodeId node) const {
-  std::size_t hops = 0;
-  for (; const std::optional<Direction> up = parent(tree, node); ++hops) {
-    node = wiring_.head(node, *up);
-  }
-  return hops;
 }
 
 std::optional<Direction> Packing::toward(std::size_t tree, NodeId node, NodeId other) const {

@@ -33,17 +33,17 @@ class Packing {
   TreeSet to_parent(NodeId node, Direction way) const { return parents_[link_index(node, way)]; }
   TreeSet to_child(NodeId node, Direction way) const;
   std::optional<Direction> parent(std::size_t tree, NodeId node) const;
-  std::size_t depth(std::size_t tree, NodeId node) const;
   // The way from `node` to the child whose subtree holds `other`, if there is one.
   std::optional<Direction> toward(std::size_t tree, NodeId node, NodeId other) const;
 
-  // No tree is deeper than this.
+  // Of the highest tree.
   std::size_t height() const { return height_; }
   // The most links that any node has in all trees together. A root counts one more in each, since
   // it is the one node that sends on, or takes in from, all of its links.
   std::size_t most_links() const { return most_links_; }
 
  private:
+  std::size_t height_of(std::size_t tree) const;
   void turn_toward(std::size_t tree, NodeId root);
 
   Wiring wiring_;

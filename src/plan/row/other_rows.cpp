@@ -12,11 +12,9 @@ constexpr std::size_t bytes_of_root(std::size_t vector) { return 9 * vector / 4;
 
 }  // namespace
 
-void expect_other_rows(Plan& plan) {
-  const Ground& ground = plan.ground();
-  const Problem& problem = plan.problem();
+std::vector<std::size_t> load_of_other_rows(const Ground& ground, const Problem& problem) {
   const Axis axis(ground);
-  if (!axis.holds(ground.members())) return;
+  if (!axis.holds(ground.members())) return {};
   const std::size_t trips = problem.collective == Collective::allreduce ? 2 : 1;
   std::vector<std::size_t> by_place(axis.length(), trips * problem.bytes);
   if (is_one_piece(problem.collective) && !axis.is_ring()) {
@@ -30,7 +28,7 @@ void expect_other_rows(Plan& plan) {
   for (std::size_t node = 0; node < loads.size(); ++node) {
     if (!ground.is_member(node_id(node))) loads[node] = by_place[axis.place(node_id(node))];
   }
-  plan.expect_others(std::move(loads));
+  return loads;
 }
 
 }  // namespace gridcast::plan::row

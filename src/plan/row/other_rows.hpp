@@ -2,12 +2,12 @@
 // running the same collective, from the same rank, and their ports are no more idle than its own.
 #pragma once
 
-#include "plan/plan.hpp"
+#include "plan/ground.hpp"
 
 namespace gridcast::plan::row {
 
-// Tells routing of that load, if the members lie in one row. A wrong guess makes relays longer than
-// they need be, and no more.
-void expect_other_rows(Plan& plan);
+// That load, as Demand::others wants it, if the members lie in one row. A wrong guess makes relays
+// longer than they need be, and no more.
+std::vector<std::size_t> load_of_other_rows(const Ground& ground, const Problem& problem);
 
 }  // namespace gridcast::plan::row

@@ -3,18 +3,13 @@
 
 #include <array>
 
-#include "plan/ground.hpp"
+#include "plan/algorithm.hpp"
 
 namespace gridcast::plan::row {
 
 // The packets of a hop that must be relayed take turns on up to this many flows, its ways. Every
 // number of ways divides this one, so a lane that loops over so many turns serves any hop.
 inline constexpr std::size_t kMostWays = 12;
-
-// Whether the whole vector starts or ends at the root.
-constexpr bool is_one_piece(Collective collective) {
-  return collective == Collective::broadcast || collective == Collective::reduce;
-}
 
 struct Stream {
   // A range that goes from one position of the line to a later one, or stays where it is.

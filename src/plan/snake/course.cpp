@@ -37,18 +37,16 @@ Snake::Snake(const Wiring& wiring, const std::vector<NodeId>& members, Lie lie, 
       ring_of_(wiring.shape().size()),
       senders_(wiring.links()) {
   for (std::size_t link = 0; link < senders_.size(); ++link) senders_[link] = tail_of(link);
-  std::vector<std::size_t> passing(ring_of_.size());
   for (std::size_t ring = 0; ring < rings_.size(); ++ring) {
     for (const Stop& stop : rings_[ring]) {
       ring_of_[index(stop.node)] = ring;
+      mean_leg_ += static_cast<double>(stop.leg.hops());
       wiring.follow(stop.node, stop.leg, [&](NodeId tail, Direction hop) {
         senders_[link_index(tail, hop)] = stop.node;
-        if (tail == stop.node) return;
-        ++passings_;
-        most_passing_ = std::max(most_passing_, ++passing[index(tail)]);
       });
     }
   }
+  mean_leg_ /= static_cast<double>(members.size());
 }
 
 // On a torus both trips' jumps lead south, which leaves the links north free for detours.

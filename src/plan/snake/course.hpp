@@ -35,9 +35,7 @@ class Snake {
 
   const Frame& frame() const { return frame_; }
   const std::vector<Ring>& rings() const { return rings_; }
-  // How often a leg passes through a member, which must relay it unless links may be borrowed.
-  std::size_t passings() const { return passings_; }
-  std::size_t most_passing() const { return most_passing_; }
+  double mean_leg() const { return mean_leg_; }  // In hops.
 
   Course course(const Wiring& wiring, NodeId start, Trip trip) const;
 
@@ -50,8 +48,7 @@ class Snake {
   std::vector<Ring> rings_;
   std::vector<std::size_t> ring_of_;  // By node.
   std::vector<NodeId> senders_;       // By link: whose leg takes it, or else its tail.
-  std::size_t passings_ = 0;
-  std::size_t most_passing_ = 0;
+  double mean_leg_ = 0;
 };
 
 }  // namespace gridcast::plan
