@@ -64,3 +64,33 @@ Not built:
 - **No memory for an outcome** is a death. Throwing would let the program call again, a step behind the others.
 - **A Python split** runs on a second thread, while the first watches for signals.
 
+## Runs
+
+`tools/careless-campaign --program endings`, on 32 cores that were busy with other work. The raw counts, by way of
+ending, are in `results/endings`.
+
+| language | `7ce3f8c`: jobs | wrong | hung | crashed | `1d3f485`: jobs | wrong, hung or crashed |
+| --- | --- | --- | --- | --- | --- | --- |
+| C++ | 86 | 31 | 3 | 0 | 344 | 0 |
+| C | 86 | 34 | 1 | 13 | 344 | 0 |
+| Fortran | 86 | 23 | 0 | 8 | 344 | 0 |
+| Python | 86 | 0 | 18 | 0 | 344 | 0 |
+| Open MPI | 86 | 39 | 0 | 0 | 344 | 0 |
+| MPICH | 86 | 38 | 0 | 0 | 344 | 0 |
+
+In 1,863 of those 2,064 jobs a victim came to its ending. In the rest, all ranks made a last call from an exit
+handler, or a fault came first. 1,082,474 successes were judged. A segmentation fault is excused in the 18 jobs
+whose Fortran routine frees its array first.
+
+- Under the sanitizers, none of 500 jobs failed: 300 of endings, and 200 of the older habits.
+- `exit()` from a signal handler hung 15 of 400 jobs before, and none of 1,200 after.
+- The call from a C exit handler showed here as a crash in the allocator, in 8 of 9 jobs, and not as a sum of 0.
+- A barrier on one node takes 8.0 µs of CPU, from 11.0, and a request of 64 KiB takes 27.0, from 24.3. Those are medians
+  of five runs that overlap. The main job makes blocking calls, which copy nothing, and was not timed again.
+
+## Limits
+
+- On AArch64 only the hook's own test has run, under QEMU. Only glibc 2.36 has been tried.
+- A C++ request that is declared before its buffers is destroyed after them, by an exception as by any end of their
+  scope. Nothing tells the library of that in time, so it counts as the program's own freeing. Only a short input is safe.
+- Two copies of the library cannot both hook one process. The second one's `join()` refuses.
