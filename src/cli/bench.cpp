@@ -66,12 +66,12 @@ class Bench {
     production_.timeouts = settings_.timeouts;
     production_.algorithms = settings_.algorithms;
     production_.emulated = settings_.emulate;
+    const bool can_slow_links = settings_.emulate || options.simulate;
     for (const bench::ScheduledFault& scheduled : production_.workload.faults) {
-      launch::require_possible(scheduled.fault.kind, settings_.emulate);
+      launch::require_possible(scheduled.fault.kind, can_slow_links);
     }
     production_.patience = options.hang_timeout;
-    if (options.random.wanted)
-      production_.random_faults = options.random.mix_for(settings_.emulate);
+    if (options.random.wanted) production_.random_faults = options.random.mix_for(can_slow_links);
     production_.random_fault_count = options.random.count;
   }
 

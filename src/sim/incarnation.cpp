@@ -11,7 +11,7 @@ Stage::Stage(Setup given, Program every_rank)
       program(std::move(every_rank)),
       random(setup.seed),
       clock(kStart, setup.first_map.shape().size(), setup.jitter, random.next()),
-      network(setup.first_map, setup.placement, clock, setup.delay, setup.noise, random.next()) {}
+      network(setup, clock, random.next()) {}
 
 Incarnation::Incarnation(Stage& stage, NodeId node, int number)
     : stage_(stage), node_(node), number_(number), running_(stage.setup.ranks_per_node) {
@@ -67,7 +67,18 @@ void Incarnation::transmit(Direction direction, fabric::Packet packet, Time need
   if (killed_ || packets_left_ == 0) return;
   --packets_left_;
   if (stage_.setup.tamper) stage_.setup.tamper(packet);
-  stage_.network.carry(node_, direction, std::move(packet), needed_by);
+  stage_.network.send(node_, direction, std::move(packet), needed_by);
+}
+
+std::size_t Incarnation::unacknowledged_bytes() const {
+  std::size_t bytes = 0;
+  for (const Direction link : kDirections)
+    bytes += stage_.network.unacknowledged_bytes(node_, link);
+  return bytes;
+}
+
+bool Incarnation::shares_network(Direction /*link*/) const {
+  return stage_.network.shares_network(node_);
 }
 
 void Incarnation::redial(Direction link, fabric::Redial request) {

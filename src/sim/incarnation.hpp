@@ -39,6 +39,8 @@ class Incarnation final : public engine::Host, public Home {
   std::optional<engine::Status> status() const;
 
   void transmit(Direction direction, fabric::Packet packet, Time needed_by) override;
+  std::size_t unacknowledged_bytes() const override;
+  bool shares_network(Direction link) const override;
   void redial(Direction link, fabric::Redial request) override;
   void observe(const membership::Event& event) override;
   void notify(engine::Slot slot, engine::Notice notice) override;

@@ -10,19 +10,24 @@ constexpr Duration kDialling = std::chrono::microseconds(200);
 
 }  // namespace
 
-Network::Network(const Map& first_map, const Placement& placement, Clock& clock, Duration delay,
-                 const Noise& noise, std::uint64_t seed)
-    : shape_(first_map.shape()),
+Network::Network(const Setup& setup, Clock& clock, std::uint64_t seed)
+    : shape_(setup.first_map.shape()),
+      placement_(setup.placement),
       clock_(clock),
-      delay_(delay),
+      delay_(setup.delay),
       random_(seed),
-      machines_(noise, shape_, placement, clock, seed),
+      machines_(setup.noise, shape_, placement_, clock, seed),
       stations_(shape_.size()) {
-  for (const NodeId node : first_map.live_nodes()) {
+  for (const NodeId node : setup.first_map.live_nodes()) {
     for (const Direction direction : kDirections) {
-      end(node, direction).neighbour = first_map.across(node, direction);
+      end(node, direction).neighbour = setup.first_map.across(node, direction);
     }
   }
+  if (setup.emulated) return;
+  real_links_.emplace(shape_, setup.real_speed.value_or(setup.speed), setup.forwarding, clock,
+                      [this](NodeId from, Direction direction, fabric::Packet&& packet) {
+                        return carry(from, direction, std::move(packet), {});
+                      });
 }
 
 void Network::set_presence(NodeId node, Presence presence) {
@@ -30,6 +35,7 @@ void Network::set_presence(NodeId node, Presence presence) {
   station.presence = presence;
   station.inbox.clear();
   for (const Direction direction : kDirections) {
+    empty_queues(node, direction, true);
     End& own = end(node, direction);
     own = {.neighbour = own.neighbour, .loses_sent = own.loses_sent, .sent = own.sent};
     link_changed(node, direction);
@@ -52,6 +58,8 @@ void Network::reset(Link link) {
   const Direction direction = direction_of(link);
   End& own = end(link.first, direction);
   if (own.connection == Connection::none) return;
+  empty_queues(link.first, direction, true);
+  if (own.connection == Connection::none) return;
   own.connection = Connection::none;
   post(link.first, direction, News::disconnected);
   link_changed(link.first, direction);
@@ -60,6 +68,7 @@ void Network::reset(Link link) {
 void Network::abort(Link link) {
   if (end(link.first, direction_of(link)).connection == Connection::none) return;
   for (const Link& way : {link, Link(link.second, link.first)}) {
+    empty_queues(way.first, direction_of(way), false);
     std::erase_if(stations_[index(way.first)].inbox, [&](const Arrival& arrival) {
       return arrival.news == News::packet && arrival.direction == direction_of(way);
     });
@@ -94,14 +103,53 @@ void Network::redial(NodeId from, Direction direction, fabric::Redial request) {
   if (request.replaces) reset({from, *own.neighbour});
 }
 
-void Network::carry(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by) {
-  End& own = end(from, direction);
-  if (own.loses_sent || own.known == Connection::none) return;
-  if (own.known != far_end(from, direction).connection) return;
+void Network::set_bandwidth_share(Link one_way, double share) {
+  condition(one_way).bandwidth_share = share;
+  if (real_links_) real_links_->set_link_share(one_way.first, direction_of(one_way), share);
+}
+
+void Network::set_port_share(NodeId node, double share) {
+  GRIDCAST_ASSERT(real_links_.has_value());
+  real_links_->set_port_share(node, share);
+}
+
+bool Network::shares_network(NodeId node) const {
+  std::array<bool, 2> has_neighbour{};  // On this machine, and on another.
+  for (const End& own : stations_[index(node)].ends) {
+    if (own.neighbour) has_neighbour.at(placement_.separates(node, *own.neighbour) ? 1 : 0) = true;
+  }
+  return has_neighbour[0] && has_neighbour[1];
+}
+
+std::size_t Network::unacknowledged_bytes(NodeId from, Direction direction) {
+  return real_links_ ? real_links_->unacknowledged_bytes(from, direction) : 0;
+}
+
+void Network::send(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by) {
+  if (end(from, direction).known == Connection::none) return;
   if (!packet.payload.block) packet.payload = packet.payload.owned();
-  if (own.known == own.stalled) return own.held.push_back(std::move(packet));
+  if (real_links_) return real_links_->send(from, direction, std::move(packet));
+  carry(from, direction, std::move(packet), needed_by);
+}
+
+void Network::empty_queues(NodeId from, Direction direction, bool arrives) {
+  if (!real_links_) return;
+  for (fabric::Packet& packet : real_links_->take_all(from, direction)) {
+    if (arrives) carry(from, direction, std::move(packet), {});
+  }
+}
+
+Time Network::carry(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by) {
+  End& own = end(from, direction);
+  if (own.loses_sent || own.known == Connection::none) return clock_.now();
+  if (own.known != far_end(from, direction).connection) return clock_.now();
+  if (own.known == own.stalled) {
+    own.held.push_back(std::move(packet));
+    return clock_.now();
+  }
   if (own.sent.damaged_share > 0 && random_.chance(own.sent.damaged_share)) {
-    return reset({*own.neighbour, from});
+    reset({*own.neighbour, from});
+    return clock_.now();
   }
   if (own.sent.stalled_until > clock_.now()) {
     packet.head = std::max(packet.head, own.sent.stalled_until);
@@ -116,6 +164,7 @@ void Network::carry(NodeId from, Direction direction, fabric::Packet&& packet, T
   last_arrival = std::max(last_arrival, clock_.now() + transit);
   ++carried_;
   post(*own.neighbour, opposite(direction), News::packet, std::move(packet), needed_by);
+  return last_arrival;
 }
 
 void Network::post(NodeId to, Direction from, News news, fabric::Packet&& packet, Time needed_by) {
@@ -152,9 +201,11 @@ void Network::hand_over(NodeId to, Arrival& arrival, engine::Node& node) {
     case News::packet:
       return node.receive(arrival.direction, std::move(arrival.packet));
     case News::connected:
+      empty_queues(to, arrival.direction, false);
       end(to, arrival.direction).known = arrival.connection;
       return node.connected(arrival.direction);
     case News::disconnected:
+      empty_queues(to, arrival.direction, false);
       end(to, arrival.direction).known = Connection::none;
       return node.disconnected(arrival.direction);
     case News::reachable:

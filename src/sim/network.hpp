@@ -2,7 +2,8 @@
 #pragma once
 
 #include "engine/node.hpp"
-#include "sim/noise.hpp"
+#include "sim/real_links.hpp"
+#include "sim/simulation.hpp"
 
 namespace gridcast::sim {
 
@@ -21,8 +22,8 @@ struct Condition {
 
 class Network {
  public:
-  Network(const Map& first_map, const Placement& placement, Clock& clock, Duration delay,
-          const Noise& noise, std::uint64_t seed);
+  Network(const Setup& setup, Clock& clock, std::uint64_t seed);
+  Network(const Network&) = delete;
 
   // Ends the node's connections, and forgets whatever it has not been given yet.
   void set_presence(NodeId node, Presence presence);
@@ -36,7 +37,13 @@ class Network {
     return end(from, direction).sent.bandwidth_share;
   }
 
-  void carry(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by);
+  void set_bandwidth_share(Link one_way, double share);
+  void set_port_share(NodeId node, double share);
+
+  void send(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by);
+  std::size_t unacknowledged_bytes(NodeId from, Direction direction);
+  // Whether some of the node's neighbours are on its machine, and some on others.
+  bool shares_network(NodeId node) const;
   // Gives the node all that has come, and returns when it needs the next thing that has not.
   Time deliver(NodeId to, engine::Node& node);
   std::uint64_t packets_carried() const { return carried_; }
@@ -79,6 +86,10 @@ class Network {
   Presence presence(NodeId node) const { return stations_[index(node)].presence; }
 
   Direction direction_of(Link one_way) const;
+  // From the end of any real link's queues. Returns when the far machine has the packet.
+  Time carry(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by);
+  // Before a connection ends: what its real queues hold arrives at once, or is lost.
+  void empty_queues(NodeId from, Direction direction, bool arrives);
   void post(NodeId to, Direction from, News news, fabric::Packet&& packet = {},
             Time needed_by = {});
   void hand_over(NodeId to, Arrival& arrival, engine::Node& node);
@@ -88,10 +99,12 @@ class Network {
   void dial(NodeId node, Direction direction);
 
   Shape shape_;
+  Placement placement_;
   Clock& clock_;
   Duration delay_;
   Random random_;
   NoisyMachines machines_;
+  std::optional<RealLinks> real_links_;  // With emulation off.
   std::vector<Station> stations_;
   std::vector<Arrival> in_hand_;
   std::uint32_t connections_ = 0;

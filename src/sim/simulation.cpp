@@ -166,11 +166,16 @@ void Simulation::corrupt(Link link, double share) {
 }
 
 void Simulation::slow(Link link, double share) {
-  GRIDCAST_ASSERT(share > 0 && (share == 1 || world_->stage.setup.emulated));
+  GRIDCAST_ASSERT(share > 0);
   for (const Link& way : {link, Link(link.second, link.first)}) {
-    world_->stage.network.condition(way).bandwidth_share = share;
+    world_->stage.network.set_bandwidth_share(way, share);
     if (const auto& sender = world_->nodes[index(way.first)]) sender->set_link_speeds();
   }
+}
+
+void Simulation::slow_port(NodeId node, double share) {
+  GRIDCAST_ASSERT(share > 0);
+  world_->stage.network.set_port_share(node, share);
 }
 
 void Simulation::stall(Link link, Duration duration) {

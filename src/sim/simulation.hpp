@@ -26,6 +26,8 @@ struct Setup {
   bool emulated = true;
   Forwarding forwarding = default_forwarding(emulated);
   LinkSpeed speed;
+  // With emulation off, what ports and links really carry, if that is not what the nodes are told.
+  std::optional<LinkSpeed> real_speed;
   membership::Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
   Placement placement;
@@ -99,8 +101,10 @@ class Simulation {
   void flap(Link link, Duration period);
   // Damages this share of the packets, both ways. The receiver's driver then closes the connection.
   void corrupt(Link link, double share);
-  // Leaves an emulated link this share of its bandwidth, both ways.
+  // Leaves a link this share of its bandwidth, both ways.
   void slow(Link link, double share);
+  // Does so to a node's port, in and out. Only with emulation off.
+  void slow_port(NodeId node, double share);
   // Holds back all that the link carries until the time is over, and loses nothing, as TCP may.
   void stall(Link link, Duration duration);
   // Does so only to the present connection, and only from the first node to the second.

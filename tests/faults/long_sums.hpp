@@ -11,7 +11,9 @@ namespace gridcast::faults {
 struct SumJob {
   Shape shape{4, 4};
   LinkSpeed speed{.bytes_per_second = 12.5e6};
-  Forwarding forwarding = Forwarding::router;
+  std::optional<LinkSpeed> real_speed;
+  bool emulated = true;
+  Forwarding forwarding = default_forwarding(emulated);
   std::size_t elements = 1 << 19;  // A third of a second, at that speed.
   std::uint64_t sums = 1;
   bool in_place = false;
@@ -32,8 +34,10 @@ class LongSums {
 
   explicit LongSums(const SumJob& job)
       : simulation({.first_map = Map(job.shape),
+                    .emulated = job.emulated,
                     .forwarding = job.forwarding,
                     .speed = job.speed,
+                    .real_speed = job.real_speed,
                     .timeouts = job.timeouts,
                     .placement = job.placement,
                     .seed = job.seed,

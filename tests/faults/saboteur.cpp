@@ -219,7 +219,7 @@ bool Saboteur::trouble_a_link(NodeId node) {
   }
   if (kind < 68) {
     trial_.keep_resetting(link, random_.pick(std::array{20ms, 20ms, 50ms, 700ms}), some_time(6s));
-  } else if (kind < 80 && focus_->can_slow) {
+  } else if (kind < 80) {
     trial_.slow(link, random_.pick(std::array{0.02, 0.1, 0.1, 0.5}),
                 random_.percent(25) ? std::nullopt : std::optional(some_time(15s)));
   } else {

@@ -14,7 +14,6 @@ enum class Malice : std::uint8_t {
 // Makes most faults trouble links, while data is moving.
 struct LinkFocus {
   Duration longest_call{};  // Roughly.
-  bool can_slow = true;
 };
 
 class Saboteur {

@@ -119,7 +119,7 @@ Verdict run_schedule(std::uint64_t seed, std::ostream* story) {
                                          Malice::minority, Malice::unbounded});
   if (on_links && random.percent(30)) malice = Malice::harmless;
   std::optional<LinkFocus> focus;
-  if (on_links) focus = {setup.speed.transmission(most_bytes), setup.emulated};
+  if (on_links) focus = {setup.speed.transmission(most_bytes)};
 
   Trial trial(setup, script, story);
   Saboteur saboteur(trial, setup.first_map, malice, random.next(), focus);

@@ -1,0 +1,105 @@
+#include "sim/real_links.hpp"
+
+#include <utility>
+
+namespace gridcast::sim {
+
+RealLinks::RealLinks(const Shape& shape, LinkSpeed speed, Forwarding forwarding, Clock& clock,
+                     Receiver receiver)
+    : shape_(shape),
+      speed_(speed),
+      forwarding_(forwarding),
+      clock_(clock),
+      receiver_(std::move(receiver)),
+      ports_(shape.size()) {}
+
+void RealLinks::send(NodeId from, Direction link, fabric::Packet&& packet) {
+  Way& out = way(from, link);
+  out.unacknowledged_bytes = unacknowledged_bytes(from, link) + wire_size(packet);
+  out.packets.push_back(std::move(packet));
+  ++out.in_socket;
+  serve_sockets(from);
+}
+
+Duration RealLinks::time_in_port(NodeId node, std::size_t bytes) const {
+  if (forwarding_ == Forwarding::router) return {};
+  return LinkSpeed{speed_.bytes_per_second * ports_[index(node)].share}.transmission(bytes);
+}
+
+// While a packet is on its way, its `tail` says when the last queue let go of it.
+void RealLinks::serve_sockets(NodeId node) {
+  Port& port = ports_[index(node)];
+  for (std::size_t asked = 0; asked < kDirections.size() && !port.is_sending; ++asked) {
+    const Direction link = kDirections[++port.turn % kDirections.size()];
+    Way& out = way(node, link);
+    if (out.in_socket == 0) continue;
+    fabric::Packet& packet = out.packets[out.packets.size() - out.in_socket--];
+    packet.tail = clock_.now() + time_in_port(node, wire_size(packet));
+    port.is_sending = true;
+    clock_.at(packet.tail, [this, node] {
+      ports_[index(node)].is_sending = false;
+      serve_sockets(node);
+    });
+    ++out.before_link;
+    serve_link(node, link);
+  }
+}
+
+void RealLinks::serve_link(NodeId from, Direction link) {
+  Way& out = way(from, link);
+  if (out.link_is_busy || out.before_link == 0) return;
+  const fabric::Packet& packet =
+      out.packets[out.packets.size() - out.in_socket - out.before_link--];
+  const std::size_t bytes = wire_size(packet);
+  const Duration length = LinkSpeed{speed_.bytes_per_second * out.share}.transmission(bytes);
+  const Time tail = std::max(packet.tail, clock_.now() + length);
+  // A packet that trickles in leaves the receiver's port free for others until its last moment.
+  const Time needs_port = tail - time_in_port(*shape_.neighbour(from, link), bytes);
+  on_way_at(needs_port, from, link, [=, this] { take_in(from, link, bytes, tail); });
+  out.link_is_busy = true;
+  on_way_at(tail, from, link, [=, this] {
+    way(from, link).link_is_busy = false;
+    serve_link(from, link);
+  });
+}
+
+void RealLinks::take_in(NodeId from, Direction link, std::size_t bytes, Time tail) {
+  const NodeId to = *shape_.neighbour(from, link);
+  Time& received_at = ports_[index(to)].has_received_at;
+  received_at = std::max(tail, std::max(received_at, clock_.now()) + time_in_port(to, bytes));
+  on_way_at(received_at + speed_.latency, from, link, [=, this] { hand_over(from, link); });
+}
+
+void RealLinks::hand_over(NodeId from, Direction link) {
+  Way& out = way(from, link);
+  fabric::Packet packet = std::move(out.packets.front());
+  out.packets.pop_front();
+  const std::size_t bytes = wire_size(packet);
+  const std::uint32_t connection = out.connection;
+  const Time arrives = receiver_(from, link, std::move(packet));
+  if (out.connection == connection)
+    out.acknowledgements.emplace_back(arrives + speed_.latency, bytes);
+}
+
+void RealLinks::on_way_at(Time time, NodeId from, Direction link, std::function<void()> action) {
+  const Way& out = way(from, link);
+  clock_.at(time, [&out, connection = out.connection, action = std::move(action)] {
+    if (out.connection == connection) action();
+  });
+}
+
+std::deque<fabric::Packet> RealLinks::take_all(NodeId from, Direction link) {
+  Way& out = way(from, link);
+  return std::exchange(out, {.share = out.share, .connection = out.connection + 1}).packets;
+}
+
+std::size_t RealLinks::unacknowledged_bytes(NodeId from, Direction link) {
+  Way& out = way(from, link);
+  while (!out.acknowledgements.empty() && out.acknowledgements.front().first <= clock_.now()) {
+    out.unacknowledged_bytes -= out.acknowledgements.front().second;
+    out.acknowledgements.pop_front();
+  }
+  return out.unacknowledged_bytes;
+}
+
+}  // namespace gridcast::sim
