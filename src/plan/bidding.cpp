@@ -109,7 +109,7 @@ class Contest {
     Plan plan(ground_, problem_, bid.prediction.packet_bytes, ground_.members().front(), nullptr,
               &actual);
     bid.algorithm->write(plan);
-    routing.emplace(actual.map(), plan.demand(), bid.cost.value().borrows && ground_.may_borrow());
+    routing.emplace(actual.site(), plan.demand(), bid.cost.value().borrows && ground_.may_borrow());
     return take_stock(actual.site(), plan.demand(), *routing);
   }
 

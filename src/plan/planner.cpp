@@ -86,7 +86,7 @@ Program Planner::program(const Problem& problem, NodeId member) {
             decision.routing ? &*decision.routing : nullptr, &state_->real);
   bid.algorithm->write(plan);
   if (!decision.routing) {
-    decision.routing.emplace(site().map, plan.demand(), decision.borrows_on(site()));
+    decision.routing.emplace(site(), plan.demand(), decision.borrows_on(site()));
     if (decision.routing->has_couriers()) return program(problem, member);
   }
   return std::move(plan).finish(bid.algorithm->name, *decision.routing);
@@ -102,7 +102,7 @@ Program Planner::rerouted(const Problem& problem, NodeId member, const Site& now
   decision.bid.algorithm->write(plan);
   if (!decision.rerouting || decision.rerouting->first != now.map) {
     decision.rerouting.emplace(now.map,
-                               first.moved_to(now.map, plan.demand(), decision.borrows_on(now)));
+                               first.moved_to(now, plan.demand(), decision.borrows_on(now)));
   }
   return std::move(plan).finish(decision.bid.algorithm->name, decision.rerouting->second);
 }

@@ -3,15 +3,14 @@
 
 #include <span>
 
-#include "plan/routing.hpp"
+#include "plan/congestion.hpp"
 #include "plan/wiring.hpp"
 
 namespace gridcast::plan {
 
-// A route for each of the `far` flows, which are indices into `flows`. Relays never conflict, so
-// the only aim is to keep the busiest port's load low, by Demand::Ends::bytes and Demand::others.
-std::vector<Route> spread_relays(const Wiring& wiring, std::span<const Demand::Ends> flows,
-                                 std::span<const std::size_t> far,
-                                 std::span<const std::size_t> others);
+// A route for each of the `far` flows, which are indices into Demand::flows. Relays never conflict,
+// so the only aim is to keep the fullest resource's load low. `congestion` knows the other flows.
+std::vector<Route> spread_relays(const Wiring& wiring, const Demand& demand,
+                                 std::span<const std::size_t> far, Congestion congestion);
 
 }  // namespace gridcast::plan

@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "grid/invariant.hpp"
+#include "plan/congestion.hpp"
 #include "plan/relays.hpp"
 #include "plan/wiring.hpp"
 
@@ -23,24 +24,20 @@ constexpr std::size_t kMostFights = 4;
 
 // A flow that carries this many times less than the heaviest gives way like a light one, although
 // its plan allows it no courier.
-constexpr std::size_t kTimesLessToGiveWay = 12;
+constexpr std::size_t kTimesLessToGiveWay = 4;
 
 class Router {
  public:
-  Router(const Map& map, const Demand& demand, bool borrow, bool may_add_couriers)
-      : wiring_(map),
+  Router(const Site& site, const Demand& demand, bool borrow, bool may_add_couriers)
+      : wiring_(site.map),
+        demand_(demand),
         flows_(demand.flows),
-        others_(demand.others),
         borrow_(borrow),
         may_add_couriers_(may_add_couriers),
         ways_(flows_.size()),
         links_(wiring_.links()),
-        loads_(map.shape().size()) {
+        congestion_(site, demand) {
     for (const Demand::Ends& ends : flows_) most_bytes_ = std::max(most_bytes_, ends.bytes);
-    for (const Demand::Ends& ends : flows_) {
-      if (!gives_way(ends)) loads_[index(ends.from)] += kTollForHeavyFlow;
-    }
-    full_load_ = std::ranges::max(loads_);
     for (const auto& [flow, route] : demand.chosen) {
       const bool works = wiring_.follow(flows_[flow].from, route, [](NodeId, Direction) {});
       if (works && borrow) take(flow, route, false);
@@ -86,7 +83,7 @@ class Router {
 
   void relay_all() {
     const std::vector<std::size_t> far(waiting_.begin(), waiting_.end());
-    std::vector<Route> routes = spread_relays(wiring_, flows_, far, others_);
+    std::vector<Route> routes = spread_relays(wiring_, demand_, far, congestion_);
     for (std::size_t i = 0; i < far.size(); ++i) take(far[i], std::move(routes[i]), true);
     waiting_.clear();
   }
@@ -104,20 +101,22 @@ class Router {
     const auto toll = [&](NodeId tail, Direction hop) -> std::optional<std::size_t> {
       const std::size_t rivals = rivals_toll(ends.from, tail, hop);
       if (rivals > (may_fight ? kTollForHeavyFlow : 0)) return {};
-      return (1 + rivals) * (1 + links_[link_index(tail, hop)].fights);
+      const std::size_t fights = links_[link_index(tail, hop)].fights;
+      return price(flow, tail, hop) + fights + rivals * (1 + fights);
     };
     std::optional<Route> route = wiring_.cheapest_route(ends.from, ends.to, toll);
     if (route) seize(flow, std::move(*route), false);
     return route.has_value();
   }
 
-  // A relay sends only over its ports' own links, so it can always have them, and keeps them.
+  // A relay sends only over its ports' own links, so it can always have them, and keeps them. But
+  // it takes one back from a borrower only if there is no other way.
   void take_relay(std::size_t flow) {
     const auto toll = [&](NodeId tail, Direction hop) {
       const std::size_t fights = links_[link_index(tail, hop)].fights;
-      const std::size_t load = std::max(loads_[index(tail)] + toll_for(flow), full_load_);
-      const std::size_t overload = (load - full_load_) / kTollForLightFlow;
-      return 1 + overload * overload + kTollForRelay * rivals_toll(tail, tail, hop) * (1 + fights);
+      return price(flow, tail, hop) +
+             congestion_.price_of_port(tail, flows_[flow].bytes) * (tail != flows_[flow].from) +
+             Congestion::kMostPrice * rivals_toll(tail, tail, hop) * (1 + fights);
     };
     std::optional<Route> route = wiring_.cheapest_route(flows_[flow].from, flows_[flow].to, toll);
     GRIDCAST_ASSERT(route);
@@ -143,6 +142,9 @@ class Router {
     return true;
   }
 
+  std::size_t price(std::size_t flow, NodeId tail, Direction hop) const {
+    return congestion_.price_of_link(tail, hop, wiring_.head(tail, hop), flows_[flow].bytes);
+  }
   NodeId port(std::size_t flow, NodeId tail) const {
     return ways_[flow].relayed ? tail : flows_[flow].from;
   }
@@ -178,8 +180,8 @@ class Router {
     way.route = std::move(route);
     wiring_.follow(flows_[flow].from, way.route, [&](NodeId tail, Direction hop) {
       links_[link_index(tail, hop)].flows.push_back(flow);
-      if (way.relayed && tail != flows_[flow].from) loads_[index(tail)] += toll_for(flow);
     });
+    congestion_.add(flows_[flow], way);
   }
 
   void evict(std::size_t flow) {
@@ -187,19 +189,19 @@ class Router {
       auto& flows = links_[link_index(tail, hop)].flows;
       flows.erase(std::ranges::find(flows, flow));
     });
+    congestion_.remove(flows_[flow], ways_[flow]);
     waiting_.push_back(flow);
   }
 
   Wiring wiring_;
-  std::vector<Demand::Ends> flows_;
-  std::size_t most_bytes_ = 0;  // Of any one flow.
-  std::span<const std::size_t> others_;
+  const Demand& demand_;
+  std::vector<Demand::Ends> flows_;  // A flow that gets a courier ends there.
+  std::size_t most_bytes_ = 0;       // Of any one flow.
   bool borrow_;
   bool may_add_couriers_;
   std::vector<Way> ways_;
   std::vector<LinkState> links_;
-  std::vector<std::size_t> loads_;  // By node: the tolls of the flows that it sends or relays.
-  std::size_t full_load_ = 0;  // The most before any relay. Ports with less have time to spare.
+  Congestion congestion_;
   std::deque<std::size_t> waiting_;
 };
 
@@ -225,17 +227,17 @@ Way Routing::way(std::size_t flow) const {
   return {.route = hops_[flow] ? Route(*hops_[flow]) : Route()};
 }
 
-Routing::Routing(const Map& map, const Demand& demand, bool borrow)
-    : hops_(hops_between_neighbours(map, demand)) {
-  if (hops_.empty()) take_ways(Router(map, demand, borrow, true).route());
+Routing::Routing(const Site& site, const Demand& demand, bool borrow)
+    : hops_(hops_between_neighbours(site.map, demand)) {
+  if (hops_.empty()) take_ways(Router(site, demand, borrow, true).route());
 }
 
-Routing Routing::moved_to(const Map& map, Demand demand, bool borrow) const {
+Routing Routing::moved_to(const Site& site, Demand demand, bool borrow) const {
   for (std::size_t flow = 0; flow < ways_.size(); ++flow) {
     if (const auto other = ways_[flow].goes_on_with)
       demand.flows[flow].to = demand.flows[*other].from;
   }
-  std::vector<Way> ways = Router(map, demand, borrow, false).route();
+  std::vector<Way> ways = Router(site, demand, borrow, false).route();
   for (std::size_t flow = 0; flow < ways_.size(); ++flow)
     ways[flow].goes_on_with = ways_[flow].goes_on_with;
   Routing moved;

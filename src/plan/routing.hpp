@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "grid/map.hpp"
 #include "grid/route.hpp"
+#include "plan/problem.hpp"
 
 namespace gridcast::plan {
 
@@ -37,14 +37,15 @@ struct Way {
 // In order of preference, a flow takes: the route that was chosen for it, if that is alive and
 // allowed; the link to its neighbour; a detour over links that no other port uses, moving other
 // flows aside if need be, light ones first; or a relay through the ports on its way. Without
-// `borrow`, every flow of several hops is relayed.
+// `borrow`, every flow of several hops is relayed. Of several detours or relays it takes the
+// cheapest (see congestion.hpp).
 class Routing {
  public:
-  Routing(const Map& map, const Demand& demand, bool borrow);
+  Routing(const Site& site, const Demand& demand, bool borrow);
 
   // Routes the same demand over another map. Couriers are part of a plan's lanes, so every flow
   // keeps the courier that it has, and none gets a new one.
-  Routing moved_to(const Map& map, Demand demand, bool borrow) const;
+  Routing moved_to(const Site& site, Demand demand, bool borrow) const;
 
   Way way(std::size_t flow) const;
   bool borrows_links() const { return borrows_links_; }

@@ -122,7 +122,7 @@ struct Detours {
     Plan plan(ground, any, 1, root);
     const auto& layout = ground.layout<Layout>(root);
     declare_flows(plan, layout, Plan::kWindowPackets);
-    exist = Routing(ground.map(), plan.demand(), true).relayed_flows() == 0;
+    exist = Routing(ground.site(), plan.demand(), true).relayed_flows() == 0;
   }
 
   bool exist = false;

@@ -1,0 +1,92 @@
+#include "plan/congestion.hpp"
+
+#include <algorithm>
+
+#include "plan/wiring.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+using Kind = Resource::Kind;
+
+constexpr double kPartsOfOverload = 64;
+constexpr double kHopsToFillResource = 256;
+
+std::size_t in_hops(double strain) {
+  return static_cast<std::size_t>(
+      std::min<double>(kHopsToFillResource * strain, Congestion::kMostPrice));
+}
+
+}  // namespace
+
+Congestion::Congestion(const Site& site, const Demand& demand) : site_(site), load_(site) {
+  std::vector<double> leaving(site.placement.machines());  // By machine.
+  for (const Demand::Ends& flow : demand.flows) {
+    if (flow.from == flow.to) continue;
+    const auto bytes = static_cast<double>(flow.bytes);
+    load_.add({Kind::port_out, index(flow.from)}, bytes);
+    load_.add({Kind::port_in, index(flow.to)}, bytes);
+    if (site.placement.separates(flow.from, flow.to))
+      leaving[site.placement.machine(flow.from)] += bytes;
+  }
+  for (std::size_t node = 0; node < demand.others.size(); ++node) {
+    for (const Kind kind : {Kind::port_out, Kind::port_in})
+      load_.add({kind, node}, static_cast<double>(demand.others[node]));
+  }
+  // The median port, since a few may be far busier than the rest.
+  std::vector<double> ports;
+  for (std::size_t node = 0; node < load_.count(Kind::port_out); ++node) {
+    const double seconds = std::max(load_.burden({Kind::port_out, node}).seconds(),
+                                    load_.burden({Kind::port_in, node}).seconds());
+    if (seconds > 0) ports.push_back(seconds);
+  }
+  if (ports.empty()) return;
+  const auto middle = ports.begin() + std::ssize(ports) / 2;
+  std::ranges::nth_element(ports, middle);
+  seconds_ = std::max(*middle, std::ranges::max(leaving) / capacity(site, {Kind::machine_out}));
+}
+
+// The ports at its ends were counted at the start.
+void Congestion::add(const Demand::Ends& flow, const Way& way, double times) {
+  if (way.route.empty()) return;
+  const double bytes = times * static_cast<double>(flow.bytes);
+  load_.add(flow.from, way, bytes);
+  load_.add({Kind::port_out, index(flow.from)}, -bytes);
+  load_.add({Kind::port_in, index(flow.to)}, -bytes);
+}
+
+// 1 for a resource that is just full. Beyond that, twice the overload is over 16 times as bad, so
+// eight ports take on a third more before two take on two thirds. It only multiplies and adds,
+// which rounds alike on every node.
+double Congestion::strain(double seconds) const {
+  const auto fourth_power = [](double x) { return (x * x) * (x * x); };
+  const double fullness = seconds / seconds_;
+  const double overload = kPartsOfOverload * std::max(fullness - 1, 0.0);
+  return fourth_power(fullness * fullness) * (1 + fourth_power(overload));
+}
+
+double Congestion::added_strain(Resource resource, std::size_t bytes) const {
+  const Burden now = load_.burden(resource);
+  return strain(now.seconds() + static_cast<double>(bytes) / now.bytes_per_second) -
+         strain(now.seconds());
+}
+
+// A link has one sender, whose port carries all that it does. So it counts only if it is slower.
+std::size_t Congestion::price_of_link(NodeId tail, Direction hop, NodeId head,
+                                      std::size_t bytes) const {
+  const Resource link{Kind::link, link_index(tail, hop)};
+  const bool is_slow = capacity(site_, link) < site_.speed.bytes_per_second;
+  double added = is_slow ? added_strain(link, bytes) : 0;
+  if (site_.placement.separates(tail, head)) {
+    added += added_strain({Kind::machine_out, site_.placement.machine(tail)}, bytes) +
+             added_strain({Kind::machine_in, site_.placement.machine(head)}, bytes);
+  }
+  return 1 + in_hops(added);
+}
+
+std::size_t Congestion::price_of_port(NodeId node, std::size_t bytes) const {
+  return in_hops(std::max(added_strain({Kind::port_out, index(node)}, bytes),
+                          added_strain({Kind::port_in, index(node)}, bytes)));
+}
+
+}  // namespace gridcast::plan
