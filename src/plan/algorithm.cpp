@@ -8,12 +8,13 @@ namespace gridcast::plan {
 Algorithm spanning_tree_algorithm();
 Algorithm tree_algorithm();
 Algorithm scatter_collect_overlapped_algorithm();
+Algorithm scatter_collect_combs_algorithm();
 Algorithm scatter_collect_algorithm();
 Algorithm fences_algorithm();
 Algorithm forked_chains_algorithm();
 Algorithm row_column_halves_algorithm();
 Algorithm row_column_algorithm();
-Algorithm row_column_holes_algorithm();
+Algorithm row_column_combs_algorithm();
 Algorithm snake_algorithm();
 Algorithm tree_packing_algorithm();
 Algorithm line_algorithm();
@@ -28,12 +29,13 @@ std::span<const Algorithm> algorithms() {
       spanning_tree_algorithm(),               //
       tree_algorithm(),                        //
       scatter_collect_overlapped_algorithm(),  //
+      scatter_collect_combs_algorithm(),       //
       scatter_collect_algorithm(),             //
       fences_algorithm(),                      //
       forked_chains_algorithm(),               //
       row_column_halves_algorithm(),           //
       row_column_algorithm(),                  //
-      row_column_holes_algorithm(),            //
+      row_column_combs_algorithm(),            //
       snake_algorithm(),                       //
       tree_packing_algorithm(),                //
       line_algorithm(),                        //

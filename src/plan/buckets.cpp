@@ -240,14 +240,17 @@ double largest_packet(double piece) {
   return std::max(piece / kRingPiecePackets, std::min(piece, kTiny));
 }
 
+double steady_ring_packet(const Site& site, double share) {
+  return nodes_share_cores(site) ? long_piece_bytes(site, share) / kLongPiecePackets : 0;
+}
+
 Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& problem) {
   Cost cost = problem.collective == Collective::allreduce
                   ? allreduce_cost(lattice, static_cast<double>(problem.bytes))
                   : blocks_cost(lattice, ground, problem);
-  if (problem.collective == Collective::allreduce && lattice.rows.front().closed() &&
-      ground.site().forwarding == Forwarding::router) {
+  if (problem.collective == Collective::allreduce && lattice.rows.front().closed()) {
     const double column = static_cast<double>(problem.bytes) / static_cast<double>(lattice.width());
-    cost.least_packet = long_piece_bytes(ground.site(), column) / kLongPiecePackets;
+    cost.least_packet = steady_ring_packet(ground.site(), column);
   }
   return cost;
 }

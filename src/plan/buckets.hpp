@@ -10,6 +10,8 @@ namespace gridcast::plan {
 // For an allreduce, a reduce-scatter or an allgather.
 // Pieces are split into packets for a ring's sake, unless they are tiny already.
 double largest_packet(double piece);
+// Packets that make long pieces of a ring's `share`, for nodes that stop now and then.
+double steady_ring_packet(const Site& site, double share);
 Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& problem);
 void write_buckets(Plan& plan, const Lattice& lattice);
 

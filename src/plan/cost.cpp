@@ -34,21 +34,21 @@ constexpr double kSecondsOfSteadyPacket = 0.8e-3;
 constexpr double kShareForSteadyPackets = 0.04;
 
 // Small packets make pipelines quick, and use up CPU. So each pays a toll, in bytes that a port
-// could have sent instead. A grid with routers is the emulator's, and its packets are sized as for
-// one host: where it has several, they have fewer cores or faster ports.
+// could have sent instead. Where nodes share cores, packets are sized as for one host: if there
+// are several, they have fewer cores or faster ports.
 double toll_bytes(const Site& site) {
   const auto nodes = static_cast<double>(site.map.shape().size());
-  const double toll = site.forwarding == Forwarding::router
+  const double toll = nodes_share_cores(site)
                           ? nodes * kCpuBytesOfPacket / kPortsOfCpu
                           : kSecondsToHandlePacket * site.speed.bytes_per_second;
   return std::max(toll, kLeastTollBytes);
 }
 
 // An emulated port takes two packets in advance, and stands idle if its node wakes later than those
-// last. On fast links that calls for larger packets, if a little more depth pays for them. A real
-// port has a whole socket buffer in hand.
+// last. On fast links that calls for larger packets, if a little more depth pays for them. A node
+// with cores of its own is seldom that late.
 double packet_for_late_nodes(double packet, const Cost& cost, const Site& site) {
-  if (site.forwarding != Forwarding::router) return packet;
+  if (!nodes_share_cores(site)) return packet;
   const double wanted = kSecondsOfSteadyPacket * site.speed.bytes_per_second;
   const double affordable =
       packet + kShareForSteadyPackets * cost.port_bytes / std::max(cost.depth, 1.0);
@@ -122,6 +122,12 @@ Routed take_stock(const Site& site, const Demand& demand, const Routing& routing
     if (way.relayed) routed.relays = std::max(routed.relays, hops - 1);
   }
   return routed;
+}
+
+bool nodes_share_cores(const Site& site) {
+  const std::size_t machines = site.placement.machines();
+  return site.forwarding == Forwarding::router ||
+         (machines > 1 && machines < site.map.shape().size());
 }
 
 // Minimizes port_bytes * toll / packet + depth * packet.

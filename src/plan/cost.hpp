@@ -64,6 +64,9 @@ struct Prediction {
   double score() const { return seconds() + crowding + stalling; }
 };
 
+// Whether nodes wait for each other's cores, and so wake late and need large packets. Those with
+// routers are emulated, and always do.
+bool nodes_share_cores(const Site& site);
 std::size_t best_packet_bytes(const Cost& cost, const Site& site, const Problem& problem);
 // Without `routed`, it is the least that the plan can take.
 Prediction predict(const Cost& cost, const Site& site, std::size_t packet_bytes,

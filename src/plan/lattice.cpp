@@ -60,6 +60,34 @@ Lattice Lattice::transposed() const {
   return {std::move(lines), rows.front().closed()};
 }
 
+Lie lie_of_rows(const Ground& ground) {
+  const Shape& shape = ground.shape();
+  struct Axis {
+    std::vector<bool> used;  // By place along it.
+    std::size_t links = 0;
+    std::size_t links_between_machines = 0;
+  };
+  Axis east{std::vector<bool>(shape.columns)};
+  Axis south{std::vector<bool>(shape.rows)};
+  for (const NodeId member : ground.members()) {
+    east.used[shape.column(member)] = true;
+    south.used[shape.row(member)] = true;
+    for (const Direction way : {Direction::east, Direction::south}) {
+      const std::optional<NodeId> next = shape.neighbour(member, way);
+      if (!next || !ground.is_member(*next)) continue;
+      Axis& axis = way == Direction::east ? east : south;
+      ++axis.links;
+      axis.links_between_machines += ground.site().placement.separates(member, *next) ? 1 : 0;
+    }
+  }
+  const std::size_t rows_leave = east.links_between_machines * south.links;
+  const std::size_t columns_leave = south.links_between_machines * east.links;
+  if (rows_leave != columns_leave) return rows_leave < columns_leave ? Lie::rows : Lie::columns;
+  const bool is_tall =
+      5 * std::ranges::count(south.used, true) > 6 * std::ranges::count(east.used, true);
+  return is_tall ? Lie::columns : Lie::rows;
+}
+
 Rectangle::Rectangle(const Ground& ground) {
   const Shape& shape = ground.shape();
   std::vector<bool> used_rows(shape.rows);
@@ -76,15 +104,15 @@ Rectangle::Rectangle(const Ground& ground) {
     return run.size() == 2 || (shape.wrap && std::ssize(run) == size);
   };
   const std::array closed = {closes(*xs, shape.columns), closes(*ys, shape.rows)};
-  const bool is_tall = plan::is_tall(ys->size(), xs->size());
+  const bool turned = lie_of_rows(ground) == Lie::columns;
   std::vector<Line> rows;
-  for (const int across : is_tall ? *xs : *ys) {
-    Line& row = rows.emplace_back(Line{.kind = kind_of(closed[is_tall ? 1 : 0], rows.size())});
-    for (const int along : is_tall ? *ys : *xs) {
-      row.nodes.push_back(is_tall ? shape.node(along, across) : shape.node(across, along));
+  for (const int across : turned ? *xs : *ys) {
+    Line& row = rows.emplace_back(Line{.kind = kind_of(closed[turned ? 1 : 0], rows.size())});
+    for (const int along : turned ? *ys : *xs) {
+      row.nodes.push_back(turned ? shape.node(along, across) : shape.node(across, along));
     }
   }
-  lattice.emplace(std::move(rows), closed[is_tall ? 0 : 1]);
+  lattice.emplace(std::move(rows), closed[turned ? 0 : 1]);
 }
 
 }  // namespace gridcast::plan

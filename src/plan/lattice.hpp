@@ -1,6 +1,7 @@
 // Members laid out as rows and columns.
 #pragma once
 
+#include "plan/frame.hpp"
 #include "plan/line.hpp"
 #include "plan/tree.hpp"
 
@@ -28,14 +29,20 @@ struct Lattice {
 // Adds the trees along one column.
 void add_column_trees(const Line& column, Edges& sums, Edges& totals);
 
-// Such short rows cannot hide the depth of the columns.
-constexpr bool is_tall(std::size_t height, std::size_t width) { return 5 * height > 6 * width; }
+// Which way a layout's rows should lie. They carry nearly all the bytes, so they should stay inside
+// machines. Where that does not decide it, tall members are turned on their side, since short rows
+// cannot hide the depth of the columns.
+Lie lie_of_rows(const Ground& ground);
 
-// The members as they lie on the grid, if they fill a rectangle of it. A tall one is turned on
-// its side.
+// The members as they lie on the grid, if they fill a rectangle of it, turned as lie_of_rows says.
 // Neighbouring rows turn opposite ways, which leaves a short detour around any one link.
 struct Rectangle {
   explicit Rectangle(const Ground& ground);
+
+  // Rows that are lines would wait for their columns at every round, unless there is only one.
+  bool suits_allreduce() const {
+    return lattice && (lattice->rows.front().closed() || lattice->height() == 1);
+  }
 
   std::optional<Lattice> lattice;
 };

@@ -35,6 +35,12 @@ Plan::Plan(const Ground& ground, const Problem& problem, std::size_t packet_byte
   demand_.others = row::load_of_other_rows(ground, problem);
 }
 
+void Plan::limit_packet_bytes(std::size_t most) {
+  GRIDCAST_ASSERT(demand_.flows.empty());
+  const std::size_t elements = std::max<std::size_t>(most / problem_.element, 1);
+  program_.packet_bytes = std::min(program_.packet_bytes, elements * problem_.element);
+}
+
 Flow Plan::flow(NodeId from, NodeId to, std::size_t bytes, std::size_t window_packets) {
   GRIDCAST_ASSERT(demand_.flows.size() < kStrandStride);
   const auto flow = static_cast<Flow>(demand_.flows.size());

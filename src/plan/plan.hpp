@@ -66,6 +66,9 @@ class Plan {
   const Ground& actual() const { return actual_; }
   const Problem& problem() const { return problem_; }
   std::size_t packet_bytes() const { return program_.packet_bytes; }
+  // For an algorithm whose windows would not fit otherwise. Every node must give the same size,
+  // before it declares any flow.
+  void limit_packet_bytes(std::size_t most);
   Range whole() const { return {0, problem_.bytes}; }
   Range block(NodeId member) const { return problem_.blocks[ground_.place(member)]; }
 

@@ -40,6 +40,12 @@ class Wiring {
     return plan::fewest_hops(shape_, from, to);
   }
 
+  // Lets a layout treat two nodes as neighbours, where a flow between them can cross routers.
+  void bridge(NodeId tail, Direction direction, NodeId head) {
+    heads_[link_index(tail, direction)] = head;
+    heads_[link_index(head, opposite(direction))] = tail;
+  }
+
   // Calls visit(tail, direction) for each hop. False, and stops, at a link that does not work.
   template <class Visit>
   bool follow(NodeId node, Route route, Visit visit) const {

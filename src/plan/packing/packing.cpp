@@ -204,18 +204,29 @@ Packing::Packing(const Map& map, std::size_t trees, std::optional<NodeId> root)
   }
 }
 
-std::size_t Packing::height_of(std::size_t tree) const {
-  std::vector<std::pair<NodeId, std::size_t>> reached = {{origins_[tree], 0}};
-  reached.reserve(wiring_.shape().size());
-  for (std::size_t next = 0; next < reached.size(); ++next) {
-    const auto [node, depth] = reached[next];
-    for (const Direction way : kDirections) {
-      const NodeId head = wiring_.head(node, way);
-      if (head != node && (to_parent(head, opposite(way)) >> tree & 1U) != 0)
-        reached.emplace_back(head, depth + 1);
-    }
+Packing::Packing(Wiring wiring, std::vector<NodeId> origins, std::vector<TreeSet> parents,
+                 std::optional<NodeId> root)
+    : wiring_(std::move(wiring)), origins_(std::move(origins)), parents_(std::move(parents)) {
+  for (std::size_t tree = 0; tree < trees(); ++tree) {
+    if (root) turn_toward(tree, *root);
+    height_ = std::max(height_, height_of(tree));
   }
-  return reached.back().second;
+  for (std::size_t number = 0; number < wiring_.shape().size(); ++number) {
+    const NodeId node = node_id(number);
+    std::size_t links = node == root ? trees() : 0;
+    for (const Direction way : kDirections)
+      links += std::popcount(to_parent(node, way) | to_child(node, way));
+    most_links_ = std::max(most_links_, links);
+  }
+}
+
+std::size_t Packing::height_of(std::size_t tree) const {
+  NodeId last = origin(tree);
+  descend(tree, [&](NodeId, NodeId child) { last = child; });
+  std::size_t hops = 0;
+  for (; const std::optional<Direction> up = parent(tree, last); ++hops)
+    last = wiring_.head(last, *up);
+  return hops;
 }
 
 void Packing::turn_toward(std::size_t tree, NodeId root) {
@@ -231,14 +242,9 @@ void Packing::turn_toward(std::size_t tree, NodeId root) {
   origins_[tree] = root;
 }
 
-TreeSet Packing::to_child(NodeId node, Direction way) const {
-  const std::optional<NodeId> neighbour = wiring_.across(node, way);
-  return neighbour ? to_parent(*neighbour, opposite(way)) : 0;
-}
-
 std::optional<Direction> Packing::parent(std::size_t tree, NodeId node) const {
   for (const Direction way : kDirections) {
-    if ((to_parent(node, way) >> tree & 1U) != 0) return way;
+    if (holds(to_parent(node, way), tree)) return way;
   }
   return std::nullopt;
 }

@@ -18,12 +18,16 @@ namespace gridcast::plan {
 
 using TreeSet = std::uint32_t;  // Bit t stands for tree t.
 inline constexpr std::size_t kMostTrees = 32;
+constexpr bool holds(TreeSet trees, std::size_t tree) { return (trees >> tree & 1U) != 0; }
 
 class Packing {
  public:
   // Over the live nodes of a connected map. With a `root`, every tree starts there. Without, each
   // starts at a node of its own, which follows from the live nodes alone, whatever is cut.
   Packing(const Map& map, std::size_t trees, std::optional<NodeId> root);
+  // Of trees that were laid some other way. `parents` goes by link_index (see to_parent).
+  Packing(Wiring wiring, std::vector<NodeId> origins, std::vector<TreeSet> parents,
+          std::optional<NodeId> root);
 
   const Wiring& wiring() const { return wiring_; }
   std::size_t trees() const { return origins_.size(); }
@@ -31,8 +35,24 @@ class Packing {
 
   // The trees in which the node's neighbour that way is its parent, or its child.
   TreeSet to_parent(NodeId node, Direction way) const { return parents_[link_index(node, way)]; }
-  TreeSet to_child(NodeId node, Direction way) const;
+  TreeSet to_child(NodeId node, Direction way) const {
+    const NodeId neighbour = wiring_.head(node, way);
+    return neighbour == node ? 0 : to_parent(neighbour, opposite(way));
+  }
   std::optional<Direction> parent(std::size_t tree, NodeId node) const;
+  // Calls visit(parent, child) for each of a tree's links, in breadth-first order.
+  template <class Visit>
+  void descend(std::size_t tree, Visit visit) const {
+    std::vector<NodeId> reached = {origin(tree)};
+    reached.reserve(wiring_.shape().size());
+    for (std::size_t next = 0; next < reached.size(); ++next) {
+      const NodeId node = reached[next];
+      for (const Direction way : kDirections) {
+        if (holds(to_child(node, way), tree))
+          visit(node, reached.emplace_back(wiring_.head(node, way)));
+      }
+    }
+  }
   // The way from `node` to the child whose subtree holds `other`, if there is one.
   std::optional<Direction> toward(std::size_t tree, NodeId node, NodeId other) const;
 

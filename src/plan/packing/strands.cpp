@@ -58,7 +58,7 @@ Strands::Strands(Plan& plan, const Packing* inward, const Packing* outward, std:
     for (const Direction way : kDirections) {
       std::uint64_t strands = inward != nullptr ? inward->to_parent(node, way) : 0;
       if (outward != nullptr) strands |= std::uint64_t{outward->to_child(node, way)} << kMostTrees;
-      if (strands != 0 && !map.is_cut(node, way)) {
+      if (strands != 0 && (inward == nullptr || !map.is_cut(node, way))) {
         declare(node, way, strands);
         continue;
       }

@@ -9,8 +9,8 @@ namespace gridcast::plan {
 class Strands {
  public:
   // Bytes go toward the origins along `inward`, and away from them along `outward`. Either may be
-  // missing. A link that is really cut gets a flow for each tree, so that each can take another
-  // way round.
+  // missing. In a sum, a link that is really cut gets a flow for each tree, so that each can take
+  // another way round.
   Strands(Plan& plan, const Packing* inward, const Packing* outward, std::size_t window);
 
   // The shown node's flows in one tree. Its children are in the order of their directions.

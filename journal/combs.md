@@ -1,0 +1,101 @@
+# Keeping damage inside its machine
+
+## The problem
+
+With a row on each machine, a machine takes in about 240 MB/s, and the healthy main job needs half of that.
+One dead node made the planner take the snake for the broadcast, and a ring that steps round the hole for the
+sum. Both send a row's whole traffic through the next machine and back. Simulated under the noise of
+[late-nodes.md](late-nodes.md), every timestep then missed its window. Without routers it was far worse: the
+choices were `fences` and `row-column-halves`, which load columns as much as rows, and a timestep took 37 s.
+
+A row in one piece needs each byte from outside once, and a row in two pieces twice. The aim was a layout that
+takes no more than that on any map, with or without routers, and keeps every port near the bound.
+
+Figures are seconds for one collective at full size on 32x32, under that noise unless they say "on time".
+They are means of two to five draws of the noise, so differences under 0.03 mean nothing. Healthy, the broadcast takes 2.40 and
+the sum 2.22. The bound of each is 2.05.
+
+## Which layout
+
+| option | verdict |
+| --- | --- |
+| Each row one line or ring, with a detour over each gap | On paper only. A ring crosses two gaps with 2n each, so a row with two holes takes in 6n in a sum. A line needs idle links both ways beside it, and a mesh has none. |
+| Splice a row's second piece into the next row's ring | On paper only. It needs routers, and the columns that cross that piece have no way to the first one. |
+| Make `tree-packing` price machines | On paper only. Its trees grow breadth first in all directions, and only rows make the load between them a thirty-second. |
+| **A tree for each column, whose teeth are whole pieces of rows** | Built. Each piece is entered once by each tree, so a machine's intake is the least possible by construction, and all that is left to balance is the ports. |
+
+[damaged-grids.md](damaged-grids.md) had tried combs on whole grids and dropped them, because on one host
+they lose to the snake by 3 to 6%. Nothing measured machines then.
+
+The hard case is one node between two holes. It has two neighbours to get the whole vector from, and their ports are
+full. I expected that to need routers. But a ring that is opened at a node makes that node a leaf, which has its whole
+port to spare. So a comb that leaves a ring for a short piece also opens the ring there. No port then carries more than
+34/32 with two holes anywhere in a row, and 36/32 on `damaged.toml`.
+
+| broadcast | seconds |
+| --- | --- |
+| one dead node | 2.52 |
+| the same, if a column waits for its row | 2.55 |
+| two dead in a row: 6 apart; 2 apart | 2.53; 2.55 |
+| a mesh: lines; lines closed through routers | 2.70; 2.62 |
+| two rows cut apart | 2.59 |
+
+The last took 3.14 at first. The packer tried for one share of excess where two were unavoidable, and got there with
+trees 552 deep. It now starts from the excess that half a row of ports already has.
+
+I first counted the combs' depth as their height, and they then won on one host too, where they take 2.38 at scale 10 and
+the snake 2.29. A trunk forks in every row, so they now pay for forks as the snake and `tree-packing` do.
+
+A whole torus with routers keeps the old layout, whose root deals through routers and loads no port beyond the vector.
+Combs take 2.45 there.
+
+## The lanes of a sum
+
+The trees were right at the first try, and the lanes took four.
+
+| lanes | healthy | one dead, as a line | two dead in a row | the same, on time | mesh | `damaged.toml` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `tree-packing`'s timetable, with 60 kB packets | | 2.54 | 2.60 | | 2.53 | |
+| One lane for all teeth, totals four rounds behind the sums | 2.19 | 2.43 | 2.99 | 2.75 | 2.41 | 3.08 |
+| One for the sums, and one for the totals | 2.23 | 2.39 | 2.67 | 2.48 | 2.50 | 2.89 |
+| **One for each link toward the trunk** | 2.23 | 2.37 | 2.47 | 2.32 | 2.45 | 2.65 |
+
+I blamed the second row on its windows. But windows five times as large changed nothing, and shorter pieces made it
+worse. The cause was cycles of waiting. In one lane a node's eastward steps wait behind its westward ones, and so do its
+neighbour's, so each round pays the latency of the line. Sums want the middle of a line late, and totals want it early.
+
+The last design is also the smallest. It has no lag to choose and no channel inside a node, and a reduce is its first half.
+It first took 3.62 on `damaged.toml`. Windows were counted in packets, one crowded node made all packets small, and a
+flow that crossed 30 routers ran out of credit. Each node now shares its whole 16 MB among its own channels.
+
+A reduce takes 1.53 healthy and 1.60 on `damaged.toml`, where the old choices took 9.98 and 2.56. I gave it pieces of
+one packet at first, so that its last round would be short. That gained 0.03 on time, and lost 0.87 under noise.
+
+## Lines or rings
+
+A line's ports carry 2/32 more than a ring's, and its middle has nothing to send until the first packets arrive. With routers
+a line can be closed, by one flow back over its own idle links.
+
+| sum | line | closed |
+| --- | --- | --- |
+| torus, one dead | 2.37 | **2.25** |
+| mesh | **2.45** | 2.30 |
+| mesh, one cut | **3.00** | 5.21 |
+
+A sum may not change its order for a cut, and a mesh of closed lines has no idle link left. So sums close lines only on a
+torus. A broadcast is laid again after every cut, and closes them wherever it can.
+
+I first let totals avoid every cut, since they are only copied. Beside a cut row they then opened rings, and took
+the idle links that the sums' detours needed: on 16x16 with one hole, 12 of 156 cuts put 1.3 to 1.5 times the bound on a
+port. With routers, totals now follow the sums round a row's cuts, and the worst is 1.12.
+
+## Routing
+
+Detours took the fewest hops, and relays had two rules of their own for ports. All three now pay one price
+(`src/plan/congestion.hpp`), which grows steeply as a port or a machine's network fills. One cut
+then costs the broadcast and the sum nothing measurable, since a ring goes 31 hops back along its own row. On one host no
+machine has a price, and the same flow takes the three hops round the cut.
+
+My first price doubled with each twelfth of the plan's time. It spread relays worse than the old rule: the busiest
+port carried 1.30 of its bound, where a test allows 1.23. An exponential treats a small overload as nearly linear. A fourth
+power of the overload is as steep at every scale.

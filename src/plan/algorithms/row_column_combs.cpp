@@ -1,0 +1,104 @@
+// `row-column` on any connected map, with or without routers (see combs/combs.hpp).
+//
+// 1. Each row adds up every share of the vector at one of its nodes, round a ring or from both ends
+//    of a line. A row that is in pieces hands the shares that a piece cannot reach to the next row.
+// 2. The columns add up the rows' sums, and step aside at holes. For a reduce, the root's row then
+//    brings them to the root.
+// 3. For an allreduce, the totals come back down the columns, and go along the rows.
+//
+// The combs that add up are laid as if no link were cut. Totals are only copied, so theirs follow
+// the cuts without changing a bit.
+#include <utility>
+
+#include "plan/algorithm.hpp"
+#include "plan/buckets.hpp"
+#include "plan/combs/sum_lanes.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+// A closed line uses its links both ways. On a torus, the other rows still have idle links for a
+// way round a cut. On a mesh there would be none, and a cut would have twice the bytes to relay.
+bool closes_lines(const Ground& ground) { return ground.may_borrow() && ground.shape().wrap; }
+
+// Where sums go round a row's cuts through routers, totals go with them. If they avoided the cut
+// instead, they would take the idle links that the sums need.
+Map map_for_combs(const Ground& ground, const Frame& frame) {
+  Map map = ground.own_map();
+  if (!closes_lines(ground)) return map;
+  for (const auto& [from, to] : map.cuts()) {
+    if (frame.row(from) == frame.row(to))
+      map.restore(from, ground.shape().direction(from, to).value());
+  }
+  return map;
+}
+
+template <Travel Way>
+struct CombsFor : Combs {
+  explicit CombsFor(const Ground& ground, std::optional<NodeId> root = {})
+      : CombsFor(ground, {ground.shape(), lie_of_rows(ground)}, root) {}
+  CombsFor(const Ground& ground, const Frame& frame, std::optional<NodeId> root)
+      : Combs(map_for_combs(ground, frame), {frame, Way, closes_lines(ground), root}) {}
+};
+
+const Combs& combs_for_sums(const Ground& ground, const Problem& problem) {
+  using Sums = CombsFor<Travel::to_origin>;
+  return problem.collective == Collective::reduce ? ground.layout<Sums>(problem.root)
+                                                  : ground.layout<Sums>();
+}
+
+// A whole torus with routers needs no combs, which take longer to lay out than its plain rings.
+bool applies(const Ground& ground, const Problem& problem) {
+  const bool is_plain = ground.may_borrow() && ground.layout<Rectangle>().suits_allreduce();
+  return ground.members_are_connected() && ground.members().size() > 1 &&
+         (problem.collective == Collective::reduce || !is_plain);
+}
+
+// A ring's ports are all busy from the start. The middle of a line waits for its ends.
+std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
+  if (!applies(ground, problem)) return std::nullopt;
+  const Combs& combs = combs_for_sums(ground, problem);
+  const bool is_reduce = problem.collective == Collective::reduce;
+  const auto trees = static_cast<double>(combs.trees());
+  const double share = static_cast<double>(problem.bytes) / trees;
+  const double trips = is_reduce ? 1 : 2;
+  const auto tooth = static_cast<double>(combs.longest_tooth());
+  const double trunk = static_cast<double>(combs.height()) - tooth;
+  // A root has nothing to take in until the rows have finished a round.
+  const double round = is_reduce ? trees * static_cast<double>(packets_in_piece(combs)) : 0;
+  const double waiting = trips * trunk + (combs.has_lines() ? tooth : 0);
+  return Cost{
+      .port_bytes = share * (static_cast<double>(combs.most_links()) - (is_reduce ? trees : 0)),
+      .depth = waiting + round,
+      .hops = waiting,
+      .hidden_hops = trips * tooth,
+      .least_packet = is_reduce || combs.has_lines() ? 0 : steady_ring_packet(ground.site(), share),
+      .largest_packet = largest_packet(share),
+      .borrows = true};
+}
+
+Cost least_cost(const Ground& ground, const Problem& problem) {
+  Cost cost = bound_of(ground, problem);
+  cost.hidden_hops = std::exchange(cost.hops, 0);
+  return cost;
+}
+
+void write(Plan& plan) {
+  const Combs& sums = combs_for_sums(plan.ground(), plan.problem());
+  if (plan.problem().collective == Collective::reduce) return write_sums(plan, sums, nullptr);
+  const Ground& for_totals = plan.actual().members_are_connected() ? plan.actual() : plan.ground();
+  write_sums(plan, sums, &for_totals.layout<CombsFor<Travel::from_origin>>());
+}
+
+}  // namespace
+
+Algorithm row_column_combs_algorithm() {
+  return {.name = "row-column",
+          .collectives = {Collective::allreduce, Collective::reduce},
+          .summary = "along the rows and then the columns, stepping round any damage",
+          .cost = cost,
+          .least_cost = least_cost,
+          .write = write};
+}
+
+}  // namespace gridcast::plan

@@ -1,0 +1,108 @@
+// Overlapped scatter/collect on any connected map, with or without routers (see combs/combs.hpp).
+//
+// 1. The root sends each share of the vector along its own row, as far as the share's column.
+// 2. The column passes it from row to row, and steps aside at holes and cuts.
+// 3. Each row passes it round its ring, or along its line in both directions.
+//
+// The ports of the root's row carry one or two shares more than the vector. Only a whole torus with
+// routers can avoid that (see scatter_collect_overlapped.cpp).
+#include <algorithm>
+
+#include "plan/algorithm.hpp"
+#include "plan/combs/packer.hpp"
+#include "plan/lattice.hpp"
+#include "plan/packing/strands.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+// What is on its way down a column keeps whole rows waiting.
+constexpr std::size_t kColumnPriority = 1;
+// A node lets so many columns run ahead of its row, by a window each. Few nodes lie on more.
+constexpr std::size_t kMostColumnsAhead = 4;
+constexpr std::size_t kPacketsAhead = kMostColumnsAhead * Plan::kWindowPackets;
+constexpr std::size_t kLeastWindow = 2;
+
+struct Layout {
+  Layout(const Ground& ground, NodeId root)
+      : frame(ground.shape(), lie_of_rows(ground)),
+        combs(pack_combs(ground.own_map(),
+                         {.frame = frame, .closes_lines = ground.may_borrow(), .root = root})) {}
+
+  Frame frame;
+  Packing combs;
+};
+
+// A trunk forks in every row, so every other packet waits for its twin.
+Cost cost_of(const Problem& problem, double vectors, double height) {
+  const auto bytes = static_cast<double>(problem.bytes);
+  const std::size_t largest_packet =
+      kMaxWindowBytes / (kMostTrees * kLeastWindow + kPacketsAhead) - problem.element;
+  return {.port_bytes = vectors * bytes,
+          .depth = 1.5 * height,
+          .hops = height,
+          .strands = kMostTrees,
+          .largest_packet = std::min<double>(bytes / kMostTrees, largest_packet),
+          .borrows = true};
+}
+
+std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
+  if (!ground.members_are_connected() || ground.members().size() < 2) return std::nullopt;
+  const Packing& combs = ground.layout<Layout>(problem.root).combs;
+  const double vectors =
+      static_cast<double>(combs.most_links()) / static_cast<double>(combs.trees());
+  return cost_of(problem, vectors - 1, static_cast<double>(combs.height()));
+}
+
+Cost least_cost(const Ground& ground, const Problem& problem) {
+  return cost_of(problem, 1 + 1.0 / kMostTrees, ground.least_radius());
+}
+
+void write(Plan& plan) {
+  const auto& [frame, combs] = plan.ground().layout<Layout>(plan.problem().root);
+  const std::size_t room = kMaxWindowBytes / plan.packet_bytes() - kPacketsAhead;
+  const Strands strands(plan, nullptr, &combs,
+                        std::min(room / combs.trees(), Plan::kWindowPackets));
+  const Deal deal(plan.problem(), combs.trees(), plan.packet_bytes());
+  const auto new_lane = [&] { return plan.lane(plan.shown(), deal.rounds()); };
+
+  if (plan.shows(plan.problem().root)) {
+    Plan::LaneWriter lane = new_lane();
+    for (std::size_t tree = 0; tree < combs.trees(); ++tree)
+      lane.add(deal.hand(tree), broadcast_move(strands.down(tree)));
+    return;
+  }
+  // A column does not wait for a row, or one late row would hold up all the rows beyond it.
+  std::size_t columns_ahead = 0;
+  for (std::size_t tree = 0; tree < combs.trees(); ++tree) {
+    Fork fork = strands.down(tree);
+    Flows row;
+    Flows column;
+    for (const Direction seen : kDirections) {
+      if (!holds(combs.to_child(plan.shown(), frame.real(seen)), tree)) continue;
+      const bool is_along_row = seen == Direction::east || seen == Direction::west;
+      (is_along_row ? row : column).push_back(strands.to_child(tree, frame.real(seen)));
+    }
+    if (!row.empty() && !column.empty() && columns_ahead++ < kMostColumnsAhead) {
+      column.push_back(plan.local());
+      new_lane()
+          .with_priority(kColumnPriority)
+          .add(deal.hand(tree), {.from = {fork.parent.value()}, .to = column});
+      fork = {column.back(), row};
+    }
+    new_lane().add(deal.hand(tree), broadcast_move(fork));
+  }
+}
+
+}  // namespace
+
+Algorithm scatter_collect_combs_algorithm() {
+  return {.name = "scatter-collect-overlapped",
+          .collectives = {Collective::broadcast},
+          .summary = "the same from neighbour to neighbour, stepping round any damage",
+          .cost = cost,
+          .least_cost = least_cost,
+          .write = write};
+}
+
+}  // namespace gridcast::plan

@@ -1,0 +1,29 @@
+// Lays out the trees of combs.hpp, so that no port carries much more than the others.
+#pragma once
+
+#include "grid/map.hpp"
+#include "plan/frame.hpp"
+#include "plan/packing/packing.hpp"
+
+namespace gridcast::plan {
+
+// Which way the bytes go along the trees. Either way, they go round each ring in the same
+// direction.
+enum class Travel : std::uint8_t { from_origin, to_origin };
+
+struct CombOptions {
+  Frame frame;  // Says which way the rows lie.
+  Travel travel = Travel::from_origin;
+  // Whether a line may be closed into a ring, by a flow that goes back through its routers.
+  bool closes_lines = false;
+  // Without one, the origins follow from the live nodes alone, whatever is cut.
+  std::optional<NodeId> root;
+};
+
+// The column of each comb's trunk.
+std::vector<int> trunk_columns(const Map& map, const Frame& frame);
+
+// Over the live nodes of a connected map.
+Packing pack_combs(const Map& map, const CombOptions& options);
+
+}  // namespace gridcast::plan
