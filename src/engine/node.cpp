@@ -226,6 +226,7 @@ Status Node::Parts::status() const {
                 .needs_majority = needs_majority(),
                 .leaving = all_asked(Ask::leave),
                 .cuts = map.cuts(),
+                .rates = map.rates(),
                 .communicators = groups_.status(),
                 .successes = around_.successes,
                 .failures = around_.failures,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/commands.hpp"
+#include "grid/rates.hpp"
 
 namespace gridcast::engine {
 
@@ -43,6 +44,7 @@ struct Status {
   bool leaving = false;  // All its ranks are.
   std::vector<NodeId> dead;
   std::vector<std::pair<NodeId, NodeId>> cuts;
+  Rates rates;
   std::vector<Neighbour> neighbours;
   std::vector<Open> communicators;
   std::uint64_t successes = 0;
@@ -57,8 +59,8 @@ struct Status {
 
   auto fields() {
     return std::tie(node, emulated, epoch, member, recovering, needs_majority, leaving, dead, cuts,
-                    neighbours, communicators, successes, failures, relayed_bytes, resent_bytes,
-                    port_time_lost, late, run_queue_wait, stolen);
+                    rates, neighbours, communicators, successes, failures, relayed_bytes,
+                    resent_bytes, port_time_lost, late, run_queue_wait, stolen);
   }
 };
 

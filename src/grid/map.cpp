@@ -87,6 +87,12 @@ Map Map::without_cuts() const {
   return whole;
 }
 
+Map Map::at_full_rates() const {
+  Map nominal = *this;
+  nominal.rates_ = {};
+  return nominal;
+}
+
 bool Map::connected() const {
   const std::vector<NodeId> nodes = live_nodes();
   return !nodes.empty() && Paths(*this, nodes.front()).order().size() == nodes.size();

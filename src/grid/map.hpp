@@ -1,15 +1,13 @@
-// What is alive: a shape, less its dead nodes and cut links.
+// What is alive: a shape, less its dead nodes and cut links, with the rates of what is left.
 #pragma once
 
 #include <array>
-#include <utility>
 #include <vector>
 
+#include "grid/rates.hpp"
 #include "grid/shape.hpp"
 
 namespace gridcast {
-
-using Link = std::pair<NodeId, NodeId>;
 
 class Map {
  public:
@@ -33,6 +31,9 @@ class Map {
     return (state_[index(node)] & (1U << index(direction))) != 0;
   }
   std::vector<Link> cuts() const;
+  // Measured, like the cuts. So neither may decide the order of a reduction.
+  const Rates& rates() const { return rates_; }
+  Rates& rates() { return rates_; }
 
   void set_live(NodeId node, bool live);
   // A map never holds half a link: this cuts both directions.
@@ -40,6 +41,7 @@ class Map {
   void cut(Link link);
   void restore(NodeId node, Direction direction);
   Map without_cuts() const;
+  Map at_full_rates() const;
 
   bool connected() const;
   bool operator==(const Map&) const = default;
@@ -49,6 +51,7 @@ class Map {
 
   Shape shape_;
   std::vector<std::uint8_t> state_;
+  Rates rates_;
 };
 
 }  // namespace gridcast

@@ -26,7 +26,8 @@ bool fits(const Decision& decision, const Shape& shape) {
     return index(link.first) < shape.size() && shape.direction(link.first, link.second);
   };
   return exist(decision.dead, shape) && exist(decision.admitted, shape) &&
-         std::ranges::is_sorted(decision.admitted) && std::ranges::all_of(decision.cuts, is_link);
+         std::ranges::is_sorted(decision.admitted) && std::ranges::all_of(decision.cuts, is_link) &&
+         decision.rates.fits(shape);
 }
 
 bool fits(const Message& message, const Shape& shape) {
@@ -45,6 +46,7 @@ Map map_of(const Decision& decision, const Shape& shape) {
   Map map(shape);
   for (const NodeId node : decision.dead) map.set_live(node, false);
   for (const Link& link : decision.cuts) map.cut(link);
+  map.rates() = decision.rates;
   return map;
 }
 

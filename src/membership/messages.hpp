@@ -28,10 +28,11 @@ struct Decision {
   Ballot origin;  // Of the survey that it was made from. It admits whoever answered that survey.
   std::vector<NodeId> dead;
   std::vector<Link> cuts;
+  Rates rates;
   std::vector<NodeId> admitted;  // Ascending. Empty in the first map, which admits all.
   Bytes verdicts;
 
-  auto fields() { return std::tie(epoch, origin, dead, cuts, admitted, verdicts); }
+  auto fields() { return std::tie(epoch, origin, dead, cuts, rates, admitted, verdicts); }
 };
 
 struct Vote {

@@ -80,7 +80,8 @@ Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings) {
 
   Decision decision{.epoch = static_cast<Epoch>(static_cast<std::uint32_t>(last_epoch) + 1),
                     .dead = map.dead_nodes(),
-                    .cuts = map.cuts()};
+                    .cuts = map.cuts(),
+                    .rates = map.rates()};
   if (last_epoch != Epoch{}) {
     decision.admitted = findings.joiners;
     std::ranges::sort(decision.admitted);

@@ -87,6 +87,7 @@ class Examination {
     found_.map = Map(shape());
     for (const NodeId node : status.dead) found_.map.set_live(node, false);
     for (const Link& link : status.cuts) found_.map.cut(link);
+    found_.map.rates() = status.rates;
   }
 
   void count(const Status::Open& open, const Status::Open* earlier) {

@@ -64,9 +64,13 @@ std::string describe_damage(const Map& map) {
   for (const auto& [from, to] : map.cuts()) {
     cuts.push_back(fmt::format("{}-{}", index(from), index(to)));
   }
-  if (cuts.empty()) return text;
-  text += ", with " + counted(cuts.size(), "cut");
-  return cuts.size() > kMostListed ? text : fmt::format("{} ({})", text, fmt::join(cuts, ", "));
+  if (!cuts.empty()) text += ", with " + counted(cuts.size(), "cut");
+  if (!cuts.empty() && cuts.size() <= kMostListed)
+    text += fmt::format(" ({})", fmt::join(cuts, ", "));
+  const Rates& rates = map.rates();
+  const std::size_t slow = rates.slow_links().size() + rates.slow_ports().size();
+  if (slow > kMostListed) return fmt::format("{}, with {} slow links and ports", text, slow);
+  return slow == 0 ? text : fmt::format("{}, with {}", text, rates.describe());
 }
 
 }  // namespace gridcast::observe

@@ -37,8 +37,8 @@ Ground Ground::for_reductions(const Site& site) {
   Site ideal = site;
   // A map is connected, so members that are all of it need no search to show that they are.
   const bool is_whole = site.members.size() == site.map.live_count();
-  ideal.map =
-      is_whole ? site.map.without_cuts() : members_only(Map(site.map.shape()), site.members);
+  ideal.map = is_whole ? site.map.without_cuts().at_full_rates()
+                       : members_only(Map(site.map.shape()), site.members);
   Ground ground(std::move(ideal));
   ground.may_borrow_ = ground.may_borrow_ && are_most_of_grid(site);
   return ground;

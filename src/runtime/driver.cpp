@@ -31,9 +31,10 @@ engine::NodeConfig config_of(const Settings& settings) {
 }
 
 std::string map_text(const Settings& settings, const engine::Status& status) {
-  return fmt::format("# The last map that {} held.\nepoch = {}\ndead = \"{}\"\ncut = \"{}\"\n",
-                     settings.shape.describe(status.node), static_cast<std::uint32_t>(status.epoch),
-                     nodes_text(status.dead), links_text(status.cuts));
+  return fmt::format(
+      "# The last map that {} held.\nepoch = {}\ndead = \"{}\"\ncut = \"{}\"\nslow = \"{}\"\n",
+      settings.shape.describe(status.node), static_cast<std::uint32_t>(status.epoch),
+      nodes_text(status.dead), links_text(status.cuts), status.rates.describe());
 }
 
 // A later map is installed while calls wait for every node's CPU. So its files are written once

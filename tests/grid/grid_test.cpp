@@ -27,6 +27,32 @@ TEST(Map, ACutTakesBothDirections) {
   EXPECT_TRUE(map.without_cuts().connected());
 }
 
+TEST(Rates, ALinkHasOneShareFromEitherEndAndAFullShareLeavesNoTrace) {
+  const Map healthy(Shape{3, 3, true});
+  Map map = healthy;
+  map.rates().set({node_id(1), node_id(0)}, step_below(0.667));
+  map.rates().set(node_id(4), step_below(0.49));
+  EXPECT_EQ(map.rates().of({node_id(0), node_id(1)}), Share{60});
+  EXPECT_EQ(map.rates().describe(), "link 0-1 at 60%, port 4 at 50%");
+  EXPECT_NE(map, healthy);
+  EXPECT_EQ(map.at_full_rates(), healthy);
+  map.rates().set({node_id(0), node_id(1)}, step_below(1.2));
+  map.rates().set(node_id(4), step_below(0.98));
+  EXPECT_EQ(map, healthy);
+}
+
+TEST(Rates, ThoseOfALinkThatDoesNotExistOrOfNoShareDoNotFit) {
+  const auto fits = [](int one, int other, Share share) {
+    Rates rates;
+    rates.set({node_id(one), node_id(other)}, share);
+    return rates.fits(Shape{3, 3, false});
+  };
+  EXPECT_TRUE(fits(0, 1, step_below(0)));
+  EXPECT_FALSE(fits(0, 2, Share{50}));
+  EXPECT_FALSE(fits(8, 11, Share{50}));
+  EXPECT_FALSE(fits(0, 1, Share{0}));
+}
+
 TEST(Route, LongRunsSurviveReversalAndForwarding) {
   Route route(Direction::east, 130);
   route.append(Direction::south);
