@@ -8,7 +8,7 @@ int main() {
   std::vector<double> mine(1000, world.rank() + 1);
   std::vector<double> total(1000);
 
-  gridcast::Outcome sum = world.allreduce(std::span(mine), std::span(total), gridcast::Op::sum);
+  gridcast::Outcome sum = world.allreduce(mine, total, gridcast::Op::sum);
   if (!sum) {
     std::cerr << sum << '\n';  // Every live rank is here, with the same failure.
     return 1;

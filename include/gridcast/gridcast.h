@@ -64,7 +64,9 @@ typedef enum gridcast_type {
   GRIDCAST_U32 = 3,
   GRIDCAST_U64 = 4,
   GRIDCAST_F32 = 5,
-  GRIDCAST_F64 = 6
+  GRIDCAST_F64 = 6,
+  GRIDCAST_C64 = 7, /* float _Complex */
+  GRIDCAST_C128 = 8 /* double _Complex */
 } gridcast_type;
 
 typedef enum gridcast_op {

@@ -1,17 +1,19 @@
 // Gridcast: collectives for clusters wired as a mesh or torus. docs/api.md is the guide.
 //
 //   gridcast::Communicator world = gridcast::join();
-//   gridcast::Outcome sum = world.allreduce(std::span(mine), std::span(total), gridcast::Op::sum);
+//   gridcast::Outcome sum = world.allreduce(mine, total, gridcast::Op::sum);
 //   if (!sum) std::cerr << sum << '\n';  // Every live rank is here, with the same failure.
 //
 // A fault is a value: an Outcome. So is a call that is wrong by itself, such as one with a short
 // buffer. It takes its number and fails on every rank with `refused`, so that all stay in step.
 #pragma once
 
+#include <complex>
 #include <iosfwd>
 #include <map>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -156,6 +158,8 @@ constexpr Type type_of() {
   static_assert(std::is_trivially_copyable_v<Plain>, "elements travel as their bytes");
   if constexpr (std::is_same_v<Plain, double>) return Type::f64;
   if constexpr (std::is_same_v<Plain, float>) return Type::f32;
+  if constexpr (std::is_same_v<Plain, std::complex<double>>) return Type::c128;
+  if constexpr (std::is_same_v<Plain, std::complex<float>>) return Type::c64;
   if constexpr (std::is_integral_v<Plain> && sizeof(Plain) == 4) {
     return std::is_signed_v<Plain> ? Type::i32 : Type::u32;
   }
@@ -164,6 +168,11 @@ constexpr Type type_of() {
   }
   return Type::byte;
 }
+
+// A span, a vector, an array or the like. A temporary vector is none, since a request outlasts it.
+template <class Range>
+concept Buffer = std::ranges::contiguous_range<Range> && std::ranges::sized_range<Range> &&
+    std::ranges::borrowed_range<Range>;
 
 struct Grid {
   int rows = 1;
@@ -192,39 +201,31 @@ class GRIDCAST_API Communicator {
   Position position(Rank rank) const;
   Rank world_rank(Rank rank) const;
 
-  template <class T, std::size_t N>
-  Outcome broadcast(std::span<T, N> data, Rank root) {
+  Outcome broadcast(Buffer auto&& data, Rank root) {
     return run(typed(Collective::broadcast, data, data, root));
   }
-  template <class In, std::size_t N, class T, std::size_t M>
-  Outcome scatter(std::span<In, N> blocks, std::span<T, M> mine, Rank root, Counts counts = {}) {
+  Outcome scatter(Buffer auto&& blocks, Buffer auto&& mine, Rank root, Counts counts = {}) {
     return run(typed(Collective::scatter, blocks, mine, root, counts));
   }
-  template <class In, std::size_t N, class T, std::size_t M>
-  Outcome gather(std::span<In, N> mine, std::span<T, M> blocks, Rank root, Counts counts = {}) {
+  Outcome gather(Buffer auto&& mine, Buffer auto&& blocks, Rank root, Counts counts = {}) {
     return run(typed(Collective::gather, mine, blocks, root, counts));
   }
-  template <class In, std::size_t N, class T, std::size_t M>
-  Outcome allgather(std::span<In, N> mine, std::span<T, M> blocks, Counts counts = {}) {
+  Outcome allgather(Buffer auto&& mine, Buffer auto&& blocks, Counts counts = {}) {
     return run(typed(Collective::allgather, mine, blocks, 0, counts));
   }
-  template <class In, std::size_t N, class T, std::size_t M>
-  Outcome reduce(std::span<In, N> mine, std::span<T, M> total, const Reduction& op, Rank root) {
+  Outcome reduce(Buffer auto&& mine, Buffer auto&& total, const Reduction& op, Rank root) {
     return run(typed(Collective::reduce, mine, total, root, {}, op));
   }
-  template <class In, std::size_t N, class T, std::size_t M>
-  Outcome allreduce(std::span<In, N> mine, std::span<T, M> total, const Reduction& op) {
+  Outcome allreduce(Buffer auto&& mine, Buffer auto&& total, const Reduction& op) {
     return run(typed(Collective::allreduce, mine, total, 0, {}, op));
   }
-  template <class In, std::size_t N, class T, std::size_t M>
-  Outcome reduce_scatter(std::span<In, N> blocks, std::span<T, M> mine, const Reduction& op,
+  Outcome reduce_scatter(Buffer auto&& blocks, Buffer auto&& mine, const Reduction& op,
                          Counts counts = {}) {
     return run(typed(Collective::reduce_scatter, blocks, mine, 0, counts, op));
   }
   // Each rank trades a side with the rank in the same place on each neighbouring node. A side with
   // no live member behind it is left untouched. The communicator must hold whole nodes.
-  template <class In, std::size_t N, class T, std::size_t M>
-  Outcome halo(std::span<In, N> to_sides, std::span<T, M> from_sides) {
+  Outcome halo(Buffer auto&& to_sides, Buffer auto&& from_sides) {
     return run(typed(Collective::halo, to_sides, from_sides));
   }
   Outcome barrier() { return run(Call{}); }
@@ -232,14 +233,14 @@ class GRIDCAST_API Communicator {
   // Any collective, blocking or not. `typed` spells a Call as the methods above do.
   Outcome run(const Call& call);
   Request start(const Call& call);
-  template <class In, std::size_t N, class T, std::size_t M>
-  static Call typed(Collective collective, std::span<In, N> input, std::span<T, M> output,
-                    Rank root = 0, Counts counts = {}, const Reduction& op = Op::sum) {
-    static_assert(std::is_same_v<std::remove_const_t<In>, T>,
+  static Call typed(Collective collective, Buffer auto&& input, Buffer auto&& output, Rank root = 0,
+                    Counts counts = {}, const Reduction& op = Op::sum) {
+    using T = std::remove_reference_t<std::ranges::range_reference_t<decltype(output)>>;
+    static_assert(std::is_same_v<std::ranges::range_value_t<decltype(input)>, T>,
                   "one element type, and a real output");
     return {collective,
-            std::as_bytes(input),
-            std::as_writable_bytes(output),
+            std::as_bytes(std::span(input)),
+            std::as_writable_bytes(std::span(output)),
             type_of<T>(),
             sizeof(T),
             op.op,

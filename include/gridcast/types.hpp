@@ -36,7 +36,8 @@ enum class Collective : std::uint8_t {
   leave,
 };
 
-enum class Type : std::uint8_t { byte, i32, i64, u32, u64, f32, f64 };
+// c64 and c128 are complex numbers: pairs of f32 and of f64. They have no min or max.
+enum class Type : std::uint8_t { byte, i32, i64, u32, u64, f32, f64, c64, c128 };
 
 // Integer sums and products wrap. For floats, min and max return a NaN if any input is one.
 enum class Op : std::uint8_t { sum, prod, min, max, custom };

@@ -31,7 +31,10 @@ std::size_t element_size(const Call& call) {
     case Type::i64:
     case Type::u64:
     case Type::f64:
+    case Type::c64:
       return 8;
+    case Type::c128:
+      return 16;
   }
   refuse(call, "the type is none of gridcast::Type");
 }
@@ -41,6 +44,9 @@ void check_reduction(const Call& call, std::size_t element) {
   if (call.op == Op::custom && !call.combine) refuse(call, "Op::custom needs a function");
   if (call.op != Op::custom && call.type == Type::byte) {
     refuse(call, "built-in operations take floats and 32- or 64-bit integers; use custom()");
+  }
+  if (call.type >= Type::c64 && (call.op == Op::min || call.op == Op::max)) {
+    refuse(call, "complex numbers have no min or max");
   }
   if (element > plan::kMaxPacketBytes) {
     refuse(call, "an element of {} bytes is over the limit of {}", element, plan::kMaxPacketBytes);

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <complex>
 #include <cstring>
 
 #include "engine/memory.hpp"
@@ -46,6 +47,12 @@ void combine_as(Op op, const Vectors& operands) {
   // NOLINTEND(misc-redundant-expression)
 }
 
+template <class T>
+void combine_complex(Op op, const Vectors& operands) {
+  op == Op::sum ? apply<T>(operands, std::plus())
+                : apply<std::complex<T>>(operands, std::multiplies());
+}
+
 void combine_built_in(Type type, Op op, const Vectors& operands) {
   switch (type) {
     case Type::i32:
@@ -60,6 +67,10 @@ void combine_built_in(Type type, Op op, const Vectors& operands) {
       return combine_as<float>(op, operands);
     case Type::f64:
       return combine_as<double>(op, operands);
+    case Type::c64:
+      return combine_complex<float>(op, operands);
+    case Type::c128:
+      return combine_complex<double>(op, operands);
     case Type::byte:
       GRIDCAST_ASSERT(op == Op::custom);
   }

@@ -87,6 +87,8 @@ contains
     integer :: numbers(3)
     complex, asynchronous :: waves(3)
     type(gridcast_request) :: request
+    call world%allreduce([(1, 2), (3, 4), (5, 6)], waves, gridcast_sum)
+    call expect(waves(3) == (30, 36), "a complex sum")
     field = 1
     if (rank == 3) then
       call world%start(gridcast_allreduce, request, gridcast_buffer(field(:, 2)), &

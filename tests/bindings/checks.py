@@ -89,6 +89,21 @@ def wrong_calls_are_refused_on_all_ranks():
     expect.assertEqual((list(good), list(stale)), ([1] * 4, [0] * 4))
 
 
+def numbers_and_fortran_ordered_arrays_will_do():
+    expect.assertEqual(world.allreduce(rank), 15)
+    expect.assertEqual(world.allreduce(rank / 2, op="max"), 2.5)
+    expect.assertEqual(world.allreduce(1 + 2j), 6 + 12j)
+    expect.assertEqual(world.broadcast(rank, root=4), 4)
+    mine = numpy.asfortranarray(numpy.arange(6, dtype="complex64").reshape(2, 3))
+    total = numpy.empty_like(mine)
+    world.allreduce(mine, total)
+    expect.assertEqual(total.tolist(), (6 * mine).tolist())
+    with expect.assertRaisesRegex(gridcast.Mismatch, "order"):
+        world.broadcast(mine.copy("C") if rank == 1 else mine, root=0)
+    with expect.assertRaisesRegex(gridcast.Refused, "the other is not"):
+        world.allreduce(mine, mine.copy("C"))
+
+
 def failures_are_typed_and_name_ranks():
     with expect.assertRaises(gridcast.Mismatch) as caught:
         world.broadcast(numpy.zeros(1), root=int(rank == 2))
@@ -122,6 +137,7 @@ else:
     a_request_keeps_its_arrays_alive()
     other_threads_run_during_a_wait()
     wrong_calls_are_refused_on_all_ranks()
+    numbers_and_fortran_ordered_arrays_will_do()
     failures_are_typed_and_name_ranks()
     row = world.split_rows()
     if rank == 4:

@@ -7,7 +7,7 @@ namespace {
 
 static_assert(GRIDCAST_BARRIER == int(Collective::barrier) &&
               GRIDCAST_SPLIT == int(Collective::split) && GRIDCAST_U32 == int(Type::u32) &&
-              GRIDCAST_F64 == int(Type::f64) && GRIDCAST_CUSTOM == int(Op::custom) &&
+              GRIDCAST_C128 == int(Type::c128) && GRIDCAST_CUSTOM == int(Op::custom) &&
               GRIDCAST_NORTH == int(Direction::north));
 
 template <class Enum>
@@ -32,7 +32,7 @@ void translate(const Communicator& communicator, const gridcast_call& call, Call
   result.root = call.root;
   result.input = bytes_at<const std::byte>(call.input, call.input_bytes, "the input");
   result.output = bytes_at<std::byte>(call.output, call.output_bytes, "the output");
-  result.type = one_of(call.type, Type::f64, "gridcast_type");
+  result.type = one_of(call.type, Type::c128, "gridcast_type");
   result.element_size = call.element_size;
   result.op = one_of(call.op, Op::custom, "gridcast_op");
   if (call.counts != nullptr) result.counts = {call.counts, std::size_t(communicator.size())};
@@ -94,8 +94,9 @@ std::size_t elements(Holds holds, const Communicator& communicator, const gridca
 }
 
 std::size_t size_of(gridcast_type type) {
-  if (one_of(type, Type::f64, "gridcast_type") == Type::byte) return 1;
-  return type == GRIDCAST_I64 || type == GRIDCAST_U64 || type == GRIDCAST_F64 ? 8 : 4;
+  if (one_of(type, Type::c128, "gridcast_type") == Type::byte) return 1;
+  if (type == GRIDCAST_C128) return 16;
+  return type == GRIDCAST_I32 || type == GRIDCAST_U32 || type == GRIDCAST_F32 ? 4 : 8;
 }
 
 gridcast_status run_sized(gridcast_comm* comm, gridcast_call call, std::size_t count,

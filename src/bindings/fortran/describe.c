@@ -19,6 +19,8 @@ struct Buffer {
 static gridcast_type type_of(const CFI_cdesc_t* array) {
   if (array->type == CFI_type_double) return GRIDCAST_F64;
   if (array->type == CFI_type_float) return GRIDCAST_F32;
+  if (array->type == CFI_type_double_Complex) return GRIDCAST_C128;
+  if (array->type == CFI_type_float_Complex) return GRIDCAST_C64;
   if (array->type == CFI_type_int32_t) return GRIDCAST_I32;
   if (array->type == CFI_type_int64_t) return GRIDCAST_I64;
   return GRIDCAST_BYTE;

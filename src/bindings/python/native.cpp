@@ -53,7 +53,7 @@ struct Held {
 
 Held start(Communicator& communicator, Collective collective, const py::array& input,
            py::array output, Type type, Op op, Rank root, const std::vector<std::size_t>& counts,
-           std::string refusal) {
+           std::string refusal, std::string signature) {
   const Call call{
       .collective = collective,
       .input = {static_cast<const std::byte*>(input.data()), std::size_t(input.nbytes())},
@@ -63,7 +63,8 @@ Held start(Communicator& communicator, Collective collective, const py::array& i
       .op = op,
       .root = root,
       .counts = counts,
-      .refusal = std::move(refusal)};
+      .refusal = std::move(refusal),
+      .signature = std::move(signature)};
   Held held{input, output, nullptr};
   {
     const GilReleased release;
@@ -116,7 +117,9 @@ void define_words(py::module_& module) {
       .value("uint32", Type::u32)
       .value("uint64", Type::u64)
       .value("float32", Type::f32)
-      .value("float64", Type::f64);
+      .value("float64", Type::f64)
+      .value("complex64", Type::c64)
+      .value("complex128", Type::c128);
   py::class_<Grid>(module, "Grid")
       .def_readonly("rows", &Grid::rows)
       .def_readonly("columns", &Grid::columns)

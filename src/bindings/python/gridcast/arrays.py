@@ -4,6 +4,16 @@ import numpy
 from ._native import Type
 
 
+def is_number(value):
+    return isinstance(value, (int, float, complex, numpy.number, numpy.bool_))
+
+
+def in_fortran_order(buffer):
+    """Whether it lies in that order alone. A vector lies in both."""
+    return (isinstance(buffer, numpy.ndarray) and buffer.flags.f_contiguous
+            and not buffer.flags.c_contiguous)
+
+
 def _view(buffer, role):
     if not isinstance(buffer, numpy.ndarray):
         try:
@@ -15,7 +25,9 @@ def _view(buffer, role):
     if buffer.dtype.hasobject:
         raise TypeError(f"the {role} holds Python objects, which mean nothing to another process")
     if not buffer.flags.c_contiguous:
-        raise ValueError(f"the {role} is not C-contiguous: see numpy.ascontiguousarray")
+        advice = ("pass its .T, whose blocks lie in a row" if buffer.flags.f_contiguous
+                  else "see numpy.ascontiguousarray")
+        raise ValueError(f"the {role} is not C-contiguous: {advice}")
     return buffer
 
 
@@ -23,6 +35,8 @@ def pair(source, target):
     """Both as arrays. None stands for a buffer that this rank lacks."""
     if source is None and target is None:
         raise TypeError("the input and the output cannot both be None")
+    if is_number(source):
+        source = numpy.array(source)
     source = None if source is None else _view(source, "input")
     target = numpy.empty(0, source.dtype) if target is None else _view(target, "output")
     if source is None:

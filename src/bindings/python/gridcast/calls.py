@@ -5,6 +5,8 @@ So whatever can raise does so here, before anything is issued.
 """
 import operator
 
+import numpy
+
 from . import arrays
 from ._native import Collective, Op, Type
 
@@ -20,6 +22,25 @@ class Call:
         self.root = 0
         self.counts = []
         self.refusal = ""
+        self.signature = ""
+        self.number = None  # An array of one element, if the call is to return its value.
+
+    def fill_elementwise(self, source, target, root=0):
+        """For a collective that has no blocks, so that any order in memory will do."""
+        given = [buffer for buffer in (source, target) if buffer is not None]
+        if any(map(arrays.in_fortran_order, given)):
+            if not all(map(arrays.in_fortran_order, given)):
+                raise ValueError("one array is in Fortran order, and the other is not")
+            # A rank that held the same array in C order would match up the wrong elements.
+            self.signature = "Fortran order"
+            source, target = (None if buffer is None else buffer.T for buffer in (source, target))
+        return self.fill(source, target, root)
+
+    def room_for(self, number):
+        if not arrays.is_number(number):
+            raise TypeError("missing 1 required argument: only a number needs no output array")
+        self.number = numpy.array(number)
+        return self.number
 
     def fill(self, source, target, root=0, counts=None):
         # The root and the buffers come first, so that a later refusal zeroes the right output.
@@ -44,7 +65,7 @@ class Call:
 
     def start_on(self, native):
         return native.start(self.collective, self.source, self.target, self.element, self.op,
-                            self.root, self.counts, self.refusal)
+                            self.root, self.counts, self.refusal, self.signature)
 
 
 def int32(number, role):

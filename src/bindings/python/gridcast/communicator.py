@@ -2,7 +2,7 @@
 import functools
 import inspect
 
-from . import _native
+from . import _native, arrays
 from .calls import Call, int32, split_name
 from .failures import successful
 
@@ -54,10 +54,13 @@ def _collective(describe):
         try:
             describe(self, call, *arguments, **named)
             wait = bool(wait)
+            if call.number is not None and not wait:
+                raise ValueError("with wait=False the output must be an array")
         except Exception as error:
             call.refuse(error)
             wait = wait is not False
-        return self._issue(call, wait)
+        outcome = self._issue(call, wait)
+        return outcome if call.number is None or not wait else call.number.item()
 
     functools.update_wrapper(method, describe)
     this, _, *rest = inspect.signature(describe).parameters.values()
@@ -90,6 +93,7 @@ class Communicator:
     Input and output may be the same array. One that only the root uses may be None elsewhere.
     `counts` gives the elements in every rank's block, on all ranks; without it, blocks are even.
     `op` is "sum", "prod", "min" or "max".
+    Given a number, allreduce(x, op="max") and broadcast(x, root) return the resulting number.
 
     If a signal handler raises in a blocking call, as on Ctrl-C, the arrays are taken back by ending
     this node's incarnation. Later calls then raise Evicted, until rejoin().
@@ -120,7 +124,9 @@ class Communicator:
 
     @_collective
     def broadcast(self, call, data, root):
-        call.fill(*((data, None) if root == self.rank else (None, data)), root)
+        if arrays.is_number(data):
+            data = call.room_for(data)
+        call.fill_elementwise(*((data, None) if root == self.rank else (None, data)), root)
 
     @_collective
     def scatter(self, call, blocks, mine, root, counts=None):
@@ -136,11 +142,12 @@ class Communicator:
 
     @_collective
     def reduce(self, call, mine, total, op, root):
-        call.fill(mine, total, root).reduce_with(op)
+        call.fill_elementwise(mine, total, root).reduce_with(op)
 
     @_collective
-    def allreduce(self, call, mine, total, op="sum"):
-        call.fill(mine, total).reduce_with(op)
+    def allreduce(self, call, mine, total=None, op="sum"):
+        total = call.room_for(mine) if total is None else total
+        call.fill_elementwise(mine, total).reduce_with(op)
 
     @_collective
     def reduce_scatter(self, call, blocks, mine, op="sum", counts=None):
