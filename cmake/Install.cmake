@@ -1,8 +1,9 @@
 # `cmake --install` and `cpack`. Each binding installs itself.
 include(CMakePackageConfigHelpers)
 
-install(TARGETS gridcast EXPORT gridcast INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
-install(TARGETS gridcast_command)
+install(TARGETS gridcast EXPORT gridcast COMPONENT pip  # What a wheel holds.
+        INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(TARGETS gridcast_command COMPONENT pip)
 install(DIRECTORY include/gridcast TYPE INCLUDE)
 install(DIRECTORY docs examples workloads TYPE DOC)
 gridcast_pkg_config(gridcast "Collectives for meshes and tori"

@@ -46,6 +46,14 @@ class Installed(ProcessTest):
         self.check_sum(prefix, sys.executable, SOURCE / "examples/sum.py",
                        PYTHONPATH=prefix / "lib/python3/dist-packages")
 
+    def test_pip_installs_the_package_and_the_command(self):
+        self.built("python")
+        self.execute(sys.executable, "-m", "pip", "install", "--no-index", "--no-deps", "--target",
+                     "there", "--config-settings", f"build={BUILD}", SOURCE,
+                     PYTHONDONTWRITEBYTECODE="1")
+        self.check_sum(self.folder / "there", sys.executable, SOURCE / "examples/sum.py",
+                       PYTHONPATH=self.folder / "there")
+
 
 class Exports(ProcessTest):
     def exported(self, library):
