@@ -48,7 +48,8 @@ class [[nodiscard]] GRIDCAST_API Outcome {
   const std::vector<Rank>& came() const;
   // For mismatch, deadline_missed and refused.
   const std::vector<Rank>& culprits() const;
-  // For refused: what was wrong with the call of the first of culprits().
+  // For refused: what was wrong with the call of the first of culprits(). For mismatch: what
+  // differed, with the values of the two most common calls.
   const std::string& reason() const;
   // The schedule that carried a success, such as "fences".
   const std::string& algorithm() const;

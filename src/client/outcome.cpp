@@ -32,9 +32,11 @@ std::string explain(const client::Report& report) {
     case Error::root_gone:
       return fmt::format("failed: its root, {}, is gone", named({report.root}));
     case Error::mismatch:
-      return fmt::format(
-          "failed: {} made a different call (operation, size, type or root), or left",
-          named(report.culprits));
+      // Without a majority, nothing says which call was the one that was meant.
+      if (2 * report.culprits.size() >= report.members->size())
+        return "failed: the ranks made different calls: " + report.reason;
+      return fmt::format("failed: {} made a different call: {}", named(report.culprits),
+                         report.reason);
     case Error::deadline_missed:
       if (report.culprits.empty())
         return "failed: all had called in good time, but the deadline passed";

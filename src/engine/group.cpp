@@ -239,6 +239,7 @@ Progress Group::report(Time frozen_since) {
     if (caller.queue.empty()) continue;
     const Queued& first = caller.queue.front();
     callers[fingerprint(first.call)].push_back(caller.rank);
+    progress.forms[fingerprint(first.call)] = CallForm::of(first.call);
     if (!first.call.refusal.empty()) {
       progress.refusals.add({RankList({caller.rank}), first.call.refusal});
     }

@@ -30,6 +30,7 @@ void add_progress(Progress& all, Progress other) {
   all.all_prepared = all.all_prepared && other.all_prepared;
   all.missed_deadline = std::max(all.missed_deadline, other.missed_deadline);
   all.latest_caller = std::min(all.latest_caller, other.latest_caller);
+  all.forms.merge(other.forms);
   all.refusals.add(other.refusals);
   for (const auto& [call, ranks] : other.callers) {
     all.callers[call] = united(all.callers[call], ranks);
@@ -44,19 +45,25 @@ bool is_sound(const Family& family, int world_size) {
 bool is_sound(const Progress& progress, int world_size) {
   return progress.refusals.ranks.within(world_size) &&
          progress.refusals.reason.size() <= kLongestReason &&
-         std::ranges::all_of(progress.callers,
-                             [&](const auto& call) { return call.second.within(world_size); });
+         std::ranges::all_of(progress.callers, [&](const auto& call) {
+           return call.second.within(world_size) && progress.forms.contains(call.first);
+         });
 }
 
-// Of two calls that are equally common, the lower rank's.
-const RankList& most_common(const std::map<std::uint64_t, RankList>& callers) {
-  return std::ranges::max_element(callers, {},
-                                  [](const auto& call) {
-                                    const std::vector<Rank> ranks = call.second.expand();
-                                    return std::pair(ranks.size(),
-                                                     ranks.empty() ? 0 : -ranks.front());
-                                  })
-      ->second;
+// Tells of the two most common calls. Of those that are equally common, the lower rank's is first.
+Failure mismatch_in(const Progress& verdict, const RankList& members) {
+  std::vector<std::tuple<std::ptrdiff_t, Rank, std::uint64_t>> order;
+  for (const auto& [call, list] : verdict.callers) {
+    const std::vector<Rank> ranks = list.expand();
+    order.emplace_back(-std::ssize(ranks), ranks.empty() ? 0 : ranks.front(), call);
+  }
+  std::ranges::sort(order);
+  const std::uint64_t first = std::get<2>(order[0]);
+  const std::uint64_t second = std::get<2>(order[1]);
+  return {.error = Error::mismatch,
+          .culprits = without(members, verdict.callers.at(first)),
+          .reason = describe_difference(verdict.forms.at(first), verdict.callers.at(first),
+                                        verdict.forms.at(second), verdict.callers.at(second))};
 }
 
 }  // namespace
@@ -94,7 +101,9 @@ void Tally::conclude(bool admits_anyone) {
   });
   grid_is_shared = grid_is_shared || !families.empty();
   for (auto& [id, progress] : communicators) {
-    if (!progress.shows_failure()) progress.callers.clear();
+    if (progress.shows_failure()) continue;
+    progress.callers.clear();
+    progress.forms.clear();
   }
   if (!admits_anyone) families.clear();
 }
@@ -108,10 +117,7 @@ std::optional<Failure> failure_in(const Progress& verdict, const RankList& membe
   if (const Refusals& refusals = verdict.refusals; late.empty() && !refusals.ranks.empty()) {
     return Failure{.error = Error::refused, .culprits = refusals.ranks, .reason = refusals.reason};
   }
-  if (late.empty() && verdict.callers.size() > 1) {
-    return Failure{.error = Error::mismatch,
-                   .culprits = without(members, most_common(verdict.callers))};
-  }
+  if (late.empty() && verdict.callers.size() > 1) return mismatch_in(verdict, members);
   if (!verdict.missed_deadline) return std::nullopt;
   // A rank can be late and still call before the recovery reaches it.
   const auto [age, latest] = verdict.latest_caller;

@@ -2,6 +2,7 @@
 // the fate of its own collectives from it, by the same rules.
 #pragma once
 
+#include "engine/call_form.hpp"
 #include "engine/family.hpp"
 
 namespace gridcast::engine {
@@ -28,6 +29,7 @@ struct Progress {
   // If a deadline has passed: how long before the freeze half of it had gone.
   std::optional<Duration> missed_deadline;
   std::map<std::uint64_t, RankList> callers;  // Of `next`, by fingerprint.
+  std::map<std::uint64_t, CallForm> forms;    // Likewise.
   // The last of them to call, and how long before its node froze.
   std::pair<Duration, Rank> latest_caller{Duration::max(), 0};
   Refusals refusals;  // Among the callers.
@@ -40,7 +42,7 @@ struct Progress {
 
   auto fields() {
     return std::tie(next, successes, some_lag, some_begun, all_prepared, root_gone, is_last,
-                    missed_deadline, callers, latest_caller, refusals);
+                    missed_deadline, callers, forms, latest_caller, refusals);
   }
 };
 

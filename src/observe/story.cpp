@@ -47,8 +47,10 @@ std::string describe_failure(const Recording& recording, const Call& call) {
   blame(outcome.came, "came");
   if (outcome.error == Error::refused) {
     blame(outcome.culprits, "called wrongly: " + outcome.reason);
+  } else if (outcome.error == Error::mismatch) {
+    text += "; " + outcome.reason;
   } else {
-    blame(outcome.culprits, outcome.error == Error::mismatch ? "differed" : "had not called");
+    blame(outcome.culprits, "had not called");
   }
   return text;
 }

@@ -29,6 +29,32 @@ TEST(Outcome, AMismatchNamesTheOddRanksAndLeavesTheCommunicatorUsable) {
   });
 }
 
+TEST(Outcome, AMismatchSaysWhatDifferedAndBlamesNeitherHalfOfATie) {
+  simulate({.first_map = Map({2, 2})}, [](Communicator& world) {
+    Values data(world.rank() == 2 ? 9 : 8);
+    EXPECT_THAT(world.broadcast(data, 0).message(),
+                testing::EndsWith("rank 2 at (1,0) made a different call: the count is 8 on ranks "
+                                  "0, 1, 3 but 9 on rank 2"));
+    data.resize(8);
+    EXPECT_THAT(world.allreduce(data, data, world.rank() < 2 ? Op::sum : Op::max).message(),
+                testing::EndsWith("failed: the ranks made different calls: the operation is sum on "
+                                  "ranks 0, 1 but max on ranks 2, 3"));
+  });
+}
+
+TEST(Outcome, ComplexNumbersHaveSumsAndProductsButNoOrder) {
+  simulate({.first_map = Map({2, 2})}, [](Communicator& world) {
+    const std::vector<std::complex<double>> mine(50'001, {1, 1});
+    std::vector<std::complex<double>> total(mine.size());
+    EXPECT_TRUE(world.allreduce(mine, total, Op::sum));
+    EXPECT_THAT(total, testing::Each(std::complex<double>(4, 4)));
+    std::complex<float> product[] = {{1, 1}};
+    EXPECT_TRUE(world.allreduce(product, product, Op::prod));
+    EXPECT_EQ(product[0], std::complex<float>(-4, 0));
+    EXPECT_EQ(world.allreduce(mine, total, Op::max).error(), Error::refused);
+  });
+}
+
 int lesser(int a, int b) { return std::min(a, b); }
 int greater(int a, int b) { return std::max(a, b); }
 void keep(void* /*into*/, const void* /*from*/, std::size_t /*count*/) {}
