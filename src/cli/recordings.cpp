@@ -3,6 +3,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/output_file.hpp"
+#include "launch/directions.hpp"
 #include "observe/story.hpp"
 #include "observe/trace.hpp"
 #include "observe/wording.hpp"
@@ -33,12 +34,21 @@ std::vector<observe::Recording> load(const Folders& folders) {
   return std::move(found.readable);
 }
 
+observe::Hosts hosts_named_in(const std::filesystem::path& folder) {
+  try {
+    return runtime::host_names(runtime::read_addresses(launch::directions_in(folder)));
+  } catch (const std::invalid_argument&) {
+    return {};  // A job that was started by hand leaves no directions.
+  }
+}
+
 }  // namespace
 
 Action define_story(CLI::App& command) {
   return [folders = add_folders(command)] {
     const std::vector<observe::Recording> recordings = load(*folders);
-    const std::vector<std::string> lines = observe::tell_story(recordings);
+    const std::vector<std::string> lines =
+        observe::tell_story(recordings, hosts_named_in(folders->front()));
     fmt::print("From {} of a {}{}\n", observe::counted(recordings.size(), "recording"),
                recordings.front().shape.describe(),
                lines.empty() ? ": nothing went wrong." : ". Who saw each thing is in brackets.");

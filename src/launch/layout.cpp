@@ -177,6 +177,10 @@ Layout::Layout(const Job& job) : addresses(read_wiring(job)) {
     }
     addresses.push_back({{host, static_cast<std::uint16_t>(port)}});
   }
+  for (std::size_t node = 0; node < nodes && hosts.size() > 1; ++node) {
+    std::string& name = addresses[node].host_name;
+    if (name.empty()) name = hosts[machine_of_node[node] / (machines.size() / hosts.size())];
+  }
   for (std::size_t rank = 0; rank < machine_of.size(); ++rank) {
     if (machine_of[rank] == self && job.map.live(node_id(rank / job.ranks_per_node))) {
       ranks.push_back(static_cast<Rank>(rank));

@@ -118,7 +118,7 @@ class Examination {
     const Answer& answer = survey_.latest[index(node)];
     if (!found_.map.live(node)) {
       blame(Culprit::Kind::left_out, node,
-            fmt::format("{} is left out of the map, and {}", shape().describe(node),
+            fmt::format("{} is left out of the map, and {}", describe(node),
                         answer.status ? "is running" : "does not answer (" + answer.problem + ")"));
     } else if (!answer.status) {
       examine_silence(node, answer.problem);
@@ -144,8 +144,8 @@ class Examination {
       ++witnesses;
     }
     blame(Culprit::Kind::silent_node, node,
-          fmt::format("{} does not answer ({}), and is silent toward {}", shape().describe(node),
-                      problem, counted(witnesses, "answering neighbour")));
+          fmt::format("{} does not answer ({}), and is silent toward {}", describe(node), problem,
+                      counted(witnesses, "answering neighbour")));
   }
 
   // Only a sender that answered both times, and went unheard both times, has shown that the fault
@@ -245,14 +245,20 @@ class Examination {
     }
   }
 
+  std::string describe(NodeId node) const { return describe_node(shape(), node, survey_.hosts); }
+
   void blame(Culprit::Kind kind, NodeId node, std::string evidence) {
+    if (!survey_.latest[index(node)].status && index(node) < survey_.hosts.size() &&
+        kind <= Culprit::Kind::left_out) {
+      found_.gone[survey_.hosts[index(node)]].push_back(node);
+    }
     found_.culprits.push_back({.kind = kind, .node = node, .evidence = std::move(evidence)});
   }
 
   void blame_link(Culprit::Kind kind, Link link, std::string_view what) {
     blame(kind, link.first,
-          fmt::format("the link from {} to {} {}", shape().describe(link.first),
-                      shape().describe(link.second), what));
+          fmt::format("the link from {} to {} {}", describe(link.first), describe(link.second),
+                      what));
     found_.culprits.back().toward = link.second;
   }
 
@@ -260,7 +266,7 @@ class Examination {
     const NodeId node = node_id(rank / survey_.ranks_per_node);
     blame(kind, node,
           fmt::format("rank {} on {} has not called collective {} ({}) of {} after {}{}", rank,
-                      shape().describe(node), progress.sequence, name(progress.collective),
+                      describe(node), progress.sequence, name(progress.collective),
                       progress.communicator, short_time(progress.running_for), more));
     found_.culprits.back().rank = rank;
   }

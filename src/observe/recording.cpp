@@ -13,8 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kFirstLine = "gridcast flight recording 1\n";
+constexpr std::string_view kFirstLine = "gridcast flight recording 2\n";
 constexpr std::string_view kExtension = ".flight";
+constexpr std::size_t kMostRanksOnANode = 1024;
 constexpr std::size_t kIncarnationsKept = 4;
 
 void forget_old_incarnations(const fs::path& folder, std::size_t kept) {
@@ -41,6 +42,7 @@ bool makes_sense(const Recording& recording) {
   };
   return shape.rows > 0 && shape.columns > 0 && shape.size() <= Shape::kMaxNodes &&
          index(recording.node) < shape.size() && recording.ranks_per_node > 0 &&
+         recording.ranks_per_node <= kMostRanksOnANode &&
          std::ranges::all_of(recording.moments, known_point) &&
          std::ranges::all_of(recording.calls, known_call) &&
          std::ranges::all_of(recording.bursts, known_link);

@@ -47,6 +47,7 @@ struct Recording {
   std::vector<Moment> moments;  // Oldest first, as are the calls.
   std::vector<Call> calls;
   std::vector<Burst> bursts;
+  int ended_by = 0;                // The signal that was about to end its process, if any.
   bool forgets_incidents = false;  // Its loop of them has come round. This is not saved.
 
   Duration since_1970(Time time) const { return time.time_since_epoch() + calendar_offset; }
@@ -57,7 +58,7 @@ struct Recording {
 
   auto fields() {
     return std::tie(shape.rows, shape.columns, shape.wrap, node, ranks_per_node, calendar_offset,
-                    began, taken, communicators, moments, calls, bursts);
+                    began, taken, communicators, moments, calls, bursts, ended_by);
   }
 };
 

@@ -17,10 +17,10 @@ constexpr std::size_t kSlowestShown = 3;
 constexpr std::size_t kMostLines = 8;
 
 // A headed list, which ends with a count of what there was no room for.
-template <class Item, class Describe>
-std::string section(std::string_view heading, const std::vector<Item>& items, Describe describe) {
+template <class Items, class Describe>
+std::string section(std::string_view heading, const Items& items, Describe describe) {
   std::string text;
-  for (const Item& item : items | std::views::take(kMostLines)) {
+  for (const auto& item : items | std::views::take(kMostLines)) {
     text += fmt::format("{:12}{}\n", std::exchange(heading, ""), describe(item));
   }
   if (items.size() > kMostLines) {
@@ -40,6 +40,14 @@ std::string progress_text(const Progress& progress) {
   return text;
 }
 
+std::string to_do(const Diagnosis& diagnosis) {
+  if (diagnosis.gone.empty()) return {};
+  return section("To do", diagnosis.gone, [](const auto& host) {
+    return fmt::format("run the job's command again on {}: no answer from {}", host.first,
+                       listed_nodes(host.second));
+  });
+}
+
 template <class Item>
 std::vector<Item> first_few(const std::vector<Item>& all) {
   return {all.begin(), all.begin() + std::min(all.size(), kSlowestShown)};
@@ -52,7 +60,8 @@ std::string status_text(const Diagnosis& diagnosis) {
       diagnosis.epoch == Epoch{}
           ? "none agreed yet"
           : fmt::format("epoch {}", static_cast<std::uint32_t>(diagnosis.epoch));
-  std::string text = fmt::format("{:12}{}: {}\n", "Map", map, describe_damage(diagnosis.map));
+  std::string text = to_do(diagnosis);
+  text += fmt::format("{:12}{}: {}\n", "Map", map, describe_damage(diagnosis.map));
   text += fmt::format("{:12}{}", "Answers", counted(diagnosis.answered, "node"));
   if (diagnosis.recovering > 0) text += fmt::format(", {} in a recovery", diagnosis.recovering);
   if (!diagnosis.unanswered_but_heard.empty()) {
@@ -84,6 +93,7 @@ std::string status_json(const Diagnosis& diagnosis) {
                       {"answered", diagnosis.answered},
                       {"recovering", diagnosis.recovering},
                       {"unanswered_but_heard", diagnosis.unanswered_but_heard},
+                      {"gone_by_host", diagnosis.gone},
                       {"collectives", ordered_json::array()},
                       {"slowest_links", ordered_json::array()},
                       {"link_conflicts", nullptr},

@@ -24,16 +24,26 @@ struct Report {
   std::string what;
 };
 
-std::string name_ranks(const Recording& recording, const engine::RankList& list, bool in_world) {
+std::string name_ranks(const Recording& recording, const engine::RankList& list, bool in_world,
+                       const Hosts& hosts) {
   const std::vector<Rank> ranks = list.expand();
   std::string text = listed("rank", ranks);
   if (!in_world) return "its " + text;
-  if (ranks.size() != 1) return text;
-  const NodeId node = node_id(ranks.front() / recording.ranks_per_node);
-  return fmt::format("{} on {}", text, recording.shape.describe(node));
+  const auto node = [&](Rank rank) { return node_id(rank / recording.ranks_per_node); };
+  if (ranks.size() == 1) {
+    return fmt::format("{} on {}", text,
+                       describe_node(recording.shape, node(ranks.front()), hosts));
+  }
+  std::set<std::string> theirs;
+  for (const Rank rank : ranks) {
+    if (index(node(rank)) < hosts.size()) theirs.insert(hosts[index(node(rank))]);
+  }
+  constexpr std::size_t kMostHosts = 4;
+  if (theirs.empty() || theirs.size() > kMostHosts) return text;
+  return fmt::format("{} of {}", text, fmt::join(theirs, " and "));
 }
 
-std::string describe_failure(const Recording& recording, const Call& call) {
+std::string describe_failure(const Recording& recording, const Call& call, const Hosts& hosts) {
   const engine::Finished& outcome = call.outcome;
   std::string text = fmt::format("collective {} ({}) of {} failed with {}", outcome.sequence,
                                  name(call.collective), recording.name_of(outcome.communicator),
@@ -41,7 +51,7 @@ std::string describe_failure(const Recording& recording, const Call& call) {
   const auto blame = [&](const engine::RankList& ranks, std::string_view deed) {
     const bool in_world = outcome.communicator == engine::CommunicatorId::world;
     if (!ranks.empty())
-      text += fmt::format("; {} {}", name_ranks(recording, ranks, in_world), deed);
+      text += fmt::format("; {} {}", name_ranks(recording, ranks, in_world, hosts), deed);
   };
   blame(outcome.left, "left");
   blame(outcome.came, "came");
@@ -58,11 +68,11 @@ std::string describe_failure(const Recording& recording, const Call& call) {
 // Follows one recording, and leaves out how the job started and ended, when links also come and go.
 class Listener {
  public:
-  explicit Listener(const Recording& recording) : recording_(recording) {}
+  Listener(const Recording& recording, const Hosts& hosts) : recording_(recording), hosts_(hosts) {}
 
   std::string hear(const Moment& moment) {
     const auto epoch = static_cast<std::uint32_t>(moment.epoch);
-    const std::string subject = recording_.shape.describe(node_id(moment.subject));
+    const std::string subject = describe_node(recording_.shape, node_id(moment.subject), hosts_);
     const auto health = static_cast<LinkHealth>(moment.detail);
     switch (moment.point) {
       case Point::link_down:
@@ -94,11 +104,28 @@ class Listener {
 
  private:
   const Recording& recording_;
+  const Hosts& hosts_;
   std::set<std::uint64_t> lost_;
 };
 
-void add_reports(const Recording& recording, std::vector<Report>& reports) {
-  Listener listener(recording);
+// Where a signal found each rank. In a job that hung, that shows who had not made the call.
+void add_last_reports(const Recording& recording, std::vector<Report>& reports) {
+  for (engine::Slot slot = 0; slot < recording.ranks_per_node; ++slot) {
+    const auto open = std::ranges::find_if(
+        recording.calls, [&](const Call& call) { return call.slot == slot && !call.returned; });
+    const std::string place =
+        open == recording.calls.end()
+            ? "outside any collective"
+            : fmt::format("in collective {} ({}) of {}", open->outcome.sequence,
+                          name(open->collective), recording.name_of(open->outcome.communicator));
+    reports.push_back({recording.since_1970(recording.taken), recording.rank(slot), "rank",
+                       fmt::format("ended by {} {}", signal_name(recording.ended_by), place)});
+  }
+}
+
+void add_reports(const Recording& recording, const Hosts& hosts, std::vector<Report>& reports) {
+  if (recording.ended_by != 0) add_last_reports(recording, reports);
+  Listener listener(recording, hosts);
   for (const Moment& moment : recording.moments) {
     if (moment.point == Point::leaving) break;
     std::string what = listener.hear(moment);
@@ -109,7 +136,7 @@ void add_reports(const Recording& recording, std::vector<Report>& reports) {
   for (const Call& call : recording.calls) {
     if (!call.returned || !is_news(call.outcome.error)) continue;
     reports.push_back({recording.since_1970(*call.returned), recording.rank(call.slot), "rank",
-                       describe_failure(recording, call)});
+                       describe_failure(recording, call, hosts)});
   }
 }
 
@@ -143,9 +170,9 @@ std::string clock_time(Duration since_1970) {
 
 }  // namespace
 
-std::vector<std::string> tell_story(std::span<const Recording> recordings) {
+std::vector<std::string> tell_story(std::span<const Recording> recordings, const Hosts& hosts) {
   std::vector<Report> reports;
-  for (const Recording& recording : recordings) add_reports(recording, reports);
+  for (const Recording& recording : recordings) add_reports(recording, hosts, reports);
   const Duration start = first_start(recordings);
   std::vector<std::string> lines;
   for (const auto& [first, last, who] : merge(std::move(reports))) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "engine/status.hpp"
-#include "grid/map.hpp"
+#include "observe/wording.hpp"
 
 namespace gridcast::observe {
 
@@ -20,6 +20,7 @@ struct Survey {
   Duration heartbeat{};
   std::vector<Answer> earlier;  // By NodeId.
   std::vector<Answer> latest;
+  Hosts hosts;
 };
 
 }  // namespace gridcast::observe

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 
 namespace gridcast::observe {
 namespace {
@@ -49,6 +50,20 @@ std::string listed_nodes(const std::vector<NodeId>& nodes) {
   std::ranges::transform(nodes, numbers.begin(),
                          [](NodeId node) { return static_cast<int>(node); });
   return listed("node", std::move(numbers));
+}
+
+Hosts unless_all_one(Hosts hosts) {
+  if (std::ranges::adjacent_find(hosts, std::not_equal_to()) == hosts.end()) hosts.clear();
+  return hosts;
+}
+
+std::string describe_node(const Shape& shape, NodeId node, const Hosts& hosts) {
+  return shape.describe(node) + (index(node) < hosts.size() ? " of " + hosts[index(node)] : "");
+}
+
+std::string signal_name(int signal) {
+  const char* name = ::sigabbrev_np(signal);
+  return name == nullptr ? fmt::format("signal {}", signal) : fmt::format("SIG{}", name);
 }
 
 std::string_view health_name(LinkHealth health) {

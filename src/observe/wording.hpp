@@ -17,6 +17,15 @@ std::string short_size(double bytes);                           // "256 MB"
 // "rank 7", "ranks 0-31, 40", or the first few runs and "... (900 in all)".
 std::string listed(std::string_view noun, std::vector<int> numbers);
 std::string listed_nodes(const std::vector<NodeId>& nodes);
+
+// The name of each node's host, by NodeId. Empty for a job on one host, or if they are not known.
+using Hosts = std::vector<std::string>;
+// Drops the names if they are all the same, since they would then only lengthen every message.
+Hosts unless_all_one(Hosts hosts);
+// "node 5 at (1,1)", and then " of HOST" if that is known.
+std::string describe_node(const Shape& shape, NodeId node, const Hosts& hosts);
+
+std::string signal_name(int signal);  // "SIGTERM"
 // "4x4 torus without node 5, with links 0-1, 8-9 cut".
 std::string describe_damage(const Map& map);
 

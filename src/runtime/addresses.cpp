@@ -27,6 +27,10 @@ NodeAddress parse_line(std::span<const std::string_view> items) {
   NodeAddress address{parse_host_port(items.front())};
   for (const std::string_view item : items.subspan(1)) {
     const std::vector<std::string_view> halves = words(item, "=");
+    if (halves.size() == 2 && halves.front() == "host") {
+      address.host_name = halves.back();
+      continue;
+    }
     const auto* const side = std::ranges::find_if(kDirections, [&](Direction direction) {
       return halves.size() == 2 && halves.front() == name(direction);
     });
@@ -73,6 +77,7 @@ std::string addresses_text(std::span<const NodeAddress> addresses) {
     for (const auto& [side, place] : address.sides) {
       text += fmt::format(" {}={}", name(side), place.text());
     }
+    if (!address.host_name.empty()) text += " host=" + address.host_name;
     text += '\n';
   }
   return text;
@@ -82,6 +87,15 @@ void write_addresses(const std::filesystem::path& file, std::span<const NodeAddr
   if (!(std::ofstream(file) << addresses_text(addresses)).flush()) {
     throw std::invalid_argument("cannot write the address file " + file.string());
   }
+}
+
+observe::Hosts host_names(std::span<const NodeAddress> addresses) {
+  observe::Hosts names;
+  for (const NodeAddress& address : addresses) {
+    if (address.host_name.empty() && address.main.host.starts_with("127.")) return {};
+    names.push_back(address.host_name.empty() ? address.main.host : address.host_name);
+  }
+  return observe::unless_all_one(std::move(names));
 }
 
 std::string job_name_from(std::string_view places) {

@@ -1,10 +1,11 @@
 // Where nodes listen. The address file has one line a node, in node order:
 //
-//   10.0.0.7:7100
+//   10.0.0.7:7100 host=rack1-07
 //   rack2-03:7100 east=192.168.4.1:7100 south=[fd00::9]:7100
 //
 // The first address is for admin requests, and for any neighbour whose side is not named. `east=`
-// is the node's own address on the wire to its eastern neighbour. # starts a comment.
+// is the node's own address on the wire to its eastern neighbour. `host=` is what messages call its
+// machine, if not the first address. # starts a comment.
 #pragma once
 
 #include <filesystem>
@@ -14,6 +15,7 @@
 #include <vector>
 
 #include "grid/shape.hpp"
+#include "observe/wording.hpp"
 
 namespace gridcast::runtime {
 
@@ -28,6 +30,7 @@ struct HostPort {
 struct NodeAddress {
   HostPort main;
   std::map<Direction, HostPort> sides;
+  std::string host_name;  // For people only. It may be empty.
 
   const HostPort& facing(Direction direction) const;
 };
@@ -37,6 +40,9 @@ std::vector<NodeAddress> read_addresses(const std::filesystem::path& file);
 void write_addresses(const std::filesystem::path& file, std::span<const NodeAddress> addresses);
 
 std::string addresses_text(std::span<const NodeAddress> addresses);
+
+// The name of each node's host, or nothing if they all run on one.
+observe::Hosts host_names(std::span<const NodeAddress> addresses);
 
 // The default `job-name`, from any text that says where the job listens. No two jobs can listen in
 // the same places at once.

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <asio/ip/host_name.hpp>
 #include <bit>
 #include <sstream>
 
@@ -22,10 +23,14 @@ struct Card {
   std::uint64_t machine = 0;
   HostPort listening;
   std::vector<Address> addresses;
+  std::string host_name;
 
   std::string text() const {
-    return fmt::format("{} {} {} {}", machine, listening.host, listening.port,
-                       fmt::join(addresses, " "));
+    return fmt::format("{} {} {} {} @{}", machine, listening.host, listening.port,
+                       fmt::join(addresses, " "), host_name);
+  }
+  static std::string host_name_in(const std::string& text) {
+    return text.substr(text.find('@') + 1);
   }
   static Card parse(const std::string& text) {
     Card card;
@@ -97,7 +102,9 @@ Placement placement_of(const Settings& settings, const std::vector<std::string>&
 }  // namespace
 
 Job Job::from_exchange(const Settings& settings, const Exchange& exchange) {
-  Card own{.machine = machine_identity(), .addresses = interface_addresses()};
+  Card own{.machine = machine_identity(),
+           .addresses = interface_addresses(),
+           .host_name = asio::ip::host_name()};
   const std::string machine = fmt::format("{} ", own.machine);
   const std::string secret =
       settings.rank == 0 ? fmt::format("{:02x}", fmt::join(random_digest(), "")) : "";
@@ -113,6 +120,11 @@ Job Job::from_exchange(const Settings& settings, const Exchange& exchange) {
   if (settings.slot() == 0) job.listeners.push_back(listen_on(own.listening));
 
   const std::vector<std::string> cards = trade(settings, exchange, own.text());
+  observe::Hosts hosts;
+  for (std::size_t rank = 0; rank < cards.size(); rank += settings.ranks_per_node) {
+    hosts.push_back(Card::host_name_in(cards[rank]));
+  }
+  job.settings.hosts = observe::unless_all_one(std::move(hosts));
   const Map map = settings.first_map();
   for (const Direction side : kDirections) {
     const std::optional<NodeId> neighbour = map.across(settings.node(), side);

@@ -31,7 +31,8 @@ observe::Recording blank_recording(const Settings& settings) {
 }  // namespace
 
 FlightRecorder::FlightRecorder(const Settings& settings, StateFolder& folder)
-    : log_(settings),
+    : settings_(settings),
+      log_(settings),
       folder_(folder),
       emulated_(settings.emulate),
       save_at_end_(settings.trace),
@@ -101,7 +102,8 @@ void FlightRecorder::log_event(const membership::Event& event) {
       return log_.info(fmt::format("the link to node {} is down", event.subject));
     case Point::link_distrusted:
       return log_.warning(fmt::format(
-          "the link to node {} is {}, and will be avoided if there is another way", event.subject,
+          "the link to {} is {}, and will be avoided if there is another way",
+          settings_.describe(node_id(event.subject)),
           static_cast<LinkHealth>(event.detail) == LinkHealth::slow ? "slow" : "lossy"));
     case Point::installed:
       return log_.info(fmt::format("map {} has {} nodes", epoch, event.number));

@@ -11,6 +11,7 @@ namespace gridcast::runtime {
 
 class FlightRecorder : public membership::Witness {
  public:
+  // Both must outlive it.
   FlightRecorder(const Settings& settings, StateFolder& folder);
   ~FlightRecorder() override;
 
@@ -31,6 +32,7 @@ class FlightRecorder : public membership::Witness {
   void save();
   void save_and_wait();
 
+  const Settings& settings_;
   Log log_;
   StateFolder& folder_;
   bool emulated_;

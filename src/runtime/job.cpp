@@ -77,6 +77,7 @@ Job Job::from_files(const Settings& settings) {
                                             settings.shape.describe(), settings.shape.size()));
   }
   if (settings.job_name.empty()) job.settings.job_name = job_name_from(addresses_text(addresses));
+  job.settings.hosts = host_names(addresses);
   const NodeAddress& own = addresses[index(settings.node())];
   const Map map = settings.first_map();
   for (const Direction side : kDirections) {

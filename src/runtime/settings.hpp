@@ -14,6 +14,7 @@
 #include "grid/placement.hpp"
 #include "membership/event.hpp"
 #include "membership/timeouts.hpp"
+#include "observe/wording.hpp"
 #include "runtime/impairment.hpp"
 
 namespace gridcast::runtime {
@@ -58,7 +59,11 @@ struct Settings {
   std::vector<Link> silent_cut;  // Each loses only what its first node sends to its second.
   std::vector<Impairment> impairments;
   std::optional<Strike> strike;
+  // No setting: a Job fills it in from the address file or the exchange.
+  observe::Hosts hosts;
 
+  // For warnings: "node 5 at (1,1) of rack2-03".
+  std::string describe(NodeId any) const { return observe::describe_node(shape, any, hosts); }
   NodeId node() const { return node_id(rank / ranks_per_node); }
   std::uint32_t slot() const { return rank % ranks_per_node; }
   std::size_t ranks() const { return shape.size() * ranks_per_node; }

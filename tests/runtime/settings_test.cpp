@@ -114,6 +114,17 @@ TEST(Addresses, GiveEachSideItsOwnWire) {
   EXPECT_THAT([&] { read_addresses(folder.write("c", "h:1\nh:70000")); }, complains("c:2"));
 }
 
+TEST(Addresses, NameEachNodesHostUnlessThereIsOnlyOne) {
+  const TemporaryFolder folder;
+  const auto names = [&](const std::string& text) {
+    write_addresses(folder.path() / "b", read_addresses(folder.write("a", text)));
+    return host_names(read_addresses(folder.path() / "b"));
+  };
+  EXPECT_THAT(names("10.0.0.7:1 host=n7\nn8:1\n"), testing::ElementsAre("n7", "n8"));
+  EXPECT_THAT(names("n8:1\nn8:2\n"), testing::IsEmpty());
+  EXPECT_THAT(names("127.0.0.1:1\n127.0.0.2:1\n"), testing::IsEmpty());
+}
+
 TEST(Key, FileIsPrivateAndLongEnough) {
   const TemporaryFolder folder;
   Key::create_file(folder.path() / "key");
