@@ -18,21 +18,26 @@ std::size_t most_lines(Kind kind) { return kind == Kind::fault || kind == Kind::
 struct KindWords {
   std::string_view name;
   std::string_view words;
+  std::string_view remedy;  // For when no one machine is to blame.
 };
-constexpr std::array<KindWords, 14> kKinds = {{{"fault", "fault"},
-                                               {"new_map", "new map"},
-                                               {"bad_link", "bad link"},
-                                               {"damaged_map", "damaged map"},
-                                               {"conflicts", "link conflicts"},
-                                               {"schedule", "the schedule"},
-                                               {"paused", "paused"},
-                                               {"stolen_cpu", "stolen CPU"},
-                                               {"busy_cores", "busy cores"},
-                                               {"late_wakeups", "late wake-ups"},
-                                               {"retransmissions", "retransmissions"},
-                                               {"stall", "stall"},
-                                               {"low_rate", "low rate"},
-                                               {"not_found", "cause not found"}}};
+constexpr std::string_view kCheckNetwork = "measure the network with `gridcast check`";
+constexpr std::string_view kQuietMachines = "use machines that nothing else runs on";
+constexpr std::array<KindWords, 14> kKinds = {{
+    {"fault", "fault", "nothing, since the faults were asked for"},
+    {"new_map", "new map", "find out why nodes or links left, with --state and `gridcast story`"},
+    {"bad_link", "bad link", kCheckNetwork},
+    {"damaged_map", "damaged map", "bring back the missing nodes and links"},
+    {"conflicts", "link conflicts", "leave the choice of algorithms to Gridcast"},
+    {"schedule", "the schedule", "look at the schedule and the window with `gridcast plan`"},
+    {"paused", "paused", kQuietMachines},
+    {"stolen_cpu", "stolen CPU", kQuietMachines},
+    {"busy_cores", "busy cores", "use more cores, or a larger --scale"},
+    {"late_wakeups", "late wake-ups", kQuietMachines},
+    {"retransmissions", "retransmissions", "try a smaller --path-window"},
+    {"stall", "stall", kCheckNetwork},
+    {"low_rate", "low rate", kCheckNetwork},
+    {"not_found", "cause not found", "see with --simulate whether the schedule itself is slow"},
+}};
 
 std::string_view words(Kind kind) { return kKinds.at(static_cast<std::size_t>(kind)).words; }
 
@@ -50,6 +55,35 @@ std::string_view name(Cause::Kind kind) { return kKinds.at(static_cast<std::size
 
 std::string Cause::text() const {
   return fmt::format("{}{}{}: {}", words(kind), culprit.empty() ? "" : ", ", culprit, evidence);
+}
+
+std::string advice(const std::vector<SlowTimestep>& slow,
+                   const std::vector<std::string>& machines) {
+  std::map<std::size_t, double> by_machine;
+  std::map<Kind, double> by_kind;
+  double total = 0;
+  for (const SlowTimestep& timestep : slow) {
+    for (const Cause& cause : timestep.causes) {
+      const double lost = std::min(cause.seconds, timestep.excess_seconds);
+      total += lost;
+      by_kind[cause.kind] += lost;
+      if (cause.machine && !cause.to_machine) by_machine[*cause.machine] += lost;
+    }
+  }
+  if (by_kind.empty()) return {};
+  const auto costliest = [](const auto& all) {
+    return *std::ranges::max_element(all, {}, [](const auto& entry) { return entry.second; });
+  };
+  if (machines.size() > 1 && !by_machine.empty()) {
+    // A machine must stand out. If all are alike, replacing one mends nothing.
+    const auto [worst, lost] = costliest(by_machine);
+    by_machine[worst] = 0;
+    if (lost > total / 4 && lost > 2 * costliest(by_machine).second) {
+      return fmt::format("replace {}, which accounts for {:.0f}% of the delays found",
+                         machines.at(worst), 100 * lost / total);
+    }
+  }
+  return std::string(kKinds.at(static_cast<std::size_t>(costliest(by_kind).first)).remedy);
 }
 
 std::vector<std::string> digest(const std::vector<SlowTimestep>& slow) {

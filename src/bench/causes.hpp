@@ -49,6 +49,9 @@ struct SlowTimestep {
   std::vector<Cause> causes;  // The costliest first, and never empty.
 };
 
+// The one thing to do about them, such as "replace n8". Empty if none was slow.
+std::string advice(const std::vector<SlowTimestep>& slow, const std::vector<std::string>& machines);
+
 // A few lines for all of them: one for each cause, with its timesteps and the worst one's evidence.
 std::vector<std::string> digest(const std::vector<SlowTimestep>& slow);
 

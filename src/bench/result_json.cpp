@@ -257,6 +257,7 @@ Json head_json(const Workload& workload, const Result& result, Time origin) {
         {"p99_ratio", or_null(figures.ratio_at(0.99))},
         {"max_ratio", or_null(figures.ratio_at(1))},
         {"cpu_bound", figures.cpu_bound},
+        {"advice", advice(slow, result.venue.machine_names)},
         {"causes", digest(slow)}}},
       {"slow_timesteps", list(slow, slow_json)},
       {"problems", result.problems},

@@ -70,24 +70,39 @@ void print_recoveries(const Result& result) {
              observe::listed_nodes({result.evicted.begin(), result.evicted.end()}));
 }
 
+// A lost machine or a cut cable takes many links at once, so those of one fate share a line.
 void print_bad_links(const Result& result) {
-  for (const BadLink& bad : result.bad_links | std::views::take(kMostListed)) {
-    fmt::print("link {}-{} was {} in {}\n", index(bad.link.first), index(bad.link.second),
-               observe::health_name(bad.health),
-               bad.first_timestep == bad.last_timestep
-                   ? fmt::format("timestep {}", bad.first_timestep)
-                   : fmt::format("timesteps {} to {}", bad.first_timestep, bad.last_timestep));
+  constexpr std::size_t kMostOnALine = 4;
+  std::map<std::tuple<std::uint32_t, std::uint32_t, LinkHealth>, std::vector<Link>> by_fate;
+  for (const BadLink& bad : result.bad_links) {
+    by_fate[{bad.first_timestep, bad.last_timestep, bad.health}].push_back(bad.link);
   }
-  if (result.bad_links.size() <= kMostListed) return;
-  fmt::print("and {} more, which --json lists\n", result.bad_links.size() - kMostListed);
+  for (const auto& [fate, links] : by_fate | std::views::take(kMostListed)) {
+    const auto [first, last, health] = fate;
+    const std::string named =
+        runtime::links_text(std::span(links).first(std::min(links.size(), kMostOnALine)));
+    fmt::print("{} {} in {}\n",
+               links.size() == 1 ? fmt::format("link {} was", named)
+                                 : fmt::format("{} links ({}{}) were", links.size(), named,
+                                               links.size() > kMostOnALine ? ",..." : ""),
+               observe::health_name(health),
+               first == last ? fmt::format("timestep {}", first)
+                             : fmt::format("timesteps {} to {}", first, last));
+  }
+  if (by_fate.size() > kMostListed) fmt::print("and more, which --json lists\n");
 }
 
 void print_causes(const Result& result) {
+  constexpr std::size_t kMostCauses = 4;
   const std::vector<SlowTimestep>& slow = result.slow_timesteps;
   if (slow.empty()) return;
-  fmt::print("\nwhy {} of {} {} slow, with figures from the slowest:\n", slow.size(),
+  fmt::print("\nto do: {}\n", advice(slow, result.venue.machine_names));
+  fmt::print("why {} of {} {} slow, with figures from the slowest:\n", slow.size(),
              counted(result.timesteps.size(), "timestep"), slow.size() == 1 ? "was" : "were");
-  for (const std::string& line : digest(slow)) fmt::print("  {}\n", line);
+  const std::vector<std::string> lines = digest(slow);
+  for (const std::string& line : lines | std::views::take(kMostCauses)) fmt::print("  {}\n", line);
+  if (lines.size() > kMostCauses)
+    fmt::print("  --json and `gridcast report` list the lesser causes\n");
 }
 
 std::string conflicts_text(const Result& result, const Figures& figures) {

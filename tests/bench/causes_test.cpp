@@ -162,6 +162,18 @@ TEST_F(Causes, ANetworkThatIsSlowEverywhereIsNoOneMachinesFaultAndTakesFewLines)
               AllOf(SizeIs(kMachines),
                     Each(testing::Field(&Cause::to_machine, testing::Ne(std::nullopt)))));
   EXPECT_THAT(digest(all), AllOf(SizeIs(4), testing::Contains(HasSubstr("in 5 other places"))));
+  EXPECT_THAT(advice(all, {"n0", "n1"}), HasSubstr("gridcast check"));
+}
+
+TEST(Advice, IsToReplaceAMachineOnlyIfItStandsOut) {
+  const auto for_losses = [](double first, double second) {
+    const auto stolen = [](std::size_t machine, double seconds) {
+      return Cause{.kind = Cause::Kind::stolen_cpu, .seconds = seconds, .machine = machine};
+    };
+    return advice({{0, 9, {stolen(0, first), stolen(1, second)}}}, {"n0", "n1"});
+  };
+  EXPECT_THAT(for_losses(1, 4), testing::StartsWith("replace n1, which accounts for 80%"));
+  EXPECT_THAT(for_losses(3, 4), testing::StartsWith("use machines that nothing else"));
 }
 
 TEST_F(Causes, ShortStallsInSeveralPlacesAddUp) {
