@@ -23,10 +23,13 @@ lint: build
 	@tools/install-packages lint
 	tools/lint $(BUILD)
 
-# The main job on 1,024 processes, at a scale that suits this machine.
+# The main job on 1,024 processes, at a scale that suits this machine. With the naive tree a timestep
+# takes two minutes, so the one that it is compared with is simulated.
 run: build
 	$(BUILD)/gridcast bench workloads/stratus-forge.toml --scale auto --json $(BUILD)/result.json
-	$(BUILD)/gridcast report $(BUILD)/result.json -o $(BUILD)/report.html
+	$(BUILD)/gridcast bench workloads/stratus-forge.toml --scale 100 --simulate --timesteps 1 \
+	  --algorithm broadcast=naive --json $(BUILD)/naive.json > $(BUILD)/naive.txt
+	$(BUILD)/gridcast report $(BUILD)/result.json $(BUILD)/naive.json -o $(BUILD)/report.html
 
 deb: build
 	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)

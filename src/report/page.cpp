@@ -38,6 +38,8 @@ class PageData {
     const json& window = result_.at("workload").at("window_seconds");
     const std::vector<Period> maps = periods();
     return {{"label", label()},
+            {"algorithms", algorithms_asked()},
+            {"scale", whole_number(result_.at("scale"), 1, UINT32_MAX)},
             {"description", description()},
             {"grid", {{"rows", shape_.rows}, {"columns", shape_.columns}, {"wrap", shape_.wrap}}},
             {"window", window.is_null() ? json() : json(window.get<double>())},
@@ -49,15 +51,21 @@ class PageData {
             {"timesteps", timesteps()},
             {"events", events()},
             {"causes", causes()},
+            {"advice", result_.at("summary").value("advice", "")},
             {"machines", page_machines(result_)},
             {"steps", steps()},
             {"schedules", page_schedules(workload_, maps)}};
   }
 
  private:
-  std::string label() const {
+  std::set<std::string> algorithms_asked() const {
     std::set<std::string> asked;
     for (const auto& [op, name] : read_algorithms(result_.at("workload"))) asked.insert(name);
+    return asked;
+  }
+
+  std::string label() const {
+    const std::set<std::string> asked = algorithms_asked();
     if (asked.empty()) return workload_.name;
     return fmt::format("{} ({})", workload_.name, fmt::join(asked, ", "));
   }

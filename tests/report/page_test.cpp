@@ -39,6 +39,14 @@ TEST_F(Page, ShowsLoadsFaultsMapsAndDetoursWithoutTheNetwork) {
                     HasSubstr("node 0 at (0,0)\neast: "), Not(HasSubstr("CONSOLE"))));
 }
 
+TEST_F(Page, GivesAVerdictAndLetsAScheduleBeZoomedAndDragged) {
+  bench("result.json");
+  EXPECT_THAT(visit("result.json"),
+              AllOf(HasSubstr("the least that the links allow, with 0 link conflicts."),
+                    HasSubstr("zoom new Rows 2 to 4, columns 2 to 4"),
+                    HasSubstr("drag Rows 2 to 4, columns 3 to 5")));
+}
+
 TEST_F(Page, ClaimsNoCountOfConflictsWithEmulationOff) {
   bench("result.json", "--emulate false");
   EXPECT_THAT(visit("result.json"),
@@ -72,7 +80,9 @@ TEST_F(Page, PutsTwoResultsSideBySide) {
   bench("ours.json");
   bench("naive.json", "--algorithm broadcast=naive");
   EXPECT_THAT(visit("ours.json naive.json"),
-              AllOf(HasSubstr("drawn 6 of 6"), HasSubstr("A timestep of eventful (naive) takes"),
+              AllOf(HasSubstr("drawn 6 of 6"), HasSubstr("time axes 1"),
+                    ContainsRegex("A timestep of eventful takes .* the least that the links "
+                                  "allow.* with the naive tree.* as long"),
                     Not(HasSubstr("CONSOLE"))));
 }
 

@@ -22,7 +22,16 @@ for (const panel of document.querySelectorAll("#schedule .panels > div")) {
   seen.push(`next ${canvas.toDataURL() === before ? "same" : "new"} ${panel.lastChild.textContent}`);
   back.click();
   seen.push(`back ${canvas.toDataURL() === before ? "same" : "new"}`);
+
+  const zoom = panel.querySelector(".zoom"), [closer, , whole] = zoom.children;
+  closer.click();
+  seen.push(`zoom ${canvas.toDataURL() === before ? "same" : "new"} ${zoom.lastChild.textContent}`);
+  canvas.dispatchEvent(new PointerEvent("pointermove", {buttons: 1, movementX: -9999}));
+  seen.push(`drag ${zoom.lastChild.textContent}`);
+  whole.click();
 }
+const tops = new Set(Object.values(Chart.instances).map(chart => chart.scales.y.max));
+seen.push(`time axes ${tops.size}`);
 
 const loads = document.querySelector("#links canvas"), corner = loads.getBoundingClientRect();
 loads.dispatchEvent(new MouseEvent("mousemove", {clientX: corner.x + 3, clientY: corner.y + 3}));

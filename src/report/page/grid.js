@@ -16,6 +16,41 @@ class Grid {
       STEPS.map(step => this.beyond(node, step)));
   }
 
+  // Magnifies by `zoom`, with `middle` as near the middle of the canvas as the grid's edges allow.
+  look(zoom, middle) {
+    const sides = [this.canvas.width, this.canvas.height];
+    this.zoom = Math.max(1, Math.min(zoom, Math.max(this.rows, this.columns) / 2));
+    const halves = sides.map(side => side / this.zoom / 2);
+    this.middle = middle.map((at, axis) =>
+      Math.max(halves[axis], Math.min(at, sides[axis] - halves[axis])));
+    this.corner = this.middle.map((at, axis) => at - halves[axis]);
+    this.pen.setTransform(this.zoom, 0, 0, this.zoom, ...this.corner.map(at => -at * this.zoom));
+    this.redraw();
+  }
+
+  // Calls `redraw` now, and after each zoom or drag.
+  onLook(redraw) {
+    this.redraw = redraw;
+    this.canvas.ondblclick = event => this.look(2 * this.zoom, this.pointAt(event));
+    this.canvas.onpointermove = event => {
+      if (event.buttons !== 1 || this.zoom === 1) return;
+      const moved = [event.movementX, event.movementY];
+      this.look(this.zoom, this.middle.map((at, axis) => at - moved[axis] * this.perPixel()));
+    };
+    this.look(1, [0, 0]);
+  }
+
+  perPixel() { return CANVAS_PIXELS / this.canvas.clientWidth / this.zoom; }
+  pointAt({offsetX, offsetY}) {
+    return [offsetX, offsetY].map((at, axis) => this.corner[axis] + at * this.perPixel());
+  }
+
+  describeView() {
+    const span = axis => `${Math.round(this.corner[axis] / this.cell)} to ` +
+      `${Math.round((2 * this.middle[axis] - this.corner[axis]) / this.cell) - 1}`;
+    return `Rows ${span(1)}, columns ${span(0)}`;
+  }
+
   place(node) { return [node % this.columns, Math.floor(node / this.columns)]; }
   centre(node) { return this.place(node).map(at => (at + 0.5) * this.cell); }
   describe(node) { return `node ${node} at (${this.place(node).reverse()})`; }
@@ -40,7 +75,7 @@ class Grid {
 
   stroke(points, colour, width, dash = []) {
     const pen = this.pen;
-    Object.assign(pen, {strokeStyle: colour, lineWidth: Math.max(1.5, width * this.unit)});
+    Object.assign(pen, {strokeStyle: colour, lineWidth: Math.max(1.5 / this.zoom, width * this.unit)});
     pen.setLineDash(dash.map(length => length * this.unit));
     pen.beginPath();
     points.forEach(point => pen.lineTo(...point));
@@ -96,7 +131,7 @@ class Grid {
   // Damage must stand out however large the grid is, so it has a least size.
   drawNodes({dead, cut}) {
     for (let node = 0; node < this.size; node++) this.dot(node, 0.07, "#7d8896");
-    const reach = Math.max(0.3 * this.unit, 13), width = 0.35 * reach / this.unit;
+    const reach = Math.max(0.3 * this.unit, 13 / this.zoom), width = 0.35 * reach / this.unit;
     for (const node of dead) {
       const [x, y] = this.centre(node);
       this.dot(node, 1.5 * reach / this.unit, "#fff");
@@ -120,8 +155,7 @@ class Grid {
     const tip = document.getElementById("tip");
     this.canvas.onmouseleave = () => { tip.hidden = true; };
     this.canvas.onmousemove = event => {
-      const scale = CANVAS_PIXELS / this.canvas.clientWidth / this.cell;
-      const [column, row] = [event.offsetX, event.offsetY].map(at => Math.floor(at * scale));
+      const [column, row] = this.pointAt(event).map(at => Math.floor(at / this.cell));
       tip.hidden = column < 0 || row < 0 || column >= this.columns || row >= this.rows;
       if (tip.hidden) return;
       const node = row * this.columns + column;

@@ -28,6 +28,20 @@ function key(...entries) {
 const NOT_MEASURED = "not measured";  // Conflicts and flows, with emulation off.
 const DAMAGE_KEY = [["✕", INK, "dead node"], ["//", INK, "cut link"]];
 
+const LEGIBLE_SIDE = 8;
+
+function zoomControls(grid, draw) {
+  const showing = element("span", {});
+  const button = (label, factor) =>
+    element("button", {onclick() { grid.look(grid.zoom * factor, grid.middle); }}, label);
+  grid.onLook(() => {
+    draw();
+    showing.textContent = grid.zoom === 1 ? "The whole grid." : `${grid.describeView()}. Drag to move.`;
+  });
+  return element("div", {className: "key zoom"},
+                 button("Zoom in", 2), button("Zoom out", 0.5), button("Whole grid", 0), showing);
+}
+
 function summaryPanel(result) {
   const {timesteps, counts} = result;
   const tile = (value, meaning, bad) =>
@@ -51,26 +65,29 @@ function summaryPanel(result) {
 }
 
 function linksPanel(result, results) {
-  const most = largest(results.flatMap(one => one.links.map(link => link.bytes))) || 1;
+  // A shade means the same in both results: so many bytes in one timestep at full size.
+  const weight = one => one.scale / Math.max(one.timesteps.length, 1);
+  const most = largest(results.flatMap(one => one.links.map(link => link.bytes * weight(one)))) /
+    weight(result) || 1;
   const grid = new Grid(result.grid);
   const describe = ({direction, bytes, conflicts, flows}) => `${DIRECTIONS[direction]}: ` +
     `${size(bytes)}, ` + (conflicts === null ? `conflicts ${NOT_MEASURED}` :
                           `${counted(conflicts, "conflict")}, up to ${counted(flows, "flow")}`);
-  drawLoads(grid, result.links, result.damage, most);
+  const zoom = zoomControls(grid, () => drawLoads(grid, result.links, result.damage, most));
   grid.onHover(node => result.links.filter(link => link.node === node).map(describe));
   grid.canvas.ariaLabel = "The grid, with the load on each link";
   const legend = key(["◆", ORANGE, "conflicts"], ...DAMAGE_KEY);
   const ramp = `background: linear-gradient(90deg, ${[0, 0.5, 1].map(loadColour)})`;
   legend.prepend(element("span", {}, "0", element("i", {className: "ramp", style: ramp}), size(most)));
   const busiest = [...result.links].sort((a, b) => b.bytes - a.bytes).slice(0, 1);
-  return [grid.canvas, legend, list(result.bad_links), ...busiest.map(link =>
+  return [grid.canvas, zoom, legend, list(result.bad_links), ...busiest.map(link =>
     element("p", {}, `Busiest: from ${grid.describe(link.node)}, ${describe(link)}`))];
 }
 
-function timelinePanel(result) {
+function timelinePanel(result, results) {
   if (result.timesteps.length === 0) return [element("p", {}, "No timestep finished.")];
   const canvas = element("canvas", {role: "img", ariaLabel: "The time of each timestep"});
-  afterLayout.push(() => drawTimeline(canvas, result));
+  afterLayout.push(() => drawTimeline(canvas, result, results));
   return [element("div", {className: "chart"}, canvas),
           key(["━", BLUE, "timestep"], ["╌╌", INK, "bound"], ["┈┈", ORANGE, "window"],
               ["▲", ORANGE, "fault"], ["◆", INK, "new map"], ["●", ORANGE, "slow"]),
@@ -96,10 +113,10 @@ function machinesTable(machines) {
             ...[...machines].sort((a, b) => b.named - a.named).map(row)));
 }
 
-function causesPanel({causes, machines, timesteps}) {
+function causesPanel({advice, causes, machines, timesteps}) {
   if (causes === null) return [element("p", {}, "This result is from before causes were sought.")];
   const slow = timesteps.filter(timestep => timestep.causes.length > 0).length;
-  const verdict = slow === 0 ? "None was slow." :
+  const verdict = slow === 0 ? "None was slow." : (advice && `To do: ${advice}. `) +
     `${count(slow)} of ${counted(timesteps.length, "timestep")} missed the window, or took clearly ` +
     "longer than the bound or the median. Each cause has the figures of its slowest timestep.";
   if (machines.length === 0) return [element("p", {}, verdict), list(causes)];
@@ -108,8 +125,8 @@ function causesPanel({causes, machines, timesteps}) {
                            "worst node, and the last column counts the timesteps that name it.")];
 }
 
-function stepsPanel(result) {
-  const longest = largest(result.steps.map(step => step.seconds));
+function stepsPanel(result, results) {
+  const longest = largest(results.flatMap(one => one.steps.map(step => step.seconds)));
   const bar = ({seconds, bound}) => element("div", {className: "bar", style:
     `width: ${100 * seconds / longest}%; ` +
     `background: linear-gradient(90deg, ${INK} ${100 * bound / seconds}%, #8db8e8 0)`});
@@ -146,19 +163,33 @@ function schedulePanel(result) {
   grid.canvas.ariaLabel = "The grid, with the flows of one stage";
   grid.onHover(node => shown.filter(flow => flow.from === node).slice(0, 8).map(
     flow => `sends ${size(flow.bytes)} to node ${flow.to}, ${counted(flow.route.length, "hop")}`));
-  show();
+  const zoom = zoomControls(grid, show);
+  // A large grid's arrows cannot be told apart, so it opens on the nodes around the root.
+  if (Math.max(grid.rows, grid.columns) > 2 * LEGIBLE_SIDE) {
+    grid.look(Math.max(grid.rows, grid.columns) / LEGIBLE_SIDE, grid.centre(result.schedules[0].root ?? 0));
+  }
   return [element("div", {className: "controls"}, choice),
           element("div", {className: "controls"}, button("Back", -1), slider, button("Next", 1)),
-          grid.canvas,
+          grid.canvas, zoom,
           key(["◉", INK, "root"], ["➞", BLUE, "begins now"], ["─", "#8d98a6", "began earlier"],
               ["╍", ORANGE, "detour"], ...DAMAGE_KEY),
           caption];
 }
 
-function compare(results) {
-  const [quick, slow] = [...results].sort((a, b) => typicalSeconds(a) - typicalSeconds(b));
-  return `A timestep of ${slow.label} takes ${times(typicalSeconds(slow) / typicalSeconds(quick))} ` +
-    `as long as one of ${quick.label}.`;
+// One sentence: how near the bound the quicker result is, and what the other one costs.
+function verdictOn(results) {
+  const [quick, slow] = results.filter(result => result.timesteps.length > 0)
+                               .sort((a, b) => typicalSeconds(a) - typicalSeconds(b));
+  if (!quick) return "No timestep finished.";
+  const conflicts = ({counts}) =>
+    counts.link_conflicts === null ? "" : `, with ${counted(counts.link_conflicts, "link conflict")}`;
+  const ratio = quantile(quick.timesteps.map(one => one.seconds / one.bound), 0.5);
+  const first = `A timestep of ${quick.label} takes ${time(typicalSeconds(quick))}, which is ` +
+    `${times(ratio)} the least that the links allow${conflicts(quick)}`;
+  if (!slow) return `${first}.`;
+  const other = slow.algorithms.includes("naive") ?
+    "with the naive tree, whose messages meet on links, it" : `one of ${slow.label}`;
+  return `${first}; ${other} takes ${times(typicalSeconds(slow) / typicalSeconds(quick))} as long.`;
 }
 
 const afterLayout = [];
@@ -172,6 +203,6 @@ for (const [section, panel] of Object.entries(panels)) {
     labelled ? element("h3", {}, result.label) : "", ...panel(result, results))));
 }
 afterLayout.forEach(draw => draw());
-if (results.length > 1) document.getElementById("verdict").textContent = compare(results);
+document.getElementById("verdict").textContent = verdictOn(results);
 document.title = `${results.map(result => result.label).join(" and ")} · Gridcast`;
 document.body.dataset.drawnMs = Math.round(performance.now());

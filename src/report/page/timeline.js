@@ -1,7 +1,9 @@
 // Timesteps against the bound and the window, with faults and new maps on the same axis.
-function drawTimeline(canvas, result) {
+// Results that stand side by side have the same axis of time.
+function drawTimeline(canvas, result, results) {
   const {timesteps, window: deadline, events} = result;
-  const top = 1.2 * largest([deadline ?? 0, ...timesteps.map(timestep => timestep.seconds)]);
+  const top = 1.2 * largest(results.flatMap(one =>
+    [one.window ?? 0, ...one.timesteps.map(timestep => timestep.seconds)]));
   const line = (label, data, borderColor, borderDash) => ({
     type: "line", label, data, borderColor, borderDash, borderWidth: 2, pointRadius: 0,
     stepped: true});
