@@ -112,6 +112,8 @@ const gridcast_outcome* gridcast_last_outcome(void);
 GRIDCAST_NODISCARD gridcast_status gridcast_join(const char* const* settings,
                                                  gridcast_comm** world);
 void gridcast_free(gridcast_comm* comm);
+/* Ends the whole job at once, as gridcast::abort() does. */
+void gridcast_abort(int code) __attribute__((noreturn));
 
 typedef struct gridcast_grid {
   int rows;

@@ -311,4 +311,8 @@ struct JoinOptions {
 // an exchange, it leaves only by destroying them, and at once. Throws JoinError.
 GRIDCAST_API Communicator join(const JoinOptions& options = {});
 
+// Ends the whole job, whose launchers exit with `code`, or with 1 if that is 0. It flushes standard
+// output, and runs no destructor. Without `gridcast run`, only this rank dies.
+[[noreturn]] GRIDCAST_API void abort(int code = 1);
+
 }  // namespace gridcast

@@ -35,6 +35,12 @@ launch::Job complete(launch::Job job, const Production& production) {
       runtime::rate_text(workload.placement.bytes_per_second(workload.speed));
   job.program.insert(job.program.end(), {std::filesystem::read_symlink("/proc/self/exe"),
                                          kRankCommand, to_line(production.script)});
+  // Ranks that drew their inputs from different scripts would take each other's sums for wrong.
+  Script shared = production.script;
+  shared.keeps_history = false;
+  job.terms = fmt::format("{} {}", to_line(shared), job.settings["bandwidth"]);
+  for (const ScheduledFault& due : workload.faults) job.terms += due.fault.describe();
+  if (production.random_faults) job.terms += std::to_string(production.random_faults->seed);
   return job;
 }
 
@@ -63,17 +69,19 @@ class RealJob final : public launch::Observer, public Controls {
     if (production_.script.measures_delays) sample_cores_regularly();
     const HostLoad load;
     const launch::Ending ending = launcher_.run();
-    if (ending.signal != 0) throw Interrupted{ending.signal};
     if (!ending.never_came.empty()) throw std::runtime_error(ending.trouble());
-    if (!ending.lost.empty()) conductor_.hear({.notices = {ending.trouble()}});
+    if (!ending.lost.empty() || ending.order) conductor_.hear({.notices = {ending.trouble()}});
     std::vector<std::string> names(launcher_.machines());
     for (std::size_t at = 0; at < names.size(); ++at) names[at] = launcher_.machine_name(at);
-    return conductor_.conclude({.processes = production_.workload.processes(),
-                                .machines = launcher_.machines(),
-                                .cores = launch::available_cores(),
-                                .others_share = load.others_share(),
-                                .machine_names = std::move(names),
-                                .machine_of_node = launcher_.machine_of_node()});
+    Result result = conductor_.conclude({.processes = production_.workload.processes(),
+                                         .machines = launcher_.machines(),
+                                         .cores = launch::available_cores(),
+                                         .others_share = load.others_share(),
+                                         .machine_names = std::move(names),
+                                         .machine_of_node = launcher_.machine_of_node()});
+    if (ending.signal != 0) result.interrupted = launch::Exit{.signal = ending.signal}.status();
+    if (ending.order) result.interrupted = ending.order->code;
+    return result;
   }
 
   Time now() const override { return std::chrono::steady_clock::now(); }
@@ -175,7 +183,9 @@ std::optional<Result> run_on_processes(const Production& production, launch::Job
   RealJob real(production, std::move(job));
   ready(real.share());
   Result result = real.run();
-  return real.share().reports ? std::optional(std::move(result)) : std::nullopt;
+  if (real.share().reports) return result;
+  if (result.interrupted == 0) return std::nullopt;
+  return Result{.interrupted = result.interrupted};
 }
 
 }  // namespace gridcast::bench

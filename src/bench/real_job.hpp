@@ -16,13 +16,9 @@ struct Share {
   Placement placement;  // Of the whole job.
 };
 
-struct Interrupted {
-  int signal = 0;
-};
-
 // `job` gives the machines, the settings, and any program to wrap each rank's command in.
 // `ready` is called before any process starts, and may refuse by throwing. Gives nothing if another
-// machine reports for this one. Throws Interrupted.
+// machine reports for this one.
 std::optional<Result> run_on_processes(const Production& production, launch::Job job,
                                        const std::function<void(const Share&)>& ready);
 

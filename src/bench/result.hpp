@@ -99,6 +99,7 @@ struct Result {
   Loads loads;
   std::vector<std::string> problems;  // A hang, a crash, ...
   std::vector<std::string> notices;
+  int interrupted = 0;  // The exit code, if a signal or `gridcast stop` cut the job short.
 
   // Only a fault in the emulator lets a step do that. Real links may be faster than was declared.
   std::uint64_t steps_under_their_bound() const;

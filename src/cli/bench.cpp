@@ -45,8 +45,13 @@ std::string transport_name(const runtime::Settings& settings, const bench::Venue
 
 // Before anything starts, so that a bad path wastes no run.
 void check_writable(const std::string& flag, const std::string& path) {
-  if (path.empty() || std::ofstream(path, std::ios::app)) return;
-  throw std::invalid_argument(fmt::format("{}: cannot write to {}", flag, path));
+  if (path.empty()) return;
+  std::error_code ignored;
+  const bool is_new = !exists(std::filesystem::symlink_status(path, ignored));
+  if (!std::ofstream(path, std::ios::app)) {
+    throw std::invalid_argument(fmt::format("{}: cannot write to {}", flag, path));
+  }
+  if (is_new) std::filesystem::remove(path, ignored);  // In case the run gives no result.
 }
 
 class Bench {
@@ -79,6 +84,7 @@ class Bench {
     std::optional<bench::Result> own = options_.simulate ? simulate() : launch();
     if (!own) return 0;
     bench::Result& result = *own;
+    if (result.interrupted != 0 && result.timesteps.empty()) return result.interrupted;
     result.venue.transport = transport_name(settings_, result.venue);
     if (sweeping()) {
       options_.sweep.print_foot(production_.workload, result);
@@ -87,6 +93,7 @@ class Bench {
     }
     bench::print_verdict(result);
     if (!options_.json.empty()) save(result);
+    if (result.interrupted != 0) return result.interrupted;
     return result.promises_held() ? 0 : 1;
   }
 
@@ -166,11 +173,7 @@ Action define_bench(CLI::App& command) {
     if (options->file.empty() && !options->sweeps) {
       throw std::invalid_argument("bench needs a workload file, or --op for a sweep (see --help)");
     }
-    try {
-      return Bench(*options).run();
-    } catch (const bench::Interrupted& interrupted) {
-      return kBySignal + interrupted.signal;
-    }
+    return Bench(*options).run();
   };
 }
 

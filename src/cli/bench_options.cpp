@@ -35,15 +35,6 @@ std::size_t choice(std::span<const std::string_view> names, Text text) {
   throw std::invalid_argument(fmt::format("\"{}\" is none of {}", text, fmt::join(names, ", ")));
 }
 
-// As in nccl-tests, a bare K, M or G is a power of 1,024.
-std::size_t sweep_size(std::string text) {
-  if (!text.empty() && std::string_view("KkMmGg").find(text.back()) != std::string_view::npos) {
-    text.back() = static_cast<char>(std::toupper(text.back()));
-    text += "iB";
-  }
-  return runtime::parse_size(text);
-}
-
 Type sweep_type(Text text) {
   constexpr std::array<std::string_view, 8> kNames = {"f64",    "f32",   "i64",   "i32",
                                                       "double", "float", "int64", "int32"};
@@ -62,13 +53,13 @@ void add_sweep_options(CLI::App& command, BenchOptions& options) {
   op->group("Sweep")->excludes("file")->excludes("--timesteps");
   for (CLI::Option* option : {
            add(command, "-b,--minbytes", "The first size: 8.",
-               [&](Text text) { sweep.least_bytes = sweep_size(text); }),
+               [&](Text text) { sweep.least_bytes = runtime::parse_size(text); }),
            add(command, "-e,--maxbytes", "The last size: 32M.",
-               [&](Text text) { sweep.most_bytes = sweep_size(text); }),
+               [&](Text text) { sweep.most_bytes = runtime::parse_size(text); }),
            add(command, "-f,--stepfactor", "Multiply the size by this: 2.",
                [&](Text text) { sweep.factor = count_from(2, text); }),
            add(command, "-i,--stepbytes", "Add this to the size instead.",
-               [&](Text text) { sweep.increment = sweep_size(text); }),
+               [&](Text text) { sweep.increment = runtime::parse_size(text); }),
            add(command, "-n,--iters", "Timed calls of each size: 5.",
                [&](Text text) { sweep.iterations = count_from(1, text); }),
            add(command, "-w,--warmup_iters", "Untimed calls before those: 1.",
@@ -99,15 +90,6 @@ void add_workload_options(CLI::App& command, BenchOptions& options) {
   add(command, "--seed", "Instead of the file's.", [&](Text text) {
     options.seed = runtime::parse_count(text);
   })->type_name("N");
-  command
-      .add_option_function<std::vector<std::string>>(
-          "--algorithm",
-          [&](const std::vector<std::string>& all) {
-            options.job.settings["algorithms"] = fmt::format("{}", fmt::join(all, ","));
-          },
-          "Use this schedule instead of the cheapest, such as broadcast=naive.")
-      ->allow_extra_args(false)
-      ->type_name("OP=NAME");
 }
 
 void add_noise_options(CLI::App& command, BenchOptions& options) {
@@ -140,7 +122,7 @@ void add_noise_options(CLI::App& command, BenchOptions& options) {
                     noise.row_stall),
        }) {
     option->needs("--simulate")
-        ->group("Simulated noise, with a machine for each row or as --placement says");
+        ->group(rare_group("Simulated noise, with a machine for each row or as --placement says"));
   }
 }
 
@@ -152,15 +134,18 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
   add_noise_options(command, options);
   command.add_option("--json", options.json, "Write the result here.")->type_name("FILE");
   command.add_option("--history", options.history, "Write this machine's calls for check-history.")
-      ->type_name("FILE");
+      ->type_name("FILE")
+      ->group(rare_group("For tests"));
   add(command, "--hang-timeout", "Give up when no collective has succeeded for this long.",
       [&](Text text) { options.hang_timeout = runtime::parse_time(text); })
       ->type_name("TIME");
   add_wrapper_option(command, options.job);
   options.job.fixed_addresses = true;
-  command.add_flag_callback(
-      "--randomize-addresses", [&] { options.job.fixed_addresses = false; },
-      "Leave address space randomization on, which a job on loopback gives up for speed.");
+  command
+      .add_flag_callback(
+          "--randomize-addresses", [&] { options.job.fixed_addresses = false; },
+          "Leave address space randomization on, which a job on loopback gives up for speed.")
+      ->group(rare_group("Further settings"));
   add_sweep_options(command, options);
   add_grid_options(command, options.job);
   add_job_options(command, options.job);

@@ -13,20 +13,48 @@ namespace {
 constexpr std::string_view kOfTheGrid[] = {
     "grid", "wrap", "ranks-per-node", "ports",     "forwarding",       "bandwidth", "latency",
     "dead", "cut",  "algorithms",     "placement", "machine-bandwidth"};
-constexpr std::string_view kOfTheLauncher[] = {"rank", "addresses", "key-file", "state",
-                                               "window-table"};
+constexpr std::string_view kOfTheLauncher[] = {"rank",  "addresses",    "key-file",
+                                               "state", "window-table", "mailbox"};
+constexpr std::string_view kOfEveryDay[] = {"emulate", "encrypt", "log", "settings", "trace"};
+// Options in a group whose name ends so are shown only by --help-all.
+constexpr std::string_view kRare = "(rarely needed)";
+constexpr const char* kSwitchType = "[on|off]";
+
+std::string group_of(const runtime::Setting& setting, bool of_the_grid) {
+  if (of_the_grid) return "Grid";
+  if (std::ranges::count(kOfEveryDay, setting.name) > 0) return "Settings";
+  return rare_group(setting.meaning.starts_with("For tests") ? "For tests" : "Further settings");
+}
+
+bool is_switch_value(std::string_view word) {
+  try {
+    runtime::parse_switch(word);
+    return true;
+  } catch (const std::invalid_argument&) {
+    return false;
+  }
+}
+
+bool is_switch(const runtime::Setting& setting) {
+  return setting.fallback == "true" || setting.fallback == "false";
+}
 
 void add_settings(CLI::App& command, launch::Job& job, bool of_the_grid) {
   for (const runtime::Setting& setting : runtime::setting_table()) {
     if (std::ranges::count(kOfTheLauncher, setting.name) > 0) continue;
     if ((std::ranges::count(kOfTheGrid, setting.name) > 0) != of_the_grid) continue;
     const std::string name(setting.name);
-    command
-        .add_option_function<std::string>(
-            "--" + name, [&job, name](const std::string& text) { job.settings[name] = text; },
-            std::string(setting.meaning))
-        ->default_str(std::string(setting.fallback))
-        ->group(of_the_grid ? "Grid" : "Settings");
+    CLI::Option* option =
+        command
+            .add_option_function<std::string>(
+                name == "algorithms" ? "--algorithm,--algorithms" : "--" + name,
+                [&job, name](const std::string& text) { job.settings[name] = text; },
+                std::string(setting.meaning))
+            ->default_str(std::string(setting.fallback))
+            ->group(group_of(setting, of_the_grid));
+    if (name == "algorithms")
+      option->multi_option_policy(CLI::MultiOptionPolicy::Join)->delimiter(',');
+    if (is_switch(setting)) option->type_name(kSwitchType);
   }
 }
 
@@ -52,6 +80,48 @@ void add_cluster_options(CLI::App& command, launch::Cluster& cluster) {
 }
 
 }  // namespace
+
+std::string rare_group(std::string_view name) { return fmt::format("{} {}", name, kRare); }
+
+void add_short_help(CLI::App& command) {
+  const auto rare = [](CLI::Option* option) { return option->get_group().ends_with(kRare); };
+  if (command.get_options(rare).empty()) return;
+  command.set_help_flag();
+  const auto add = [&](const char* flags, const char* meaning, bool all) {
+    const auto show = [&command, rare, all] {
+      for (CLI::Option* option : command.get_options(rare)) {
+        if (!all) option->group("");
+      }
+      throw CLI::CallForHelp();
+    };
+    command.add_flag_callback(flags, show, meaning)->trigger_on_parse();
+  };
+  add("-h,--help", "Print the usual options.", false);
+  add("--help-all", "Print all, with timeouts and those for tests.", true);
+}
+
+std::vector<std::string> with_bare_switches_on(const CLI::App& app,
+                                               std::vector<std::string> words) {
+  const auto commands = app.get_subcommands(
+      [&](const CLI::App* command) { return !words.empty() && command->check_name(words[0]); });
+  if (commands.empty()) return words;
+  for (std::size_t at = 1; at < words.size() && words[at] != "--"; ++at) {
+    if (!words[at].starts_with('-')) {
+      if (commands[0]->get_positionals_at_end()) break;  // The rest is the user's program's.
+      continue;
+    }
+    const CLI::Option* option = commands[0]->get_option_no_throw(words[at]);
+    if (option == nullptr || option->get_items_expected_min() == 0) continue;
+    const bool has_value = option->get_type_name() != kSwitchType ||
+                           (at + 1 < words.size() && is_switch_value(words[at + 1]));
+    if (has_value) {
+      ++at;
+    } else {
+      words[at] += "=true";
+    }
+  }
+  return words;
+}
 
 CLI::Option* add_time(CLI::App& command, const std::string& flag, Duration& time,
                       const std::string& meaning) {
@@ -85,7 +155,8 @@ void add_wrapper_option(CLI::App& command, launch::Job& job) {
   command
       .add_option_function<std::string>("--wrapper", read,
                                         "Start each rank's command with these words.")
-      ->type_name("COMMAND");
+      ->type_name("COMMAND")
+      ->group(rare_group("For tests"));
 }
 
 launch::FaultMix RandomFaultOptions::mix_for(bool emulated) const {
@@ -127,7 +198,7 @@ void add_random_fault_options(CLI::App& command, RandomFaultOptions& options) {
                ->check(CLI::IsMember({"kill", "pause", "restart", "cut", "reset", "corrupt", "slow",
                                       "stall", "flap"})),
        }) {
-    option->needs(seed)->group("Faults");
+    option->needs(seed)->group(rare_group("For tests"));
   }
 }
 

@@ -29,4 +29,13 @@ struct RandomFaultOptions {
 };
 void add_random_fault_options(CLI::App& command, RandomFaultOptions& options);
 
+// The name of a group of options that only --help-all shows.
+std::string rare_group(std::string_view name);
+// Leaves the rarely needed options out of --help, and adds --help-all for them.
+void add_short_help(CLI::App& command);
+
+// Turns `--trace` into `--trace=true`, and likewise for every setting that is a switch, unless the
+// next word is a value for it. CLI11 would take any next word, such as a workload's name.
+std::vector<std::string> with_bare_switches_on(const CLI::App& app, std::vector<std::string> words);
+
 }  // namespace gridcast::cli

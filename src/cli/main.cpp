@@ -1,8 +1,12 @@
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 
 #include "cli/commands.hpp"
+#include "cli/job_options.hpp"
+#include "launch/rerun.hpp"
+#include "runtime/settings.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -23,6 +27,7 @@ constexpr Command kCommands[] = {
     {"plan", "Draw and verify a schedule, and say why it was chosen", define_plan},
     {"report", "Make a web page of one benchmark result, or of two side by side", define_report},
     {"status", "Ask a running job what it is doing, and who is holding it up", define_status},
+    {"stop", "End a running job, on all its machines", define_stop},
     {"story", "Tell what failed, where and when, from a job's flight recordings", define_story},
     {"trace", "Turn a job's flight recordings into a trace for Perfetto", define_trace},
     {"bench", "Run a workload, or sweep one collective over sizes", define_bench},
@@ -38,9 +43,12 @@ int dispatch(int count, char** arguments) {
     CLI::App* parser = app.add_subcommand(command.name, command.summary);
     if (*command.summary == '\0') parser->group("");
     actions[parser] = command.define(*parser);
+    add_short_help(*parser);
   }
   try {
-    app.parse(count, arguments);
+    std::vector<std::string> words = with_bare_switches_on(app, {arguments + 1, arguments + count});
+    std::ranges::reverse(words);  // As CLI11 wants them.
+    app.parse(words);
   } catch (const CLI::Success& request) {
     return app.exit(request);
   } catch (const CLI::ParseError& error) {
@@ -49,6 +57,12 @@ int dispatch(int count, char** arguments) {
   if (app.get_subcommands().empty()) {
     fmt::print(stderr, "{}", app.help());
     return kBadInput;
+  }
+  // The job's own processes would each say it again.
+  if (!app.get_subcommands().front()->get_group().empty()) {
+    for (const std::string& warning : runtime::misspelt_variables()) {
+      fmt::print(stderr, "gridcast: {}\n", warning);
+    }
   }
   return actions.at(app.get_subcommands().front())();
 }
@@ -59,6 +73,9 @@ int dispatch(int count, char** arguments) {
 int main(int count, char** arguments) {
   try {
     return gridcast::cli::dispatch(count, arguments);
+  } catch (const gridcast::launch::HandedOver& done) {
+    fmt::print(stderr, "gridcast: {}\n", done.what());
+    return 0;
   } catch (const std::invalid_argument& error) {
     fmt::print(stderr, "gridcast: {}\n", error.what());
     return gridcast::cli::kBadInput;

@@ -17,7 +17,6 @@ namespace {
 struct PlanOptions {
   std::filesystem::path file;
   launch::Job job;  // For its settings alone.
-  std::vector<std::string> algorithms;
   std::string op = "broadcast";
   std::string bytes = "1MB";
   std::string type = "f64";
@@ -58,9 +57,10 @@ bench::Step step_from_flags(const PlanOptions& options, const bench::Workload& w
 // Flags outrank the file.
 runtime::SettingTexts setting_texts(const PlanOptions& options, const bench::Workload& from_file) {
   runtime::SettingTexts texts = options.job.settings;
-  for (const std::string& asked : options.algorithms) {
-    const bool names_op = asked.find('=') != std::string::npos;
-    texts["algorithms"] += ',' + (names_op ? asked : options.op + '=' + asked);
+  const auto asked = texts.find("algorithms");
+  if (asked != texts.end() && !asked->second.empty() &&
+      asked->second.find('=') == std::string::npos) {
+    asked->second = options.op + '=' + asked->second;
   }
   if (options.file.empty()) {
     texts.emplace("grid", "8x8");
@@ -150,9 +150,6 @@ Action define_plan(CLI::App& command) {
   command.add_option("--scale", options->scale, "Divide its sizes and its bandwidth.")
       ->check(CLI::PositiveNumber)
       ->needs(file);
-  command
-      .add_option("--algorithm", options->algorithms, "NAME or OP=NAME, instead of the cheapest.")
-      ->allow_extra_args(false);
   command.add_option("--stage", options->view.stage, "Draw and list one stage's flows alone.");
   command.add_flag("--json", options->json, "Print JSON, with every flow.");
   add_step_options(command, *options, file);
@@ -165,6 +162,7 @@ Action define_plan(CLI::App& command) {
           },
           "Plan for so many, and show the traffic between them. The same as --placement N.")
       ->excludes("--placement");
+  command.get_option("--algorithm")->description("NAME or OP=NAME, instead of the cheapest.");
   command.get_option("--grid")->default_str("8x8");
   command.add_flag_callback(
       "--real-links", [options] { options->job.settings["forwarding"] = "port"; },

@@ -27,9 +27,9 @@ std::vector<observe::Recording> load(const Folders& folders) {
     fmt::print(stderr, "gridcast: skipping {}: damaged, or of another grid\n", file.string());
   }
   if (found.readable.empty()) {
-    throw std::invalid_argument(
-        fmt::format("{} holds no flight recording. Nodes save one on a failure, or with --trace on",
-                    folders.front().string()));
+    throw std::invalid_argument(fmt::format(
+        "{} holds no flight recording. Nodes save one on a failure or SIGTERM, or with --trace",
+        folders.front().string()));
   }
   return std::move(found.readable);
 }

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
-#include <cstring>
+#include <iterator>
+#include <set>
+#include <sstream>
 
 #include "bench/workload.hpp"
 #include "cli/commands.hpp"
@@ -20,6 +22,12 @@ struct RunOptions {
   std::filesystem::path event_log;
   bool unlabelled = false;
   bool fail_fast = false;
+};
+
+struct Failure {
+  int code = 0;
+  Rank rank = 0;
+  std::string story;
 };
 
 class Run : public launch::Observer {
@@ -54,14 +62,14 @@ class Run : public launch::Observer {
 
   void ended(const launch::Process& process, const launch::Exit& exit) override {
     log_.ended(process, exit);
-    const int code = exit.signal == 0 ? exit.code : kBySignal + exit.signal;
-    if (code == 0) succeeded_ = true;
+    const int code = exit.status();
+    if (code == 0) succeeded_.insert(process.rank);
     if (code == 0 || exit.expected) return;
-    const std::string how = exit.signal == 0 ? fmt::format("exited with code {}", code)
-                                             : fmt::format("was ended by SIG{}", signal_name(exit));
-    const std::string story = fmt::format("rank {} on {} {}", process.rank,
-                                          options_.job.map.shape().describe(process.node), how);
-    launcher_.publish(fmt::format("{} {}", exit.restarting ? -code : code, story));
+    succeeded_.erase(process.rank);
+    const std::string story = fmt::format(
+        "rank {} on {} {}", process.rank,
+        observe::describe_node(options_.job.map.shape(), process.node, hosts_), exit.describe());
+    launcher_.publish(fmt::format("{} {} {}", exit.restarting ? -code : code, process.rank, story));
     if (exit.restarting) return say(story + ", and is being restarted");
     if (options_.fail_fast) launcher_.stop();
   }
@@ -72,20 +80,25 @@ class Run : public launch::Observer {
   }
 
   void idle() override {
-    if (succeeded_) launcher_.publish("0");
+    if (!succeeded_.empty()) launcher_.publish(fmt::format("0 {}", fmt::join(succeeded_, " ")));
   }
 
-  // Each line is an exit code, and for a failure its story. The code is negated if the node is
-  // being restarted, which is no failure of the job unless it can never be admitted again.
+  // Each line is 0 and the ranks that exited so, or a failure's exit code, rank and story. The code
+  // is negated if the node is being restarted, which is no failure of the job unless it can never
+  // be admitted again.
   void heard(std::size_t machine, std::string_view line) override {
-    const int code = std::stoi(std::string(line));
-    any_succeeded_ = any_succeeded_ || code == 0;
-    if (code == 0) return;
-    const std::string story(line.substr(line.find(' ') + 1));
-    if (!first_death_) first_death_ = {std::abs(code), story};
-    if (code < 0) return;
-    if (failures_++ == 0) first_failure_ = {code, story};
-    if (machine == launcher_.machine() && failures_ <= kFailuresTold) say(story);
+    std::istringstream words{std::string(line)};
+    Failure failure;
+    words >> failure.code;
+    if (failure.code == 0) return finished_.insert(std::istream_iterator<Rank>(words), {});
+    std::getline(words >> failure.rank >> std::ws, failure.story);
+    if (!first_death_) first_death_ = failure;
+    if (failure.code < 0) return;
+    failures_.push_back(failure);
+    // What is heard before the start is old: this machine has come back.
+    const bool is_news =
+        began_ && (machine == launcher_.machine() || !launcher_.output_is_joined());
+    if (is_news && ++failures_told_ <= kFailuresTold) say(failure.story);
   }
 
  private:
@@ -98,11 +111,6 @@ class Run : public launch::Observer {
 
   static constexpr std::size_t kFailuresTold = 10;
 
-  static std::string signal_name(const launch::Exit& exit) {
-    const char* name = ::sigabbrev_np(exit.signal);
-    return name == nullptr ? std::to_string(exit.signal) : name;
-  }
-
   void say(const std::string& news) const {
     const Time now = std::chrono::steady_clock::now();
     const std::chrono::duration<double> elapsed = now - began_.value_or(now);
@@ -112,7 +120,7 @@ class Run : public launch::Observer {
   // Temporary state folders are about to go, and the flight recordings with them.
   void begin_story() const {
     const auto lines =
-        observe::tell_story(observe::load_recordings({&launcher_.state(), 1}).readable);
+        observe::tell_story(observe::load_recordings({&launcher_.state(), 1}).readable, hosts_);
     for (std::size_t line = 0; line < std::min(lines.size(), kFailuresTold); ++line) {
       fmt::print(stderr, "gridcast: {}\n", lines[line]);
     }
@@ -121,34 +129,38 @@ class Run : public launch::Observer {
     }
   }
 
-  int conclude(const launch::Ending& ending) const {
+  int conclude(const launch::Ending& ending) {
     if (ending.signal != 0) return kBySignal + ending.signal;
     const auto fail = [this](int code, const std::string& reason) {
       if (launcher_.reports()) fmt::print(stderr, "gridcast: {}\n", reason);
       return code;
     };
     const int code = ending.trouble().empty() ? 0 : fail(1, ending.trouble());
+    if (ending.order) return ending.order->code;
     if (!ending.stranded.empty() && first_death_) {
-      return fail(first_death_->first, "first, " + first_death_->second);
+      return fail(std::abs(first_death_->code), "first, " + first_death_->story);
     }
-    if (failures_ > 0) {
+    // A rank that was brought back, and then ended well, has made its failure good.
+    std::erase_if(failures_, [this](const Failure& it) { return finished_.contains(it.rank); });
+    if (!failures_.empty()) {
       if (options_.job.state.empty() && launcher_.reports()) begin_story();
-      return fail(first_failure_.first,
-                  fmt::format("{} rank{} failed; first, {}", failures_, failures_ > 1 ? "s" : "",
-                              first_failure_.second));
+      return fail(failures_.front().code,
+                  fmt::format("{} failed; first, {}", observe::counted(failures_.size(), "rank"),
+                              failures_.front().story));
     }
-    return code != 0 || any_succeeded_ ? code : fail(1, "faults left no rank to finish");
+    return code != 0 || !finished_.empty() ? code : fail(1, "faults left no rank to finish");
   }
 
   const RunOptions& options_;
   launch::EventLog log_;
   launch::Launcher launcher_;
+  observe::Hosts hosts_ = launcher_.hosts();
   std::optional<Time> began_;
-  bool succeeded_ = false;  // On this machine.
-  bool any_succeeded_ = false;
-  std::size_t failures_ = 0;
-  std::pair<int, std::string> first_failure_;
-  std::optional<std::pair<int, std::string>> first_death_;  // Even if it was restarted.
+  std::set<Rank> succeeded_;  // On this machine.
+  std::set<Rank> finished_;   // With 0, on any.
+  std::vector<Failure> failures_;
+  std::size_t failures_told_ = 0;
+  std::optional<Failure> first_death_;  // Even if it was restarted.
 };
 
 }  // namespace
@@ -171,6 +183,7 @@ Action define_run(CLI::App& command) {
     const runtime::Settings settings = runtime::read_settings(options->job.settings);
     options->job.map = settings.first_map();
     options->job.ranks_per_node = static_cast<int>(settings.ranks_per_node);
+    options->job.terminal_output = true;
     return Run(*options).run();
   };
 }

@@ -1,14 +1,17 @@
+// The two subcommands that find a running job.
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
+#include <asio/ip/host_name.hpp>
+#include <csignal>
 #include <thread>
 
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
 #include "launch/directions.hpp"
+#include "launch/scratch.hpp"
 #include "observe/status_formats.hpp"
 #include "runtime/admin.hpp"
+#include "runtime/mailbox.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -25,35 +28,35 @@ struct StatusOptions {
   bool prometheus = false;
 };
 
-bool is_mine(const fs::path& path) {
-  struct stat status {};
-  return ::lstat(path.c_str(), &status) == 0 && status.st_uid == ::geteuid();
+fs::path only_job(std::string_view otherwise) {
+  const std::vector<fs::path> found = launch::running_launchers();
+  if (found.size() == 1) return found.front();
+  if (found.empty())
+    throw std::invalid_argument(fmt::format("no job of yours runs here. {}", otherwise));
+  std::string names;
+  for (const fs::path& folder : found) names += ' ' + folder.string();
+  throw std::invalid_argument("several jobs run here. Name one:" + names);
 }
 
-// A launcher's temporary folder can be read by its owner alone, and goes when the job ends.
-fs::path only_job() {
-  std::vector<std::string> found;
-  for (const fs::path& folder : fs::directory_iterator(fs::temp_directory_path())) {
-    if (folder.filename().string().starts_with("gridcast-") && is_mine(folder) &&
-        ::access(launch::directions_in(folder).c_str(), R_OK) == 0) {
-      found.push_back(folder);
-    }
-  }
-  if (found.size() == 1) return found.front();
-  throw std::invalid_argument(
-      found.empty() ? "no job of yours runs here. Name its folder, or --addresses and --key-file"
-                    : fmt::format("several jobs run here. Name one: {}", fmt::join(found, " ")));
+void add_job_folder(CLI::App& command, fs::path& folder) {
+  command.add_option("state", folder, "The job's --state folder, unless it is your only job.")
+      ->check(CLI::ExistingDirectory);
 }
 
 void locate(StatusOptions& options) {
-  if (options.folder.empty() && options.addresses.empty()) options.folder = only_job();
+  if (options.folder.empty() && options.addresses.empty())
+    options.folder = only_job("Name its folder, or --addresses and --key-file");
   if (options.folder.empty()) options.folder = options.addresses.parent_path();
   if (options.addresses.empty()) {
     // A job that was started by hand has no directions.
-    const fs::path directions = launch::directions_in(options.folder);
-    options.addresses = fs::exists(directions) ? directions : options.folder / "addresses";
+    const fs::path file = launch::directions_in(options.folder);
+    options.addresses = fs::exists(file) ? file : options.folder / "addresses";
   }
-  if (options.key_file.empty()) options.key_file = launch::key_file_named_in(options.addresses);
+  const launch::Directions directions = launch::read_directions(options.addresses);
+  // The launcher's own copy is still right if the user's file has been replaced.
+  if (options.key_file.empty())
+    options.key_file =
+        directions.mailbox.empty() ? directions.key_file : directions.mailbox / "key";
   if (options.key_file.empty()) options.key_file = options.folder / "key";
 }
 
@@ -87,16 +90,43 @@ observe::Survey take_survey(const StatusOptions& options) {
           .speed = job.speed,
           .heartbeat = job.timeouts.heartbeat,
           .earlier = answers(std::move(earlier)),
-          .latest = answers(ask_nodes(addresses, key, questions, options.patience))};
+          .latest = answers(ask_nodes(addresses, key, questions, options.patience)),
+          .hosts = runtime::host_names(addresses)};
+}
+
+int stop(fs::path folder) {
+  using namespace std::chrono_literals;
+  constexpr auto kElsewhere = "Run this on any machine of the job";
+  if (folder.empty()) folder = only_job(kElsewhere);
+  const fs::path mailbox = launch::read_directions(launch::directions_in(folder)).mailbox;
+  const runtime::StopOrder order{kBySignal + SIGTERM,
+                                 "`gridcast stop` was run on " + asio::ip::host_name()};
+  if (!runtime::Mailbox(mailbox).order_stop(order)) {
+    throw std::invalid_argument(fmt::format("{} leads to no launcher here. {}, without a folder",
+                                            folder.string(), kElsewhere));
+  }
+  const Time latest = std::chrono::steady_clock::now() + 30s;
+  while (launch::Scratch::in_use(mailbox)) {
+    if (std::chrono::steady_clock::now() > latest) {
+      throw std::runtime_error(fmt::format("the launcher of {} does not answer", mailbox.string()));
+    }
+    std::this_thread::sleep_for(50ms);
+  }
+  fmt::print("The job has ended on every machine in reach.\n");
+  return 0;
 }
 
 }  // namespace
 
+Action define_stop(CLI::App& command) {
+  const auto folder = std::make_shared<fs::path>();
+  add_job_folder(command, *folder);
+  return [folder] { return stop(*folder); };
+}
+
 Action define_status(CLI::App& command) {
   const auto options = std::make_shared<StatusOptions>();
-  command
-      .add_option("state", options->folder, "The job's --state folder, unless it is your only job.")
-      ->check(CLI::ExistingDirectory);
+  add_job_folder(command, options->folder);
   command.add_option("--addresses", options->addresses, "The file that says where nodes listen.")
       ->envname("GRIDCAST_ADDRESSES");
   command

@@ -41,7 +41,8 @@ Bulletin::Bulletin(asio::io_context& io, const Layout& layout, const runtime::Ke
       acceptor_(io),
       life_(random_life()),
       standings_(layout.machines.size()),
-      heard_at_(layout.machines.size()) {
+      heard_at_(layout.machines.size()),
+      refusing_(layout.machines.size()) {
   if (layout.machines.size() > 1) listen();
 }
 
@@ -52,8 +53,9 @@ void Bulletin::listen() {
         tcp::acceptor(io_, layout_.listen_everywhere ? tcp::endpoint(tcp::v4(), address.port)
                                                      : endpoint(address));
   } catch (const std::system_error& error) {
-    throw std::invalid_argument(
-        fmt::format("cannot listen on {}: {}; check --machine, or choose another --port",
+    throw runtime::PortTaken(
+        fmt::format("cannot listen on {}: {}; check --machine, end an earlier job with `gridcast "
+                    "stop`, or choose another --port",
                     address.text(), error.code().message()));
   }
   accept();
@@ -71,10 +73,19 @@ void Bulletin::accept() {
   });
 }
 
+void Bulletin::drop_closed_peers() {
+  peers_.remove_if([this](const std::shared_ptr<Peer>& peer) {
+    const Channel& channel = *peer->channel;
+    if (channel.open()) return false;
+    if (peer->called) refusing_[*peer->called] = channel.greeted() && !channel.proven();
+    return true;
+  });
+}
+
 // Strangers must not use up the descriptors that a restart needs. The oldest gives way, so a silent
 // crowd cannot keep out a launcher, which proves itself within one round trip.
 void Bulletin::make_room_for_caller() {
-  peers_.remove_if([](const std::shared_ptr<Peer>& peer) { return !peer->channel->open(); });
+  drop_closed_peers();
   const auto unproven = [](const std::shared_ptr<Peer>& peer) {
     return !peer->called && !peer->channel->proven();
   };
@@ -219,7 +230,8 @@ void Bulletin::merge(const std::vector<Standing>& theirs) {
 }
 
 bool Bulletin::lost(std::size_t machine) const {
-  return machine != layout_.self && ticks_ - heard_at_[machine] > kLostTicks;
+  return machine != layout_.self &&
+         (standings_[machine].left || ticks_ - heard_at_[machine] > kLostTicks);
 }
 
 void Bulletin::spread_standings() {
@@ -231,10 +243,10 @@ void Bulletin::spread_standings() {
 }
 
 void Bulletin::tick() {
-  peers_.remove_if([](const std::shared_ptr<Peer>& peer) {
+  for (const auto& peer : peers_) {
     if (peer->channel->tick() > kSilentChannelTicks) peer->channel->close();
-    return !peer->channel->open();
-  });
+  }
+  drop_closed_peers();
   if (finishing_) return;
   if (acceptor_.is_open() && !accepting_) accept();
   if (ticks_ % kCallTicks == 0) call_missing();

@@ -19,20 +19,27 @@
 #include "launch/census.hpp"
 #include "launch/channel.hpp"
 #include "launch/layout.hpp"
+#include "runtime/mailbox.hpp"
 
 namespace gridcast::launch {
 
 struct Standing {
-  std::uint64_t beat = 0;  // Orders one machine's standings. 0: it has not come.
-  std::uint64_t job = 0;   // A fingerprint of what it was asked to run.
+  std::uint64_t beat = 0;     // Orders one machine's standings. 0: it has not come.
+  std::uint64_t job = 0;      // A fingerprint of what must be the same on every machine.
+  std::uint64_t command = 0;  // Another, of the program's arguments.
+  bool joining = false;       // Some rank of its has called join(),
+  bool joined = false;        // and some call has returned.
+  bool left = false;          // It was interrupted.
   bool idle = false;
   bool finishing = false;
   bool stopped = false;
   bool any_ended = false;  // Of its processes, so that the others take a census.
   CensusReport census;
-  std::optional<Count> stranded;  // Why it has stopped, if that is why.
+  std::optional<Count> stranded;            // Why it has stopped, if that is why.
+  std::optional<runtime::StopOrder> order;  // Likewise.
   auto fields() {
-    return std::tie(beat, job, idle, finishing, stopped, any_ended, census, stranded);
+    return std::tie(beat, job, command, joining, joined, left, idle, finishing, stopped, any_ended,
+                    census, stranded, order);
   }
   bool operator==(const Standing&) const = default;
 };
@@ -43,7 +50,7 @@ class Bulletin {
   static constexpr std::ptrdiff_t kMostUnprovenCallers = 64;
   using Listener = std::function<void(std::size_t machine, std::string_view line)>;
 
-  // Throws std::invalid_argument if this machine's port is taken.
+  // Throws runtime::PortTaken if this machine's port cannot be had.
   Bulletin(asio::io_context& io, const Layout& layout, const runtime::Key& key, Listener listener);
 
   void publish(std::string line);
@@ -52,6 +59,9 @@ class Bulletin {
   const std::vector<Standing>& standings() const { return standings_; }
   // Judged by this launcher's own ticks, so that no clocks need agree.
   bool lost(std::size_t machine) const;
+  // Whether its launcher answered the last call, but hung up on this one's signature. Only those
+  // that this one calls can be known to.
+  bool refuses(std::size_t machine) const { return refusing_[machine]; }
 
   // Entries that came when they were already held.
   std::size_t repeats() const { return repeats_; }
@@ -90,6 +100,7 @@ class Bulletin {
 
   void listen();
   void accept();
+  void drop_closed_peers();
   void make_room_for_caller();
   void connect(asio::ip::tcp::socket socket, std::optional<std::size_t> machine);
   void call_missing();
@@ -117,6 +128,7 @@ class Bulletin {
   std::size_t repeats_ = 0;
   std::vector<Standing> standings_;
   std::vector<std::size_t> heard_at_;  // The tick at which each machine's beat last rose.
+  std::vector<bool> refusing_;
   std::size_t ticks_ = 0;
   bool accepting_ = false;
   bool news_ = false;

@@ -29,6 +29,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   bool open() const { return !closed_; }
   bool proven() const { return received_ > 0; }
+  // Whether the other side sent its challenge, as a launcher does, whatever its key.
+  bool greeted() const { return theirs_.has_value(); }
   // Counts a tick, and returns how many have passed since bytes last came.
   int tick() { return ++silent_ticks_; }
 

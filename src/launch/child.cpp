@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <termios.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -36,6 +38,23 @@ std::vector<std::string> environment(const std::map<std::string, std::string>& v
   }
   for (const auto& [name, value] : variables) entries.push_back(fmt::format("{}={}", name, value));
   return entries;
+}
+
+// As pipe2() does, but of a terminal that passes all bytes on as they are.
+bool open_terminal(int (&ends)[2]) {
+  constexpr int kFlags = O_RDWR | O_NOCTTY | O_CLOEXEC;
+  ends[0] = ::posix_openpt(kFlags);
+  if (ends[0] < 0) return false;
+  ends[1] = ::unlockpt(ends[0]) == 0 ? ::ioctl(ends[0], TIOCGPTPEER, kFlags) : -1;
+  if (ends[1] < 0) {
+    ::close(ends[0]);
+    return false;
+  }
+  termios raw{};
+  ::tcgetattr(ends[1], &raw);
+  ::cfmakeraw(&raw);
+  ::tcsetattr(ends[1], TCSANOW, &raw);
+  return true;
 }
 
 // Between fork and exec, so nothing here may allocate.
@@ -88,9 +107,9 @@ class Child::Output : public std::enable_shared_from_this<Output> {
       : pipe_(io), stream_(stream), reader_(std::move(reader)) {}
 
   // Returns the end for the child to write to.
-  int open() {
+  int open(bool terminal) {
     int ends[2];
-    if (::pipe2(ends, O_CLOEXEC) != 0) {
+    if (!(terminal && open_terminal(ends)) && ::pipe2(ends, O_CLOEXEC) != 0) {
       throw std::system_error(errno, std::generic_category(), "cannot make a pipe");
     }
     pipe_.assign(ends[0]);
@@ -120,6 +139,7 @@ class Child::Output : public std::enable_shared_from_this<Output> {
   ssize_t read() {
     std::array<char, 1 << 16> bytes;
     const ssize_t size = ::read(pipe_.native_handle(), bytes.data(), bytes.size());
+    if (size < 0 && errno == EIO) return 0;  // That is how a terminal ends.
     std::string_view rest(bytes.data(), std::max<ssize_t>(size, 0));
     for (std::size_t end = 0; (end = rest.find('\n')) != std::string::npos;) {
       reader_(stream_, std::exchange(partial_, {}).append(rest.substr(0, end)));
@@ -143,7 +163,8 @@ Child::Child(asio::io_context& io, const Command& command, const Reader& reader)
   const std::vector<std::string> entries = environment(command.variables);
   std::vector<char*> arguments = pointers(command.arguments);
   std::vector<char*> variables = pointers(entries);
-  const std::array<int, 2> ends = {outputs_[0]->open(), outputs_[1]->open()};
+  const std::array<int, 2> ends = {outputs_[0]->open(command.terminal_output),
+                                   outputs_[1]->open(false)};
   const int launcher = ::getpid();
 
   // The launcher's handlers must not run in the child.

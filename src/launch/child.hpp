@@ -16,6 +16,7 @@ struct Command {
   std::vector<std::string> arguments;
   std::map<std::string, std::string> variables;  // These replace the launcher's own.
   bool reads_input = false;
+  bool terminal_output = false;  // It gets a pipe all the same if the machine has no terminal left.
   std::optional<int> core;
   bool fixed_addresses = false;
   std::string full_folder;  // Where its writes must fail, if anywhere.

@@ -1,9 +1,12 @@
 #include "launch/directions.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 
+#include "launch/scratch.hpp"
 #include "observe/own_files.hpp"
 
 namespace gridcast::launch {
@@ -12,15 +15,23 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kBeforeKeyFile = "# key-file: ";
+constexpr std::string_view kBeforeMailbox = "# mailbox: ";
+
+bool has_my_launcher(const fs::path& folder) {
+  struct stat status {};
+  return ::lstat(folder.c_str(), &status) == 0 && status.st_uid == ::geteuid() &&
+         Scratch::in_use(folder);
+}
 
 }  // namespace
 
 fs::path directions_in(const fs::path& folder) { return folder / "gridcast-job"; }
 
 void leave_directions(const fs::path& folder, std::span<const runtime::NodeAddress> addresses,
-                      const fs::path& key_file) {
-  const std::string text = fmt::format("{}{}\n{}", kBeforeKeyFile, key_file.string(),
-                                       runtime::addresses_text(addresses));
+                      const fs::path& key_file, const fs::path& mailbox) {
+  const std::string text =
+      fmt::format("{}{}\n{}{}\n{}", kBeforeKeyFile, key_file.string(), kBeforeMailbox,
+                  mailbox.string(), runtime::addresses_text(addresses));
   try {
     observe::replace_file(directions_in(folder), directions_in(folder).concat(".draft"), text);
   } catch (const std::runtime_error&) {
@@ -28,10 +39,27 @@ void leave_directions(const fs::path& folder, std::span<const runtime::NodeAddre
   }
 }
 
-fs::path key_file_named_in(const fs::path& addresses) {
-  std::string line;
-  std::getline(std::ifstream(addresses), line);
-  return line.starts_with(kBeforeKeyFile) ? line.substr(kBeforeKeyFile.size()) : "";
+Directions read_directions(const fs::path& file) {
+  Directions found;
+  std::ifstream in(file);
+  for (std::string line; std::getline(in, line);) {
+    if (line.starts_with(kBeforeKeyFile)) found.key_file = line.substr(kBeforeKeyFile.size());
+    if (line.starts_with(kBeforeMailbox)) found.mailbox = line.substr(kBeforeMailbox.size());
+  }
+  // A shared state folder may name another machine's, and then anyone could make one of that name.
+  if (!has_my_launcher(found.mailbox)) found.mailbox.clear();
+  return found;
+}
+
+std::vector<fs::path> running_launchers() {
+  std::vector<fs::path> found;
+  for (const fs::path& folder : fs::directory_iterator(fs::temp_directory_path())) {
+    if (folder.filename().string().starts_with("gridcast-") && has_my_launcher(folder) &&
+        ::access(directions_in(folder).c_str(), R_OK) == 0) {
+      found.push_back(folder);
+    }
+  }
+  return found;
 }
 
 }  // namespace gridcast::launch

@@ -1,6 +1,6 @@
-// How `gridcast status` finds a running job. The launcher leaves a file in its temporary folder,
-// and in the state folder. It is an address file whose first line, a comment, says where the key
-// is. The key itself is never copied.
+// How `gridcast status`, `stop` and `story` find a job. The launcher leaves a file in its temporary
+// folder, and in the state folder. It is an address file, whose first comments say where the key
+// and that temporary folder are. The key itself is never put in the state folder.
 #pragma once
 
 #include <filesystem>
@@ -10,14 +10,22 @@
 
 namespace gridcast::launch {
 
+struct Directions {
+  std::filesystem::path key_file;
+  std::filesystem::path mailbox;  // Empty unless that launcher is this user's, and runs here.
+};
+
 std::filesystem::path directions_in(const std::filesystem::path& folder);
 
 // Gives up quietly, since the job runs as well without them.
 void leave_directions(const std::filesystem::path& folder,
                       std::span<const runtime::NodeAddress> addresses,
-                      const std::filesystem::path& key_file);
+                      const std::filesystem::path& key_file, const std::filesystem::path& mailbox);
 
-// Empty if the file names none.
-std::filesystem::path key_file_named_in(const std::filesystem::path& addresses);
+// What the file does not say is empty.
+Directions read_directions(const std::filesystem::path& file);
+
+// The temporary folders of this user's launchers on this machine.
+std::vector<std::filesystem::path> running_launchers();
 
 }  // namespace gridcast::launch

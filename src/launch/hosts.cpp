@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <asio/io_context.hpp>
 #include <asio/ip/host_name.hpp>
 #include <asio/ip/tcp.hpp>
@@ -96,7 +97,12 @@ std::vector<std::string> expand_hosts(const std::string& list) {
     std::ifstream in(list);
     if (!in) throw std::invalid_argument("cannot read the host file " + list);
     for (std::string line; std::getline(in, line);) {
-      expand_list(line.substr(0, line.find('#')), hosts);
+      // Open MPI's `slots=4` and MPICH's `host:4` count processes, which the grid decides here.
+      for (std::string_view word :
+           words(std::string_view(line).substr(0, line.find('#')), " \t\r")) {
+        if (std::ranges::count(word, ':') == 1) word = word.substr(0, word.find(':'));
+        if (word.find('=') == std::string_view::npos) expand_list(word, hosts);
+      }
     }
   } else {
     expand_list(list, hosts);

@@ -26,11 +26,15 @@ struct Job {
   int ranks_per_node = 1;
   std::vector<std::string> program;             // With its arguments.
   std::map<std::string, std::string> settings;  // For every rank, by the names in the table.
+  // Whatever else must be the same on every machine. The program and its arguments may differ.
+  std::string terms;
   Cluster cluster;
   std::filesystem::path state;  // Holds the nodes' state folders. Empty: temporary.
   // Gives up address space randomization if the job stays on loopback. Processes that share a core
   // then share its branch predictions too, which saves a tenth of the CPU.
   bool fixed_addresses = false;
+  // Whether standard output is a terminal, to which programs write each line at once.
+  bool terminal_output = false;
   int restarts = 0;  // How often each node is restarted if it dies by itself.
 };
 

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <asio/signal_set.hpp>
 #include <asio/steady_timer.hpp>
+#include <set>
 
 #include "launch/bulletin.hpp"
 #include "launch/capacity.hpp"
 #include "launch/directions.hpp"
+#include "launch/rerun.hpp"
 #include "launch/share.hpp"
 
 namespace gridcast::launch {
@@ -19,6 +21,11 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kGrace = std::chrono::seconds(2);  // Between asking to end, and SIGKILL.
 constexpr std::size_t kTendTicks = 2;
 constexpr std::size_t kCensusTicks = 10;
+// When to say which machines are awaited: after 2 s, and then every 20.
+constexpr std::size_t kFirstReminderTick = 40;
+constexpr std::size_t kReminderTicks = 400;
+// For word from other machines that the job has had its first map after all.
+constexpr std::size_t kDeserterTicks = 30;
 // With an isolation timeout up to this, a stranded job is left to hear `isolated` and act on it.
 constexpr Duration kTolerableWait = std::chrono::minutes(1);
 
@@ -28,18 +35,25 @@ std::size_t checked_size(const Layout& layout) {
 }
 
 runtime::SettingTexts write_files(const Job& job, const Layout& layout, const Scratch& scratch) {
-  std::filesystem::path key = job.cluster.key_file;
-  if (key.empty() && layout.machines.size() > 1) {
+  const std::filesystem::path& given = job.cluster.key_file;
+  if (given.empty() && layout.machines.size() > 1) {
     throw std::invalid_argument(
         "several machines or tasks need the same --key-file; make one with: "
         "(umask 077; head -c 32 /dev/urandom > job.key)");
   }
-  if (key.empty()) runtime::Key::create_file(key = scratch.folder() / "key");
-  key = std::filesystem::absolute(key);
+  // Ranks read a copy, so that restarts still work if the user's file is replaced.
+  const std::filesystem::path key = scratch.folder() / "key";
+  if (given.empty()) {
+    runtime::Key::create_file(key);
+  } else {
+    runtime::Key::read(given);
+    std::filesystem::copy_file(given, key);
+  }
   runtime::write_addresses(scratch.folder() / "addresses", layout.addresses);
-  leave_directions(scratch.folder(), layout.addresses, key);
+  leave_directions(scratch.folder(), layout.addresses, key, scratch.folder());
   return {{"key-file", key},
           {"addresses", scratch.folder() / "addresses"},
+          {"mailbox", scratch.folder()},
           {"job-name", layout.job_name}};
 }
 
@@ -52,19 +66,37 @@ runtime::Key launchers_key(const runtime::SettingTexts& files) {
 // Paths and addresses may differ from machine to machine, so they are left out.
 std::uint64_t fingerprint(const Job& job) {
   return std::hash<std::string>()(fmt::format(
-      "{} {} {} {}", job.map.shape().describe(), runtime::nodes_text(job.map.live_nodes()),
-      runtime::links_text(job.map.cuts()), job.ranks_per_node));
+      "{} {} {} {} {}", job.map.shape().describe(), runtime::nodes_text(job.map.live_nodes()),
+      runtime::links_text(job.map.cuts()), job.ranks_per_node, job.terms));
+}
+
+// The program's folder may differ too.
+std::uint64_t command_fingerprint(const Job& job) {
+  if (!job.terms.empty()) return 0;  // Those say all that matters.
+  return std::hash<std::string>()(
+      fmt::format("{} {}", std::filesystem::path(job.program.at(0)).filename().string(),
+                  fmt::join(std::span(job.program).subspan(1), " ")));
+}
+
+std::string first_few(const std::vector<std::string>& names) {
+  constexpr std::size_t kMost = 32;
+  if (names.size() <= kMost) return fmt::format("{}", fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(std::span(names).first(kMost), ", "),
+                     names.size() - kMost);
 }
 
 }  // namespace
 
+int Exit::status() const { return signal == 0 ? code : 128 + signal; }
+
+std::string Exit::describe() const {
+  return signal == 0 ? fmt::format("exited with code {}", code)
+                     : "was ended by " + observe::signal_name(signal);
+}
+
 std::string Ending::trouble() const {
-  if (!never_came.empty()) {
-    return fmt::format(
-        "nothing was started, because these machines never came: {}. Run the same command there, "
-        "with the same hosts, key and port",
-        fmt::join(never_came, ", "));
-  }
+  if (order) return "the job was ended, because " + order->why;
+  if (!never_came.empty()) return "nothing was started, because " + never_came;
   if (lost.empty()) return stranded;
   return fmt::format("these machines were lost, and did not come back: {}", fmt::join(lost, ", "));
 }
@@ -81,9 +113,13 @@ class Launcher::Parts {
         bulletin_(io_, layout_, launchers_key(files_),
                   [&observer](std::size_t machine, auto line) { observer.heard(machine, line); }),
         census_(io_, layout_.addresses, runtime::Key::read(files_.at("key-file"))),
-        standing_{.job = fingerprint(job_)} {
+        standing_{.job = fingerprint(job_), .command = command_fingerprint(job_)} {
+    if (layout_.machines.size() > 1) accept_reruns(job_, mailbox_);
     // By now the share has made the state folder, and checked who controls it.
-    if (!job_.state.empty()) leave_directions(job_.state, layout_.addresses, files_.at("key-file"));
+    if (job_.state.empty()) return;
+    const std::filesystem::path& key = job_.cluster.key_file;
+    leave_directions(job_.state, layout_.addresses, key.empty() ? key : absolute(key),
+                     scratch_.folder());
   }
 
   const Job& job() const { return job_; }
@@ -92,8 +128,10 @@ class Launcher::Parts {
   Bulletin& bulletin() { return bulletin_; }
 
   bool reports() const {
+    // A signal to every task leaves the report with the first.
     const auto before = [&](const Standing& it, std::size_t machine) {
-      return machine < layout_.self && it.beat > 0 && !bulletin_.lost(machine);
+      return machine < layout_.self && it.beat > 0 &&
+             (!bulletin_.lost(machine) || (it.left && ending_.signal != 0));
     };
     return !layout_.tasks || machines_that(before).empty();
   }
@@ -154,6 +192,10 @@ class Launcher::Parts {
       await_signal();
       children_ended_ = true;
       if (signal == SIGCHLD) return;
+      if (signal == SIGINT && ending_.signal == 0 && phase_ == Phase::running &&
+          layout_.machines.size() > 1 && !layout_.tasks) {
+        tell("only this machine leaves the job. To end it all, run `gridcast stop` on any other");
+      }
       end_processes(ending_.signal == 0 ? signal : SIGKILL);
       ending_.signal = signal;
     });
@@ -165,6 +207,9 @@ class Launcher::Parts {
   }
 
   void tick() {
+    ++ticks_;
+    // First, so that the ends that follow an abort are known to be no failures of their own.
+    if (phase_ != Phase::closing) take_orders();
     // Once a tick at most: thousands of processes may end at once, and each time all are looked at.
     if (std::exchange(children_ended_, false)) share_.collect();
     if (phase_ == Phase::gathering) gather();
@@ -175,6 +220,19 @@ class Launcher::Parts {
       return io_.stop();
     }
     at(Clock::now() + Bulletin::kTick, [this] { tick(); });
+  }
+
+  void take_orders() {
+    if (!standing_.stopped) standing_.order = mailbox_.stop_order();
+    for (const Standing& standing : bulletin_.standings()) {
+      if (!standing_.order) standing_.order = standing.order;
+    }
+    ending_.order = standing_.order;
+    if (standing_.order) stop();
+    if (ending_.signal != 0) return;
+    answer_reruns(mailbox_, [this] {
+      return phase_ == Phase::running ? share_.restart_the_ended() : std::vector<NodeId>();
+    });
   }
 
   template <class Test>
@@ -188,20 +246,51 @@ class Launcher::Parts {
     return names;
   }
 
+  void tell(const std::string& news) const {
+    if (reports()) fmt::print(stderr, "gridcast: {}\n", news);
+  }
+
+  // Empty once all have come.
+  std::string absence() const {
+    const auto absent = machines_that([](const Standing& it, auto) { return it.beat == 0; });
+    const auto refusing = machines_that(
+        [this](const Standing& it, auto at) { return it.beat == 0 && bulletin_.refuses(at); });
+    if (!refusing.empty()) {
+      return fmt::format(
+          "the launcher on {} answers, but has another key, or other --hosts or --port. A running "
+          "job keeps the key that it began with, as {}/gridcast-*/key on each machine",
+          first_few(refusing), scratch_.folder().parent_path().string());
+    }
+    if (absent.empty()) return {};
+    return fmt::format(
+        "these machines {}: {}. Run the same command there, with the same hosts, key and port",
+        Clock::now() < give_up_at_ ? "have not come yet" : "never came", first_few(absent));
+  }
+
   void gather() {
     bulletin_.stand(standing_);
-    const auto absent = machines_that([](const Standing& it, auto) { return it.beat == 0; });
     if (ending_.signal != 0) return close();
+    const std::string absent = absence();
     if (!absent.empty()) {
-      if (Clock::now() < give_up_at_) return;
-      ending_.never_came = absent;
-      return close();
+      if (Clock::now() >= give_up_at_ || standing_.stopped) {
+        ending_.never_came = absent;
+        return close();
+      }
+      if (ticks_ % kReminderTicks != kFirstReminderTick) return;
+      const auto left = std::chrono::ceil<std::chrono::seconds>(give_up_at_ - Clock::now());
+      return tell(fmt::format("waiting up to {} s more, because {}", left.count(), absent));
     }
     const auto others = machines_that([&](auto it, auto) { return it.job != standing_.job; });
     if (!others.empty()) {
-      refusal_ = fmt::format("the grid, or the ranks on a node, differ from those given on {}",
-                             fmt::join(others, ", "));
+      refusal_ = fmt::format(
+          "the grid, the ranks on a node, or the workload and its options differ from those given "
+          "on {}. Run the same command on every machine",
+          first_few(others));
       return close();
+    }
+    const auto odd = machines_that([&](auto it, auto) { return it.command != standing_.command; });
+    if (!odd.empty() && !layout_.tasks) {
+      tell(fmt::format("warning: the program or its arguments differ on {}", first_few(odd)));
     }
 
     phase_ = Phase::running;
@@ -212,21 +301,64 @@ class Launcher::Parts {
   void supervise() {
     const std::vector<Standing>& standings = bulletin_.standings();
     if (std::ranges::any_of(standings, &Standing::stopped)) stop();
-    if (++ticks_ % kTendTicks == 0)
-      share_.tend(std::ranges::any_of(standings, &Standing::finishing));
+    if (ticks_ % kTendTicks == 0) share_.tend(std::ranges::any_of(standings, &Standing::finishing));
     watch_majority();
+    watch_joining();
+    if (!standing_.stopped && ending_.signal == 0) watch_machines();
     if (share_.idle() && !standing_.idle) observer_.idle();
     bulletin_.deliver();
     standing_.idle = share_.idle();
     standing_.finishing = share_.finishing();
-    // An interrupted machine is lost to the job, and the others go on.
-    if (ending_.signal != 0) return standing_.idle ? close() : void();
+    if (ending_.signal != 0) return standing_.idle ? leave() : void();
     bulletin_.stand(standing_);
 
     const auto busy = [&](const Standing& it, auto at) { return !it.idle && !bulletin_.lost(at); };
     if (!machines_that(busy).empty()) return;
     ending_.lost = machines_that([](const Standing& it, auto) { return !it.idle; });
     close();
+  }
+
+  // An interrupted machine is lost to the job, and the others go on.
+  void leave() {
+    Standing last = bulletin_.standings()[layout_.self];
+    last.left = true;
+    bulletin_.stand(last);
+    close();
+  }
+
+  void watch_machines() {
+    for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
+      const Standing& standing = bulletin_.standings()[machine];
+      const std::string& name = layout_.machines[machine].name;
+      if (!bulletin_.lost(machine)) {
+        if (missed_.erase(machine) > 0) tell(name + " is back");
+      } else if (!standing.idle && missed_.insert(machine).second) {
+        std::vector<NodeId> nodes;
+        for (std::size_t node = 0; node < layout_.machine_of_node.size(); ++node) {
+          if (layout_.machine_of_node[node] == machine) nodes.push_back(node_id(node));
+        }
+        tell(fmt::format("{} {}{}. To bring it back, run the same command there", name,
+                         standing.left ? "was interrupted" : "has fallen silent",
+                         nodes.empty() ? "" : ", with " + observe::listed_nodes(nodes)));
+      }
+    }
+  }
+
+  // The first map needs every node, so those that wait for it would wait out `start-timeout`.
+  void watch_joining() {
+    const std::vector<Standing>& standings = bulletin_.standings();
+    if (standing_.stopped || std::ranges::any_of(standings, &Standing::joined)) return;
+    standing_.joined = mailbox_.read(runtime::Mailbox::kJoined).has_value();
+    standing_.joining = mailbox_.any_joining();
+    const auto& deserter = share_.deserter();
+    const bool in_vain = deserter && std::ranges::any_of(standings, &Standing::joining);
+    ticks_in_vain_ = in_vain ? ticks_in_vain_ + 1 : 0;
+    if (!deserter || ticks_in_vain_ != kDeserterTicks || standing_.joined) return;
+    const auto [rank, exit] = *deserter;
+    mailbox_.order_stop(
+        {std::max(exit.status(), 1),
+         fmt::format("rank {} {} before it joined, and the others cannot start without it", rank,
+                     exit.describe())});
   }
 
   void watch_majority() {
@@ -243,8 +375,7 @@ class Launcher::Parts {
     if (!standing_.stranded || !ending_.stranded.empty()) return;
     ending_.stranded = fmt::format(
         "the job was ended, because no majority can ever form again: only {} of the {} nodes of "
-        "map "
-        "{} can still vote. The rest have ended, and a restarted node has no vote",
+        "map {} can still vote. The rest have ended, and a restarted node has no vote",
         standing_.stranded->voters, standing_.stranded->map_size,
         static_cast<std::uint32_t>(standing_.stranded->epoch));
     stop();
@@ -274,6 +405,7 @@ class Launcher::Parts {
   Observer& observer_;
   Layout layout_;
   Scratch scratch_;
+  runtime::Mailbox mailbox_{scratch_.folder()};
   runtime::SettingTexts files_;
   asio::io_context io_;
   asio::signal_set signals_{io_};
@@ -286,12 +418,21 @@ class Launcher::Parts {
   std::vector<std::pair<Duration, std::function<void()>>> postponed_;
   Ending ending_;
   std::string refusal_;
+  std::set<std::size_t> missed_;  // Machines whose loss has been told.
   std::size_t ticks_ = 0;
+  std::size_t ticks_in_vain_ = 0;
   bool children_ended_ = false;
 };
 
-Launcher::Launcher(Job job, Observer& observer)
-    : parts_(std::make_unique<Parts>(std::move(job), observer)) {}
+Launcher::Launcher(const Job& job, Observer& observer) {
+  try {
+    parts_ = std::make_unique<Parts>(job, observer);
+  } catch (const runtime::PortTaken&) {
+    hand_over_to_earlier_launcher(job);
+    throw;
+  }
+}
+
 Launcher::~Launcher() = default;
 
 std::size_t Launcher::machines() const { return parts_->layout().machines.size(); }
@@ -299,6 +440,8 @@ std::size_t Launcher::machine() const { return parts_->layout().self; }
 const std::vector<NodeId>& Launcher::nodes() const { return parts_->share().nodes(); }
 const std::filesystem::path& Launcher::state() const { return parts_->share().state(); }
 bool Launcher::reports() const { return parts_->reports(); }
+bool Launcher::output_is_joined() const { return parts_->layout().tasks; }
+observe::Hosts Launcher::hosts() const { return runtime::host_names(parts_->layout().addresses); }
 Ending Launcher::run() { return parts_->run(); }
 void Launcher::strike(const Fault& fault) { parts_->strike(fault); }
 void Launcher::publish(std::string line) { parts_->bulletin().publish(std::move(line)); }

@@ -8,6 +8,8 @@
 #include "grid/placement.hpp"
 #include "launch/job.hpp"
 #include "launch/random_faults.hpp"
+#include "observe/wording.hpp"
+#include "runtime/mailbox.hpp"
 
 namespace gridcast::launch {
 
@@ -23,6 +25,9 @@ struct Exit {
   int signal = 0;
   bool expected = false;  // The launcher ended it: by a fault, with its node, or with the job.
   bool restarting = false;
+
+  int status() const;            // As a shell gives it.
+  std::string describe() const;  // "exited with code 4", "was ended by SIGSEGV"
 };
 
 enum class Stream : std::uint8_t { out, error };
@@ -44,10 +49,11 @@ class Observer {
 };
 
 struct Ending {
-  int signal = 0;                       // That interrupted the launcher.
-  std::vector<std::string> never_came;  // Machines, by name.
-  std::vector<std::string> lost;        // Silent at the end. What they published before was heard.
-  std::string stranded;                 // Why the job was ended, if it could never have gone on.
+  int signal = 0;                           // That interrupted the launcher.
+  std::string never_came;                   // Why nothing was started, if so.
+  std::optional<runtime::StopOrder> order;  // That ended the job.
+  std::vector<std::string> lost;  // Silent at the end. What they published before was heard.
+  std::string stranded;           // Why the job was ended, if it could never have gone on.
 
   // All but the signal, for the user. Empty if there is nothing to tell.
   std::string trouble() const;
@@ -56,7 +62,8 @@ struct Ending {
 class Launcher {
  public:
   // Throws std::invalid_argument for a job that cannot run here. Nothing starts before run().
-  Launcher(Job job, Observer& observer);
+  // Throws HandedOver if this machine's earlier launcher has restarted its nodes instead.
+  Launcher(const Job& job, Observer& observer);
   ~Launcher();
 
   std::size_t machines() const;
@@ -67,6 +74,8 @@ class Launcher {
   // Whether to report on the job as a whole. Where Slurm or mpirun joins the launchers' output,
   // only the first one in reach does.
   bool reports() const;
+  bool output_is_joined() const;  // As it is there.
+  observe::Hosts hosts() const;
   // This machine's, without the dead.
   const std::vector<NodeId>& nodes() const;
   const std::filesystem::path& state() const;  // Holds their state folders.

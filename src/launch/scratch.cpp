@@ -1,6 +1,7 @@
 #include "launch/scratch.hpp"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -13,6 +14,19 @@
 #include "grid/invariant.hpp"
 
 namespace gridcast::launch {
+namespace {
+
+runtime::Descriptor open_folder(const std::filesystem::path& folder) {
+  return runtime::Descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+}  // namespace
+
+// Where the file system has no locks, any folder that exists counts as in use.
+bool Scratch::in_use(const std::filesystem::path& folder) {
+  const runtime::Descriptor opened = open_folder(folder);
+  return opened && ::flock(opened.get(), LOCK_SH | LOCK_NB) != 0;
+}
 
 Scratch::Scratch(std::size_t groups) {
   const char* parent = std::getenv("TMPDIR");
@@ -23,6 +37,8 @@ Scratch::Scratch(std::size_t groups) {
     throw std::invalid_argument("cannot create " + folder + ": " + std::strerror(errno));
   }
   folder_ = folder;
+  lock_ = open_folder(folder_);
+  ::flock(lock_.get(), LOCK_EX);
 
   void* shared = ::mmap(nullptr, (groups + 1) * sizeof(int), PROT_READ | PROT_WRITE,
                         MAP_SHARED | MAP_ANONYMOUS, -1, 0);

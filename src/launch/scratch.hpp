@@ -5,6 +5,8 @@
 #include <filesystem>
 #include <span>
 
+#include "runtime/descriptor.hpp"
+
 namespace gridcast::launch {
 
 class Scratch {
@@ -14,6 +16,9 @@ class Scratch {
   Scratch& operator=(const Scratch&) = delete;
   ~Scratch();
 
+  // Whether the process that made `folder` still runs. A machine that crashes leaves it behind.
+  static bool in_use(const std::filesystem::path& folder);
+
   const std::filesystem::path& folder() const { return folder_; }
   // Shared with the watcher. 0 is no group.
   std::span<int> groups() const { return groups_; }
@@ -22,6 +27,7 @@ class Scratch {
   [[noreturn]] void watch(int lifeline);
 
   std::filesystem::path folder_;
+  runtime::Descriptor lock_;
   std::span<int> groups_;
   int lifeline_ = -1;
   int watcher_ = 0;

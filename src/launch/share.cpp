@@ -10,10 +10,14 @@
 #include "launch/capacity.hpp"
 #include "launch/cores.hpp"
 #include "runtime/job.hpp"
+#include "runtime/mailbox.hpp"
 #include "runtime/placement_text.hpp"
 
 namespace gridcast::launch {
 namespace {
+
+// Linux has 4,096 for all users, and nobody can log in once they are gone.
+constexpr std::size_t kMostTerminals = 256;
 
 std::vector<NodeId> nodes_of(const std::vector<Rank>& ranks, int ranks_per_node) {
   std::vector<NodeId> nodes;
@@ -86,6 +90,7 @@ Share::Share(asio::io_context& io, const Job& job, const Layout& layout, const S
   reserved_ports_ = reserve_ports(layout, settings);
   const auto cores = choose_cores(layout.ranks.size(), settings);
   command_ = {find_program(job.program.at(0)), job.program, runtime::as_variables(texts)};
+  command_.terminal_output = job.terminal_output;
   command_.fixed_addresses = job.fixed_addresses && !texts.contains("listen") &&
                              layout.addresses.front().main.host.starts_with("127.");
 
@@ -110,6 +115,18 @@ void Share::start() {
   }
 }
 
+std::vector<NodeId> Share::restart_the_ended() {
+  std::vector<NodeId> numbers;
+  deserter_.reset();
+  for (auto& [number, node] : nodes_) {
+    if (ending_ || finishing_ || node.running()) continue;
+    node.crashed = true;
+    start(number, node, Disk::kept);
+    numbers.push_back(number);
+  }
+  return numbers;
+}
+
 void Share::start(NodeId number, Node& node, Disk disk) {
   if (node.starts > 0) disks_.prepare(number, disk);
   Command command = command_;
@@ -120,6 +137,7 @@ void Share::start(NodeId number, Node& node, Disk disk) {
     for (auto& [name, value] : runtime::as_variables(own)) command.variables[name] = value;
     // Only the terminal's foreground group may read it.
     command.reads_input = slot.process.rank == 0 && ::isatty(STDIN_FILENO) == 0;
+    command.terminal_output = command_.terminal_output && slot.group < kMostTerminals;
     command.core = slot.core;
     slot.child = std::make_unique<Child>(io_, command, [this, &slot](Stream stream, auto line) {
       observer_.wrote(slot.process, stream, line);
@@ -219,6 +237,11 @@ void Share::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
     kill(node);
   }
   exit.restarting = node.restart && !ending_;
+  const bool for_good = !exit.expected && !exit.restarting;
+  if (for_good && !deserter_ &&
+      !runtime::Mailbox(scratch_.folder()).read(runtime::Mailbox::joining(slot.process.rank))) {
+    deserter_ = {slot.process.rank, exit};
+  }
   observer_.ended(slot.process, exit);
   if (node.restart && !ending_ && !node.running()) start(number, node, *node.restart);
 }

@@ -27,8 +27,12 @@ class Share {
   // The nodes that have any process left.
   std::vector<NodeId> running() const;
   Duration isolation_timeout() const { return isolation_timeout_; }
+  // The first rank that ended for good without having joined.
+  const std::optional<std::pair<Rank, Exit>>& deserter() const { return deserter_; }
 
   void start();
+  // Returns those nodes. There are none once the job is coming to its end.
+  std::vector<NodeId> restart_the_ended();
   // Of a pause, this only does the stopping.
   void strike(const Fault& fault);
   void resume(const Fault& pause);
@@ -80,6 +84,7 @@ class Share {
   std::size_t running_ = 0;
   std::size_t times_tended_ = 0;
   Duration isolation_timeout_{};
+  std::optional<std::pair<Rank, Exit>> deserter_;
   bool any_ended_ = false;
   bool finishing_ = false;
   bool ending_ = false;

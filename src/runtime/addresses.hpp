@@ -11,6 +11,7 @@
 #include <filesystem>
 #include <map>
 #include <span>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,11 @@ struct HostPort {
 
   std::string text() const;
   auto operator<=>(const HostPort&) const = default;
+};
+
+// Another process listens where this one was to.
+struct PortTaken : std::invalid_argument {
+  using std::invalid_argument::invalid_argument;
 };
 
 struct NodeAddress {

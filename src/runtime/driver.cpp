@@ -11,6 +11,7 @@
 #include "runtime/kernel_counters.hpp"
 #include "runtime/placement_text.hpp"
 #include "runtime/quantities.hpp"
+#include "runtime/termination.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -82,6 +83,10 @@ void Driver::wait_and_work(Time latest, fabric::WorkingSet& set) {
 
 void Driver::work() {
   if (!node_ || stopping_) return;
+  if (const int signal = terminating_signal()) {
+    recorder_.save_last(signal);
+    let_termination_proceed();
+  }
   for (auto& [slot, order] : ranks_.take_orders()) command(slot, std::move(order));
   links_.deliver(*node_);
   const Time now = clock_now();

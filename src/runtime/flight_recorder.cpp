@@ -60,6 +60,12 @@ void FlightRecorder::save_new_map() {
   if (map_unsaved_) save();
 }
 
+void FlightRecorder::save_last(int signal) {
+  last_signal_ = signal;
+  save();
+  folder_.wait(4 * kDiskPatience);
+}
+
 void FlightRecorder::command(engine::Slot slot, const engine::Command& command) {
   if (const auto* issue = std::get_if<engine::Issue>(&command))
     tape_.issued(slot, *issue, clock_now());
@@ -119,8 +125,10 @@ void FlightRecorder::save() {
   if (!folder_.kept()) return;
   save_at_end_ = true;
   map_unsaved_ = false;
+  observe::Recording taken = tape_.recording(clock_now());
+  taken.ended_by = last_signal_;
   folder_.write("the flight recording",
-                [recording = tape_.recording(clock_now())](const std::filesystem::path& folder) {
+                [recording = std::move(taken)](const std::filesystem::path& folder) {
                   observe::save(recording, folder);
                 });
 }

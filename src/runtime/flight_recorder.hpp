@@ -18,6 +18,8 @@ class FlightRecorder : public membership::Witness {
   void observe(const membership::Event& event) override;
   // If one has been installed since the last save. That is in no hurry, so the driver says when.
   void save_new_map();
+  // Just before `signal` ends the process.
+  void save_last(int signal);
   void command(engine::Slot slot, const engine::Command& command);
   // Before the rank hears it, since a program may well exit on a failure.
   void notice(engine::Slot slot, const engine::Notice& notice);
@@ -39,6 +41,7 @@ class FlightRecorder : public membership::Witness {
   bool save_at_end_;
   bool map_unsaved_ = false;
   bool leaving_ = false;
+  int last_signal_ = 0;
   Duration patience_{};  // What was left of it after the last wait.
   Time last_waited_;
   observe::Tape tape_;

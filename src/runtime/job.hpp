@@ -46,7 +46,7 @@ struct Job {
 std::vector<HostPort> listening_places(const Settings& settings, const NodeAddress& own);
 // Keeps other users from an address for as long as it is held, while listen_on() still works for
 // this user. Calls are refused as if it were free. Empty if this process has no such address.
-// Throws std::invalid_argument if someone else has it.
+// Throws PortTaken if someone else has it.
 Descriptor reserve(const HostPort& address);
 // Port 0 takes any free one, and is filled in. Throws std::runtime_error.
 Descriptor listen_on(HostPort& address);

@@ -1,13 +1,16 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <iostream>
 
 #include "client/endpoint.hpp"
 #include "runtime/departure.hpp"
 #include "runtime/exit_guard.hpp"
 #include "runtime/log.hpp"
+#include "runtime/mailbox.hpp"
 #include "runtime/poller.hpp"
 #include "runtime/prefault.hpp"
+#include "runtime/termination.hpp"
 #include "runtime/way_to_node.hpp"
 
 namespace gridcast::runtime {
@@ -71,14 +74,48 @@ class RankEndpoint final : public client::Endpoint {
   std::unique_ptr<ExitHalt> exit_halt_;
 };
 
-std::unique_ptr<client::Endpoint> open_endpoint(const JoinOptions& options) {
+// Each process would otherwise be a whole job of one rank, and give a wrong sum without a word.
+void refuse_to_be_one_of_many_lone_jobs(const JoinOptions& options, const Settings& settings) {
+  if (options.exchange || settings.ranks() > 1 || options.settings.contains("grid") ||
+      std::getenv("GRIDCAST_GRID") != nullptr) {
+    return;
+  }
+  for (const auto& [variable, starter] : {std::pair("OMPI_COMM_WORLD_SIZE", "mpirun"),
+                                          {"PMI_SIZE", "mpirun"},
+                                          {"SLURM_STEP_NUM_TASKS", "srun"}}) {
+    const char* count = std::getenv(variable);
+    if (count == nullptr) continue;
+    if (std::strtol(count, nullptr, 10) < 2) return;
+    throw std::invalid_argument(fmt::format(
+        "{0} started {1} processes, and each would be a job of one rank. For one job on this "
+        "machine, use `gridcast run --grid 1x{1} -- {2}`. On many, put `{0}` before that and add "
+        "--key-file (docs/cluster.md). For jobs of one rank, set GRIDCAST_GRID=1x1",
+        starter, count, program_invocation_name));
+  }
+}
+
+Settings settings_to_join_with(const JoinOptions& options) {
   try {
-    const Settings settings = read_settings(options.settings);
+    Settings settings = read_settings(options.settings);
+    if (settings.mailbox.empty() && settings.rank == 0) {  // Otherwise the launcher has said it.
+      for (const std::string& warning : misspelt_variables()) Log(settings).warning(warning);
+    }
+    refuse_to_be_one_of_many_lone_jobs(options, settings);
+    return settings;
+  } catch (const std::exception& error) {
+    throw JoinError(error.what());
+  }
+}
+
+std::unique_ptr<client::Endpoint> open_endpoint(const JoinOptions& options,
+                                                const Settings& settings) {
+  try {
     if (!settings.first_map().live(settings.node())) {
       throw std::invalid_argument(settings.shape.describe(settings.node()) +
                                   " is declared dead, so it must not be started");
     }
     guard_exits(settings);
+    save_recording_on_termination(settings);
     Job job = options.exchange ? Job::from_exchange(settings, options.exchange)
                                : Job::from_files(settings);
     return std::make_unique<RankEndpoint>(std::move(job));
@@ -87,13 +124,41 @@ std::unique_ptr<client::Endpoint> open_endpoint(const JoinOptions& options) {
   }
 }
 
+// The notes let the launcher see that ranks wait for one that has ended without joining.
+Communicator open_world(const JoinOptions& options) {
+  const Settings settings = settings_to_join_with(options);
+  const Mailbox launcher(settings.mailbox);
+  launcher.leave(Mailbox::joining(settings.rank));
+  try {
+    Communicator world = client::open_world(open_endpoint(options, settings));
+    if (!launcher.read(Mailbox::kJoined)) launcher.leave(Mailbox::kJoined);
+    return world;
+  } catch (const JoinError&) {
+    launcher.take(Mailbox::joining(settings.rank));
+    throw;
+  }
+}
+
 }  // namespace
 }  // namespace gridcast::runtime
+
+void gridcast::abort(int code) {
+  code = code % 256 == 0 ? 1 : static_cast<unsigned char>(code);
+  std::cout.flush();
+  std::fflush(stdout);
+  const char* folder = std::getenv("GRIDCAST_MAILBOX");
+  const char* rank = std::getenv("GRIDCAST_RANK");
+  if (folder != nullptr && rank != nullptr) {
+    runtime::Mailbox(folder).order_stop(
+        {code, fmt::format("rank {} called abort({})", rank, code)});
+  }
+  ::_exit(code);
+}
 
 gridcast::Communicator gridcast::join(const JoinOptions& options) {
   using runtime::Launcher;
   runtime::finish_departures();
-  Communicator world = client::open_world(runtime::open_endpoint(options));
+  Communicator world = runtime::open_world(options);
   runtime::arrange_departure(world, options.exchange ? Launcher::other : Launcher::own);
   return world;
 }

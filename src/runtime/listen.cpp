@@ -100,8 +100,9 @@ Descriptor reserve(const HostPort& address) {
   } catch (const std::system_error& error) {
     // An address of another network namespace, for one, is left for its node to judge.
     if (error.code() != std::errc::address_in_use) return {};
-    throw std::invalid_argument(
-        fmt::format("cannot keep {} for a node: {}; choose another --port, or other addresses",
+    throw PortTaken(
+        fmt::format("cannot keep {} for a node: {}; end an earlier job with `gridcast stop`, or "
+                    "choose another --port, or other addresses",
                     address.text(), error.code().message()));
   }
 }

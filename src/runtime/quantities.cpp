@@ -35,6 +35,13 @@ std::size_t parse_size(std::string_view text) {
   return std::llround(parse_quantity(text,
                                      {{"", 1},
                                       {"B", 1},
+                                      // As in nccl-tests, a bare letter is a power of 1,024.
+                                      {"K", 0x1p10},
+                                      {"k", 0x1p10},
+                                      {"M", 0x1p20},
+                                      {"m", 0x1p20},
+                                      {"G", 0x1p30},
+                                      {"g", 0x1p30},
                                       {"kB", 1e3},
                                       {"MB", 1e6},
                                       {"GB", 1e9},

@@ -237,6 +237,8 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) { into.listen = text; }},
     {"state", "", "A folder in which node N keeps `node-N/`, for people to read.",
      [](Settings& into, Text text) { into.state = text; }},
+    {"mailbox", "", "A folder in which ranks leave notes for their launcher, which sets it.",
+     [](Settings& into, Text text) { into.mailbox = text; }},
     {"log", "warning", "What goes to standard error: `debug`, `info`, `warning` or `off`.",
      read_log},
     {"trace", "false",

@@ -1,9 +1,12 @@
 #include "runtime/settings.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
+#include <cstring>
+#include <numeric>
 #include <sstream>
 
 #include "runtime/quantities.hpp"
@@ -19,12 +22,40 @@ struct Given {
 };
 using Givens = std::map<std::string, Given, std::less<>>;
 
+// The fewest letters that must be added, dropped or changed to turn one text into the other.
+std::size_t edit_distance(std::string_view one, std::string_view other) {
+  std::vector<std::size_t> row(other.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const char letter : one) {
+    std::size_t diagonal = row[0]++;
+    for (std::size_t at = 1; at < row.size(); ++at) {
+      const std::size_t changed = diagonal + (letter == other[at - 1] ? 0 : 1);
+      diagonal = std::exchange(row[at], std::min({changed, row[at] + 1, row[at - 1] + 1}));
+    }
+  }
+  return row.back();
+}
+
+// The setting that `name` misspells or cuts short, if any.
+const Setting* nearest_setting(std::string name) {
+  for (char& letter : name) letter = letter == '_' ? '-' : static_cast<char>(tolower(letter));
+  const auto table = setting_table();
+  const auto distance = [&](const Setting& setting) { return edit_distance(name, setting.name); };
+  const auto nearest = std::ranges::min_element(table, {}, distance);
+  if (distance(*nearest) <= std::max<std::size_t>(2, name.size() / 4)) return &*nearest;
+  const auto longer = std::ranges::find_if(
+      table, [&](const Setting& setting) { return setting.name.starts_with(name + '-'); });
+  return longer == table.end() ? nullptr : &*longer;
+}
+
 const Setting& find_setting(std::string_view name, std::string_view origin) {
   const auto table = setting_table();
   const auto found = std::ranges::find(table, name, &Setting::name);
   if (found != table.end()) return *found;
-  throw std::invalid_argument(
-      fmt::format("{}: there is no such setting; docs/settings.md lists them", origin));
+  const Setting* meant = nearest_setting(std::string(name));
+  throw std::invalid_argument(fmt::format(
+      "{}: there is no such setting; {}", origin,
+      meant ? fmt::format("did you mean {}?", meant->name) : "docs/settings.md lists them"));
 }
 
 // Arrays become "5,77", arrays of arrays "0-1,8-9", and tables "broadcast=fences".
@@ -111,6 +142,21 @@ Settings read_settings(const SettingTexts& flags) {
   }
   check_together(settings);
   return settings;
+}
+
+// Other software may set variables such as GRIDCAST_HOME, so a name that is near none is let be.
+std::vector<std::string> misspelt_variables() {
+  constexpr std::string_view kPrefix = "GRIDCAST_";
+  std::vector<std::string> warnings;
+  for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
+    const std::string name(*entry, std::strcspn(*entry, "="));
+    const Setting* meant =
+        name.starts_with(kPrefix) ? nearest_setting(name.substr(kPrefix.size())) : nullptr;
+    if (meant == nullptr || meant->variable() == name) continue;
+    warnings.push_back(
+        fmt::format("{} is no setting, and is ignored; did you mean {}?", name, meant->variable()));
+  }
+  return warnings;
 }
 
 std::map<std::string, std::string> as_variables(const SettingTexts& texts) {

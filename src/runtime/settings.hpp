@@ -53,6 +53,7 @@ struct Settings {
   std::string job_name;
   std::string listen;
   std::filesystem::path state;
+  std::filesystem::path mailbox;
   LogLevel log = LogLevel::warning;
   bool trace = false;
   bool summary = false;
@@ -86,6 +87,8 @@ std::span<const Setting> setting_table();
 
 // `flags`, then GRIDCAST_* variables, then the settings file, then the table's fallbacks.
 Settings read_settings(const SettingTexts& flags = {});
+// A warning for each GRIDCAST_ variable that is no setting, but is spelt nearly as one.
+std::vector<std::string> misspelt_variables();
 // The variables, as NAME and VALUE, that pass `texts` on to another process.
 std::map<std::string, std::string> as_variables(const SettingTexts& texts);
 

@@ -32,6 +32,14 @@ class Languages(ProcessTest):
     def test_the_python_example_sums(self):
         self.check_example(*self.python("examples/sum.py"))
 
+    def test_a_python_program_can_abort_the_job(self):
+        self.built("python")
+        script = ("import gridcast, time; world = gridcast.join()\n"
+                  "gridcast.abort(9) if world.rank == 4 else time.sleep(999)")
+        output = self.execute(BUILD / "gridcast", "run", "--grid", "2x3", "--", sys.executable,
+                              "-c", script, succeeds=False, PYTHONPATH=BUILD / "python")
+        self.assertIn("rank 4 called abort(9)", output)
+
     def test_a_c_program_has_every_collective_and_outlives_a_node(self):
         self.check_api(self.built("tests/checks_c"))
 

@@ -51,7 +51,7 @@ TEST_F(Machines, OneWithAnotherKeyIsNotHeard) {
       gridcast run --grid 2x2 {0} --machine 0 --patience 2s -- true; code=$?; wait; exit $code)",
                       among("$A,$B")));
   EXPECT_EQ(result.code, 1);
-  EXPECT_THAT(result.output, HasSubstr("never came"));
+  EXPECT_THAT(result.output, AllOf(HasSubstr("has another key"), Not(HasSubstr("never came"))));
 }
 
 TEST_F(Machines, ThatWereGivenDifferentGridsRefuseToStart) {

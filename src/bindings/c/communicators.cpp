@@ -33,6 +33,8 @@ gridcast_status split_with(Split (Communicator::*method)(std::string_view, Argum
 using namespace gridcast;
 using namespace gridcast::c;
 
+void gridcast_abort(int code) { gridcast::abort(code); }
+
 gridcast_status gridcast_join(const char* const* settings, gridcast_comm** world) {
   return guarded([&] {
     gridcast_comm*& result = cleared(world);

@@ -19,7 +19,7 @@ module gridcast
   public :: gridcast_broadcast, gridcast_scatter, gridcast_gather, gridcast_allgather, &
     gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
     gridcast_halo, gridcast_split
-  public :: gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
+  public :: gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
 
   ! The last index of a halo's buffers.
   integer, parameter, public :: gridcast_east = 1, gridcast_south = 2, gridcast_west = 3, &

@@ -102,6 +102,10 @@ module gridcast_c
     type(c_ptr) function c_last_outcome() bind(c, name="gridcast_last_outcome")
       import
     end function
+    subroutine gridcast_abort(code) bind(c, name="gridcast_abort")
+      import
+      integer(c_int), value :: code
+    end subroutine
     subroutine c_free(comm) bind(c, name="gridcast_free")
       import
       type(c_ptr), value :: comm

@@ -214,6 +214,7 @@ PYBIND11_MODULE(_native, module) {
       .def(
           "test", [](Held& it) { return it.request->test(); }, WithoutGil());
   py::register_exception<JoinError>(module, "JoinError");
+  module.def("abort", &gridcast::abort);
   module.def(
       "join",
       [](std::map<std::string, std::string> settings) { return join({std::move(settings)}); },

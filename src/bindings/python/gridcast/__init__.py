@@ -9,12 +9,12 @@
 docs/api.md is the guide.
 """
 from ._native import Grid, JoinError, Outcome
-from .communicator import EAST, NORTH, SOUTH, WEST, Communicator, Request, join
+from .communicator import EAST, NORTH, SOUTH, WEST, Communicator, Request, abort, join
 from .failures import (DeadlineMissed, Evicted, Failure, Isolated, MembershipChanged, Mismatch,
                        Refused, RootGone)
 
 __all__ = [
-    "join", "Communicator", "Request", "Outcome", "Grid", "EAST", "SOUTH", "WEST", "NORTH",
+    "join", "abort", "Communicator", "Request", "Outcome", "Grid", "EAST", "SOUTH", "WEST", "NORTH",
     "JoinError", "Failure", "MembershipChanged", "RootGone", "Mismatch", "DeadlineMissed",
     "Refused", "Evicted", "Isolated",
 ]

@@ -1,6 +1,7 @@
 """Communicators and their collectives."""
 import functools
 import inspect
+import sys
 
 from . import _native, arrays
 from .calls import Call, int32, split_name
@@ -16,6 +17,15 @@ def join(**settings):
             name.replace("_", "-"): str(value).lower() if isinstance(value, bool) else str(value)
             for name, value in settings.items()
         }))
+
+
+def abort(code=1):
+    """Ends the whole job, whose launchers exit with `code`."""
+    try:
+        sys.stdout.flush()
+        sys.stderr.flush()
+    finally:
+        _native.abort(code)
 
 
 class Request:

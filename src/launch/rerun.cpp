@@ -1,0 +1,66 @@
+#include "launch/rerun.hpp"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "launch/directions.hpp"
+#include "launch/layout.hpp"
+#include "launch/scratch.hpp"
+#include "observe/wording.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kIdentity = "identity";
+constexpr std::string_view kRequest = "restart";
+constexpr std::string_view kAnswer = "restarted";
+
+// The key is no part of it, since the user's file may have been replaced since the job began.
+std::string identity(const Job& job) {
+  const Layout layout(job);
+  return fmt::format("{} {} {} {} {}", layout.job_name, layout.self, job.map.shape().describe(),
+                     job.terms,
+                     job.terms.empty() ? fmt::to_string(fmt::join(job.program, " ")) : "");
+}
+
+}  // namespace
+
+void accept_reruns(const Job& job, const runtime::Mailbox& mailbox) {
+  mailbox.leave(kIdentity, identity(job));
+}
+
+void answer_reruns(const runtime::Mailbox& mailbox,
+                   const std::function<std::vector<NodeId>()>& restart) {
+  if (!mailbox.take(kRequest)) return;
+  const std::vector<NodeId> nodes = restart();
+  mailbox.leave(kAnswer, nodes.empty() ? "" : observe::listed_nodes(nodes));
+}
+
+void hand_over_to_earlier_launcher(const Job& job) {
+  if (job.cluster.key_file.empty()) return;  // A job on one machine ends with its ranks.
+  const std::string own = identity(job);
+  for (const std::filesystem::path& folder : running_launchers()) {
+    const runtime::Mailbox earlier(folder);
+    if (earlier.read(kIdentity) != own || !earlier.leave(kRequest)) continue;
+    const Time latest = std::chrono::steady_clock::now() + 10s;
+    while (Scratch::in_use(folder) && std::chrono::steady_clock::now() < latest) {
+      std::this_thread::sleep_for(20ms);
+      const std::optional<std::string> nodes = earlier.take(kAnswer);
+      if (!nodes) continue;
+      if (nodes->empty()) {
+        throw std::invalid_argument(
+            "this job's launcher is already running here, and has no node to restart. "
+            "`gridcast status` says how the job is, and `gridcast stop` ends it");
+      }
+      throw HandedOver(fmt::format(
+          "this machine's earlier launcher is still running, and has restarted {}. Their output "
+          "and the job's result appear where it was started",
+          *nodes));
+    }
+  }
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,28 @@
+// A launcher outlives its ranks, to hear how the job ends. So the command that is run again after a
+// crash finds its port taken. It then asks that launcher to restart the nodes that have ended.
+#pragma once
+
+#include <functional>
+#include <stdexcept>
+
+#include "launch/job.hpp"
+#include "runtime/mailbox.hpp"
+
+namespace gridcast::launch {
+
+// No failure: the earlier launcher has done what was wanted, and the text says what.
+struct HandedOver : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Lets a later launcher of the same job and command find this one.
+void accept_reruns(const Job& job, const runtime::Mailbox& mailbox);
+// Calls `restart` if one has asked. It returns the nodes that it has restarted.
+void answer_reruns(const runtime::Mailbox& mailbox,
+                   const std::function<std::vector<NodeId>()>& restart);
+
+// Throws HandedOver, or std::invalid_argument if no node needed it. Returns if there is no such
+// launcher, or it ends meanwhile.
+void hand_over_to_earlier_launcher(const Job& job);
+
+}  // namespace gridcast::launch

@@ -1,0 +1,125 @@
+// What an operator sees and can do when one of three machines is in trouble.
+#include "shell.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+class OnCall : public Shell {
+ protected:
+  // `on HOST` becomes that machine's launcher, with a temporary folder of its own. `start` starts
+  // all three as $a, $b and $c, whose output goes to files of those names, and awaits their ranks.
+  Result play(const std::string& script) const {
+    return run(fmt::format(R"(set -m; mkdir $A $B $C
+        on() {{ TMPDIR=$PWD/$1 exec gridcast run --grid 3x2 {} --machine $1 $more -- {} l l l l l l; }}
+        start() {{
+          on $A &> a & a=$!; on $B &> b & b=$!; on $C &> c & c=$!
+          await test -s pid0 -a -s pid1 -a -s pid2 -a -s pid3 -a -s pid4 -a -s pid5
+        }}
+        codes() {{ for pid; do wait $pid 2> /dev/null; printf "code $?, "; done; echo; }}
+        {{ {}
+        }} > told 2>&1; sed "s/$A/A/g; s/$B/B/g; s/$C/C/g" told)",
+                           among("$A,$B,$C"), GRIDCAST_PLANNED_RANK, script));
+  }
+};
+
+TEST_F(OnCall, ALostMachineIsNamedByTheLaunchersByStatusAndInTheStory) {
+  const Result result = play(R"(more="--state state"; start; kill -9 $c
+      await grep -q silent a; TMPDIR=$A gridcast status; rm pid4 pid5
+      on $C & c=$!; await test -s pid4 -a -s pid5; await grep -q "'is back'" a
+      touch enough; codes $a $b $c; cat a; gridcast story state)");
+  EXPECT_THAT(
+      result.output,
+      AllOf(HasSubstr("C has fallen silent, with nodes 4-5"), HasSubstr("C is back"),
+            HasSubstr("To do       run the job's command again on C: no answer from nodes 4-5"),
+            HasSubstr("lost the link to node 4 at (2,0) of C"),
+            HasSubstr("code 0, code 0, code 0")));
+}
+
+TEST_F(OnCall, StopEndsTheJobOnEveryMachine) {
+  EXPECT_THAT(
+      play("start; TMPDIR=$B gridcast stop; codes $a $b $c; cat c").output,
+      AllOf(HasSubstr("code 143, code 143, code 143"), HasSubstr("`gridcast stop` was run")));
+}
+
+TEST_F(OnCall, ARerunAfterACrashRestartsTheNodesThatEnded) {
+  const Result result = play(R"(start; (on $C); echo too soon $?
+      kill -9 $(cat pid4) $(cat pid5); rm pid4 pid5; await grep -q "'rank 4'" a; await grep -q "'rank 5'" a
+      (on $C); echo rerun $?; await test -s pid4 -a -s pid5; touch enough; codes $a $b $c; cat a)");
+  EXPECT_THAT(result.output, AllOf(HasSubstr("too soon 2"), HasSubstr("has restarted nodes 4-5"),
+                                   HasSubstr("rerun 0"),
+                                   HasSubstr("rank 4 on node 4 at (2,0) of C was ended by SIGKILL"),
+                                   HasSubstr("code 0, code 0, code 0")));
+}
+
+TEST_F(OnCall, DeathsThatARerunMadeGoodAreNeitherToldAgainNorCounted) {
+  const Result result = play(R"(start; kill -9 $(cat pid4); await grep -q SIGKILL c
+      kill -INT $c; codes $c; grep -o "gridcast stop" c; await grep -q interrupted a; rm pid4 pid5
+      on $C & c=$!; await test -s pid4 -a -s pid5; touch enough; codes $a $b $c)");
+  EXPECT_THAT(result.output,
+              AllOf(HasSubstr("code 130"), HasSubstr("gridcast stop"), Not(HasSubstr("never")),
+                    HasSubstr("code 0, code 0, code 0"), Not(HasSubstr("SIGKILL"))));
+}
+
+TEST_F(OnCall, ANewKeyInTheSamePlaceBreaksNeitherRestartsNorStatus) {
+  const Result result = play(R"(more="--restarts 1"; start; head -c 32 /dev/urandom > key
+      old=$(cat pid4); rm pid4; kill -9 $old; await test -s pid4
+      TMPDIR=$A gridcast status
+      old=$(cat pid4); rm pid4; kill -9 $old; await grep -q "'rank 4'" a
+      (on $C); await test -s pid4; touch enough; codes $a $b $c)");
+  EXPECT_THAT(result.output,
+              AllOf(HasSubstr("Answers     6 nodes"), HasSubstr("has restarted node 4"),
+                    HasSubstr("code 0, code 0, code 0")));
+}
+
+TEST_F(OnCall, AMachineThatComesBackWithANewKeyIsToldSo) {
+  EXPECT_THAT(play(R"(start; kill -9 $c; codes $c; head -c 32 /dev/urandom > key
+      more="--patience 3s"; (on $C); touch enough; codes $a $b)")
+                  .output,
+              HasSubstr("nothing was started, because the launcher on A, B answers, but has "
+                        "another key"));
+}
+
+TEST_F(OnCall, WhatACrashedMachineLeftBehindIsNotTakenForAJob) {
+  EXPECT_THAT(play("start; cp -r $B/gridcast-* $A/gridcast-stale; TMPDIR=$A gridcast stop; "
+                   "touch enough; codes $a")
+                  .output,
+              HasSubstr("code 143"));
+}
+
+TEST_F(OnCall, AWarningNamesTheHostAtTheFarEndOfALink) {
+  const Result result = play(R"(more="--impair 1-3:300000:1000000:0s:0s"; start
+      await grep -q lossy a b; touch enough; wait; cat a b)");
+  EXPECT_THAT(result.output, testing::ContainsRegex(
+                                 "the link to node (1 at .0,1. of A|3 at .1,1. of B) is lossy"));
+}
+
+TEST_F(OnCall, ALauncherSaysWhomItWaitsFor) {
+  EXPECT_THAT(play("on $A &> a & await grep -qs waiting a; kill $!; wait; cat a").output,
+              HasSubstr("these machines have not come yet: B, C."));
+}
+
+TEST_F(OnCall, AHostFileForMpirunWillDo) {
+  EXPECT_EQ(run(fmt::format(R"(printf "$A slots=4 max_slots=8\n$B:4\n" > hosts
+      for m in $A $B; do gridcast run --grid 2x1 {} --machine $m -- echo & done | sort)",
+                            among("hosts")))
+                .output,
+            "[0] \n[1] \n");
+}
+
+TEST_F(OnCall, DifferentCommandsStopABenchmarkAndDrawAWarningOtherwise) {
+  const Result result = run(fmt::format(R"(for m in 0 1; do
+        gridcast bench {1}/workloads/one-broadcast.toml --grid 2x2 --scale 1000 {0} --machine $m --seed $m &
+      done; wait $!; echo code $?; wait
+      for m in 0 1; do gridcast run --grid 2x2 {0} --machine $m -- true $m & done; wait)",
+                                        among("$A,$B"), GRIDCAST_SOURCE));
+  EXPECT_THAT(result.output,
+              AllOf(HasSubstr("workload and its options differ"), HasSubstr("code 2"),
+                    HasSubstr("warning: the program or its arguments differ")));
+}
+
+}  // namespace
+}  // namespace gridcast::launch
