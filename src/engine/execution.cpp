@@ -59,7 +59,7 @@ Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffe
     seek(lane);
     wake(lane);
   }
-  note_trails();
+  note_routes();
 }
 
 void Execution::resume(std::shared_ptr<const plan::Program> rerouted) {
@@ -69,13 +69,15 @@ void Execution::resume(std::shared_ptr<const plan::Program> rerouted) {
   GRIDCAST_ASSERT(std::ranges::equal(program_->inlets, rerouted->inlets, same_channel) &&
                   std::ranges::equal(program_->outlets, rerouted->outlets, same_channel));
   program_ = std::move(rerouted);
-  note_trails();
+  note_routes();
   outbox_.clear();
+  ahead_.clear();
   for (Outlet& outlet : outlets_) outlet.awaits_resend = true;
   for (Index inlet = 0; inlet < inlets_.size(); ++inlet) {
     if (program_->inlets[inlet].peer == self_) continue;
     if (inlets_[inlet].read > 0) send_credit(inlet, {});
-    if (inlets_[inlet].received < inlets_[inlet].total) ask_to_resend(inlet);
+    if (inlets_[inlet].received < inlets_[inlet].total)
+      ask_to_resend(inlet, inlets_[inlet].received);
   }
 }
 
@@ -184,22 +186,35 @@ bool Execution::run() {
 bool Execution::empty_outbox() {
   while (!outbox_.empty()) {
     const plan::ChannelEnd& channel = program_->outlets[outbox_.front().outlet];
-    const bool is_untried =
-        outlets_[outbox_.front().outlet].credited == 0 && channel.route.hops() > 1;
+    const std::size_t turn = channel.split ? next_path(*channel.split) : 0;
+    const plan::Path* path = channel.split ? &program_->splits[*channel.split][turn] : nullptr;
+    const Route& route = path ? path->route : channel.route;
+    const bool relayed = path ? path->relayed : channel.relayed;
+    const bool is_untried = outlets_[outbox_.front().outlet].credited == 0 && route.hops() > 1;
     if (is_untried && bytes_for_untried_routes_ == 0) return false;
-    if (!router_.port_takes(label_.owner, channel.route.front())) return false;
+    if (!router_.port_takes(label_.owner, route.front())) return false;
     auto [outlet, packet] = outbox_.pop_front();
     if (is_untried)
       bytes_for_untried_routes_ -= std::min(bytes_for_untried_routes_, packet.payload.size);
     std::size_t& left_port = outlets_[outlet].left_port;
     if (packet.position < left_port) around_.resent_bytes += packet.payload.size;
     left_port = std::max(left_port, packet.position + packet.payload.size);
-    router_.send_data({.kind = channel.relayed ? fabric::Kind::relayed : fabric::Kind::data,
+    if (path) dealt_[*channel.split][turn] += packet.payload.size;
+    router_.send_data({.kind = relayed ? fabric::Kind::relayed : fabric::Kind::data,
                        .label = label_of(outlet, packet),
-                       .route = channel.route,
+                       .route = route,
                        .payload = std::move(packet.payload)});
   }
   return true;
+}
+
+// The one that is furthest behind its share, so that each path's packets are evenly spaced.
+std::size_t Execution::next_path(std::size_t split) const {
+  const std::vector<plan::Path>& paths = program_->splits[split];
+  const auto due = [&](std::size_t path) {
+    return (dealt_[split][path] + program_->packet_bytes / 2) / paths[path].parts;
+  };
+  return std::ranges::min(std::views::iota(std::size_t{0}, paths.size()), {}, due);
 }
 
 // A turn lasts until it has filled a packet, so that short fragments share one.
@@ -307,12 +322,11 @@ void Execution::send_credit(Index to, Duration patience) {
                        patience);
 }
 
-void Execution::ask_to_resend(Index inlet) {
+void Execution::ask_to_resend(Index inlet, std::size_t position) {
   const plan::ChannelEnd& channel = program_->inlets[inlet];
-  router_.send_control(
-      {.kind = fabric::Kind::control,
-       .label = labelled(label_, Verb::resend, channel.tag, inlets_[inlet].received),
-       .route = channel.route});
+  router_.send_control({.kind = fabric::Kind::control,
+                        .label = labelled(label_, Verb::resend, channel.tag, position),
+                        .route = channel.route});
 }
 
 // A sum may write over a partial result that it has sent. Only one lane ever writes these bytes.
@@ -383,14 +397,23 @@ void Execution::on_data(fabric::Packet packet) {
 void Execution::deliver(NodeId from, const fabric::Label& label, Payload payload) {
   const auto found = inlet_by_name_.find(channel_name(from, label.tag));
   if (found == inlet_by_name_.end()) return;
-  Inlet& inlet = inlets_[found->second];
-  if (label.amount != static_cast<std::uint32_t>(inlet.received)) return;
-  if (payload.size == 0) return ask_to_resend(found->second);
-  if (payload.size > inlet.total - inlet.received) return;
-  inlet.received += payload.size;
-  inlet.waiting.push_back(std::move(payload));
-  if (static_cast<Verb>(label.verb) == Verb::data_awaited) inlet.awaited = inlet.received;
-  wake(inlet.lane);
+  const Index to = found->second;
+  Inlet& inlet = inlets_[to];
+  const std::uint32_t lead = label.amount - static_cast<std::uint32_t>(inlet.received);
+  const std::size_t position = inlet.received + lead;
+  const std::size_t limit = std::min(inlet.total, inlet.read + allowance(program_->inlets[to]));
+  if (position + std::max<std::size_t>(payload.size, 1) > limit) return;
+  if (payload.size == 0) return ask_to_resend(to, position);
+  Arrived packet{std::move(payload), static_cast<Verb>(label.verb) == Verb::data_awaited};
+  if (lead > 0) return void(ahead_.try_emplace({to, position}, std::move(packet)));
+  for (;;) {
+    inlet.received += packet.payload.size;
+    inlet.waiting.push_back(std::move(packet.payload));
+    if (packet.awaited) inlet.awaited = inlet.received;
+    auto next = ahead_.extract({to, inlet.received});
+    if (!next) return wake(inlet.lane);
+    packet = std::move(next.mapped());
+  }
 }
 
 void Execution::on_credit(const fabric::Packet& packet) { grant(packet.source, packet.label); }
@@ -418,14 +441,16 @@ void Execution::on_resend(const fabric::Packet& packet) {
       packet.label.amount - static_cast<std::uint32_t>(outlet.credited);
   const std::size_t position = outlet.credited + uncredited;
 
-  outlet.awaits_resend = false;
-  outbox_.erase_if([&](const Outgoing& waiting) { return waiting.outlet == to; });
+  const bool lost_all = std::exchange(outlet.awaits_resend, false);
   for (const Kept& kept : outlet.kept) {
-    if (kept.position >= position) outbox_.push_back({to, with_its_bytes(kept)});
+    if (lost_all && kept.position >= position) outbox_.push_back({to, with_its_bytes(kept)});
+    if (!lost_all && kept.position == position) outbox_.insert(0, {to, with_its_bytes(kept)});
   }
 }
 
-void Execution::note_trails() {
+void Execution::note_routes() {
+  dealt_.clear();
+  for (const std::vector<plan::Path>& paths : program_->splits) dealt_.emplace_back(paths.size());
   trails_.assign(inlets_.size(), {});
   for (Index lane = 0; lane < cursors_.size(); ++lane) {
     for (const plan::Step& step : program_->lanes[lane].steps | std::views::reverse) {

@@ -2,22 +2,27 @@
 //
 // A program cannot observe timing, so it gives the same bits however often its streams are
 // interrupted, as long as each byte arrives once and in order. To that end a writer keeps what it
-// has sent until it is credited, which is one window at most, and goes back when its reader says
-// so:
+// has sent until it is credited, which is one window at most, and sends it again when its
+// reader says so:
 //
 //   A link lost a packet. The packet's header arrives in its place (see fabric::LinkSession). The
-//   reader answers with `resend`, and drops what follows the hole.
+//   reader answers with `resend`, and the writer sends that one packet again.
 //
-//   A new map dropped all packets. Every reader says `resend`, and every writer waits for that.
+//   A new map dropped all packets. Every reader says `resend`, and every writer waits for that
+//   and goes on from there.
+//
+// A packet may overtake others, after a loss or where a flow is split among several paths. The
+// reader then keeps it, within the same window, until its turn comes.
 //
 // Most bytes that a node passes on, it also writes to its output. It then notes where, and holds no
 // second copy, which would push the next packets out of the cache.
 //
-// A reader asks only for bytes that can no longer come, and a route keeps its packets in order. So
-// once a reader has all its bytes no copy of them is left on any link, to meet a later plan's.
+// A reader asks only for bytes that can no longer come, so only one copy of a packet is ever on its
+// way. Once a reader has all its bytes no copy of them is left on any link, to meet a later plan's.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <map>
 
 #include "engine/buffers.hpp"
 #include "engine/surroundings.hpp"
@@ -65,6 +70,10 @@ class Execution {
     std::size_t credited = 0;
     std::size_t awaited = 0;  // The writer wants to hear when this much has been read.
   };
+  struct Arrived {
+    Payload payload;
+    bool awaited = false;
+  };
   struct Kept {
     Payload payload;  // Only its size counts if the bytes are in the output.
     std::size_t position = 0;
@@ -100,7 +109,7 @@ class Execution {
   };
 
   void survey_lane(Index lane);
-  void note_trails();
+  void note_routes();
   void seek(Index lane);
   const plan::Step& step_of(Index lane) const;
   bool can_fire(Index lane);
@@ -114,7 +123,7 @@ class Execution {
   Payload take(Index inlet, std::size_t size);
   void return_credit(Index inlet);
   void send_credit(Index inlet, Duration patience);
-  void ask_to_resend(Index inlet);
+  void ask_to_resend(Index inlet, std::size_t position);
   void write(Index outlet, const Payload& payload, std::optional<std::size_t> output_offset,
              bool awaited);
   void write_output(Index lane, plan::Range range, const Payload& value);
@@ -124,6 +133,7 @@ class Execution {
   void grant(NodeId from, const fabric::Label& label);
   fabric::Label label_of(Index outlet, const Kept& packet) const;
   bool empty_outbox();
+  std::size_t next_path(std::size_t split) const;
 
   std::shared_ptr<const plan::Program> program_;
   Buffers buffers_;
@@ -136,7 +146,9 @@ class Execution {
   std::vector<Outlet> outlets_;
   ByName inlet_by_name_;
   ByName outlet_by_name_;
-  std::vector<Trail> trails_;  // By inlet.
+  std::vector<Trail> trails_;                               // By inlet.
+  std::map<std::pair<Index, std::size_t>, Arrived> ahead_;  // Of their turn, by inlet and position.
+  std::vector<std::vector<std::size_t>> dealt_;             // Bytes, by split and then by path.
   std::vector<Cursor> cursors_;
   std::size_t unfinished_lanes_;
 

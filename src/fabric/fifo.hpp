@@ -45,10 +45,6 @@ class Fifo {
     std::rotate(begin(), wanted, wanted + 1);
     return pop_front();
   }
-  template <class Predicate>
-  void erase_if(Predicate predicate) {
-    items_.erase(std::remove_if(begin(), end(), predicate), end());
-  }
   void clear() {
     items_.clear();
     first_ = 0;

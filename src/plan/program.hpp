@@ -5,6 +5,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,13 @@ inline constexpr std::size_t kMaxPacketBytes = 256 << 10;
 // The most that the windows of a node's inlets may add up to.
 inline constexpr std::size_t kMaxWindowBytes = 16 << 20;
 
+// One of several ways among which a flow's packets are dealt, because a link is too slow for all.
+struct Path {
+  Route route;
+  bool relayed = false;
+  std::size_t parts = 1;  // Its share of the bytes, beside the other paths' parts.
+};
+
 // One end of a channel: a stream of bytes from one lane to one lane, which may be on the same node.
 // The two ends find each other by their nodes and `tag`.
 struct ChannelEnd {
@@ -28,6 +36,9 @@ struct ChannelEnd {
   // Bytes that may be written and not yet read. The same at both ends, and at least a packet. The
   // engine allows up to half as much again, so that it can return credit in batches.
   std::size_t window = 0;
+  // For an outlet whose packets take several ways, an index into Program::splits. `route` is then
+  // the one that carries most. The reader puts the packets back in order.
+  std::optional<std::uint32_t> split;
 };
 
 // Where a step reads. A number from 0 is an index into Program::inlets.
@@ -81,6 +92,7 @@ struct Program {
   bool borrows_links = false;
   std::vector<ChannelEnd> inlets;
   std::vector<ChannelEnd> outlets;
+  std::vector<std::vector<Path>> splits;  // One for each split flow, which its strands share.
   std::vector<Lane> lanes;
 };
 

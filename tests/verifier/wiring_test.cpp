@@ -86,6 +86,22 @@ TEST_F(Wiring, RejectsARouteThatMissesItsPeer) {
   expect_flaw(plan, Flaw::bad_route, "ends at node 2");
 }
 
+TEST_F(Wiring, ChecksEveryPathOfASplitChannel) {
+  Program& first = plan.programs[0];
+  first.outlets[0].split = 0;
+  expect_flaw(plan, Flaw::malformed, "split among no paths");
+  Route there_and_back(Direction::east, 2);
+  first.splits = {{{Route(Direction::east)}, {there_and_back}}};
+  expect_flaw(plan, Flaw::bad_route, "ends at node 2");
+  there_and_back.append(Direction::west);
+  first.splits[0][1].route = there_and_back;
+  expect_flaw(plan, Flaw::borrowing, "borrows links");
+  for (Program& program : plan.programs) program.borrows_links = true;
+  expect_flaw(plan, Flaw::link_conflict, "the link east of node 1");
+  first.splits[0][1].relayed = true;
+  EXPECT_EQ(plan.verify().traffic.relayed_bytes, kWhole.size);
+}
+
 TEST_F(Wiring, RejectsAWayBackThatMissesItsPeer) {
   plan.programs[1].inlets[0].route = Route(Direction::east);
   expect_flaw(plan, Flaw::bad_route, "ends at node 2");

@@ -1,20 +1,28 @@
 #include "plan/verifier/link_turns.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace gridcast::plan::verifier {
+namespace {
+
+auto hops_of(const Network::Channel& channel) {
+  return channel.ways | std::views::transform(&Network::Way::hops) | std::views::join;
+}
+
+}  // namespace
 
 LinkTurns::LinkTurns(const Network& network)
     : network_(network), channels_(network.channels().size()) {
   std::vector<std::optional<NodeId>> senders(network.shape().size() * kDirections.size());
   for (const Network::Channel& channel : network.channels()) {
-    for (const Hop& hop : channel.hops) {
+    for (const Hop& hop : hops_of(channel)) {
       if (senders[hop.link()].value_or(hop.sender) != hop.sender) links_[hop.link()];
       senders[hop.link()] = hop.sender;
     }
   }
   for (ChannelId id = 0; id < channels_.size(); ++id) {
-    for (const Hop& hop : network.channels()[id].hops) {
+    for (const Hop& hop : hops_of(network.channels()[id])) {
       if (links_.contains(hop.link())) channels_[id].shared.push_back(hop);
     }
   }

@@ -100,7 +100,7 @@ std::string Network::describe_lane(LaneId lane) const {
 void Network::add_outlets(Member& member, const Program& program, Directory& unclaimed) {
   for (const ChannelEnd& outlet : program.outlets) {
     const auto id = static_cast<ChannelId>(channels_.size());
-    channels_.push_back({member.node, &outlet, walk(member.node, outlet)});
+    channels_.push_back({member.node, &outlet, ways_of(member.node, outlet, program)});
     member.outlets.push_back(id);
     if (!unclaimed.try_emplace({member.node, outlet.peer, outlet.tag}, id).second) {
       reject(Flaw::unpaired, "{} has two outlets", describe_channel(id));
@@ -118,7 +118,7 @@ void Network::claim_inlets(Member& member, const Program& program, Directory& un
     }
     const ChannelId id = found.mapped();
     member.inlets.push_back(id);
-    walk(member.node, inlet);
+    walk(member.node, inlet.peer, {inlet.route});
     const std::size_t written = channels_[id].outlet->window;
     if (inlet.window != written || inlet.window < packet_bytes_) {
       reject(Flaw::bad_window, "{} has windows of {} and {} bytes, for packets of {}",
@@ -158,22 +158,37 @@ void Network::attach(LaneId lane, ChannelId channel, LaneId Channel::*end) {
   attached = lane;
 }
 
-std::vector<Hop> Network::walk(NodeId from, const ChannelEnd& end) const {
+std::vector<Network::Way> Network::ways_of(NodeId from, const ChannelEnd& outlet,
+                                           const Program& program) const {
+  std::vector<Path> paths = {{outlet.route, outlet.relayed}};
+  if (outlet.split)
+    paths =
+        *outlet.split < program.splits.size() ? program.splits[*outlet.split] : std::vector<Path>();
+  if (paths.empty() || std::ranges::count(paths, 0, &Path::parts) > 0) {
+    reject(Flaw::malformed, "outlet {} of {} is split among no paths, or has one with no share",
+           outlet.tag, shape().describe(from));
+  }
+  std::vector<Way> ways;
+  ways.reserve(paths.size());
+  for (const Path& path : paths) ways.push_back({path, walk(from, outlet.peer, path)});
+  return ways;
+}
+
+std::vector<Hop> Network::walk(NodeId from, NodeId to, const Path& path) const {
   std::vector<Hop> hops;
   NodeId at = from;
-  for (const Direction direction : end.route.directions()) {
+  for (const Direction direction : path.route.directions()) {
     const auto next = map_.across(at, direction);
     if (!next) {
       reject(Flaw::bad_route, "the route from {} to {} finds no live link {} of {}",
-             shape().describe(from), shape().describe(end.peer), name(direction),
-             shape().describe(at));
+             shape().describe(from), shape().describe(to), name(direction), shape().describe(at));
     }
-    hops.push_back({at, direction, end.relayed ? at : from});
+    hops.push_back({at, direction, path.relayed ? at : from});
     at = *next;
   }
-  if (at != end.peer) {
+  if (at != to) {
     reject(Flaw::bad_route, "the route from {} to {} ends at {}", shape().describe(from),
-           shape().describe(end.peer), shape().describe(at));
+           shape().describe(to), shape().describe(at));
   }
   return hops;
 }

@@ -1,6 +1,8 @@
 // The programs, joined up: all that can be checked without running them.
 #pragma once
 
+#include <algorithm>
+
 #include "plan/verifier/rejection.hpp"
 
 namespace gridcast::plan::verifier {
@@ -20,15 +22,23 @@ struct Hop {
 
 class Network {
  public:
+  struct Way {
+    Path path;
+    std::vector<Hop> hops;
+
+    bool borrows() const { return hops.size() > 1 && !path.relayed; }
+  };
+
+  // Any of its packets may take any of its ways.
   struct Channel {
     NodeId from{};
     const ChannelEnd* outlet = nullptr;
-    std::vector<Hop> hops;
+    std::vector<Way> ways;
     LaneId writer = kNoLane;
     LaneId reader = kNoLane;
 
     NodeId to() const { return outlet->peer; }
-    bool borrows() const { return hops.size() > 1 && !outlet->relayed; }
+    bool borrows() const { return std::ranges::any_of(ways, &Way::borrows); }
   };
 
   struct Member {
@@ -61,7 +71,8 @@ class Network {
   void claim_inlets(Member& member, const Program& program, Directory& unclaimed);
   void add_lane(const Process& process, const Problem& problem);
   void attach(LaneId lane, ChannelId channel, LaneId Channel::*end);
-  std::vector<Hop> walk(NodeId from, const ChannelEnd& end) const;
+  std::vector<Way> ways_of(NodeId from, const ChannelEnd& outlet, const Program& program) const;
+  std::vector<Hop> walk(NodeId from, NodeId to, const Path& path) const;
 
   const Map& map_;
   std::size_t packet_bytes_ = 0;

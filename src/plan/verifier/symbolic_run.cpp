@@ -160,7 +160,7 @@ SymbolicRun::Pieces SymbolicRun::combine(const Pieces& left, const Pieces& right
 void SymbolicRun::send(const Cursor& cursor, ChannelId channel, const Pieces& pieces) {
   const Network::Channel& ends = network_.channels()[channel];
   Stream& stream = streams_[channel];
-  const Moment arrival{cursor.now.event, cursor.now.depth + (ends.hops.empty() ? 0 : 1)};
+  const Moment arrival{cursor.now.event, cursor.now.depth + (ends.from == ends.to() ? 0 : 1)};
   if (stream.carried.fragments++ == 0) stream.carried.stage = arrival.depth;
   for (const Piece& piece : pieces) {
     stream.queue.push_back({piece, arrival});

@@ -10,30 +10,45 @@ namespace {
 
 using namespace verifier;
 
+using Senders =
+    std::set<std::pair<std::size_t, NodeId>>;  // Each link, with each port that uses it.
+
+void count_way(const Network::Way& way, Traffic::Flow flow, Senders& senders, Traffic& traffic) {
+  flow.route = way.path.route;
+  flow.relayed = way.path.relayed && way.hops.size() > 1;
+  for (const Hop& hop : way.hops) {
+    Traffic::Node& tail = traffic.nodes[index(hop.tail)];
+    Traffic::Link& link = tail.links[index(hop.direction)];
+    link.bytes += flow.bytes;
+    if (senders.emplace(hop.link(), hop.sender).second) ++link.flows;
+    if (flow.relayed && &hop != &way.hops.front()) {
+      tail.sent += flow.bytes;
+      tail.received += flow.bytes;
+      traffic.relayed_bytes += flow.bytes;
+    }
+  }
+  traffic.flows.push_back(std::move(flow));
+}
+
 Traffic count_traffic(const Network& network, const SymbolicRun& run) {
   Traffic traffic;
   traffic.nodes.resize(network.shape().size());
-  std::set<std::pair<std::size_t, NodeId>> senders;
+  Senders senders;
   for (ChannelId id = 0; id < network.channels().size(); ++id) {
     const Network::Channel& channel = network.channels()[id];
     const auto [bytes, fragments, stage] = run.carried(id);
-    if (bytes == 0 || channel.hops.empty()) continue;
-    const bool relayed = channel.outlet->relayed && channel.hops.size() > 1;
-    traffic.flows.push_back(
-        {channel.from, channel.to(), channel.outlet->route, relayed, bytes, stage});
+    if (bytes == 0 || channel.ways.front().hops.empty()) continue;
     traffic.fragments += fragments;
     traffic.nodes[index(channel.from)].sent += bytes;
     traffic.nodes[index(channel.to())].received += bytes;
-    for (const Hop& hop : channel.hops) {
-      Traffic::Node& tail = traffic.nodes[index(hop.tail)];
-      Traffic::Link& link = tail.links[index(hop.direction)];
-      link.bytes += bytes;
-      if (senders.emplace(hop.link(), hop.sender).second) ++link.flows;
-      if (relayed && &hop != &channel.hops.front()) {
-        tail.sent += bytes;
-        tail.received += bytes;
-        traffic.relayed_bytes += bytes;
-      }
+    std::size_t parts = 0;
+    for (const Network::Way& way : channel.ways) parts += way.path.parts;
+    for (const Network::Way& way : channel.ways) {
+      const Traffic::Flow flow{.from = channel.from,
+                               .to = channel.to(),
+                               .bytes = bytes * way.path.parts / parts,
+                               .stage = stage};
+      count_way(way, flow, senders, traffic);
     }
   }
   return traffic;

@@ -29,7 +29,7 @@ enum class Flaw : std::uint8_t {
 
 // Payload only.
 struct Traffic {
-  // A channel between two nodes that carries at least a byte.
+  // A channel between two nodes that carries at least a byte, or one path of a split one.
   struct Flow {
     NodeId from{};
     NodeId to{};
