@@ -93,6 +93,10 @@ Map Map::at_full_rates() const {
   return nominal;
 }
 
+bool Map::is_whole() const {
+  return std::ranges::all_of(state_, [](std::uint8_t state) { return state == 0; });
+}
+
 bool Map::connected() const {
   const std::vector<NodeId> nodes = live_nodes();
   return !nodes.empty() && Paths(*this, nodes.front()).order().size() == nodes.size();

@@ -43,6 +43,7 @@ class Map {
   Map without_cuts() const;
   Map at_full_rates() const;
 
+  bool is_whole() const;  // No node is dead and no link is cut, though some may be slow.
   bool connected() const;
   bool operator==(const Map&) const = default;
 

@@ -46,6 +46,31 @@ Congestion::Congestion(const Site& site, const Demand& demand) : site_(site), lo
   seconds_ = std::max(*middle, std::ranges::max(leaving) / capacity(site, {Kind::machine_out}));
 }
 
+// No route relieves a flow's own ports. And all that a port carries must pass its node's links,
+// which together may be slower than it is.
+double Congestion::aim_at_least_time(std::size_t packet_bytes) {
+  constexpr double kMostHopsPerPacket = 64;
+  const Map& map = site_.map;
+  const double latency = std::chrono::duration<double>(site_.speed.latency).count();
+  const double packet_time = static_cast<double>(packet_bytes) / site_.speed.bytes_per_second;
+  hops_per_packet_ =
+      packet_time < kMostHopsPerPacket * latency ? packet_time / latency : kMostHopsPerPacket;
+  seconds_ = std::max(
+      load_.fullest({Kind::port_out, Kind::port_in, Kind::machine_out, Kind::machine_in}).seconds(),
+      latency * (map.shape().rows + map.shape().columns));
+  for (const auto& [link, share] : map.rates().slow_links()) {
+    for (const NodeId node : {link.first, link.second}) {
+      double links = 0;
+      for (const Direction way : kDirections)
+        links += map.across(node, way) ? capacity(site_, {Kind::link, link_index(node, way)}) : 0;
+      const double bytes = std::max(load_.bytes({Kind::port_out, index(node)}),
+                                    load_.bytes({Kind::port_in, index(node)}));
+      if (links > 0) seconds_ = std::max(seconds_, bytes / links);
+    }
+  }
+  return seconds_;
+}
+
 // The ports at its ends were counted at the start.
 void Congestion::add(const Demand::Ends& flow, const Way& way, double times) {
   if (way.route.empty()) return;
@@ -75,18 +100,18 @@ double Congestion::added_strain(Resource resource, std::size_t bytes) const {
 std::size_t Congestion::price_of_link(NodeId tail, Direction hop, NodeId head,
                                       std::size_t bytes) const {
   const Resource link{Kind::link, link_index(tail, hop)};
-  const bool is_slow = capacity(site_, link) < site_.speed.bytes_per_second;
-  double added = is_slow ? added_strain(link, bytes) : 0;
+  const double slowness = site_.speed.bytes_per_second / capacity(site_, link) - 1;
+  double added = slowness > 0 ? added_strain(link, bytes) : 0;
   if (site_.placement.separates(tail, head)) {
     added += added_strain({Kind::machine_out, site_.placement.machine(tail)}, bytes) +
              added_strain({Kind::machine_in, site_.placement.machine(head)}, bytes);
   }
-  return 1 + in_hops(added);
+  return 1 + in_hops(added) + static_cast<std::size_t>(slowness * hops_per_packet_);
 }
 
 std::size_t Congestion::price_of_port(NodeId node, std::size_t bytes) const {
-  return in_hops(std::max(added_strain({Kind::port_out, index(node)}, bytes),
-                          added_strain({Kind::port_in, index(node)}, bytes)));
+  return price_of_stop() + in_hops(std::max(added_strain({Kind::port_out, index(node)}, bytes),
+                                            added_strain({Kind::port_in, index(node)}, bytes)));
 }
 
 }  // namespace gridcast::plan

@@ -21,6 +21,14 @@ class Congestion {
   void add(const Demand::Ends& flow, const Way& way) { add(flow, way, 1); }
   void remove(const Demand::Ends& flow, const Way& way) { add(flow, way, -1); }
 
+  // Once every flow has a route: from now on, a resource is full when it takes as long as the plan
+  // must anyway, wherever its flows go. And a packet pays for the time that slow links and relays
+  // hold it. Returns that least time, in seconds.
+  double aim_at_least_time(std::size_t packet_bytes);
+  const Load& load() const { return load_; }
+  // What a relay pays for each port that holds its packets.
+  std::size_t price_of_stop() const { return static_cast<std::size_t>(hops_per_packet_); }
+
   // Both are in hops. A relay pays the second as well, for each node between its ends.
   std::size_t price_of_link(NodeId tail, Direction hop, NodeId head, std::size_t bytes) const;
   std::size_t price_of_port(NodeId node, std::size_t bytes) const;
@@ -32,7 +40,8 @@ class Congestion {
 
   const Site& site_;
   Load load_;
-  double seconds_ = 1;  // That the plan would take if no flow had to go out of its way.
+  double seconds_ = 1;          // That the plan would take if no flow had to go out of its way.
+  double hops_per_packet_ = 0;  // Latencies that one packet takes to send, at the full rate.
 };
 
 }  // namespace gridcast::plan

@@ -84,6 +84,15 @@ Link typical_link(const Map& map, const Load& load) {
   return {tail, map.across(tail, direction_of(nearest)).value_or(tail)};
 }
 
+// A link at a fifth of its rate holds a packet for as long as four relays would.
+double longest_hold(const Site& site, const Load& load) {
+  double longest = 0;
+  for (const auto& [link, share] : site.map.rates().slow_links()) {
+    if (load.fullest(link).bytes >= 1) longest = std::max(longest, 1 / fraction(share) - 1);
+  }
+  return longest;
+}
+
 // The commit is a wave in and a wave out, each about as long as the way from the middle member to
 // the farthest.
 double hops_of_commit(const Site& site) {
@@ -116,11 +125,17 @@ Routed take_stock(const Site& site, const Demand& demand, const Routing& routing
     const auto hops = static_cast<double>(way.route.hops());
     const double windows = static_cast<double>(ends.bytes) / static_cast<double>(ends.window);
     routed.credit_hops = std::max(routed.credit_hops, 2 * hops * (windows - 1));
-    if (hops < 2) continue;
-    routed.detour =
-        std::max(routed.detour, hops - fewest_hops(site.map.shape(), ends.from, ends.to));
-    if (way.relayed) routed.relays = std::max(routed.relays, hops - 1);
+    const auto note = [&](const Route& route, bool relayed) {
+      const auto length = static_cast<double>(route.hops());
+      if (length < 2) return;
+      routed.detour =
+          std::max(routed.detour, length - fewest_hops(site.map.shape(), ends.from, ends.to));
+      if (relayed) routed.relays = std::max(routed.relays, length - 1);
+    };
+    note(way.route, way.relayed);
+    for (const Path& path : way.split) note(path.route, path.relayed);
   }
+  routed.relays = std::max(routed.relays, longest_hold(site, load));
   return routed;
 }
 

@@ -14,9 +14,16 @@ using Kind = Resource::Kind;
 // one that is nearly full is slow, where a port that is kept busy by its one node is not.
 double capacity(const Site& site, Resource resource) {
   constexpr double kUsableShareOfNetwork = 0.8;
-  const bool is_network = resource.kind == Kind::machine_out || resource.kind == Kind::machine_in;
-  return is_network ? kUsableShareOfNetwork * site.placement.bytes_per_second(site.speed)
-                    : site.speed.bytes_per_second;
+  const auto [kind, number] = resource;
+  if (kind == Kind::machine_out || kind == Kind::machine_in)
+    return kUsableShareOfNetwork * site.placement.bytes_per_second(site.speed);
+  const Rates& rates = site.map.rates();
+  const double nominal = site.speed.bytes_per_second;
+  if (rates.all_full()) return nominal;
+  if (kind != Kind::link) return nominal * fraction(rates.of(node_id(number)));
+  const NodeId tail = tail_of(number);
+  const NodeId head = site.map.shape().neighbour(tail, direction_of(number)).value_or(tail);
+  return nominal * fraction(rates.of({tail, head}));
 }
 
 std::string describe(const Shape& shape, Resource resource) {
@@ -52,6 +59,13 @@ Load::Load(const Site& site, const Demand& demand, const Routing& routing) : Loa
 }
 
 void Load::add(NodeId from, const Way& way, double bytes) {
+  if (!way.split.empty()) {
+    double parts = 0;
+    for (const Path& path : way.split) parts += static_cast<double>(path.parts);
+    for (const Path& path : way.split)
+      add(from, {path.route, path.relayed}, bytes * static_cast<double>(path.parts) / parts);
+    return;
+  }
   const Placement& placement = site_->placement;
   NodeId tail = from;
   for (Route rest = way.route; !rest.empty();) {
@@ -92,6 +106,13 @@ Burden Load::fullest(std::initializer_list<Kind> kinds) const {
     if (kind == *kinds.begin() || next.seconds() > of_all.seconds()) of_all = next;
   }
   return of_all;
+}
+
+Burden Load::fullest(Link link) const {
+  const Direction way = site_->map.shape().direction(link.first, link.second).value();
+  const Burden there = burden({Kind::link, link_index(link.first, way)});
+  const Burden back = burden({Kind::link, link_index(link.second, opposite(way))});
+  return back.seconds() > there.seconds() ? back : there;
 }
 
 Burden Load::fullest() const {

@@ -52,6 +52,7 @@ class Load {
   Burden fullest(Resource::Kind kind) const;
   Burden fullest(std::initializer_list<Resource::Kind> kinds) const;
   Burden fullest() const;
+  Burden fullest(Link link) const;  // Of its two directions.
 
  private:
   const std::vector<double>& of(Resource::Kind kind) const {

@@ -31,7 +31,7 @@ Plan::Plan(const Ground& ground, const Problem& problem, std::size_t packet_byte
       problem_(problem),
       shown_(shown),
       routing_(routing) {
-  program_.packet_bytes = packet_bytes;
+  demand_.packet_bytes = program_.packet_bytes = packet_bytes;
   demand_.others = row::load_of_other_rows(ground, problem);
 }
 
@@ -39,6 +39,7 @@ void Plan::limit_packet_bytes(std::size_t most) {
   GRIDCAST_ASSERT(demand_.flows.empty());
   const std::size_t elements = std::max<std::size_t>(most / problem_.element, 1);
   program_.packet_bytes = std::min(program_.packet_bytes, elements * problem_.element);
+  demand_.packet_bytes = program_.packet_bytes;
 }
 
 Flow Plan::flow(NodeId from, NodeId to, std::size_t bytes, std::size_t window_packets) {
@@ -148,6 +149,7 @@ Program Plan::finish(std::string_view algorithm, const Routing& routing) && {
     inlet.peer = demand_.flows[flow].from;
     inlet.route = routing.way(flow).route.reversed();
   }
+  std::map<std::size_t, std::uint32_t> splits;  // By flow.
   for (ChannelEnd& outlet : program_.outlets) {
     if (outlet.tag >= kFirstLocal) continue;
     std::size_t flow = without_strand(outlet.tag);
@@ -156,6 +158,10 @@ Program Plan::finish(std::string_view algorithm, const Routing& routing) && {
     outlet.peer = way.goes_on_with ? demand_.flows[*way.goes_on_with].from : demand_.flows[flow].to;
     outlet.route = way.route;
     outlet.relayed = way.relayed;
+    if (way.split.empty()) continue;
+    const auto [split, is_new] = splits.try_emplace(flow, program_.splits.size());
+    if (is_new) program_.splits.push_back(way.split);
+    outlet.split = split->second;
   }
   std::erase_if(program_.lanes, [](const Lane& lane) { return lane.steps.empty(); });
   program_.algorithm = algorithm;

@@ -36,6 +36,8 @@ std::string reason_for(const Ground& ground, const std::vector<Bid>& bids, std::
 struct Decision {
   Problem problem;
   Bid bid;
+  // What the algorithm is told in place of the real map, if it is to leave out some slow links.
+  std::shared_ptr<const Ground> sparing;
   std::optional<Routing> routing;
   std::optional<std::pair<Map, Routing>> rerouting;  // For the latest other map.
 
@@ -43,6 +45,17 @@ struct Decision {
     return bid.cost && bid.cost->borrows && site.may_borrow();
   }
 };
+
+// The same site with these links cut, the slowest first, as far as its nodes stay connected.
+std::shared_ptr<const Ground> sparing(Site site, std::vector<Link> links) {
+  std::ranges::stable_sort(links, {}, [&](Link link) { return site.map.rates().of(link); });
+  for (const Link& link : links) {
+    Map without = site.map;
+    without.cut(link);
+    if (without.connected()) site.map = std::move(without);
+  }
+  return std::make_shared<const Ground>(std::move(site));
+}
 
 }  // namespace
 
@@ -61,7 +74,38 @@ struct Planner::State {
     if (decisions.size() == kDecisionsKept) decisions.pop_back();
     Decision& decision = decisions.emplace_front(problem, winning_bid(ground(problem), problem));
     if (&ground(problem) == &real) decision.routing = std::move(decision.bid.routing);
+    if (!real.map().rates().slow_links().empty()) spare_bottlenecks(decision);
     return decision;
+  }
+
+  Plan write(const Decision& decision, NodeId member, const Routing* routing) const {
+    const Ground& actual = decision.sparing ? *decision.sparing : real;
+    const Problem& problem = decision.problem;
+    Plan plan(combines(problem.collective) ? ground(problem) : actual, problem,
+              decision.bid.prediction.packet_bytes, member, routing, &actual);
+    decision.bid.algorithm->write(plan);
+    return plan;
+  }
+
+  // Over the real map. Returns the score that the plan has there.
+  double route(Decision& decision) const {
+    const Site& site = real.site();
+    const Plan plan = write(decision, site.members.front(), nullptr);
+    decision.routing.emplace(site, plan.demand(), decision.borrows_on(site));
+    const Routed routed = take_stock(site, plan.demand(), *decision.routing);
+    return predict(decision.bid.cost.value(), site, plan.packet_bytes(), routed).score();
+  }
+
+  // Where routes alone cannot relieve some slow links, the plan is made again as if those were cut,
+  // and the faster one is kept. A reduction keeps its bid, and so its order of combining: just as
+  // with real cuts, only its totals go other ways.
+  void spare_bottlenecks(Decision& decision) const {
+    const double score = decision.routing ? decision.bid.score() : route(decision);
+    const std::vector<Link>& bottlenecks = decision.routing.value().bottlenecks();
+    if (bottlenecks.empty()) return;
+    Decision rival{decision.problem, decision.bid, sparing(real.site(), bottlenecks)};
+    if (!combines(rival.problem.collective)) rival.bid = winning_bid(*rival.sparing, rival.problem);
+    if (route(rival) < score) decision = std::move(rival);
   }
 };
 
@@ -82,9 +126,7 @@ Program Planner::program(const Problem& problem, NodeId member) {
   GRIDCAST_ASSERT(problem.bytes > 0 && state_->real.is_member(member));
   Decision& decision = state_->decide(problem);
   const Bid& bid = decision.bid;
-  Plan plan(state_->ground(problem), problem, bid.prediction.packet_bytes, member,
-            decision.routing ? &*decision.routing : nullptr, &state_->real);
-  bid.algorithm->write(plan);
+  Plan plan = state_->write(decision, member, decision.routing ? &*decision.routing : nullptr);
   if (!decision.routing) {
     decision.routing.emplace(site(), plan.demand(), decision.borrows_on(site()));
     if (decision.routing->has_couriers()) return program(problem, member);
@@ -97,9 +139,7 @@ Program Planner::rerouted(const Problem& problem, NodeId member, const Site& now
   Decision& decision = state_->decide(problem);
   if (!decision.routing) program(problem, member);
   const Routing& first = decision.routing.value();
-  Plan plan(state_->ground(problem), problem, decision.bid.prediction.packet_bytes, member, &first,
-            &state_->real);
-  decision.bid.algorithm->write(plan);
+  Plan plan = state_->write(decision, member, &first);
   if (!decision.rerouting || decision.rerouting->first != now.map) {
     decision.rerouting.emplace(now.map,
                                first.moved_to(now, plan.demand(), decision.borrows_on(now)));
@@ -111,9 +151,7 @@ Load Planner::load(const Problem& problem) {
   const NodeId anyone = site().members.front();
   program(problem, anyone);
   const Decision& decision = state_->decide(problem);
-  Plan plan(state_->ground(problem), problem, decision.bid.prediction.packet_bytes, anyone, nullptr,
-            &state_->real);
-  decision.bid.algorithm->write(plan);
+  const Plan plan = state_->write(decision, anyone, nullptr);
   return {site(), plan.demand(), decision.routing.value()};
 }
 

@@ -10,9 +10,6 @@
 namespace gridcast::plan {
 namespace {
 
-// A cut link has two ways round of 3 hops each, and a third, outside those, that is 6 hops
-// longer. Looking no further keeps a search from flooding the grid when every way is dear.
-constexpr std::size_t kMostExtraHops = 6;
 // With more far flows than this, they even each other out, and a second choice is not worth its
 // time.
 constexpr std::size_t kMostFlowsToReconsider = 128;
@@ -21,8 +18,7 @@ Route best_route(const Wiring& wiring, const Congestion& congestion, const Deman
                  std::size_t most_hops) {
   const auto toll = [&](NodeId tail, Direction hop) -> std::optional<std::size_t> {
     const NodeId head = wiring.head(tail, hop);
-    if (wiring.fewest_hops(ends.from, head) + wiring.fewest_hops(head, ends.to) > most_hops)
-      return {};
+    if (wiring.fewest_hops(ends.from, head, ends.to) > most_hops) return {};
     return congestion.price_of_link(tail, hop, head, ends.bytes) +
            (head == ends.to ? 0 : congestion.price_of_port(head, ends.bytes));
   };

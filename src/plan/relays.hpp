@@ -8,6 +8,10 @@
 
 namespace gridcast::plan {
 
+// A cut link has two ways round of 3 hops each, and a third, outside those, that is 6 hops
+// longer. Looking no further keeps a search from flooding the grid when every way is dear.
+inline constexpr std::size_t kMostExtraHops = 6;
+
 // A route for each of the `far` flows, which are indices into Demand::flows. Relays never conflict,
 // so the only aim is to keep the fullest resource's load low. `congestion` knows the other flows.
 std::vector<Route> spread_relays(const Wiring& wiring, const Demand& demand,

@@ -26,10 +26,23 @@ constexpr std::size_t kMostFights = 4;
 // its plan allows it no courier.
 constexpr std::size_t kTimesLessToGiveWay = 4;
 
+// Of a flow that a slow link holds up. Each is about half a step of a link's rate.
+constexpr std::size_t kParts = 16;
+// A part follows one of its flow's earlier parts, until that costs so many times what it did.
+constexpr std::size_t kRiseToSearchAgain = 2;
+// A plan that takes this much longer than it must is worth laying out again.
+constexpr double kWorthAnotherLayout = 1.02;
+
+struct Routes {
+  std::vector<Way> ways;
+  std::vector<Link> bottlenecks;
+};
+
 class Router {
  public:
   Router(const Site& site, const Demand& demand, bool borrow, bool may_add_couriers)
-      : wiring_(site.map),
+      : site_(site),
+        wiring_(site.map),
         demand_(demand),
         flows_(demand.flows),
         borrow_(borrow),
@@ -44,20 +57,21 @@ class Router {
     }
     for (const bool light : {false, true}) {
       for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
-        if (gives_way(flows_[flow]) == light && ways_[flow].route.empty()) take_own_link(flow);
+        if (gives_way(flow) == light && ways_[flow].route.empty()) take_own_link(flow);
       }
     }
   }
 
-  std::vector<Way> route() && {
+  Routes route() && {
     if (!borrow_) relay_all();
     std::vector<std::size_t> fights(flows_.size());
     while (!waiting_.empty()) {
       const std::size_t flow = next_waiting();
-      const bool may_fight = !gives_way(flows_[flow]) && fights[flow]++ < kMostFights;
+      const bool may_fight = !gives_way(flow) && fights[flow]++ < kMostFights;
       if (!take_detour(flow, may_fight)) take_relay(flow);
     }
-    return std::move(ways_);
+    if (site_.map.rates().slow_links().empty()) return {std::move(ways_)};
+    return relieve_slow_links();
   }
 
  private:
@@ -66,7 +80,145 @@ class Router {
     std::size_t fights = 0;
   };
 
-  bool gives_way(const Demand::Ends& ends) const {
+  // A flow while slow links are relieved. It is whole, and its own only part, until it is split.
+  struct Parts {
+    std::vector<std::size_t> flows;
+    std::size_t price = 0;  // That the last search found.
+    std::size_t fights = 0;
+  };
+  struct Offer {
+    std::size_t price = SIZE_MAX;
+    Route route;
+    bool relayed = false;
+  };
+
+  // The parts are flows of their own until the end, so they negotiate like any other.
+  Routes relieve_slow_links() {
+    const double least = congestion_.aim_at_least_time(demand_.packet_bytes);
+    const Load& load = congestion_.load();
+    double before = least;
+    std::vector<Link> bottlenecks;
+    for (const auto& [link, share] : site_.map.rates().slow_links()) {
+      const double seconds = load.fullest(link).seconds();
+      if (seconds > least) bottlenecks.push_back(link);
+      before = std::max(before, seconds);
+    }
+    const std::vector<std::size_t> flows = held_up_flows();
+    if (flows.empty()) return {std::move(ways_)};
+    first_ways_ = ways_;
+    for (const std::size_t flow : flows) split(flow);
+    while (!waiting_.empty()) take_cheapest_way(next_waiting());
+
+    const double after = load.fullest().seconds();
+    if (std::min(before, after) < kWorthAnotherLayout * least) bottlenecks.clear();
+    return {after > before ? std::move(first_ways_) : joined_ways(), std::move(bottlenecks)};
+  }
+
+  // Those that pay more for a slow link than a way round it could cost, which is three hops and two
+  // relays if all have room. The heaviest is first.
+  std::vector<std::size_t> held_up_flows() {
+    const std::size_t way_round = 3 + 2 * congestion_.price_of_stop();
+    std::vector<std::size_t> held_up;
+    for (const auto& [link, share] : site_.map.rates().slow_links()) {
+      for (const auto& [tail, head] : {link, Link(link.second, link.first)}) {
+        const std::optional<Direction> hop = wiring_.direction(tail, head);
+        if (!hop) continue;
+        for (const std::size_t flow : links_[link_index(tail, *hop)].flows) {
+          congestion_.remove(flows_[flow], ways_[flow]);
+          if (price(flow, tail, *hop) > way_round && std::ranges::count(held_up, flow) == 0)
+            held_up.push_back(flow);
+          congestion_.add(flows_[flow], ways_[flow]);
+        }
+      }
+    }
+    std::ranges::stable_sort(held_up, std::greater(),
+                             [&](std::size_t flow) { return flows_[flow].bytes; });
+    return held_up;
+  }
+
+  // No part is less than a packet.
+  void split(std::size_t flow) {
+    evict(flow);
+    const std::size_t count =
+        std::clamp<std::size_t>(flows_[flow].bytes / demand_.packet_bytes, 1, kParts);
+    flows_[flow].bytes /= count;
+    for (Parts& parts = parts_of(flow); parts.flows.size() < count;) {
+      parts.flows.push_back(flows_.size());
+      waiting_.push_back(flows_.size());
+      flows_.push_back(flows_[flow]);
+      wholes_.push_back(flow);
+      ways_.emplace_back();
+    }
+  }
+
+  std::size_t whole_of(std::size_t flow) const {
+    return flow < demand_.flows.size() ? flow : wholes_[flow - demand_.flows.size()];
+  }
+
+  Parts& parts_of(std::size_t flow) {
+    const std::size_t whole = whole_of(flow);
+    Parts& parts = parts_[whole];
+    if (parts.flows.empty()) parts.flows = {whole};
+    return parts;
+  }
+
+  void take_cheapest_way(std::size_t flow) {
+    const Demand::Ends& ends = flows_[flow];
+    Parts& parts = parts_of(flow);
+    const bool may_fight = !gives_way(flow) && parts.fights < kMostFights;
+    const Wiring::Toll detour = detour_toll(flow, may_fight);
+    const Wiring::Toll relay =
+        relay_toll(flow, first_ways_[whole_of(flow)].route.hops() + kMostExtraHops);
+    Offer best;
+    const auto consider = [&](const std::optional<Route>& route, bool relayed) {
+      std::size_t price = 0;
+      if (!route) return;
+      wiring_.follow(ends.from, *route, [&](NodeId tail, Direction hop) {
+        price += (relayed ? relay : detour)(tail, hop).value();
+      });
+      if (price < best.price) best = {price, *route, relayed};
+    };
+    for (const std::size_t part : parts.flows) {
+      const Way& way = ways_[part];
+      if (!way.route.empty() && way.route != best.route) consider(way.route, way.relayed);
+    }
+    if (best.price > kRiseToSearchAgain * parts.price) {
+      consider(wiring_.cheapest_route(ends.from, ends.to, relay, best.price - 1), true);
+      if (borrow_)
+        consider(wiring_.cheapest_route(ends.from, ends.to, detour, best.price - 1), false);
+      parts.price = best.price;
+    }
+    const std::size_t waiting = waiting_.size();
+    seize(flow, std::move(best.route), best.relayed);
+    parts.fights += waiting_.size() > waiting ? 1 : 0;
+  }
+
+  std::vector<Way> joined_ways() {
+    for (const auto& [whole, parts] : parts_) {
+      std::vector<Path> paths;
+      for (const std::size_t part : parts.flows) {
+        const Way& way = ways_[part];
+        const auto same = std::ranges::find_if(paths, [&](const Path& path) {
+          return path.route == way.route && path.relayed == way.relayed;
+        });
+        if (same == paths.end()) {
+          paths.push_back({way.route, way.relayed});
+        } else {
+          ++same->parts;
+        }
+      }
+      std::ranges::stable_sort(paths, std::greater(), &Path::parts);
+      Way& way = ways_[whole];
+      way.route = paths.front().route;
+      way.relayed = paths.front().relayed;
+      if (paths.size() > 1) way.split = std::move(paths);
+    }
+    ways_.resize(demand_.flows.size());
+    return std::move(ways_);
+  }
+
+  bool gives_way(std::size_t flow) const {
+    const Demand::Ends& ends = demand_.flows[whole_of(flow)];
     return ends.light || ends.bytes * kTimesLessToGiveWay < most_bytes_;
   }
 
@@ -89,36 +241,47 @@ class Router {
   }
 
   std::size_t next_waiting() {
-    const auto next = std::ranges::min_element(
-        waiting_, {}, [&](std::size_t flow) { return gives_way(flows_[flow]); });
+    const auto next =
+        std::ranges::min_element(waiting_, {}, [&](std::size_t flow) { return gives_way(flow); });
     const std::size_t flow = *next;
     waiting_.erase(next);
     return flow;
   }
 
-  bool take_detour(std::size_t flow, bool may_fight) {
-    const Demand::Ends& ends = flows_[flow];
-    const auto toll = [&](NodeId tail, Direction hop) -> std::optional<std::size_t> {
-      const std::size_t rivals = rivals_toll(ends.from, tail, hop);
+  Wiring::Toll detour_toll(std::size_t flow, bool may_fight) const {
+    return [=, this](NodeId tail, Direction hop) -> std::optional<std::size_t> {
+      const std::size_t rivals = rivals_toll(flows_[flow].from, tail, hop);
       if (rivals > (may_fight ? kTollForHeavyFlow : 0)) return {};
       const std::size_t fights = links_[link_index(tail, hop)].fights;
       return price(flow, tail, hop) + fights + rivals * (1 + fights);
     };
-    std::optional<Route> route = wiring_.cheapest_route(ends.from, ends.to, toll);
+  }
+
+  bool take_detour(std::size_t flow, bool may_fight) {
+    const Demand::Ends& ends = flows_[flow];
+    std::optional<Route> route =
+        wiring_.cheapest_route(ends.from, ends.to, detour_toll(flow, may_fight));
     if (route) seize(flow, std::move(*route), false);
     return route.has_value();
   }
 
   // A relay sends only over its ports' own links, so it can always have them, and keeps them. But
   // it takes one back from a borrower only if there is no other way.
-  void take_relay(std::size_t flow) {
-    const auto toll = [&](NodeId tail, Direction hop) {
+  Wiring::Toll relay_toll(std::size_t flow, std::size_t most_hops = SIZE_MAX) const {
+    return [=, this](NodeId tail, Direction hop) -> std::optional<std::size_t> {
+      if (wiring_.fewest_hops(flows_[flow].from, wiring_.head(tail, hop), flows_[flow].to) >
+          most_hops)
+        return {};
       const std::size_t fights = links_[link_index(tail, hop)].fights;
       return price(flow, tail, hop) +
              congestion_.price_of_port(tail, flows_[flow].bytes) * (tail != flows_[flow].from) +
              Congestion::kMostPrice * rivals_toll(tail, tail, hop) * (1 + fights);
     };
-    std::optional<Route> route = wiring_.cheapest_route(flows_[flow].from, flows_[flow].to, toll);
+  }
+
+  void take_relay(std::size_t flow) {
+    std::optional<Route> route =
+        wiring_.cheapest_route(flows_[flow].from, flows_[flow].to, relay_toll(flow));
     GRIDCAST_ASSERT(route);
     bool takes_back = false;
     wiring_.follow(flows_[flow].from, *route, [&](NodeId tail, Direction hop) {
@@ -149,7 +312,7 @@ class Router {
     return ways_[flow].relayed ? tail : flows_[flow].from;
   }
   std::size_t toll_for(std::size_t flow) const {
-    return gives_way(flows_[flow]) ? kTollForLightFlow : kTollForHeavyFlow;
+    return gives_way(flow) ? kTollForLightFlow : kTollForHeavyFlow;
   }
 
   // For the worst of the flows that would have to leave the link to `sender`.
@@ -190,9 +353,11 @@ class Router {
       flows.erase(std::ranges::find(flows, flow));
     });
     congestion_.remove(flows_[flow], ways_[flow]);
+    ways_[flow].route = {};
     waiting_.push_back(flow);
   }
 
+  const Site& site_;
   Wiring wiring_;
   const Demand& demand_;
   std::vector<Demand::Ends> flows_;  // A flow that gets a courier ends there.
@@ -203,6 +368,11 @@ class Router {
   std::vector<LinkState> links_;
   Congestion congestion_;
   std::deque<std::size_t> waiting_;
+
+  // While slow links are relieved.
+  std::vector<Way> first_ways_;         // As they were before.
+  std::map<std::size_t, Parts> parts_;  // By the whole flow.
+  std::vector<std::size_t> wholes_;     // Of the parts that follow the demand's flows.
 };
 
 // Flows between neighbours have nothing to negotiate. That is most plans, including those made
@@ -215,6 +385,7 @@ std::vector<std::optional<Direction>> hops_between_neighbours(const Map& map,
   for (const Demand::Ends& ends : demand.flows) {
     const std::optional<Direction> hop = map.shape().direction(ends.from, ends.to);
     if (ends.from != ends.to && (!hop || map.is_cut(ends.from, *hop))) return {};
+    if (map.rates().of({ends.from, ends.to}) != gridcast::Share::full) return {};
     hops.push_back(hop);
   }
   return hops;
@@ -229,7 +400,10 @@ Way Routing::way(std::size_t flow) const {
 
 Routing::Routing(const Site& site, const Demand& demand, bool borrow)
     : hops_(hops_between_neighbours(site.map, demand)) {
-  if (hops_.empty()) take_ways(Router(site, demand, borrow, true).route());
+  if (!hops_.empty()) return;
+  Routes routes = Router(site, demand, borrow, true).route();
+  take_ways(std::move(routes.ways));
+  bottlenecks_ = std::move(routes.bottlenecks);
 }
 
 Routing Routing::moved_to(const Site& site, Demand demand, bool borrow) const {
@@ -237,7 +411,7 @@ Routing Routing::moved_to(const Site& site, Demand demand, bool borrow) const {
     if (const auto other = ways_[flow].goes_on_with)
       demand.flows[flow].to = demand.flows[*other].from;
   }
-  std::vector<Way> ways = Router(site, demand, borrow, false).route();
+  std::vector<Way> ways = Router(site, demand, borrow, false).route().ways;
   for (std::size_t flow = 0; flow < ways_.size(); ++flow)
     ways[flow].goes_on_with = ways_[flow].goes_on_with;
   Routing moved;
@@ -246,11 +420,12 @@ Routing Routing::moved_to(const Site& site, Demand demand, bool borrow) const {
 }
 
 void Routing::take_ways(std::vector<Way> ways) {
+  const auto borrows = [](const auto& way) { return !way.relayed && way.route.hops() > 1; };
   ways_ = std::move(ways);
   for (const Way& way : ways_) {
     has_couriers_ |= way.goes_on_with.has_value();
-    relayed_flows_ += way.relayed ? 1 : 0;
-    borrows_links_ |= !way.relayed && way.route.hops() > 1;
+    relayed_flows_ += way.relayed || std::ranges::any_of(way.split, &Path::relayed) ? 1 : 0;
+    borrows_links_ |= borrows(way) || std::ranges::any_of(way.split, borrows);
   }
 }
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "grid/route.hpp"
-#include "plan/problem.hpp"
+#include "plan/program.hpp"
 
 namespace gridcast::plan {
 
@@ -24,6 +24,7 @@ struct Demand {
   std::vector<std::pair<std::size_t, Route>> chosen;
   // By node, the bytes that other communicators are expected to put on its port. Empty if none.
   std::vector<std::size_t> others;
+  std::size_t packet_bytes = 1;
 };
 
 struct Way {
@@ -32,6 +33,7 @@ struct Way {
   // A light flow that cannot reach its end goes only as far as the sender of this other flow, its
   // courier. That node sends it on over the other flow's way.
   std::optional<std::size_t> goes_on_with;
+  std::vector<Path> split;  // All its ways, if it has several. `route` is then the fullest.
 };
 
 // In order of preference, a flow takes: the route that was chosen for it, if that is alive and
@@ -39,6 +41,10 @@ struct Way {
 // flows aside if need be, light ones first; or a relay through the ports on its way. Without
 // `borrow`, every flow of several hops is relayed. Of several detours or relays it takes the
 // cheapest (see congestion.hpp).
+//
+// A flow that a slow link would hold up is then routed again, in sixteen parts. Each takes the
+// cheapest way, whether that is the slow link, a detour or a relay. So the same prices decide
+// whether the link is kept, avoided, or shared with other ways.
 class Routing {
  public:
   Routing(const Site& site, const Demand& demand, bool borrow);
@@ -51,6 +57,9 @@ class Routing {
   bool borrows_links() const { return borrows_links_; }
   bool has_couriers() const { return has_couriers_; }
   std::size_t relayed_flows() const { return relayed_flows_; }
+  // The slow links that were given more than they can carry, if the other ways had no room for the
+  // rest. A schedule that leaves these out may then be faster.
+  const std::vector<Link>& bottlenecks() const { return bottlenecks_; }
 
  private:
   Routing() = default;
@@ -59,6 +68,7 @@ class Routing {
   // Either the one hop of each flow, if all are between neighbours, or the way of each.
   std::vector<std::optional<Direction>> hops_;
   std::vector<Way> ways_;
+  std::vector<Link> bottlenecks_;
   bool borrows_links_ = false;
   bool has_couriers_ = false;
   std::size_t relayed_flows_ = 0;

@@ -15,7 +15,7 @@ class Torus {
     return is_ring(shape.rows) && is_ring(shape.columns) && ground.members().size() == shape.size();
   }
   static bool is_healthy(const Ground& ground) {
-    return is_full(ground) && ground.map() == Map(ground.shape());
+    return is_full(ground) && ground.map().is_whole();
   }
 
   Torus(const Ground& ground, NodeId origin) : shape_(ground.shape()), origin_(origin) {}

@@ -29,7 +29,8 @@ std::size_t fewest_hops(const Shape& shape, NodeId from, NodeId to) {
 
 // A* (Hart, Nilsson and Raphael, 1968). Of equal prospects, the one that has come furthest goes
 // first.
-std::optional<Route> Wiring::cheapest_route(NodeId from, NodeId to, const Toll& toll) const {
+std::optional<Route> Wiring::cheapest_route(NodeId from, NodeId to, const Toll& toll,
+                                            std::size_t most) const {
   using Reached = std::tuple<std::size_t, std::size_t, NodeId>;  // The prospect, and the hops left.
   std::vector<std::size_t> costs(shape_.size(), SIZE_MAX);
   std::vector<Direction> way_back(shape_.size());
@@ -37,7 +38,7 @@ std::optional<Route> Wiring::cheapest_route(NodeId from, NodeId to, const Toll& 
   costs[index(from)] = 0;
   const auto reach = [&](NodeId node) {
     const std::size_t left = fewest_hops(node, to);
-    frontier.emplace(costs[index(node)] + left, left, node);
+    if (costs[index(node)] + left <= most) frontier.emplace(costs[index(node)] + left, left, node);
   };
   reach(from);
   while (!frontier.empty() && std::get<NodeId>(frontier.top()) != to) {

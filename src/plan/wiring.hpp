@@ -39,6 +39,9 @@ class Wiring {
   std::size_t fewest_hops(NodeId from, NodeId to) const {
     return plan::fewest_hops(shape_, from, to);
   }
+  std::size_t fewest_hops(NodeId from, NodeId through, NodeId to) const {
+    return fewest_hops(from, through) + fewest_hops(through, to);
+  }
 
   // Lets a layout treat two nodes as neighbours, where a flow between them can cross routers.
   void bridge(NodeId tail, Direction direction, NodeId head) {
@@ -60,7 +63,9 @@ class Wiring {
 
   // What a hop costs, which is at least 1, or nothing if it is forbidden.
   using Toll = std::function<std::optional<std::size_t>(NodeId tail, Direction)>;
-  std::optional<Route> cheapest_route(NodeId from, NodeId to, const Toll& toll) const;
+  // Nothing if there is none that costs `most` or less.
+  std::optional<Route> cheapest_route(NodeId from, NodeId to, const Toll& toll,
+                                      std::size_t most = SIZE_MAX) const;
 
  private:
   Shape shape_;

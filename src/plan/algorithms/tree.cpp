@@ -26,7 +26,7 @@ Route column_then_row(const Shape& shape, NodeId from, NodeId to) {
 class Halving {
  public:
   Halving(const Ground& ground, NodeId root) : shape_(ground.shape()) {
-    if (ground.map() != Map(shape_)) walk_.emplace(ground, root);
+    if (!ground.map().is_whole()) walk_.emplace(ground, root);
     order_ = walk_ ? walk_->order() : ground.members();
     halve(0, order_.size(), std::ranges::find(order_, root) - order_.begin());
   }
@@ -57,8 +57,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const std::size_t members = ground.members().size();
   const auto rounds = static_cast<double>(std::bit_width(members - 1));
   const Shape& shape = ground.shape();
-  const double across =
-      ground.map() == Map(shape) ? shape.rows + shape.columns - 2.0 : members - 1.0;
+  const double across = ground.map().is_whole() ? shape.rows + shape.columns - 2.0 : members - 1.0;
   return Cost{.port_bytes = rounds * static_cast<double>(problem.bytes),
               .depth = ground.may_borrow() ? rounds : across,
               .hops = 2 * across,

@@ -82,7 +82,7 @@ Cost least_cost(const Ground& ground, const Problem& problem) {
 const Packing& packing_for_totals(const Plan& plan) {
   const Ground& actual = plan.actual();
   const bool differs =
-      actual.members_are_connected() && actual.own_map() != plan.ground().own_map();
+      actual.members_are_connected() && actual.own_map().at_full_rates() != plan.ground().own_map();
   return (differs ? actual : plan.ground()).layout<Trees>();
 }
 
