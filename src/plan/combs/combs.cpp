@@ -19,7 +19,9 @@ Combs::Combs(const Map& map, const CombOptions& options)
   const Direction east = options.frame.real(Direction::east);
   for (const NodeId node : map.live_nodes()) {
     ++row_lengths[options.frame.row(node)];
-    has_lines_ = has_lines_ || (to_parent(node, east) != 0 && to_child(node, east) != 0);
+    const std::size_t against_the_rest =
+        std::min(std::popcount(to_parent(node, east)), std::popcount(to_child(node, east)));
+    has_lines_ = has_lines_ || 4 * against_the_rest >= trees();
     for (const Direction way : kDirections)
       abreast_[link_index(node, way)] = count_abreast(node, way);
   }

@@ -24,7 +24,8 @@ class Combs : public Packing {
 
   std::size_t columns_per_trunk() const { return columns_per_trunk_; }
   std::size_t longest_tooth() const { return longest_tooth_; }  // In hops.
-  // Whether any link of a row carries bytes both ways.
+  // Whether a link of some row carries at least a quarter of the combs each way, as the middle of a
+  // line does. A ring on which a comb or two go backwards still behaves as a ring.
   bool has_lines() const { return has_lines_; }
 
   // A trunk joins the origin to every row. The rest of its comb is teeth.
