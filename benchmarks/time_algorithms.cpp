@@ -7,7 +7,8 @@
 //       The seconds that the planner's choice takes on the virtual clock, from a common start to
 //       the last rank's return. Null if that is more than `limit`.
 //
-// For a halo, "bytes" are all four sides.
+// For a halo, "bytes" are all four sides. With "left_out": [5, 9], those nodes are live but no
+// members of the communicator.
 #include <algorithm>
 #include <iostream>
 #include <nlohmann/json.hpp>
@@ -38,6 +39,7 @@ class Question {
   explicit Question(const json& asked)
       : settings_(runtime::read_settings(asked.at("settings"))),
         members_(settings_.first_map().live_nodes()) {
+    for (const NodeId node : asked.value("left_out", json::array())) std::erase(members_, node);
     const auto* op = std::ranges::find(bench::kOpNames, asked.at("op").get<std::string>());
     problem_ = {.collective = static_cast<Collective>(op - bench::kOpNames.begin()),
                 .bytes = asked.at("bytes"),
@@ -61,6 +63,7 @@ class Question {
                     .forwarding = settings_.forwarding,
                     .algorithms = settings_.algorithms,
                     .placement = settings_.placement};
+    site = plan::as_planned(std::move(site));
     json bids = json::array({winning_bid(site)});
     for (const std::string_view name : plan::algorithm_names(problem_.collective)) {
       site.algorithms[problem_.collective] = name;
@@ -90,7 +93,11 @@ class Question {
     const std::vector<std::size_t> counts = block_counts();
     sim::Simulation simulation(setup, [&](sim::Process& process) {
       Communicator world = process.join();
-      const Call call = call_of(world.rank(), counts, memory);
+      const bool is_member = std::ranges::binary_search(members_, node_id(world.rank()));
+      std::optional<Communicator> part;
+      if (leaves_nodes_out()) part = world.split("part", is_member ? 0 : -1).communicator;
+      Communicator& members = part ? *part : world;
+      const Call call = is_member ? call_of(members.rank(), counts, memory) : Call();
       require(world.barrier());
       if (!start) {
         // By then, every rank has left the barrier.
@@ -98,9 +105,11 @@ class Question {
         simulation.after(*start + limit - process.now(), [&] { simulation.stop(); });
       }
       process.sleep(*start - process.now());
-      require(world.run(call));
-      end = process.now();
-      ++returned;
+      if (is_member) {
+        require(members.run(call));
+        end = process.now();
+        ++returned;
+      }
       require(world.barrier());
     });
     const std::optional<std::string> complaint = simulation.run();
@@ -110,6 +119,13 @@ class Question {
   }
 
  private:
+  bool leaves_nodes_out() const { return members_.size() < settings_.first_map().live_count(); }
+  // A split numbers its ranks afresh.
+  Rank rank_of(NodeId member) const {
+    if (!leaves_nodes_out()) return static_cast<Rank>(member);
+    return static_cast<Rank>(std::ranges::find(members_, member) - members_.begin());
+  }
+
   double intake() const {
     const Placement& placement = settings_.placement;
     return placement.machines() > 1 ? placement.bytes_per_second(settings_.speed) : 0;
@@ -126,9 +142,9 @@ class Question {
 
   std::vector<std::size_t> block_counts() const {
     if (problem_.blocks.empty()) return {};
-    std::vector<std::size_t> counts(settings_.shape.size());
+    std::vector<std::size_t> counts(leaves_nodes_out() ? members_.size() : settings_.shape.size());
     for (std::size_t place = 0; place < members_.size(); ++place) {
-      counts[index(members_[place])] = problem_.blocks[place].size / kElement;
+      counts[rank_of(members_[place])] = problem_.blocks[place].size / kElement;
     }
     return counts;
   }
@@ -143,7 +159,7 @@ class Question {
       memory.fill(reserved, rank);
       return reserved;
     };
-    const auto root = static_cast<Rank>(problem_.root);
+    const Rank root = rank_of(problem_.root);
     const engine::Role role = engine::role_of(problem_.collective, rank == root);
     return {.collective = problem_.collective,
             .input = buffer(role.input),

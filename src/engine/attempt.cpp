@@ -155,6 +155,9 @@ void Attempt::on_packet(fabric::Packet packet) {
       break;
     case Verb::called:
     case Verb::closing:
+    case Verb::turn_wanted:
+    case Verb::turn_granted:
+    case Verb::turn_ended:
       break;
   }
 }
@@ -176,8 +179,10 @@ void Attempt::advance_lease() {
   const bool is_call_root = !seat_.calls.parent;
   if (lease_ == Lease::wanted && is_call_root && all_called() && !differ_) {
     if (!around_.grid_is_shared) return on_go();
-    if (!around_.router.lent_to()) begin_clearing();
+    lease_ = Lease::queued;
+    around_.lender.ask_for_turn(label_.owner);
   }
+  if (lease_ == Lease::queued && around_.lender.has_turn(label_.owner)) begin_clearing();
   if (lease_ != Lease::clearing || children_cleared_ < seat_.calls.children.size() ||
       !around_.router.quiet()) {
     return;
@@ -188,7 +193,7 @@ void Attempt::advance_lease() {
 }
 
 void Attempt::begin_clearing() {
-  if (lease_ != Lease::wanted) return;
+  if (lease_ > Lease::queued) return;
   lease_ = Lease::clearing;
   around_.router.lend(label_.owner);
   send_down(seat_.calls, Verb::clear_links);
@@ -237,6 +242,7 @@ void Attempt::on_committed() {
   if (std::exchange(committed_, true)) return;
   announce(Point::committed);
   if (around_.router.lent_to() == label_.owner) around_.router.lend(std::nullopt);
+  around_.lender.end_turn(label_.owner);
   send_down(tree_for_commit(), Verb::committed);
 }
 

@@ -19,10 +19,10 @@
 //   own node has begun. So each link serves one plan, and data may set out at once. Until `go`, a
 //   node sends only a few megabytes on routes that have not delivered, which bounds what a late
 //   node's router must hold.
-// - If other communicators share the grid, all data waits. The call root, which is the same node
-//   for all that may borrow, first lets one collective at a time clear the links: clear_links,
-//   links_cleared. It does so only once all members have called, so the borrower depends on no
-//   program's next move, and always gives back.
+// - If other communicators share the grid, all data waits. The call root waits for its turn
+//   (see lender.hpp), and then has every member clear its links: clear_links, links_cleared. It
+//   asks only once all members have called, so the borrower depends on no program's next move, and
+//   always gives back. It borrows only its members' links, so the other nodes may go on sending.
 //
 // A new map ends the attempt, but not its Execution. The next attempt runs all the waves afresh,
 // over the new trees and with a new lease, while the data goes on from where it stood.
@@ -84,7 +84,7 @@ class Attempt {
   }
 
  private:
-  enum class Lease : std::uint8_t { wanted, clearing, cleared, held };
+  enum class Lease : std::uint8_t { wanted, queued, clearing, cleared, held };
 
   bool all_called() const { return children_called_ == seat_.calls.children.size(); }
   const plan::Branch& tree_for_result() const { return swaps_trees_ ? seat_.commits : seat_.calls; }

@@ -77,6 +77,7 @@ void Groups::close_all(Slot slot) {
 }
 
 void Groups::on_packet(fabric::Packet packet) {
+  if (Lender::is_for_lender(verb_of(packet))) return around_.lender.on_packet(packet);
   if (Group* group = find(static_cast<CommunicatorId>(packet.label.owner))) {
     return group->on_packet(std::move(packet));
   }
@@ -181,6 +182,7 @@ void Groups::install(const membership::Decision& decision, const Map& map) {
   if (interrupted_a_bystander(verdicts)) start_cool_down();
   frozen_since_.reset();
   around_.epoch = decision.epoch;
+  around_.lender.move_to(map);
   if (verdicts.grid_is_shared) share_grid();
   if (recent_maps_.size() == kRecentMaps) recent_maps_.erase(recent_maps_.begin());
   recent_maps_.emplace_back(decision.epoch, around_.now);

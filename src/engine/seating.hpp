@@ -10,7 +10,7 @@ namespace gridcast::engine {
 struct Seating {
   Seating(const NodeConfig& config, const Map& map, const RankList& roster);
 
-  const Map& map() const { return planner.site().map; }
+  const Map& map() const { return trees.map(); }  // The planner's may leave out other nodes.
   const std::vector<NodeId>& nodes() const { return planner.site().members; }
   NodeId node_of(Rank rank) const { return node_id(world_ranks[rank] / ranks_per_node); }
 

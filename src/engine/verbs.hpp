@@ -26,6 +26,10 @@ enum class Verb : std::uint32_t {
   committed,
   // Both ways along the call tree, to nodes that have made no call too: some rank has closed.
   closing,
+  // Between a call root and the lender (see lender.hpp). These come last.
+  turn_wanted,
+  turn_granted,
+  turn_ended,
 };
 
 inline Verb verb_of(const fabric::Packet& packet) { return static_cast<Verb>(packet.label.verb); }

@@ -16,12 +16,18 @@ Map members_only(const Map& map, const std::vector<NodeId>& members) {
   return own.connected() ? own : map;
 }
 
-// If so, the other nodes are probably dead. If not, they are probably other communicators.
+// Borrowers take turns, so communicators that may well run side by side must not borrow.
 bool are_most_of_grid(const Site& site) {
   return 2 * site.members.size() > site.map.shape().size();
 }
 
 }  // namespace
+
+Site as_planned(Site site) {
+  if (site.forwarding == Forwarding::router && are_most_of_grid(site))
+    site.map = members_only(site.map, site.members);
+  return site;
+}
 
 Ground::Ground(Site site)
     : site_(std::move(site)),

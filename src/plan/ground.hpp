@@ -10,6 +10,11 @@
 
 namespace gridcast::plan {
 
+// A communicator that lacks only a few live nodes is planned as if those were dead. It may then
+// borrow links as the world does, since it takes only its own members'. Any other site is
+// unchanged.
+Site as_planned(Site site);
+
 class Ground {
  public:
   explicit Ground(Site site);
@@ -18,7 +23,7 @@ class Ground {
   // settings alone, so nothing else can change the order of combining. No link is cut or slow. Only
   // the members are live, unless that would part them, and then every node is. Whether other nodes
   // are really live is not to be known, so it counts on borrowing only if the members are most of
-  // the grid.
+  // the grid, as as_planned() does.
   static Ground for_reductions(const Site& site);
   // What a reduction may expect to find once this link is cut. Nothing if it is no link, or the
   // only way between two nodes.

@@ -110,6 +110,7 @@ struct Planner::State {
 };
 
 Planner::Planner(Site site) {
+  site = as_planned(std::move(site));
   Ground ideal = Ground::for_reductions(site);
   state_ = std::make_unique<State>(State{Ground(std::move(site))});
   const Ground& real = state_->real;
@@ -134,7 +135,8 @@ Program Planner::program(const Problem& problem, NodeId member) {
   return std::move(plan).finish(bid.algorithm->name, *decision.routing);
 }
 
-Program Planner::rerouted(const Problem& problem, NodeId member, const Site& now) {
+Program Planner::rerouted(const Problem& problem, NodeId member, const Site& later) {
+  const Site now = as_planned(later);
   GRIDCAST_ASSERT(now.members == site().members);
   Decision& decision = state_->decide(problem);
   if (!decision.routing) program(problem, member);

@@ -32,11 +32,11 @@ class Planner {
   explicit Planner(Site site);
   ~Planner();
 
-  const Site& site() const;
+  const Site& site() const;  // See as_planned().
   Program program(const Problem& problem, NodeId member);
   // The same lanes and channels as program() gives, with routes for another map that has the same
   // members. A collective that is under way goes on with this.
-  Program rerouted(const Problem& problem, NodeId member, const Site& now);
+  Program rerouted(const Problem& problem, NodeId member, const Site& later);
   // What all the members' programs carry, over the real routes. It must not outlive the planner.
   Load load(const Problem& problem);
   Choice explain(const Problem& problem);

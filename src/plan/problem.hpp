@@ -33,7 +33,8 @@ struct Site {
 
   // A link belongs to the node at its tail, so plans that send only to neighbours, or relay, can
   // never meet. A plan may borrow other nodes' links only if they have routers, and its members are
-  // the whole map: the engine then keeps all other communicators' data off the grid while it runs.
+  // the whole map: the engine then keeps all other communicators' data off their links while it
+  // runs. See also as_planned().
   bool may_borrow() const {
     return forwarding == Forwarding::router && members.size() == map.live_count();
   }

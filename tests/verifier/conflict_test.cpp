@@ -91,6 +91,17 @@ TEST(Borrowing, NeedsASiteThatAllowsIt) {
   expect_flaw(plan, Flaw::borrowing, "needs routers");
 }
 
+// The engine keeps other data off the members' links alone.
+TEST(Borrowing, TakesNoLinkOfANodeThatIsNoMember) {
+  HandPlan plan(3, Collective::broadcast);
+  const auto far = plan.connect(0, 2);
+  plan.steps(0) = {{.range = kWhole, .sources = {kInput}, .sinks = {far.out}, .keep = true}};
+  plan.steps(2) = {{.range = kWhole, .sources = {far.in}, .keep = true}};
+  std::erase(plan.site.members, node_id(1));
+  plan.programs.erase(plan.programs.begin() + 1);
+  expect_flaw(plan, Flaw::borrowing, "node 1 at (0,1), which is no member");
+}
+
 TEST(Causality, AgreesWithTheTransitiveClosureBeyondOneSweep) {
   constexpr verifier::EventId kEvents = 300;
   std::mt19937 random(1);

@@ -64,8 +64,16 @@ void check_borrowing(const Site& site, const Network& network, const SymbolicRun
              network.describe_channel(id));
     }
   }
-  if (declared && !site.may_borrow()) {
-    reject(Flaw::borrowing, "the plan borrows links, which needs routers and the whole map");
+  if (declared && site.forwarding != Forwarding::router)
+    reject(Flaw::borrowing, "the plan borrows links, which needs routers");
+  for (ChannelId id = 0; id < network.channels().size(); ++id) {
+    for (const Network::Way& way : network.channels()[id].ways) {
+      for (const Hop& hop : way.hops) {
+        if (!way.borrows() || std::ranges::binary_search(site.members, hop.tail)) continue;
+        reject(Flaw::borrowing, "{} borrows a link of {}, which is no member",
+               network.describe_channel(id), site.map.shape().describe(hop.tail));
+      }
+    }
   }
 }
 

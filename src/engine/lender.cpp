@@ -1,0 +1,51 @@
+#include "engine/lender.hpp"
+
+#include "plan/commit_trees.hpp"
+
+namespace gridcast::engine {
+
+void Lender::move_to(const Map& map) {
+  map_ = map;
+  lender_.reset();
+  granted_.reset();
+  queue_.clear();
+}
+
+void Lender::on_packet(const fabric::Packet& packet) {
+  const bool is_on_map =
+      map_ && index(packet.source) < map_->shape().size() && map_->live(packet.source);
+  if (is_on_map) receive(packet.source, verb_of(packet), packet.label.owner);
+}
+
+void Lender::end_turn(std::uint64_t owner) {
+  if (!has_turn(owner)) return;
+  granted_.reset();
+  send(lender(), Verb::turn_ended, owner);
+}
+
+NodeId Lender::lender() {
+  if (!lender_) lender_ = plan::CommitTrees::call_root(map_.value(), map_.value().live_nodes());
+  return *lender_;
+}
+
+void Lender::send(NodeId to, Verb verb, std::uint64_t owner) {
+  if (to == self_) return receive(self_, verb, owner);
+  router_.send_control({.kind = fabric::Kind::control,
+                        .label = labelled({.owner = owner}, verb),
+                        .route = Paths(map_.value(), self_).route(to)});
+}
+
+void Lender::receive(NodeId from, Verb verb, std::uint64_t owner) {
+  const Borrower borrower{from, owner};
+  if (verb == Verb::turn_granted) {
+    granted_ = owner;
+  } else if (verb == Verb::turn_wanted) {
+    queue_.push_back(borrower);
+    if (queue_.size() == 1) send(from, Verb::turn_granted, owner);
+  } else if (!queue_.empty() && queue_.front() == borrower) {
+    queue_.pop_front();
+    if (!queue_.empty()) send(queue_.front().call_root, Verb::turn_granted, queue_.front().owner);
+  }
+}
+
+}  // namespace gridcast::engine

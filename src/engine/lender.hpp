@@ -1,0 +1,57 @@
+// Lets one communicator at a time borrow links.
+//
+// A borrower must have each of its members hold back all other data (see attempt.hpp). Two that
+// overlap could each hold some nodes, and wait for ever for the rest. So a borrower's call root
+// first waits its turn at the lender, which is the node in the middle of the map, member or not:
+//
+//   turn_wanted   to the lender
+//   turn_granted  back, once all that asked earlier have finished
+//   turn_ended    to the lender, when the collective has committed
+//
+// For a communicator of all live nodes the call root is the lender, and no message is sent. A new
+// map ends every attempt, and so all turns.
+#pragma once
+
+#include <deque>
+
+#include "engine/verbs.hpp"
+#include "fabric/router.hpp"
+#include "grid/map.hpp"
+
+namespace gridcast::engine {
+
+// Every node has one, for both sides of that exchange.
+class Lender {
+ public:
+  Lender(NodeId self, fabric::Router& router) : self_(self), router_(router) {}
+
+  void move_to(const Map& map);
+  static bool is_for_lender(Verb verb) { return verb >= Verb::turn_wanted; }
+  void on_packet(const fabric::Packet& packet);
+
+  // For a call root. The owner is its communicator, as in a packet's label.
+  void ask_for_turn(std::uint64_t owner) { send(lender(), Verb::turn_wanted, owner); }
+  bool has_turn(std::uint64_t owner) const { return granted_ == owner; }
+  void end_turn(std::uint64_t owner);
+
+ private:
+  struct Borrower {
+    NodeId call_root{};
+    std::uint64_t owner = 0;
+
+    bool operator==(const Borrower&) const = default;
+  };
+
+  NodeId lender();
+  void send(NodeId to, Verb verb, std::uint64_t owner);
+  void receive(NodeId from, Verb verb, std::uint64_t owner);
+
+  NodeId self_;
+  fabric::Router& router_;
+  std::optional<Map> map_;
+  std::optional<NodeId> lender_;  // Found when it is first needed.
+  std::optional<std::uint64_t> granted_;
+  std::deque<Borrower> queue_;  // On the lender. The first has its turn.
+};
+
+}  // namespace gridcast::engine
