@@ -61,7 +61,7 @@ class Caller {
       return;
     }
     if (step.late >= 0) comm_.set_deadline(kDeadline);
-    open->request = comm_.start(call_of(*open));
+    open->request = start(call_of(*open));
     open->started = now_ns();
     comm_.set_deadline(std::nullopt);
     open_.push_back(std::move(open));
@@ -125,6 +125,12 @@ class Caller {
     return ranks;
   }
 
+  // Most requests make no copies, since those would hide a write that came too early or too late.
+  gridcast::Request start(gridcast::Call call) {
+    call.zero_copy = mix(mix(next()) + comm_.rank()) % 4 != 0;
+    return comm_.start(call);
+  }
+
   void call_long() {
     const Sequence sequence = next();
     auto call = std::make_unique<LongCall>(script_, sequence, comm_.rank());
@@ -132,7 +138,7 @@ class Caller {
     comm_.set_deadline(call->deadline());
     std::optional<gridcast::Request> request;
     if (call->is_abandoned() || dice_.one_in(2)) {
-      request = comm_.start(call->call());
+      request = start(call->call());
       call->take_back_counts();
     }
     if (call->is_abandoned() && !request->wait_for(60ms)) {

@@ -213,10 +213,17 @@ void beyond_four_gigabytes(Communicator& world) {
   claim("a huge broadcast", std::ranges::count_if(data, [&](auto x) { return x != next++; }), 0);
 }
 
+// With copies, the node would be safe from exit() whatever the library did about it.
+gridcast::Request start_zero_copy_sum(Communicator& world, std::span<std::int64_t> mine,
+                                      std::span<std::int64_t> total) {
+  gridcast::Call call = Communicator::typed(Collective::allreduce, mine, total);
+  call.zero_copy = true;
+  return world.start(call);
+}
+
 void exit_with_a_call_open(Communicator& world) {
   static std::vector<std::int64_t> values(100'000, 1);
-  const std::span all(values);
-  gridcast::Request request = world.start(Communicator::typed(Collective::allreduce, all, all));
+  gridcast::Request request = start_zero_copy_sum(world, values, values);
   if (world.rank() == 3) std::exit(0);
   const Outcome first = request.wait();
   if (first) claim("a success is whole", std::ranges::count(values, world.size()), values.size());
@@ -235,8 +242,7 @@ void exit_destroys_a_buffer(Communicator& world) {
   std::vector<std::int64_t> total(mine.values.size());
   (void)world.barrier();
   if (world.rank() != 3) std::this_thread::sleep_for(300ms);
-  gridcast::Request request = world.start(
-      Communicator::typed(Collective::allreduce, std::span(mine.values), std::span(total)));
+  gridcast::Request request = start_zero_copy_sum(world, mine.values, total);
   if (world.rank() == 3) std::exit(0);
   const Outcome first = request.wait();
   if (first) claim("a success is right", total.back(), world.size());

@@ -190,8 +190,15 @@ typedef struct gridcast_call {
 } gridcast_call;
 
 GRIDCAST_NODISCARD gridcast_status gridcast_run(gridcast_comm* comm, const gridcast_call* call);
+/* The request works on copies: this reads the input, and the output is written as the outcome is
+ * given. Until then, a call that uses the output is refused. */
 GRIDCAST_NODISCARD gridcast_status gridcast_start(gridcast_comm* comm, const gridcast_call* call,
                                                   gridcast_request** request);
+/* This one uses the buffers where they lie. However the program ends, it must not free them, or
+ * leave their scope, before the request. */
+GRIDCAST_NODISCARD gridcast_status gridcast_start_zero_copy(gridcast_comm* comm,
+                                                            const gridcast_call* call,
+                                                            gridcast_request** request);
 /* For a wrapper with checks of its own: makes `call` fail on every rank with GRIDCAST_REFUSED.
  * Leave out its buffers unless both are real memory. With a `request` it only starts. */
 GRIDCAST_NODISCARD gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call,

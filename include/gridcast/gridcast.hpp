@@ -65,7 +65,8 @@ GRIDCAST_API std::ostream& operator<<(std::ostream& out, const Outcome& outcome)
 
 // A collective in flight. Its buffers belong to the library until wait() or test() gives an outcome
 // of any kind. Destroying an open request is a mistake: it does what abandon() does, and logs it.
-// Declare it after its buffers, so that an exception destroys it before them.
+// It works on copies, so that an exception may destroy it and its buffers in any order: start()
+// reads the input, and the output is written as the outcome is given. See Call::zero_copy.
 class [[nodiscard]] GRIDCAST_API Request {
  public:
   Request(Request&&) noexcept;
@@ -78,7 +79,7 @@ class [[nodiscard]] GRIDCAST_API Request {
   Sequence sequence() const;
   // Takes the buffers back without waiting for other ranks, as after Ctrl-C. One rank cannot cancel
   // a collective, so if it is still open this ends the node's incarnation: all the calls of all the
-  // node's ranks give `evicted`. It does nothing to a request that has an outcome.
+  // node's ranks give `evicted`. If it has finished, this only writes its output.
   void abandon();
 
  private:
@@ -117,6 +118,9 @@ struct Call {
   // Anything else that all ranks' calls must agree on, or the call fails with `mismatch`. If it is
   // empty, the type of `combine` stands in for it, so two different lambdas do not match.
   std::string signature = {};
+  // A request then uses the buffers where they lie, as a blocking call does, which saves memory and
+  // time. The program must destroy it before them however it ends, or others may get wrong results.
+  bool zero_copy = false;
 };
 
 // Names a function by its place in its executable or library, which is the same in every process.

@@ -16,6 +16,18 @@ std::span<std::byte> overlap(std::span<const std::byte> input, std::span<std::by
   return output.subspan(begin - out, end - begin);
 }
 
+Scratch at_least(std::size_t size, Scratch spare) {
+  if (spare.size >= size) return spare;
+  spare = {};
+  return {std::make_unique_for_overwrite<std::byte[]>(size), size};
+}
+
+// The node does not write an absent rank's block, or a side with no neighbour.
+bool may_leave_gaps(Collective collective) {
+  return collective == Collective::gather || collective == Collective::allgather ||
+         collective == Collective::halo;
+}
+
 }  // namespace
 
 CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> output)
@@ -30,8 +42,7 @@ CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> 
     : CallBuffers(input, output) {
   if (shared_.empty()) return;
   const std::size_t size = std::min(input.size(), output.size());
-  scratch_ = take_spare();
-  if (scratch_.size < size) scratch_ = {std::make_unique_for_overwrite<std::byte[]>(size), size};
+  scratch_ = at_least(size, take_spare());
   const std::span stand_in(scratch_.bytes.get(), size);
   // Such an output is one block, all of which the node writes.
   if (output.size() < input.size()) {
@@ -44,18 +55,20 @@ CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> 
   if (!hosts_node) copy_->before_access(reinterpret_cast<engine::Address>(input.data()), size);
 }
 
-bool CallBuffers::reads_output_of(const CallBuffers& other) const {
-  return !overlap(input_, other.output_).empty();
-}
-
-void CallBuffers::copy_input() {
-  if (copy_) {
-    return copy_->before_access(reinterpret_cast<engine::Address>(input_.data()), input_.size());
-  }
-  early_copy_.reset(new (std::nothrow) std::byte[input_.size()]);
-  if (!early_copy_) return;
-  fabric::copy_bytes(input_, early_copy_.get());
-  node_input_ = {early_copy_.get(), input_.size()};
+CallBuffers CallBuffers::copied(Collective collective, std::span<const std::byte> input,
+                                std::span<std::byte> output, Scratch spare) {
+  CallBuffers buffers(input, output);
+  // A custom operation may count on its operands being as well aligned as the caller's.
+  constexpr std::size_t kAlignment = 64;
+  const std::size_t input_room = (input.size() + kAlignment - 1) / kAlignment * kAlignment;
+  buffers.scratch_ = at_least(kAlignment + input_room + output.size(), std::move(spare));
+  std::byte* start = buffers.scratch_.bytes.get();
+  start += kAlignment - reinterpret_cast<engine::Address>(start) % kAlignment;
+  buffers.node_input_ = {start, input.size()};
+  buffers.node_output_ = {start + input_room, output.size()};
+  fabric::copy_bytes(input, start);
+  if (may_leave_gaps(collective)) fabric::copy_bytes(output, buffers.node_output_.data());
+  return buffers;
 }
 
 Scratch CallBuffers::settle(bool success, Endpoint& endpoint) {

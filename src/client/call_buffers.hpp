@@ -23,15 +23,17 @@ class CallBuffers {
   CallBuffers(std::span<const std::byte> input, std::span<std::byte> output,
               const std::function<Scratch()>& take_spare, bool hosts_node);
 
+  // For a request: both get stand-ins, so that only this and settle() touch the caller's. Its
+  // program runs on meanwhile, and an exception or a return may free them before the request.
+  static CallBuffers copied(Collective collective, std::span<const std::byte> input,
+                            std::span<std::byte> output, Scratch spare);
+
   bool empty() const { return input_.empty() && output_.empty(); }
+  std::span<const std::byte> input() const { return input_; }
+  std::span<std::byte> output() const { return output_; }
   std::span<const std::byte> node_input() const { return node_input_; }
   std::span<std::byte> node_output() const { return node_output_; }
   engine::InputCopy* unfinished_copy() const { return copy_is_lazy_ ? copy_.get() : nullptr; }
-
-  bool reads_output_of(const CallBuffers& other) const;
-  // Copies the input now, so that the node never reads the caller's. With no memory it does
-  // nothing.
-  void copy_input();
 
   // Leaves the caller's buffers as the outcome promises, and gives back the stand-in's memory.
   Scratch settle(bool success, Endpoint& endpoint);
@@ -43,7 +45,6 @@ class CallBuffers {
   std::span<const std::byte> node_input_;
   std::span<std::byte> node_output_;
   Scratch scratch_;
-  std::unique_ptr<std::byte[]> early_copy_;
   std::unique_ptr<engine::InputCopy> copy_;
   bool copy_is_lazy_ = false;
 };

@@ -7,8 +7,10 @@ namespace gridcast {
 namespace {
 
 using client::Access;
+using client::CallBuffers;
 using client::Handle;
 using client::Pending;
+using client::Style;
 using engine::SplitBy;
 
 engine::Address address_of(const void* pointer) {
@@ -18,10 +20,11 @@ engine::Address address_of(const void* pointer) {
 // Issues what `prepare(pending)` returns, or a refusal if it throws. Either way `call` takes its
 // number: a rank that skipped one would match each later call with the others' previous one.
 template <class Prepare>
-Request post(Handle& handle, const Call& call, Prepare prepare) try {
+Request post(Handle& handle, const Call& call, Prepare prepare, Style style = Style::blocking) try {
   auto pending = std::make_shared<Pending>();
   pending->session = handle.session;
   pending->standing = handle.standing;
+  pending->style = style;
   engine::Issue issue;
   try {
     issue = prepare(*pending);
@@ -38,21 +41,27 @@ Request post(Handle& handle, const Call& call, Prepare prepare) try {
   std::terminate();
 }
 
-enum class Caller : std::uint8_t { waits, goes_on };
+CallBuffers buffers_for(const client::CheckedCall& call, Style style, client::Session& session) {
+  if (call.input.empty() && call.output.empty()) return {};
+  if (style == Style::copying_request) {
+    return CallBuffers::copied(call.issue.collective, call.input, call.output,
+                               session.take_spare());
+  }
+  return {call.input, call.output, [&] { return session.take_spare(); }, session.hosts_node()};
+}
 
-Request begin(Handle& handle, const Call& call, Caller caller) {
-  return post(handle, call, [&](Pending& pending) {
+Request begin(Handle& handle, const Call& call, Style style) {
+  const auto prepare = [&](Pending& pending) {
     client::CheckedCall checked = client::check(call, handle.identity());
-    pending.buffers = {checked.input, checked.output, [&] { return handle.session->take_spare(); },
-                       handle.session->hosts_node()};
-    if (caller == Caller::goes_on) handle.session->copy_short_input(pending.buffers);
+    pending.buffers = buffers_for(checked, style, *handle.session);
     pending.combine = call.combine;
     checked.issue.input = address_of(pending.buffers.node_input().data());
     checked.issue.input_copy = pending.buffers.unfinished_copy();
     checked.issue.output = address_of(pending.buffers.node_output().data());
     checked.issue.combine = address_of(&pending.combine);
     return std::move(checked.issue);
-  });
+  };
+  return post(handle, call, prepare, style);
 }
 
 std::optional<Communicator> adopt(Handle& parent, std::string_view name,
@@ -125,9 +134,14 @@ Rank Communicator::world_rank(Rank rank) const {
   return handle_->identity().world_rank(rank);
 }
 
-Request Communicator::start(const Call& call) { return begin(*handle_, call, Caller::goes_on); }
+Request Communicator::start(const Call& call) {
+  const bool copies = !call.zero_copy && handle_->session->can_copy_buffers();
+  return begin(*handle_, call, copies ? Style::copying_request : Style::zero_copy_request);
+}
 
-Outcome Communicator::run(const Call& call) { return begin(*handle_, call, Caller::waits).wait(); }
+Outcome Communicator::run(const Call& call) {
+  return begin(*handle_, call, Style::blocking).wait();
+}
 
 Split Communicator::split(std::string_view name, int colour, int key) {
   return split_by(*handle_, SplitBy::colour, name, {colour, key});

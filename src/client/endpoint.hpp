@@ -34,8 +34,8 @@ class Endpoint {
 
   // Whether the node runs in this rank's process, and so can follow a pointer in a command.
   virtual bool hosts_node() const { return false; }
-  // See Session::copy_short_input.
-  virtual std::size_t longest_input_to_copy() const { return 0; }
+  // False in a simulation, where a buffer may be no more than a range of addresses.
+  virtual bool can_copy_buffers() const { return false; }
   // Where to tell of failures that the program did not look at. Empty: nowhere.
   virtual Warn unchecked_failure_log() { return {}; }
   // Clears the output of a call that failed.

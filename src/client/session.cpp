@@ -6,6 +6,8 @@
 #include <iterator>
 #include <utility>
 
+#include "client/checked_call.hpp"
+
 namespace gridcast::client {
 namespace {
 
@@ -72,12 +74,13 @@ void Session::leave() noexcept {
   }
 }
 
-// A call counts as open until this session has concluded it, which may write to its output.
+// A call counts as open for as long as this session may yet write to its output.
 void Session::halt_if_a_call_is_open() {
   if (mutex_.inherited()) return;
   if (ProcessMutex::interrupted()) return halt();
   const Lock lock(mutex_);
-  if (!open_calls_.empty()) halt();
+  const auto is_unwritten = [](const auto& held) { return held.second->has_output_to_write(); };
+  if (!open_calls_.empty() || std::ranges::any_of(held_outputs_, is_unwritten)) halt();
 }
 
 void Session::halt() {
@@ -182,12 +185,55 @@ void Session::conclude(Pending& pending, engine::Finished finished) noexcept {
     pending.created = std::move(finished.created);
   }
   // After a halt, exit() may have destroyed the buffers. No success is concluded then.
-  if (report.error == Error::none || !halted_) {
-    Scratch used = pending.buffers.settle(report.error == Error::none, *endpoint_);
-    if (used.size > spare_.size) spare_ = std::move(used);
-  }
+  const bool may_write = report.error == Error::none || !halted_;
+  if (may_write && pending.style != Style::copying_request) settle(pending);
   if (report.error != Error::none) watch(report);
   pending.outcome = std::make_shared<Report>(report);
+}
+
+void Session::settle(Pending& pending) {
+  Scratch used = pending.buffers.settle(pending.report.error == Error::none, *endpoint_);
+  if (used.size > spare_.size) spare_ = std::move(used);
+}
+
+const Pending* Session::request_that_writes(std::span<const std::byte> bytes) const {
+  const auto beyond = held_outputs_.lower_bound(std::to_address(bytes.end()));
+  if (bytes.empty() || beyond == held_outputs_.begin()) return nullptr;
+  const Pending* const last = std::prev(beyond)->second;
+  const std::byte* const end = std::to_address(last->buffers.output().end());
+  return std::less()(bytes.data(), end) ? last : nullptr;
+}
+
+// What such a call would read depends on timing, and on whether the request then fails.
+void Session::refuse_if_buffers_are_held(Pending& pending, engine::Issue& call) const {
+  const Pending* holder = request_that_writes(pending.buffers.input());
+  if (holder == nullptr) holder = request_that_writes(pending.buffers.output());
+  if (holder == nullptr) return;
+  pending.buffers = {};  // They are not this call's to zero.
+  const std::optional<Duration> deadline = call.deadline;
+  call = refusal(call.collective,
+                 std::invalid_argument(fmt::format(
+                     "a buffer overlaps the output of the request of collective {} of {}: wait "
+                     "for that first",
+                     holder->report.sequence, holder->report.identity->name)));
+  call.deadline = deadline;
+}
+
+// Only a program that asks for a request's outcome shows that the buffers still exist.
+void Session::hand_back_buffers(Pending& pending) noexcept {
+  if (!pending.outcome || !pending.holds_buffers) return;
+  release_buffers(pending);
+  if (pending.style != Style::copying_request) return;
+  if (!halted_) return settle(pending);
+  // exit() may have destroyed the output, and without it this is no success.
+  if (pending.report.error == Error::none) pending.outcome = evicted(pending.report);
+}
+
+void Session::release_buffers(Pending& pending) {
+  const std::span<std::byte> output = pending.buffers.output();
+  if (std::exchange(pending.holds_buffers, false) && !output.empty()) {
+    held_outputs_.erase(output.data());
+  }
 }
 
 void Session::watch(Report& failure) {
@@ -311,19 +357,6 @@ Scratch Session::take_spare() {
   return std::exchange(spare_, {});
 }
 
-void Session::copy_short_input(CallBuffers& buffers) {
-  constexpr std::size_t kMostCallsToSearch = 64;
-  const std::size_t size = buffers.node_input().size();
-  if (size == 0 || size > endpoint_->longest_input_to_copy() || out_of_reach()) return;
-  const Lock lock(mutex_);
-  // An earlier call's output may not have been written yet.
-  const auto feeds = [&](const auto& open) {
-    return buffers.reads_output_of(open.second->buffers);
-  };
-  if (open_calls_.size() > kMostCallsToSearch || std::ranges::any_of(open_calls_, feeds)) return;
-  buffers.copy_input();
-}
-
 void Session::issue(Pending& pending, engine::Issue call) {
   pending.report = {pending.standing->identity, call.collective, 0, call.root};
   if (ProcessMutex::interrupted()) return;
@@ -332,6 +365,11 @@ void Session::issue(Pending& pending, engine::Issue call) {
   wait_until(lock, std::nullopt, [&] { return !leaving_; });
   if (!ended_ && !pending.buffers.empty() && !endpoint_->may_lend_buffers()) halt();
   post_closes();
+  refuse_if_buffers_are_held(pending, call);
+  pending.holds_buffers = pending.style != Style::blocking;
+  if (pending.holds_buffers && !pending.buffers.output().empty()) {
+    held_outputs_[pending.buffers.output().data()] = &pending;
+  }
   const Identity& communicator = *pending.standing->identity;
   call.communicator = communicator.id;
   pending.report.sequence = call.sequence = pending.standing->next++;
@@ -350,6 +388,7 @@ std::shared_ptr<const Report> Session::await(Pending& pending, std::optional<Dur
   // The node may have sent the outcome and begun a later call, whose bytes the caller could see.
   const bool has_successor = pending.standing->next > pending.report.sequence + 1;
   if (!pending.outcome && has_successor) catch_up(lock);
+  hand_back_buffers(pending);
   return pending.outcome;
 }
 
@@ -357,6 +396,7 @@ void Session::abandon(Pending& pending) {
   if (ProcessMutex::interrupted()) return;
   Lock lock(mutex_);
   retire_if_open(lock, pending);
+  hand_back_buffers(pending);
 }
 
 // Waiting for the outcome instead could hang the job, since the others may be waiting for this rank
@@ -365,15 +405,22 @@ void Session::discard(Pending& pending) noexcept {
   if (out_of_reach()) return;
   Lock lock(mutex_);
   try {
+    const auto log_mistake = [&](std::string_view consequence) {
+      const Identity& communicator = *pending.report.identity;
+      endpoint_->warn(fmt::format(
+          "rank {} destroyed the open request of collective {} ({}) of {}, which {}: wait for a "
+          "request first, or abandon() it",
+          communicator.world_rank(communicator.rank), pending.report.sequence,
+          name(pending.report.collective), communicator.name, consequence));
+    };
+    const bool is_unwritten = pending.has_output_to_write();
+    release_buffers(pending);
     if (halted_) {
       halt();  // An interrupted thread may have only just begun it.
     } else if (!endpoint_->abandoned() && retire_if_open(lock, pending)) {
-      const Identity& communicator = *pending.report.identity;
-      endpoint_->warn(fmt::format(
-          "rank {} destroyed the open request of collective {} ({}) of {}, which ends its node's "
-          "incarnation: wait for a request first, or abandon() it",
-          communicator.world_rank(communicator.rank), pending.report.sequence,
-          name(pending.report.collective), communicator.name));
+      log_mistake("ends its node's incarnation");
+    } else if (is_unwritten) {
+      log_mistake("leaves its output unwritten");
     }
   } catch (...) {
     if (!endpoint_->abandoned()) std::terminate();  // The node may still have the buffers.

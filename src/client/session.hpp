@@ -50,11 +50,8 @@ class Session : public std::enable_shared_from_this<Session> {
   Standing snapshot(const Standing& standing);
 
   bool hosts_node() const { return endpoint_->hosts_node(); }
+  bool can_copy_buffers() const { return endpoint_->can_copy_buffers(); }
   Scratch take_spare();
-  // For a request that is about to be issued. A scope that is left too soon may free the input just
-  // before it destroys the request, as gfortran does. In those microseconds a node can send all of
-  // a short input, so it is given a copy.
-  void copy_short_input(CallBuffers& buffers);
   void issue(Pending& pending, engine::Issue call);
   // With no timeout, it always returns a report.
   std::shared_ptr<const Report> await(Pending& pending, std::optional<Duration> timeout);
@@ -81,6 +78,11 @@ class Session : public std::enable_shared_from_this<Session> {
   // on after a death, but not with a rank that has lost an outcome.
   void on_notice(engine::Notice notice) noexcept;
   void conclude(Pending& pending, engine::Finished finished) noexcept;
+  void settle(Pending& pending);
+  const Pending* request_that_writes(std::span<const std::byte> bytes) const;
+  void refuse_if_buffers_are_held(Pending& pending, engine::Issue& call) const;
+  void hand_back_buffers(Pending& pending) noexcept;
+  void release_buffers(Pending& pending);
   void close_unwanted();
   void watch(Report& failure);
   void note_ending(const Identity& communicator, Error error);
@@ -109,6 +111,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::optional<engine::Admitted> admitted_;   // Its communicators are those not yet reopened.
   std::set<engine::CommunicatorId> unwanted_;  // Of those, the ones that others have closed.
   std::map<std::pair<engine::CommunicatorId, Sequence>, Pending*> open_calls_;
+  // The requests that hold an output, by where it begins. No two of those overlap.
+  std::map<const std::byte*, Pending*> held_outputs_;
   std::vector<std::weak_ptr<UncheckedFailure>> unchecked_;  // Those that the program still holds.
   Scratch spare_;
   std::uint64_t counts_asked_ = 0;

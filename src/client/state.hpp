@@ -53,17 +53,31 @@ struct Report {
 
 std::string describe(const Report& report);
 
+// How a call treats the program's buffers.
+enum class Style : std::uint8_t {
+  blocking,
+  zero_copy_request,
+  copying_request,  // They are touched only inside start(), and as the program takes the outcome.
+};
+
 // An issued call, with everything that must live for as long as the node may use it.
 struct Pending {
   std::shared_ptr<Session> session;
   std::shared_ptr<Standing> standing;
   Report report;
   CallBuffers buffers;
+  Style style = Style::blocking;
+  // From start() until the program is given an outcome, which may be long after there is one.
+  bool holds_buffers = false;
   std::vector<engine::SplitChoice> choices;  // A split's input, and then its output.
   Combine combine;
 
   std::shared_ptr<const Report> outcome;
   std::optional<engine::Opened> created;
+
+  bool has_output_to_write() const {
+    return holds_buffers && style == Style::copying_request && !buffers.output().empty();
+  }
 };
 
 struct Handle {

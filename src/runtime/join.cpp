@@ -56,7 +56,7 @@ class RankEndpoint final : public client::Endpoint {
   bool may_lend_buffers() override { return runtime::may_lend_buffers(); }
   void halt() override { exit_halt_->halt(); }
   void warn(std::string_view text) override { log_.warning(text); }
-  std::size_t longest_input_to_copy() const override { return 64 << 10; }
+  bool can_copy_buffers() const override { return true; }
   bool hosts_node() const override { return hosts_node_; }
   client::Warn unchecked_failure_log() override { return warn_; }
 

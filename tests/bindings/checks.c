@@ -69,16 +69,22 @@ static void a_request_runs_an_operation_of_our_own(void) {
   EXPECT(gridcast_wait(&request) == GRIDCAST_INVALID_ARGUMENT);
 }
 
-/* Only the first may copy its input as it starts. */
-static void a_request_can_read_the_output_of_the_one_before(void) {
-  int32_t values[3] = {1, 0, 0};
-  gridcast_request* requests[2];
-  for (int i = 0; i < 2; ++i) {
-    const gridcast_call call = {
-        GRIDCAST_ALLREDUCE, GRIDCAST_I32, GRIDCAST_SUM, 0, &values[i], 4, &values[i + 1], 4};
-    EXPECT_OK(gridcast_start(world, &call, &requests[i]));
+/* The second would read whatever the first had written by then. */
+static void a_call_may_not_use_the_output_of_an_open_request(void) {
+  int32_t values[3] = {1, 0, 7};
+  const gridcast_call call = {
+      GRIDCAST_ALLREDUCE, GRIDCAST_I32, GRIDCAST_SUM, 0, &values[0], 4, &values[1], 4};
+  gridcast_request* request;
+  EXPECT_OK(gridcast_start(world, &call, &request));
+  for (int from = 0; from < 2; ++from) {
+    EXPECT(gridcast_allreduce(world, &values[from], &values[from + 1], 1, GRIDCAST_I32,
+                              GRIDCAST_SUM) == GRIDCAST_REFUSED);
+    EXPECT(strstr(gridcast_last_outcome()->reason, "wait for that first") != NULL);
   }
-  for (int i = 0; i < 2; ++i) EXPECT_OK(gridcast_wait(&requests[i]));
+  EXPECT_OK(gridcast_allreduce(world, &values[0], &values[2], 1, GRIDCAST_I32, GRIDCAST_SUM));
+  EXPECT(values[1] == 0); /* The request has finished, but writes nothing until it is asked. */
+  EXPECT_OK(gridcast_wait(&request));
+  EXPECT_OK(gridcast_allreduce(world, &values[1], &values[2], 1, GRIDCAST_I32, GRIDCAST_SUM));
   EXPECT(values[2] == 36);
 }
 
@@ -165,7 +171,7 @@ int main(void) {
   } else {
     blocks_go_out_and_come_back();
     a_request_runs_an_operation_of_our_own();
-    a_request_can_read_the_output_of_the_one_before();
+    a_call_may_not_use_the_output_of_an_open_request();
     wrong_calls_on_one_rank_are_refused_on_all();
     a_mismatch_names_the_culprit();
     different_functions_are_a_mismatch();

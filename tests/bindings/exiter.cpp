@@ -54,8 +54,9 @@ int main(int /*argc*/, char** argv) {
     ualarm(50'000, 0);
   } else if (how.ends_with("request")) {
     static std::optional<gridcast::Request> waited_for_at_exit;
-    gridcast::Request request =
-        world.start(gridcast::Communicator::typed(gridcast::Collective::allreduce, mine, total));
+    gridcast::Call call = world.typed(gridcast::Collective::allreduce, mine, total);
+    call.zero_copy = true;
+    gridcast::Request request = world.start(call);
     if (how == "static-request") waited_for_at_exit.emplace(std::move(request));
     quit();
   }

@@ -102,11 +102,12 @@ class Loop {
     return static_cast<bool>(*outcome);
   }
 
-  std::optional<Outcome> make(const Call& call) {
+  std::optional<Outcome> make(Call call) {
     if (random_.percent(50)) {
       misbehave();
       return on_.run(call);
     }
+    call.zero_copy = on_.next_sequence() % 2 == 0;
     Request request = on_.start(call);
     misbehave();
     if (!retries_ && random_.percent(20)) {

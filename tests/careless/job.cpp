@@ -3,8 +3,7 @@
 //
 // It prints all that happens, and last its verdict as a line of JSON. A rank's line that starts
 // with WRONG is a complaint. The first word of any other is counted, and one that starts with
-// "quits" excuses that process's exit code, and "frees" a segmentation fault. Whatever the ranks
-// do, the job must end.
+// "quits" excuses that process's exit code. Whatever the ranks do, the job must end.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -72,7 +71,6 @@ class Referee final : public launch::Observer {
     if (line.starts_with("WRONG")) return complaints_.push_back(labelled);
     ++tally_[std::string(line.substr(0, line.find(' ')))];
     if (line.starts_with("quits")) quitters_.insert(process.pid);
-    if (line.starts_with("frees")) may_crash_.insert(process.pid);
     if (line.starts_with("joins") && joined_.insert(process.rank).second &&
         joined_.size() == ranks_) {
       for (const auto& [after, fault] : faults_) {
@@ -93,7 +91,6 @@ class Referee final : public launch::Observer {
     log(line);
     const bool quit =
         quitters_.contains(process.pid) && (exit.signal == 0 || exit.signal == SIGINT);
-    if (exit.signal == SIGSEGV && may_crash_.contains(process.pid)) return;
     if (exit.expected || quit || exit.signal == SIGKILL || exit.code + exit.signal == 0) return;
     complaints_.push_back(line);
   }
@@ -122,7 +119,6 @@ class Referee final : public launch::Observer {
   Time began_ = std::chrono::steady_clock::now();
   std::set<Rank> joined_;
   std::set<int> quitters_;
-  std::set<int> may_crash_;
   bool heard_ = false;
   std::vector<std::string> complaints_;
   std::map<std::string, std::size_t> tally_;

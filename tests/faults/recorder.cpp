@@ -80,7 +80,10 @@ void Recorder::call(Channel& on, const Recipe& recipe, bool waits, bool has_dead
   if (blocks) {
     return land(open_.begin(), on.communicator.run(flight.specimen.call()));
   }
-  flight.request = on.communicator.start(flight.specimen.call());
+  Call call = flight.specimen.call();
+  // Copies would hide a write that came too early or too late.
+  call.zero_copy = sim::scramble(flight.sequence, on.communicator.rank()) % 4 != 0;
+  flight.request = on.communicator.start(call);
   if (waits) wait_for_all();
 }
 

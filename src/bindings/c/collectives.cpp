@@ -144,6 +144,16 @@ gridcast_status gridcast_start(gridcast_comm* comm, const gridcast_call* call,
   return attempted([&] { return start(unwrap(comm), translated(unwrap(comm), call), request); });
 }
 
+gridcast_status gridcast_start_zero_copy(gridcast_comm* comm, const gridcast_call* call,
+                                         gridcast_request** request) {
+  if (request != nullptr) *request = nullptr;
+  return attempted([&] {
+    Call uncopied = translated(unwrap(comm), call);
+    uncopied.zero_copy = true;
+    return start(unwrap(comm), std::move(uncopied), request);
+  });
+}
+
 gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call, const char* reason,
                                 gridcast_request** request) {
   if (request != nullptr) *request = nullptr;

@@ -230,24 +230,26 @@ contains
   end subroutine
 
   ! Starts any collective. Its buffers are gridcast_buffer(variable), and are the library's until
-  ! the request has given an outcome. One that this rank lacks is left out.
-  subroutine start(comm, collective, request, input, output, op, root, counts, outcome)
+  ! the request has given an outcome. One that this rank lacks is left out. With `zero_copy` the
+  ! request uses them where they lie, so they must not be local to a routine that might return first.
+  subroutine start(comm, collective, request, input, output, op, root, counts, outcome, zero_copy)
     class(gridcast_comm), intent(in) :: comm
     integer, intent(in) :: collective
     type(gridcast_request), intent(out) :: request
     type(c_buffer), intent(in), optional :: input, output
     integer, intent(in), optional :: op, root, counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
+    logical, intent(in), optional :: zero_copy
     type(c_call) :: what
     what = c_call(collective)
     if (present(op)) what%op = op
     if (present(root)) what%root = root
     if (present(input) .eqv. present(output)) then
-      call issue(comm, what, outcome, input, output, counts, request)
+      call issue(comm, what, outcome, input, output, counts, request, zero_copy)
     else if (present(input)) then
-      call issue(comm, what, outcome, input, emptied(input), counts, request)
+      call issue(comm, what, outcome, input, emptied(input), counts, request, zero_copy)
     else
-      call issue(comm, what, outcome, emptied(output), output, counts, request)
+      call issue(comm, what, outcome, emptied(output), output, counts, request, zero_copy)
     end if
   end subroutine
 
@@ -258,15 +260,19 @@ contains
   end function
 
   ! With `request`, the collective only starts.
-  subroutine issue(comm, what, outcome, input, output, counts, request)
+  subroutine issue(comm, what, outcome, input, output, counts, request, zero_copy)
     class(gridcast_comm), intent(in) :: comm
     type(c_call), value :: what
     type(gridcast_outcome), intent(out), optional :: outcome
     type(gridcast_request), intent(out), optional :: request
     type(c_buffer), intent(in), optional :: input, output
     integer, intent(in), optional :: counts(:)
+    logical, intent(in), optional :: zero_copy
     integer(c_size_t), allocatable, target :: wide_counts(:)
     character(:), allocatable :: flaw
+    logical :: copies
+    copies = .true.
+    if (present(zero_copy)) copies = .not. zero_copy
     if (present(input)) call attach(what, input, output, flaw)
     if (present(counts)) then
       wide_counts = counts
@@ -280,8 +286,10 @@ contains
       call report(c_refuse(comm%handle, what, flaw//c_null_char, request%handle), outcome)
     else if (allocated(flaw)) then
       call report(c_refuse(comm%handle, what, flaw//c_null_char), outcome)
-    else if (present(request)) then
+    else if (present(request) .and. copies) then
       call report(c_start(comm%handle, what, request%handle), outcome)
+    else if (present(request)) then
+      call report(c_start_zero_copy(comm%handle, what, request%handle), outcome)
     else
       call report(c_run(comm%handle, what), outcome)
     end if

@@ -136,6 +136,13 @@ module gridcast_c
       type(c_call) :: spelled
       type(c_ptr) :: request
     end function
+    integer(c_int) function c_start_zero_copy(comm, spelled, request) &
+      bind(c, name="gridcast_start_zero_copy")
+      import
+      type(c_ptr), value :: comm
+      type(c_call) :: spelled
+      type(c_ptr) :: request
+    end function
     integer(c_int) function c_refuse(comm, spelled, reason, request) bind(c, name="gridcast_refuse")
       import
       type(c_ptr), value :: comm

@@ -50,7 +50,8 @@ int colour_of(MPI_Comm child, MPI_Comm parent) {
   return colour;
 }
 
-Outcome outcome_of(Communicator& twin, const Call& call) {
+Outcome outcome_of(Communicator& twin, Call call) {
+  call.zero_copy = true;  // To the program this is a blocking call.
   Request request = twin.start(call);
   return wait_beside_host([&](auto pause) { return request.wait_for(pause); });
 }

@@ -64,7 +64,8 @@ Held start(Communicator& communicator, Collective collective, const py::array& i
       .root = root,
       .counts = counts,
       .refusal = std::move(refusal),
-      .signature = std::move(signature)};
+      .signature = std::move(signature),
+      .zero_copy = true};
   Held held{input, output, nullptr};
   {
     const GilReleased release;

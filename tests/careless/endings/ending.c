@@ -31,12 +31,13 @@ static int sum(void) {
                                   GRIDCAST_SUM));
 }
 
+/* Copies would keep the node off the buffers even if exit() failed to. */
 static void start_sum(void) {
   const size_t bytes = script.count * sizeof *buffer;
   const gridcast_call call = {GRIDCAST_ALLREDUCE,    GRIDCAST_I64, GRIDCAST_SUM, 0, buffer, bytes,
                               buffer + script.count, bytes};
   gridcast_request* request;
-  if (gridcast_start(world, &call, &request) != GRIDCAST_OK) abort();
+  if (gridcast_start_zero_copy(world, &call, &request) != GRIDCAST_OK) abort();
 }
 
 static void last_sum(void) { sum(); }

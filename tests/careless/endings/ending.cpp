@@ -75,6 +75,16 @@ void run_timesteps() {
   script_finish();
 }
 
+#ifndef OVER_MPI
+// The exception destroys the buffer first, and the request only after that.
+[[noreturn]] void throw_past_an_older_request() {
+  std::optional<gridcast::Request> request;
+  const Field field;
+  request = job->start_sum(field.values, script.count, /*zero_copy=*/false);
+  throw std::runtime_error("the model has blown up");
+}
+#endif
+
 // Ends the victim with a request open. Returning stands for a return from main().
 void end_with_a_request_open() {
 #ifndef OVER_MPI
@@ -85,6 +95,7 @@ void end_with_a_request_open() {
   if (has("static_destructor")) static StartsASum starter;
   if (has("thread_local_destructor")) thread_local StartsASum starter;
   if (has("destructor")) quit();
+  if (has("older_request")) throw_past_an_older_request();
   const gridcast::Request request =
       has("ahead") ? job->start_ahead() : job->start_sum(buffer, script.count);
   if (has("throw")) throw std::runtime_error("the model has blown up");

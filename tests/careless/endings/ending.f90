@@ -8,6 +8,13 @@ module endings
     integer(c_int) :: victim, last_timestep, timesteps, count, status, delay
   end type
 
+  ! As if a long time passed between the freeing of an array and the request's turn.
+  type :: slowly_freed
+    integer(c_int64_t), allocatable :: values(:)
+  contains
+    final :: destroy_values
+  end type
+
   interface
     type(script_type) function script_begin(seed, rank, size, rejoined) bind(c)
       import
@@ -84,11 +91,16 @@ contains
     type(gridcast_request), intent(out) :: request
     call script_fill(buffer)
     call world%start(gridcast_allreduce, request, gridcast_buffer(buffer(:script%count)), &
-                     gridcast_buffer(buffer(script%count + 1:)))
+                     gridcast_buffer(buffer(script%count + 1:)), zero_copy=storage == "static")
   end subroutine
 
   subroutine destroy() bind(c)
     call script_destroy(field)
+  end subroutine
+
+  subroutine destroy_values(array)
+    type(slowly_freed), intent(inout) :: array
+    if (allocated(array%values)) call script_destroy(array%values)
   end subroutine
 
   subroutine last_sum() bind(c)
@@ -109,19 +121,20 @@ contains
     call quit()
   end subroutine
 
-  ! gfortran frees one of these arrays before it finalises the request, and one after.
+  ! gfortran frees the first of these arrays after it finalises the request, and the others before.
   subroutine end_with_a_request_open()
     integer(c_int64_t), allocatable, asynchronous :: freed_late(:)
     type(gridcast_request) :: request
     integer(c_int64_t), allocatable, asynchronous :: soon_freed(:)
+    type(slowly_freed), asynchronous :: slow
+    if (storage == "local_freed_slowly") then
+      allocate (slow%values(2*script%count))
+      call start_sum(slow%values, request)
+    end if
     allocate (freed_late(2*script%count), soon_freed(2*script%count))
     if (storage == "static") call start_sum(field, request)
     if (storage == "local") call start_sum(freed_late, request)
-    if (storage == "local_freed_first") then
-      ! If the array is unmapped, the node may die of that before the request can stop it.
-      if (has("return")) call script_say("frees.an_open_buffer"//c_null_char)
-      call start_sum(soon_freed, request)
-    end if
+    if (storage == "local_freed_first") call start_sum(soon_freed, request)
     if (has("return")) return
     if (has("start_again")) call start_sum(field, request)
     call atexit(c_funloc(destroy))  ! Newer than the call.

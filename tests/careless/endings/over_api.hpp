@@ -18,10 +18,13 @@ class Job {
 
   int timestep() const { return static_cast<int>(world_.successes()); }
 
-  gridcast::Request start_sum(std::int64_t* buffer, std::size_t count) {
-    return world_.start(gridcast::Communicator::typed(gridcast::Collective::allreduce,
-                                                      std::span(buffer, count),
-                                                      std::span(buffer + count, count)));
+  // Copies would keep the node off the buffers even if exit() failed to.
+  gridcast::Request start_sum(std::int64_t* buffer, std::size_t count, bool zero_copy = true) {
+    gridcast::Call call =
+        gridcast::Communicator::typed(gridcast::Collective::allreduce, std::span(buffer, count),
+                                      std::span(buffer + count, count));
+    call.zero_copy = zero_copy;
+    return world_.start(call);
   }
 
   // A call that the others never come to, since they wait for this rank's next sum.
