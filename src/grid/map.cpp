@@ -93,6 +93,20 @@ Map Map::at_full_rates() const {
   return nominal;
 }
 
+Map Map::sparing(std::vector<Link> links) const {
+  Map spared = *this;
+  for (const Link& link : links) spared.cut(link);
+  if (links.empty() || spared.connected()) return spared;
+  spared = *this;
+  std::ranges::stable_sort(links, {}, [&](Link link) { return rates_.of(link); });
+  for (const Link& link : links) {
+    Map without = spared;
+    without.cut(link);
+    if (without.connected()) spared = std::move(without);
+  }
+  return spared;
+}
+
 bool Map::is_whole() const {
   return std::ranges::all_of(state_, [](std::uint8_t state) { return state == 0; });
 }

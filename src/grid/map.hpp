@@ -42,6 +42,8 @@ class Map {
   void restore(NodeId node, Direction direction);
   Map without_cuts() const;
   Map at_full_rates() const;
+  // With these links cut, the slowest first, as far as it stays connected.
+  Map sparing(std::vector<Link> links) const;
 
   bool is_whole() const;  // No node is dead and no link is cut, though some may be slow.
   bool connected() const;

@@ -19,6 +19,14 @@ int hops_to_commit(const Paths& calls, const Paths& commits, const std::vector<N
   return counted + commits.distance(farthest(commits, members));
 }
 
+// A way round costs a few latencies. A slow link may be one that loses packets, or has a long
+// queue, and every collective would wait for it.
+Map without_slow_links(const Map& map) {
+  std::vector<Link> slow;
+  for (const auto& [link, share] : map.rates().slow_links()) slow.push_back(link);
+  return map.sparing(std::move(slow));
+}
+
 }  // namespace
 
 // The member nearest to the middle of the members' bounding box. Cuts play no part in the choice,
@@ -35,9 +43,9 @@ NodeId CommitTrees::call_root(const Map& map, const std::vector<NodeId>& members
 }
 
 CommitTrees::CommitTrees(const Map& map, const std::vector<NodeId>& members)
-    : map_(map),
-      calls_(map, members, call_root(map, members)),
-      commits_(commit_tree(map, members, calls_)) {}
+    : map_(without_slow_links(map)),
+      calls_(map_, members, call_root(map, members)),
+      commits_(commit_tree(map_, members, calls_)) {}
 
 CommitTrees::Tree CommitTrees::commit_tree(const Map& map, const std::vector<NodeId>& members,
                                            const Tree& calls) {

@@ -1,3 +1,4 @@
+#include "plan/commit_trees.hpp"
 #include "proofs.hpp"
 
 namespace gridcast::plan {
@@ -129,6 +130,15 @@ TEST(SlowLinks, AreKeptForAMessageThatIsQuickerThanTheWayRound) {
   const Site worn = slowed(whole(kTorus), {{node_id(0), node_id(1)}}, 0.1);
   const Problem word = problem_on(worn, Collective::broadcast, 1, node_id(0));
   EXPECT_EQ(prove(worn, word).verdict.traffic.nodes[0].links[index(Direction::east)].bytes, 8U);
+}
+
+TEST(SlowLinks, CarryNoCommitUnlessTheyAreTheOnlyWay) {
+  const auto parent_of_first = [](Shape shape) {
+    const Site site = slowed(whole(shape), {{node_id(0), node_id(1)}}, 0.9);
+    return CommitTrees(site.map, site.members).calls(node_id(0)).parent;
+  };
+  EXPECT_EQ(parent_of_first({3, 3, false}), Route(Direction::south));
+  EXPECT_EQ(parent_of_first({1, 3, false}), Route(Direction::east));
 }
 
 }  // namespace
