@@ -80,6 +80,7 @@ void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
 
   Buffers buffers(seating, calls, around_.host.memory());
   if (buffers.problem().bytes == 0) return;
+  around_.appraiser.on_call(seating.planner.site(), buffers.problem());
   awaits_root_ = ends_at_root(call.collective);
   is_result_root_ = awaits_root_ && buffers.problem().root == seat_.self;
   swaps_trees_ = awaits_root_ && seating.trees.is_nearer_commit_root(buffers.problem().root);

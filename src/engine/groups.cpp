@@ -187,6 +187,7 @@ void Groups::install(const membership::Decision& decision, const Map& map) {
   if (recent_maps_.size() == kRecentMaps) recent_maps_.erase(recent_maps_.begin());
   recent_maps_.emplace_back(decision.epoch, around_.now);
   cuts_ = decision.cuts;
+  around_.appraiser.on_map(map, around_.now);
   if (groups_.empty()) return admit(decision, map, verdicts);
 
   // Communicators that a settled split adds have nothing to settle, but do change maps.

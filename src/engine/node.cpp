@@ -87,6 +87,8 @@ Time Node::Parts::advance(Time now) {
   const auto before = std::pair(agreement_.recovering(), agreement_.standing());
   if (needs.decision) agreement_.recover();
   agreement_.consider_returns(needs.is_between_collectives);
+  if (agreement_.standing() == Standing::member && !agreement_.recovering())
+    around_.appraiser.advance(now);
   see_to_life();
   const Time router_wake = router_.advance();
   if (before != std::pair(agreement_.recovering(), agreement_.standing())) return now;
@@ -227,6 +229,7 @@ Status Node::Parts::status() const {
                 .leaving = all_asked(Ask::leave),
                 .cuts = map.cuts(),
                 .rates = map.rates(),
+                .weaknesses = around_.appraiser.status(),
                 .communicators = groups_.status(),
                 .successes = around_.successes,
                 .failures = around_.failures,

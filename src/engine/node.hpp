@@ -2,6 +2,7 @@
 // calls advance(), and carries out what it asks through Host. Host never calls back into the node.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -32,6 +33,8 @@ struct NodeConfig {
   membership::Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
   Placement placement;
+  // For warnings, by a driver that knows the names of hosts.
+  std::function<std::string(NodeId)> describe_node;
   // For a driver whose wake-ups cost CPU: what is in no hurry waits for one that is near.
   bool merges_wake_ups = false;
   std::uint64_t nonce = 0;  // Random, and new for every process.

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "engine/commands.hpp"
-#include "grid/rates.hpp"
+#include "grid/weak_spots.hpp"
 
 namespace gridcast::engine {
 
@@ -33,6 +33,17 @@ struct Status {
     }
   };
 
+  // A weak spot that this node speaks for (see appraiser.hpp).
+  struct Weakness {
+    WeakSpot::Kind kind{};
+    NodeId node{};
+    // What the program's largest calls should take, with the spot and without. 0 if not yet known.
+    Duration with{};
+    Duration without{};
+    std::string text;
+    auto fields() { return std::tie(kind, node, with, without, text); }
+  };
+
   NodeId node{};
   bool emulated = false;  // Otherwise its links count no conflicts.
   Epoch epoch{};
@@ -45,6 +56,7 @@ struct Status {
   std::vector<NodeId> dead;
   std::vector<std::pair<NodeId, NodeId>> cuts;
   Rates rates;
+  std::vector<Weakness> weaknesses;
   std::vector<Neighbour> neighbours;
   std::vector<Open> communicators;
   std::uint64_t successes = 0;
@@ -59,8 +71,8 @@ struct Status {
 
   auto fields() {
     return std::tie(node, emulated, epoch, member, recovering, needs_majority, leaving, dead, cuts,
-                    rates, neighbours, communicators, successes, failures, relayed_bytes,
-                    resent_bytes, port_time_lost, late, run_queue_wait, stolen);
+                    rates, weaknesses, neighbours, communicators, successes, failures,
+                    relayed_bytes, resent_bytes, port_time_lost, late, run_queue_wait, stolen);
   }
 };
 

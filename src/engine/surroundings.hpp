@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "engine/appraiser.hpp"
 #include "engine/lender.hpp"
 #include "engine/node.hpp"
 #include "fabric/router.hpp"
@@ -25,6 +26,7 @@ struct Surroundings {
   std::uint64_t reruns = 0;
   std::set<Collective> known_to_fall_back;  // The algorithm that was asked for could not run.
   Lender lender{config.node, router};
+  Appraiser appraiser{config, host};
 
   void announce(membership::Point point, CommunicatorId communicator, Sequence sequence,
                 std::uint32_t detail = 0) const {

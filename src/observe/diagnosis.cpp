@@ -52,6 +52,9 @@ class Examination {
     }
     std::ranges::stable_sort(found_.collectives, std::greater(), &Progress::running_for);
     std::ranges::stable_sort(found_.culprits, {}, &Culprit::kind);
+    std::ranges::stable_sort(found_.weaknesses, {}, [](const Status::Weakness& weakness) {
+      return weakness.without - weakness.with;
+    });
     return std::move(found_);
   }
 
@@ -75,6 +78,7 @@ class Examination {
       found_.link_conflicts = conflicts;
     }
     if (!status.member) return;
+    std::ranges::copy(status.weaknesses, std::back_inserter(found_.weaknesses));
     found_.recovering += status.recovering ? 1 : 0;
     if (status.epoch > found_.epoch) adopt_map(status);
     for (const Status::Open& open : status.communicators) {

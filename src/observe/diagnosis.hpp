@@ -60,7 +60,8 @@ struct Diagnosis {
   std::optional<std::uint64_t> link_conflicts;  // Nothing with emulation off.
   std::vector<Delay> delays;                    // The longest first.
   std::vector<Culprit> culprits;
-  std::map<std::string, std::vector<NodeId>> gone;  // The nodes that seem not to run, by host.
+  std::vector<engine::Status::Weakness> weaknesses;  // The dearest first.
+  std::map<std::string, std::vector<NodeId>> gone;   // The nodes that seem not to run, by host.
 };
 
 std::vector<Delay> find_delays(const Survey& survey);

@@ -78,6 +78,7 @@ std::string status_text(const Diagnosis& diagnosis) {
              "{:12}{}\n", "Conflicts",
              diagnosis.link_conflicts ? std::to_string(*diagnosis.link_conflicts) : kNotMeasured) +
          section("Delayed", first_few(diagnosis.delays), std::mem_fn(&Delay::evidence)) +
+         section("Weak spots", diagnosis.weaknesses, std::mem_fn(&engine::Status::Weakness::text)) +
          section("To blame", diagnosis.culprits, std::mem_fn(&Culprit::evidence));
 }
 
@@ -98,6 +99,7 @@ std::string status_json(const Diagnosis& diagnosis) {
                       {"slowest_links", ordered_json::array()},
                       {"link_conflicts", nullptr},
                       {"delays", ordered_json::array()},
+                      {"weak_spots", ordered_json::array()},
                       {"culprits", ordered_json::array()}};
   if (diagnosis.link_conflicts) all["link_conflicts"] = *diagnosis.link_conflicts;
   for (const Progress& progress : diagnosis.collectives) {
@@ -119,6 +121,13 @@ std::string status_json(const Diagnosis& diagnosis) {
         {"node", delay.node}, {"seconds", seconds(delay.lost)}, {"evidence", delay.evidence}};
     if (delay.toward) entry["toward"] = *delay.toward;
     all["delays"].push_back(std::move(entry));
+  }
+  for (const engine::Status::Weakness& weakness : diagnosis.weaknesses) {
+    all["weak_spots"].push_back({{"kind", name(weakness.kind)},
+                                 {"node", weakness.node},
+                                 {"seconds_with", seconds(weakness.with)},
+                                 {"seconds_without", seconds(weakness.without)},
+                                 {"evidence", weakness.text}});
   }
   for (const Culprit& culprit : diagnosis.culprits) {
     ordered_json entry = {{"kind", name(culprit.kind)}, {"node", culprit.node}};

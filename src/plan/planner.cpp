@@ -46,17 +46,6 @@ struct Decision {
   }
 };
 
-// The same site with these links cut, the slowest first, as far as its nodes stay connected.
-std::shared_ptr<const Ground> sparing(Site site, std::vector<Link> links) {
-  std::ranges::stable_sort(links, {}, [&](Link link) { return site.map.rates().of(link); });
-  for (const Link& link : links) {
-    Map without = site.map;
-    without.cut(link);
-    if (without.connected()) site.map = std::move(without);
-  }
-  return std::make_shared<const Ground>(std::move(site));
-}
-
 }  // namespace
 
 struct Planner::State {
@@ -87,25 +76,27 @@ struct Planner::State {
     return plan;
   }
 
-  // Over the real map. Returns the score that the plan has there.
-  double route(Decision& decision) const {
+  // Over the real map. Returns what the plan takes there.
+  Prediction route(Decision& decision) const {
     const Site& site = real.site();
     const Plan plan = write(decision, site.members.front(), nullptr);
     decision.routing.emplace(site, plan.demand(), decision.borrows_on(site));
     const Routed routed = take_stock(site, plan.demand(), *decision.routing);
-    return predict(decision.bid.cost.value(), site, plan.packet_bytes(), routed).score();
+    return plan::predict(decision.bid.cost.value(), site, plan.packet_bytes(), routed);
   }
 
   // Where routes alone cannot relieve some slow links, the plan is made again as if those were cut,
   // and the faster one is kept. A reduction keeps its bid, and so its order of combining: just as
   // with real cuts, only its totals go other ways.
   void spare_bottlenecks(Decision& decision) const {
-    const double score = decision.routing ? decision.bid.score() : route(decision);
+    const double score = decision.routing ? decision.bid.score() : route(decision).score();
     const std::vector<Link>& bottlenecks = decision.routing.value().bottlenecks();
     if (bottlenecks.empty()) return;
-    Decision rival{decision.problem, decision.bid, sparing(real.site(), bottlenecks)};
+    Site site = real.site();
+    site.map = site.map.sparing(bottlenecks);
+    Decision rival{decision.problem, decision.bid, std::make_shared<Ground>(std::move(site))};
     if (!combines(rival.problem.collective)) rival.bid = winning_bid(*rival.sparing, rival.problem);
-    if (route(rival) < score) decision = std::move(rival);
+    if (route(rival).score() < score) decision = std::move(rival);
   }
 };
 
@@ -155,6 +146,10 @@ Load Planner::load(const Problem& problem) {
   const Decision& decision = state_->decide(problem);
   const Plan plan = state_->write(decision, anyone, nullptr);
   return {site(), plan.demand(), decision.routing.value()};
+}
+
+Prediction Planner::predict(const Problem& problem) {
+  return state_->route(state_->decide(problem));
 }
 
 Choice Planner::explain(const Problem& problem) {

@@ -39,6 +39,8 @@ class Planner {
   Program rerouted(const Problem& problem, NodeId member, const Site& later);
   // What all the members' programs carry, over the real routes. It must not outlive the planner.
   Load load(const Problem& problem);
+  // Over the real routes and at the real rates, which the bids of a reduction may not look at.
+  Prediction predict(const Problem& problem);
   Choice explain(const Problem& problem);
 
  private:

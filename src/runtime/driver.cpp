@@ -17,16 +17,18 @@ namespace gridcast::runtime {
 namespace {
 
 engine::NodeConfig config_of(const Settings& settings) {
-  engine::NodeConfig config{.first_map = settings.first_map(),
-                            .node = settings.node(),
-                            .ranks_per_node = settings.ranks_per_node,
-                            .emulated = settings.emulate,
-                            .forwarding = settings.forwarding,
-                            .speed = settings.speed,
-                            .timeouts = settings.timeouts,
-                            .algorithms = settings.algorithms,
-                            .placement = settings.placement,
-                            .merges_wake_ups = true};
+  engine::NodeConfig config{
+      .first_map = settings.first_map(),
+      .node = settings.node(),
+      .ranks_per_node = settings.ranks_per_node,
+      .emulated = settings.emulate,
+      .forwarding = settings.forwarding,
+      .speed = settings.speed,
+      .timeouts = settings.timeouts,
+      .algorithms = settings.algorithms,
+      .placement = settings.placement,
+      .describe_node = [&settings](NodeId node) { return settings.describe(node); },
+      .merges_wake_ups = true};
   std::memcpy(&config.nonce, random_digest().data(), sizeof(config.nonce));
   return config;
 }

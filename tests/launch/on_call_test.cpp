@@ -39,6 +39,16 @@ TEST_F(OnCall, ALostMachineIsNamedByTheLaunchersByStatusAndInTheStory) {
             HasSubstr("code 0, code 0, code 0")));
 }
 
+TEST_F(OnCall, ACutIsNamedWithItsHostsAndItsCostInOneWarningAndByStatus) {
+  const Result result =
+      play(R"(echo 'fault = [{kind = "cut", after = "1s", links = [[1, 3]]}]' > cut.toml
+      more="--faults cut.toml"; start; await grep -q "'is cut'" a; TMPDIR=$A gridcast status
+      touch enough; codes $a $b $c; echo warnings $(cat a b c | grep -c "is cut"))");
+  EXPECT_THAT(result.output, AllOf(HasSubstr("Weak spots  the link from node 1 at (0,1) of A to "
+                                             "node 3 at (1,1) of B is cut; that costs "),
+                                   HasSubstr("code 0, code 0, code 0, \nwarnings 1\n")));
+}
+
 TEST_F(OnCall, StopEndsTheJobOnEveryMachine) {
   EXPECT_THAT(
       play("start; TMPDIR=$B gridcast stop; codes $a $b $c; cat c").output,

@@ -1,0 +1,99 @@
+#include "engine/appraiser.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "plan/planner.hpp"
+
+namespace gridcast::engine {
+namespace {
+
+// One fault may take a few maps to show in full, as a node's four links do. And straight after a
+// map, the node's CPU is needed for the plans that calls are waiting for.
+constexpr Duration kTimeToSettle = std::chrono::seconds(1);
+
+bool touches_damage(const Map& map, NodeId node) {
+  return !map.rates().all_full() ||
+         std::ranges::any_of(kDirections, [&](Direction way) { return map.is_cut(node, way); });
+}
+
+Duration duration_of(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+}  // namespace
+
+// Only a call that is twice as large takes another's place, so a program's calls soon settle.
+void Appraiser::on_call(const plan::Site& site, const plan::Problem& problem) {
+  const auto known = largest_.find(problem.collective);
+  if (known != largest_.end() && problem.bytes < 2 * known->second.problem.bytes) return;
+  largest_.insert_or_assign(problem.collective, Call{site, problem});
+  for (Appraisal& appraisal : appraisals_) appraisal.seconds.erase(problem.collective);
+}
+
+void Appraiser::on_map(const Map& map, Time now) {
+  Map sound = map.without_cuts().at_full_rates();
+  for (const Link& link : config_.first_map.cuts()) sound.cut(link);
+  if (std::exchange(sound_, sound) != sound) largest_.clear();  // They were over other members.
+
+  const std::vector<Appraisal> earlier = std::exchange(appraisals_, {});
+  if (!touches_damage(map, config_.node)) return;
+  for (WeakSpot& spot : weak_spots(map, config_.first_map, config_.placement)) {
+    if (spot.node != config_.node) continue;
+    const auto same = std::ranges::find(earlier, spot, &Appraisal::spot);
+    appraisals_.push_back(same != earlier.end() ? *same
+                                                : Appraisal{std::move(spot), now + kTimeToSettle});
+  }
+}
+
+void Appraiser::advance(Time now) {
+  for (Appraisal& appraisal : appraisals_) {
+    if (now < appraisal.due) continue;
+    for (const auto& [collective, call] : largest_) {
+      if (appraisal.seconds.contains(collective)) continue;
+      appraisal.seconds[collective] = predict(appraisal.spot, call);
+      return;
+    }
+    if (!std::exchange(appraisal.has_warned, true)) host_.warn(describe(appraisal).text);
+  }
+}
+
+Appraiser::Seconds Appraiser::predict(const WeakSpot& spot, const Call& call) const {
+  const auto seconds_on = [&](Map map) {
+    plan::Site site = call.site;
+    site.map = std::move(map);
+    return plan::Planner(std::move(site)).predict(call.problem).seconds();
+  };
+  return {seconds_on(spot.inflicted_on(sound_)), seconds_on(sound_)};
+}
+
+Status::Weakness Appraiser::describe(const Appraisal& appraisal) const {
+  const auto node_name = [&](NodeId node) {
+    return config_.describe_node ? config_.describe_node(node) : sound_.shape().describe(node);
+  };
+  Seconds total;
+  std::vector<std::string_view> calls;
+  for (const auto& [collective, seconds] : appraisal.seconds) {
+    total = {total.with + seconds.with, total.without + seconds.without};
+    calls.push_back(name(collective));
+  }
+  std::string text = appraisal.spot.describe(config_.speed, node_name);
+  if (total.without > 0) {
+    text +=
+        fmt::format("; that costs {:.0f}%: the largest {} should take {:.3g} s, against {:.3g} s",
+                    std::max(100 * (total.with / total.without - 1), 0.0), fmt::join(calls, " + "),
+                    total.with, total.without);
+  }
+  return {appraisal.spot.kind, appraisal.spot.node, duration_of(total.with),
+          duration_of(total.without), std::move(text)};
+}
+
+std::vector<Status::Weakness> Appraiser::status() const {
+  std::vector<Status::Weakness> all;
+  all.reserve(appraisals_.size());
+  for (const Appraisal& appraisal : appraisals_) all.push_back(describe(appraisal));
+  return all;
+}
+
+}  // namespace gridcast::engine
