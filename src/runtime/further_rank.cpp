@@ -72,7 +72,13 @@ class FurtherRank final : public WayToNode {
   void collect_notices() override {
     const BlockedSignals blocked;
     end_if_forked_from(process_);
-    catch_up();
+    // A custom operation may take any time, and may even be waiting for this thread. Whatever the
+    // node said before it asked for the operation is in the inbox already.
+    std::unique_lock lock(hearing_, std::defer_lock);
+    for (; !lock.try_lock(); std::this_thread::yield()) {
+      if (in_operation_) return;
+    }
+    catch_up(lock);
   }
 
   bool halt(Time latest) override {
@@ -92,14 +98,13 @@ class FurtherRank final : public WayToNode {
   }
 
   // Returns whether the node may say more.
-  bool catch_up() {
-    const std::lock_guard lock(hearing_);
+  bool catch_up(const std::unique_lock<std::mutex>& /*hearing*/) {
     while (listening_ && has_news(0)) hear();
     return listening_;
   }
 
   void listen() {
-    while (catch_up()) has_news(-1);
+    while (catch_up(std::unique_lock(hearing_))) has_news(-1);
   }
 
   void hear() {
@@ -108,7 +113,9 @@ class FurtherRank final : public WayToNode {
       if (!closing_) die_with_node(settings_, "its node's first rank has ended");
       listening_ = false;
     } else if (const auto* const operation = std::get_if<CustomOperation>(&*message)) {
+      in_operation_ = true;
       send(operation->run(process_));
+      in_operation_ = false;
     } else if (std::holds_alternative<Halt>(*message)) {
       listening_ = false;
       halted_ = true;
@@ -127,6 +134,7 @@ class FurtherRank final : public WayToNode {
   std::mutex sending_;
   std::mutex hearing_;
   bool listening_ = true;
+  std::atomic<bool> in_operation_ = false;
   std::atomic<bool> closing_ = false;
   std::atomic<bool> halted_ = false;
   std::thread thread_;
