@@ -7,6 +7,9 @@
 namespace gridcast::membership {
 namespace {
 
+// A wait is not announced at once, or every node of a job that is being killed would complain.
+constexpr Duration kAnnounceAfter = std::chrono::seconds(1);
+
 template <class T>
 void append(std::vector<T>& all, const std::vector<T>& more) {
   all.insert(all.end(), more.begin(), more.end());
@@ -73,8 +76,6 @@ void Agreement::advance() {
 }
 
 void Agreement::watch_isolation() {
-  // Not at once, or every node of a job that is being killed would complain.
-  constexpr Duration kAnnounceAfter = std::chrono::seconds(1);
   const Duration waited = neighbours_.awake() - isolation_->since;
   if (waited >= timeouts_.isolation) return retire(Error::isolated);
   if (waited < kAnnounceAfter || std::exchange(isolation_->announced, true)) return;
@@ -280,7 +281,8 @@ void Agreement::report() {
   std::erase_if(left_out_at_, [&](const auto& node) {
     return neighbours_.awake() - node.second >= timeouts_.suspicion;
   });
-  const Assessment assessment = assess(map_, epoch(), wave_->findings, left_out_at_);
+  const Assessment assessment =
+      assess(map_, epoch(), wave_->findings, left_out_at_, timeouts_.evicts_silent_nodes);
   wave_->has_quorum = assessment.has_quorum;
   if (!assessment.has_quorum || !assessment.missing.empty() || !missing_since_.empty()) {
     on_stalled({assessment.missing, static_cast<std::uint32_t>(wave_->findings.members.size()),
@@ -307,11 +309,23 @@ void Agreement::on_stalled(const Stalled& stalled) {
   for (const Direction child : wave_->children) send_wave(child, stalled);
 }
 
+void Agreement::announce_silent_nodes() {
+  // A minority would name everybody else. It says that it lacks a majority instead.
+  if (missing_since_.size() > wave_->findings.members.size()) return;
+  for (const auto& [node, since] : missing_since_) {
+    if (neighbours_.awake() - since >= kAnnounceAfter && announced_silent_.insert(node).second) {
+      witness_.observe({Point::waits_for_node, epoch(), index(node)});
+    }
+  }
+}
+
 void Agreement::try_to_propose() {
   const Findings& findings = wave_->findings;
   const bool waited = std::ranges::all_of(missing_since_, [&](const auto& missing) {
-    return neighbours_.awake() - missing.second >= timeouts_.suspicion;
+    return timeouts_.evicts_silent_nodes &&
+           neighbours_.awake() - missing.second >= timeouts_.suspicion;
   });
+  if (!timeouts_.evicts_silent_nodes && last_) announce_silent_nodes();
   if (!wave_->has_quorum || (!waited && !findings.highest_vote)) return;
 
   Decision decision;
@@ -348,6 +362,7 @@ void Agreement::install(const Decision& decision, std::optional<Direction> from)
   vote_.reset();
   highest_round_ = 0;
   missing_since_.clear();
+  announced_silent_.clear();
   isolation_.reset();
   asked_to_admit_.clear();
   join_requests_.clear();

@@ -91,6 +91,7 @@ class Agreement {
   void step();
   void spread_survey();
   void report();
+  void announce_silent_nodes();
   void try_to_propose();
   void on_stalled(const Stalled& stalled);
   void watch_isolation();
@@ -124,6 +125,7 @@ class Agreement {
   std::uint64_t highest_round_ = 0;
   std::optional<Vote> vote_;
   std::map<NodeId, Time> missing_since_;
+  std::set<NodeId> announced_silent_;
   std::optional<Isolation> isolation_;
   std::set<Direction> asked_to_admit_;  // The links over which a joiner has sent its request.
   std::set<Direction> join_requests_;   // Those over which a member has had one.

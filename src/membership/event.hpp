@@ -36,13 +36,14 @@ enum class Point : std::uint8_t {
   no_majority,  // It waits: only `number` of the last map's `detail` nodes are in reach.
   isolated,     // It has waited for the isolation timeout, and ends its incarnation.
   leaving,
+  waits_for_node,  // `subject` is silent, and may not be left out. Only a leader says so.
 };
 
-inline constexpr std::array<std::string_view, 22> kPointNames = {
+inline constexpr std::array<std::string_view, 23> kPointNames = {
     "started",   "resumed",     "matched",  "borrowed",  "delivered",       "prepared",
     "committed", "failed",      "link_up",  "link_down", "link_distrusted", "frozen",
     "reported",  "proposed",    "accepted", "decided",   "installed",       "admitted",
-    "evicted",   "no_majority", "isolated", "leaving"};
+    "evicted",   "no_majority", "isolated", "leaving",   "waits_for_node"};
 
 struct Event {
   Point point{};

@@ -45,7 +45,7 @@ Map connected_over_best_links(const Map& answered, const Findings& findings) {
 }  // namespace
 
 Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
-                  const std::map<NodeId, Time>& lately_left_out) {
+                  const std::map<NodeId, Time>& lately_left_out, bool evicts_silent_nodes) {
   const Shape& shape = last.shape();
   const Map answered = those_who_answered(shape, findings);
   const bool is_first = last_epoch == Epoch{};
@@ -62,7 +62,7 @@ Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
       const auto neighbour = shape.neighbour(node, direction);
       return neighbour && (last.live(*neighbour) || lately_left_out.contains(*neighbour));
     });
-    return gone[index(node)] || silent_links[index(node)] == neighbours;
+    return gone[index(node)] || (evicts_silent_nodes && silent_links[index(node)] == neighbours);
   };
 
   Assessment assessment;

@@ -15,7 +15,7 @@ struct Assessment {
 
 // A node that was left out within the timeout may have been the way to its neighbours until then.
 Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
-                  const std::map<NodeId, Time>& lately_left_out);
+                  const std::map<NodeId, Time>& lately_left_out, bool evicts_silent_nodes);
 
 // Everything of a decision but its origin and its verdicts.
 Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings);

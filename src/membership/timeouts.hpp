@@ -14,6 +14,9 @@ struct Timeouts {
   Duration link = std::chrono::milliseconds(250);
   // A link that is silent for this long is dropped, and a node that is out of reach is left out.
   Duration suspicion = std::chrono::seconds(3);
+  // If not, a node that is out of reach is waited for, and only one that is known to be gone is
+  // left out.
+  bool evicts_silent_nodes = true;
   // Without a majority for this long, a node ends its incarnation, and its calls give `isolated`.
   Duration isolation = std::chrono::minutes(10);
   // For a map that admits the node.

@@ -28,12 +28,20 @@ observe::Recording blank_recording(const Settings& settings) {
           .began = began};
 }
 
+std::string ranks_of(std::uint64_t node, std::uint32_t ranks_per_node) {
+  const std::uint64_t first = node * ranks_per_node;
+  if (ranks_per_node == 1) return fmt::format("rank {} is", first);
+  return fmt::format("ranks {} to {} are", first, first + ranks_per_node - 1);
+}
+
 }  // namespace
 
 FlightRecorder::FlightRecorder(const Settings& settings, StateFolder& folder)
     : settings_(settings),
       log_(settings),
       folder_(folder),
+      shape_(settings.shape),
+      ranks_per_node_(settings.ranks_per_node),
       emulated_(settings.emulate),
       save_at_end_(settings.trace),
       tape_(blank_recording(settings), settings.trace ? kLongTape : kShortTape) {}
@@ -102,6 +110,11 @@ void FlightRecorder::log_event(const membership::Event& event) {
       return log_.warning(fmt::format(
           "isolated: no majority of map {} came within `isolation-timeout`, so calls now fail",
           epoch));
+    case Point::waits_for_node:
+      return log_.warning(fmt::format(
+          "calls wait for {}, whose {} silent: stopped, cut off or dead; `evict-silent` is off, so "
+          "they wait for as long as it takes",
+          shape_.describe(node_id(event.subject)), ranks_of(event.subject, ranks_per_node_)));
     case Point::link_up:
       return log_.info(fmt::format("the link to node {} is up", event.subject));
     case Point::link_down:

@@ -37,6 +37,8 @@ class FlightRecorder : public membership::Witness {
   const Settings& settings_;
   Log log_;
   StateFolder& folder_;
+  Shape shape_;
+  std::uint32_t ranks_per_node_;
   bool emulated_;
   bool save_at_end_;
   bool map_unsaved_ = false;

@@ -129,6 +129,7 @@ Terms Job::terms() const {
           {"encrypt", settings.encrypt ? "true" : "false"},
           {"job-name", shortened(settings.job_name)},
           {"heartbeat", time_text(settings.timeouts.heartbeat)},
+          {"evict-silent", settings.timeouts.evicts_silent_nodes ? "true" : "false"},
           {"suspicion-timeout", time_text(settings.timeouts.suspicion)}};
 }
 

@@ -1,0 +1,33 @@
+// With `evict-silent` off, as under MPI, which cannot go on without a rank.
+#include <gmock/gmock.h>
+
+#include "simulated_job.hpp"
+
+namespace gridcast {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(SilentNodes, ANodeThatIsStoppedForAMinuteIsNamedAndWaitedFor) {
+  for (const Shape shape : {Shape{4, 4}, Shape{2, 2}, Shape{1, 5, false}}) {
+    const sim::Setup setup{.first_map = Map(shape), .timeouts = {.evicts_silent_nodes = false}};
+    sim::Simulation simulation(setup, [&](sim::Process& process) {
+      Communicator world = process.join();
+      for (int call = 0; call < 20; ++call) {
+        std::vector<double> ones(100'000, 1.0);
+        EXPECT_TRUE(world.allreduce(std::span(ones), std::span(ones), Op::sum));
+        EXPECT_EQ(std::ranges::count(ones, double(world.size())), std::ssize(ones));
+      }
+    });
+    std::set<std::uint64_t> named;
+    simulation.observe([&](NodeId, const membership::Event& event) {
+      if (event.point == membership::Point::waits_for_node) named.insert(event.subject);
+    });
+    simulation.after(100ms, [&] { simulation.pause(node_id(3), 60s); });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+    EXPECT_THAT(named, testing::Contains(3));
+  }
+}
+
+}  // namespace
+}  // namespace gridcast
