@@ -2,6 +2,7 @@
 
 #include "client/checked_call.hpp"
 #include "client/session.hpp"
+#include "engine/family.hpp"
 
 namespace gridcast {
 namespace {
@@ -154,6 +155,36 @@ Split Communicator::split_columns(std::string_view name) {
 }
 Split Communicator::duplicate(std::string_view name) {
   return split_by(*handle_, SplitBy::nothing, name);
+}
+
+Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks) {
+  const client::Identity& parent = handle_->identity();
+  if (parent.id == engine::CommunicatorId::world) {
+    throw std::invalid_argument("subgroup() is not for the world itself: call it on a duplicate");
+  }
+  const auto own = std::ranges::find(ranks, parent.rank);
+  if (own == ranks.end() || std::set(ranks.begin(), ranks.end()).size() != ranks.size()) {
+    throw std::invalid_argument("a subgroup's ranks must include the caller, and none twice");
+  }
+  std::vector<Rank> roster;
+  std::vector<Rank> members;
+  for (const Rank rank : ranks) {
+    members.push_back(static_cast<Rank>(roster.size()));
+    roster.push_back(world_rank(rank));
+  }
+  const auto family = engine::Family::subgroup(std::string(name), engine::RankList(roster));
+  const engine::Opened opened{.id = family.child(0),
+                              .name = family.name,
+                              .roster = family.rosters.front(),
+                              .members = engine::RankList(members),
+                              .rank = static_cast<Rank>(own - ranks.begin())};
+  const auto child =
+      std::make_shared<Handle>(handle_->session, client::Session::open(opened, parent));
+  Outcome outcome = post(*child, {}, [&](Pending&) {
+                      return engine::Issue{.name = opened.name, .subgroup = opened.roster};
+                    }).wait();
+  if (outcome.peek() != Error::none) return {std::move(outcome)};
+  return {std::move(outcome), Access::communicator(child)};
 }
 
 void Communicator::set_deadline(std::optional<std::chrono::nanoseconds> deadline) {

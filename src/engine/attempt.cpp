@@ -19,16 +19,21 @@ constexpr std::size_t kMostBytesBeforeGo = plan::kMaxWindowBytes / 2;
 // A collective that keeps a port busy for this long can afford a few more messages.
 constexpr Duration kLongCollective = std::chrono::milliseconds(10);
 
-}  // namespace
-
-std::uint64_t fingerprint(const Issue& call) {
+// All that a call's plan depends on. Calls that differ only in their signatures share a plan.
+std::uint64_t plan_key(const Issue& call) {
   const auto word = [](auto value) { return static_cast<std::uint64_t>(value); };
   const std::array words = {word(call.collective), word(call.type), word(call.element),
                             word(call.op),         word(call.root), word(call.count),
-                            word(call.split_by),   call.signature};
+                            word(call.split_by)};
   std::uint64_t hash = XXH3_64bits(words.data(), sizeof words);
   hash = XXH3_64bits_withSeed(call.counts.data(), call.counts.size() * sizeof(std::size_t), hash);
   return XXH3_64bits_withSeed(call.name.data(), call.name.size(), hash);
+}
+
+}  // namespace
+
+std::uint64_t fingerprint(const Issue& call) {
+  return XXH3_64bits_withSeed(&call.signature, sizeof call.signature, plan_key(call));
 }
 
 Seat::Seat(CommunicatorId id, std::shared_ptr<Seating> seating, NodeId self)
@@ -38,14 +43,14 @@ Seat::Seat(CommunicatorId id, std::shared_ptr<Seating> seating, NodeId self)
       calls(this->seating->trees.calls(self)),
       commits(this->seating->trees.commits(self)) {}
 
-std::shared_ptr<const plan::Program> Seat::program(std::uint64_t fingerprint,
+std::shared_ptr<const plan::Program> Seat::program(std::uint64_t key,
                                                    const plan::Problem& problem) {
-  auto found = std::ranges::find_if(
-      recent_programs, [&](const auto& recent) { return recent.first == fingerprint; });
+  auto found = std::ranges::find_if(recent_programs,
+                                    [&](const auto& recent) { return recent.first == key; });
   if (found == recent_programs.end()) {
     if (recent_programs.size() == kRecentPrograms) recent_programs.pop_back();
     recent_programs.emplace_back(
-        fingerprint, std::make_shared<plan::Program>(seating->planner.program(problem, self)));
+        key, std::make_shared<plan::Program>(seating->planner.program(problem, self)));
     found = recent_programs.end() - 1;
   }
   std::rotate(recent_programs.begin(), found, found + 1);
@@ -90,7 +95,7 @@ void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
       has_new_routes
           ? std::make_shared<const plan::Program>(resumption->planned_on->planner.rerouted(
                 buffers.problem(), seat_.self, seating.planner.site()))
-          : seat_.program(label_.check, buffers.problem());
+          : seat_.program(plan_key(call), buffers.problem());
   warn_of_fallback(call.collective, *program);
   if (program->borrows_links) lease_ = Lease::wanted;
   // After a new map, old credit says nothing about the routes.

@@ -39,8 +39,7 @@ std::uint64_t fingerprint(const Issue& call);
 // One node's place in a communicator, under one map.
 struct Seat {
   Seat(CommunicatorId id, std::shared_ptr<Seating> seating, NodeId self);
-  std::shared_ptr<const plan::Program> program(std::uint64_t fingerprint,
-                                               const plan::Problem& problem);
+  std::shared_ptr<const plan::Program> program(std::uint64_t key, const plan::Problem& problem);
 
   CommunicatorId id;
   std::shared_ptr<Seating> seating;

@@ -30,48 +30,6 @@ struct SplitChoice {
 // Every node hears why a call was refused, so the text is kept short.
 constexpr std::size_t kLongestReason = 240;
 
-class InputCopy;
-
-// One rank's call, already checked. The input and the output never overlap.
-struct Issue {
-  CommunicatorId communicator{};
-  Sequence sequence = 0;
-  Collective collective = Collective::barrier;
-  Type type = Type::byte;
-  std::size_t element = 1;
-  Op op = Op::sum;
-  Address combine = 0;          // Of a gridcast::Combine, for Op::custom.
-  std::uint64_t signature = 0;  // A hash of Call::signature, or of what stands in for it.
-  Rank root = 0;
-  std::size_t count = 0;  // Elements in the vector, in an even block, or in a halo's side.
-  std::vector<std::size_t> counts;  // Elements in each rank's block, if they are uneven.
-  Address input = 0;
-  Address output = 0;
-  std::optional<Duration> deadline;
-  std::string name;  // Of a split.
-  SplitBy split_by = SplitBy::colour;
-  std::string refusal;  // If set, the call has no arguments. It only fails its number everywhere.
-  // Set if `input` is a copy that is still to be made. Only a rank in the node's own process may
-  // set it, so it is never encoded.
-  InputCopy* input_copy = nullptr;
-
-  auto fields() {
-    return std::tie(communicator, sequence, collective, type, element, op, combine, signature, root,
-                    count, counts, input, output, deadline, name, split_by, refusal);
-  }
-};
-
-struct Close {
-  CommunicatorId communicator{};
-  auto fields() { return std::tie(communicator); }
-};
-
-// Ask::leave is answered by Left, Ask::rejoin by Admitted or Refused, and Ask::statistics by
-// Counted. Ask::retire ends the incarnation, and with it every open call.
-enum class Ask : std::uint8_t { statistics, retire, rejoin, leave };
-
-using Command = std::variant<Issue, Close, Ask>;
-
 // Ranks as runs of equal steps, which is short for the sets that occur.
 class RankList {
  public:
@@ -94,6 +52,49 @@ class RankList {
   };
   std::vector<Run> runs_;
 };
+
+class InputCopy;
+
+// One rank's call, already checked. The input and the output never overlap.
+struct Issue {
+  CommunicatorId communicator{};
+  Sequence sequence = 0;
+  Collective collective = Collective::barrier;
+  Type type = Type::byte;
+  std::size_t element = 1;
+  Op op = Op::sum;
+  Address combine = 0;          // Of a gridcast::Combine, for Op::custom.
+  std::uint64_t signature = 0;  // A hash of Call::signature, or of what stands in for it.
+  Rank root = 0;
+  std::size_t count = 0;  // Elements in the vector, in an even block, or in a halo's side.
+  std::vector<std::size_t> counts;  // Elements in each rank's block, if they are uneven.
+  Address input = 0;
+  Address output = 0;
+  std::optional<Duration> deadline;
+  std::string name;   // Of a split or a subgroup.
+  RankList subgroup;  // Its world ranks, if this is the first call of a subgroup.
+  SplitBy split_by = SplitBy::colour;
+  std::string refusal;  // If set, the call has no arguments. It only fails its number everywhere.
+  // Set if `input` is a copy that is still to be made. Only a rank in the node's own process may
+  // set it, so it is never encoded.
+  InputCopy* input_copy = nullptr;
+
+  auto fields() {
+    return std::tie(communicator, sequence, collective, type, element, op, combine, signature, root,
+                    count, counts, input, output, deadline, name, subgroup, split_by, refusal);
+  }
+};
+
+struct Close {
+  CommunicatorId communicator{};
+  auto fields() { return std::tie(communicator); }
+};
+
+// Ask::leave is answered by Left, Ask::rejoin by Admitted or Refused, and Ask::statistics by
+// Counted. Ask::retire ends the incarnation, and with it every open call.
+enum class Ask : std::uint8_t { statistics, retire, rejoin, leave };
+
+using Command = std::variant<Issue, Close, Ask>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

@@ -39,7 +39,19 @@ Rosters by_place(SplitBy by, const Seating& parent) {
   return rosters;
 }
 
+// No split has a number that high. The rest of a subgroup's number tells it from other subgroups.
+constexpr Sequence kSubgroupMark = Sequence{1} << 63U;
+
 }  // namespace
+
+Family Family::subgroup(std::string name, RankList roster) {
+  const std::vector<Rank> ranks = roster.expand();
+  const std::uint64_t hash = XXH3_64bits_withSeed(ranks.data(), ranks.size() * sizeof(Rank),
+                                                  XXH3_64bits(name.data(), name.size()));
+  return {CommunicatorId::world, kSubgroupMark | hash, std::move(name), {std::move(roster)}};
+}
+
+bool Family::is_subgroup() const { return sequence >= kSubgroupMark; }
 
 CommunicatorId Family::child(std::size_t roster) const {
   const std::array<std::uint64_t, 3> words = {static_cast<std::uint64_t>(parent), sequence, roster};

@@ -7,6 +7,10 @@
 namespace gridcast::engine {
 
 struct Family {
+  // A communicator that its own members opened. It counts as the world's, and as its youngest.
+  static Family subgroup(std::string name, RankList roster);
+  bool is_subgroup() const;
+
   CommunicatorId parent{};
   Sequence sequence = 0;  // Of the split, in the parent.
   std::string name;

@@ -174,6 +174,8 @@ void Group::fail(const Failure& failure) {
   around_.announce(Point::failed, id(), next_, static_cast<std::uint32_t>(failure.error));
   failures_[next_++] = failure;
   hand_out_failures();
+  // A subgroup whose first call fails never came to be. See Groups::open_subgroup().
+  ended_ = next_ == 1 && family_ && family_->is_subgroup();
 }
 
 // A number can fail before a rank has issued it. The rank hears of that when it does.
@@ -210,6 +212,10 @@ void Group::finish(Caller& caller, Finished outcome) {
 }
 
 bool Group::busy() const { return attempt_ && first_call().issue->collective != Collective::leave; }
+
+bool Group::idle() const {
+  return std::ranges::all_of(callers_, [](const Caller& caller) { return caller.queue.empty(); });
+}
 
 bool Group::has_call_from(Slot slot) const {
   return std::ranges::any_of(callers_, [&](const Caller& caller) {

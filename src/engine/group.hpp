@@ -32,6 +32,7 @@ class Group {
 
   CommunicatorId id() const { return seat_.id; }
   const std::shared_ptr<const Family>& family() const { return family_; }
+  const Map& map() const { return seat_.seating->map(); }
   std::map<Slot, Opened> opened() const;
 
   void issue(Slot slot, Issue call);
@@ -42,6 +43,8 @@ class Group {
   bool advance();
 
   bool busy() const;
+  // With no call queued, advance() has nothing to do, and no deadline can pass.
+  bool idle() const;
   bool has_call_from(Slot slot) const;  // Closing is none.
   // When a deadline passes, or the present if the calls are known to disagree.
   Time decision_due() const;

@@ -59,21 +59,66 @@ int Groups::world_size() const {
 }
 
 Group* Groups::find(CommunicatorId id) {
-  const auto found = std::ranges::find(groups_, id, &Group::id);
-  return found == groups_.end() ? nullptr : found->get();
+  const auto found = by_id_.find(id);
+  return found == by_id_.end() ? nullptr : found->second;
+}
+
+void Groups::activate(Group& group) {
+  if (std::ranges::find(active_, &group) == active_.end()) active_.push_back(&group);
 }
 
 void Groups::issue(Slot slot, Issue call) {
-  if (Group* group = find(call.communicator)) return group->issue(slot, std::move(call));
-  around_.host.notify(slot, Finished{call.communicator, call.sequence, why_out_});
+  if (std::optional<Finished> failure = open_subgroup(call)) {
+    return around_.host.notify(slot, std::move(*failure));
+  }
+  Group* group = find(call.communicator);
+  if (!group)
+    return around_.host.notify(slot, Finished{call.communicator, call.sequence, why_out_});
+  activate(*group);
+  group->issue(slot, std::move(call));
+}
+
+// A subgroup has no split. Each member's node opens it when a rank there makes its first call, a
+// barrier, so a new map may find it open on some nodes and not on others. That is safe because:
+//
+// - The barrier cannot be prepared, or be found a mismatch, until every member has called.
+// - It moves no data, so there is no plan that a late node would have to keep to.
+// - If a member is lost meanwhile, the nodes that had opened the subgroup fail the barrier and
+//   forget it. The others fail it here, since they too have held the map that lacked the member.
+//
+// Returns the call's outcome if it fails at once.
+std::optional<Finished> Groups::open_subgroup(const Issue& call) {
+  if (call.subgroup.empty() || find(call.communicator)) return std::nullopt;
+  const Group* world = find(CommunicatorId::world);
+  if (!world) return std::nullopt;
+  const std::vector<Rank> roster = call.subgroup.expand();
+  std::vector<Rank> absent;
+  for (Rank rank = 0; rank < std::ssize(roster); ++rank) {
+    const NodeId node = node_id(roster[rank] / around_.config.ranks_per_node);
+    if (ever_absent_.contains(node)) absent.push_back(rank);
+  }
+  if (!absent.empty()) {
+    return Finished{call.communicator, call.sequence, Error::membership_changed, RankList(absent)};
+  }
+  const auto family = std::make_shared<Family>(Family::subgroup(call.name, call.subgroup));
+  open({call.communicator, call.subgroup, family}, world->map());
+  replay_for_unborn();
+  return std::nullopt;
 }
 
 void Groups::close(Slot slot, CommunicatorId id) {
-  if (Group* group = find(id)) group->close(slot);
+  Group* group = find(id);
+  if (!group) return;
+  activate(*group);
+  group->close(slot);
 }
 
 void Groups::close_all(Slot slot) {
-  for (const auto& group : groups_) group->close(slot);
+  active_.clear();
+  for (const auto& group : groups_) {
+    active_.push_back(group.get());
+    group->close(slot);
+  }
 }
 
 void Groups::on_packet(fabric::Packet packet) {
@@ -87,25 +132,27 @@ void Groups::on_packet(fabric::Packet packet) {
 Groups::Needs Groups::advance() {
   Needs needs;
   if (ending_ != Ending::none || frozen_since_) return needs;
-  // Communicators take turns to be first at the port. A split adds to them as this runs.
-  if (groups_.size() > 1) std::rotate(groups_.begin(), groups_.begin() + 1, groups_.end());
+  // Communicators take turns to be first at the port.
+  if (active_.size() > 1) std::rotate(active_.begin(), active_.begin() + 1, active_.end());
   bool busy = false;
   Time decision_due = kNever;
-  for (std::size_t i = 0; i < groups_.size(); ++i) {
-    Group& group = *groups_[i];
-    needs.wake_at = std::min(needs.wake_at, group.advance() ? around_.now : kNever);
-    decision_due = std::min(decision_due, group.decision_due());
-    busy = busy || group.busy();
+  for (Group* group : active_) {
+    needs.wake_at = std::min(needs.wake_at, group->advance() ? around_.now : kNever);
+    decision_due = std::min(decision_due, group->decision_due());
+    busy = busy || group->busy();
   }
   decision_due = std::max(decision_due, cool_down_ends_);
   needs.wake_at = std::min(needs.wake_at, decision_due);
   needs.decision = decision_due <= around_.now;
-  drop_ended();
+  if (std::ranges::any_of(active_, &Group::has_ended)) drop_ended();
+  std::erase_if(active_, [](const Group* group) { return group->idle(); });
   needs.is_between_collectives = std::exchange(just_finished_, false) || !busy;
   return needs;
 }
 
 void Groups::drop_ended() {
+  std::erase_if(active_, [](const Group* group) { return group->has_ended(); });
+  std::erase_if(by_id_, [](const auto& entry) { return entry.second->has_ended(); });
   std::erase_if(groups_, [](const auto& group) { return group->has_ended(); });
 }
 
@@ -118,7 +165,9 @@ void Groups::on_outcome(const Group& group, Collective collective, Error error) 
 
 Group& Groups::open(const Group::Start& start, const Map& map) {
   Keeper& keeper = *this;
-  return *groups_.emplace_back(std::make_unique<Group>(around_, keeper, start, map));
+  Group& group = *groups_.emplace_back(std::make_unique<Group>(around_, keeper, start, map));
+  by_id_[start.id] = &group;
+  return group;
 }
 
 std::vector<Group::Start> Groups::own_children(const std::shared_ptr<const Family>& family) const {
@@ -140,8 +189,12 @@ std::map<Slot, Opened> Groups::adopt(Family family, const Map& map) {
   for (const Group::Start& start : own_children(std::make_shared<Family>(std::move(family)))) {
     opened.merge(open(start, map).opened());
   }
-  for (fabric::Packet& packet : std::exchange(for_unborn_, {})) on_packet(std::move(packet));
+  replay_for_unborn();
   return opened;
+}
+
+void Groups::replay_for_unborn() {
+  for (fabric::Packet& packet : std::exchange(for_unborn_, {})) on_packet(std::move(packet));
 }
 
 void Groups::freeze() {
@@ -188,6 +241,10 @@ void Groups::install(const membership::Decision& decision, const Map& map) {
   recent_maps_.emplace_back(decision.epoch, around_.now);
   cuts_ = decision.cuts;
   around_.appraiser.on_map(map, around_.now);
+  ever_absent_.insert(decision.dead.begin(), decision.dead.end());
+  if (decision.epoch != Epoch{1}) {
+    ever_absent_.insert(decision.admitted.begin(), decision.admitted.end());
+  }
   if (groups_.empty()) return admit(decision, map, verdicts);
 
   // Communicators that a settled split adds have nothing to settle, but do change maps.
@@ -245,14 +302,16 @@ void Groups::admit(const membership::Decision& decision, const Map& map, const T
 void Groups::evict(Error why) {
   why_out_ = why;
   for (const auto& group : groups_) group->evict(why);
+  active_.clear();
+  by_id_.clear();
   groups_.clear();
   for_unborn_.clear();
   frozen_since_.reset();
 }
 
 bool Groups::has_call_from(Slot slot) const {
-  return std::ranges::any_of(groups_,
-                             [&](const auto& group) { return group->has_call_from(slot); });
+  return std::ranges::any_of(active_,
+                             [&](const Group* group) { return group->has_call_from(slot); });
 }
 
 std::vector<Status::Open> Groups::status() const {
@@ -264,8 +323,8 @@ std::vector<Status::Open> Groups::status() const {
 }
 
 void Groups::list_working_set(fabric::WorkingSet& set) const {
-  set.add_items(groups_);
-  for (const auto& group : groups_) group->list_working_set(set);
+  set.add_bytes(active_.data(), std::span(active_).size_bytes());
+  for (const Group* group : active_) group->list_working_set(set);
 }
 
 }  // namespace gridcast::engine

@@ -1,6 +1,8 @@
 // All of a node's communicators, and their side of a recovery.
 #pragma once
 
+#include <unordered_map>
+
 #include "engine/group.hpp"
 #include "membership/ledger.hpp"
 
@@ -48,6 +50,9 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   int world_size() const;
   void share_grid();
   Group* find(CommunicatorId id);
+  void activate(Group& group);
+  std::optional<Finished> open_subgroup(const Issue& call);
+  void replay_for_unborn();
   Group& open(const Group::Start& start, const Map& map);
   std::vector<Group::Start> own_children(const std::shared_ptr<const Family>& family) const;
   void start_cool_down();
@@ -56,6 +61,10 @@ class Groups final : public membership::Ledger, private Group::Keeper {
 
   Surroundings& around_;
   std::vector<std::unique_ptr<Group>> groups_;
+  std::unordered_map<CommunicatorId, Group*> by_id_;
+  // Those that may have a call queued. A program may hold thousands of others, at no cost in time.
+  std::vector<Group*> active_;
+  std::set<NodeId> ever_absent_;            // From a map that this node has held.
   std::vector<fabric::Packet> for_unborn_;  // From nodes that learnt of a split sooner.
   std::optional<Time> frozen_since_;
   // Until then, no deadline, mismatch or refusal starts a recovery. Faults of links and nodes do.

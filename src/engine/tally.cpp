@@ -95,9 +95,11 @@ void Tally::add(Tally other) {
 
 void Tally::conclude(bool admits_anyone) {
   std::erase_if(families, [&](const auto& entry) {
-    const auto parent = communicators.find(entry.second.parent);
-    return parent != communicators.end() && parent->second.next == entry.second.sequence &&
-           !parent->second.all_prepared;
+    // The call that makes a family is its parent's split, or a subgroup's own first.
+    const auto& [id, family] = entry;
+    const auto maker = communicators.find(family.is_subgroup() ? id : family.parent);
+    return maker != communicators.end() && !maker->second.all_prepared &&
+           maker->second.next == (family.is_subgroup() ? 0 : family.sequence);
   });
   grid_is_shared = grid_is_shared || !families.empty();
   for (auto& [id, progress] : communicators) {
