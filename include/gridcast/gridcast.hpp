@@ -313,7 +313,25 @@ struct JoinOptions {
   // For a job with another launcher's channel: gives every rank's string, in rank order. Gridcast
   // then needs no addresses and no key file.
   std::function<std::vector<std::string>(const std::string& mine)> exchange;
+  // Settings that hold only if they are given nowhere else.
+  std::map<std::string, std::string> defaults = {};
 };
+
+// What a wrapper needs to know of the settings in order to decide whether to join at all.
+struct Preview {
+  Grid grid;
+  bool emulated = true;
+  double bytes_per_second = 0;
+  // By node, if `placement` is given outright.
+  std::vector<std::uint64_t> placement;
+  // The same for processes that share a kernel and a network namespace, whatever their host names.
+  std::uint64_t this_machine = 0;
+  std::optional<std::size_t> threshold;
+  bool summary = false;
+};
+
+// Reads the settings as join() would, and does nothing else. Throws JoinError.
+GRIDCAST_API Preview preview(const JoinOptions& options = {});
 
 // Joins the job that the environment describes, and returns once a map holds this node. The rank
 // leaves at exit(0) with no call open, or a second after its last Communicator and Request are

@@ -7,6 +7,7 @@
 #include "runtime/departure.hpp"
 #include "runtime/exit_guard.hpp"
 #include "runtime/log.hpp"
+#include "runtime/machine.hpp"
 #include "runtime/mailbox.hpp"
 #include "runtime/poller.hpp"
 #include "runtime/prefault.hpp"
@@ -96,7 +97,7 @@ void refuse_to_be_one_of_many_lone_jobs(const JoinOptions& options, const Settin
 
 Settings settings_to_join_with(const JoinOptions& options) {
   try {
-    Settings settings = read_settings(options.settings);
+    Settings settings = read_settings(options.settings, options.defaults);
     if (settings.mailbox.empty() && settings.rank == 0) {  // Otherwise the launcher has said it.
       for (const std::string& warning : misspelt_variables()) Log(settings).warning(warning);
     }
@@ -153,6 +154,24 @@ void gridcast::abort(int code) {
         {code, fmt::format("rank {} called abort({})", rank, code)});
   }
   ::_exit(code);
+}
+
+gridcast::Preview gridcast::preview(const JoinOptions& options) try {
+  const runtime::Settings settings = runtime::read_settings(options.settings, options.defaults);
+  const Shape& shape = settings.shape;
+  Preview preview{
+      .grid = {shape.rows, shape.columns, shape.wrap, static_cast<int>(settings.ranks_per_node)},
+      .emulated = settings.emulate,
+      .bytes_per_second = settings.speed.bytes_per_second,
+      .this_machine = runtime::machine_identity(),
+      .threshold = settings.threshold,
+      .summary = settings.summary};
+  for (std::size_t node = 0; settings.placement_given && node < shape.size(); ++node) {
+    preview.placement.push_back(settings.placement.machine(node_id(node)));
+  }
+  return preview;
+} catch (const std::exception& error) {
+  throw JoinError(error.what());
 }
 
 gridcast::Communicator gridcast::join(const JoinOptions& options) {

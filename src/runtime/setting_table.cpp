@@ -249,6 +249,11 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) { into.trace = parse_switch(text); }},
     {"summary", "false", "Whether the MPI drop-in says, at the end, which calls it carried.",
      [](Settings& into, Text text) { into.summary = parse_switch(text); }},
+    {"threshold", "auto",
+     "The shortest call that the MPI drop-in takes, such as 1MB. 0: it takes all that it can.",
+     [](Settings& into, Text text) {
+       if (text != "auto") into.threshold = parse_size(text);
+     }},
     {"silent-cut", "", "For tests: links that lose all packets, as 0-1, or one way, as 0>1.",
      read_silent_cut},
     {"impair", "",

@@ -84,11 +84,15 @@ void add_file(Givens& givens, const std::string& path) {
   }
 }
 
-Givens gather(const SettingTexts& flags) {
-  Givens givens;
-  for (const auto& [name, text] : flags) {
+void add_texts(Givens& givens, const SettingTexts& texts) {
+  for (const auto& [name, text] : texts) {
     givens.emplace(find_setting(name, name).name, Given{text, name});
   }
+}
+
+Givens gather(const SettingTexts& flags, const SettingTexts& defaults) {
+  Givens givens;
+  add_texts(givens, flags);
   for (const Setting& setting : setting_table()) {
     if (const char* text = std::getenv(setting.variable().c_str())) {
       givens.emplace(setting.name, Given{text, setting.variable()});
@@ -96,6 +100,7 @@ Givens gather(const SettingTexts& flags) {
   }
   const auto file = givens.find("settings");
   if (file != givens.end() && !file->second.text.empty()) add_file(givens, file->second.text);
+  add_texts(givens, defaults);
   return givens;
 }
 
@@ -125,8 +130,8 @@ std::string Setting::variable() const {
   return text;
 }
 
-Settings read_settings(const SettingTexts& flags) {
-  const Givens givens = gather(flags);
+Settings read_settings(const SettingTexts& flags, const SettingTexts& defaults) {
+  const Givens givens = gather(flags, defaults);
   Settings settings;
   for (const Setting& setting : setting_table()) {
     const auto given = givens.find(setting.name);

@@ -57,6 +57,7 @@ struct Settings {
   LogLevel log = LogLevel::warning;
   bool trace = false;
   bool summary = false;
+  std::optional<std::size_t> threshold;
   std::vector<Link> silent_cut;  // Each loses only what its first node sends to its second.
   std::vector<Impairment> impairments;
   std::optional<Strike> strike;
@@ -85,8 +86,9 @@ using SettingTexts = std::map<std::string, std::string>;
 
 std::span<const Setting> setting_table();
 
-// `flags`, then GRIDCAST_* variables, then the settings file, then the table's fallbacks.
-Settings read_settings(const SettingTexts& flags = {});
+// `flags`, then GRIDCAST_* variables, then the settings file, then `defaults`, then the table's
+// fallbacks.
+Settings read_settings(const SettingTexts& flags = {}, const SettingTexts& defaults = {});
 // A warning for each GRIDCAST_ variable that is no setting, but is spelt nearly as one.
 std::vector<std::string> misspelt_variables();
 // The variables, as NAME and VALUE, that pass `texts` on to another process.

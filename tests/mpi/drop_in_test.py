@@ -19,14 +19,20 @@ SOUND_ALGORITHMS = {
 }[HOST]
 
 
+# The drop-in's own rule, as if each rank had a machine to itself.
+BY_THE_RULE = {"emulate": None, "placement": "nodes"}
+
+
 def program(name):
     return BUILD / "tests" / f"{name}_{HOST}"
 
 
 class MpiTest(ProcessTest):
     def mpirun(self, *command, ranks=4, drop_in=HOST, options=(), succeeds=True, **settings):
-        settings = {"grid": "2x2", "summary": 1, **settings}
-        variables = [f"GRIDCAST_{name.upper()}={value}" for name, value in settings.items()]
+        """With emulation, the drop-in takes everything. A setting of None is left unset."""
+        settings = {"grid": "2x2", "summary": 1, "emulate": "on", **settings}
+        variables = [f"GRIDCAST_{name.upper()}={value}" for name, value in settings.items()
+                     if value is not None]
         if drop_in:
             variables.append(f"LD_PRELOAD={BUILD}/libgridcast_{drop_in}.so")
         return self.execute(*LAUNCHER, *options, "-n", ranks, "env", *variables, *command,
@@ -58,7 +64,7 @@ class Differential(MpiTest):
         self.compare(seed=1, ranks=6, grid="2x3")
 
     def test_random_calls_on_real_links_match_the_host(self):
-        self.compare(seed=2, ranks=5, grid="1x5", wrap="off", emulate="off")
+        self.compare(seed=2, ranks=5, grid="1x5", wrap="off", emulate="off", threshold=0)
 
     def test_random_calls_with_two_ranks_a_node_match_the_host(self):
         self.compare(seed=3, ranks=6, grid="3x1")
@@ -91,9 +97,64 @@ class Calls(MpiTest):
     def test_the_summary_says_why_calls_went_to_the_host(self):
         output = self.scene("left_to_the_host")
         self.assertEqual(self.calls(output), (0, 12))
-        self.assertRegex(output, r"MPI_Allreduce +4 passed on: user-defined operation")
-        self.assertRegex(output, r"MPI_Allreduce +4 passed on: a communicator that")
-        self.assertRegex(output, r"MPI_Scan +4 passed on: Gridcast has no such collective")
+        self.assertRegex(output, r"MPI_Allreduce +4 +16 .* passed on: an operation that does not")
+        self.assertRegex(output, r"MPI_Allreduce +4 +16 .* passed on: a communicator that")
+        self.assertRegex(output, r"MPI_Scan +4 +16 .* passed on: Gridcast has no such collective")
+
+    def test_the_summary_counts_messages_and_says_whether_the_program_can_gain(self):
+        output = self.scene("pending_send", **BY_THE_RULE)
+        self.assertRegex(output, r"MPI_Isend +1 +8388608 .* point-to-point")
+        self.assertRegex(output, r"gridcast: this program cannot gain: .*\n$")
+        self.assertIn("this program can gain", self.scene("sums", **BY_THE_RULE, threshold="1kB"))
+        self.assertIn("cannot gain as it was run", self.scene("sums", emulate=None, threshold="1kB"))
+
+    def test_a_programs_own_operation_runs_on_the_calling_thread(self):
+        self.assertEqual(self.calls(self.scene("own_operation")), (4, 0))
+        self.assertEqual(self.calls(self.scene("own_operation", grid="1x2")), (4, 0))
+
+    def test_unused_communicators_cost_gridcast_nothing(self):
+        self.assertIn("its links carried 0 bytes", self.scene("unused_communicators"))
+
+    def test_a_cartesian_grid_is_placed_with_its_neighbours_next_to_each_other(self):
+        self.scene("placed", ranks=8, grid="2x4")
+        self.scene("placed", ranks=8, grid="2x2")
+
+
+class Rule(MpiTest):
+    def taken(self, **settings):
+        """Which of the scene's calls were taken. Each is known by its length's last digits."""
+        output = self.scene("choices", ranks=8, grid="2x4", **settings)
+        bits = sum(map(int, re.findall(r"MPI_\w+ +\d+ +(\d+) +\S+ taken", output))) // 8 % 256
+        calls = ["long sum", "long broadcast", "middling sum", "short sum", "sum on rows",
+                 "sum on alternate ranks", "sum on pairs", "long gather"]
+        return [call for bit, call in enumerate(calls) if bits >> bit & 1]
+
+    def test_only_long_broadcasts_and_sums_on_compact_communicators_are_taken(self):
+        self.assertEqual(self.taken(**BY_THE_RULE), ["long sum", "long broadcast", "sum on rows"])
+
+    def test_nothing_is_taken_from_ranks_that_share_memory(self):
+        self.assertEqual(self.taken(emulate=None), [])
+        self.assertEqual(self.taken(emulate=None, placement="columns"), ["sum on rows"])
+
+    def test_a_setting_moves_the_threshold_or_takes_everything(self):
+        self.assertEqual(self.taken(**BY_THE_RULE, threshold="1GB"), [])
+        self.assertEqual(self.taken(**BY_THE_RULE, threshold="1kB"),
+                         ["long sum", "long broadcast", "middling sum", "sum on rows"])
+        self.assertEqual(len(self.taken(emulate=None, threshold=0)), 8)
+
+    def test_ranks_with_different_thresholds_are_refused_at_the_start(self):
+        own = 'GRIDCAST_THRESHOLD=$((1 + ${PMI_RANK:-$OMPI_COMM_WORLD_RANK} / 3)) exec "$0" sums'
+        output = self.mpirun("sh", "-c", own, program("scenes"), succeeds=False)
+        self.assertIn("rank 3 has GRIDCAST_THRESHOLD=2", output)
+
+    def test_lengths_on_both_sides_of_the_threshold_never_give_a_wrong_success(self):
+        self.scene("across_the_threshold", **BY_THE_RULE)
+
+    def test_a_mismatch_of_two_long_calls_leaves_the_communicator_usable(self):
+        self.scene("long_mismatch", **BY_THE_RULE)
+
+    def test_aliased_buffers_on_one_rank_are_an_error_on_all(self):
+        self.scene("aliases")
 
 
 class Faults(MpiTest):
@@ -118,6 +179,11 @@ class Faults(MpiTest):
     def test_a_pause_only_delays(self):
         self.assertEqual(self.calls(self.scene("pause")), (40, 0))
 
+    def test_a_rank_that_is_stopped_for_long_is_named_and_waited_for(self):
+        output = self.scene("long_pause", **BY_THE_RULE, threshold="1kB")
+        self.assertIn("whose rank 1 is silent", output)
+        self.assertEqual(self.calls(output, emulated=False), (40, 0))
+
     def test_a_cut_link_only_delays(self):
         self.assertEqual(self.calls(self.scene("sums", silent_cut="0-1")), (40, 0))
 
@@ -141,6 +207,17 @@ class Start(MpiTest):
         output = self.scene("sums", grid="")
         self.assertIn("GRIDCAST_GRID is not set", output)
         self.assertEqual(self.calls(output, emulated=False), (0, 40))
+
+    def test_links_are_paced_only_on_request_and_then_it_says_so(self):
+        self.assertIn("links are paced", self.scene("sums"))
+        output = self.scene("sums", emulate=None, threshold=0)
+        self.assertNotIn("links are paced", output)
+        self.assertEqual(self.calls(output, emulated=False), (40, 0))
+
+    def test_a_settings_file_may_ask_for_emulation(self):
+        (self.folder / "job.toml").write_text('grid = "1x2"\nemulate = true\n')
+        output = self.scene("sums", grid=None, emulate=None, settings="job.toml")
+        self.assertEqual(self.calls(output), (40, 0))
 
     def test_a_grid_that_does_not_fit_the_job_is_explained(self):
         self.assertIn("needs 9 ranks", self.scene("sums", grid="3x3", succeeds=False))

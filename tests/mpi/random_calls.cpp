@@ -12,6 +12,18 @@
 
 namespace {
 
+// A user-defined operation that does what `predefined` does, until this is next called.
+MPI_Op wrapped(MPI_Op predefined) {
+  static MPI_Op inner = MPI_OP_NULL;
+  static MPI_Op outer = MPI_OP_NULL;
+  inner = predefined;
+  const auto apply = [](void* from, void* into, int* count, MPI_Datatype* type) {
+    MPI_Reduce_local(from, into, *count, *type, inner);
+  };
+  if (outer == MPI_OP_NULL) MPI_Op_create(apply, 1, &outer);
+  return outer;
+}
+
 class Calls {
  public:
   Calls(unsigned seed, MPI_Comm comm) : shared_(seed), comm_(comm) {
@@ -136,10 +148,11 @@ class Calls {
     const std::size_t op = below(shared_, number.ops.size());
     Bytes input = number.draw(own_, count + 1);
     Bytes output = number.draw(own_, count + 1);
-    call(input, output, number.type, number.ops[op]);
+    const bool is_own = below(shared_, 4) == 0;
+    call(input, output, number.type, is_own ? wrapped(number.ops[op]) : number.ops[op]);
     // What lies behind the results is the library's to spoil only when the call is in place.
-    return name + (" op " + std::to_string(op)) + " of " + name_of(number.type) + " " +
-           number.digest(input, count + 1) + " " +
+    return name + ((is_own ? " own op " : " op ") + std::to_string(op)) + " of " +
+           name_of(number.type) + " " + number.digest(input, count + 1) + " " +
            number.digest(output, in_place_ ? results : count + 1);
   }
 
@@ -196,13 +209,43 @@ MPI_Comm cartesian_part(MPI_Comm parent, int size, bool whole) {
   return part;
 }
 
+// Two are under way at once, and the ranks finish them in different orders.
+MPI_Comm duplicate_without_blocking(MPI_Comm parent, int rank) {
+  std::array<MPI_Comm, 2> copies{};
+  std::array<MPI_Request, 2> requests{};
+  for (const int i : {0, 1}) MPI_Comm_idup(parent, &copies[i], &requests[i]);
+  for (const int i : {0, 1}) MPI_Wait(&requests[(rank + i) % 2], MPI_STATUS_IGNORE);
+  MPI_Comm_free(copies.data());
+  return copies[1];
+}
+
+// Only its members call, and they are in any order.
+MPI_Comm of_a_group(MPI_Comm parent, int rank, int size, Random& shared) {
+  std::vector<int> members(size);
+  std::iota(members.begin(), members.end(), 0);
+  std::ranges::shuffle(members, shared);
+  members.resize(size - below(shared, (size + 1) / 2));
+  if (std::ranges::count(members, rank) == 0) return MPI_COMM_NULL;
+  MPI_Group whole = MPI_GROUP_NULL;
+  MPI_Group part = MPI_GROUP_NULL;
+  MPI_Comm_group(parent, &whole);
+  MPI_Group_incl(whole, int(members.size()), members.data(), &part);
+  MPI_Comm child = MPI_COMM_NULL;
+  MPI_Comm_create_group(parent, part, 7, &child);
+  MPI_Group_free(&part);
+  MPI_Group_free(&whole);
+  return child;
+}
+
 MPI_Comm derive(MPI_Comm parent, Random shared) {
   if (parent == MPI_COMM_NULL) return parent;
   int rank = 0;
   int size = 0;
   MPI_Comm_rank(parent, &rank);
   MPI_Comm_size(parent, &size);
-  const int way = below(shared, 6);
+  const int way = below(shared, 9);
+  if (way == 6) return duplicate_without_blocking(parent, rank);
+  if (way > 6) return of_a_group(parent, rank, size, shared);
   shared.discard(2 * rank);
   const int colour = std::array{0, 0, 0, 1, 1, MPI_UNDEFINED}[below(shared, 6)];
   const int key = below(shared, size);

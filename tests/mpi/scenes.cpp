@@ -244,11 +244,133 @@ void left_to_the_host() {
   MPI_Scan(MPI_IN_PLACE, &value, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
   expect(value == 7 * (rank + 1), "a prefix sum");
 
-  MPI_Comm later = MPI_COMM_NULL;
-  MPI_Request request = MPI_REQUEST_NULL;
-  MPI_Comm_idup(MPI_COMM_WORLD, &later, &request);
-  MPI_Wait(&request, MPI_STATUS_IGNORE);
-  sum_ones(later);
+  MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_INT, MPI_SUM, MPI_COMM_SELF);
+}
+
+// The datatype has a gap, and data before its start.
+void own_operation() {
+  static thread_local bool is_calling_thread = false;
+  is_calling_thread = true;
+  MPI_Datatype ends = MPI_DATATYPE_NULL;
+  MPI_Type_create_indexed_block(2, 1, std::array{-1, 1}.data(), MPI_INT, &ends);
+  MPI_Type_commit(&ends);
+  MPI_Op add = MPI_OP_NULL;
+  const auto add_ends = [](void* from, void* into, int* count, MPI_Datatype*) {
+    expect(is_calling_thread, "its operation to run on its own thread");
+    for (int i = 0; i < *count; ++i) {
+      for (const int at : {3 * i - 1, 3 * i + 1}) {
+        static_cast<int*>(into)[at] += static_cast<int*>(from)[at];
+      }
+    }
+  };
+  MPI_Op_create(add_ends, 1, &add);
+  constexpr int kCount = 100'000;
+  std::vector<std::array<int, 3>> values(kCount, {1, rank, 2});
+  MPI_Allreduce(MPI_IN_PLACE, &values[0][1], kCount, ends, add, MPI_COMM_WORLD);
+  expect(values == std::vector(kCount, std::array{size, rank, 2 * size}), "sums around the gaps");
+}
+
+MPI_Comm split(int colour) {
+  MPI_Comm part = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, colour, rank, &part);
+  return part;
+}
+
+void unused_communicators() {
+  for (int i = 0; i < 10; ++i) {
+    MPI_Comm part = split(rank % 2);
+    MPI_Comm copy = MPI_COMM_NULL;
+    MPI_Comm_dup(part, &copy);
+    MPI_Comm_free(&part);
+  }
+}
+
+// On a torus of two rows, with 8 ranks. In their first order, none of these grids fits 2x4.
+void placed() {
+  const int columns = std::getenv("GRIDCAST_GRID")[2] - '0';
+  for (const std::vector<int>& lengths : {std::vector{8}, {4, 2}, {1, 4, 2}}) {
+    const int dimensions = int(lengths.size());
+    MPI_Comm grid = MPI_COMM_NULL;
+    MPI_Cart_create(MPI_COMM_WORLD, dimensions, lengths.data(), std::array{1, 1, 1}.data(), 1,
+                    &grid);
+    const int node = rank * 2 * columns / size;
+    for (int dimension = 0; dimension < dimensions; ++dimension) {
+      int from = 0;
+      int to = 0;
+      int other = 0;
+      MPI_Cart_shift(grid, dimension, 1, &from, &to);
+      MPI_Sendrecv(&node, 1, MPI_INT, to, 0, &other, 1, MPI_INT, from, 0, grid, MPI_STATUS_IGNORE);
+      const int along = std::abs(node % columns - other % columns);
+      expect(std::abs(node / columns - other / columns) + std::min(along, columns - along) <= 1,
+             "its neighbour to be one link away");
+    }
+    int place = 0;
+    MPI_Comm_rank(grid, &place);
+    std::vector<int> places(size);
+    MPI_Allgather(&place, 1, MPI_INT, places.data(), 1, MPI_INT, grid);
+    expect(places[place] == place, "collectives to follow the new order");
+  }
+}
+
+constexpr int kLong = 16 << 20;  // Bytes that are over any threshold.
+
+// On 2x4. Each call's length has one bit of its own, by which the summary's total gives it away.
+void choices() {
+  MPI_Comm world = MPI_COMM_WORLD;
+  std::vector<char> data(kLong + 256);
+  const auto sum = [&](int bytes, MPI_Comm comm) {
+    MPI_Allreduce(MPI_IN_PLACE, data.data(), bytes, MPI_BYTE, MPI_BOR, comm);
+  };
+  sum(kLong + 1, world);
+  MPI_Bcast(data.data(), kLong + 2, MPI_BYTE, 0, world);
+  sum(4096 + 4, world);
+  sum(8, world);
+  sum(kLong + 16, split(rank / 4));
+  sum(kLong + 32, split(rank % 2));
+  sum(kLong + 64, split(rank / 2));
+  std::vector<char> all(rank == 0 ? data.size() * size : 0);
+  MPI_Gather(data.data(), kLong + 128, MPI_BYTE, all.data(), kLong + 128, MPI_BYTE, 0, world);
+}
+
+// Rank 3 alone gives the first broadcast a long length. Its call must not be paired with the
+// others' second, nor may a later short one be given the message that it left in the host.
+void across_the_threshold() {
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+  for (MPI_Comm comm : {copy, MPI_COMM_WORLD}) {
+    char step = 0;
+    for (const int bytes : {rank == 3 ? kLong : 1, kLong, 1}) {
+      std::vector<char> data(bytes, rank == 0 ? ++step : (++step, -1));
+      const int code = MPI_Bcast(data.data(), bytes, MPI_BYTE, 0, comm);
+      expect(code != MPI_SUCCESS || data.front() == step, "this step's data, or an error");
+      expect((code == MPI_SUCCESS) == (step == 1 && rank != 3), "the rest to fail");
+    }
+  }
+}
+
+void long_mismatch() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  std::vector<char> data(kLong + 1);
+  expect_in_step();
+  expect_failure(MPI_Bcast(data.data(), kLong + (rank == 3), MPI_BYTE, 0, MPI_COMM_WORLD),
+                 "rank 3");
+  sum_ones(MPI_COMM_WORLD, kLong / 4);
+}
+
+// The host would refuse rank 0's call alone, and leave the others waiting for it.
+void aliases() {
+  MPI_Comm world = MPI_COMM_WORLD;
+  MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+  MPI_Op in_order = MPI_OP_NULL;
+  MPI_Op_create([](void*, void*, int*, MPI_Datatype*) {}, 0, &in_order);
+  std::array<int, 8> mine{};
+  std::array<int, 8> other{};
+  int* total = rank == 0 ? mine.data() : other.data();
+  for (MPI_Op op : {MPI_SUM, in_order}) {
+    expect_failure(MPI_Allreduce(mine.data(), total, 8, MPI_INT, op, world), "aliased");
+    expect_failure(MPI_Reduce(mine.data(), total, 8, MPI_INT, op, 0, world), "aliased");
+  }
 }
 
 void threads() {
@@ -267,10 +389,12 @@ void sums() {
   for (int i = 0; i < 10; ++i) sum_ones(MPI_COMM_WORLD, 100'000);
 }
 
-void pause_for_two_seconds() {
+template <int kSeconds>
+void pause_rank_1() {
   if (rank == 1) {
     const std::string me = std::to_string(getpid());
-    const std::string command = "kill -STOP " + me + "; sleep 2; kill -CONT " + me;
+    const std::string command =
+        "kill -STOP " + me + "; sleep " + std::to_string(kSeconds) + "; kill -CONT " + me;
     expect(std::system(command.c_str()) == 0, "to be paused");
   }
   sums();
@@ -327,7 +451,15 @@ int main(int argc, char** argv) {
       {"left_to_the_host", left_to_the_host},
       {"threads", threads},
       {"sums", sums},
-      {"pause", pause_for_two_seconds},
+      {"pause", pause_rank_1<2>},
+      {"long_pause", pause_rank_1<9>},
+      {"own_operation", own_operation},
+      {"unused_communicators", unused_communicators},
+      {"placed", placed},
+      {"choices", choices},
+      {"across_the_threshold", across_the_threshold},
+      {"long_mismatch", long_mismatch},
+      {"aliases", aliases},
       {"fork", forked_child},
       {"death", death<3>},
       {"two_deaths", death<2>},

@@ -6,6 +6,8 @@
 #include <complex>
 #include <typeinfo>
 
+#include "user_operation.hpp"
+
 namespace gridcast::mpi {
 namespace {
 
@@ -172,13 +174,16 @@ std::span<const Row> table() {
 
 }  // namespace
 
-Call reduction(Collective collective, MPI_Op op, const Datatype& type, MPI_Count count) {
-  // A user's function may be neither commutative nor safe on the library's thread.
+bool is_predefined(MPI_Op op) { return number_of(op).has_value(); }
+
+Call reduction(Twin& twin, Collective collective, MPI_Op op, const Datatype& type,
+               MPI_Count count) {
   const std::optional<std::size_t> operation = number_of(op);
-  if (!operation) throw Declined{"user-defined operation"};
+  if (!operation) require_commutative(op);
   // Nothing of one type matches nothing of any other.
   if (type.bytes(count) == 0)
     return {.collective = collective, .type = Type::i32, .element_size = 4};
+  if (!operation) return user_reduction(twin, collective, op, type);
 
   MPI_Datatype element = type.element();
   const auto row = std::ranges::find(table(), element, &Row::element);

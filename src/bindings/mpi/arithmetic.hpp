@@ -1,13 +1,15 @@
-// MPI's predefined operations on its predefined types, as Gridcast's reductions.
+// MPI's operations, as Gridcast's reductions.
 #pragma once
 
 #include "datatype.hpp"
-#include "gridcast/gridcast.hpp"
+#include "twins.hpp"
 
 namespace gridcast::mpi {
 
+bool is_predefined(MPI_Op op);
+
 // A Call for `count` of `type`, lacking only its buffers, root and counts. It depends on the type's
 // signature alone, and so is the same on every rank. Throws Declined.
-Call reduction(Collective collective, MPI_Op op, const Datatype& type, MPI_Count count);
+Call reduction(Twin& twin, Collective collective, MPI_Op op, const Datatype& type, MPI_Count count);
 
 }  // namespace gridcast::mpi

@@ -45,8 +45,8 @@ int send_to_self(const Message& from, const Message& to) {
   static std::mutex one_at_a_time;
   const std::scoped_lock lock(one_at_a_time);
   const int me = world_rank();
-  return PMPI_Sendrecv(from.start, from.count, from.type, me, 0, to.start, to.count, to.type, me, 0,
-                       private_world(), MPI_STATUS_IGNORE);
+  return GRIDCAST_HOST(Sendrecv)(from.start, from.count, from.type, me, 0, to.start, to.count,
+                                 to.type, me, 0, private_world(), MPI_STATUS_IGNORE);
 }
 
 int pack(const Message& from, const Message& to) {

@@ -1,124 +1,136 @@
 // MPI's blocking collectives: each goes to Gridcast, or else to the host.
 #include <fmt/format.h>
 
+#include <numeric>
+
+#include "arithmetic.hpp"
 #include "collectives.hpp"
+#include "datatype.hpp"
 #include "summary.hpp"
-#include "twins.hpp"
 
 namespace gridcast::mpi {
 namespace {
 
+constexpr const char* kNoSuchCollective = "Gridcast has no such collective";
+
+// What the drop-in knows of a call before it looks at the buffers.
+struct Offer {
+  const char* function;
+  std::optional<Collective> collective;  // None if Gridcast has no such thing.
+  // The vector of a broadcast or a reduction. Of other calls, only the summary wants a size.
+  MPI_Count count;
+  MPI_Datatype type;
+  bool is_user_defined = false;  // Of a reduction's operation.
+};
+
+const char* objection_to(const Offer& offer) {
+  if (!offer.collective) return kNoSuchCollective;
+  return rule().objection_to(*offer.collective, bytes_in(offer.count, offer.type),
+                             offer.is_user_defined);
+}
+
 // Returns null once `take` has run the call on Gridcast, or else why the host is to run it.
-// Whichever way it ends, all ranks have used the same numbers of the twin.
 template <class Take>
-const char* take_or_decline(Communicator& twin, const char* function, Collective collective,
-                            Take take) {
+const char* take_or_decline(const Offer& offer, Twin& twin, Take take) {
+  const Collective collective = offer.collective.value_or(Collective::barrier);
   try {
     take();
   } catch (const Declined& declined) {
-    agree_to_pass_on(twin, function, declined.reason);
+    // Where speed is not the aim, ranks that disagree get an error at once, and can go on after it.
+    if (rule().takes_everything()) twin.agree_to_pass_on(offer.function, declined.reason);
     return declined.reason;
   } catch (const Failed&) {
     throw;
   } catch (const std::bad_alloc&) {
-    refuse(twin, collective, fmt::format("MPI_{}: out of memory", function));
+    twin.refuse(collective, fmt::format("MPI_{}: out of memory", offer.function));
   } catch (const std::exception& error) {
-    refuse(twin, collective, fmt::format("MPI_{}: {}", function, error.what()));
+    twin.refuse(collective, fmt::format("MPI_{}: {}", offer.function, error.what()));
   }
   return nullptr;
 }
 
-template <class Host>
-struct Offer {
-  template <class Take, class... Arguments>
-  int operator()(Take take, MPI_Comm comm, Arguments... arguments) const {
-    if (in_forked_child()) return refuse_forked_child();
-    const char* reason = "a communicator that Gridcast does not serve";
+template <class Host, class Take, class... Arguments>
+int route(const Offer& offer, Host host, Take take, MPI_Comm comm, Arguments... arguments) {
+  CountedCall counted(offer.function, offer.count, offer.type);
+  Twin* twin = twin_of(comm);
+  const char* reason = "a communicator that Gridcast does not serve";
+  if (twin != nullptr) {
     try {
-      if (Communicator* twin = twin_of(comm)) {
-        reason = take_or_decline(*twin, function, collective, [&] { take(*twin, arguments...); });
+      twin->require_in_step();
+      reason = objection_to(offer);
+      if (reason == nullptr) counted.mark_as_long();
+      if (rule().takes_everything()) {
+        reason = nullptr;
+      } else if (reason == nullptr) {
+        reason = twin->objection();
+      }
+      if (reason == nullptr) {
+        if (in_forked_child()) return refuse_forked_child();
+        reason = take_or_decline(offer, *twin, [&] { take(*twin, arguments...); });
       }
     } catch (...) {
-      count_taken(function);
       return raise_current_exception(comm);
     }
-    if (reason == nullptr) {
-      count_taken(function);
-      return MPI_SUCCESS;
-    }
-    count_passed_on(function, reason);
-    return host(arguments..., comm);
+    if (reason == nullptr) return MPI_SUCCESS;
+    twin->count_call_left_to_host();
   }
+  counted.pass_on(reason);
+  return host(arguments..., comm);
+}
 
-  const char* function;
-  Collective collective;  // What a refusal of it is called.
-  Host* host;
-};
+constexpr auto kDecline = [](auto&&... /*arguments*/) { throw Declined{kNoSuchCollective}; };
 
-constexpr auto kDecline = [](auto&&... /*arguments*/) {
-  throw Declined{"Gridcast has no such collective"};
-};
+// The count of a rank's own block. Beside MPI_IN_PLACE, its datatype may be anything at all.
+MPI_Count own(const void* mine, MPI_Count count) { return mine == MPI_IN_PLACE ? 0 : count; }
+
+// The elements in a block for each rank, if the summary wants them. `blocks` is a count, or an
+// array of counts.
+template <class Blocks>
+MPI_Count summarized(Blocks blocks, MPI_Comm comm) {
+  const Twin* twin = counting() ? twin_of(comm) : nullptr;
+  if (twin == nullptr) return 0;
+  if constexpr (std::is_pointer_v<Blocks>) {
+    return blocks == nullptr ? 0 : std::accumulate(blocks, blocks + twin->size(), MPI_Count{0});
+  } else {
+    return MPI_Count{blocks} * twin->size();
+  }
+}
 
 }  // namespace
 }  // namespace gridcast::mpi
 
 using namespace gridcast::mpi;
+using gridcast::Collective;
 
-#define GRIDCAST_OFFER(function, collective)                             \
-  Offer<decltype(PMPI_##function)> {                                     \
-#function, gridcast::Collective::collective, GRIDCAST_HOST(function) \
-  }
+#define GRIDCAST_OFFER(function, collective, count, type, take, ...)         \
+  route({#function, collective, count, type}, GRIDCAST_HOST(function), take, \
+        comm __VA_OPT__(, ) __VA_ARGS__)
 
-GRIDCAST_ENTRY(Barrier)(MPI_Comm comm) { return GRIDCAST_OFFER(Barrier, barrier)(barrier, comm); }
+#define GRIDCAST_OFFER_SUM(function, collective, take, ...)                                      \
+  route({#function, collective, count, type, !is_predefined(op)}, GRIDCAST_HOST(function), take, \
+        comm, __VA_ARGS__)
+
+GRIDCAST_ENTRY(Barrier)(MPI_Comm comm) {
+  return GRIDCAST_OFFER(Barrier, Collective::barrier, 0, MPI_BYTE, barrier);
+}
 
 #define ENTRY GRIDCAST_ENTRY
 #define OFFER GRIDCAST_OFFER
+#define OFFER_SUM GRIDCAST_OFFER_SUM
 #define Count int
 #define Displacement int
 #include "counted_entries.inc"
 #undef ENTRY
 #undef OFFER
+#undef OFFER_SUM
 #undef Count
 #undef Displacement
 
 #if MPI_VERSION >= 4
 #define ENTRY(function) GRIDCAST_ENTRY(function##_c)
-#define OFFER(function, collective) GRIDCAST_OFFER(function##_c, collective)
+#define OFFER(function, ...) GRIDCAST_OFFER(function##_c, __VA_ARGS__)
+#define OFFER_SUM(function, ...) GRIDCAST_OFFER_SUM(function##_c, __VA_ARGS__)
 #define Count MPI_Count
 #define Displacement MPI_Aint
 #include "counted_entries.inc"
 #endif
-
-// The host runs these, once all ranks are known to be making such a call.
-#define PASS_ON(function, ...) GRIDCAST_OFFER(function, barrier)(kDecline, comm, __VA_ARGS__)
-
-GRIDCAST_ENTRY(Alltoall)
-(const void* input, int count, MPI_Datatype type, void* output, int output_count,
- MPI_Datatype output_type, MPI_Comm comm) {
-  return PASS_ON(Alltoall, input, count, type, output, output_count, output_type);
-}
-
-GRIDCAST_ENTRY(Alltoallv)
-(const void* input, const int counts[], const int offsets[], MPI_Datatype type, void* output,
- const int output_counts[], const int output_offsets[], MPI_Datatype output_type, MPI_Comm comm) {
-  return PASS_ON(Alltoallv, input, counts, offsets, type, output, output_counts, output_offsets,
-                 output_type);
-}
-
-GRIDCAST_ENTRY(Alltoallw)
-(const void* input, const int counts[], const int offsets[], const MPI_Datatype types[],
- void* output, const int output_counts[], const int output_offsets[],
- const MPI_Datatype output_types[], MPI_Comm comm) {
-  return PASS_ON(Alltoallw, input, counts, offsets, types, output, output_counts, output_offsets,
-                 output_types);
-}
-
-GRIDCAST_ENTRY(Scan)
-(const void* mine, void* total, int count, MPI_Datatype type, MPI_Op op, MPI_Comm comm) {
-  return PASS_ON(Scan, mine, total, count, type, op);
-}
-
-GRIDCAST_ENTRY(Exscan)
-(const void* mine, void* total, int count, MPI_Datatype type, MPI_Op op, MPI_Comm comm) {
-  return PASS_ON(Exscan, mine, total, count, type, op);
-}

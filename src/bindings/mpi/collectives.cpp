@@ -4,7 +4,6 @@
 
 #include "arithmetic.hpp"
 #include "buffer.hpp"
-#include "twins.hpp"
 
 namespace gridcast::mpi {
 namespace {
@@ -17,14 +16,14 @@ class Blocks {
   // On a rank that does not use it.
   Blocks() = default;
 
-  Blocks(const Communicator& twin, const void* start, MPI_Count count, MPI_Datatype type)
+  Blocks(const Twin& twin, const void* start, MPI_Count count, MPI_Datatype type)
       : start_(start), type_(count == 0 ? MPI_BYTE : type) {
     for (Rank rank = 0; rank < twin.size(); ++rank) {
       pieces_.push_back({rank * count, type_.bytes(count)});
     }
   }
 
-  Blocks(const Communicator& twin, const void* start, PerRank counts, PerRank displacements,
+  Blocks(const Twin& twin, const void* start, PerRank counts, PerRank displacements,
          MPI_Datatype type)
       : start_(start), type_(type) {
     for (Rank rank = 0; rank < twin.size(); ++rank) {
@@ -56,21 +55,28 @@ class Blocks {
   std::vector<Buffer::Piece> pieces_;
 };
 
-bool is_root(const Communicator& twin, int root) {
+bool is_root(const Twin& twin, int root) {
   require(root >= 0 && root < twin.size(), "the root is outside the communicator");
   return twin.rank() == root;
 }
 
-void carry(Communicator& twin, Call call, Buffer input, Buffer output) {
+void carry(Twin& twin, Call call, Buffer input, Buffer output) {
   call.input = input.read();
   call.output = output.room();
-  complete(twin, call);
+  twin.complete(call);
   output.deliver();
 }
 
-Buffer own_block(const Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
+Buffer own_block(const Twin& twin, const void* mine, MPI_Count count, MPI_Datatype type,
                  const Blocks& blocks) {
   return mine == MPI_IN_PLACE ? blocks.of(twin.rank()) : Buffer(mine, count, type);
+}
+
+// Both hosts refuse this, though Open MPI lets a single element pass. Gridcast itself could do it,
+// but the call would then fail or not by its length.
+void refuse_alias(const void* input, const void* output, MPI_Count count) {
+  require(input != output || input == MPI_BOTTOM || count <= 1,
+          "the send and receive buffers are aliased: use MPI_IN_PLACE");
 }
 
 const void* input_of(const void* input, const void* output) {
@@ -79,9 +85,9 @@ const void* input_of(const void* input, const void* output) {
 
 }  // namespace
 
-void barrier(Communicator& twin) { complete(twin, {}); }
+void barrier(Twin& twin) { twin.complete({}); }
 
-void broadcast(Communicator& twin, void* data, MPI_Count count, MPI_Datatype type, int root) {
+void broadcast(Twin& twin, void* data, MPI_Count count, MPI_Datatype type, int root) {
   Buffer input;
   Buffer output;
   (is_root(twin, root) ? input : output) = Buffer(data, count, type);
@@ -89,7 +95,7 @@ void broadcast(Communicator& twin, void* data, MPI_Count count, MPI_Datatype typ
         std::move(output));
 }
 
-void scatter(Communicator& twin, const void* blocks, MPI_Count block_count, MPI_Datatype block_type,
+void scatter(Twin& twin, const void* blocks, MPI_Count block_count, MPI_Datatype block_type,
              void* mine, MPI_Count count, MPI_Datatype type, int root) {
   const bool sends = is_root(twin, root);
   const Blocks input = sends ? Blocks(twin, blocks, block_count, block_type) : Blocks();
@@ -100,7 +106,7 @@ void scatter(Communicator& twin, const void* blocks, MPI_Count block_count, MPI_
 
 // In MPI only the root knows the sizes, so they go first. A receiver whose room is too small still
 // takes part, so that nobody is left waiting.
-void scatter_uneven(Communicator& twin, const void* blocks, PerRank counts, PerRank displacements,
+void scatter_uneven(Twin& twin, const void* blocks, PerRank counts, PerRank displacements,
                     MPI_Datatype block_type, void* mine, MPI_Count count, MPI_Datatype type,
                     int root) {
   const bool sends = is_root(twin, root);
@@ -110,8 +116,8 @@ void scatter_uneven(Communicator& twin, const void* blocks, PerRank counts, PerR
   Buffer output = in_place ? Buffer() : Buffer(mine, count, type);
 
   Sizes sizes = sends ? layout.sizes() : Sizes(twin.size());
-  complete(twin,
-           Communicator::typed(Collective::broadcast, std::span(sizes), std::span(sizes), root));
+  twin.complete(
+      Communicator::typed(Collective::broadcast, std::span(sizes), std::span(sizes), root));
 
   const std::size_t size = sizes[twin.rank()];
   const bool fits = size <= output.size();
@@ -123,7 +129,7 @@ void scatter_uneven(Communicator& twin, const void* blocks, PerRank counts, PerR
   if (!fits && !in_place) throw StandardError{MPI_ERR_TRUNCATE};
 }
 
-void gather(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type, void* blocks,
+void gather(Twin& twin, const void* mine, MPI_Count count, MPI_Datatype type, void* blocks,
             MPI_Count block_count, MPI_Datatype block_type, int root) {
   const bool receives = is_root(twin, root);
   require(receives || mine != MPI_IN_PLACE, "MPI_IN_PLACE is for the root alone");
@@ -133,9 +139,8 @@ void gather(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype 
 }
 
 // The senders' sizes count and not the root's, since both hosts let the root offer more room.
-void gather_uneven(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
-                   void* blocks, PerRank counts, PerRank displacements, MPI_Datatype block_type,
-                   int root) {
+void gather_uneven(Twin& twin, const void* mine, MPI_Count count, MPI_Datatype type, void* blocks,
+                   PerRank counts, PerRank displacements, MPI_Datatype block_type, int root) {
   const bool receives = is_root(twin, root);
   require(receives || mine != MPI_IN_PLACE, "MPI_IN_PLACE is for the root alone");
   Blocks layout = receives ? Blocks(twin, blocks, counts, displacements, block_type) : Blocks();
@@ -143,7 +148,7 @@ void gather_uneven(Communicator& twin, const void* mine, MPI_Count count, MPI_Da
 
   const std::size_t size = input.size();
   Sizes sizes(twin.size());
-  complete(twin, Communicator::typed(Collective::allgather, std::span(&size, 1), std::span(sizes)));
+  twin.complete(Communicator::typed(Collective::allgather, std::span(&size, 1), std::span(sizes)));
 
   const bool fits = layout.shrink_to(sizes);
   carry(twin, {.collective = Collective::gather, .root = root, .counts = sizes}, std::move(input),
@@ -151,14 +156,14 @@ void gather_uneven(Communicator& twin, const void* mine, MPI_Count count, MPI_Da
   if (!fits) throw StandardError{MPI_ERR_TRUNCATE};
 }
 
-void allgather(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
-               void* blocks, MPI_Count block_count, MPI_Datatype block_type) {
+void allgather(Twin& twin, const void* mine, MPI_Count count, MPI_Datatype type, void* blocks,
+               MPI_Count block_count, MPI_Datatype block_type) {
   const Blocks output(twin, blocks, block_count, block_type);
   carry(twin, {.collective = Collective::allgather}, own_block(twin, mine, count, type, output),
         output.all());
 }
 
-void allgather_uneven(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
+void allgather_uneven(Twin& twin, const void* mine, MPI_Count count, MPI_Datatype type,
                       void* blocks, PerRank counts, PerRank displacements,
                       MPI_Datatype block_type) {
   const Blocks output(twin, blocks, counts, displacements, block_type);
@@ -167,33 +172,35 @@ void allgather_uneven(Communicator& twin, const void* mine, MPI_Count count, MPI
         own_block(twin, mine, count, type, output), output.all());
 }
 
-void reduce(Communicator& twin, const void* mine, void* total, MPI_Count count, MPI_Datatype type,
+void reduce(Twin& twin, const void* mine, void* total, MPI_Count count, MPI_Datatype type,
             MPI_Op op, int root) {
   const bool receives = is_root(twin, root);
-  Call call = reduction(Collective::reduce, op, Datatype(type), count);
+  if (receives) refuse_alias(mine, total, count);
+  Call call = reduction(twin, Collective::reduce, op, Datatype(type), count);
   call.root = root;
   carry(twin, call, Buffer(receives ? input_of(mine, total) : mine, count, type),
         receives ? Buffer(total, count, type) : Buffer());
 }
 
-void allreduce(Communicator& twin, const void* mine, void* total, MPI_Count count,
-               MPI_Datatype type, MPI_Op op) {
-  carry(twin, reduction(Collective::allreduce, op, Datatype(type), count),
+void allreduce(Twin& twin, const void* mine, void* total, MPI_Count count, MPI_Datatype type,
+               MPI_Op op) {
+  refuse_alias(mine, total, count);
+  carry(twin, reduction(twin, Collective::allreduce, op, Datatype(type), count),
         Buffer(input_of(mine, total), count, type), Buffer(total, count, type));
 }
 
-void reduce_scatter(Communicator& twin, const void* blocks, void* mine, MPI_Count count,
-                    MPI_Datatype type, MPI_Op op) {
-  carry(twin, reduction(Collective::reduce_scatter, op, Datatype(type), count),
+void reduce_scatter(Twin& twin, const void* blocks, void* mine, MPI_Count count, MPI_Datatype type,
+                    MPI_Op op) {
+  carry(twin, reduction(twin, Collective::reduce_scatter, op, Datatype(type), count),
         Buffer(input_of(blocks, mine), count * twin.size(), type), Buffer(mine, count, type));
 }
 
-void reduce_scatter_uneven(Communicator& twin, const void* blocks, void* mine, PerRank counts,
+void reduce_scatter_uneven(Twin& twin, const void* blocks, void* mine, PerRank counts,
                            MPI_Datatype type, MPI_Op op) {
   const Datatype described(type);
   MPI_Count total = 0;
   for (Rank rank = 0; rank < twin.size(); ++rank) total += counts[rank];
-  Call call = reduction(Collective::reduce_scatter, op, described, total);
+  Call call = reduction(twin, Collective::reduce_scatter, op, described, total);
   Sizes elements;
   for (Rank rank = 0; rank < twin.size(); ++rank) {
     elements.push_back(described.bytes(counts[rank]) / call.element_size);

@@ -1,8 +1,7 @@
 // MPI's collectives as Gridcast's. Each takes MPI's own arguments, and throws as host.hpp says.
 #pragma once
 
-#include "gridcast/gridcast.hpp"
-#include "host.hpp"
+#include "twins.hpp"
 
 namespace gridcast::mpi {
 
@@ -25,33 +24,32 @@ class PerRank {
   MPI_Count (*read_)(const void*, Rank);
 };
 
-void barrier(Communicator& twin);
-void broadcast(Communicator& twin, void* data, MPI_Count count, MPI_Datatype type, int root);
+void barrier(Twin& twin);
+void broadcast(Twin& twin, void* data, MPI_Count count, MPI_Datatype type, int root);
 
-void scatter(Communicator& twin, const void* blocks, MPI_Count block_count, MPI_Datatype block_type,
+void scatter(Twin& twin, const void* blocks, MPI_Count block_count, MPI_Datatype block_type,
              void* mine, MPI_Count count, MPI_Datatype type, int root);
-void scatter_uneven(Communicator& twin, const void* blocks, PerRank counts, PerRank displacements,
+void scatter_uneven(Twin& twin, const void* blocks, PerRank counts, PerRank displacements,
                     MPI_Datatype block_type, void* mine, MPI_Count count, MPI_Datatype type,
                     int root);
 
-void gather(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type, void* blocks,
+void gather(Twin& twin, const void* mine, MPI_Count count, MPI_Datatype type, void* blocks,
             MPI_Count block_count, MPI_Datatype block_type, int root);
-void gather_uneven(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
-                   void* blocks, PerRank counts, PerRank displacements, MPI_Datatype block_type,
-                   int root);
+void gather_uneven(Twin& twin, const void* mine, MPI_Count count, MPI_Datatype type, void* blocks,
+                   PerRank counts, PerRank displacements, MPI_Datatype block_type, int root);
 
-void allgather(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
-               void* blocks, MPI_Count block_count, MPI_Datatype block_type);
-void allgather_uneven(Communicator& twin, const void* mine, MPI_Count count, MPI_Datatype type,
+void allgather(Twin& twin, const void* mine, MPI_Count count, MPI_Datatype type, void* blocks,
+               MPI_Count block_count, MPI_Datatype block_type);
+void allgather_uneven(Twin& twin, const void* mine, MPI_Count count, MPI_Datatype type,
                       void* blocks, PerRank counts, PerRank displacements, MPI_Datatype block_type);
 
-void reduce(Communicator& twin, const void* mine, void* total, MPI_Count count, MPI_Datatype type,
+void reduce(Twin& twin, const void* mine, void* total, MPI_Count count, MPI_Datatype type,
             MPI_Op op, int root);
-void allreduce(Communicator& twin, const void* mine, void* total, MPI_Count count,
-               MPI_Datatype type, MPI_Op op);
-void reduce_scatter(Communicator& twin, const void* blocks, void* mine, MPI_Count count,
-                    MPI_Datatype type, MPI_Op op);
-void reduce_scatter_uneven(Communicator& twin, const void* blocks, void* mine, PerRank counts,
+void allreduce(Twin& twin, const void* mine, void* total, MPI_Count count, MPI_Datatype type,
+               MPI_Op op);
+void reduce_scatter(Twin& twin, const void* blocks, void* mine, MPI_Count count, MPI_Datatype type,
+                    MPI_Op op);
+void reduce_scatter_uneven(Twin& twin, const void* blocks, void* mine, PerRank counts,
                            MPI_Datatype type, MPI_Op op);
 
 }  // namespace gridcast::mpi

@@ -1,34 +1,93 @@
-// The ways to make a communicator that are collective over its parent, as Gridcast's split is.
-// The others (MPI_Comm_idup, MPI_Comm_create_group, intercommunicators) get no twin.
+// The ways to make a communicator. They cost Gridcast nothing: a child only gets a twin, whose id
+// all its ranks work out alike from the parent's. Intercommunicators get none.
+#include "cartesian.hpp"
 #include "twins.hpp"
 
+using namespace gridcast::mpi;
+
 namespace {
+
+// `make(twin)` runs the host's constructor. That is a collective of the host's, which must not meet
+// the leftovers of a parent that is out of step.
+template <class Make>
+int guarded(MPI_Comm parent, Make make) {
+  Twin* twin = twin_of(parent);
+  if (twin == nullptr) return make(nullptr);
+  if (in_forked_child()) return refuse_forked_child();
+  try {
+    twin->require_in_step();
+    return make(twin);
+  } catch (...) {
+    return raise_current_exception(parent);
+  }
+}
 
 // Every constructor takes the parent first and gives the child last.
 template <class Host, class... Arguments>
 int construct(Host host, MPI_Comm parent, MPI_Comm* child, Arguments... arguments) {
-  if (gridcast::mpi::in_forked_child()) return gridcast::mpi::refuse_forked_child();
-  const int code = host(parent, arguments..., child);
-  if (code != MPI_SUCCESS) {
-    gridcast::mpi::refuse_twin(parent, code);
+  return guarded(parent, [&](Twin* twin) {
+    const TwinId id = twin != nullptr ? twin->next_child() : 0;
+    const int code = host(parent, arguments..., child);
+    if (code == MPI_SUCCESS && twin != nullptr) make_twin(*child, id);
     return code;
-  }
-  try {
-    gridcast::mpi::make_twin(parent, *child);
-    return MPI_SUCCESS;
-  } catch (...) {
-    return gridcast::mpi::raise_current_exception(parent);
-  }
+  });
+}
+
+template <class Host, class... Arguments>
+int duplicate(Host host, MPI_Comm parent, Arguments... arguments) {
+  return guarded(parent, [&](Twin* twin) {
+    if (twin != nullptr) promise_twin(twin->next_child());
+    const int code = host(parent, arguments...);
+    promise_twin(std::nullopt);
+    return code;
+  });
+}
+
+// The hosts never reorder. So the ranks are put in order by a split, which they then keep.
+int create_placed(MPI_Comm parent, int dimensions, const int* lengths, const int* wraps,
+                  int reorder, MPI_Comm* child) {
+  const auto create = GRIDCAST_HOST(Cart_create);
+  const std::optional<int> place = reorder != 0 && twin_of(parent) != nullptr
+                                       ? cartesian_rank(parent, dimensions, lengths, wraps)
+                                       : std::nullopt;
+  if (!place) return create(parent, dimensions, lengths, wraps, reorder, child);
+  MPI_Comm ordered = MPI_COMM_NULL;
+  int code = GRIDCAST_HOST(Comm_split)(parent, 0, *place, &ordered);
+  if (code != MPI_SUCCESS) return code;
+  code = create(ordered, dimensions, lengths, wraps, 0, child);
+  PMPI_Comm_free(&ordered);
+  return code;
 }
 
 }  // namespace
 
 GRIDCAST_ENTRY(Comm_dup)(MPI_Comm parent, MPI_Comm* child) {
-  return construct(GRIDCAST_HOST(Comm_dup), parent, child);
+  return duplicate(GRIDCAST_HOST(Comm_dup), parent, child);
 }
 
 GRIDCAST_ENTRY(Comm_dup_with_info)(MPI_Comm parent, MPI_Info info, MPI_Comm* child) {
-  return construct(GRIDCAST_HOST(Comm_dup_with_info), parent, child, info);
+  return duplicate(GRIDCAST_HOST(Comm_dup_with_info), parent, info, child);
+}
+
+GRIDCAST_ENTRY(Comm_idup)(MPI_Comm parent, MPI_Comm* child, MPI_Request* request) {
+  return duplicate(GRIDCAST_HOST(Comm_idup), parent, child, request);
+}
+
+#if MPI_VERSION >= 4
+GRIDCAST_ENTRY(Comm_idup_with_info)
+(MPI_Comm parent, MPI_Info info, MPI_Comm* child, MPI_Request* request) {
+  return duplicate(GRIDCAST_HOST(Comm_idup_with_info), parent, info, child, request);
+}
+#endif
+
+GRIDCAST_ENTRY(Comm_create_group)(MPI_Comm parent, MPI_Group group, int tag, MPI_Comm* child) {
+  return guarded(parent, [&](Twin* twin) {
+    const int code = GRIDCAST_HOST(Comm_create_group)(parent, group, tag, child);
+    if (code == MPI_SUCCESS && twin != nullptr && *child != MPI_COMM_NULL) {
+      make_twin(*child, twin->next_child(group, tag));
+    }
+    return code;
+  });
 }
 
 GRIDCAST_ENTRY(Comm_split)(MPI_Comm parent, int colour, int key, MPI_Comm* child) {
@@ -47,7 +106,7 @@ GRIDCAST_ENTRY(Comm_create)(MPI_Comm parent, MPI_Group group, MPI_Comm* child) {
 GRIDCAST_ENTRY(Cart_create)
 (MPI_Comm parent, int dimensions, const int lengths[], const int wraps[], int reorder,
  MPI_Comm* child) {
-  return construct(GRIDCAST_HOST(Cart_create), parent, child, dimensions, lengths, wraps, reorder);
+  return construct(create_placed, parent, child, dimensions, lengths, wraps, reorder);
 }
 
 GRIDCAST_ENTRY(Cart_sub)(MPI_Comm parent, const int kept[], MPI_Comm* child) {

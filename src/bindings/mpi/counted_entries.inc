@@ -1,72 +1,107 @@
 // The collectives that count elements. MPI 4 has each twice, for int and for large counts, so this
-// is included once for each with Count, Displacement, ENTRY and OFFER defined to suit.
+// is included once for each with Count, Displacement, ENTRY and the OFFERs defined to suit.
 
 ENTRY(Bcast)(void* data, Count count, MPI_Datatype type, int root, MPI_Comm comm) {
-  return OFFER(Bcast, broadcast)(broadcast, comm, data, count, type, root);
+  return OFFER(Bcast, Collective::broadcast, count, type, broadcast, data, count, type, root);
 }
 
 ENTRY(Scatter)
 (const void* blocks, Count block_count, MPI_Datatype block_type, void* mine, Count count,
  MPI_Datatype type, int root, MPI_Comm comm) {
-  return OFFER(Scatter, scatter)(scatter, comm, blocks, block_count, block_type, mine, count, type,
-                                 root);
+  return OFFER(Scatter, Collective::scatter, own(mine, count), type, scatter, blocks, block_count,
+               block_type, mine, count, type, root);
 }
 
 ENTRY(Scatterv)
 (const void* blocks, const Count counts[], const Displacement displacements[],
  MPI_Datatype block_type, void* mine, Count count, MPI_Datatype type, int root, MPI_Comm comm) {
-  return OFFER(Scatterv, scatter)(scatter_uneven, comm, blocks, counts, displacements, block_type,
-                                  mine, count, type, root);
+  return OFFER(Scatterv, Collective::scatter, own(mine, count), type, scatter_uneven, blocks,
+               counts, displacements, block_type, mine, count, type, root);
 }
 
 ENTRY(Gather)
 (const void* mine, Count count, MPI_Datatype type, void* blocks, Count block_count,
  MPI_Datatype block_type, int root, MPI_Comm comm) {
-  return OFFER(Gather, gather)(gather, comm, mine, count, type, blocks, block_count, block_type,
-                               root);
+  return OFFER(Gather, Collective::gather, own(mine, count), type, gather, mine, count, type,
+               blocks, block_count, block_type, root);
 }
 
 ENTRY(Gatherv)
 (const void* mine, Count count, MPI_Datatype type, void* blocks, const Count counts[],
  const Displacement displacements[], MPI_Datatype block_type, int root, MPI_Comm comm) {
-  return OFFER(Gatherv, gather)(gather_uneven, comm, mine, count, type, blocks, counts,
-                                displacements, block_type, root);
+  return OFFER(Gatherv, Collective::gather, own(mine, count), type, gather_uneven, mine, count,
+               type, blocks, counts, displacements, block_type, root);
 }
 
 ENTRY(Allgather)
 (const void* mine, Count count, MPI_Datatype type, void* blocks, Count block_count,
  MPI_Datatype block_type, MPI_Comm comm) {
-  return OFFER(Allgather, allgather)(allgather, comm, mine, count, type, blocks, block_count,
-                                     block_type);
+  return OFFER(Allgather, Collective::allgather, own(mine, count), type, allgather, mine, count,
+               type, blocks, block_count, block_type);
 }
 
 ENTRY(Allgatherv)
 (const void* mine, Count count, MPI_Datatype type, void* blocks, const Count counts[],
  const Displacement displacements[], MPI_Datatype block_type, MPI_Comm comm) {
-  return OFFER(Allgatherv, allgather)(allgather_uneven, comm, mine, count, type, blocks, counts,
-                                      displacements, block_type);
+  return OFFER(Allgatherv, Collective::allgather, own(mine, count), type, allgather_uneven, mine,
+               count, type, blocks, counts, displacements, block_type);
 }
 
 ENTRY(Reduce)
 (const void* mine, void* total, Count count, MPI_Datatype type, MPI_Op op, int root,
  MPI_Comm comm) {
-  return OFFER(Reduce, reduce)(reduce, comm, mine, total, count, type, op, root);
+  return OFFER_SUM(Reduce, Collective::reduce, reduce, mine, total, count, type, op, root);
 }
 
 ENTRY(Allreduce)
 (const void* mine, void* total, Count count, MPI_Datatype type, MPI_Op op, MPI_Comm comm) {
-  return OFFER(Allreduce, allreduce)(allreduce, comm, mine, total, count, type, op);
+  return OFFER_SUM(Allreduce, Collective::allreduce, allreduce, mine, total, count, type, op);
 }
 
 ENTRY(Reduce_scatter_block)
 (const void* blocks, void* mine, Count count, MPI_Datatype type, MPI_Op op, MPI_Comm comm) {
-  return OFFER(Reduce_scatter_block, reduce_scatter)(reduce_scatter, comm, blocks, mine, count,
-                                                     type, op);
+  return OFFER(Reduce_scatter_block, Collective::reduce_scatter, summarized(count, comm), type,
+               reduce_scatter, blocks, mine, count, type, op);
 }
 
 ENTRY(Reduce_scatter)
 (const void* blocks, void* mine, const Count counts[], MPI_Datatype type, MPI_Op op,
  MPI_Comm comm) {
-  return OFFER(Reduce_scatter, reduce_scatter)(reduce_scatter_uneven, comm, blocks, mine, counts,
-                                               type, op);
+  return OFFER(Reduce_scatter, Collective::reduce_scatter, summarized(counts, comm), type,
+               reduce_scatter_uneven, blocks, mine, counts, type, op);
+}
+
+// The host runs these. They come here so that a twin counts them in both forms alike.
+
+ENTRY(Alltoall)
+(const void* input, Count count, MPI_Datatype type, void* output, Count output_count,
+ MPI_Datatype output_type, MPI_Comm comm) {
+  return OFFER(Alltoall, {}, summarized(output_count, comm), output_type, kDecline, input, count,
+               type, output, output_count, output_type);
+}
+
+ENTRY(Alltoallv)
+(const void* input, const Count counts[], const Displacement offsets[], MPI_Datatype type,
+ void* output, const Count output_counts[], const Displacement output_offsets[],
+ MPI_Datatype output_type, MPI_Comm comm) {
+  return OFFER(Alltoallv, {}, summarized(output_counts, comm), output_type, kDecline, input, counts,
+               offsets, type, output, output_counts, output_offsets, output_type);
+}
+
+ENTRY(Alltoallw)
+(const void* input, const Count counts[], const Displacement offsets[], const MPI_Datatype types[],
+ void* output, const Count output_counts[], const Displacement output_offsets[],
+ const MPI_Datatype output_types[], MPI_Comm comm) {
+  return OFFER(Alltoallw, {}, 0, MPI_BYTE, kDecline, input, counts, offsets, types, output,
+               output_counts, output_offsets, output_types);
+}
+
+ENTRY(Scan)
+(const void* mine, void* total, Count count, MPI_Datatype type, MPI_Op op, MPI_Comm comm) {
+  return OFFER(Scan, {}, count, type, kDecline, mine, total, count, type, op);
+}
+
+ENTRY(Exscan)
+(const void* mine, void* total, Count count, MPI_Datatype type, MPI_Op op, MPI_Comm comm) {
+  return OFFER(Exscan, {}, count, type, kDecline, mine, total, count, type, op);
 }

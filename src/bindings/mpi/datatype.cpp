@@ -57,6 +57,13 @@ struct Parts {
 
 }  // namespace
 
+std::size_t bytes_in(MPI_Count count, MPI_Datatype type) {
+  if (count <= 0 || type == MPI_DATATYPE_NULL || type == MPI_Datatype{}) return 0;
+  MPI_Count size = 0;
+  PMPI_Type_size_x(type, &size);
+  return std::size_t(count) * std::size_t(size);
+}
+
 Datatype::Datatype(MPI_Datatype type) : handle(type) {
   require(type != MPI_DATATYPE_NULL && type != MPI_Datatype{}, "a datatype is null");
   MPI_Count lower_bound = 0;

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 #include <mutex>
+#include <numeric>
 
 namespace gridcast::mpi {
 namespace {
@@ -80,6 +81,27 @@ int world_size() {
   int size = 0;
   PMPI_Comm_size(MPI_COMM_WORLD, &size);
   return size;
+}
+
+std::vector<int> world_ranks_of_group(MPI_Group group) {
+  int size = 0;
+  PMPI_Group_size(group, &size);
+  std::vector<int> members(size);
+  std::iota(members.begin(), members.end(), 0);
+  MPI_Group world = MPI_GROUP_NULL;
+  PMPI_Comm_group(MPI_COMM_WORLD, &world);
+  std::vector<int> ranks(size);
+  PMPI_Group_translate_ranks(group, size, members.data(), world, ranks.data());
+  PMPI_Group_free(&world);
+  return ranks;
+}
+
+std::vector<int> world_ranks(MPI_Comm comm) {
+  MPI_Group group = MPI_GROUP_NULL;
+  PMPI_Comm_group(comm, &group);
+  std::vector<int> ranks = world_ranks_of_group(group);
+  PMPI_Group_free(&group);
+  return ranks;
 }
 
 std::vector<std::string> host_allgather(const std::string& mine) {

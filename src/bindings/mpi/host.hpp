@@ -67,6 +67,9 @@ MPI_Comm private_world();
 
 int world_rank();
 int world_size();
+// Of the members, in their order.
+std::vector<int> world_ranks(MPI_Comm comm);
+std::vector<int> world_ranks_of_group(MPI_Group group);
 // Every rank's string, in rank order, carried by the host.
 std::vector<std::string> host_allgather(const std::string& mine);
 

@@ -2,15 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
+#include <algorithm>
 #include <cstdlib>
-#include <mutex>
-#include <thread>
-#include <utility>
+#include <numeric>
+#include <sstream>
 
-#include "host.hpp"
 #include "summary.hpp"
-#include "waiting.hpp"
+#include "twins.hpp"
 
 namespace gridcast::mpi {
 namespace {
@@ -22,61 +20,95 @@ std::string variable(const char* name) {
   return value == nullptr ? "" : value;
 }
 
-// These decide which collectives a rank makes, so a rank that differed would hang the job.
-std::string agreed_variable(const char* name) {
-  const std::vector<std::string> values = host_allgather(variable(name));
-  const auto odd = std::ranges::find_if(values, [&](auto& value) { return value != values[0]; });
-  if (odd == values.end()) return values[0];
-  throw JoinError(fmt::format(
-      "{0} is \"{1}\" on rank 0 but \"{2}\" on rank {3}. Have the launcher pass it on: -x {0}",
-      name, values[0], *odd, odd - values.begin()));
+bool has_grid() {
+  return !variable("GRIDCAST_GRID").empty() || !variable("GRIDCAST_SETTINGS").empty();
 }
 
-bool switched_on(const std::string& value) {
-  return value == "1" || value == "true" || value == "on" || value == "yes";
-}
-
-// 0 for a malformed grid, which join() explains.
-long nodes_in(const std::string& grid) {
-  int rows = 0;
-  int columns = 0;
-  const char* end = grid.c_str() + grid.size();
-  const char* cross = std::from_chars(grid.c_str(), end, rows).ptr;
-  if (*cross == 'x') std::from_chars(cross + 1, end, columns);
-  return long{rows} * columns;
-}
-
-std::map<std::string, std::string> settings_for(const std::string& grid) {
-  std::map<std::string, std::string> settings = {{"rank", std::to_string(world_rank())}};
-  const long nodes = nodes_in(grid);
-  if (nodes <= 0) return settings;
-  if (world_size() % nodes != 0) {
-    throw JoinError(fmt::format("GRIDCAST_GRID={} needs {} ranks or a multiple, but the job has {}",
-                                grid, nodes, world_size()));
+// MPI cannot go on without a rank, so a silent one is waited for, as the host would.
+JoinOptions options_of_job() {
+  if (!has_grid()) return {.settings = {{"grid", "1x1"}, {"placement", "auto"}}};
+  JoinOptions options{.defaults = {{"emulate", "false"},
+                                   {"evict-silent", "false"},
+                                   {"isolation-timeout", "31536000s"}}};
+  const Grid grid = preview(options).grid;
+  const int nodes = grid.rows * grid.columns;
+  options.defaults["ranks-per-node"] = std::to_string(std::max(world_size() / nodes, 1));
+  if (nodes * preview(options).grid.ranks_per_node != world_size()) {
+    throw JoinError(
+        fmt::format("a grid of {}x{} needs {} ranks or a multiple, as `ranks-per-node` says, but "
+                    "the job has {}",
+                    grid.rows, grid.columns, nodes, world_size()));
   }
-  if (variable("GRIDCAST_RANKS_PER_NODE").empty()) {
-    settings["ranks-per-node"] = std::to_string(world_size() / nodes);
+  options.settings["rank"] = std::to_string(world_rank());
+  return options;
+}
+
+// The settings that decide which collectives a rank makes. A rank that differed would hang the job.
+std::string terms_of(const Preview& settings) {
+  const Grid& grid = settings.grid;
+  const auto threshold = settings.threshold ? std::to_string(*settings.threshold) : "auto";
+  const std::size_t placement =
+      std::hash<std::string>()(fmt::to_string(fmt::join(settings.placement, ",")));
+  return fmt::format(
+      "GRIDCAST_GRID={} GRIDCAST_WRAP={} GRIDCAST_EMULATE={} GRIDCAST_THRESHOLD={} "
+      "GRIDCAST_BANDWIDTH={}B/s GRIDCAST_PLACEMENT=#{:x} GRIDCAST_SUMMARY={}",
+      has_grid() ? fmt::format("{}x{}", grid.rows, grid.columns) : "", grid.wrap, settings.emulated,
+      threshold, settings.bytes_per_second, placement, settings.summary);
+}
+
+// Returns each rank's machine, or throws if their terms differ.
+std::vector<std::uint64_t> compare_terms(const Preview& settings) {
+  const auto cards =
+      host_allgather(fmt::format("{} {}", settings.this_machine, terms_of(settings)));
+  std::vector<std::uint64_t> machines;
+  for (const std::string& card : cards) {
+    std::istringstream theirs(card);
+    std::istringstream firsts(cards.front().substr(cards.front().find(' ')));
+    theirs >> machines.emplace_back();
+    for (std::string their, first; theirs >> their && firsts >> first;) {
+      if (their == first) continue;
+      throw JoinError(
+          fmt::format("rank 0 has {} but rank {} has {}. Have the launcher pass it on: -x {}",
+                      first, machines.size() - 1, their, first.substr(0, first.find('='))));
+    }
   }
-  return settings;
+  return machines;
+}
+
+// A placement that is given outright counts even if it is not true, since it is there to fix the
+// bits of sums. Emulated nodes stand for machines of their own.
+std::vector<std::uint64_t> machines_of_nodes(const Preview& settings,
+                                             const std::vector<std::uint64_t>& of_ranks) {
+  if (!settings.placement.empty()) return settings.placement;
+  std::vector<std::uint64_t> machines;
+  for (std::size_t rank = 0; rank < of_ranks.size(); rank += settings.grid.ranks_per_node) {
+    machines.push_back(settings.emulated ? rank : of_ranks[rank]);
+  }
+  return machines;
 }
 
 // join() blocks, so it gets a thread, and sends its exchanges back to the one that may call MPI.
 Communicator join_beside_host(JoinOptions options) {
-  using Errand = std::packaged_task<std::vector<std::string>()>;
-  std::mutex mutex;
-  Errand errand;
+  Errands errands;
   options.exchange = [&](const std::string& mine) {
-    std::unique_lock lock(mutex);
-    errand = Errand([&] { return host_allgather(mine); });
-    auto answer = errand.get_future();
-    lock.unlock();
-    return answer.get();
+    std::vector<std::string> all;
+    errands.run([&] { all = host_allgather(mine); });
+    return all;
   };
   auto world = std::async(std::launch::async, [&] { return join(options); });
   return wait_beside_host([&](auto pause) {
-    if (const std::scoped_lock lock(mutex); errand.valid()) std::exchange(errand, {})();
+    errands.serve();
     return get_within(world, pause);
   });
+}
+
+void say_how_calls_will_run(const Preview& settings) {
+  if (!has_grid()) {
+    fmt::print(stderr, "gridcast: GRIDCAST_GRID is not set, so the host MPI runs every call\n");
+  } else if (settings.emulated) {
+    fmt::print(stderr, "gridcast: emulation is on, so links are paced to {:g} Mbit/s\n",
+               settings.bytes_per_second * 8 / 1e6);
+  }
 }
 
 bool spawned() {
@@ -97,21 +129,23 @@ bool spawned() {
 
 }  // namespace
 
-std::optional<Communicator> join_through_host() {
-  if (spawned()) return std::nullopt;
+void join_through_host() {
+  if (spawned()) return;
   try {
-    if (switched_on(agreed_variable("GRIDCAST_SUMMARY"))) start_counting();
-    const std::string grid = agreed_variable("GRIDCAST_GRID");
-    if (!grid.empty() || !agreed_variable("GRIDCAST_SETTINGS").empty()) {
-      return join_beside_host({.settings = settings_for(grid)});
+    const JoinOptions options = options_of_job();
+    const Preview settings = preview(options);
+    const std::vector<std::uint64_t> machines = compare_terms(settings);
+    if (has_grid()) rule() = Rule(settings, machines_of_nodes(settings, machines));
+    if (world_rank() == 0) say_how_calls_will_run(settings);
+    if (rule().may_take_anything()) {
+      open_twins(join_beside_host(options));
+    } else if (settings.summary) {
+      open_twins(std::nullopt);
     }
+    if (settings.summary) start_counting();
   } catch (const std::exception& error) {
     end_job(error.what());
   }
-  if (world_rank() == 0) {
-    fmt::print(stderr, "gridcast: GRIDCAST_GRID is not set, so the host MPI runs every call\n");
-  }
-  return std::nullopt;
 }
 
 }  // namespace gridcast::mpi

@@ -32,7 +32,7 @@ int initialize(Host host, Arguments... arguments) {
   const int code = host(arguments...);
   if (code != MPI_SUCCESS) return code;
   note_this_process_is_the_rank();
-  if (std::optional<Communicator> world = join_through_host()) open_twins(std::move(*world));
+  join_through_host();
   return MPI_SUCCESS;
 }
 
@@ -56,7 +56,7 @@ GRIDCAST_ENTRY(Init_thread)(int* argc, char*** argv, int required, int* provided
 GRIDCAST_ENTRY(Finalize)() {
   // A child comes here through the exit handlers and destructors that it has inherited.
   if (in_forked_child()) return MPI_SUCCESS;
-  print_summary(twin_of(MPI_COMM_WORLD));
+  print_summary(gridcast_world());
   close_twins();
   return GRIDCAST_HOST(Finalize)();
 }

@@ -2,18 +2,21 @@
 
 #include <fmt/format.h>
 
-#include <map>
-#include <mutex>
-
-#include "waiting.hpp"
+#include <atomic>
+#include <set>
+#include <utility>
 
 namespace gridcast::mpi {
 namespace {
 
 struct Twins {
+  std::atomic<bool> serving = false;
   int keyval = MPI_KEYVAL_INVALID;
+  Twin* of_world = nullptr;
+  std::optional<Communicator> world;
+  std::optional<Communicator> parent;  // Of all twins but the world's.
   std::mutex mutex;
-  std::map<MPI_Comm, Communicator> open;
+  std::set<Twin*> opened;
 };
 
 // Never destroyed: a rank that exits without MPI_Finalize must not wait for the others.
@@ -22,115 +25,172 @@ Twins& twins() {
   return *all;
 }
 
-// The host calls this however the communicator is freed, and before it reuses the handle.
-int forget(MPI_Comm comm, int /*keyval*/, void* /*value*/, void* /*state*/) {
-  if (in_forked_child()) return MPI_SUCCESS;  // The mutex may have been held at the fork.
-  const std::scoped_lock lock(twins().mutex);
-  twins().open.erase(comm);
+// The finalizer of SplitMix64, which spreads each bit over the whole word.
+TwinId mix(TwinId id, std::uint64_t more) {
+  std::uint64_t word = id + 0x9e3779b97f4a7c15 * (more + 1);
+  word = (word ^ word >> 30U) * 0xbf58476d1ce4e5b9;
+  word = (word ^ word >> 27U) * 0x94d049bb133111eb;
+  return word ^ word >> 31U;
+}
+
+thread_local std::optional<TwinId> promised_twin;
+
+// The host calls this wherever it copies attributes. Open MPI does so in MPI_Comm_create_group too,
+// which only some of the parent's ranks call. So a twin is made here only if one was promised.
+int duplicate(MPI_Comm /*comm*/, int /*keyval*/, void* /*state*/, void* /*parent*/, void* child,
+              int* copies) {
+  const std::optional<TwinId> id = std::exchange(promised_twin, std::nullopt);
+  if (id) *static_cast<void**>(child) = new Twin(*id);
+  *copies = id ? 1 : 0;
   return MPI_SUCCESS;
 }
 
-void adopt(MPI_Comm comm, Communicator twin) {
-  PMPI_Comm_set_attr(comm, twins().keyval, nullptr);
+// The host calls this however the communicator is freed.
+int forget(MPI_Comm /*comm*/, int /*keyval*/, void* value, void* /*state*/) {
+  if (in_forked_child()) return MPI_SUCCESS;  // The mutex may have been held at the fork.
+  const std::unique_ptr<Twin> twin(static_cast<Twin*>(value));
   const std::scoped_lock lock(twins().mutex);
-  twins().open.emplace(comm, std::move(twin));
+  twins().opened.erase(twin.get());
+  return MPI_SUCCESS;
 }
 
-// The rank in `parent` of the child's rank 0.
-int colour_of(MPI_Comm child, MPI_Comm parent) {
-  MPI_Group part = MPI_GROUP_NULL;
-  MPI_Group whole = MPI_GROUP_NULL;
-  PMPI_Comm_group(child, &part);
-  PMPI_Comm_group(parent, &whole);
-  const int first = 0;
-  int colour = 0;
-  PMPI_Group_translate_ranks(part, 1, &first, whole, &colour);
-  PMPI_Group_free(&part);
-  PMPI_Group_free(&whole);
-  return colour;
-}
-
-Outcome outcome_of(Communicator& twin, Call call) {
+Outcome outcome_of(Communicator& open, Call call, Errands* errands = nullptr) {
   call.zero_copy = true;  // To the program this is a blocking call.
-  Request request = twin.start(call);
-  return wait_beside_host([&](auto pause) { return request.wait_for(pause); });
-}
-
-// MPI cannot report a result that lacks a rank.
-void require_success(const Communicator& twin, const Outcome& outcome) {
-  if (!outcome) throw Failed(outcome.message());
-  if (std::ssize(outcome.members()) != twin.size()) {
-    throw Failed(fmt::format("only {} of the communicator's {} ranks are left",
-                             outcome.members().size(), twin.size()));
-  }
+  Request request = open.start(call);
+  return wait_beside_host([&](auto pause) {
+    if (errands != nullptr) errands->serve();
+    return request.wait_for(pause);
+  });
 }
 
 }  // namespace
 
-void open_twins(Communicator world) {
-  PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, forget, &twins().keyval, nullptr);
-  adopt(MPI_COMM_WORLD, std::move(world));
+void Twin::bind(MPI_Comm comm) {
+  if (comm_ != MPI_COMM_NULL) return;
+  const std::scoped_lock lock(twins().mutex);
+  PMPI_Comm_rank(comm, &rank_);
+  PMPI_Comm_size(comm, &size_);
+  comm_ = comm;
+}
+
+const char* Twin::objection() {
+  if (!objection_) objection_ = rule().objection_to(Footprint(rule().grid(), world_ranks(comm_)));
+  return *objection_;
+}
+
+TwinId Twin::next_child() { return mix(id_, ++children_); }
+
+// Threads may make such calls at once, if their tags differ.
+TwinId Twin::next_child(MPI_Group group, int tag) {
+  TwinId id = mix(mix(id_, 0), tag);
+  for (const Rank rank : world_ranks_of_group(group)) id = mix(id, rank);
+  const std::scoped_lock lock(twins().mutex);
+  return mix(id, ++children_of_groups_[id]);
+}
+
+void Twin::require_in_step() const {
+  if (!failure_.empty()) throw Failed(failure_);
+}
+
+Communicator& Twin::open() {
+  if (open_) return *open_;
+  const std::vector<Rank> ranks = world_ranks(comm_);
+  Split split = run_beside_host(
+      [&] { return twins().parent.value().subgroup(fmt::format("{:016x}", id_), ranks); });
+  if (!split.communicator) {
+    failure_ = split.outcome.message();
+    throw Failed(failure_);
+  }
+  const std::scoped_lock lock(twins().mutex);
+  twins().opened.insert(this);
+  return open_.emplace(std::move(*split.communicator));
+}
+
+void Twin::complete(Call call) {
+  const std::shared_ptr<Errands> errands = std::exchange(errands_, nullptr);
+  call.signature += fmt::format(" after {}", left_to_host_);
+  const Outcome outcome = outcome_of(open(), std::move(call), errands.get());
+  if (errands) errands->close();
+  if (outcome.error() == Error::mismatch || outcome.error() == Error::refused) check_step();
+  if (!failure_.empty()) throw Failed(fmt::format("{}: {}", failure_, outcome.message()));
+  if (!outcome) throw Failed(outcome.message());
+  // MPI cannot report a result that lacks a rank.
+  if (std::ssize(outcome.members()) != size_) {
+    throw Failed(fmt::format("only {} of the communicator's {} ranks are left",
+                             outcome.members().size(), size_));
+  }
+}
+
+// All ranks have had the same failure. If their counts agree, it was about some other argument.
+void Twin::check_step() {
+  if (outcome_of(open(), {.signature = fmt::format("step {}", left_to_host_)})) return;
+  failure_ = "ranks disagreed on a length or a call, and the communicator is out of step for good";
+}
+
+std::shared_ptr<Errands> Twin::errands() { return errands_ = std::make_shared<Errands>(); }
+
+void Twin::refuse(Collective collective, const std::string& reason) {
+  complete({.collective = collective, .refusal = reason});
+}
+
+void Twin::agree_to_pass_on(std::string_view function, std::string_view reason) {
+  if (function.ends_with("_c")) function.remove_suffix(2);  // It matches the form with int counts.
+  complete({.signature = fmt::format("{}: {}", function, reason)});
+}
+
+void open_twins(std::optional<Communicator> world) {
+  Twins& all = twins();
+  all.world = world;
+  if (world) {
+    Split copy = run_beside_host([&] { return world->duplicate("mpi"); });
+    if (!copy.outcome) throw JoinError(copy.outcome.message());
+    all.parent = std::move(copy.communicator);
+  }
+  PMPI_Comm_create_keyval(duplicate, forget, &all.keyval, nullptr);
+  all.of_world = new Twin(0, std::move(world));
+  all.of_world->bind(MPI_COMM_WORLD);
+  all.opened.insert(all.of_world);
+  PMPI_Comm_set_attr(MPI_COMM_WORLD, all.keyval, all.of_world);
+  all.serving = true;
 }
 
 void close_twins() {
-  std::map<MPI_Comm, Communicator> last;
+  Twins& all = twins();
+  if (!all.serving.exchange(false) || !all.world) return;
+  // A rank that is still in a call on another communicator hears now that this one has gone.
   {
-    const std::scoped_lock lock(twins().mutex);
-    last.swap(twins().open);
+    const std::scoped_lock lock(all.mutex);
+    for (Twin* twin : std::exchange(all.opened, {})) twin->close();
   }
-  if (last.empty()) return;
+  all.parent.reset();
   // The host is served until all ranks are here, and not while they leave: MPICH over UCX's TCP
   // hangs if one rank polls while another is already finalizing.
   // The rank leaves whatever comes of this. A failure is logged, since nobody looks at it.
-  (void)outcome_of(last.at(MPI_COMM_WORLD),
-                   {.collective = Collective::barrier, .signature = "Finalize"});
+  (void)outcome_of(*all.world, {.collective = Collective::barrier, .signature = "Finalize"});
+  all.world.reset();
 }
 
-Communicator* twin_of(MPI_Comm comm) {
-  const std::scoped_lock lock(twins().mutex);
-  const auto found = twins().open.find(comm);
-  return found == twins().open.end() ? nullptr : &found->second;
+const Communicator* gridcast_world() {
+  const std::optional<Communicator>& world = twins().world;
+  return world ? &*world : nullptr;
 }
 
-void make_twin(MPI_Comm parent, MPI_Comm child) {
-  Communicator* twin = twin_of(parent);
-  if (twin == nullptr) return;
-  int colour = -1;
-  int rank = 0;
-  if (child != MPI_COMM_NULL) {
-    colour = colour_of(child, parent);
-    PMPI_Comm_rank(child, &rank);
-  }
-  const std::string name = fmt::format("mpi{}", twin->next_sequence());
-  Split split;
-  try {
-    split = run_beside_host([&] { return twin->split(name, colour, rank); });
-  } catch (const std::system_error& no_thread) {
-    refuse(*twin, Collective::split, no_thread.what());
-  }
-  require_success(*twin, split.outcome);
-  if (split.communicator) adopt(child, std::move(*split.communicator));
+Twin* twin_of(MPI_Comm comm) {
+  const Twins& all = twins();
+  if (!all.serving || comm == MPI_COMM_NULL || comm == MPI_Comm{}) return nullptr;
+  if (comm == MPI_COMM_WORLD) return all.of_world;
+  Twin* twin = nullptr;
+  int found = 0;
+  PMPI_Comm_get_attr(comm, all.keyval, &twin, &found);
+  if (found == 0) return nullptr;
+  twin->bind(comm);
+  return twin;
 }
 
-void refuse_twin(MPI_Comm parent, int code) {
-  Communicator* twin = twin_of(parent);
-  if (twin == nullptr) return;
-  const Outcome refused = outcome_of(*twin, {.collective = Collective::split,
-                                             .refusal = "the host MPI says: " + host_error(code)});
-  (void)refused.error();  // The host has reported it.
+void make_twin(MPI_Comm comm, TwinId id) {
+  if (comm != MPI_COMM_NULL) PMPI_Comm_set_attr(comm, twins().keyval, new Twin(id));
 }
 
-void complete(Communicator& twin, const Call& call) {
-  require_success(twin, outcome_of(twin, call));
-}
-
-void refuse(Communicator& twin, Collective collective, const std::string& reason) {
-  complete(twin, {.collective = collective, .refusal = reason});
-}
-
-void agree_to_pass_on(Communicator& twin, std::string_view function, std::string_view reason) {
-  if (function.ends_with("_c")) function.remove_suffix(2);  // It matches the form with int counts.
-  complete(twin, {.signature = fmt::format("{}: {}", function, reason)});
-}
+void promise_twin(std::optional<TwinId> id) { promised_twin = id; }
 
 }  // namespace gridcast::mpi

@@ -1,31 +1,89 @@
-// Each MPI communicator that the drop-in serves has a twin in Gridcast, with the same ranks.
+// Each MPI communicator that the drop-in serves has a twin, with the same ranks. A twin is only a
+// few numbers until it takes its first call, and only then opens a communicator in Gridcast.
+//
+// A wrong program can make one rank take a call that the others leave to the host, by giving it
+// another length. Asking the others would cost every short call a collective. Instead:
+//
+// 1. A twin counts the collectives that it leaves to the host, and signs each call that it takes
+//    with that count.
+// 2. The rank that took the call stays in it until all the others take one. It makes no call in the
+//    host meanwhile, so nothing there can be paired with the wrong call.
+// 3. If they do take one, the counts differ, and so it fails on all ranks.
+// 4. The host now holds messages that the first rank never received. So the twin is *out of step*,
+//    and fails all later collectives, the host's too.
 #pragma once
+
+#include <map>
 
 #include "gridcast/gridcast.hpp"
 #include "host.hpp"
+#include "rule.hpp"
+#include "waiting.hpp"
 
 namespace gridcast::mpi {
 
-void open_twins(Communicator world);
+// The same on all ranks of a communicator. No other communicator of those ranks has had it.
+using TwinId = std::uint64_t;
+
+class Twin {
+ public:
+  explicit Twin(TwinId id, std::optional<Communicator> open = std::nullopt)
+      : id_(id), open_(std::move(open)) {}
+
+  // All that follows needs this first. MPI_Comm_idup makes a twin before there is a handle.
+  void bind(MPI_Comm comm);
+  Rank rank() const { return rank_; }
+  int size() const { return size_; }
+  const char* objection();  // The rule's, to its members.
+
+  // For a constructor that all its ranks call, and for one that only `group` calls.
+  TwinId next_child();
+  TwinId next_child(MPI_Group group, int tag);
+
+  // Throws Failed.
+  void require_in_step() const;
+  void count_call_left_to_host() { ++left_to_host_; }
+
+  // Runs a collective over all ranks, or throws Failed.
+  void complete(Call call);
+  // This thread runs them during its next complete(), and drops them after that.
+  std::shared_ptr<Errands> errands();
+  // Stands in for a collective that this rank cannot make, so that it fails on all ranks. Throws
+  // Failed.
+  void refuse(Collective collective, const std::string& reason);
+  // Returns only if all ranks leave the same function to the host, for the same reason.
+  void agree_to_pass_on(std::string_view function, std::string_view reason);
+
+  void close() { open_.reset(); }
+
+ private:
+  Communicator& open();
+  void check_step();
+
+  TwinId id_;
+  MPI_Comm comm_ = MPI_COMM_NULL;
+  Rank rank_ = 0;
+  int size_ = 0;
+  std::optional<const char*> objection_;
+  std::uint64_t children_ = 0;
+  std::map<TwinId, std::uint64_t> children_of_groups_;
+  std::uint64_t left_to_host_ = 0;
+  std::string failure_;  // Once it is out of step, or has failed to open.
+  std::optional<Communicator> open_;
+  std::shared_ptr<Errands> errands_;
+};
+
+// Collective over the world. Without `world`, twins are only there to be counted.
+void open_twins(std::optional<Communicator> world);
 // Leaves the job. Later calls go to the host.
 void close_twins();
+const Communicator* gridcast_world();  // Null unless the job has joined.
 
 // Null if `comm` has none, which is then so on all its ranks.
-Communicator* twin_of(MPI_Comm comm);
-// Collective over `parent`. `child` may be MPI_COMM_NULL, or differ from rank to rank.
-void make_twin(MPI_Comm parent, MPI_Comm child);
-// Takes the place of make_twin() on a rank where the host failed with `code`, and has said so.
-void refuse_twin(MPI_Comm parent, int code);
-
-// Runs a collective over all ranks of `twin`, or throws Failed.
-void complete(Communicator& twin, const Call& call);
-
-// Stands in for a collective that this rank cannot make, so that it fails on all ranks. Throws
-// Failed.
-void refuse(Communicator& twin, Collective collective, const std::string& reason);
-// Returns only if all ranks leave the same function to the host, for the same reason. Otherwise the
-// host's call could end on this rank alone, whose next collective would meet the others' present
-// one.
-void agree_to_pass_on(Communicator& twin, std::string_view function, std::string_view reason);
+Twin* twin_of(MPI_Comm comm);
+void make_twin(MPI_Comm comm, TwinId id);
+// The next duplicate that this thread begins gets a twin, as the host copies the attributes to it.
+// That is the only way for MPI_Comm_idup, whose child may not be touched until it is complete.
+void promise_twin(std::optional<TwinId> id);
 
 }  // namespace gridcast::mpi

@@ -1,34 +1,41 @@
 #include "waiting.hpp"
 
-#include <ctime>
+#include <utility>
 
 #include "host.hpp"
 
 namespace gridcast::mpi {
-namespace {
-
-// Not the wall clock, since an idle host may yield the core.
-std::chrono::nanoseconds cpu_time() {
-  timespec now{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
-  return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
-}
 
 // On a communicator of one rank, MPICH would answer without making progress.
-void probe() {
+void poll_host() {
   constexpr int kTagThatNobodySends = 1;
   int found = 0;
-  PMPI_Iprobe(MPI_ANY_SOURCE, kTagThatNobodySends, private_world(), &found, MPI_STATUS_IGNORE);
+  GRIDCAST_HOST(Iprobe)
+  (MPI_ANY_SOURCE, kTagThatNobodySends, private_world(), &found, MPI_STATUS_IGNORE);
 }
 
-}  // namespace
+void Errands::run(const std::function<void()>& errand) {
+  if (std::this_thread::get_id() == waiter_) return errand();
+  std::unique_lock lock(mutex_);
+  if (closed_) return;
+  const std::future<void> done = waiting_.emplace_back(errand).get_future();
+  lock.unlock();
+  done.wait();
+}
 
-// MPI cannot be asked whether it has work, so the time that it takes has to tell.
-bool nudge_host() {
-  constexpr std::chrono::microseconds kLongerThanIdle{15};
-  const auto before = cpu_time();
-  probe();
-  return cpu_time() - before > kLongerThanIdle;
+void Errands::serve() {
+  std::unique_lock lock(mutex_);
+  if (waiting_.empty()) return;
+  auto errands = std::exchange(waiting_, {});
+  lock.unlock();
+  for (auto& errand : errands) errand();
+}
+
+// Destroying a task wakes whoever waits for it.
+void Errands::close() {
+  const std::scoped_lock lock(mutex_);
+  closed_ = true;
+  waiting_.clear();
 }
 
 }  // namespace gridcast::mpi

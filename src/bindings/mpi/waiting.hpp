@@ -1,37 +1,46 @@
 // Waiting in Gridcast without starving the host.
 //
-// The hosts move data only inside their own calls. A rank that slept in a collective with a send
-// pending would deadlock with the rank that receives it before making the same collective.
+// The hosts move data only inside their own calls, and another rank may be waiting for this one to
+// receive, or to send. So a rank that waits in Gridcast keeps polling the host.
 #pragma once
 
-#include <algorithm>
 #include <chrono>
+#include <deque>
+#include <functional>
 #include <future>
+#include <mutex>
 #include <optional>
-#include <utility>
+#include <thread>
 
 namespace gridcast::mpi {
 
-// Lets the host move what it can, and says whether that seems to have been anything.
-bool nudge_host();
+// Lets the host move what it can.
+void poll_host();
 
-// Calls `wait_for(pause)` until it gives something, and the host in between. Pauses are long unless
-// the host is at work, because ranks may outnumber cores and the collective needs those cores.
+// Work that other threads hand to a waiting one, since only that one may call MPI or the program.
+class Errands {
+ public:
+  // Returns once `errand` has run on the thread that made this, or it is known that it never will.
+  void run(const std::function<void()>& errand);
+  // Only that thread calls these.
+  void serve();
+  void close();
+
+ private:
+  std::thread::id waiter_ = std::this_thread::get_id();
+  std::mutex mutex_;
+  std::deque<std::packaged_task<void()>> waiting_;
+  bool closed_ = false;
+};
+
+// Calls `wait_for(pause)` until it gives something, and the host in between. The pause is about
+// what a message takes between machines. Without one, the spinning thread would leave the node's
+// work to the progress thread, and compete with it for a core.
 template <class WaitFor>
 auto wait_beside_host(WaitFor wait_for) {
-  using std::chrono::microseconds;
-  constexpr microseconds kShortest{20};
-  constexpr microseconds kSecondLook{100};
-  constexpr microseconds kLongest{16'000};
-  microseconds pause{1000};
-  // Cold caches look like work too, so it takes two looks in a row to shorten the pause.
-  for (bool worked = false;;) {
-    if (auto result = wait_for(worked ? std::min(pause, kSecondLook) : pause)) {
-      return std::move(*result);
-    }
-    const bool worked_before = std::exchange(worked, nudge_host());
-    if (!worked) pause = std::min(2 * pause, kLongest);
-    if (worked && worked_before) pause = kShortest;
+  constexpr std::chrono::microseconds kPause(50);
+  for (;; poll_host()) {
+    if (auto result = wait_for(kPause)) return std::move(*result);
   }
 }
 

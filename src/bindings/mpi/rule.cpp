@@ -1,0 +1,105 @@
+#include "rule.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+namespace gridcast::mpi {
+namespace {
+
+constexpr double kMeasuredBytesPerSecond = 125e6;
+// With fewer, the host's simplest algorithms are as good as any.
+constexpr std::size_t kFewestNodes = 4;
+// A program's own operation is handed to the calling thread and back at every step.
+constexpr double kUserDefinedFactor = 8;
+
+// From this length on Gridcast wins. Nothing, for a collective in which it never does reliably.
+// A call must make up for the time that its pipelines and its commit take to cross the grid, which
+// a sum does twice as often as a broadcast.
+std::optional<std::size_t> measured_threshold(Collective collective, const Grid& grid) {
+  constexpr std::size_t kBytesForEachHop = 64 << 10;
+  const std::size_t hops = std::max({grid.rows, grid.columns, 4});
+  switch (collective) {
+    case Collective::broadcast:
+      return hops * kBytesForEachHop;
+    case Collective::reduce:
+    case Collective::allreduce:
+      return 2 * hops * kBytesForEachHop;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+Footprint::Footprint(const Grid& grid, std::span<const Rank> world_ranks) {
+  std::map<int, int> ranks_on;
+  for (const Rank rank : world_ranks) ++ranks_on[rank / grid.ranks_per_node];
+  corner = {grid.rows, grid.columns};
+  Position last;
+  for (const auto& [node, ranks] : ranks_on) {
+    nodes.push_back(node);
+    const Position at{node / grid.columns, node % grid.columns};
+    corner = {std::min(corner.row, at.row), std::min(corner.column, at.column)};
+    last = {std::max(last.row, at.row), std::max(last.column, at.column)};
+  }
+  rows = last.row - corner.row + 1;
+  columns = last.column - corner.column + 1;
+  ranks_per_node = static_cast<int>(world_ranks.size() / nodes.size());
+  row_wraps = grid.wrap && columns == grid.columns;
+  column_wraps = grid.wrap && rows == grid.rows;
+  fills_rectangle =
+      std::cmp_equal(rows * columns, nodes.size()) &&
+      std::ranges::all_of(ranks_on, [&](auto node) { return node.second == ranks_per_node; });
+}
+
+Rule::Rule(const Preview& settings, std::vector<std::uint64_t> machines)
+    : grid_(settings.grid),
+      machines_(std::move(machines)),
+      threshold_(settings.threshold),
+      speed_(settings.bytes_per_second / kMeasuredBytesPerSecond),
+      takes_everything_(threshold_ ? *threshold_ == 0 : settings.emulated) {}
+
+bool Rule::may_take_anything() const {
+  return takes_everything_ || std::set(machines_.begin(), machines_.end()).size() >= kFewestNodes;
+}
+
+std::size_t Rule::machines_under(const Footprint& footprint) const {
+  if (machines_.empty()) return 1;
+  std::set<std::uint64_t> machines;
+  for (const int node : footprint.nodes) machines.insert(machines_[node]);
+  return machines.size();
+}
+
+const char* Rule::objection_to(Collective collective, std::size_t bytes,
+                               bool is_user_defined) const {
+  const std::optional<std::size_t> measured = measured_threshold(collective, grid_);
+  if (!measured) return "the host is as fast at any length";
+  // Gridcast's commit takes a fixed time, which a faster link needs more bytes to make up for.
+  const double factor = std::max(speed_, 1.0) * (is_user_defined ? kUserDefinedFactor : 1);
+  const auto usual = std::size_t(double(*measured) * factor);
+  const std::size_t threshold = takes_everything_ ? usual : threshold_.value_or(usual);
+  return bytes < threshold ? "too short to gain" : nullptr;
+}
+
+const char* Rule::objection_to(const Footprint& footprint) const {
+  if (machines_.empty()) return "GRIDCAST_GRID is not set";
+  if (footprint.nodes.size() < kFewestNodes) return "too few nodes to gain";
+  // Long sums go round rings. Where neighbours alone make none, nodes spend their ports on
+  // relaying.
+  const bool has_ring = footprint.rows == 1      ? footprint.row_wraps
+                        : footprint.columns == 1 ? footprint.column_wraps
+                                                 : true;
+  if (!footprint.fills_rectangle || !has_ring) return "its ranks are not a block or a ring";
+  if (machines_under(footprint) < footprint.nodes.size()) return "its nodes share memory";
+  return nullptr;
+}
+
+// Never destroyed, since an exit handler may still make calls.
+Rule& rule() {
+  static auto* const only = new Rule;
+  return *only;
+}
+
+}  // namespace gridcast::mpi
