@@ -1,5 +1,7 @@
 #include "runtime/inbox.hpp"
 
+#include "runtime/poller.hpp"
+
 namespace gridcast::runtime {
 
 void Inbox::put(engine::Notice notice) {
@@ -15,7 +17,8 @@ std::optional<engine::Notice> Inbox::take(Time latest) {
   std::unique_lock lock(mutex_);
   const auto filled = [this] { return !notices_.empty(); };
   if (latest == kNever) filled_.wait(lock, filled);
-  if (latest != Time()) filled_.wait_until(lock, latest, filled);
+  // The kernel would sleep for the thread's timer slack, 50 us, even if the time has just passed.
+  if (!filled() && latest > clock_now()) filled_.wait_until(lock, latest, filled);
   if (notices_.empty()) return std::nullopt;
   engine::Notice notice = std::move(notices_.front());
   notices_.pop_front();
