@@ -48,10 +48,7 @@ std::span<const Algorithm> algorithms() {
 }
 
 Cost bound_of(const Ground& ground, const Problem& problem) {
-  const auto members = static_cast<double>(ground.members().size());
-  const double trips = problem.collective == Collective::allreduce ? 2 : 1;
-  const double bytes = static_cast<double>(problem.bytes) * (members - 1) / members;
-  return {.port_bytes = trips * bytes, .hops = ground.least_radius()};
+  return {.port_bytes = mean_port_bytes(ground.site(), problem), .hops = ground.least_radius()};
 }
 
 bool Algorithm::serves(Collective collective) const {

@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::size_t kTinyBytes = 256;
 // A reduction may score this much worse than the best, for the sake of a cut that may never come.
-constexpr double kMostPremium = 1.06;
+constexpr double kMostPremium = 1.03;
 
 class Contest {
  public:
@@ -114,7 +114,7 @@ class Contest {
   }
 
   Prediction predict_with(const Bid& bid, const Routed& routed) const {
-    return predict(bid.cost.value(), ground_.site(), bid.prediction.packet_bytes, routed);
+    return predict(bid.cost.value(), ground_.site(), problem_, routed);
   }
 
   // A cut that parts the members ends the communicator, whatever its algorithm.

@@ -221,12 +221,13 @@ Cost blocks_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
                              ? bytes / width
                              : static_cast<double>(largest_column(lattice, ground, problem.blocks));
   // A block crosses its column before it can go along the rows. A column that holds more than its
-  // share then goes along them as a pipeline.
+  // share then goes along them as a pipeline. The first blocks are often shorter than a packet.
   const auto column_hops = static_cast<double>(lattice.height() - 1);
   const double unevenness = 1 - bytes / width / largest;
   return {.port_bytes = line_load(lattice.rows.front()) * bytes +
                         line_load(lattice.columns.front()) * largest,
-          .depth = column_hops + unevenness * (width - 1),
+          .depth = column_hops / 2 + unevenness * (width - 1),
+          .hidden_depth = column_hops / 2,
           .hops = column_hops,
           .hidden_hops = width - 1,
           .largest_packet = largest_packet(largest),
@@ -236,8 +237,7 @@ Cost blocks_cost(const Lattice& lattice, const Ground& ground, const Problem& pr
 }  // namespace
 
 double largest_packet(double piece) {
-  constexpr double kTiny = 2048;
-  return std::max(piece / kRingPiecePackets, std::min(piece, kTiny));
+  return std::max(piece / kRingPiecePackets, std::min(piece, kTinyPieceBytes));
 }
 
 double steady_ring_packet(const Site& site, double share) {

@@ -7,11 +7,12 @@
 
 namespace gridcast::plan {
 
-// For an allreduce, a reduce-scatter or an allgather.
 // Pieces are split into packets for a ring's sake, unless they are tiny already.
+inline constexpr double kTinyPieceBytes = 2048;
 double largest_packet(double piece);
 // Packets that make long pieces of a ring's `share`, for nodes that stop now and then.
 double steady_ring_packet(const Site& site, double share);
+// For an allreduce, a reduce-scatter or an allgather.
 Cost bucket_cost(const Lattice& lattice, const Ground& ground, const Problem& problem);
 void write_buckets(Plan& plan, const Lattice& lattice);
 

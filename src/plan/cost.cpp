@@ -21,9 +21,12 @@ constexpr double kCpuBytesOfPacket = 10240;
 constexpr double kMostShareForPackets = 0.5;
 // So many of a machine's nodes have a core each, and need not wait for the others.
 constexpr double kCores = 32;
+// A node handles one packet while its port sends another, so only this share of that adds to the
+// time. What a router passes on is on its way meanwhile, and waits for all of the copying.
+constexpr double kShareOfHandlingShown = 0.25;
 // For this share of the time, a node is late by more than the packets in hand can cover. All that
 // comes after it on the longest path then waits, and is never made up.
-constexpr double kShareStalled = 3e-4;
+constexpr double kShareStalled = 2e-4;
 
 constexpr double kLeastTollBytes = 192;
 constexpr double kLeastSplitBytes = 256;  // No piece is cut into smaller packets than this.
@@ -32,6 +35,10 @@ constexpr double kSecondsToHandlePacket = 5e-6;
 // Two such packets outlast most late wake-ups. They may cost this share of the time in depth.
 constexpr double kSecondsOfSteadyPacket = 0.8e-3;
 constexpr double kShareForSteadyPackets = 0.04;
+
+double whole_depth(const Cost& cost) {
+  return std::max(cost.depth + cost.queued + cost.hidden_depth, 1.0);
+}
 
 // Small packets make pipelines quick, and use up CPU. So each pays a toll, in bytes that a port
 // could have sent instead. Where nodes share cores, packets are sized as for one host: if there
@@ -50,8 +57,7 @@ double toll_bytes(const Site& site) {
 double packet_for_late_nodes(double packet, const Cost& cost, const Site& site) {
   if (!nodes_share_cores(site)) return packet;
   const double wanted = kSecondsOfSteadyPacket * site.speed.bytes_per_second;
-  const double affordable =
-      packet + kShareForSteadyPackets * cost.port_bytes / std::max(cost.depth, 1.0);
+  const double affordable = packet + kShareForSteadyPackets * cost.port_bytes / whole_depth(cost);
   return affordable < wanted / 3 ? packet : std::max(packet, std::min(wanted, affordable));
 }
 
@@ -61,7 +67,8 @@ double crowding(const Site& site, double port_bytes, double packet, double route
       static_cast<double>(site.map.shape().size()) / static_cast<double>(site.placement.machines());
   const double toll =
       std::min(nodes * kCpuBytesOfPacket / kPortsOfCpu / packet, kMostShareForPackets);
-  const double bytes = toll * (port_bytes + router_bytes / nodes) + router_bytes / kPortsOfCpu;
+  const double bytes = kShareOfHandlingShown * toll * (port_bytes + router_bytes / nodes) +
+                       router_bytes / kPortsOfCpu;
   return std::max(1 - kCores / nodes, 0.0) * bytes / site.speed.bytes_per_second;
 }
 
@@ -94,12 +101,13 @@ double longest_hold(const Site& site, const Load& load) {
 }
 
 // The commit is a wave in and a wave out, each about as long as the way from the middle member to
-// the farthest.
-double hops_of_commit(const Site& site) {
+// the farthest. Where only a root has the result, a third wave first tells the others so.
+double hops_of_commit(const Site& site, Collective collective) {
   const Shape& shape = site.map.shape();
   const std::size_t radius =
       std::min<std::size_t>(shape.rows / 2 + shape.columns / 2, site.members.size() / 2);
-  return 2 * static_cast<double>(radius);
+  const bool ends_at_root = collective == Collective::reduce || collective == Collective::gather;
+  return (ends_at_root ? 3 : 2) * static_cast<double>(radius);
 }
 
 }  // namespace
@@ -148,7 +156,7 @@ bool nodes_share_cores(const Site& site) {
 // Minimizes port_bytes * toll / packet + depth * packet.
 std::size_t best_packet_bytes(const Cost& cost, const Site& site, const Problem& problem) {
   const double toll = toll_bytes(site);
-  const double best = std::sqrt(cost.port_bytes * toll / std::max(cost.depth, 1.0));
+  const double best = std::sqrt(cost.port_bytes * toll / whole_depth(cost));
   const double least =
       std::max(std::clamp(toll, kLeastSplitBytes, 2 * kLeastSplitBytes), cost.least_packet);
   const double largest =
@@ -160,8 +168,15 @@ std::size_t best_packet_bytes(const Cost& cost, const Site& site, const Problem&
          problem.element;
 }
 
-Prediction predict(const Cost& cost, const Site& site, std::size_t packet_bytes,
+double mean_port_bytes(const Site& site, const Problem& problem) {
+  const auto members = static_cast<double>(site.members.size());
+  const double trips = problem.collective == Collective::allreduce ? 2 : 1;
+  return trips * static_cast<double>(problem.bytes) * (members - 1) / members;
+}
+
+Prediction predict(const Cost& cost, const Site& site, const Problem& problem,
                    const Routed& routed) {
+  const std::size_t packet_bytes = best_packet_bytes(cost, site, problem);
   const auto packet = static_cast<double>(packet_bytes);
   const double rate = site.speed.bytes_per_second;
   const double latency = std::chrono::duration<double>(site.speed.latency).count();
@@ -169,8 +184,8 @@ Prediction predict(const Cost& cost, const Site& site, std::size_t packet_bytes,
 
   Prediction time{.packet_bytes = packet_bytes,
                   .fullest = routed.fullest,
-                  .depth = cost.depth + routed.relays,
-                  .hops = cost.hops + routed.detour + hops_of_commit(site)};
+                  .depth = std::max(cost.depth + routed.relays - 1, 0.0),
+                  .hops = cost.hops + routed.detour + hops_of_commit(site, problem.collective)};
   const double with_headers = (packet + kHeaderBytes) / packet;
   const auto [waiting, cause] = std::max<std::pair<double, std::string_view>>(
       {{cost.port_bytes / rate * with_headers, "the bytes that ports carry one after another"},
@@ -182,13 +197,13 @@ Prediction predict(const Cost& cost, const Site& site, std::size_t packet_bytes,
   time.network_excess = time.sending - std::max(routed.port_seconds * with_headers, waiting);
   time.filling = time.depth * packet_time;
   time.travelling = time.hops * latency;
+  const double busy = mean_port_bytes(site, problem) / rate * with_headers;
+  if (cost.queued > 0) time.queued = cost.queued * busy / time.seconds();
+  time.queueing = time.queued * packet_time;
   time.crowding = crowding(site, cost.port_bytes, packet, routed.router_bytes);
-  time.stalling = kShareStalled * (time.depth + cost.hidden_hops) * time.seconds();
+  time.stalling =
+      kShareStalled * (time.depth + cost.hidden_depth + cost.hidden_hops) * time.seconds();
   return time;
-}
-
-Prediction predict(const Cost& cost, const Site& site, const Problem& problem) {
-  return predict(cost, site, best_packet_bytes(cost, site, problem));
 }
 
 }  // namespace gridcast::plan

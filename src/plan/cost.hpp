@@ -11,8 +11,13 @@ namespace gridcast::plan {
 struct Cost {
   // Bytes that go one after another through the busiest port, or through ports that take turns.
   double port_bytes = 0;
-  // How often, besides that, the longest path waits for one whole packet: the pipeline's depth.
+  // How often the longest path waits for one whole packet, even if ports are idle: the pipeline's
+  // depth.
   double depth = 0;
+  // How many other packets it waits behind on its way, if every port is always busy.
+  double queued = 0;
+  // More depth, which other work hides for as long as nodes wake on time.
+  double hidden_depth = 0;
   double hops = 0;  // Latencies on the longest path.
   // Further stages of that path, during which every port has other packets to send, as on a ring.
   // They cost time only if they take longer than all the sending.
@@ -44,20 +49,22 @@ Routed take_stock(const Site& site, const Demand& demand, const Routing& routing
 struct Prediction {
   std::size_t packet_bytes = 0;  // A multiple of the element.
   Burden fullest;
-  double depth = 0;  // With relays.
+  double depth = 0;  // With relays, and less the first packet, which `sending` counts.
+  double queued = 0;  // For the share of the time in which an average port is busy.
   double hops = 0;   // With the longest detour and the commit.
   // What takes longer than the fullest resource, if anything does, and so sets `sending`.
   std::string_view held_back_by;
 
   double sending = 0;         // The fullest resource's packets.
   double filling = 0;         // The depth, times one packet's time.
+  double queueing = 0;        // The packets that are queued ahead, times the same.
   double travelling = 0;      // The hops, times the latency.
   double crowding = 0;        // The CPU of the nodes that share a machine.
   double stalling = 0;        // Late wake-ups along the longest path.
   double network_excess = 0;  // The part of `sending` that only a full network causes.
 
   // On a perfect clock, as in the simulator.
-  double seconds() const { return sending + filling + travelling; }
+  double seconds() const { return sending + filling + queueing + travelling; }
   // The same if machines' networks had no limit, for those who know their real rates.
   double seconds_without_networks() const { return seconds() - network_excess; }
   // The lowest wins.
@@ -68,10 +75,10 @@ struct Prediction {
 // routers are emulated, and always do.
 bool nodes_share_cores(const Site& site);
 std::size_t best_packet_bytes(const Cost& cost, const Site& site, const Problem& problem);
-// Without `routed`, it is the least that the plan can take.
-Prediction predict(const Cost& cost, const Site& site, std::size_t packet_bytes,
+// With the best packets. Without `routed`, it is the least that the plan can take.
+Prediction predict(const Cost& cost, const Site& site, const Problem& problem,
                    const Routed& routed = {});
-// The same, with the best packets.
-Prediction predict(const Cost& cost, const Site& site, const Problem& problem);
+// What an average port must send, in any collective that moves the whole vector to or from all.
+double mean_port_bytes(const Site& site, const Problem& problem);
 
 }  // namespace gridcast::plan

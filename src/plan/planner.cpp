@@ -82,7 +82,7 @@ struct Planner::State {
     const Plan plan = write(decision, site.members.front(), nullptr);
     decision.routing.emplace(site, plan.demand(), decision.borrows_on(site));
     const Routed routed = take_stock(site, plan.demand(), *decision.routing);
-    return plan::predict(decision.bid.cost.value(), site, plan.packet_bytes(), routed);
+    return plan::predict(decision.bid.cost.value(), site, decision.problem, routed);
   }
 
   // Where routes alone cannot relieve some slow links, the plan is made again as if those were cut,

@@ -80,7 +80,8 @@ void TreePair::write(Plan& plan) const {
 Cost tree_pair_cost(const Problem& problem, std::size_t height) {
   const auto bytes = static_cast<double>(problem.bytes);
   return {.port_bytes = bytes,
-          .depth = static_cast<double>(height) + static_cast<double>(height) / 4,
+          .depth = static_cast<double>(height),
+          .queued = static_cast<double>(height) / 4,
           .hops = static_cast<double>(height),
           .largest_packet = bytes / 2,
           .borrows = problem.collective == Collective::reduce};

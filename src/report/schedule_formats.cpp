@@ -50,6 +50,7 @@ std::string terms_text(const Schedule& schedule) {
   add("sending", terms.sending,
       terms.held_back_by.empty() ? "the fullest, with headers" : std::string(terms.held_back_by));
   add("filling", terms.filling, fmt::format("{:.0f} packets deep", terms.depth));
+  add("queueing", terms.queueing, fmt::format("{:.0f} packets ahead at busy ports", terms.queued));
   add("travelling", terms.travelling, fmt::format("{:.0f} hops, with the commit's", terms.hops));
   add("crowding", terms.crowding, "the CPU of nodes that share a machine");
   add("stalling", terms.stalling, "late wake-ups along the longest path");

@@ -165,14 +165,17 @@ TEST(Choice, OfALongSumWithoutRoutersSurvivesAnyOneCut) {
   }
 }
 
-TEST(Choice, OfLongCollectivesWithoutRoutersIsTreePackingOnceANodeIsDead) {
+TEST(Choice, OfLongCollectivesWithoutRoutersRelaysNothingRoundADeadNode) {
   Map map({32, 32});
   map.set_live(node_id(530), false);
   const Site site = without_routers(map);
   Planner planner(site);
   for (const Collective collective : kLong) {
     const Problem problem = problem_on(site, collective, 16'000'000, node_id(0));
-    EXPECT_EQ(planner.explain(problem).candidates.front().algorithm, "tree-packing");
+    const Load load = planner.load(problem);
+    const double mean = mean_port_bytes(site, problem);
+    EXPECT_LT(load.total(Resource::Kind::port_out), 1.001 * mean * site.members.size());
+    EXPECT_LT(load.fullest().bytes, 1.07 * mean) << name(collective);
   }
 }
 

@@ -54,27 +54,40 @@ bool applies(const Ground& ground, const Problem& problem) {
          (problem.collective == Collective::reduce || !is_plain);
 }
 
-// A ring's ports are all busy from the start. The middle of a line waits for its ends.
+// A lane takes its teeth in turn, a piece of each. So where a port has nothing else to send, a sum
+// waits at each hop of its tooth for a piece of another. That is so in a reduce, and in the middle of
+// a line, which waits for its ends. An allreduce keeps all ports of a ring busy from the start.
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   if (!applies(ground, problem)) return std::nullopt;
   const Combs& combs = combs_for_sums(ground, problem);
-  const bool is_reduce = problem.collective == Collective::reduce;
   const auto trees = static_cast<double>(combs.trees());
   const double share = static_cast<double>(problem.bytes) / trees;
-  const double trips = is_reduce ? 1 : 2;
   const auto tooth = static_cast<double>(combs.longest_tooth());
   const double trunk = static_cast<double>(combs.height()) - tooth;
-  // A root has nothing to take in until the rows have finished a round.
-  const double round = is_reduce ? trees * static_cast<double>(packets_in_piece(combs)) : 0;
-  const double waiting = trips * trunk + (combs.has_lines() ? tooth : 0);
-  return Cost{
-      .port_bytes = share * (static_cast<double>(combs.most_links()) - (is_reduce ? trees : 0)),
-      .depth = waiting + round,
-      .hops = waiting,
-      .hidden_hops = trips * tooth,
-      .least_packet = is_reduce || combs.has_lines() ? 0 : steady_ring_packet(ground.site(), share),
-      .largest_packet = largest_packet(share),
-      .borrows = true};
+  const double piece =
+      std::clamp(share / kTinyPieceBytes, 1.0, static_cast<double>(packets_in_piece(combs)));
+  Cost cost{.port_bytes = share * static_cast<double>(combs.most_links()),
+            .depth = 2 * trunk,
+            .hops = 2 * trunk + tooth / 2,
+            .hidden_hops = 2 * tooth,
+            .largest_packet = largest_packet(share),
+            .borrows = true};
+  if (problem.collective == Collective::reduce) {
+    cost.port_bytes -= static_cast<double>(problem.bytes);
+    cost.depth = trunk + tooth;
+    cost.queued = tooth * piece;
+    cost.hops -= trunk;
+    cost.hidden_hops = tooth;
+  } else if (combs.has_lines()) {
+    cost.depth += tooth;
+    cost.queued = tooth * (piece - 1);
+    cost.hops -= tooth / 2;
+  } else {
+    cost.depth += 2 * piece;
+    cost.hidden_depth = std::max(tooth - 2 * piece, 0.0);
+    cost.least_packet = steady_ring_packet(ground.site(), share);
+  }
+  return cost;
 }
 
 Cost least_cost(const Ground& ground, const Problem& problem) {

@@ -39,7 +39,8 @@ Cost cost_of(const Problem& problem, double vectors, double height) {
   const std::size_t largest_packet =
       kMaxWindowBytes / (kMostTrees * kLeastWindow + kPacketsAhead) - problem.element;
   return {.port_bytes = vectors * bytes,
-          .depth = 1.5 * height,
+          .depth = height,
+          .queued = height / 2,
           .hops = height,
           .strands = kMostTrees,
           .largest_packet = std::min<double>(bytes / kMostTrees, largest_packet),

@@ -245,8 +245,11 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const double width = ground.shape().columns;
   const double shares = width - static_cast<double>(reach.first_share());
   const double depth = static_cast<double>(std::max(reach.south, reach.north)) + 1 + width;
+  // The last shares are already on their way while the root deals the rest of their round.
+  const double head_start = width / 3;
   return Cost{.port_bytes = bytes * width / shares,
-              .depth = depth,
+              .depth = depth - head_start,
+              .hidden_depth = head_start,
               .hops = depth + width,
               .largest_packet = bytes / shares,
               .borrows = true};

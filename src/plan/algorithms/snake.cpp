@@ -12,13 +12,24 @@ namespace {
 // A vector that leaves its port within this many latencies is not worth laying a snake for.
 constexpr int kShortestInLatencies = 4;
 
-// A track forks at each stage, so every other packet waits for its twin.
-Cost cost_of(const Problem& problem, std::size_t shares, double stages) {
+// A track forks at each stage, so every other packet waits for its twin. Where there are two trips,
+// the port has the other one's to send meanwhile. A reduce waits for both twins, and unless its
+// leaves are paced (see snake/lanes.cpp), behind their early packets too.
+Cost cost_of(const Site& site, const Problem& problem, std::size_t shares, double stages) {
   const double trips = problem.collective == Collective::allreduce ? 2 : 1;
   const double extra_shares = problem.blocks.empty() ? trips : 2;
-  return {.port_bytes = static_cast<double>(problem.bytes) * (trips + extra_shares / shares),
-          .depth = 1.5 * stages,
-          .strands = static_cast<double>(shares)};
+  Cost cost{.port_bytes = static_cast<double>(problem.bytes) * (trips + extra_shares / shares),
+            .depth = stages,
+            .strands = static_cast<double>(shares)};
+  if (problem.collective == Collective::broadcast) {
+    cost.queued = stages / 2;
+  } else if (problem.collective == Collective::reduce) {
+    cost.depth += stages / 2;
+    cost.queued = site.forwarding == Forwarding::port ? 2.5 * stages : 0;
+  } else {
+    cost.hidden_depth = stages / 2;
+  }
+  return cost;
 }
 
 // A leg that steps round damage is several hops long.
@@ -31,7 +42,7 @@ Cost cost_of(const Itinerary& itinerary, const Ground& ground, const Problem& pr
   const auto bytes = static_cast<double>(problem.bytes);
   const auto inward = static_cast<double>(depth_of(itinerary.inward));
   const auto outward = static_cast<double>(depth_of(itinerary.outward));
-  Cost cost = cost_of(problem, itinerary.shares(), std::max(inward, outward));
+  Cost cost = cost_of(ground.site(), problem, itinerary.shares(), std::max(inward, outward));
   std::tie(cost.hidden_hops, cost.hops) = std::minmax(
       {hops_of(itinerary.inward, *itinerary.snake), hops_of(itinerary.outward, *itinerary.snake)});
   cost.largest_packet =
@@ -58,7 +69,7 @@ double score_of(const Itinerary& itinerary, const Ground& ground, const Problem&
   const Cost cost = cost_of(itinerary, ground, problem);
   const Site& site = ground.site();
   const Routed rings{.fullest = fullest_network(site, *itinerary.snake, cost.port_bytes)};
-  return predict(cost, site, best_packet_bytes(cost, site, problem), rings).score();
+  return predict(cost, site, problem, rings).score();
 }
 
 const Itinerary* best(const Ground& ground, const Problem& problem) {
@@ -81,7 +92,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
 }
 
 Cost least_cost(const Ground& ground, const Problem& problem) {
-  return cost_of(problem, kMostShares, ground.least_radius());
+  return cost_of(ground.site(), problem, kMostShares, ground.least_radius());
 }
 
 void write(Plan& plan) { write_lanes(plan, *best(plan.ground(), plan.problem())); }

@@ -29,12 +29,29 @@ const Packing& packing_for(const Ground& ground, const Problem& problem) {
                                           : ground.layout<Trees>();
 }
 
+// The depth and the queue. At a fork, a sum waits for the packets of both children. All trees cross
+// at every port, so a packet also finds those of other trees ahead of it. With two trips, some of
+// that wait is spent on the other one. The figures are fitted to the simulator (see
+// journal/model-of-load.md).
+std::pair<double, double> packets_a_hop(Collective collective, double trees) {
+  switch (collective) {
+    case Collective::broadcast:
+      return {1, 1 + trees / 16};
+    case Collective::reduce:
+      return {2, 2.5};
+    case Collective::allreduce:
+      return {1.5, 1};
+    default:
+      return {1, 1};
+  }
+}
+
 // All but the bytes of the busiest port.
 Cost cost_of_height(const Ground& ground, const Problem& problem, double height) {
   const auto trees = static_cast<double>(trees_for(ground));
-  // At a fork, a sum waits for the packets of both children, and every other copy waits for its
-  // twin.
-  Cost cost{.depth = (combines(problem.collective) ? 2 : 1.5) * height,
+  const auto [depth, queued] = packets_a_hop(problem.collective, trees);
+  Cost cost{.depth = depth * height,
+            .queued = queued * height,
             .hops = height,
             .strands = trees,
             .largest_packet = static_cast<double>(problem.bytes) / trees};
@@ -68,13 +85,9 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   return cost;
 }
 
-// Among many ports, the busiest has at least one share more than the mean.
 Cost least_cost(const Ground& ground, const Problem& problem) {
   Cost cost = cost_of_height(ground, problem, ground.least_radius());
   cost.port_bytes += bound_of(ground, problem).port_bytes;
-  if (ground.members().size() > kMostTrees) {
-    cost.port_bytes += cost.largest_packet;
-  }
   return cost;
 }
 
