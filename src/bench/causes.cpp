@@ -26,7 +26,7 @@ constexpr std::array<KindWords, 14> kKinds = {{
     {"fault", "fault", "nothing, since the faults were asked for"},
     {"new_map", "new map", "find out why nodes or links left, with --state and `gridcast story`"},
     {"bad_link", "bad link", kCheckNetwork},
-    {"damaged_map", "damaged map", "bring back the missing nodes and links"},
+    {"damaged_map", "damaged map", "bring back any nodes and links that are still missing"},
     {"conflicts", "link conflicts", "leave the choice of algorithms to Gridcast"},
     {"schedule", "the schedule", "look at the schedule and the window with `gridcast plan`"},
     {"paused", "paused", kQuietMachines},

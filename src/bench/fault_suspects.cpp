@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 #include "bench/suspects.hpp"
@@ -41,21 +42,23 @@ Interval span_of(const Result& result, const TimestepResult& timestep) {
   return {first ? Time() : std::prev(&timestep)->ended, timestep.ended};
 }
 
-// Whole machines by name, since that is how they are lost and come back.
-std::string nodes_text(const Venue& venue, const std::vector<NodeId>& nodes) {
-  std::map<std::size_t, std::size_t> by_machine;
-  if (venue.machines > 1) {
-    for (const NodeId node : nodes) ++by_machine[venue.machine_of_node.at(index(node))];
-  }
-  std::string text = observe::listed_nodes(nodes);
-  if (by_machine.size() != 1) return text;
-  return fmt::format("{} on {}", text, machine_text(venue, by_machine.begin()->first));
+std::optional<std::size_t> machine_of_all(const Venue& venue, const std::vector<NodeId>& nodes) {
+  if (venue.machines <= 1) return std::nullopt;
+  std::set<std::size_t> machines;
+  for (const NodeId node : nodes) machines.insert(venue.machine_of_node.at(index(node)));
+  return machines.size() == 1 ? std::optional(*machines.begin()) : std::nullopt;
 }
 
-// "nodes 4-7 on machine 1 (b) left". Empty if the timestep ended with the nodes that it began with.
+// Whole machines by name, since that is how they are lost and come back.
+std::string nodes_text(const Venue& venue, const std::vector<NodeId>& nodes) {
+  const std::optional<std::size_t> machine = machine_of_all(venue, nodes);
+  return observe::listed_nodes(nodes) + (machine ? " on " + machine_text(venue, *machine) : "");
+}
+
+// Blames "nodes 4-7 on machine 1 (b) left", or nothing if the timestep kept the nodes that it had.
 // A map that came while the ranks checked the timestep before is listed under that one, but its
 // failed call is in this one. So the change counts from the first map that this one is charged for.
-std::string membership_change(const Result& result, const TimestepResult& timestep, Epoch first) {
+Cause membership_change(const Result& result, const TimestepResult& timestep, Epoch first) {
   const auto first_new = std::find_if(result.maps.begin() + 1, result.maps.end(), [&](auto& map) {
     return map.timestep >= timestep.timestep || map.epoch >= first;
   });
@@ -70,7 +73,9 @@ std::string membership_change(const Result& result, const TimestepResult& timest
   std::vector<std::string> changes;
   if (!left.empty()) changes.push_back(nodes_text(result.venue, left) + " left");
   if (!came.empty()) changes.push_back(nodes_text(result.venue, came) + " came back");
-  return fmt::to_string(fmt::join(changes, ", and "));
+  return {.kind = Kind::new_map,
+          .culprit = fmt::to_string(fmt::join(changes, ", and ")),
+          .machine = machine_of_all(result.venue, left)};
 }
 
 std::vector<const Recovery*> recoveries_in(const Result& result, const TimestepResult& timestep) {
@@ -121,10 +126,10 @@ std::vector<Cause> fault_suspects(const Result& result, const TimestepResult& ti
     all.push_back(std::move(cause));
   }
   if (!all.empty() || recoveries.empty()) return all;
-  const std::string change = membership_change(result, timestep, recoveries.front()->epoch);
-  if (!change.empty()) {
-    all.push_back({Kind::new_map, change, recovery_text(*recoveries.back()), excess});
-  }
+  Cause change = membership_change(result, timestep, recoveries.front()->epoch);
+  change.evidence = recovery_text(*recoveries.back());
+  change.seconds = excess;
+  if (!change.culprit.empty()) all.push_back(std::move(change));
   return all;
 }
 

@@ -4,6 +4,7 @@
 
 #include "bench/core_history.hpp"
 #include "bench/inquiry.hpp"
+#include "bench/summary.hpp"
 #include "rehearsal.hpp"
 
 namespace gridcast::bench {
@@ -95,6 +96,26 @@ TEST_F(Causes, NodesThatLeftBetweenTwoTimestepsAreNamedForTheSecond) {
   result_.maps.push_back({Epoch{2}, 1, smaller});
   result_.recoveries.push_back({.epoch = Epoch{2}, .timestep = 2, .seconds = 0.04});
   EXPECT_THAT(digest(slow()), ElementsAre(HasSubstr("node 9 on machine 2 (n2) left")));
+  EXPECT_THAT(advice(slow(), result_.venue.machine_names), testing::StartsWith("replace n2"));
+}
+
+TEST_F(Causes, ASummaryLeadsWithWhatToDoAndIsShort) {
+  add(6.5);
+  SlowTimestep& timestep = result_.slow_timesteps.emplace_back(SlowTimestep{0, 2.5});
+  for (const Cause::Kind kind :
+       {Cause::Kind::stolen_cpu, Cause::Kind::paused, Cause::Kind::busy_cores,
+        Cause::Kind::late_wakeups, Cause::Kind::stall, Cause::Kind::low_rate}) {
+    timestep.causes.push_back({.kind = kind, .culprit = "n5", .seconds = 0.1, .machine = 5});
+  }
+  for (std::size_t node = 0; node < 28; ++node) {
+    result_.bad_links.push_back({{node_id(node), node_id(node + 4)}, LinkHealth::silent});
+  }
+  testing::internal::CaptureStdout();
+  print_summary(workload_, result_);
+  const std::string summary = testing::internal::GetCapturedStdout();
+  EXPECT_THAT(summary, HasSubstr("\n28 links (0-4,1-5,2-6,3-7,...) were silent in timestep 0\n"));
+  EXPECT_THAT(summary, testing::ContainsRegex(
+                           "to do: replace n5[^\n]*\nwhy [^\n]*\n(  timestep[^\n]*\n){4}  --json"));
 }
 
 TEST_F(Causes, NoneIsGuessed) {
