@@ -173,6 +173,10 @@ Action define_bench(CLI::App& command) {
     if (options->file.empty() && !options->sweeps) {
       throw std::invalid_argument("bench needs a workload file, or --op for a sweep (see --help)");
     }
+    if (options->sweeps) {
+      apply_bare_algorithm_to(bench::kOpNames.at(static_cast<std::size_t>(options->sweep.step.op)),
+                              options->job.settings);
+    }
     return Bench(*options).run();
   };
 }

@@ -56,6 +56,10 @@ void add_sweep_options(CLI::App& command, BenchOptions& options) {
                [&](Text text) { sweep.least_bytes = runtime::parse_size(text); }),
            add(command, "-e,--maxbytes", "The last size: 32M.",
                [&](Text text) { sweep.most_bytes = runtime::parse_size(text); }),
+           add(command, "--bytes", "Only this size.",
+               [&](Text text) {
+                 sweep.least_bytes = sweep.most_bytes = runtime::parse_size(text);
+               }),
            add(command, "-f,--stepfactor", "Multiply the size by this: 2.",
                [&](Text text) { sweep.factor = count_from(2, text); }),
            add(command, "-i,--stepbytes", "Add this to the size instead.",

@@ -81,6 +81,12 @@ void add_cluster_options(CLI::App& command, launch::Cluster& cluster) {
 
 }  // namespace
 
+void apply_bare_algorithm_to(std::string_view op, std::map<std::string, std::string>& settings) {
+  const auto asked = settings.find("algorithms");
+  if (asked == settings.end() || asked->second.empty()) return;
+  if (asked->second.find('=') == std::string::npos) asked->second.insert(0, fmt::format("{}=", op));
+}
+
 std::string rare_group(std::string_view name) { return fmt::format("{} {}", name, kRare); }
 
 void add_short_help(CLI::App& command) {

@@ -29,6 +29,9 @@ struct RandomFaultOptions {
 };
 void add_random_fault_options(CLI::App& command, RandomFaultOptions& options);
 
+// A command that is about one collective takes `--algorithm NAME` for `--algorithm OP=NAME`.
+void apply_bare_algorithm_to(std::string_view op, std::map<std::string, std::string>& settings);
+
 // The name of a group of options that only --help-all shows.
 std::string rare_group(std::string_view name);
 // Leaves the rarely needed options out of --help, and adds --help-all for them.

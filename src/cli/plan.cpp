@@ -57,11 +57,7 @@ bench::Step step_from_flags(const PlanOptions& options, const bench::Workload& w
 // Flags outrank the file.
 runtime::SettingTexts setting_texts(const PlanOptions& options, const bench::Workload& from_file) {
   runtime::SettingTexts texts = options.job.settings;
-  const auto asked = texts.find("algorithms");
-  if (asked != texts.end() && !asked->second.empty() &&
-      asked->second.find('=') == std::string::npos) {
-    asked->second = options.op + '=' + asked->second;
-  }
+  apply_bare_algorithm_to(options.op, texts);
   if (options.file.empty()) {
     texts.emplace("grid", "8x8");
     return texts;

@@ -171,6 +171,10 @@ Action define_run(CLI::App& command) {
   command.positionals_at_end();
   command.add_flag("--no-labels", options->unlabelled, "Do not put [RANK] before each line.");
   command.add_flag("--fail-fast", options->fail_fast, "End the job once any rank fails.");
+  const auto point_to_grid = [](const std::string& /*count*/) {
+    throw std::invalid_argument("the grid sets the number of ranks: for 6, use --grid 2x3");
+  };
+  command.add_option_function<std::string>("-n,--np", point_to_grid)->group("");  // As for mpirun.
   add_grid_options(command, options->job);
   add_job_options(command, options->job);
   command.add_option("--faults", options->faults, "A TOML file of [[fault]] tables.")

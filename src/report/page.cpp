@@ -39,6 +39,7 @@ class PageData {
     const std::vector<Period> maps = periods();
     return {{"label", label()},
             {"algorithms", algorithms_asked()},
+            {"simulated", result_.at("simulated").get<bool>()},
             {"scale", whole_number(result_.at("scale"), 1, UINT32_MAX)},
             {"description", description()},
             {"grid", {{"rows", shape_.rows}, {"columns", shape_.columns}, {"wrap", shape_.wrap}}},

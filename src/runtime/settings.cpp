@@ -36,16 +36,18 @@ std::size_t edit_distance(std::string_view one, std::string_view other) {
   return row.back();
 }
 
-// The setting that `name` misspells or cuts short, if any.
+// The setting that `name` misspells, cuts short or adds a word to, if any.
 const Setting* nearest_setting(std::string name) {
   for (char& letter : name) letter = letter == '_' ? '-' : static_cast<char>(tolower(letter));
   const auto table = setting_table();
   const auto distance = [&](const Setting& setting) { return edit_distance(name, setting.name); };
   const auto nearest = std::ranges::min_element(table, {}, distance);
   if (distance(*nearest) <= std::max<std::size_t>(2, name.size() / 4)) return &*nearest;
-  const auto longer = std::ranges::find_if(
-      table, [&](const Setting& setting) { return setting.name.starts_with(name + '-'); });
-  return longer == table.end() ? nullptr : &*longer;
+  const auto alike = std::ranges::find_if(table, [&](const Setting& setting) {
+    return setting.name.starts_with(name + '-') ||
+           name.starts_with(std::string(setting.name) + '-');
+  });
+  return alike == table.end() ? nullptr : &*alike;
 }
 
 const Setting& find_setting(std::string_view name, std::string_view origin) {

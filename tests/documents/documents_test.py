@@ -42,6 +42,11 @@ class Documents(ProcessTest):
             with self.subTest(page.name):
                 self.run_commands(page)
 
+    def test_the_commands_for_an_install_under_a_prefix_run(self):
+        script = re.search(r"^    prefix=.*?\n\n", (SOURCE / "docs/api.md").read_text(), re.M | re.S)[0]
+        script = script.replace("--install build", f"--install {BUILD}")
+        self.assertIn("6 ranks sum to 21", self.execute("bash", "-ec", script))
+
     def test_the_first_program_is_the_one_that_is_built(self):
         self.assertIn(blocks(README, "cpp")[0], (SOURCE / "examples/sum.cpp").read_text())
 

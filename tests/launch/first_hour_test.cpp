@@ -32,6 +32,8 @@ TEST_F(FirstHour, AMisspeltVariableGetsOneSuggestion) {
       "GRIDCAST_BANDWIDTH?\n");
   EXPECT_THAT(with_rank("GRIDCAST_GIRD=2x2 $rank m").output,
               HasSubstr("did you mean GRIDCAST_GRID?"));
+  EXPECT_THAT(with_rank("GRIDCAST_LOG_LEVEL=info $rank m").output,
+              HasSubstr("did you mean GRIDCAST_LOG?"));
 }
 
 TEST_F(FirstHour, ARankThatCrashesKeepsItsOutput) {
@@ -93,10 +95,15 @@ TEST_F(FirstHour, EveryCommandTakesTheSameFlags) {
         "run --trace off -- sh -c 'test $GRIDCAST_TRACE$0 = off--trace' --trace",
         "run --grid 1x2 --trace sh -c 'test $GRIDCAST_TRACE$0 = true--trace' --trace",
         "bench --simulate --grid 2x2 --scale 100 --trace $workloads/one-broadcast.toml",
+        "bench --simulate --grid 2x2 --op allreduce --bytes 1K --algorithm ring",
         "plan --op broadcast --bytes 128M --algorithms tree"}) {
     const Result result = with_rank(fmt::format("gridcast {}", command));
     EXPECT_EQ(result.code, 0) << result.output;
   }
+}
+
+TEST_F(FirstHour, ACountOfRanksAsForMpirunIsAnsweredWithTheGrid) {
+  EXPECT_THAT(run("gridcast run -n 4 true").output, HasSubstr("use --grid"));
 }
 
 TEST_F(FirstHour, HelpLeavesOutWhatOnlyTestsNeed) {

@@ -189,7 +189,9 @@ function verdictOn(results) {
   if (!slow) return `${first}.`;
   const other = slow.algorithms.includes("naive") ?
     "with the naive tree, whose messages meet on links, it" : `one of ${slow.label}`;
-  return `${first}; ${other} takes ${times(typicalSeconds(slow) / typicalSeconds(quick))} as long.`;
+  const venue = slow.simulated && !quick.simulated ? " in simulation" : "";
+  const gap = times(typicalSeconds(slow) / typicalSeconds(quick));
+  return `${first}; ${other} takes ${gap} as long${venue}.`;
 }
 
 const afterLayout = [];
