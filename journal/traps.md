@@ -13,6 +13,15 @@ files in the launcher's private folder (`runtime/mailbox.hpp`).
 have healthy nodes, which would die with it. So the rerun asks the old one to restart what has ended, and
 exits. The price is that the output stays in the first terminal.
 
+The first version knew a rerun by the key too. It then refused one whose key file had been replaced, which was
+the next trap on the list. The folder is private, so the key proved nothing.
+
+**Which launchers run.** A machine that crashes leaves their folders behind, and `status` then saw several
+jobs. A process id may be used again after a reboot, so a launcher holds a lock on its folder instead.
+
+**Host names** were first comments in the file that `status` reads, where no node could see them for its
+warnings. They are now part of the address file (`host=`), or of the exchange under another launcher.
+
 **Ctrl-C** still takes out one machine, since that is how a machine is drained. It now says so, and the
 others hear at once.
 

@@ -7,6 +7,7 @@
 #include "observe/story.hpp"
 #include "observe/trace.hpp"
 #include "observe/wording.hpp"
+#include "runtime/mailbox.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -15,13 +16,20 @@ using Folders = std::vector<std::filesystem::path>;
 
 std::shared_ptr<Folders> add_folders(CLI::App& command) {
   auto folders = std::make_shared<Folders>();
-  command.add_option("state", *folders, "The job's --state folder, or each machine's copy of it.")
-      ->required()
+  command
+      .add_option("state", *folders,
+                  "The job's --state folder, or each machine's copy of it, unless it is your only "
+                  "running job.")
       ->check(CLI::ExistingDirectory);
   return folders;
 }
 
-std::vector<observe::Recording> load(const Folders& folders) {
+// Also turns the folder of a running launcher, or none at all, into that job's state folder.
+std::vector<observe::Recording> load(Folders& folders) {
+  if (folders.empty()) folders = {launch::only_launcher("Name its --state folder")};
+  for (std::filesystem::path& folder : folders) {
+    if (const auto state = runtime::Mailbox(folder).read(runtime::Mailbox::kState)) folder = *state;
+  }
   observe::Recordings found = observe::load_recordings(folders);
   for (const std::filesystem::path& file : found.unreadable) {
     fmt::print(stderr, "gridcast: skipping {}: damaged, or of another grid\n", file.string());

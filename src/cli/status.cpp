@@ -3,6 +3,7 @@
 
 #include <asio/ip/host_name.hpp>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "cli/commands.hpp"
@@ -28,16 +29,6 @@ struct StatusOptions {
   bool prometheus = false;
 };
 
-fs::path only_job(std::string_view otherwise) {
-  const std::vector<fs::path> found = launch::running_launchers();
-  if (found.size() == 1) return found.front();
-  if (found.empty())
-    throw std::invalid_argument(fmt::format("no job of yours runs here. {}", otherwise));
-  std::string names;
-  for (const fs::path& folder : found) names += ' ' + folder.string();
-  throw std::invalid_argument("several jobs run here. Name one:" + names);
-}
-
 void add_job_folder(CLI::App& command, fs::path& folder) {
   command.add_option("state", folder, "The job's --state folder, unless it is your only job.")
       ->check(CLI::ExistingDirectory);
@@ -45,7 +36,7 @@ void add_job_folder(CLI::App& command, fs::path& folder) {
 
 void locate(StatusOptions& options) {
   if (options.folder.empty() && options.addresses.empty())
-    options.folder = only_job("Name its folder, or --addresses and --key-file");
+    options.folder = launch::only_launcher("Name its folder, or --addresses and --key-file");
   if (options.folder.empty()) options.folder = options.addresses.parent_path();
   if (options.addresses.empty()) {
     // A job that was started by hand has no directions.
@@ -76,6 +67,10 @@ observe::Survey take_survey(const StatusOptions& options) {
   Replies earlier = ask_nodes(addresses, key, questions, options.patience);
   const auto told = std::ranges::find_if(earlier, [](auto& reply) { return !reply.job.empty(); });
   if (told == earlier.end()) {
+    const runtime::Mailbox launcher(launch::read_directions(options.addresses).mailbox);
+    if (const auto absent = launcher.read(runtime::Mailbox::kAbsent); absent && !absent->empty()) {
+      throw std::runtime_error("no node answers. The launcher here waits for " + *absent);
+    }
     throw std::runtime_error(fmt::format("no node answers ({}). Is the job running, with this key?",
                                          earlier.empty() ? "none is listed" : earlier[0].problem));
   }
@@ -97,10 +92,11 @@ observe::Survey take_survey(const StatusOptions& options) {
 int stop(fs::path folder) {
   using namespace std::chrono_literals;
   constexpr auto kElsewhere = "Run this on any machine of the job";
-  if (folder.empty()) folder = only_job(kElsewhere);
+  if (folder.empty()) folder = launch::only_launcher(kElsewhere);
   const fs::path mailbox = launch::read_directions(launch::directions_in(folder)).mailbox;
   const runtime::StopOrder order{kBySignal + SIGTERM,
                                  "`gridcast stop` was run on " + asio::ip::host_name()};
+  std::ifstream absent_note(mailbox / runtime::Mailbox::kAbsent);
   if (!runtime::Mailbox(mailbox).order_stop(order)) {
     throw std::invalid_argument(fmt::format("{} leads to no launcher here. {}, without a folder",
                                             folder.string(), kElsewhere));
@@ -112,8 +108,15 @@ int stop(fs::path folder) {
     }
     std::this_thread::sleep_for(50ms);
   }
-  fmt::print("The job has ended on every machine in reach.\n");
-  return 0;
+  std::string absent;
+  if (!std::getline(absent_note, absent)) {
+    fmt::print("The job has ended.\n");
+    return 0;
+  }
+  fmt::print(
+      "The job has ended, but {} could not be reached. If it runs there, stop it there too.\n",
+      absent);
+  return 1;
 }
 
 }  // namespace

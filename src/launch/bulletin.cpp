@@ -41,8 +41,7 @@ Bulletin::Bulletin(asio::io_context& io, const Layout& layout, const runtime::Ke
       acceptor_(io),
       life_(random_life()),
       standings_(layout.machines.size()),
-      heard_at_(layout.machines.size()),
-      refusing_(layout.machines.size()) {
+      heard_at_(layout.machines.size()) {
   if (layout.machines.size() > 1) listen();
 }
 
@@ -77,7 +76,10 @@ void Bulletin::drop_closed_peers() {
   peers_.remove_if([this](const std::shared_ptr<Peer>& peer) {
     const Channel& channel = *peer->channel;
     if (channel.open()) return false;
-    if (peer->called) refusing_[*peer->called] = channel.greeted() && !channel.proven();
+    if (!peer->called) return true;
+    const auto machine = static_cast<std::uint32_t>(*peer->called);
+    refused_by_.erase(machine);
+    if (channel.greeted() && !channel.proven()) refused_by_.insert(machine);
     return true;
   });
 }

@@ -15,6 +15,7 @@
 #include <asio/io_context.hpp>
 #include <deque>
 #include <list>
+#include <set>
 
 #include "launch/census.hpp"
 #include "launch/channel.hpp"
@@ -37,9 +38,11 @@ struct Standing {
   CensusReport census;
   std::optional<Count> stranded;            // Why it has stopped, if that is why.
   std::optional<runtime::StopOrder> order;  // Likewise.
+  // The machines that refuse its key. It calls only a few, and the others would think them absent.
+  std::vector<std::uint32_t> refused_by;
   auto fields() {
     return std::tie(beat, job, command, joining, joined, left, idle, finishing, stopped, any_ended,
-                    census, stranded, order);
+                    census, stranded, order, refused_by);
   }
   bool operator==(const Standing&) const = default;
 };
@@ -59,9 +62,8 @@ class Bulletin {
   const std::vector<Standing>& standings() const { return standings_; }
   // Judged by this launcher's own ticks, so that no clocks need agree.
   bool lost(std::size_t machine) const;
-  // Whether its launcher answered the last call, but hung up on this one's signature. Only those
-  // that this one calls can be known to.
-  bool refuses(std::size_t machine) const { return refusing_[machine]; }
+  // The machines whose launcher answered the last call, but hung up on this one's signature.
+  const std::set<std::uint32_t>& refused_by() const { return refused_by_; }
 
   // Entries that came when they were already held.
   std::size_t repeats() const { return repeats_; }
@@ -128,7 +130,7 @@ class Bulletin {
   std::size_t repeats_ = 0;
   std::vector<Standing> standings_;
   std::vector<std::size_t> heard_at_;  // The tick at which each machine's beat last rose.
-  std::vector<bool> refusing_;
+  std::set<std::uint32_t> refused_by_;
   std::size_t ticks_ = 0;
   bool accepting_ = false;
   bool news_ = false;

@@ -62,4 +62,15 @@ std::vector<fs::path> running_launchers() {
   return found;
 }
 
+fs::path only_launcher(std::string_view if_none) {
+  const std::vector<fs::path> found = running_launchers();
+  if (found.size() == 1) return found.front();
+  if (found.empty()) {
+    throw std::invalid_argument(fmt::format("no job of yours runs here. {}", if_none));
+  }
+  std::string names;
+  for (const fs::path& folder : found) names += ' ' + folder.string();
+  throw std::invalid_argument("several jobs run here. Name one:" + names);
+}
+
 }  // namespace gridcast::launch

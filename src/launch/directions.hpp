@@ -27,5 +27,8 @@ Directions read_directions(const std::filesystem::path& file);
 
 // The temporary folders of this user's launchers on this machine.
 std::vector<std::filesystem::path> running_launchers();
+// The only one. Throws std::invalid_argument, which ends with the advice `if_none` if there is
+// none.
+std::filesystem::path only_launcher(std::string_view if_none);
 
 }  // namespace gridcast::launch

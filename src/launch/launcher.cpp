@@ -95,7 +95,10 @@ std::string Exit::describe() const {
 }
 
 std::string Ending::trouble() const {
-  if (order) return "the job was ended, because " + order->why;
+  if (order) {
+    return "the job was ended, because " + order->why +
+           (lost.empty() ? "" : ". These machines were out of reach: " + first_few(lost));
+  }
   if (!never_came.empty()) return "nothing was started, because " + never_came;
   if (lost.empty()) return stranded;
   return fmt::format("these machines were lost, and did not come back: {}", fmt::join(lost, ", "));
@@ -116,10 +119,11 @@ class Launcher::Parts {
         standing_{.job = fingerprint(job_), .command = command_fingerprint(job_)} {
     if (layout_.machines.size() > 1) accept_reruns(job_, mailbox_);
     // By now the share has made the state folder, and checked who controls it.
-    if (job_.state.empty()) return;
     const std::filesystem::path& key = job_.cluster.key_file;
-    leave_directions(job_.state, layout_.addresses, key.empty() ? key : absolute(key),
+    leave_directions(share_.state(), layout_.addresses, key.empty() ? key : absolute(key),
                      scratch_.folder());
+    mailbox_.leave(runtime::Mailbox::kState, share_.state().string());
+    note_absent({});
   }
 
   const Job& job() const { return job_; }
@@ -214,6 +218,9 @@ class Launcher::Parts {
     if (std::exchange(children_ended_, false)) share_.collect();
     if (phase_ == Phase::gathering) gather();
     if (phase_ == Phase::running) supervise();
+    note_absent(machines_that([this](const Standing& it, auto at) {
+      return !it.idle && !it.left && (it.beat == 0 || bulletin_.lost(at));
+    }));
     bulletin_.tick();
     if (phase_ == Phase::closing && (bulletin_.finished() || Clock::now() > give_up_at_)) {
       bulletin_.deliver();
@@ -250,11 +257,20 @@ class Launcher::Parts {
     if (reports()) fmt::print(stderr, "gridcast: {}\n", news);
   }
 
+  // For `gridcast status` and `stop`.
+  void note_absent(const std::vector<std::string>& machines) {
+    const std::string names = first_few(machines);
+    if (std::exchange(absent_, names) != names) mailbox_.rewrite(runtime::Mailbox::kAbsent, names);
+  }
+
   // Empty once all have come.
   std::string absence() const {
     const auto absent = machines_that([](const Standing& it, auto) { return it.beat == 0; });
+    std::set<std::size_t> refusers;
+    for (const Standing& it : bulletin_.standings())
+      refusers.insert(it.refused_by.begin(), it.refused_by.end());
     const auto refusing = machines_that(
-        [this](const Standing& it, auto at) { return it.beat == 0 && bulletin_.refuses(at); });
+        [&](const Standing& it, auto at) { return it.beat == 0 && refusers.contains(at); });
     if (!refusing.empty()) {
       return fmt::format(
           "the launcher on {} answers, but has another key, or other --hosts or --port. A running "
@@ -263,11 +279,14 @@ class Launcher::Parts {
     }
     if (absent.empty()) return {};
     return fmt::format(
-        "these machines {}: {}. Run the same command there, with the same hosts, key and port",
-        Clock::now() < give_up_at_ ? "have not come yet" : "never came", first_few(absent));
+        "these machines {}: {}. Run the same command there. If it runs, check that TCP ports from "
+        "{} up are open",
+        Clock::now() < give_up_at_ ? "have not come yet" : "never came", first_few(absent),
+        layout_.machines.front().address.port);
   }
 
   void gather() {
+    standing_.refused_by.assign(bulletin_.refused_by().begin(), bulletin_.refused_by().end());
     bulletin_.stand(standing_);
     if (ending_.signal != 0) return close();
     const std::string absent = absence();
@@ -293,6 +312,9 @@ class Launcher::Parts {
       tell(fmt::format("warning: the program or its arguments differ on {}", first_few(odd)));
     }
 
+    if (std::ranges::any_of(bulletin_.standings(), &Standing::joined)) {
+      tell("this machine rejoins the running job");
+    }
     phase_ = Phase::running;
     share_.start();
     for (auto& [delay, action] : std::exchange(postponed_, {})) after(delay, std::move(action));
@@ -337,9 +359,15 @@ class Launcher::Parts {
         for (std::size_t node = 0; node < layout_.machine_of_node.size(); ++node) {
           if (layout_.machine_of_node[node] == machine) nodes.push_back(node_id(node));
         }
-        tell(fmt::format("{} {}{}. To bring it back, run the same command there", name,
-                         standing.left ? "was interrupted" : "has fallen silent",
-                         nodes.empty() ? "" : ", with " + observe::listed_nodes(nodes)));
+        const std::string with = nodes.empty() ? "" : ", with " + observe::listed_nodes(nodes);
+        // This machine may be the one that is cut off, so silence does not show that the other is
+        // down.
+        tell(standing.left
+                 ? fmt::format("{} was interrupted{}. To bring it back, run the same command there",
+                               name, with)
+                 : fmt::format("{} has fallen silent{}. If it went down, run the same command "
+                               "there again. If not, check the network",
+                               name, with));
       }
     }
   }
@@ -418,6 +446,7 @@ class Launcher::Parts {
   std::vector<std::pair<Duration, std::function<void()>>> postponed_;
   Ending ending_;
   std::string refusal_;
+  std::optional<std::string> absent_;
   std::set<std::size_t> missed_;  // Machines whose loss has been told.
   std::size_t ticks_ = 0;
   std::size_t ticks_in_vain_ = 0;

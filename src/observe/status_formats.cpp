@@ -42,10 +42,41 @@ std::string progress_text(const Progress& progress) {
 
 std::string to_do(const Diagnosis& diagnosis) {
   if (diagnosis.gone.empty()) return {};
+  std::size_t members_gone = 0;
+  for (const auto& [host, nodes] : diagnosis.gone) {
+    members_gone +=
+        std::ranges::count_if(nodes, [&](NodeId node) { return diagnosis.map.live(node); });
+  }
+  // Restarted nodes have no vote, so running the command again cannot bring a majority back.
+  if (2 * members_gone >= diagnosis.map.live_nodes().size()) {
+    return fmt::format(
+        "{:12}check this machine's network, and ask on another: no majority answers here\n",
+        "To do");
+  }
   return section("To do", diagnosis.gone, [](const auto& host) {
     return fmt::format("run the job's command again on {}: no answer from {}", host.first,
                        listed_nodes(host.second));
   });
+}
+
+// The nodes that a host has lost take one line between them, or they would crowd out all else.
+std::vector<std::string> blame_lines(const Diagnosis& diagnosis) {
+  std::map<NodeId, const std::vector<NodeId>*> gone_with;
+  for (const auto& [host, nodes] : diagnosis.gone) {
+    for (const NodeId node : nodes) gone_with[node] = &nodes;
+  }
+  std::vector<std::string> lines;
+  for (const Culprit& culprit : diagnosis.culprits) {
+    const auto found = gone_with.find(culprit.node);
+    if (found == gone_with.end() || culprit.kind > Culprit::Kind::left_out ||
+        found->second->size() == 1) {
+      lines.push_back(culprit.evidence);
+    } else if (const std::vector<NodeId>& nodes = *found->second; culprit.node == nodes.front()) {
+      lines.push_back(fmt::format("{}; no answer from {} either", culprit.evidence,
+                                  listed_nodes({nodes.begin() + 1, nodes.end()})));
+    }
+  }
+  return lines;
 }
 
 template <class Item>
@@ -79,7 +110,7 @@ std::string status_text(const Diagnosis& diagnosis) {
              diagnosis.link_conflicts ? std::to_string(*diagnosis.link_conflicts) : kNotMeasured) +
          section("Delayed", first_few(diagnosis.delays), std::mem_fn(&Delay::evidence)) +
          section("Weak spots", diagnosis.weaknesses, std::mem_fn(&engine::Status::Weakness::text)) +
-         section("To blame", diagnosis.culprits, std::mem_fn(&Culprit::evidence));
+         section("To blame", blame_lines(diagnosis), std::identity());
 }
 
 std::string status_json(const Diagnosis& diagnosis) {

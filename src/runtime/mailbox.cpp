@@ -25,6 +25,10 @@ bool Mailbox::leave(std::string_view name, std::string_view text) const {
   }
 }
 
+void Mailbox::rewrite(std::string_view name, std::string_view text) const {
+  std::ofstream(folder_ / name) << text;
+}
+
 std::optional<std::string> Mailbox::read(std::string_view name) const {
   if (folder_.empty()) return std::nullopt;
   std::ifstream in(folder_ / name);

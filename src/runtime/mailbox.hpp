@@ -25,12 +25,18 @@ class Mailbox {
  public:
   static constexpr std::string_view kJoining = "joining-";  // And a rank that has called join().
   static constexpr std::string_view kJoined = "joined";     // The job has had its first map.
+  // These two are the launcher's: the machines that it cannot reach, and its state folder.
+  static constexpr std::string_view kAbsent = "absent";
+  static constexpr std::string_view kState = "state-folder";
 
   // With an empty `folder` there is no launcher, and notes go nowhere.
   explicit Mailbox(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   // Returns whether it could.
   bool leave(std::string_view name, std::string_view text = {}) const;
+  // Keeps the same file, so that whoever has it open can read the last text after the folder is
+  // gone.
+  void rewrite(std::string_view name, std::string_view text) const;
   std::optional<std::string> read(std::string_view name) const;
   // Reads it and removes it.
   std::optional<std::string> take(std::string_view name) const;

@@ -35,6 +35,7 @@ TEST_F(OnCall, ALostMachineIsNamedByTheLaunchersByStatusAndInTheStory) {
       result.output,
       AllOf(HasSubstr("C has fallen silent, with nodes 4-5"), HasSubstr("C is back"),
             HasSubstr("To do       run the job's command again on C: no answer from nodes 4-5"),
+            HasSubstr("no answer from node 5 either"), HasSubstr("this machine rejoins"),
             HasSubstr("lost the link to node 4 at (2,0) of C"),
             HasSubstr("code 0, code 0, code 0")));
 }
@@ -53,6 +54,29 @@ TEST_F(OnCall, StopEndsTheJobOnEveryMachine) {
   EXPECT_THAT(
       play("start; TMPDIR=$B gridcast stop; codes $a $b $c; cat c").output,
       AllOf(HasSubstr("code 143, code 143, code 143"), HasSubstr("`gridcast stop` was run")));
+}
+
+TEST_F(OnCall, StatusAndStopNameTheMachinesThatTheLauncherCannotReach) {
+  EXPECT_THAT(play(R"(on $A &> a & a=$!; await grep -qs waiting a; export TMPDIR=$A
+      gridcast status; gridcast stop; echo stop $?; codes $a)")
+                  .output,
+              AllOf(HasSubstr("The launcher here waits for B, C"),
+                    HasSubstr("but B, C could not be reached"), HasSubstr("stop 1")));
+}
+
+TEST_F(OnCall, AMachineThatReachesNoMajorityIsNotToldToRestartTheOthers) {
+  EXPECT_THAT(
+      play(R"(start; kill -STOP $(cat pid2) $(cat pid3) $(cat pid4) $(cat pid5); export TMPDIR=$A
+      await 'gridcast status | grep "To do.*network"'; gridcast stop; wait)")
+          .output,
+      HasSubstr("To do       check this machine's network"));
+}
+
+TEST_F(OnCall, TheStoryOfARunningJobNeedsNoStateFolder) {
+  EXPECT_THAT(play(R"(start; kill -9 $(cat pid4); export TMPDIR=$A
+      await 'gridcast story 2> /dev/null | grep "rank 4.*left"'; gridcast stop; wait)")
+                  .output,
+              HasSubstr("rank 4 on node 4 at (2,0) of C left"));
 }
 
 TEST_F(OnCall, ARerunAfterACrashRestartsTheNodesThatEnded) {
@@ -91,6 +115,17 @@ TEST_F(OnCall, AMachineThatComesBackWithANewKeyIsToldSo) {
                   .output,
               HasSubstr("nothing was started, because the launcher on A, B answers, but has "
                         "another key"));
+}
+
+// Of four launchers, the second never calls the first.
+TEST_F(OnCall, EveryLauncherHearsWhichOneHasAnotherKey) {
+  const Result result =
+      run(fmt::format(R"(on() {{ exec gridcast run --grid 4x1 {} --machine $1 -- true; }}
+      mkdir odd; (cd odd; umask 077; head -c 32 /dev/urandom > key; on $A &> a) &
+      on $B &> b & on $C &> c & on $D &> d &
+      await grep -qs "'on $A answers'" b; kill $(jobs -p); wait; cat b)",
+                      among("$A,$B,$C,$D")));
+  EXPECT_THAT(result.output, AllOf(HasSubstr("has another key"), Not(HasSubstr("never: "))));
 }
 
 TEST_F(OnCall, WhatACrashedMachineLeftBehindIsNotTakenForAJob) {

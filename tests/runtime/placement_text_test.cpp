@@ -93,5 +93,13 @@ TEST(PlacementText, AnExchangeFillsItInUnlessItIsGiven) {
   EXPECT_EQ(found({{"placement", "1"}}), "1");
 }
 
+TEST(Exchange, TellsEachNodesHostName) {
+  const Job job = Job::from_exchange(read_settings({{"grid", "1x2"}, {"listen", "127.0.0.1"}}),
+                                     [](const std::string& mine) {
+                                       return std::vector<std::string>{mine, "7 127.0.0.1 1 @far"};
+                                     });
+  EXPECT_EQ(job.settings.describe(node_id(1)), "node 1 at (0,1) of far");
+}
+
 }  // namespace
 }  // namespace gridcast::runtime
