@@ -43,3 +43,42 @@ so the rank now waits for the thread. The test failed in four of four runs befor
 To look for flaky tests, those that start processes ran in random order, 32 at a time on 12 or 16
 busy cores: six rounds plain and four sanitized. Only the audit failed, three times, because two of
 those rounds at once shared its folder. One build folder can hold only one `ctest` at a time.
+
+## A second trial, with a night on call
+
+This followed the changes in [traps.md](traps.md). **Whoever made those changes also ran this trial**, so it
+shows what breaks, and not what a stranger would fail to guess.
+
+The new user's part began with a clean clone: `make build`, the first program, `pip install .`, and then
+wrong guesses at flags, variables and Python calls, and the bare program under both `mpirun`s and `srun`.
+`make run`'s page was looked at in Chromium. The operator had four network namespaces on a bridge, each with its own host
+name, working folder and temporary folder. To lose one, its link was taken down and then all its processes were
+killed, so that nothing said goodbye. Slurm and `mpirun` ran on one machine only.
+
+| trial | result |
+| --- | --- |
+| The ocean model, with one machine lost and brought back | `status` named the host when asked a second later, and the launchers after 15 s. The same command brought it back. |
+| The benchmark, likewise | All four exited with 0, with no wrong result. |
+| Two nodes crash and are rerun; Ctrl-C and a rerun | All four exited with 0, and no old death was told again. |
+| One machine has another `--timesteps` | All four exited with 2, and three named the odd one. |
+| `scancel`, with one rank late | The story has three ranks in the collective and that one outside. |
+
+It found these, which are mended:
+
+- **A machine that was cut off told the operator to restart the other three**, which were well. Its `status` now
+  says that no majority answers, and a launcher no longer takes silence for a crash.
+- `gridcast stop` said "on every machine in reach" and exited with 0, while that machine ran on. It now names it.
+- With a wrong key on one of four machines, one of the other three still said that it had not come, since a
+  launcher calls only some of the others. They now pass on who refuses them.
+- While the launcher waited for a machine, `status` asked whether the job was running.
+- `status` spent a line on each node of a lost host, and `story` would not look for the running job.
+- After a machine's loss, the benchmark's advice named no machine. A launcher that came back said nothing at all.
+- `bench --op` refused the `--bytes` and `--algorithm NAME` of `plan`, `run -n 4` gave no hint, and
+  `GRIDCAST_LOG_LEVEL` no suggestion. The verdict did not say that the naive tree was simulated, and the
+  README never mentioned `status`.
+
+These remain:
+
+- A launcher that came back gives the wrong cause for the timestep that it missed. Launchers time events by their own clocks.
+- A rank that exits while the others are in a collective warns that it was evicted. Their `mismatch` says what happened.
+- After `gridcast stop` or `scancel`, a story ends with lost links, since some machines end a moment before others.
