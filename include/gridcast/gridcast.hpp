@@ -136,14 +136,35 @@ struct Reduction {
   std::string signature;  // See Call.
 };
 
+namespace client {
+// Says which operation this is where its type does not: all functions, and all std::functions, of
+// one prototype have one type. Otherwise it is empty.
+template <class T, class Operation>
+std::string identify(const Operation& operation) {
+  if constexpr (std::is_pointer_v<Operation>) {
+    return signature_of(reinterpret_cast<const void*>(operation));
+  } else if constexpr (!std::is_same_v<std::unwrap_reference_t<Operation>, Operation>) {
+    return identify<T, std::decay_t<typename Operation::type>>(operation.get());
+  } else if constexpr (requires { operation.target_type(); }) {
+    using ByValue = T (*)(T, T);
+    using ByReference = T (*)(const T&, const T&);
+    if (const auto* function = operation.template target<ByValue>()) return identify<T>(*function);
+    if (const auto* function = operation.template target<ByReference>()) {
+      return identify<T>(*function);
+    }
+    return operation.target_type().name();
+  } else {
+    return {};
+  }
+}
+}  // namespace client
+
 // Makes a Reduction of `T operation(T, T)`, which must be associative and commutative. Ranks that
 // give different functions get `mismatch`, unless they give them the same `signature`. Values that
 // a function has captured are not compared: put them in the signature if they could differ.
 template <class T, class Operation>
 Reduction custom(Operation operation, std::string signature = {}) {
-  if constexpr (std::is_pointer_v<Operation>) {
-    if (signature.empty()) signature = signature_of(reinterpret_cast<const void*>(operation));
-  }
+  if (signature.empty()) signature = client::identify<T>(operation);
   const auto combine = [operation](void* into, const void* from, std::size_t count) {
     for (std::size_t at = 0; at < count * sizeof(T); at += sizeof(T)) {
       T left;

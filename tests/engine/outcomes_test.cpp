@@ -73,6 +73,12 @@ TEST(Outcome, DifferentCustomOperationsAreAMismatchUnlessTheyHaveOneSignature) {
     const auto multiply = [](int a, int b) { return a * b; };
     EXPECT_THAT(culprits(custom<int>(add), custom<int>(multiply)), ElementsAre(5));
     EXPECT_THAT(culprits(custom<int>(lesser), custom<int>(greater)), ElementsAre(5));
+    using Any = std::function<int(int, int)>;
+    EXPECT_THAT(culprits(custom<int>(Any(add)), custom<int>(Any(multiply))), ElementsAre(5));
+    EXPECT_THAT(culprits(custom<int>(Any(lesser)), custom<int>(Any(greater))), ElementsAre(5));
+    EXPECT_THAT(culprits(custom<int>(std::ref(lesser)), custom<int>(std::ref(greater))),
+                ElementsAre(5));
+    EXPECT_THAT(culprits(custom<int>(Any(lesser)), custom<int>(lesser)), ElementsAre());
     EXPECT_THAT(culprits(Reduction(keep), Reduction(replace)), ElementsAre(5));
     EXPECT_THAT(culprits(custom<int>(add, "mod 7"), custom<int>(add, "mod 9")), ElementsAre(5));
     EXPECT_THAT(culprits(custom<int>(add, "sum"), custom<int>(std::plus(), "sum")), ElementsAre());

@@ -81,6 +81,11 @@ TEST(Settings, AMalformedFileIsAnErrorAndNeverAnAbort) {
     EXPECT_THAT(reading({{"settings", folder.write("a.toml", "\n" + line)}}),
                 complains("a.toml:2"));
   }
+  // An array goes on over lines, so each line can nest within the one before.
+  std::string nested = "x = [";
+  for (int line = 0; line < 120; ++line) nested += "{" + deep.substr(0, 7'999) + " = [\n";
+  for (int line = 0; line < 120; ++line) nested += "]}";
+  EXPECT_THAT(reading({{"settings", folder.write("a.toml", nested + "]")}}), complains("a.toml:2"));
   EXPECT_THAT(reading({{"settings", folder.path()}}), complains("cannot read"));
 }
 
