@@ -266,5 +266,24 @@ TEST(Emulator, ResendsToConnectionsThatCloseAtOnceDoNotPileUpInTheControlLane) {
   EXPECT_LT(wire.last_arrival - now, 5ms);
 }
 
+// On a link that keeps failing, data behind a long row of resent packets is lost with them each
+// time.
+TEST(Emulator, ALinkTakesNoNewDataWhileManyResentPacketsAreUnacknowledged) {
+  struct Void final : Wire {
+    void transmit(Direction /*to*/, Packet /*packet*/, Time /*needed_by*/) override {}
+  } wire;
+  Router router({1, 2}, node_id(0), kSpeed, true, Forwarding::router, wire);
+  router.open(Epoch{1});
+  router.set_time(kStart);
+  for (int sent = 0; sent < 270; ++sent) {
+    router.send_control({.kind = Kind::control, .route = Route(Direction::east)});
+  }
+  router.set_time(kStart + 1s);
+  EXPECT_TRUE(router.port_takes(0, Direction::east));
+  router.change(Direction::east, LinkChange::connected);
+  router.set_time(kStart + 2s);
+  EXPECT_FALSE(router.port_takes(0, Direction::east));
+}
+
 }  // namespace
 }  // namespace gridcast::fabric

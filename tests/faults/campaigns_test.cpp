@@ -31,14 +31,10 @@ TEST_P(LinkSchedules, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Share, LinkSchedules, testing::Range<std::uint64_t>(0, 4));
 
-// Two reductions over a link that damages one packet in 20, with hundreds of packets on it.
-TEST(SeededSchedule, OnALossyOnlyWayDeliversMoreThanHeaders) {
+// Each of these once found a bug. A seed's draws change with the library, and neither meets its bug
+// any longer, so each bug has a test of its own: in found_bugs_test.cpp and emulator_test.cpp.
+TEST(SeededSchedule, ThatOnceFailedKeepsEveryPromise) {
   EXPECT_THAT(run_schedule(kFirstLinkSchedule + 12'234).complaints, IsEmpty());
-}
-
-// A node that has been cut off for 6 s leads the first survey after its return, which misses a node
-// that has been out of reach for only a moment.
-TEST(SeededSchedule, LeavesNobodyOutForWhatAMinorityMissed) {
   EXPECT_THAT(run_schedule(82'973).complaints, IsEmpty());
 }
 

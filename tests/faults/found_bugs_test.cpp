@@ -186,5 +186,24 @@ TEST(FoundBug, ANodeIsNotEvictedTheMomentThatItsOnlyWayIs) {
   }
 }
 
+// Neither half of the ring has a majority, and each misses the other for seconds. They meet again
+// on one side, just as a death puts two nodes out of reach until the other side heals too.
+TEST(FoundBug, NobodyIsLeftOutForTheTimeThatAMinorityMissedIt) {
+  Scenario job({1, 8});
+  job.at(Point::started, [&](NodeId) {
+    job.cut(link(3, 4), false);
+    job.cut(link(7, 0), false);
+    // Each flap starts a survey in the second half, which therefore leads when the two meet.
+    for (const Duration moment : {4s, 8s, 12s}) {
+      job.later(moment, [&] { job.cut_briefly(link(5, 6), false, 3500ms); });
+    }
+    job.later(19s, [&] { job.kill(node_id(2), Death::kill); });
+    job.later(19100ms, [&] { job.heal(link(3, 4)); });
+    job.later(20s, [&] { job.heal(link(7, 0)); });
+  });
+  job.play();
+  EXPECT_THAT(job.last_members(), testing::ElementsAre(0, 1, 3, 4, 5, 6, 7));
+}
+
 }  // namespace
 }  // namespace gridcast::faults
