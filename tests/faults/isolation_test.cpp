@@ -42,6 +42,31 @@ TEST(Isolation, ACallWaitsOutALongPauseOfHalfTheNodesAndSaysWhy) {
   EXPECT_THAT(waiting, testing::ElementsAre(3, 4, 5));
 }
 
+// The node is in the middle of writing the output, so the destructor must wait for it to let go.
+TEST(Isolation, DestroyingARequestInMidCallLeavesItsBuffersAsAFailureDoes) {
+  constexpr std::size_t kLong = 1 << 20;
+  for (const bool in_place : {false, true}) {
+    sim::Simulation simulation({.first_map = Map({1, 3})}, [=](sim::Process& process) {
+      Communicator world = process.join();
+      Values mine(kLong, 1);
+      Values separate(kLong, 1);
+      Values& total = in_place ? mine : separate;
+      std::optional request = world.start(Communicator::typed(Collective::allreduce, mine, total));
+      if (world.rank() != 0) {
+        EXPECT_EQ(request->wait().error(), Error::membership_changed);
+        return;
+      }
+      while (std::ranges::count(total, 3) == 0) process.sleep(5ms);
+      request.reset();
+      const Values expected(kLong, in_place ? 1 : 0);
+      EXPECT_TRUE(total == expected);
+      process.sleep(1s);
+      EXPECT_TRUE(total == expected);
+    });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+  }
+}
+
 TEST(Isolation, DestroyingAnOpenRequestEndsTheIncarnationAtOnce) {
   sim::Simulation simulation({.first_map = Map({1, 2})}, [](sim::Process& process) {
     Communicator world = process.join();
