@@ -337,3 +337,37 @@ No fault of the system was being excused.
   grid that the old ones did.
 - **Still loose, as it always was:** an ordinary excuse never lapses. A node that was cut off, but healed in
   time, could later be wrongly evicted once without a complaint.
+
+## An independent check of the work on endings
+
+Someone who wrote none of the code judged each fault test that changed from `7ce3f8c` to `7c5c42d`, and then attacked the
+fixes with programs of their own. The checker also wrote the repairs below, so those have had no independent check.
+
+| changed test | verdict |
+| --- | --- |
+| Destroying an open request: `Isolation`, the careless habits, `deep_pipeline`, `colliding_names`, the unchecked failures | They follow the new promise 7. A planted destructor that leaves the call running failed 6 of 12 careless jobs, and one that waits for the outcome failed `Isolation`. But one that **does not wait for the node to let go** passed those two and the endings. `Isolation` now destroys a request in mid-call, and catches it. |
+| The excused segmentation fault in Fortran | **It hid a bug**: the library used freed arrays. The excuse is gone. |
+| `careless-job --no-faults` | Sound. The habits never use it. But `ctest` plays only the first round of endings, which has no faults. |
+| One signature for the two additions in `rank_program.cpp` | As strict. The test is of a slow operation, and another shows that different ones mismatch. |
+| Placements for 40% of seeds; slow links with emulation off; `long_sums.hpp` | As strict, and wider. The placement has a random stream of its own. |
+| The two pinned seeds, 82,973 and link schedule 12,234 | **They could not fail.** With their bugs put back, they and all the scenarios passed, and the seeds did so without their new placements too. Each bug now has a direct test that fails. |
+| `holes_test.cpp` | Moved word for word. |
+| Not fault tests | A bid may begin 4% above its score, from 3%. A mesh's broadcast need only avoid `forked-chains`, where it had to be `snake`. Both are looser. |
+
+It found these, and each has a test that failed before its fix:
+
+- **Buffers that die before their request** gave a wrong success in up to 150 of 200 jobs ([endings.md](endings.md)).
+- **A request that read an open request's output** gave a wrong success with no fault.
+- **Two different `std::function`s, or `std::ref`s of functions**, were taken for one custom operation.
+- **Dotted keys nested through arrays** overflowed the stack of any command that reads TOML.
+
+Copies would hide a node that runs on during `exit()`, so the endings, the audit and the random client ask for `zero_copy` in
+most requests. Without the halt at `exit()`, 30 of 89 endings still fail.
+
+These held: C calls from exit handlers, thread keys' destructors and destructor functions; ending by `error()`, by two `exit`s
+at once, from a terminate handler, a `SIGSEGV` handler or an alternate stack, after `siglongjmp`, and by `pthread_exit` or
+`pthread_cancel`; 14 polymorphic Fortran buffers; 7 pairs of different built-in MPI operations or types; each of 150
+allocations failing, on a first and a further rank; and a row that missed deadlines beside a column's sum (0.22 s, from 0.21).
+
+Not mended: the limits at the end of [endings.md](endings.md), and Ctrl-C in Python's `join()`, which waits until that returns.
+Strangers on the network were left to the existing tests.

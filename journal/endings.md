@@ -44,12 +44,47 @@ Not built:
   always in the last 5 kB. With a stack of its own, and a jump in place of the call, it was 0 of 300.
 - **A Fortran finaliser is too late for some arrays.** gfortran 12 cleans up in the reverse order of the variables'
   names. With the array freed first, the others got a wrong sum in 9 of 300 jobs, all that I traced of one element. A
-  program that aimed at that moment with up to 96 kB hit it in 13 of 6,000. A request's input of up to 64 KiB is
-  now copied, in every language: 0 of 600, and 0 of 6,000. For a longer input, or an output, the
-  moment remains, and was never hit. Copying outputs too would give stale bytes to a request that reads an earlier one's.
+  program that aimed at that moment with up to 96 kB hit it in 13 of 6,000. Copying a request's input
+  of up to 64 KiB cured those, and I took the rest for too rare to hit. It was not: see below.
 - **Faults hid the hangs.** Any change of members ends the call that a destroyed request waited for, so the first
   campaign saw 1 hang in the 5 jobs that had one. Half of its jobs now have no faults.
 - **The first victims were nearly always inside a call**, so the latch went untested. Some now compute between calls.
+
+## Requests work on copies
+
+An independent check measured the two cases that were left: a C++ request that is declared before its vectors and
+unwound by an exception, and a Fortran routine that returns between `start` and `wait`. "Slow" adds a destructor that
+takes 2 ms, or a third array of 64 MB to free. A crash was the library writing to freed memory, or reading it.
+
+| jobs that were wrong; that crashed | 8 kB | 96 kB | 800 kB | with copies, at each size |
+| --- | --- | --- | --- | --- |
+| C++, of 200 | 0; 181 | 6; 2 | 0; 27 | 0; 0 |
+| C++, slow | 0; 5 | 150; 19 | 10; 117 | 0; 0 |
+| Fortran, of 300 | 0; 6 | 0; 0 | 0; 13 | 0; 0 |
+| Fortran, slow | 0; 173 | 100; 0 | 17; 32 | 0; 0 |
+
+The limit of 64 KiB was also not what the documents said. Nothing was copied beyond 64 open calls, or if the input
+was an open call's output. And each copy lived as long as its `Request`, so there was no bound on their sum.
+
+| option | verdict |
+| --- | --- |
+| Withhold "prepared" while the program may be unwinding | A recovery grants success when the survivors are prepared, so junk must never leave the node. |
+| Hook `throw`, or watch the count of uncaught exceptions | Nothing for Fortran, or for a `catch` that comes between the buffers' end and the request's. |
+| Checksum each page at the start, and again as it is sent | It keeps the fixed window. But the node still writes to a freed output, in the heap that holds its own packets. |
+| Copy every input | The node reads its output again to send it on, and the failure zeroes it. |
+| **Copy both, and write the output only as the program takes the outcome** | Nothing touches the buffers while the program is elsewhere. |
+
+The price is memory: a request holds as much again as its buffers, which is a second exception to the fixed window.
+`Call::zero_copy` declines it. Blocking calls pay nothing, and nor do Python and the drop-in, which keep their buffers alive.
+These are medians of a sum on 2x2, taken in turns on a busy machine, in microseconds:
+
+| blocking; `zero_copy`; copying | 8 B | 64 KiB | 1 MiB | 16 MiB |
+| --- | --- | --- | --- | --- |
+| Emulated, 1 Gbit/s | 211; 208; 211 | 1,544; 1,537; 1,520 | 13,237; 13,253; 13,495 | 203,042; 203,101; 207,641 |
+| Loopback TCP | 302; 294; 299 | 687; 679; 688 | 3,482; 3,538; 3,759 | 20,036; 20,392; 26,764 |
+
+A call that uses an open request's output would now read stale bytes, so it is refused, as MPI forbids it. It was never
+sound: two sums in place, on nodes of two ranks, gave 10 for 16 as a success, since further ranks copy as they call.
 
 ## The rest
 
@@ -79,8 +114,8 @@ ending, are in `results/endings`.
 | MPICH | 86 | 38 | 0 | 0 | 344 | 0 |
 
 In 1,863 of those 2,064 jobs a victim came to its ending. In the rest, all ranks made a last call from an exit
-handler, or a fault came first. 1,082,474 successes were judged. A segmentation fault is excused in the 18 jobs
-whose Fortran routine frees its array first.
+handler, or a fault came first. 1,082,474 successes were judged. A segmentation fault was then excused in the 18 jobs
+whose Fortran routine frees its array first, and no longer is.
 
 - Under the sanitizers, none of 500 jobs failed: 300 of endings, and 200 of the older habits.
 - `exit()` from a signal handler hung 15 of 400 jobs before, and none of 1,200 after.
@@ -91,6 +126,8 @@ whose Fortran routine frees its array first.
 ## Limits
 
 - On AArch64 only the hook's own test has run, under QEMU. Only glibc 2.36 has been tried.
-- A C++ request that is declared before its buffers is destroyed after them, by an exception as by any end of their
-  scope. Nothing tells the library of that in time, so it counts as the program's own freeing. Only a short input is safe.
+- An exception can still destroy what the program's own code refers to: a table that a custom operation has captured by
+  reference, or the buffer of another thread's blocking call. Each gave a wrong success in 3 of 3 jobs that aimed at it.
+  They are dangling references in the program, and the library can copy neither for free.
+- Throwing from a signal handler, through a further rank's wait, breaks glibc's condition variable, and hangs that node.
 - Two copies of the library cannot both hook one process. The second one's `join()` refuses.
