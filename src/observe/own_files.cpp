@@ -52,7 +52,8 @@ void replace_file(const fs::path& file, const fs::path& draft, std::string_view 
   // "x" creates the file or fails, even if a link has appeared there since.
   std::FILE* const out = std::fopen(draft.c_str(), "wxe");
   const bool written =
-      out != nullptr && std::fwrite(contents.data(), 1, contents.size(), out) == contents.size();
+      out != nullptr &&
+      (contents.empty() || std::fwrite(contents.data(), contents.size(), 1, out) == 1);
   if (out == nullptr || std::fclose(out) != 0 || !written) {
     throw std::runtime_error("cannot write " + draft.string());
   }
