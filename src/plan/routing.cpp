@@ -83,7 +83,8 @@ class Router {
   // A flow while slow links are relieved. It is whole, and its own only part, until it is split.
   struct Parts {
     std::vector<std::size_t> flows;
-    std::size_t price = 0;  // That the last search found.
+    std::vector<std::size_t> followers;  // Whole flows that will go the same ways.
+    std::size_t price = 0;               // That the last search found.
     std::size_t fights = 0;
   };
   struct Offer {
@@ -106,7 +107,7 @@ class Router {
     const std::vector<std::size_t> flows = held_up_flows();
     if (flows.empty()) return {std::move(ways_)};
     first_ways_ = ways_;
-    for (const std::size_t flow : flows) split(flow);
+    split(flows);
     while (!waiting_.empty()) take_cheapest_way(next_waiting());
 
     const double after = load.fullest().seconds();
@@ -136,9 +137,27 @@ class Router {
     return held_up;
   }
 
+  // Flows with the same ends are split as one, and the first stands for all. Otherwise each might
+  // get a slow path to itself. Those would not add up if the flows ran at different times, as sums
+  // and their totals may.
+  void split(const std::vector<std::size_t>& flows) {
+    std::map<Link, std::size_t> leaders;
+    for (const std::size_t flow : flows) {
+      lift(flow);
+      const std::size_t leader =
+          leaders.try_emplace({flows_[flow].from, flows_[flow].to}, flow).first->second;
+      if (leader == flow) continue;
+      flows_[leader].bytes += flows_[flow].bytes;
+      parts_of(leader).followers.push_back(flow);
+    }
+    for (const std::size_t flow : flows) {
+      if (leaders.at({flows_[flow].from, flows_[flow].to}) == flow) divide(flow);
+    }
+  }
+
   // No part is less than a packet.
-  void split(std::size_t flow) {
-    evict(flow);
+  void divide(std::size_t flow) {
+    waiting_.push_back(flow);
     const std::size_t count =
         std::clamp<std::size_t>(flows_[flow].bytes / demand_.packet_bytes, 1, kParts);
     flows_[flow].bytes /= count;
@@ -208,10 +227,13 @@ class Router {
         }
       }
       std::ranges::stable_sort(paths, std::greater(), &Path::parts);
-      Way& way = ways_[whole];
-      way.route = paths.front().route;
-      way.relayed = paths.front().relayed;
-      if (paths.size() > 1) way.split = std::move(paths);
+      const auto follow_paths = [&](std::size_t flow) {
+        ways_[flow].route = paths.front().route;
+        ways_[flow].relayed = paths.front().relayed;
+        if (paths.size() > 1) ways_[flow].split = paths;
+      };
+      follow_paths(whole);
+      std::ranges::for_each(parts.followers, follow_paths);
     }
     ways_.resize(demand_.flows.size());
     return std::move(ways_);
@@ -348,13 +370,17 @@ class Router {
   }
 
   void evict(std::size_t flow) {
+    lift(flow);
+    waiting_.push_back(flow);
+  }
+
+  void lift(std::size_t flow) {
     wiring_.follow(flows_[flow].from, ways_[flow].route, [&](NodeId tail, Direction hop) {
       auto& flows = links_[link_index(tail, hop)].flows;
       flows.erase(std::ranges::find(flows, flow));
     });
     congestion_.remove(flows_[flow], ways_[flow]);
     ways_[flow].route = {};
-    waiting_.push_back(flow);
   }
 
   const Site& site_;

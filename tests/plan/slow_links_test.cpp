@@ -126,6 +126,21 @@ TEST(SlowLinks, AllRoundOneNodeShareItsFlows) {
   EXPECT_LT(fullest(worn, Collective::allreduce), 1.25 * fullest(sound, Collective::allreduce));
 }
 
+TEST(SlowLinks, AreSharedByEachFlowSinceSumsAndTotalsNeedNotRunAtOnce) {
+  const NodeId node = kInRow.first;
+  Map map(kTorus);
+  map.set_live(node_id(54), false);
+  const Site worn =
+      slowed(asking_for(whole(map), Collective::allreduce, "row-column"),
+             {kInRow, {node, node_id(26)}, {node, node_id(19)}, {node, node_id(35)}}, 0.5);
+  const Problem sum = problem_on(worn, Collective::allreduce, kLong, node_id(0));
+  for (const Traffic::Flow& flow : prove(worn, sum).verdict.traffic.flows) {
+    if (flow.to == node) {
+      EXPECT_LT(flow.bytes, sum.bytes * 6 / 10);
+    }
+  }
+}
+
 TEST(SlowLinks, AreKeptForAMessageThatIsQuickerThanTheWayRound) {
   const Site worn = slowed(whole(kTorus), {{node_id(0), node_id(1)}}, 0.1);
   const Problem word = problem_on(worn, Collective::broadcast, 1, node_id(0));
