@@ -1,5 +1,7 @@
 # Telling a bad link from a slow node
 
+The parts on speed and loss tell of verdicts, which [measured rates](measuring-links.md) have since replaced.
+
 ## The problem
 
 A silent cut waited for the 3 s timeout, which has to outlast a 2 s pause. A link at a tenth of its rate

@@ -72,12 +72,13 @@ constexpr bool needs_rejoin(Error error) {
 GRIDCAST_API std::string_view name(Error error);
 GRIDCAST_API std::string_view name(Collective collective);
 
-// Why a node does not trust one of its links. Maps leave such a link out if there is another way.
+// What is wrong with one of a node's links. Maps leave a silent link out if there is another way,
+// and give a lossy or slow one the share of its rate that it really carries.
 enum class LinkHealth : std::uint8_t {
   good,
   silent,  // It stopped delivering, and has not yet worked again for long enough.
   lossy,   // It lost or damaged packets several times in a few seconds.
-  slow,    // It carries well under what the way around it does.
+  slow,    // It carries clearly less than its full rate.
 };
 
 // What one node has counted since its process began.

@@ -51,12 +51,15 @@ const Strike* Chronicle::cause_by_link(const std::vector<MapInUse>& maps, Epoch 
   for (const Strike& strike : strikes_) {
     for (const auto& [from, to] : strike.fault.links) {
       const Direction side = *before.map.shape().direction(from, to);
-      const bool cut = after->map.is_cut(from, side);
-      if (cut == before.map.is_cut(from, side) || strike.at > map) continue;
+      const auto share_in = [&](const Map& in) {
+        return in.is_cut(from, side) ? Share{} : in.rates().of(Link(from, to));
+      };
+      if (share_in(after->map) == share_in(before.map) || strike.at > map) continue;
+      const bool is_worse = share_in(after->map) < share_in(before.map);
       if (strike.fault.kind == FaultKind::heal) {
-        cause = cut ? cause : &strike;
+        cause = is_worse ? cause : &strike;
         lasting = false;
-      } else if (cut && !(lasting && launch::passes(strike.fault.kind))) {
+      } else if (is_worse && !(lasting && launch::passes(strike.fault.kind))) {
         cause = &strike;
         lasting = !launch::passes(strike.fault.kind);
       }

@@ -45,9 +45,11 @@ void LinkQueue::time_control(Packet& packet, Time now) {
 
 // Cut-through: the head goes on as soon as the link is free, and the tail cannot leave before it
 // has come. Returns when the tail leaves.
-Time LinkQueue::transmit(Packet& packet, Time earliest) const {
+Time LinkQueue::transmit(Packet& packet, Time earliest) {
+  const Duration length = speed_.transmission(wire_size(packet));
+  work_ = {work_.bytes + wire_size(packet), work_.busy + length};
   const Time start = std::max(packet.head, earliest);
-  const Time end = std::max(packet.tail, start + speed_.transmission(wire_size(packet)));
+  const Time end = std::max(packet.tail, start + length);
   packet.head = start + speed_.latency;
   packet.tail = end + speed_.latency;
   return end;

@@ -15,6 +15,12 @@ namespace gridcast::fabric {
 // up, no credit returns, and that stops them.
 class LinkQueue {
  public:
+  // What the transmitter has sent in both lanes, and how long that kept it busy.
+  struct Work {
+    std::uint64_t bytes = 0;
+    Duration busy{};
+  };
+
   explicit LinkQueue(LinkSpeed speed = {}) : speed_(speed) {}
 
   void set_speed(LinkSpeed speed) { speed_ = speed; }
@@ -31,6 +37,7 @@ class LinkQueue {
   Time wake_at() const { return waiting_ == 0 ? kNever : data_.needs_more_at(); }
   Time quiet_at() const { return waiting_ == 0 ? data_.free_at() : kNever; }
   const Statistics::Link& counters() const { return counters_; }
+  const Work& work() const { return work_; }
   void list_working_set(WorkingSet& set) const;
 
  private:
@@ -45,7 +52,7 @@ class LinkQueue {
   };
 
   void count_conflict(const Packet& packet);
-  Time transmit(Packet& packet, Time earliest) const;
+  Time transmit(Packet& packet, Time earliest);
 
   LinkSpeed speed_;
   std::vector<Flow> flows_;  // Every port that has ever used this link.
@@ -54,6 +61,7 @@ class LinkQueue {
   Transmitter data_;
   Time control_free_at_;
   Statistics::Link counters_;
+  Work work_;
 };
 
 }  // namespace gridcast::fabric

@@ -11,7 +11,6 @@ constexpr Duration kBatch = Pacer::kLead / 4;
 // So many may have left the port and still count: TCP acknowledges only every second packet of a
 // connection, and a node has four.
 constexpr std::size_t kPacketsAwaitingAck = 6;
-constexpr int kHighestSpeedFactor = 32;
 
 }  // namespace
 

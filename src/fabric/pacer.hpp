@@ -7,8 +7,9 @@
 //
 // The port's work is the lesser of two estimates:
 //
-// - By the clock, as if the port ran at the `bandwidth` setting. So a node never sends slower than
-//   that, whatever happens to one link or to its acknowledgements.
+// - By the clock, as if the port ran at the `bandwidth` setting, or at what ports have been seen to
+//   carry if that is far less. So a node never sends slower than that, whatever happens to one link
+//   or to its acknowledgements.
 // - By the bytes that the transport has not had acknowledged. So a port that is faster than the
 //   setting is not held back to it.
 #pragma once
@@ -21,9 +22,12 @@ class Pacer {
  public:
   // Enough to hide a late wake-up.
   static constexpr Duration kLead = std::chrono::milliseconds(4);
+  // It keeps up with a port that is so many times faster than its rate.
+  static constexpr int kHighestSpeedFactor = 32;
 
   explicit Pacer(LinkSpeed speed) : speed_(speed) {}
 
+  void set_rate(double bytes_per_second) { speed_.bytes_per_second = bytes_per_second; }
   // `now` if the port takes a packet, and otherwise when to ask again.
   Time next_turn(Time now, const Wire& wire);
   void sent(std::size_t bytes, Time now);

@@ -8,10 +8,11 @@
 namespace gridcast::fabric {
 
 enum class Kind : std::uint8_t {
-  // These three are never numbered or sent again. All but the last two kinds use the control lane.
-  hello,  // Between neighbours, even over a link that is down.
-  nack,   // Asks the neighbour to send again all that has not been acknowledged.
-  probe,  // Tests a link. It is routed whatever the map, and its payload is only padding.
+  // These four are never numbered or sent again. All but the last two kinds use the control lane.
+  hello,    // Between neighbours, even over a link that is down.
+  nack,     // Asks the neighbour to send again all that has not been acknowledged.
+  probe,    // Asks or tells a neighbour about the link to it. It is routed whatever the map.
+  padding,  // Loads the links on its route, whatever the map, and is dropped at the end.
   // These arrive once and in order for as long as their link's session lasts (see LinkSession).
   agreement,  // Between neighbours, whatever the map.
   control,    // Routed over one epoch's map.

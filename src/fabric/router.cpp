@@ -18,10 +18,9 @@ constexpr Duration kLeastInHand = std::chrono::microseconds(2500);
 bool belongs_to_epoch(const Packet& packet) { return packet.kind >= Kind::control; }
 
 // The control lane waits for no port and counts no conflicts, so a collective's bytes must never
-// ride in it. Only agreement needs more than a label, and a probe's padding reaches no collective.
+// ride in it. Only the packets of membership need more than a label, and they reach no collective.
 bool may_carry_its_payload(const Packet& packet) {
-  return packet.payload.size == 0 || packet.kind == Kind::agreement || packet.kind == Kind::probe ||
-         packet.kind >= Kind::data;
+  return packet.payload.size == 0 || (packet.kind >= Kind::probe && packet.kind != Kind::control);
 }
 
 bool is_same_call(const Label& one, const Label& other) {
@@ -50,32 +49,26 @@ Router::Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Forward
 
 void Router::receive(Direction from, Packet packet) {
   Link& link = links_[index(from)];
-  ++link.heard;
+  link.bytes_in += wire_size(packet);
   const bool had_gap = link.session.has_gap();
   const bool in_order = link.session.receive(packet);
   if (link.session.has_gap()) {
     if (!had_gap) change(from, LinkChange::gap);
     // The request may be lost too. The neighbour's heartbeats and pings then prompt another.
-    const bool prompts =
-        !is_numbered(packet) && packet.kind != Kind::nack && packet.payload.size == 0;
+    const bool prompts = packet.kind == Kind::hello || packet.kind == Kind::probe;
     if (!had_gap || prompts) send_control({.kind = Kind::nack, .route = Route(from)});
   }
   if (packet.kind == Kind::nack) return resend(from);
   if (!in_order) return;
-  payload_bytes_heard_ += packet.payload.size;
-  if (packet.kind >= Kind::data) {
-    if (link.arrivals.size() < link.arrivals_to_note)
-      link.arrivals.push_back({now_, packet.payload.size});
-  }
   if (!emulated_) packet.head = packet.tail = now_;
   if (!may_carry_its_payload(packet)) return change(from, LinkChange::broken);
   if (packet.kind <= Kind::relayed && leads_somewhere(packet.route)) route(from, std::move(packet));
 }
 
-void Router::note_arrivals(Direction from) {
-  constexpr std::size_t kMostArrivals = 512;
-  links_[index(from)].arrivals.clear();
-  links_[index(from)].arrivals_to_note = kMostArrivals;
+std::uint64_t Router::bytes_in() const {
+  std::uint64_t bytes = 0;
+  for (const Link& link : links_) bytes += link.bytes_in;
+  return bytes;
 }
 
 bool Router::leads_somewhere(const Route& route) const {
@@ -122,9 +115,11 @@ void Router::route(Direction from, Packet packet) {
     return;
   }
   const bool passes_through = packet.kind != Kind::relayed && !packet.route.empty();
-  if (passes_through && (belongs_to_epoch(packet) || packet.kind == Kind::probe)) {
+  const bool is_test = packet.kind == Kind::probe || packet.kind == Kind::padding;
+  if (passes_through && (belongs_to_epoch(packet) || is_test)) {
     return is_data ? pass_data(std::move(packet)) : pass_control(std::move(packet), {});
   }
+  if (packet.kind == Kind::padding) return;
   if (!is_data) {
     const Time due = packet.tail;
     links_[index(from)].in.push_back({due, std::move(packet)});
@@ -206,7 +201,6 @@ void Router::send_control(Packet packet, Duration patience) {
 
 void Router::pass_control(Packet packet, Duration patience) {
   const Direction hop = take_hop(packet);
-  if (packet.source != self_) padding_passed_on_ += packet.payload.size;
   if (emulated_) links_[index(hop)].out.time_control(packet, now_);
   transmit(hop, std::move(packet), patience);
 }
@@ -277,6 +271,7 @@ void Router::transmit(Direction link, Packet packet, Duration patience) {
 void Router::put_on_wire(Direction link, Packet packet, Duration patience) {
   const bool cuts_through = packet.kind != Kind::relayed && !packet.route.empty();
   const Time needed_by = cuts_through ? packet.head : packet.tail + patience;
+  bytes_given_ += wire_size(packet);
   wire_.transmit(link, std::move(packet), needed_by);
 }
 

@@ -27,11 +27,6 @@ struct Arrival {
   std::variant<Packet, LinkChange> what;
 };
 
-struct DataArrival {
-  Time at;
-  std::size_t bytes = 0;
-};
-
 class Router {
  public:
   Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Forwarding forwarding,
@@ -75,22 +70,32 @@ class Router {
   Wire& wire() const { return wire_; }
   bool emulated() const { return emulated_; }
   const LinkSpeed& speed() const { return speed_; }
-  std::uint64_t packets_heard(Direction from) const { return links_[index(from)].heard; }
   const Statistics::Link& counters(Direction link) const;
-  std::uint64_t payload_bytes_heard() const {
-    return payload_bytes_heard_;
-  }                                                                       // Over all four links.
-  std::uint64_t padding_passed_on() const { return padding_passed_on_; }  // Of others' probes.
-  // Begins a new list of the data packets that come over the link, which ends at a few hundred.
-  void note_arrivals(Direction from);
-  const std::vector<DataArrival>& arrivals(Direction from) const {
-    return links_[index(from)].arrivals;
+
+  // What link health is judged by. These count packets of every kind, with their headers.
+  std::uint64_t bytes_in(Direction from) const { return links_[index(from)].bytes_in; }
+  std::uint64_t bytes_in() const;
+  // It may step back a little, since a transport adds headers of its own.
+  std::int64_t bytes_out() const {
+    return static_cast<std::int64_t>(bytes_given_ - bytes_out_of_sight());
   }
+  // An emulated link has its queue here, and its transmitter shows what it has done. A real link's
+  // packets wait out of sight, and the neighbour counts one only when all of it has crossed.
+  const LinkQueue::Work& transmitted(Direction link) const {
+    return links_[index(link)].out.work();
+  }
+  std::size_t bytes_out_of_sight() const { return emulated_ ? 0 : wire_.unacknowledged_bytes(); }
+  Duration time_until_received(std::size_t bytes) const {
+    return emulated_ ? Duration() : transmission(bytes);
+  }
+
   std::uint64_t relayed_bytes() const { return relayed_bytes_; }
   // How long the emulated port stood idle because the node came back late with a waiting packet.
   Duration port_time_lost() const { return port_time_lost_; }
   Duration transmission(std::size_t bytes) const { return speed_.transmission(bytes); }
   void set_link_share(Direction link, double share_of_bandwidth);
+  // Paces a real port at this rate, in place of the setting.
+  void pace_at(double bytes_per_second) { pacer_.set_rate(bytes_per_second); }
   void list_working_set(WorkingSet& set) const;
   // The data that this node is likely to be given next.
   std::span<const Packet> expected_data() const;
@@ -105,9 +110,7 @@ class Router {
     Fifo<Due> in;
     LinkSession session;
     Time resent_until;  // When the last packet that was sent again reaches the far end.
-    std::uint64_t heard = 0;
-    std::size_t arrivals_to_note = 0;
-    std::vector<DataArrival> arrivals;
+    std::uint64_t bytes_in = 0;
   };
 
   void route(Direction from, Packet packet);
@@ -142,8 +145,7 @@ class Router {
   Fifo<Packet> unpaced_;  // Data for this node, with emulation off.
   Pacer pacer_{speed_};   // In place of those two, with emulation off.
   std::deque<Packet> relays_;
-  std::uint64_t payload_bytes_heard_ = 0;
-  std::uint64_t padding_passed_on_ = 0;
+  std::uint64_t bytes_given_ = 0;  // To the wire.
   std::uint64_t relayed_bytes_ = 0;
   std::optional<std::uint64_t> lent_to_;
   std::optional<Label> passes_only_;

@@ -19,6 +19,7 @@ void merge(Findings& all, Findings more, Ledger& ledger) {
   append(all.members, more.members);
   append(all.joiners, more.joiners);
   append(all.links, more.links);
+  all.slow_ports.merge(more.slow_ports);
   if (more.highest_vote &&
       (!all.highest_vote || all.highest_vote->ballot < more.highest_vote->ballot)) {
     all.highest_vote = std::move(more.highest_vote);
@@ -85,21 +86,39 @@ void Agreement::watch_isolation() {
 
 void Agreement::take_link_news() {
   if (!neighbours_.take_stirred()) return;
-  while (const auto news = neighbours_.next_news()) on_link_news(*news);
-  while (const auto conviction = neighbours_.next_conviction()) {
-    const NodeId neighbour = *map_.shape().neighbour(self_, conviction->link);
-    witness_.observe({Point::link_distrusted, epoch(), index(neighbour), 0,
-                      static_cast<std::uint32_t>(conviction->fault)});
-    leave_out_bad_links();
+  while (const auto news = neighbours_.next_news()) {
+    if (news->changed) on_link_news(*news);
+    if (!news->slowed) continue;
+    if (const LinkHealth health = neighbours_.health(news->link); health > LinkHealth::silent) {
+      witness_.observe({Point::link_distrusted, epoch(),
+                        index(*map_.shape().neighbour(self_, news->link)), 0,
+                        static_cast<std::uint32_t>(health)});
+    }
+    keep_map_true();
   }
+  if (neighbours_.take_port_slowed()) keep_map_true();
 }
 
-void Agreement::leave_out_bad_links() {
+// Asks for a new map at once if this one expects more of a link or of the port than it can give.
+void Agreement::keep_map_true() {
   if (standing_ != Standing::member) return;
   for (const Direction link : kDirections) {
-    if (!map_.across(self_, link)) continue;
-    if (!neighbours_.up(link) || neighbours_.better_left_out(link)) recover();
+    const std::optional<NodeId> neighbour = map_.across(self_, link);
+    if (!neighbour) continue;
+    if (!neighbours_.up(link) || neighbours_.better_left_out(link) ||
+        neighbours_.report(link).share < map_.rates().of(Link(self_, *neighbour))) {
+      recover();
+    }
   }
+  if (neighbours_.port_share() < map_.rates().of(self_)) recover();
+}
+
+bool Agreement::has_healed(Direction link) const {
+  if (map_.is_cut(self_, link)) return neighbours_.share_by_both_ends(link) > Share{};
+  if (map_.rates().all_full()) return false;
+  const std::optional<NodeId> neighbour = map_.across(self_, link);
+  return neighbour &&
+         neighbours_.share_by_both_ends(link) > map_.rates().of(Link(self_, *neighbour));
 }
 
 // A job that runs without this node is not interrupted for it: the joiner asks its neighbours, who
@@ -133,7 +152,7 @@ Time Agreement::answer_roll() {
                     joining_since_ + timeouts_.wait_for_machine());
 }
 
-void Agreement::on_link_news(const Neighbours::News& news) {
+void Agreement::on_link_news(const LinkWatch::News& news) {
   const NodeId neighbour = *map_.shape().neighbour(self_, news.link);
   if (news.fell) {
     witness_.observe({Point::link_down, epoch(), index(neighbour), 0,
@@ -197,10 +216,10 @@ void Agreement::recover() {
 
 void Agreement::consider_returns(bool is_between_collectives) {
   if (standing_ != Standing::member || wave_) return;
-  const auto has_healed = [&](Direction link) {
-    return map_.is_cut(self_, link) && neighbours_.trusted(link);
-  };
-  if (join_requests_.empty() && !has_healed(Direction::east) && !has_healed(Direction::south)) {
+  const bool port_has_healed =
+      !map_.rates().all_full() && neighbours_.port_share() > map_.rates().of(self_);
+  if (join_requests_.empty() && !port_has_healed && !has_healed(Direction::east) &&
+      !has_healed(Direction::south)) {
     return return_waits_since_.reset();
   }
   if (!return_waits_since_) return_waits_since_ = neighbours_.awake();
@@ -266,10 +285,11 @@ void Agreement::report() {
     answered_as_joiner_.insert(wave_->ballot);
   }
   for (const Direction link : kDirections) {
-    if (map_.shape().neighbour(self_, link) && neighbours_.state(link) != LinkState::up) {
-      own.links.push_back({self_, link, neighbours_.state(link)});
-    }
+    if (!map_.shape().neighbour(self_, link)) continue;
+    const LinkReport found = neighbours_.report(link);
+    if (found.state != LinkState::up || found.share < Share::full) own.links.push_back(found);
   }
+  if (neighbours_.port_share() < Share::full) own.slow_ports[self_] = neighbours_.port_share();
   merge(wave_->findings, std::move(own), ledger_);
   announce(Point::reported);
   if (wave_->parent) {
@@ -373,7 +393,7 @@ void Agreement::install(const Decision& decision, std::optional<Direction> from)
   neighbours_.flood(decision, from);
   take_standing(decision, is_next);
   // The decision may be older than what this node has seen of its links.
-  leave_out_bad_links();
+  keep_map_true();
 }
 
 void Agreement::take_standing(const Decision& decision, bool is_next) {

@@ -37,8 +37,8 @@ class Agreement {
 
   // Asks for a decision, unless one is being made.
   void recover();
-  // Takes back a healed link or a restarted neighbour: between collectives, when that costs least,
-  // or else once it has waited for Timeouts::return_wait().
+  // Takes back a healed link, its rate or a restarted neighbour: between collectives, when that
+  // costs least, or else once it has waited for Timeouts::return_wait().
   void consider_returns(bool is_between_collectives);
   void retire(Error why = Error::evicted);
   void rejoin();
@@ -77,12 +77,13 @@ class Agreement {
   };
 
   void take_link_news();
-  void on_link_news(const Neighbours::News& news);
+  void on_link_news(const LinkWatch::News& news);
   void on_message(Direction from, Message message);
   void on_wave(Direction from, WaveMessage message);
   void on_findings(Direction from, Findings findings);
 
-  void leave_out_bad_links();
+  void keep_map_true();
+  bool has_healed(Direction link) const;
   void seek_admission();
   Time answer_roll();
   void lead();

@@ -1,111 +1,127 @@
-// Whether one link works, and whether it deserves to carry data.
+// The health of one link: whether it works, which is decided here, and how much it carries, which
+// RateWatch decides. All their timers are in timeouts.hpp, and all their probes in prober.hpp.
 //
-// Up or down. Each end has a session name, which it sends in every hello with an echo of the
-// other's. The link is up while the other end echoes the current name. The pair of names identifies
-// a fabric::LinkSession, within which no message is lost. An end takes a new name when it gives up
-// on the session: the neighbour is gone, the link is silent (see SilenceTest), or nothing has been
+//     on_probation ------ the back-off passes without a loss ------> up
+//         ^     |                                                  |    ^
+//  echoed |     | the session ends                the session ends |    | echoed, and no back-off
+//         |     v                                                  v    |
+//       +-----------------------------------------------------------------+
+//       |     down, or silent once nothing has come for the timeout       |
+//       +-----------------------------------------------------------------+
+//          the neighbour's process has ended |    ^ a new one is heard
+//                                            v    |
+//                                             gone
+//
+// Each end has a session name, which it sends in every hello with an echo of the other's. The link
+// is up while the other end echoes the current name. The pair of names identifies a
+// fabric::LinkSession, within which no message is lost. An end takes a new name when it gives up on
+// the session: the neighbour is gone, the link is silent (see SilenceTest), or nothing has been
 // heard or acknowledged for the suspicion timeout. So whenever a message is lost for good, both
 // ends see the link go down.
 //
-// Trusted or on probation. A link that went down, lost packets too often or is slow (see SpeedTest)
-// is on probation: it carries agreement, but maps leave it out unless it is the only way. It must
-// then be up and lose nothing for a back-off that grows with each relapse. A lossy or slow link
-// must pass a packet train as well, since an idle link hides both faults.
+// A link on probation carries agreement, but maps leave it out unless it is the only way.
 #pragma once
 
-#include "membership/backlog_timer.hpp"
 #include "membership/messages.hpp"
+#include "membership/rate_watch.hpp"
 #include "membership/silence_test.hpp"
-#include "membership/speed_test.hpp"
 
 namespace gridcast::membership {
 
+// It travels as a packet's label, so that an idle node allocates nothing.
+struct Hello {
+  std::uint64_t session = 0;
+  std::uint64_t echo = 0;
+  std::uint32_t number = 0;
+  PortWatch::Peaks peaks;
+  Share share{};
+  std::uint8_t is_retired = 0;
+  std::uint8_t is_on_probation = 0;
+  std::uint8_t misses_hellos = 0;
+};
+
 class LinkWatch {
  public:
+  // What has happened since the last news.
+  struct News {
+    Direction link{};
+    bool changed = false;  // It went down or up, or its neighbour was found gone.
+    bool fell = false;     // It may be up again already.
+    bool up = false;
+    bool slowed = false;  // Its share was lowered.
+  };
+
   // `map` is the node's latest, whichever that is at the time.
   LinkWatch(const Map& map, NodeId self, Direction direction, const Timeouts& timeouts,
-            std::uint64_t nonce, fabric::Router& router);
+            std::uint64_t nonce, fabric::Router& router, PortWatch& port);
   LinkWatch(const LinkWatch&) = delete;
 
   // Times here are on the node's awake clock.
   void on_change(fabric::LinkChange change, Time now);
-  void on_hello(const fabric::Label& hello, Time now);
+  void on_hello(const Hello& hello, Time now);
   // A probe from this neighbour, by whichever way it came.
-  void on_probe(const fabric::Packet& probe, Time now);
+  void on_probe(const Probe& probe, Time now);
   // Returns whether the message belongs to the current session, and is more than a keepalive.
   bool on_message(const fabric::Packet& message, Time now);
   void on_heartbeat(Time now);
-  void on_tick(bool may_test_speed, Time now);
-  bool occupies_port() const { return speed_.occupies_port(); }
+  void on_tick(Time now);
   bool needs_ticks() const;
   void on_new_map();
+  std::optional<News> take_news();
 
   // A node whose incarnation has ended keeps its links down, and says that it is gone.
   void set_retired(bool retired, Time now);
   // A new incarnation of the neighbour does not answer for the old one.
   void forgive();
 
-  bool up() const { return up_; }
+  bool up() const { return state_ <= LinkState::on_probation; }
   LinkState state(Time now) const;
-  LinkHealth health(Time now) const;
-  double tested_rate() const { return speed_.rate_over(); }
-  // By both ends, so that a decision asked for now will take the link back.
-  bool trusted(Time now) const { return state(now) == LinkState::up && !they_distrust_; }
+  LinkHealth health() const;
+  const RateWatch& rate() const { return rate_; }
+  // What a decision that is asked for now would give the link. 0 if it might leave it out.
+  Share share_by_both_ends() const {
+    return state_ == LinkState::up ? std::min(rate_.share(), their_share_) : Share{};
+  }
   bool has_way_around() { return !prober_.ways_around().empty(); }
   Duration silent_for(Time now) const { return now - last_heard_; }
-  // Counts the times that the link went down or up, or its neighbour was found gone.
-  std::uint64_t changes() const { return changes_; }
-  std::uint64_t falls() const { return falls_; }
-  // Counts the times that it was found lossy or slow.
-  std::uint64_t convictions() const { return convictions_; }
 
  private:
-  static constexpr std::size_t kLossesToDistrust = 3;
-
   void greet(Time now);
-  void new_session(Time now);
-  void begin_link_session();
-  void set_up(bool up, Time now);
-  void set_gone();
   void say_hello(Time now, Duration patience);
   bool misses_hellos(Time now) const;
   void send_keepalive();
-
-  bool on_probation(Time now) const;
+  void on_pong(const Pong& pong, Time now);
   void note_loss(Time now);
-  void note_stall(Time now);
-  void on_speed_verdict(SpeedTest::Verdict verdict, Time now);
-  void distrust(LinkHealth fault, Time now);
-  void lengthen_back_off(Duration least, Time now);
 
-  Timeouts timeouts_;
+  void new_session(Time now);
+  void begin_link_session();
+  void come_up(Time now);
+  void go_down(Time now);
+  void set_gone(Time now);
+
+  const Timeouts& timeouts_;
+  PortWatch& port_;
   Prober prober_;
+  BackOff back_off_;
   SilenceTest silence_;
-  SpeedTest speed_;
-  BacklogTimer backlog_;  // For the neighbour's SpeedTest.
+  RateWatch rate_;
+
+  LinkState state_ = LinkState::down;  // Never `silent`, which is only a matter of time.
+  Time trusted_at_;                    // When probation ends.
+  News news_;
+  bool retired_ = false;
+  bool is_connected_ = false;
 
   std::uint64_t session_;
   std::uint64_t their_session_ = 0;
-  bool up_ = false;
-  bool gone_ = false;
-  bool retired_ = false;
-  std::uint64_t changes_ = 0;
-  std::uint64_t falls_ = 0;
-  std::uint64_t convictions_ = 0;
-
+  Share their_share_ =
+      Share::full;  // 0 if they distrust the link, or have said nothing since the last map.
   std::uint32_t hellos_said_ = 0;
   std::uint32_t hellos_heard_ = 0;  // The number of the last one.
-  std::uint64_t packets_heard_ = 0;
+  std::uint64_t bytes_heard_ = 0;
   Time last_heard_;
   Time greeting_since_;
   int greetings_ = 0;  // Hellos that new connections have called for since then.
-  std::vector<Time> recent_losses_;
-
-  Duration back_off_{};
-  Time fell_at_;
-  Time well_since_;
-  std::optional<LinkHealth> awaits_retest_;  // For this fault.
-  bool they_distrust_ = false;  // Or may do: they have said nothing since the last map.
 };
 
 }  // namespace gridcast::membership

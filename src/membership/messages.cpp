@@ -10,12 +10,17 @@ bool exist(const std::vector<NodeId>& nodes, const Shape& shape) {
 }
 
 bool fits(const Findings& findings, const Shape& shape) {
+  const auto is_share = [](Share share) { return share > Share{0} && share <= Share::full; };
   const auto is_link = [&](const LinkReport& link) {
     return index(link.node) < shape.size() && index(link.direction) < kDirections.size() &&
-           shape.neighbour(link.node, link.direction);
+           shape.neighbour(link.node, link.direction) && is_share(link.share);
+  };
+  const auto is_port = [&](const auto& port) {
+    return index(port.first) < shape.size() && is_share(port.second);
   };
   return exist(findings.members, shape) && exist(findings.joiners, shape) &&
          std::ranges::all_of(findings.links, is_link) &&
+         std::ranges::all_of(findings.slow_ports, is_port) &&
          (!findings.highest_vote || fits(findings.highest_vote->decision, shape));
 }
 

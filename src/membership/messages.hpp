@@ -41,9 +41,10 @@ struct Vote {
   auto fields() { return std::tie(ballot, decision); }
 };
 
+// From the best to the worst. link_watch.hpp has the diagram.
 enum class LinkState : std::uint8_t {
   up,
-  on_probation,  // Up, but not trusted with data if there is another way.
+  on_probation,  // Up again, but not trusted with data if there is another way.
   down,
   silent,  // For the whole suspicion timeout.
   gone,    // The incarnation at the other end has ended.
@@ -53,18 +54,20 @@ struct LinkReport {
   NodeId node{};
   Direction direction{};
   LinkState state{};
-  auto fields() { return std::tie(node, direction, state); }
+  Share share = Share::full;  // Away from the node.
+  auto fields() { return std::tie(node, direction, state, share); }
 };
 
 // What a wave has found so far.
 struct Findings {
   std::vector<NodeId> members;
   std::vector<NodeId> joiners;
-  std::vector<LinkReport> links;  // Those that are not simply up.
+  std::vector<LinkReport> links;  // Those that are not up, or not at their full rate.
+  std::map<NodeId, Share> slow_ports;
   std::optional<Vote> highest_vote;
   Bytes ledger;
 
-  auto fields() { return std::tie(members, joiners, links, highest_vote, ledger); }
+  auto fields() { return std::tie(members, joiners, links, slow_ports, highest_vote, ledger); }
 };
 
 // Paxos's first phase floods out, and its answers gather along the tree that the flood made.

@@ -1,13 +1,19 @@
 #include "membership/neighbours.hpp"
 
+#include <bit>
+
 namespace gridcast::membership {
 
 Neighbours::Neighbours(const Map& map, NodeId self, const Timeouts& timeouts, std::uint64_t nonce,
                        fabric::Router& router)
-    : shape_(map.shape()), self_(self), timeouts_(timeouts), router_(router) {
+    : shape_(map.shape()),
+      self_(self),
+      timeouts_(timeouts),
+      router_(router),
+      port_(router, timeouts_) {
   for (const Direction link : kDirections) {
     if (shape_.neighbour(self, link) && !map.is_cut(self, link)) {
-      watches_[index(link)].emplace(map, self, link, timeouts, nonce, router);
+      watches_[index(link)].emplace(map, self, link, timeouts_, nonce, router, port_);
     }
   }
 }
@@ -25,10 +31,16 @@ void Neighbours::advance() {
   stirred_ = true;
   if (beats) next_beat_ = now + timeouts_.heartbeat;
   if (ticks) next_tick_ = kNever;
-  const auto occupies_port = [](const auto& watch) { return watch && watch->occupies_port(); };
+  if (beats) {
+    // A link that is known to be slow explains why bytes wait, and could take no padding.
+    Directions links = up_links();
+    const auto is_slow = [&](Direction link) { return report(link).share < Share::full; };
+    if (std::ranges::any_of(links, is_slow)) links.clear();
+    port_slowed_ |= port_.on_heartbeat({links.data(), links.size()}, awake_);
+  }
   for (auto& watch : watches_) {
     if (watch && beats) watch->on_heartbeat(awake_);
-    if (watch && ticks) watch->on_tick(std::ranges::none_of(watches_, occupies_port), awake_);
+    if (watch && ticks) watch->on_tick(awake_);
   }
 }
 
@@ -54,14 +66,15 @@ void Neighbours::on_change(Direction link, fabric::LinkChange change) {
 
 void Neighbours::on_hello(Direction link, const fabric::Label& hello) {
   stirred_ = true;
-  if (auto& watch = watches_[index(link)]) watch->on_hello(hello, awake_);
+  if (auto& watch = watches_[index(link)]) watch->on_hello(std::bit_cast<Hello>(hello), awake_);
 }
 
 void Neighbours::on_probe(const fabric::Packet& probe) {
   stirred_ = true;
   const std::optional<Direction> link = shape_.direction(self_, probe.source);
-  if (!link) return;
-  if (auto& watch = watches_[index(*link)]) watch->on_probe(probe, awake_);
+  const std::optional<Probe> decoded = fabric::decode<Probe>(probe.payload.bytes());
+  if (!link || !decoded) return;
+  if (auto& watch = watches_[index(*link)]) watch->on_probe(*decoded, awake_);
 }
 
 bool Neighbours::on_message(Direction link, const fabric::Packet& message) {
@@ -70,26 +83,9 @@ bool Neighbours::on_message(Direction link, const fabric::Packet& message) {
   return watch && watch->on_message(message, awake_);
 }
 
-std::optional<Neighbours::Conviction> Neighbours::next_conviction() {
-  for (const Direction link : kDirections) {
-    const auto& watch = watches_[index(link)];
-    std::uint64_t& told = told_[index(link)].convictions;
-    if (!watch || watch->convictions() == told) continue;
-    told = watch->convictions();
-    return Conviction{link, watch->health(awake_)};
-  }
-  return std::nullopt;
-}
-
-std::optional<Neighbours::News> Neighbours::next_news() {
-  for (const Direction link : kDirections) {
-    const auto& watch = watches_[index(link)];
-    Told& told = told_[index(link)];
-    if (!watch || watch->changes() == told.changes) continue;
-    const News news{link, watch->falls() != told.falls, watch->up()};
-    told.changes = watch->changes();
-    told.falls = watch->falls();
-    return news;
+std::optional<LinkWatch::News> Neighbours::next_news() {
+  for (auto& watch : watches_) {
+    if (const auto news = watch ? watch->take_news() : std::nullopt) return news;
   }
   return std::nullopt;
 }
@@ -118,18 +114,19 @@ Neighbours::Directions Neighbours::up_links() const {
   return links;
 }
 
-LinkState Neighbours::state(Direction link) const {
+LinkReport Neighbours::report(Direction link) const {
   const auto& watch = watches_[index(link)];
-  return watch ? watch->state(awake_) : LinkState::silent;
+  if (!watch) return {self_, link, LinkState::silent};
+  return {self_, link, watch->state(awake_), watch->rate().share()};
 }
 
 LinkHealth Neighbours::health(Direction link) const {
   const auto& watch = watches_[index(link)];
-  return watch ? watch->health(awake_) : LinkHealth::good;
+  return watch ? watch->health() : LinkHealth::good;
 }
 
 double Neighbours::slow_rate(Direction link) const {
-  return health(link) == LinkHealth::slow ? watches_[index(link)]->tested_rate() : 0;
+  return health(link) == LinkHealth::slow ? watches_[index(link)]->rate().bytes_per_second() : 0;
 }
 
 bool Neighbours::better_left_out(Direction link) {

@@ -9,21 +9,13 @@ namespace gridcast::membership {
 
 class Neighbours {
  public:
-  struct News {
-    Direction link{};
-    bool fell = false;  // Since the last news. It may be up again already.
-    bool up = false;
-  };
-  struct Conviction {
-    Direction link{};
-    LinkHealth fault{};
-  };
   using Directions = boost::container::static_vector<Direction, 4>;
 
   // `map` is the node's latest, whichever that is at the time. Links that it cuts at first are
   // never tried.
   Neighbours(const Map& map, NodeId self, const Timeouts& timeouts, std::uint64_t nonce,
              fabric::Router& router);
+  Neighbours(const Neighbours&) = delete;
 
   void set_time(Time now);
   // A clock that all but stops while this process is paused or starved, so that it never blames
@@ -40,18 +32,23 @@ class Neighbours {
   void on_probe(const fabric::Packet& probe);
   // Returns whether the message is to be heeded.
   bool on_message(Direction link, const fabric::Packet& message);
-  // False if there can have been no news and no conviction since it was last asked.
+  // False if there can have been no news since it was last asked.
   bool take_stirred() { return std::exchange(stirred_, false); }
-  std::optional<News> next_news();
-  std::optional<Conviction> next_conviction();
+  std::optional<LinkWatch::News> next_news();
+  // Whether the port's share has been lowered since this was last asked.
+  bool take_port_slowed() { return std::exchange(port_slowed_, false); }
+  Share port_share() const { return port_.share(); }
 
   void send(Direction to, const Message& message);
   void flood(const Message& message, std::optional<Direction> except);
 
   bool up(Direction link) const { return watches_[index(link)] && watches_[index(link)]->up(); }
-  bool trusted(Direction link) const { return up(link) && watches_[index(link)]->trusted(awake_); }
   Directions up_links() const;
-  LinkState state(Direction link) const;
+  LinkReport report(Direction link) const;
+  LinkState state(Direction link) const { return report(link).state; }
+  Share share_by_both_ends(Direction link) const {
+    return up(link) ? watches_[index(link)]->share_by_both_ends() : Share{};
+  }
   LinkHealth health(Direction link) const;
   double slow_rate(Direction link) const;
   // Whether the link is on probation, and the map could do without it.
@@ -62,12 +59,6 @@ class Neighbours {
   void list_working_set(fabric::WorkingSet& set) const { set.add(shape_, stirred_); }
 
  private:
-  struct Told {
-    std::uint64_t changes = 0;
-    std::uint64_t falls = 0;
-    std::uint64_t convictions = 0;
-  };
-
   void send_bytes(Direction to, fabric::Payload payload);
 
   Shape shape_;
@@ -79,7 +70,8 @@ class Neighbours {
   Time next_beat_;
   Time next_tick_ = kNever;
   bool stirred_ = false;
-  std::array<Told, 4> told_;
+  PortWatch port_;
+  bool port_slowed_ = false;
   std::array<std::optional<LinkWatch>, 4> watches_;
 };
 

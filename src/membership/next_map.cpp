@@ -42,6 +42,19 @@ Map connected_over_best_links(const Map& answered, const Findings& findings) {
   return map;
 }
 
+// A link gets the lower of what its two ends have measured.
+Map with_measured_rates(Map map, const Findings& findings) {
+  Rates& rates = map.rates();
+  for (const LinkReport& report : findings.links) {
+    const std::optional<NodeId> other = map.across(report.node, report.direction);
+    if (!other) continue;
+    const Link link(report.node, *other);
+    rates.set(link, std::min(rates.of(link), report.share));
+  }
+  for (const auto& [node, share] : findings.slow_ports) rates.set(node, share);
+  return map;
+}
+
 }  // namespace
 
 Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
@@ -76,7 +89,7 @@ Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
 
 Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings) {
   const Map answered = those_who_answered(last.shape(), findings);
-  const Map map = connected_over_best_links(answered, findings);
+  const Map map = with_measured_rates(connected_over_best_links(answered, findings), findings);
 
   Decision decision{.epoch = static_cast<Epoch>(static_cast<std::uint32_t>(last_epoch) + 1),
                     .dead = map.dead_nodes(),

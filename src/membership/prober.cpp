@@ -34,27 +34,41 @@ std::vector<Route> find_ways_around(const Map& map, NodeId from, Direction link)
 
 }  // namespace
 
+double send_padding(fabric::Router& router, const Route& route, double bytes, double each) {
+  const fabric::Payload zeros = fabric::Payload::copy(fabric::Bytes(
+      static_cast<std::size_t>(std::clamp(each - fabric::kHeaderBytes, 0.0, kLongestPadding))));
+  double sent = 0;
+  while (sent < bytes) {
+    router.send_control({.kind = fabric::Kind::padding, .route = route, .payload = zeros});
+    sent += static_cast<double>(fabric::kHeaderBytes + zeros.size);
+  }
+  return sent;
+}
+
 const std::vector<Route>& Prober::ways_around() {
   if (!ways_around_) ways_around_ = find_ways_around(map_, self_, link_);
   return *ways_around_;
 }
 
-void Prober::send(Probe probe, fabric::Label label, Route route, fabric::Payload padding) {
-  label.verb = static_cast<std::uint32_t>(probe);
+void Prober::send(const Probe& probe, const Route& route, Duration patience) {
   router_.send_control({.kind = fabric::Kind::probe,
-                        .label = label,
-                        .route = std::move(route),
-                        .payload = std::move(padding)});
-}
-
-void Prober::send_unhurried(Probe probe, fabric::Label label, Duration patience) {
-  label.verb = static_cast<std::uint32_t>(probe);
-  router_.send_control({.kind = fabric::Kind::probe, .label = label, .route = Route(link_)},
+                        .route = route,
+                        .payload = fabric::Payload::copy(fabric::encode(probe))},
                        patience);
 }
 
-void Prober::send_around(Probe probe, const fabric::Label& label) {
-  for (const Route& way : ways_around()) send(probe, label, way);
+void Prober::send_around(const Probe& probe) {
+  for (const Route& way : ways_around()) send(probe, way);
+}
+
+void Prober::ping_over(Time now, Duration patience) {
+  send(Ping{.at = now}, Route(link_), patience);
+}
+
+void Prober::answer(const Ping& ping, Duration patience) {
+  if (ping.way == Ping::Way::over) return send(Pong{ping}, Route(link_), patience);
+  send_around(Pong{ping, router_.now(), session().id(), session().received(),
+                   router_.bytes_in(link_), router_.bytes_in()});
 }
 
 }  // namespace gridcast::membership

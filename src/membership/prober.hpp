@@ -10,31 +10,56 @@
 // waited out like a pause, where a way round the whole torus would blame every one of those links.
 #pragma once
 
-#include <optional>
-#include <vector>
-
+#include "fabric/codec.hpp"
 #include "fabric/router.hpp"
 #include "grid/map.hpp"
 
 namespace gridcast::membership {
 
-// A probe is all label. The fields that each kind uses are named beside it.
-enum class Probe : std::uint32_t {
-  ping,          // Over the link. `owner` is the sender's time, and `amount` the bytes ahead of it.
-  pong,          // Echoes both.
-  ping_around,   // `owner` is the sender's time.
-  pong_around,   // Echoes it. `amount` acknowledges that many packets of the link's session `tag`.
-  dropped,       // Around the link. The sender has ended the link's session `tag`.
-  stalled,       // Around the link. The sender's connection is stalled, and may be replaced.
-  train,         // Packet `amount` of train `sequence`.
-  train_time,    // Over the link and around it. The quickest quarter of train `sequence` took
-                 // `owner` ns, and `amount` bytes of data came in beside the train.
-                 // Its last three quarters and that data came at `check` bytes a second.
-  mark,          // Around the link, which has been given `amount` packets. For test `sequence`.
-  no_backlog,    // Around the link, which ran dry during test `sequence`.
-  backlog_rate,  // Around the link. Its data came at `owner` bytes a second during test
-                 // `sequence`, and other links' at `check`.
+// Asks the neighbour what has come. It is answered the way it came, over the link or around it.
+struct Ping {
+  enum class Way : std::uint8_t { over, around, behind_train };
+  Way way{};
+  Time at;                     // On the sender's awake clock.
+  std::uint32_t packets = 0;   // That the link's session had been given by then.
+  std::int64_t bytes_out = 0;  // That had left the sender by then, over all its links.
+  auto fields() { return std::tie(way, at, packets, bytes_out); }
 };
+
+// A node reads its links before it answers, so these counts are true however late it is.
+struct Pong {
+  Ping ping;
+  Time at;  // On the neighbour's clock.
+  std::uint32_t session = 0;
+  std::uint32_t packets = 0;  // Of that session, that have come in order.
+  std::uint64_t bytes_over_link = 0;
+  std::uint64_t bytes_in = 0;  // Over all the neighbour's links.
+
+  // Whether some packet that was sent before `earlier` had still not come.
+  bool has_overtaken(const Ping& earlier) const {
+    return static_cast<std::int32_t>(earlier.packets - packets) > 0;
+  }
+  auto fields() { return std::tie(ping, at, session, packets, bytes_over_link, bytes_in); }
+};
+
+// The sender has ended this session of the link, over which the neighbour could not hear of it.
+struct SessionEnded {
+  std::uint32_t session = 0;
+  auto fields() { return std::tie(session); }
+};
+
+// The sender's connection is stalled, and may be replaced.
+struct ConnectionStalled {
+  auto fields() { return std::tie(); }
+};
+
+using Probe = std::variant<Ping, Pong, SessionEnded, ConnectionStalled>;
+
+// Sends packets of `each` bytes, headers included, until at least `bytes` have gone. Returns how
+// many bytes that was.
+inline constexpr double kLongestPadding = 16 << 10;
+double send_padding(fabric::Router& router, const Route& route, double bytes,
+                    double each = kLongestPadding);
 
 class Prober {
  public:
@@ -45,17 +70,26 @@ class Prober {
   fabric::Router& router() const { return router_; }
   Direction link() const { return link_; }
   fabric::LinkSession& session() const { return router_.session(link_); }
+  // Such a link's rate is whatever TCP deals it at the moment, and so would a detour's be.
+  bool shares_network() const { return router_.wire().shares_network(link_); }
+  // The shares of this node's port and of the neighbour's, in the map.
+  std::pair<Share, Share> ports() const {
+    return {map_.rates().of(self_),
+            map_.rates().of(map_.shape().neighbour(self_, link_).value_or(self_))};
+  }
 
-  bool link_is_in_map() const { return map_.across(self_, link_).has_value(); }
   // Empty if the link is the only way to the neighbour.
   const std::vector<Route>& ways_around();
   void on_new_map() { ways_around_.reset(); }
 
-  void send(Probe probe, fabric::Label label, Route route, fabric::Payload padding = {});
-  void send_over(Probe probe, const fabric::Label& label) { send(probe, label, Route(link_)); }
-  // For a probe that only fetches an acknowledgement, and is not worth a wake-up of its own.
-  void send_unhurried(Probe probe, fabric::Label label, Duration patience);
-  void send_around(Probe probe, const fabric::Label& label);
+  // The receiver may put a probe off for as long as `patience`, to save a wake-up.
+  void send(const Probe& probe, const Route& route, Duration patience = {});
+  void send_around(const Probe& probe);
+  void ping_over(Time now, Duration patience);
+  Ping ping(Ping::Way way, Time now) const {
+    return {way, now, session().sent(), router_.bytes_out()};
+  }
+  void answer(const Ping& ping, Duration patience);
 
  private:
   const Map& map_;
@@ -64,12 +98,5 @@ class Prober {
   fabric::Router& router_;
   std::optional<std::vector<Route>> ways_around_;
 };
-
-inline double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-inline double rate_of(std::size_t bytes, Duration time) {
-  return static_cast<double>(bytes) / seconds(std::max(time, Duration(1)));
-}
-inline std::uint64_t to_word(Time time) { return time.time_since_epoch().count(); }
-inline Time time_in(const fabric::Label& probe) { return Time(Duration(probe.owner)); }
 
 }  // namespace gridcast::membership

@@ -27,16 +27,17 @@ class SilenceTest {
   // Times are on the node's awake clock.
   void on_tick(Time now);
   // Returns whether the link is now known to be at fault.
-  bool on_pong_around(const fabric::Label& pong, Time now);
+  bool on_pong_around(const Pong& pong, Time now);
   void on_reachable(Time now);
   void on_connected(Time now);
   // Whether a stalled connection may be being replaced, perhaps by both ends at once.
   bool stalled_lately(Time now) const {
-    return reached_at_ && now < *reached_at_ + 4 * timeouts_.link;
+    return reached_at_ && now < *reached_at_ + timeouts_.after_stall();
   }
-  // When this end's own dial was answered. Returns whether the connection has now stalled too
-  // often, which is how a real link's lost packets show, since TCP hides them.
-  bool count_stall(Time now);
+  // When this end's own dial was answered, so that the wait is a stall of one connection. That is
+  // how a real link's lost packets show, since TCP hides them. Returns whether the stall is new.
+  bool note_stall();
+  bool is_stalled() const { return is_still_stuck() && wait_->is_stall; }
   // For how long the oldest unacknowledged packet has been the oldest.
   Duration stuck_for(Time now) const { return is_still_stuck() ? now - wait_->since : Duration(); }
 
@@ -52,18 +53,17 @@ class SilenceTest {
     int unanswered_redials = 0;
     Time unreachable_from = kNever;  // Nor is an answer to a ping that left before this.
     bool replaces_connection = false;
-    bool counted_as_stall = false;
+    bool is_stall = false;
   };
 
   bool is_still_stuck() const;
   void redial(Time now);
 
   Prober& prober_;
-  Timeouts timeouts_;
+  const Timeouts& timeouts_;
   std::optional<Wait> wait_;
   std::optional<Time> reached_at_;
   Time next_replacement_;
-  std::vector<Time> recent_stalls_;  // When each began.
 };
 
 }  // namespace gridcast::membership

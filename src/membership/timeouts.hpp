@@ -28,8 +28,34 @@ struct Timeouts {
   // so long for all of them.
   Duration wait_for_next_node() const { return 2 * return_wait(); }
   Duration wait_for_machine() const { return start / 4; }
+
+  // The rest are the timers of link health (see link_watch.hpp).
+
   // How often links are looked at while any packet is unacknowledged.
   Duration tick() const { return link / 6; }
+  // A ping whose answer takes longer has waited in a queue.
+  Duration late_answer() const { return 3 * tick() / 2; }
+  // A new connection loses what the old one held. Were that repeated, a link so slow that it seems
+  // stalled would never deliver a long packet. And a path that drops long packets stalls every
+  // connection, so the suspicion timeout must get its turn between two.
+  Duration between_replacements() const { return std::max(kMemory, suspicion + 10 * heartbeat); }
+  // For so long after a stall, a reset is taken to be the replacement of its connection.
+  Duration after_stall() const { return 4 * link; }
+
+  // A link's share is lowered only once its slowness has cost about as much as a new map does.
+  static constexpr Duration kWorthAMap = std::chrono::milliseconds(250);
+  // Losses and stalls count together if they fall within this. A link must do without them for as
+  // long to be retested, and a test that found nothing is not repeated sooner.
+  static constexpr Duration kMemory = std::chrono::seconds(5);
+  // A train round a link holds as many bytes as the ports move in this time.
+  static constexpr Duration kTrain = std::chrono::milliseconds(100);
+  // A link must carry more than its share for this long to get its full share back.
+  static constexpr Duration kRetest = std::chrono::milliseconds(600);
+  // The back-off grows fourfold with each relapse, from the first to the longest, and starts afresh
+  // once the last relapse is forgotten.
+  static constexpr Duration kFirstBackOff = std::chrono::seconds(2);
+  static constexpr Duration kLongestBackOff = std::chrono::seconds(64);
+  static constexpr Duration kRelapseForgotten = std::chrono::minutes(6);
 };
 
 }  // namespace gridcast::membership

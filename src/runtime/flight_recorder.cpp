@@ -120,9 +120,8 @@ void FlightRecorder::log_event(const membership::Event& event) {
     case Point::link_down:
       return log_.info(fmt::format("the link to node {} is down", event.subject));
     case Point::link_distrusted:
-      return log_.warning(fmt::format(
-          "the link to {} is {}, and will be avoided if there is another way",
-          settings_.describe(node_id(event.subject)),
+      return log_.info(fmt::format(
+          "the link to {} is {}", settings_.describe(node_id(event.subject)),
           static_cast<LinkHealth>(event.detail) == LinkHealth::slow ? "slow" : "lossy"));
     case Point::installed:
       return log_.info(fmt::format("map {} has {} nodes", epoch, event.number));

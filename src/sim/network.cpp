@@ -95,7 +95,9 @@ void Network::stall_connection(Link one_way, Time until) {
 
 void Network::redial(NodeId from, Direction direction, fabric::Redial request) {
   const End& own = end(from, direction);
-  if (own.connection != Connection::none && own.connection != own.stalled) return;
+  const bool holds_packets =
+      own.connection == own.stalled || unacknowledged_bytes(from, direction) > 0;
+  if (own.connection != Connection::none && !holds_packets) return;
   if (presence(*own.neighbour) != Presence::listening) return;
   if (own.loses_sent || far_end(from, direction).loses_sent) return;
   if (own.sent.stalled_until > clock_.now()) return;

@@ -77,8 +77,10 @@ void RealLinks::hand_over(NodeId from, Direction link) {
   const std::size_t bytes = wire_size(packet);
   const std::uint32_t connection = out.connection;
   const Time arrives = receiver_(from, link, std::move(packet));
-  if (out.connection == connection)
-    out.acknowledgements.emplace_back(arrives + speed_.latency, bytes);
+  if (out.connection != connection) return;
+  // The acknowledgement waits its turn at the sender's own port.
+  out.acknowledgements.emplace_back(
+      std::max(arrives + speed_.latency, ports_[index(from)].has_received_at), bytes);
 }
 
 void RealLinks::on_way_at(Time time, NodeId from, Direction link, std::function<void()> action) {

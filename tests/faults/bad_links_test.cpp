@@ -1,4 +1,6 @@
 // Links that are up, but slow or lossy.
+#include <fmt/format.h>
+
 #include "long_sums.hpp"
 
 namespace gridcast::faults {
@@ -24,9 +26,12 @@ class BadLink : public testing::TestWithParam<LinkHealth> {
             run.statistics.at(west + 1).links[index(Direction::west)]};
   }
   static auto is_named() { return Contains(testing::Field(&Statistics::Link::health, GetParam())); }
+  static std::string rated(std::string_view link) {
+    return fmt::format("link {} at {}%", link, GetParam() == LinkHealth::slow ? 10 : 90);
+  }
 };
 
-TEST_P(BadLink, IsLeftOutAndNamed) {
+TEST_P(BadLink, GetsItsShareInOneMapAndIsNamed) {
   const SumJob job{.sums = 10};
   const Calm calm(job);
   LongSums run(job);
@@ -35,7 +40,7 @@ TEST_P(BadLink, IsLeftOutAndNamed) {
   EXPECT_EQ(run.expect_only_delays(), calm.digest);
   EXPECT_THAT(run.maps, SizeIs(2));
   EXPECT_LT(run.end(), calm.time + 2s);
-  EXPECT_THAT(run.statistics[0].cut_links, ElementsAre(ElementsAre(5, 6)));
+  EXPECT_THAT(run.rates, ElementsAre("", rated("5-6")));
   EXPECT_THAT(ends_of(run, 5), is_named());
   for (const Statistics::Link& end : ends_of(run, 5)) {
     if (end.health != LinkHealth::slow) continue;
@@ -43,20 +48,20 @@ TEST_P(BadLink, IsLeftOutAndNamed) {
   }
 }
 
-TEST_P(BadLink, StaysOutWhileItIsBadAndReturnsWhenItIsWell) {
+TEST_P(BadLink, KeepsItsShareWhileItIsBadAndGetsAllBackWhenItIsWell) {
   const SumJob job{.speed = {.bytes_per_second = 1.25e6}, .elements = 1 << 17, .sums = 75};
   LongSums run(job);
   spoil(run, link(5, 6));
   std::uint64_t carried = 0;
   run.at(20s, [&] {
-    EXPECT_THAT(run.status(5).cuts, ElementsAre(link(5, 6)));
-    EXPECT_THAT(run.maps, SizeIs(2));
+    EXPECT_THAT(run.rates, ElementsAre("", rated("5-6")));
     carried = run.status(5).neighbours.at(0).sent.data_bytes;
     run.simulation.heal(link(5, 6));
   });
   run.run();
   run.expect_only_delays();
   EXPECT_THAT(run.statistics[0].cut_links, IsEmpty());
+  EXPECT_THAT(run.rates, ElementsAre("", rated("5-6"), ""));
   EXPECT_THAT(ends_of(run, 5),
               testing::Each(testing::Field(&Statistics::Link::health, LinkHealth::good)));
   EXPECT_GT(ends_of(run, 5).front().data_bytes, carried);
@@ -68,15 +73,15 @@ TEST_P(BadLink, IsKeptWhereItIsTheOnlyWay) {
   spoil(run, link(1, 2));
   run.run();
   EXPECT_EQ(run.expect_only_delays(), Calm(job).digest);
-  EXPECT_THAT(run.maps, SizeIs(1));
+  EXPECT_THAT(run.rates, ElementsAre("", rated("1-2")));
 }
 
-TEST_P(BadLink, IsTakenBackOnceItIsTheOnlyWay) {
+TEST_P(BadLink, IsUsedOnceItIsTheOnlyWay) {
   const SumJob job{.shape = {1, 4}, .sums = 15};
   LongSums run(job);
   spoil(run, link(1, 2));
   run.at(3s, [&] {
-    EXPECT_THAT(run.status(0).cuts, ElementsAre(link(1, 2)));
+    EXPECT_EQ(run.status(0).rates.describe(), rated("1-2"));
     run.simulation.cut(link(3, 0));
   });
   run.run();
@@ -130,7 +135,8 @@ TEST(VerySlowLink, ThatIsTheOnlyWayIsLeftToTheJob) {
       run.at(reset * 100ms, [&] { run.simulation.reset(link(0, 1)); });
     }
     run.run();
-    EXPECT_EQ(run.convictions > 0, resets > 0);
+    EXPECT_GT(run.convictions, 0);
+    EXPECT_LT(run.end(), 26200ms * 21 / 20);  // The sum's bytes alone take 26.2 s.
     return run.end();
   };
   EXPECT_LT(time_after(3), time_after(0) * 21 / 20);
@@ -175,16 +181,67 @@ TEST(MendedLink, ReturnsAtOnceOnlyAfterALongFirstFault) {
   EXPECT_FALSE(is_back_soon_after(8s, 2));
 }
 
-TEST(SlowNode, GetsNoneOfItsLinksConvicted) {
-  LongSums run({.sums = 4});
+TEST(FourSlowLinks, EachGetTheirShareAndTheNodeUsesThemAll) {
+  const SumJob job{.sums = 6};
+  LongSums run(job);
   run.at(100ms, [&] {
     for (const int neighbour : {1, 4, 6, 9}) run.simulation.slow(link(5, neighbour), 0.1);
   });
   run.run();
+  const Calm calm(job);
+  EXPECT_EQ(run.expect_only_delays(), calm.digest);
+  EXPECT_EQ(run.rates.back(), "link 1-5 at 10%, link 4-5 at 10%, link 5-6 at 10%, link 5-9 at 10%");
+  EXPECT_THAT(run.maps, SizeIs(testing::Le(5)));
+  EXPECT_LT(run.end(), 3 * calm.time);
+}
+
+TEST(SlowLink, GetsTheStepAtOrBelowItsRateUnlessItHasNearlyAll) {
+  for (const auto& [share, step] :
+       {std::pair(0.01, 1), {0.33, 30}, {0.667, 60}, {0.8, 80}, {0.92, 100}}) {
+    LongSums run({.elements = 1 << 18, .sums = 20});
+    run.at(100ms, [&, share = share] { run.simulation.slow(link(5, 6), share); });
+    run.run();
+    EXPECT_EQ(run.rates.back(), step == 100 ? "" : fmt::format("link 5-6 at {}%", step));
+    EXPECT_THAT(run.maps, SizeIs(testing::Le(2))) << share;
+  }
+}
+
+// A minute of sums, during which the link's rate changes with this period.
+std::vector<std::string> rates_under_flutter(Duration period, double low, double high) {
+  LongSums run({.speed = {.bytes_per_second = 1.25e6}, .elements = 1 << 16, .sums = 140});
+  for (Duration moment = 100ms; moment < 60s; moment += period) {
+    run.at(moment, [&] { run.simulation.slow(link(5, 6), low); });
+    run.at(moment + period / 2, [&] { run.simulation.slow(link(5, 6), high); });
+  }
+  run.run();
   run.expect_only_delays();
-  EXPECT_GT(run.end(), 5s);
-  EXPECT_EQ(run.convictions, 0);
-  EXPECT_THAT(run.maps, SizeIs(1));
+  return run.rates;
+}
+
+TEST(SlowLink, ThatFluttersSetsOffNoStormOfMaps) {
+  EXPECT_THAT(rates_under_flutter(700ms, 0.56, 0.62), SizeIs(2));
+  EXPECT_THAT(rates_under_flutter(200ms, 0.5, 1), SizeIs(testing::Le(2)));
+  EXPECT_THAT(rates_under_flutter(4s, 0.2, 1), SizeIs(testing::Le(3)));
+  // It is well for long enough to return once, and then has to wait for longer.
+  EXPECT_THAT(rates_under_flutter(14s, 0.2, 1),
+              SizeIs(testing::AllOf(testing::Ge(4), testing::Le(6))));
+}
+
+// Tests used to send trains for the full rate, and so held a sum of a millisecond up for seconds.
+TEST(VerySlowLink, IsNotSwampedByItsTests) {
+  LongSums run({.speed = {}, .elements = 1 << 13});
+  run.at(100ms, [&] { run.simulation.slow(link(5, 6), 0.01); });
+  Duration longest{};
+  run.run([&](Communicator& world, sim::Process& process) {
+    while (world.successes() < 400) {
+      const Time began = process.now();
+      run.sum(world);
+      longest = std::max(longest, process.now() - began);
+      process.sleep(30ms);
+    }
+  });
+  EXPECT_THAT(run.rates, ElementsAre("", "link 5-6 at 1%"));
+  EXPECT_LT(longest, 100ms);
 }
 
 }  // namespace

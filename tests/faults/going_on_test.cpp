@@ -291,7 +291,7 @@ TEST(GoingOn, ALinkThatResetsEvery20MsDoesNotStopTheJob) {
   ASSERT_THAT(run.statistics, SizeIs(64));
   EXPECT_EQ(run.expect_only_delays(), calm.digest);
   EXPECT_THAT(run.maps, SizeIs(2));
-  EXPECT_THAT(run.statistics[0].cut_links, ElementsAre(ElementsAre(27, 28)));
+  EXPECT_EQ(run.rates.back(), "link 27-28 at 90%");
 }
 
 }  // namespace

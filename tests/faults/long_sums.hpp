@@ -48,7 +48,10 @@ class LongSums {
                      statistics[world.rank()] = world.statistics();
                    }),
         job_(job) {
-    simulation.observe([this](NodeId /*node*/, const membership::Event& event) {
+    simulation.observe([this](NodeId node, const membership::Event& event) {
+      if (event.point == Point::installed && !maps.contains(event.epoch)) {
+        rates.push_back(status(static_cast<int>(node)).rates.describe());
+      }
       if (event.point == Point::installed) maps.emplace(event.epoch, now());
       if (event.point == Point::link_distrusted) ++convictions;
     });
@@ -111,6 +114,7 @@ class LongSums {
   std::map<Rank, std::vector<Sum>> sums;
   std::map<Rank, Statistics> statistics;  // As each rank ended.
   std::map<Epoch, Duration> maps;         // When each was first installed.
+  std::vector<std::string> rates;         // Of each, in words.
   int convictions = 0;                    // Of a link as slow or lossy, by either end.
   sim::Simulation simulation;
 

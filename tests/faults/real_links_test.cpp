@@ -1,4 +1,6 @@
 // With emulation off, where a node sees none of the queues that its packets wait in.
+#include <fmt/format.h>
+
 #include "long_sums.hpp"
 
 namespace gridcast::faults {
@@ -6,32 +8,60 @@ namespace {
 
 using testing::ElementsAre;
 using testing::SizeIs;
+using testing::StartsWith;
 
 const SumJob kRealJob{.emulated = false, .elements = 1 << 21, .sums = 3};
+
+SumJob with_setting(double bytes_per_second) {
+  SumJob job = kRealJob;
+  job.real_speed = std::exchange(job.speed, {.bytes_per_second = bytes_per_second});
+  return job;
+}
 
 double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 
 TEST(RealLinks, CarryTheirOwnRateWhateverTheSetting) {
   const double bound = 3 * 2 * 15.0 / 16 * (4 << 21) / 12.5e6;
   for (const double setting : {1.25e6, 12.5e6, 125e6}) {
-    SumJob job = kRealJob;
-    job.real_speed = std::exchange(job.speed, {.bytes_per_second = setting});
-    LongSums run(job);
+    LongSums run(with_setting(setting));
     run.run();
     EXPECT_GT(seconds(run.end()), bound) << setting;
     EXPECT_LT(seconds(run.end()), 1.25 * bound) << setting;
+    EXPECT_THAT(run.maps, SizeIs(1)) << setting;
   }
 }
 
 // A train would have to wait behind the link's backlog, so the backlog itself must be timed.
-TEST(RealLinks, ThatAreSlowAreFoundByTheirBacklog) {
-  LongSums run(kRealJob);
-  run.at(100ms, [&] { run.simulation.slow(link(5, 6), 0.1); });
+TEST(RealLinks, ThatAreSlowAreMeasuredByTheirBacklog) {
+  const std::size_t digest = Calm(kRealJob).digest;
+  for (const int percent : {10, 30, 70}) {
+    LongSums run(kRealJob);
+    run.at(500ms, [&] { run.simulation.slow(link(5, 6), percent / 100.0); });
+    run.run();
+    EXPECT_EQ(run.expect_only_delays(), digest);
+    ASSERT_THAT(run.rates, ElementsAre("", fmt::format("link 5-6 at {}%", percent)));
+    EXPECT_LT(run.maps.at(Epoch{2}), 2500ms);
+  }
+}
+
+TEST(RealLinks, AreMeasuredAgainstEachOtherIfTheSettingIsWrong) {
+  for (const double setting : {1.25e6, 125e6}) {
+    LongSums run(with_setting(setting));
+    run.at(500ms, [&] { run.simulation.slow(link(5, 6), 0.25); });
+    run.run();
+    EXPECT_THAT(run.rates, ElementsAre("", "link 5-6 at 20%")) << setting;
+  }
+}
+
+TEST(RealLinks, KeepTheirShareUntilTheyCanCarryMore) {
+  SumJob job = kRealJob;
+  job.sums = 13;
+  LongSums run(job);
+  run.at(500ms, [&] { run.simulation.slow(link(5, 6), 0.2); });
+  run.at(9s, [&] { run.simulation.heal(link(5, 6)); });
   run.run();
-  EXPECT_EQ(run.expect_only_delays(), Calm(kRealJob).digest);
-  ASSERT_THAT(run.maps, SizeIs(2));
-  EXPECT_LT(run.maps.at(Epoch{2}), 2500ms);
-  EXPECT_THAT(run.statistics[0].cut_links, ElementsAre(ElementsAre(5, 6)));
+  ASSERT_THAT(run.rates, ElementsAre("", "link 5-6 at 20%", ""));
+  EXPECT_GT(run.maps.at(Epoch{3}), 9s);
 }
 
 TEST(RealLinks, AreNotBlamedForASlowPort) {
@@ -41,6 +71,41 @@ TEST(RealLinks, AreNotBlamedForASlowPort) {
     run.run();
     EXPECT_GT(seconds(run.end()), 3.5 / share);
     EXPECT_EQ(run.convictions, 0) << share;
+    EXPECT_THAT(run.rates, ElementsAre("", StartsWith("port 5 at"))) << share;
+  }
+}
+
+TEST(RealLinks, ThatAreAllSlowAreNotTakenForASlowPort) {
+  LongSums run(kRealJob);
+  run.at(500ms, [&] {
+    for (const int neighbour : {1, 4, 6, 9}) run.simulation.slow(link(5, neighbour), 0.5);
+  });
+  run.run();
+  EXPECT_EQ(run.rates.back(), "link 4-5 at 50%, link 5-6 at 50%");  // The other two keep up.
+}
+
+TEST(RealPort, GetsItsFullShareBackOnceItCarriesMore) {
+  SumJob job = kRealJob;
+  job.sums = 8;
+  LongSums run(job);
+  run.at(500ms, [&] { run.simulation.slow_port(node_id(5), 0.4); });
+  run.at(9s, [&] { run.simulation.slow_port(node_id(5), 1); });
+  run.run();
+  EXPECT_THAT(run.rates, ElementsAre("", "port 5 at 40%", ""));
+}
+
+TEST(RealLinks, AreNotBlamedForNodesThatKeepStopping) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    LongSums run(kRealJob);
+    sim::Random random(seed);
+    for (Duration moment = 50ms; moment < 8s; moment += 60ms) {
+      run.at(moment, [&] {
+        const std::size_t node = random.percent(50) ? 5 : random.below(16);
+        run.simulation.pause(node_id(node), random.up_to(200ms));
+      });
+    }
+    run.run();
+    EXPECT_THAT(run.maps, SizeIs(1)) << seed;
   }
 }
 

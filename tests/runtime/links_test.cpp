@@ -70,8 +70,8 @@ TEST(Links, OneThatResetsEvery20MsDoesNotStopAJobOn8x8) {
   job.start_the_rest();
   job.ask(27, Impairment{.link = {node_id(27), node_id(28)}, .flap = 20ms});
   for (int sum = 0; sum < 20; ++sum) EXPECT_THAT(job.all_do("sum 1000"), testing::Each("right"));
-  EXPECT_THAT(job.ask(0).status.value_or(engine::Status()).cuts,
-              testing::Contains(Link(node_id(27), node_id(28))));
+  const Rates rates = job.ask(0).status.value_or(engine::Status()).rates;
+  EXPECT_LT(rates.of(Link(node_id(27), node_id(28))), Share::full);
 }
 
 // Has the kernel drop all that comes to the process's present connections with that address.

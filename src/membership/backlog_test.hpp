@@ -1,0 +1,70 @@
+// Measures a real link, whose queue is out of sight, by the job's own data.
+//
+// 1. While data stays unacknowledged, a ping goes around the link at every tick. If its answer
+// shows
+//    that packets from before the previous ping have still not come, then the link had work all the
+//    time between the two, and what it delivered meanwhile is its rate. A starved neighbour never
+//    gives that answer, since it reads the link first.
+// 2. The limit may still be the port at either end, which the link shares with three others. So
+//    once the link has lost enough time, a train of padding goes around it. If both ports then move
+//    more than before, and the link does not, the link is slow.
+//
+// Nothing is sent over the link itself. A train starts short, and is followed by a longer one only
+// if it was quick. So the test costs little however slow the link or the way around may be.
+#pragma once
+
+#include "membership/port_watch.hpp"
+#include "membership/prober.hpp"
+
+namespace gridcast::membership {
+
+class BacklogTest {
+ public:
+  BacklogTest(Prober& prober, PortWatch& port) : prober_(prober), port_(port) {}
+
+  // Times are on the node's awake clock.
+  void on_tick(Time now);
+  std::optional<Evidence> on_pong(const Pong& pong, Share expected, Time now);
+  void cancel() { backlog_ = {}; }
+
+ private:
+  // The bytes that moved between two answers, or over several such intervals.
+  struct Traffic {
+    double seconds = 0;
+    double link = 0;
+    double out = 0;  // Of this node's port.
+    double in = 0;   // To the neighbour's.
+
+    static Traffic between(const Pong& before, const Pong& after);
+  };
+  struct Train {
+    Ping ping;  // As of when it set out.
+    double bytes = 0;
+    double backlog_bytes = 0;  // On the link, then.
+  };
+  // All that is known of the present backlog.
+  struct Backlog {
+    std::optional<Pong> last;
+    Shortfall shortfall;
+    Traffic traffic;
+    int deliveries = 0;  // Intervals in which data came. A stall has none.
+    int dry_spells = 0;  // Intervals in a row in which the link ran out of work.
+    std::optional<Train> train;
+    std::size_t way = 0;  // The way around that trains take.
+  };
+
+  bool is_port_full(double rate, Share port) const;
+  void add(const Traffic& traffic, Share expected, Time now);
+  void send_train(double bytes, Time now);
+  std::optional<Evidence> on_train_answered(const Pong& pong, Time now);
+
+  Prober& prober_;
+  PortWatch& port_;
+  Ping last_tick_;
+  Backlog backlog_;
+  // After trains that found no fault, no more are sent for a while, unless the rate falls by half.
+  Time rests_until_;
+  double excused_rate_ = 0;
+};
+
+}  // namespace gridcast::membership
