@@ -96,6 +96,16 @@ void RandomFaults::draw_details(Fault& on_link) {
   if (!links.empty()) on_link.links = links;
 }
 
+// A slow link's rate changes up to three more times before it is healed.
+void RandomFaults::plan_flutter(Fault slow, Duration healed) {
+  constexpr std::array kShares = {0.02, 0.1, 0.3, 0.7, 0.87};
+  const int changes = static_cast<int>(below(4));
+  for (int change = 1; change <= changes; ++change) {
+    slow.share = kShares.at(below(kShares.size()));
+    repairs_.emplace(now_ + (healed - now_) * change / (changes + 1), slow);
+  }
+}
+
 void RandomFaults::plan_repair(const Fault& fault) {
   Duration repaired = now_ + fault.duration;
   if (!passes(fault.kind) && fault.kind != FaultKind::restart) {
@@ -106,6 +116,7 @@ void RandomFaults::plan_repair(const Fault& fault) {
       repair.disk = static_cast<Disk>(below(kDiskNames.size()));
     }
     repairs_.emplace(repaired, repair);
+    if (fault.kind == FaultKind::slow) plan_flutter(fault, repaired);
   }
   damage_.emplace(repaired + kSettling, fault);
 }

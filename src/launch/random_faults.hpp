@@ -33,6 +33,7 @@ class RandomFaults {
   Duration around(Duration mean);
   std::optional<Fault> draw();
   void draw_details(Fault& on_link);
+  void plan_flutter(Fault slow, Duration healed);
   void plan_repair(const Fault& fault);
   bool survivable(const Fault& fault) const;
 

@@ -219,7 +219,9 @@ bool Saboteur::trouble_a_link(NodeId node) {
   }
   if (kind < 68) {
     trial_.keep_resetting(link, random_.pick(std::array{20ms, 20ms, 50ms, 700ms}), some_time(6s));
-  } else if (kind < 80) {
+  } else if (kind < 74) {
+    flutter(random_.percent(75) ? std::vector{link} : links);
+  } else if (kind < 84) {
     trial_.slow(link, random_.pick(std::array{0.02, 0.1, 0.1, 0.5}),
                 random_.percent(25) ? std::nullopt : std::optional(some_time(15s)));
   } else {
@@ -227,6 +229,21 @@ bool Saboteur::trouble_a_link(NodeId node) {
     for (const Link& one : random_.percent(80) ? std::vector{link} : links) trial_.abort(one);
   }
   return true;
+}
+
+// Each link's rate changes again and again, across the steps of the map or close to one of them.
+void Saboteur::flutter(const std::vector<Link>& links) {
+  const Duration longest_spell = random_.pick(std::array<Duration, 3>{50ms, 1s, 4s});
+  for (const Link& link : links) {
+    Duration wait{};
+    for (int changes = random_.between(2, 10); changes > 0; --changes) {
+      const double share = random_.pick(std::array{0.03, 0.1, 0.28, 0.31, 0.5, 0.7, 0.87, 1.0});
+      trial_.later(wait, [this, link, share] { trial_.slow(link, share, std::nullopt); });
+      wait += random_.up_to(longest_spell);
+    }
+    if (random_.percent(70))
+      trial_.later(wait, [this, link] { trial_.slow(link, 1, std::nullopt); });
+  }
 }
 
 bool Saboteur::corrupt(Link link) {

@@ -45,6 +45,7 @@ class Saboteur {
   bool cut_off_instead(NodeId node);
   bool flap(Link link, int times);
   bool trouble_a_link(NodeId node);
+  void flutter(const std::vector<Link>& links);
   bool corrupt(Link link);
   bool stall(const std::vector<Link>& links);
   // How long nodes or links may be hidden from now on, if at all.

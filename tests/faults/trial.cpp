@@ -137,6 +137,7 @@ void Trial::observe(NodeId node, const membership::Event& event) {
     verdict_.tally["runs.with_a_resume"] = 1;
     resumed_.emplace(node, event.subject);
   }
+  if (event.point == Point::link_distrusted) verdict_.tally["runs.lowering_a_share"] = 1;
   if (event.point == Point::frozen) recovering_.insert(node);
   if (event.point == Point::installed) recovering_.erase(node);
   if (event.point == Point::leaving) agreed_to_stop_ = true;
