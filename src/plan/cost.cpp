@@ -32,6 +32,7 @@ constexpr double kLeastTollBytes = 192;
 constexpr double kLeastSplitBytes = 256;  // No piece is cut into smaller packets than this.
 // A system call to receive a packet and one to send it, on a core that the node has to itself.
 constexpr double kSecondsToHandlePacket = 5e-6;
+constexpr double kMostMachinesMeasured = 256;  // With a node on each.
 // Two such packets outlast most late wake-ups. They may cost this share of the time in depth.
 constexpr double kSecondsOfSteadyPacket = 0.8e-3;
 constexpr double kShareForSteadyPackets = 0.04;
@@ -41,14 +42,14 @@ double whole_depth(const Cost& cost) {
 }
 
 // Small packets make pipelines quick, and use up CPU. So each pays a toll, in bytes that a port
-// could have sent instead. Where nodes share cores, packets are sized as for one host: if there
-// are several, they have fewer cores or faster ports.
+// could have sent instead. The toll grows with the grid. Where nodes share cores, more of them do,
+// as if on one host. Among more machines, the slowest is slower, and it sets the pace for all.
 double toll_bytes(const Site& site) {
   const auto nodes = static_cast<double>(site.map.shape().size());
-  const double toll = nodes_share_cores(site)
-                          ? nodes * kCpuBytesOfPacket / kPortsOfCpu
-                          : kSecondsToHandlePacket * site.speed.bytes_per_second;
-  return std::max(toll, kLeastTollBytes);
+  constexpr double kTollOfNode = kCpuBytesOfPacket / kPortsOfCpu;
+  if (nodes_share_cores(site)) return std::max(nodes * kTollOfNode, kLeastTollBytes);
+  return std::max({std::min(nodes, kMostMachinesMeasured) * kTollOfNode,
+                   kSecondsToHandlePacket * site.speed.bytes_per_second, kLeastTollBytes});
 }
 
 // An emulated port takes two packets in advance, and stands idle if its node wakes later than those

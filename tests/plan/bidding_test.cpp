@@ -90,12 +90,14 @@ TEST(Choice, OfTheMainJobsSumIsNeverOneRingOfAllNodes) {
   }
 }
 
-TEST(Packets, WithoutRoutersOweNothingToOtherNodesThatMightShareAHost) {
+TEST(Packets, WithoutRoutersGrowWithTheGridOnlyAsFarAsWasMeasured) {
   const auto packet = [](Shape shape) {
     return chosen(without_routers(whole(shape)), Collective::halo, 1'000'000)
         .prediction.packet_bytes;
   };
-  EXPECT_EQ(packet({4, 4}), packet({32, 32}));
+  EXPECT_EQ(packet({4, 4}), packet({8, 8}));
+  EXPECT_LT(packet({8, 8}), packet({16, 16}));
+  EXPECT_EQ(packet({16, 16}), packet({32, 32}));
 }
 
 }  // namespace
