@@ -28,5 +28,5 @@ target_link_libraries(gridcast PRIVATE gridcast_runtime)
 target_link_options(gridcast PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                                      LINKER:-z,nodelete)
 set_target_properties(gridcast PROPERTIES VERSION ${PROJECT_VERSION}
-                      SOVERSION ${PROJECT_VERSION_MAJOR}
+                      SOVERSION 1  # Raise it whenever a struct of gridcast.h changes.
                       LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
