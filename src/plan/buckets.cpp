@@ -58,10 +58,30 @@ struct ColumnTrees {
   Edges totals;
 };
 
+// The tree that goes both ways round a closed column from `root`, as far as a cut. There is none if
+// the column has no cut.
+Edges tree_up_to_cut(const Map& map, const Line& column, NodeId root) {
+  const std::size_t size = column.size();
+  const std::size_t start = std::ranges::find(column.nodes, root) - column.nodes.begin();
+  const auto at = [&](std::size_t place) { return column.nodes[(start + place) % size]; };
+  Edges edges;
+  for (std::size_t place = 0; place < size; ++place) {
+    const std::optional<Direction> way = map.shape().direction(at(place), at(place + 1));
+    if (way && map.is_cut(at(place), *way)) {
+      for (std::size_t back = size - 1; back > place; --back)
+        edges.push_back({at(back + 1), at(back)});
+      return edges;
+    }
+    edges.push_back({at(place), at(place + 1)});
+  }
+  return {};
+}
+
 // Long pieces leave the columns less time, and come in larger bursts. So each closed column is
 // opened at a row of its own, and summed from both ends to the middle. A piece then meets half as
 // many stalls between machines, and the columns' bursts reach a machine at different times.
-ColumnTrees column_trees(const Lattice& lattice, const Pace& pace) {
+// Totals are only copied, so theirs may open at a cut instead, and then need no way round it.
+ColumnTrees column_trees(const Map& actual, const Lattice& lattice, const Pace& pace) {
   constexpr std::size_t kLeastHeight = 8;  // Shorter columns measured slower for it.
   if (!pace.staggers_columns || !lattice.columns.front().closed() ||
       lattice.height() < kLeastHeight)
@@ -71,7 +91,10 @@ ColumnTrees column_trees(const Lattice& lattice, const Pace& pace) {
     Line opened{.nodes = lattice.columns[column].nodes};
     const auto first = static_cast<std::ptrdiff_t>(column * lattice.height() / lattice.width());
     std::ranges::rotate(opened.nodes, opened.nodes.begin() + first);
-    add_column_trees(opened, trees.sums, trees.totals);
+    Edges totals;
+    add_column_trees(opened, trees.sums, totals);
+    const Edges past_cut = tree_up_to_cut(actual, opened, opened.nodes[opened.size() / 2]);
+    std::ranges::copy(past_cut.empty() ? totals : past_cut, std::back_inserter(trees.totals));
   }
   return trees;
 }
@@ -275,7 +298,7 @@ void allreduce(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t
   for (Share& piece : pieces) piece.front().lag = pace.lag;
   const Flows totals = row.collect(pieces);
 
-  const ColumnTrees trees = column_trees(lattice, pace);
+  const ColumnTrees trees = column_trees(plan.actual().map(), lattice, pace);
   const Fork up = flows_up(plan, trees.sums, owned, pace.column_window);
   const Fork down = flows_down(plan, trees.totals, owned, pace.column_window);
   allreduce_along(plan, up, down, deal.hand(row.position()), deal.rounds(), row_sum, totals);

@@ -75,8 +75,9 @@ Site on_machines(const Map& map, Forwarding forwarding) {
 }
 
 // Of what the planner chooses by itself, as the verifier counts them.
-Loads loads_of(const Site& site, Collective collective, NodeId root = {}) {
-  const Problem problem = problem_on(site, collective, kLong, root);
+Loads loads_of(const Site& site, Collective collective, NodeId root = {},
+               std::size_t elements = kLong) {
+  const Problem problem = problem_on(site, collective, elements, root);
   const Verdict verdict = prove(site, problem).verdict;
   EXPECT_TRUE(verdict) << verdict.complaint;
   std::vector<double> taken_in(site.placement.machines());
@@ -120,6 +121,23 @@ TEST(BetweenMachines, ARingClosesOverItsOwnRowPastACut) {
     Map map(kGrid);
     map.cut(node_id(node), Direction::east);
     expect_light(on_machines(map, Forwarding::router), 1);
+  }
+}
+
+TEST(BetweenMachines, OnlySumsAndNotTotalsGoTheLongWayRoundTwoRowsThatAreCutApart) {
+  static constexpr std::size_t kMainJob = 16'000'000;
+  const auto order_on = [](const Site& site) {
+    return prove(site, problem_on(site, Collective::allreduce, kMainJob, {}))
+        .verdict.combining_order;
+  };
+  for (const int row : {0, 5, kGrid.rows - 1}) {
+    SCOPED_TRACE(row);
+    Map map(kGrid);
+    for (int column = 0; column < kGrid.columns; ++column)
+      map.cut(kGrid.node(row, column), Direction::south);
+    const Site site = on_machines(map, Forwarding::router);
+    EXPECT_LT(loads_of(site, Collective::allreduce, {}, kMainJob).machine, 3.15);
+    EXPECT_EQ(order_on(site), order_on(on_machines(Map(kGrid), Forwarding::router)));
   }
 }
 
