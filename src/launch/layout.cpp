@@ -80,6 +80,19 @@ std::vector<Machine> list_machines(const Hosts& hosts, std::size_t count, std::s
   return machines;
 }
 
+// Only one machine would fail to listen, and all the others would wait for it.
+void refuse_launchers_ports(const Wiring& wiring, const Hosts& hosts, std::size_t machines,
+                            std::size_t first_port) {
+  for (const runtime::NodeAddress& node : wiring) {
+    const std::size_t port = node.main.port;
+    if (port < first_port || port >= first_port + machines) continue;
+    if (hosts[(port - first_port) / (machines / hosts.size())] != node.main.host) continue;
+    throw std::invalid_argument(fmt::format(
+        "the wiring has {}:{}, but the launchers use ports {} to {}; move them with --port",
+        node.main.host, port, first_port, first_port + machines - 1));
+  }
+}
+
 // The machine of each rank. Nodes go where the settings place them, if that is on as many machines
 // as there are.
 std::vector<std::size_t> share_out(const Job& job, const Hosts& hosts, const Wiring& wiring,
@@ -148,6 +161,8 @@ Layout::Layout(const Job& job) : addresses(read_wiring(job)) {
   // Each launcher has a port of its own, and each host's nodes have the ports after all those.
   const std::size_t first_port = job.cluster.first_port == 0 ? kFirstPort : job.cluster.first_port;
   machines = list_machines(hosts, task ? task->count : hosts.size(), first_port);
+  if (!job.cluster.wiring.empty())
+    refuse_launchers_ports(addresses, hosts, machines.size(), first_port);
   const runtime::Settings given = given_settings(job);
   job_name = given.job_name;
   if (job_name.empty()) {

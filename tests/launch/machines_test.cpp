@@ -106,6 +106,14 @@ TEST_F(Machines, AWiringFileSaysWhichNodesEachOneRunsAndTurnsEmulationOff) {
             "[1] false\n[2] false\n");
 }
 
+TEST_F(Machines, AllRefuseAWiringThatTakesOneLaunchersPort) {
+  EXPECT_THAT(run(R"(printf "$A:9001\n$B:9001\n" > wiring
+        gridcast run --grid 1x2 --wiring wiring --port 9000 --key-file key --patience 1s \
+          --machine $A -- true 2>&1)")
+                  .output,
+              HasSubstr("the launchers use ports 9000 to 9001"));
+}
+
 TEST_F(Machines, ThePlacementCountsHostsAndNotTasks) {
   EXPECT_EQ(run(fmt::format(R"(export SLURM_STEP_NUM_TASKS=4 SLURM_STEP_NODELIST=$A,$B
         for task in 0 1 2 3; do
