@@ -55,8 +55,8 @@ bool applies(const Ground& ground, const Problem& problem) {
 }
 
 // A lane takes its teeth in turn, a piece of each. So where a port has nothing else to send, a sum
-// waits at each hop of its tooth for a piece of another. That is so in a reduce, and in the middle of
-// a line, which waits for its ends. An allreduce keeps all ports of a ring busy from the start.
+// waits at each hop of its tooth for a piece of another. That is so in a reduce, and in the middle
+// of a line, which waits for its ends. An allreduce keeps all ports of a ring busy from the start.
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   if (!applies(ground, problem)) return std::nullopt;
   const Combs& combs = combs_for_sums(ground, problem);
@@ -99,7 +99,12 @@ Cost least_cost(const Ground& ground, const Problem& problem) {
 void write(Plan& plan) {
   const Combs& sums = combs_for_sums(plan.ground(), plan.problem());
   if (plan.problem().collective == Collective::reduce) return write_sums(plan, sums, nullptr);
-  const Ground& for_totals = plan.actual().members_are_connected() ? plan.actual() : plan.ground();
+  // Where the cuts change nothing, the ground may have laid the same combs already.
+  const Frame frame(plan.ground().shape(), lie_of_rows(plan.ground()));
+  const bool differs = plan.actual().members_are_connected() &&
+                       (closes_lines(plan.actual()) != closes_lines(plan.ground()) ||
+                        map_for_combs(plan.actual(), frame) != plan.ground().own_map());
+  const Ground& for_totals = differs ? plan.actual() : plan.ground();
   write_sums(plan, sums, &for_totals.layout<CombsFor<Travel::from_origin>>());
 }
 

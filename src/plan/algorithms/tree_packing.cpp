@@ -85,9 +85,25 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   return cost;
 }
 
+// The trees use all links about alike. This is half of what would then leave an average machine, as
+// the bytes that a port could send meanwhile.
+double least_for_networks(const Ground& ground, const Problem& problem) {
+  const Site& site = ground.site();
+  if (site.placement.machines() == 1) return 0;
+  double links_out = 0;
+  for (const NodeId member : ground.members()) {
+    for (const NodeId next : ground.own_map().around(member))
+      links_out += site.placement.separates(member, next) ? 1 : 0;
+  }
+  const double bytes = mean_port_bytes(site, problem) * links_out / kDirections.size() /
+                       static_cast<double>(site.placement.machines());
+  return bytes / 2 * site.speed.bytes_per_second / capacity(site, {Resource::Kind::machine_out});
+}
+
 Cost least_cost(const Ground& ground, const Problem& problem) {
   Cost cost = cost_of_height(ground, problem, ground.least_radius());
-  cost.port_bytes += bound_of(ground, problem).port_bytes;
+  cost.port_bytes =
+      std::max(bound_of(ground, problem).port_bytes, least_for_networks(ground, problem));
   return cost;
 }
 

@@ -109,7 +109,7 @@ class Packer {
     for (const NodeId node : nodes_) {
       for (const Direction way : kDirections) {
         const bool is_nearer = hops_[index(wiring_.head(node, way))] < hops_[index(node)];
-        nearer_[link_index(node, way)] |= is_nearer ? bit : 0;
+        nearer_[link_index(node, way)] |= static_cast<TreeSet>(is_nearer) << tree;
       }
     }
   }
@@ -198,19 +198,13 @@ Packing::Packing(const Map& map, std::size_t trees, std::optional<NodeId> root)
   for (std::size_t tree = 0; tree < trees; ++tree) packer.grow(tree, origins_[tree]);
   packer.balance(2 * static_cast<int>(trees));
   most_links_ = packer.most_links();
-  for (std::size_t tree = 0; tree < trees; ++tree) {
-    if (root) turn_toward(tree, *root);
-    height_ = std::max(height_, height_of(tree));
-  }
+  finish(root);
 }
 
 Packing::Packing(Wiring wiring, std::vector<NodeId> origins, std::vector<TreeSet> parents,
                  std::optional<NodeId> root)
     : wiring_(std::move(wiring)), origins_(std::move(origins)), parents_(std::move(parents)) {
-  for (std::size_t tree = 0; tree < trees(); ++tree) {
-    if (root) turn_toward(tree, *root);
-    height_ = std::max(height_, height_of(tree));
-  }
+  finish(root);
   for (std::size_t number = 0; number < wiring_.shape().size(); ++number) {
     const NodeId node = node_id(number);
     std::size_t links = node == root ? trees() : 0;
@@ -220,13 +214,54 @@ Packing::Packing(Wiring wiring, std::vector<NodeId> origins, std::vector<TreeSet
   }
 }
 
-std::size_t Packing::height_of(std::size_t tree) const {
-  NodeId last = origin(tree);
-  descend(tree, [&](NodeId, NodeId child) { last = child; });
-  std::size_t hops = 0;
-  for (; const std::optional<Direction> up = parent(tree, last); ++hops)
-    last = wiring_.head(last, *up);
-  return hops;
+void Packing::finish(std::optional<NodeId> root) {
+  for (std::size_t tree = 0; root && tree < trees(); ++tree) turn_toward(tree, *root);
+  children_.resize(parents_.size());
+  for (std::size_t link = 0; link < parents_.size(); ++link) {
+    const NodeId parent = wiring_.head(tail_of(link), direction_of(link));
+    children_[link_index(parent, opposite(direction_of(link)))] |= parents_[link];
+  }
+  // All trees at once, a level at a time. Each node holds the trees in which it is on that level.
+  std::vector<TreeSet> level(wiring_.shape().size());
+  std::vector<TreeSet> below(level.size());
+  std::vector<NodeId> nodes;
+  for (std::size_t tree = 0; tree < trees(); ++tree) {
+    if (level[index(origin(tree))] == 0) nodes.push_back(origin(tree));
+    level[index(origin(tree))] |= TreeSet{1} << tree;
+  }
+  for (std::vector<NodeId> next;; ++height_) {
+    next.resize(nodes.size() * kDirections.size());
+    std::size_t count = 0;
+    for (const NodeId node : nodes) {
+      const TreeSet here = std::exchange(level[index(node)], 0);
+      for (const Direction way : kDirections) {
+        const NodeId child = next[count] = wiring_.head(node, way);
+        const TreeSet arriving = here & to_child(node, way);
+        count += static_cast<std::size_t>(below[index(child)] == 0) & (arriving != 0 ? 1U : 0U);
+        below[index(child)] |= arriving;
+      }
+    }
+    if (count == 0) return;
+    next.resize(count);
+    nodes.swap(next);
+    level.swap(below);
+  }
+}
+
+// Every neighbour is written down, and only children are kept. No processor could predict a branch
+// here, and every node walks these trees whenever the map changes.
+std::vector<Link> Packing::links_of(std::size_t tree) const {
+  std::vector<Link> links(wiring_.shape().size() + 1);
+  std::size_t count = 0;
+  NodeId node = origin(tree);
+  for (std::size_t next = 0; next <= count; node = links[next++].second) {
+    for (const Direction way : kDirections) {
+      links[count] = {node, wiring_.head(node, way)};
+      count += to_child(node, way) >> tree & 1U;
+    }
+  }
+  links.resize(count);
+  return links;
 }
 
 void Packing::turn_toward(std::size_t tree, NodeId root) {

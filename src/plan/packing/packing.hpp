@@ -35,23 +35,12 @@ class Packing {
 
   // The trees in which the node's neighbour that way is its parent, or its child.
   TreeSet to_parent(NodeId node, Direction way) const { return parents_[link_index(node, way)]; }
-  TreeSet to_child(NodeId node, Direction way) const {
-    const NodeId neighbour = wiring_.head(node, way);
-    return neighbour == node ? 0 : to_parent(neighbour, opposite(way));
-  }
+  TreeSet to_child(NodeId node, Direction way) const { return children_[link_index(node, way)]; }
   std::optional<Direction> parent(std::size_t tree, NodeId node) const;
   // Calls visit(parent, child) for each of a tree's links, in breadth-first order.
   template <class Visit>
   void descend(std::size_t tree, Visit visit) const {
-    std::vector<NodeId> reached = {origin(tree)};
-    reached.reserve(wiring_.shape().size());
-    for (std::size_t next = 0; next < reached.size(); ++next) {
-      const NodeId node = reached[next];
-      for (const Direction way : kDirections) {
-        if (holds(to_child(node, way), tree))
-          visit(node, reached.emplace_back(wiring_.head(node, way)));
-      }
-    }
+    for (const auto& [parent, child] : links_of(tree)) visit(parent, child);
   }
   // The way from `node` to the child whose subtree holds `other`, if there is one.
   std::optional<Direction> toward(std::size_t tree, NodeId node, NodeId other) const;
@@ -63,12 +52,14 @@ class Packing {
   std::size_t most_links() const { return most_links_; }
 
  private:
-  std::size_t height_of(std::size_t tree) const;
+  std::vector<Link> links_of(std::size_t tree) const;
+  void finish(std::optional<NodeId> root);
   void turn_toward(std::size_t tree, NodeId root);
 
   Wiring wiring_;
   std::vector<NodeId> origins_;
-  std::vector<TreeSet> parents_;  // By link_index.
+  std::vector<TreeSet> parents_;   // By link_index.
+  std::vector<TreeSet> children_;  // The same, seen from the other end.
   std::size_t height_ = 0;
   std::size_t most_links_ = 0;
 };
