@@ -1,5 +1,7 @@
 # Choosing an algorithm
 
+This is the earlier model. [model-of-load.md](model-of-load.md) has the one that replaced it.
+
 ## The problem
 
 The planner scored each algorithm before routing, so it never saw relays. Without routers it took

@@ -1,0 +1,73 @@
+# One model of load
+
+## The problem
+
+The planner of [choosing.md](choosing.md) knew ports and nothing else, so one dead node could send a row's whole ring through
+the next machine. Where it had to guess, each algorithm had a correction of its own, and `Cost` had 17 fields. It took the
+1,023-deep `ring` for 105 of the 1,024 single deaths.
+
+Now a routed plan puts a load on ports, links and machines' networks, and its time follows from the fullest, its depth and its
+packets. [algorithms.md](../docs/algorithms.md#the-cost-model) gives the formulas and works one prediction through. An algorithm
+says only what it can count from its layout. Raw figures are in [results/model-of-load](../results/model-of-load).
+
+## What the first version missed
+
+With the corrections gone and the combs added, 97.5% of simulated choices were within 10% of the best, and the worst was 1.69. On
+1,024 real processes, 13 of 36 choices were more than 5% behind, and the worst 21%.
+
+I expected real processes to differ from the simulator by their CPU. They hardly do: the same runs simulated were on average 4%
+of the bound quicker, where predictions were off by up to 40%. So the fault was in the depths, and the simulator could mend it.
+
+| what a model may count | misses in about 8,200 cases | at 32x32, over 4% |
+| --- | --- | --- |
+| One depth for each algorithm, as it was | 266 | 24 of 60 |
+| A depth and a queue, all fitted to the times | 193 | 5 of 60 |
+| The same, fitted to the choices: 108 free numbers | 99 | 6 of 72 |
+| **The same in round numbers, for the few algorithms that queue** | 122 to 142 | 1 |
+
+The cases are those of seeds 5 and 6 that have a choice. The last row allows for crowding and stalls on the large grids.
+
+- **A queue is not depth.** Packed trees wait about three packets a hop in a long broadcast and one in a short one, since a packet
+  waits only at a port that is busy. So `queued` counts for the share of the time that an average port is busy.
+- **A line of combs waits for whole pieces.** Its sum took 1.54 where 1.15 was predicted.
+- **Two trips hide each other.** A snake's sum is a third shallower than its broadcast. Its packets are still sized for the whole
+  depth (`hidden_depth`), since larger ones simulate slower.
+- **Handling packets was charged four times too high, or more.** Bytes through routers keep their price. At a quarter of it, the
+  healthy main job took `forked-chains`, which [does worse when CPU is stolen](shallow-trees.md).
+
+The packets a hop for packed trees, the snake's unpaced reduce, and the head start of overlapped scatter/collect are fitted, and
+not derived.
+
+## Where it stands
+
+| | aim | before | now |
+| --- | --- | --- | --- |
+| Simulated choices within 10% of the best; the worst | 99%; 1.5 | 97.5%; 1.69 | 99.13%; 1.44, on a fresh seed |
+| Single deaths that take `ring`, in each of six settings | 0 | 105 | 0 |
+| Real processes: choices within 5% of the best; the worst | all | 23 of 36; 1.21 | 55 of 58; 1.14 |
+| `port`, a node on each machine: one cut; healthy | 1.08 | 1.056 to 1.086; 1.016 | 1.051 to 1.078; 1.015 |
+| Planning, in ms | 10 | | 3 healthy, and 5 to 20 otherwise: **missed** |
+
+The sweep leaves out 32x32 from 10 MB up, and its margin is thin. A sixth of its misses are scatters that `direct` would win, which
+runs only when asked for. The race on real processes ran only the rivals that were predicted at least 2% under the choice's real time,
+and never `ring`, which had taken 1.7 to 4.4 there.
+
+The misses there are all where router bytes are misjudged. A sum beside a dead column avoids combs for their routers' bytes, which
+at scale 32 cost little. A snake through a map's one link is slower on real processes than in simulation. And after a cut
+`forked-chains` is sometimes quicker than it scores.
+
+**Planning.** Laying one set of trees or combs takes 1 to 2.5 ms, and routing it about 1 ms. A sum with close rivals lays each of
+them, and then again with a cut. Two designs did not bring that under 10 ms:
+
+1. Cheaper walks, a bound that rules out packed trees between machines, and reusing combs. They are in, and change no plan. On a busy
+   machine `damaged.toml` with a row on each machine went from 14 to 8.5 ms, and a mesh from 20 to 11.
+2. No trial with a cut on a torus with routers, and none for a small gain. It left meshes as slow as they were, and gave a
+   sum with one dead node to `tree-packing`, so it is not in.
+
+The next thing to try is to keep a reduction's bid from one map to the next while its members stay the same.
+
+## Known faults
+
+- Without routers, a hole in the row next to the root's can make a broadcast's combs 470 deep (`--dead 45 --forwarding port
+  --placement rows`). The model sees it, and predicts 1.17 of the bound.
+- The model does not count the wait for a turn to borrow links.
