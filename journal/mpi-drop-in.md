@@ -1,5 +1,8 @@
 # The MPI drop-in
 
+This is the first version, which took every call. [taking-calls.md](taking-calls.md) has what replaced its
+rule, its communicators and its way of waiting.
+
 ## What it gains
 
 `tools/mpi_timestep.cpp`, unchanged, at scale 10 on the kernel's torus at 100 Mbit/s, with only
@@ -82,7 +85,6 @@ suite, 25 seeds of 1,000 calls, on six shapes with up to six ranks a node, showe
 
 ## Weak or untested
 
-- User-defined operations, `Comm_idup` and `Comm_create_group` stay with the host.
 - It has run on at most 256 ranks, in network namespaces of one machine.
 - Both launchers end a job when a rank dies, so the test of a death hides it behind a shell. Its first
   form relied on `-disable-auto-cleanup`, under which MPICH's launcher killed the survivors anyway.

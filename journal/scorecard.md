@@ -162,7 +162,7 @@ Behaviour:
 - A lost machine's nodes are listed as `evicted`, and a killed rank's counts for that timestep are lost.
 - One hang of real processes was never explained. It probably mixed two builds, which now refuse each
   other.
-- The MPI drop-in leaves nonblocking collectives and user-defined operations to the host. Fortran and
+- The MPI drop-in leaves nonblocking collectives to the host. Fortran and
   Python have no custom operations. Slow links are found only under emulation.
 
 Not tested: a trace in Perfetto itself (only its structure); Slurm, `mpirun`, real wiring, the drop-in,
