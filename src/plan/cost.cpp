@@ -36,28 +36,34 @@ constexpr double kMostMachinesMeasured = 256;  // With a node on each.
 // Two such packets outlast most late wake-ups. They may cost this share of the time in depth.
 constexpr double kSecondsOfSteadyPacket = 0.8e-3;
 constexpr double kShareForSteadyPackets = 0.04;
+constexpr double kTollsOfSteadyPacket = 28;  // Where a node has a core to itself.
 
 double whole_depth(const Cost& cost) {
   return std::max(cost.depth + cost.queued + cost.hidden_depth, 1.0);
 }
 
-// Small packets make pipelines quick, and use up CPU. So each pays a toll, in bytes that a port
-// could have sent instead. The toll grows with the grid. Where nodes share cores, more of them do,
-// as if on one host. Among more machines, the slowest is slower, and it sets the pace for all.
-double toll_bytes(const Site& site) {
+// Where nodes share cores, a larger grid has more on each, as if on one host. Where they do not,
+// the slowest of more machines is slower, and it sets the pace for all.
+double toll_of_grid(const Site& site) {
   const auto nodes = static_cast<double>(site.map.shape().size());
-  constexpr double kTollOfNode = kCpuBytesOfPacket / kPortsOfCpu;
-  if (nodes_share_cores(site)) return std::max(nodes * kTollOfNode, kLeastTollBytes);
-  return std::max({std::min(nodes, kMostMachinesMeasured) * kTollOfNode,
-                   kSecondsToHandlePacket * site.speed.bytes_per_second, kLeastTollBytes});
+  return (nodes_share_cores(site) ? nodes : std::min(nodes, kMostMachinesMeasured)) *
+         kCpuBytesOfPacket / kPortsOfCpu;
+}
+
+// Small packets make pipelines quick, and use up CPU. So each pays a toll, in bytes that a port
+// could have sent instead.
+double toll_bytes(const Site& site) {
+  const double on_own_core = kSecondsToHandlePacket * site.speed.bytes_per_second;
+  return std::max({toll_of_grid(site), nodes_share_cores(site) ? 0 : on_own_core, kLeastTollBytes});
 }
 
 // An emulated port takes two packets in advance, and stands idle if its node wakes later than those
-// last. On fast links that calls for larger packets, if a little more depth pays for them. A node
-// with cores of its own is seldom that late.
+// last. A machine of its own is late when packets come faster than its core can handle them. Both
+// call for larger packets, if a little more depth pays for them.
 double packet_for_late_nodes(double packet, const Cost& cost, const Site& site) {
-  if (!nodes_share_cores(site)) return packet;
-  const double wanted = kSecondsOfSteadyPacket * site.speed.bytes_per_second;
+  const double wanted = nodes_share_cores(site)
+                            ? kSecondsOfSteadyPacket * site.speed.bytes_per_second
+                            : kTollsOfSteadyPacket * toll_of_grid(site);
   const double affordable = packet + kShareForSteadyPackets * cost.port_bytes / whole_depth(cost);
   return affordable < wanted / 3 ? packet : std::max(packet, std::min(wanted, affordable));
 }
