@@ -99,3 +99,56 @@ machine has a price, and the same flow takes the three hops round the cut.
 My first price doubled with each twelfth of the plan's time. It spread relays worse than the old rule: the busiest
 port carried 1.30 of its bound, where a test allows 1.23. An exponential treats a small overload as nearly linear. A fourth
 power of the overload is as steep at every scale.
+
+## Two rows cut apart
+
+A whole torus keeps the bucket algorithm, and a cut may not change that. With a whole boundary cut, each column's sum and its
+total both went the long way round, through every machine. The sum took 3.25 to 3.49 in five draws, and the timestep up to 6.99.
+Totals are only copied, so they now go both ways from the column's root as far as the cut, and the sum takes 2.63 to 2.76.
+
+## On 32 machines
+
+[The machines](../results/damaged-machines/README.md) were virtual ones of 8 cores, with a row on each. **No set passed `gridcast check`**,
+in seven tries among 42 machines: each time a host took over 10% of the CPU of one to four of them, and seldom the same ones.
+Every byte was right, with no conflict. Each figure is the median timestep of one run, and each set's runs took turns.
+
+| set | healthy | one dead node | one cut |
+| --- | --- | --- | --- |
+| a: hosts took up to 46% of three machines | 5.31, 5.72, 5.82 | 6.29, 5.86, 5.90 | 7.07, 5.92, 5.47 |
+| b: without those | 5.05, 5.16, 5.08 | 5.25, 5.91, 5.93 | 5.21, 5.56, 5.08 |
+| `7ce3f8c` there | | 7.26 | |
+| c: with large packets | 5.11, 5.10, 5.08 | **5.27, 5.17, 5.20** | |
+| b, with emulation off | 5.41 | 4.73 | 4.71 |
+
+In set b a dead node cost 70 CPU seconds a timestep, which the simulator cannot see, and so stolen CPU hurt far more. One hole opens
+rings in many rows, for a comb or two. I had counted any such ring as a line, and lines get packets of 100 kB where rings get 250. With
+the ring's packets the excess is 35 s, and the simulated sum gains 0.04 as well. Set c was also calmer than b, so its times do not prove the gain.
+
+The 7.07 is a cut in the row of a machine that had lost up to 28% of its CPU. A ring that closes over its own row has each of that
+machine's emulated routers copy the whole traffic once more, which the model does not price between machines.
+
+A machine that came back took one map, and 5.34 and 5.72 s for that timestep. Losing its power had cost 6.46 and 10.0.
+
+## On 256 machines without routers
+
+One core and 100 Mbit/s each, 16x16 at scale 10. They failed `check` too, for stolen CPU. The aim was a median under 6 s after a cut or a loss.
+
+| | healthy | one cut | one dead |
+| --- | --- | --- | --- |
+| `7ce3f8c` | 5.81 | | |
+| `row-column-halves` for the sum, as it had | | 6.60 | |
+| combs | 5.87 | 6.61 | 6.30 |
+| `tree-packing`, in packets of 10 kB | 6.36 | 6.38, 6.46 | 6.44 |
+| with windows 4 times as wide; and a timetable twice as slack | | 6.52; 6.30 | |
+| with the measured `latency` | | 6.31 | |
+| with packets of 20 kB; and wider windows | | 5.93; 5.85 | |
+| with packets of 30 kB | | 6.22 | |
+| **with packets of 18 kB, and real faults** | **5.84** | **5.88** | **5.89** |
+
+I expected the windows to be the cause, as they had been for `fences`. It was the CPU: a packet costs these machines about 40 us, where
+the model assumed 5, and the slowest of 256 sets the pace. So a packet's toll now grows with the number of machines. It stops growing at 256. Carried on to 1,024, which
+nobody has measured, it would take the simulated healthy job from 1.016 of its bound to 1.032, and one cut from 1.056 to 1.077.
+When the model later counted queues at busy ports, the broadcast's packets fell back to 11 kB. So a long collective there also
+keeps packets of 28 tolls, which is the 18 kB that was measured, if that costs under 4% in depth.
+
+The margin is thin: 4 of the 24 timesteps without a new fault missed the window. The one in which the machine was destroyed took 12.9 s.
