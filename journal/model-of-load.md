@@ -50,9 +50,10 @@ not derived.
 
 The sweep leaves out 32x32 from 10 MB up, and its margin is thin. A sixth of its misses are scatters that `direct` would win, which
 runs only when asked for. The race on real processes ran only the rivals that were predicted at least 2% under the choice's real time,
-and never `ring`, which had taken 1.7 to 4.4 there.
+and never `ring`, which had taken 1.7 to 4.4 there. It covers 29 of the 30 maps, each at one of the two scales, so half of it is still to be run.
+The first race had other draws and only 18 runs, so the two columns are not like for like.
 
-The misses there are all where router bytes are misjudged. A sum beside a dead column avoids combs for their routers' bytes, which
+All three misses there involve flows through many routers. A sum beside a dead column avoids combs for their routers' bytes, which
 at scale 32 cost little. A snake through a map's one link is slower on real processes than in simulation. And after a cut
 `forked-chains` is sometimes quicker than it scores.
 
