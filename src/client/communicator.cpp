@@ -103,7 +103,9 @@ Split split_by(Handle& handle, SplitBy by, std::string_view name, engine::SplitC
 Handle::Handle(std::shared_ptr<Session> session, std::shared_ptr<Standing> standing)
     : session(std::move(session)), standing(std::move(standing)) {}
 
-Handle::~Handle() { session->close(identity()); }
+Handle::~Handle() {
+  if (closes) session->close(identity());
+}
 
 Communicator Access::communicator(std::shared_ptr<Handle> handle) {
   Communicator communicator;
@@ -183,7 +185,9 @@ Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks)
   Outcome outcome = post(*child, {}, [&](Pending&) {
                       return engine::Issue{.name = opened.name, .subgroup = opened.roster};
                     }).wait();
-  if (outcome.peek() != Error::none) return {std::move(outcome)};
+  // A failure opens nothing, and a rank that has come back may yet reopen() one that it had before.
+  child->closes = outcome.peek() == Error::none;
+  if (!child->closes) return {std::move(outcome)};
   return {std::move(outcome), Access::communicator(child)};
 }
 

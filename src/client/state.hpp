@@ -91,6 +91,7 @@ struct Handle {
   std::shared_ptr<Session> session;
   std::shared_ptr<Standing> standing;
   std::optional<Duration> deadline;
+  bool closes = true;           // Whether its end closes the communicator.
   ProcessMutex children_mutex;  // Threads that have rejoined share a world, and reopen from it.
   std::map<std::string, std::weak_ptr<Handle>, std::less<>> children;
 };

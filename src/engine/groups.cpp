@@ -86,9 +86,11 @@ void Groups::issue(Slot slot, Issue call) {
 // - If a member is lost meanwhile, the nodes that had opened the subgroup fail the barrier and
 //   forget it. The others fail it here, since they too have held the map that lacked the member.
 //
+// A rank that has come back fails here too, even if its node was admitted to that very subgroup.
+//
 // Returns the call's outcome if it fails at once.
 std::optional<Finished> Groups::open_subgroup(const Issue& call) {
-  if (call.subgroup.empty() || find(call.communicator)) return std::nullopt;
+  if (call.subgroup.empty()) return std::nullopt;
   const Group* world = find(CommunicatorId::world);
   if (!world) return std::nullopt;
   const std::vector<Rank> roster = call.subgroup.expand();
@@ -100,6 +102,7 @@ std::optional<Finished> Groups::open_subgroup(const Issue& call) {
   if (!absent.empty()) {
     return Finished{call.communicator, call.sequence, Error::membership_changed, RankList(absent)};
   }
+  if (find(call.communicator)) return std::nullopt;
   const auto family = std::make_shared<Family>(Family::subgroup(call.name, call.subgroup));
   open({call.communicator, call.subgroup, family}, world->map());
   replay_for_unborn();

@@ -78,5 +78,29 @@ TEST(Subgroups, ALostMemberFailsItAlikeOnEarlyAndLateMembers) {
   open_around([](sim::Simulation& job) { job.restart(node_id(10)); }, fails);
 }
 
+// A program that starts again from its top opens it anew, although the others still hold it.
+TEST(Subgroups, ARestartedMemberThatOpensOneAgainIsToldThatItWasAbsent) {
+  constexpr std::array kRanks = {0, 1, 2};
+  sim::Simulation simulation({.first_map = Map({2, 2})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator all =
+        (world.rejoined() ? world.reopen("all") : world.duplicate("all").communicator).value();
+    if (world.rank() == 3) return process.sleep(10s);
+    Split split = all.subgroup("part", kRanks);
+    if (world.rejoined()) {
+      EXPECT_EQ(split.outcome.error(), Error::membership_changed);
+      EXPECT_THAT(split.outcome.left(), ElementsAre(2));
+      split.communicator = world.reopen("part");
+    }
+    Communicator part = split.communicator.value();
+    process.sleep(world.rejoined() ? 0s : 5s);
+    while (!part.barrier()) continue;
+    expect_sum_of_ones(part);
+    EXPECT_EQ(part.members().size(), 3U);
+  });
+  simulation.after(1s, [&] { simulation.restart(node_id(2)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
 }  // namespace
 }  // namespace gridcast
