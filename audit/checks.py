@@ -72,15 +72,40 @@ def splits_as_asked(record):
 
 def _part(call, split, scenario):
     everyone, name = call.comm["ranks"], call.issue["name"]
-    if name in ("rows", "columns", "twin"):
+    if name in ("rows", "columns", "twin", "idle"):
         def line(rank):
             row, column = divmod(rank // scenario.ranks_per_node, scenario.columns)
-            return {"rows": row, "columns": column, "twin": 0}[name]
+            return {"rows": row, "columns": column}.get(name)
         return tuple(rank for rank in everyone if line(rank) == line(call.life[0]))
     asked = ((split.by_rank[rank].issue, rank) for rank in split.outcome["members"])
     alike = [(issue["key"], rank) for issue, rank in asked
              if issue["colour"] == call.issue["colour"]]
     return tuple(everyone[rank] for _, rank in sorted(alike) if call.issue["colour"] >= 0)
+
+
+def subgroups_agree(record):
+    called, first = {}, {}
+    for line in record.lines["subgroup_called"]:
+        called.setdefault((line["name"], line["life"][0]), line["time"])
+    for line in sorted(record.lines["subgroup_returned"], key=lambda line: line["time"]):
+        what = f"subgroup {line['name']} at {line['life']}"
+        if line["error"] in ENDINGS:
+            continue
+        # A rank that has come back always fails, even if its former self succeeded.
+        earliest, is_first_life = first.setdefault(line["name"], line), line["life"][1:] == (0, 1)
+        if is_first_life and line["error"] != earliest["error"]:
+            yield f"{what} gave {line['error']}, unlike at {earliest['life']}"
+        if line["error"] == "none":
+            if line["got"] != line["asked"]:
+                yield f"{what} has the ranks {line['got']}"
+            if any(called.get((line["name"], rank), math.inf) > line["time"]
+                   for rank in line["asked"]):
+                yield f"{what} succeeded before all had called"
+        else:
+            blamed = {line["asked"][rank] // record.scenario.ranks_per_node
+                      for rank in line["left"]}
+            if not blamed or not blamed <= record.scenario.exposed:
+                yield f"{what} gave {line['error']}, and blames the nodes {sorted(blamed)}"
 
 
 def nothing_partial(record):
@@ -310,13 +335,14 @@ def reached_its_aim(record):
     seen = {call.error for call in record.calls}
     seen |= {event for event, lines in record.lines.items() if lines}
     seen |= {"resent" for call in record.returned() if call.result["resent"]}
+    seen |= {"slow" for call in record.returned() if call.result["slow"]}
     seen |= {f"{call.issue['op']}={call.result['algorithm']}" for call in record.returned()}
     basic = "claim" if record.scenario.corner else "none"
     for wanted in sorted({basic, *record.scenario.expects} - seen):
         yield f"the scenario never produced `{wanted}`"
 
 
-CHECKS = (one_outcome, all_called, exact_result, splits_as_asked, nothing_partial,
+CHECKS = (one_outcome, all_called, exact_result, splits_as_asked, subgroups_agree, nothing_partial,
           buffers_given_back, same_bits, order, no_silent_change, root_gone, mismatch_named,
           late_named, only_delays, one_map, no_conflicts, no_reruns, majority_needed, admission,
           refusal_named, few_maps, claims_hold, no_hang, reached_its_aim, *long_checks.CHECKS)

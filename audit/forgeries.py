@@ -88,6 +88,15 @@ def _add(record, event, **fields):
     record.lines[event].append({"life": (0, 0, 1), "time": 0, "comm": "world@0", **fields})
 
 
+def _open_a_subgroup(record, *errors, callers=(0, 1), got=(0, 1), left=(1,)):
+    """With one rank a node, its second member is struck in the job, and its first never is."""
+    for rank in callers:
+        _add(record, "subgroup_called", name="forged", life=(rank, 0, 1))
+    for error in errors:
+        _add(record, "subgroup_returned", name="forged", error=error, asked=(0, 1), got=got,
+             left=left)
+
+
 FORGERIES = (
     (checks.one_outcome, lambda r: _a_result(r).update(error="root_gone")),
     (checks.one_outcome, lambda r: _a_result(r).update(members=(0, 1))),
@@ -96,6 +105,10 @@ FORGERIES = (
     (checks.exact_result, _drop_an_input),
     (checks.exact_result, _double_a_float),
     (checks.splits_as_asked, lambda r: _a_result(r, op="split").update(part=(1, 0, 1))),
+    (checks.subgroups_agree, lambda r: _open_a_subgroup(r, "none", "membership_changed")),
+    (checks.subgroups_agree, lambda r: _open_a_subgroup(r, "none", callers=(0,))),
+    (checks.subgroups_agree, lambda r: _open_a_subgroup(r, "none", got=(1, 0))),
+    (checks.subgroups_agree, lambda r: _open_a_subgroup(r, "membership_changed", left=(0,))),
     (checks.nothing_partial, lambda r: _a_failure(r).update(input=-1)),
     (checks.nothing_partial, lambda r: _a_failure(r).update(arena=0)),
     (checks.buffers_given_back, lambda r: setattr(_success(r).decided[0], "later", {"arena": 0})),

@@ -42,7 +42,8 @@ class Scenario:
     least_bytes: int = 0
     most_bytes: int = 400_000
     calls: int = 24  # The least number on the world.
-    splits: str = "rows,odd"  # Lasting communicators. Each has a thread of its own.
+    # Lasting communicators. Each has a thread of its own, but for "idle", which makes subgroups.
+    splits: str = "rows,odd"
     brief_splits: int = 12  # One world call in so many makes a communicator for three calls.
     misuse: int = 0  # One call in so many has a deviant rank, one a late rank, one wrong calls.
     idle: int = 0  # Before one call in so many all ranks idle, and before another, one rank.
@@ -87,8 +88,8 @@ class Scenario:
 
     def arithmetic(self):
         steering = [self.settings.get(key) for key in ("bandwidth", "latency", "emulate",
-                                                       "forwarding", "algorithms")]
-        return self.rows, self.columns, self.ranks_per_node, self.wrap, *steering
+                                                       "forwarding", "algorithms", "placement")]
+        return self.rows, self.columns, self.ranks_per_node, self.wrap, self.machines, *steering
 
     def without_faults(self):
         """It is long enough for each of the calls that repeat, after those that split."""

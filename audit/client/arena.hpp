@@ -6,6 +6,7 @@
 #include <bit>
 #include <cstring>
 #include <span>
+#include <thread>
 
 #include "script.hpp"
 
@@ -72,6 +73,14 @@ class Arena {
   std::span<std::byte> input() { return all().subspan(in_.at, in_.bytes); }
   std::span<std::byte> output() { return all().subspan(out_.at, out_.bytes); }
   bool output_touched() { return digest(output()) != blank_output_; }
+
+  // A request that works on copies must neither read nor write the caller's memory meanwhile.
+  void spoil_for(std::chrono::nanoseconds time) {
+    const auto invert = [&] { std::ranges::transform(memory_, memory_.begin(), std::bit_not()); };
+    invert();
+    std::this_thread::sleep_for(time);
+    invert();
+  }
 
  private:
   static constexpr std::size_t kGuard = 32;

@@ -20,7 +20,7 @@ class Caller {
  public:
   Caller(Communicator comm, Script script, int file)
       : comm_(std::move(comm)),
-        id_(comm_.name() + "@" + std::to_string(comm_.world_rank(0))),
+        id_(id_of(comm_)),
         script_(std::move(script)),
         file_(file),
         dice_(mix(script_.seed) + comm_.rank()) {
@@ -63,6 +63,7 @@ class Caller {
     if (step.late >= 0) comm_.set_deadline(kDeadline);
     open->request = start(call_of(*open));
     open->started = now_ns();
+    if (copies(open->sequence)) open->arena.spoil_for(1ms);
     comm_.set_deadline(std::nullopt);
     open_.push_back(std::move(open));
     for (const auto depth = dice_.below(4); open_.size() > depth;) finish_oldest();
@@ -80,22 +81,42 @@ class Caller {
     return outcome && ballot[0] == 1 && outcome.members().size() >= needed;
   }
 
-  // The name says how: "rows", "columns", "twin", or else by colours and keys that `salt` draws.
+  // The name says how: "rows", "columns", "twin" or "idle", or else by colours and keys that `salt`
+  // draws. One that begins with "most" lacks only a few pairs of ranks, and so may borrow links.
   std::optional<Communicator> split(const std::string& name, std::uint64_t salt) {
     drain();
     Dice dice(mix(salt) + comm_.rank());
-    const int colour = static_cast<int>(dice.below(7)) / 3 - (dice.one_in(8) ? 3 : 0);
-    const int key = static_cast<int>(dice.below(5)) - 2;
+    int colour = static_cast<int>(dice.below(7)) / 3 - (dice.one_in(8) ? 3 : 0);
+    int key = static_cast<int>(dice.below(5)) - 2;
+    if (name.starts_with("most")) {
+      Dice shared(mix(salt) + digest(std::as_bytes(std::span(name))));
+      colour = key = 0;
+      for (int few = 0; few < 2; ++few) {
+        if (Rank(shared.below(comm_.size())) / 2 == comm_.rank() / 2) colour = -1;
+      }
+    }
     const Sequence sequence = next();
     Line(file_, "issue")("comm", id_)("seq", sequence)("op", "split")("name", name)(
         "colour", colour)("key", key);
+    const bool is_whole = name == "twin" || name == "idle";
     gridcast::Split split = name == "rows"      ? comm_.split_rows()
                             : name == "columns" ? comm_.split_columns()
-                            : name == "twin"    ? comm_.duplicate(name)
+                            : is_whole          ? comm_.duplicate(name)
                                                 : comm_.split(name, colour, key);
     Line line(file_, "return");
     line("part", runs(split.communicator ? world_ranks(*split.communicator) : std::vector<Rank>()));
     describe(line, sequence, split.outcome);
+    return split.communicator;
+  }
+
+  std::optional<Communicator> subgroup(const std::string& name, const std::vector<Rank>& ranks) {
+    Line(file_, "subgroup_called")("name", name)("asked", ranks);
+    const gridcast::Split split = comm_.subgroup(name, ranks);
+    evicted_ |= gridcast::needs_rejoin(split.outcome.error());
+    Line(file_, "subgroup_returned")("name", name)("asked", ranks)("left",
+                                                                   runs(split.outcome.left()))(
+        "error", split.outcome ? "none" : gridcast::name(split.outcome.error()))(
+        "got", split.communicator ? world_ranks(*split.communicator) : std::vector<Rank>());
     return split.communicator;
   }
 
@@ -125,9 +146,18 @@ class Caller {
     return ranks;
   }
 
+  // A rank that comes back finds a subgroup under the world, and not under its true parent.
+  static std::string id_of(const Communicator& comm) {
+    std::string name = comm.name();
+    if (name.starts_with("world/idle/")) name.erase(name.find("idle/"), 5);
+    return name + "@" + std::to_string(comm.world_rank(0));
+  }
+
   // Most requests make no copies, since those would hide a write that came too early or too late.
+  bool copies(Sequence sequence) const { return mix(mix(sequence) + comm_.rank()) % 4 == 0; }
+
   gridcast::Request start(gridcast::Call call) {
-    call.zero_copy = mix(mix(next()) + comm_.rank()) % 4 != 0;
+    call.zero_copy = !copies(next());
     return comm_.start(call);
   }
 
@@ -245,6 +275,8 @@ class Caller {
     const gridcast::Statistics statistics = comm_.statistics();
     std::uint64_t conflicts = 0;
     for (const auto& link : statistics.links) conflicts += link.conflicts;
+    line("slow", std::ranges::count(statistics.links, gridcast::LinkHealth::slow,
+                                    &gridcast::Statistics::Link::health));
     line("conflicts", conflicts)("reruns", statistics.reruns)("cuts", statistics.cut_links);
     line("resent", statistics.resent_bytes);
     line("epoch", statistics.maps.empty() ? 0 : static_cast<int>(statistics.maps.back().epoch));

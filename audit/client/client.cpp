@@ -8,6 +8,7 @@
 #include <csignal>
 #include <filesystem>
 #include <map>
+#include <numeric>
 
 #include "bad_wire.hpp"
 #include "caller.hpp"
@@ -16,6 +17,7 @@ namespace audit {
 namespace {
 
 constexpr Sequence kVoteEvery = 8;
+constexpr Sequence kSubgroupEvery = 3;
 constexpr Sequence kCallsOfABriefSplit = 3;
 
 struct Options {
@@ -65,17 +67,19 @@ class Incarnation {
     while (!world_->evicted() && world_->comm().successes() < lasting_.size()) {
       start_thread(world_->split(lasting_[world_->comm().successes()], options_.number("seed")));
     }
-    while (!world_->evicted() && !stopping_) step_world();
+    while (!is_evicted() && !stopping_) step_world();
     world_->drain();
     if (options_.values.contains("die_at_end") &&
         options_.number("die_at_end") == Sequence(world_->comm().rank())) {
       std::raise(SIGKILL);
     }
     threads_.clear();
-    return !world_->evicted();
+    return !is_evicted();
   }
 
  private:
+  bool is_evicted() const { return world_->evicted() || (idle_ && idle_->evicted()); }
+
   std::unique_ptr<Caller> caller(const Communicator& comm, bool is_world) const {
     const std::string name = comm.name();
     const bool is_long =
@@ -99,6 +103,9 @@ class Incarnation {
 
   void step_world() {
     const Sequence sequence = world_->next();
+    if (idle_ && sequence % kSubgroupEvery == 0 && sequence != reopened_subgroup_) {
+      use_subgroup(sequence);
+    }
     if (sequence % kVoteEvery == 0) {
       const bool enough =
           sequence >= options_.number("calls") && std::filesystem::exists(options_.folder / "stop");
@@ -110,9 +117,27 @@ class Incarnation {
     use_briefly(world_->split("brief" + std::to_string(sequence), step.salt));
   }
 
+  // It has a few ranks in any order, or all but a few. The others go on with the world's next call.
+  void use_subgroup(Sequence sequence) {
+    Dice dice(mix(options_.number("seed")) + mix(sequence));
+    std::vector<Rank> ranks(world_->comm().size());
+    std::iota(ranks.begin(), ranks.end(), 0);
+    const std::size_t few = 1 + dice.below(4);
+    const std::size_t size = dice.one_in(4) ? ranks.size() - few : few;
+    while (ranks.size() > size) ranks.erase(ranks.begin() + dice.below(ranks.size()));
+    std::swap(ranks.front(), ranks[dice.below(size)]);
+    if (std::ranges::count(ranks, world_->comm().rank()) == 0) return;
+    std::this_thread::sleep_for(Dice(now_ns()).below(100) * 1ms);
+    use_briefly(idle_->subgroup("sub" + std::to_string(sequence), ranks));
+  }
+
   // The others may have been in the middle of one when this rank died.
   void finish_brief_splits() {
-    for (Sequence sequence = 0; sequence < world_->next(); ++sequence) {
+    for (Sequence sequence = 0; sequence <= world_->next(); ++sequence) {
+      if (const auto subgroup = world_->comm().reopen("sub" + std::to_string(sequence))) {
+        reopened_subgroup_ = sequence;
+        use_briefly(subgroup);
+      }
       if (world_->script().step(sequence).collective != Collective::split) continue;
       use_briefly(world_->comm().reopen("brief" + std::to_string(sequence)));
     }
@@ -129,6 +154,10 @@ class Incarnation {
 
   void start_thread(const std::optional<Communicator>& comm) {
     if (!comm) return;
+    if (comm->name().ends_with("idle")) {
+      idle_ = caller(*comm, false);
+      return;
+    }
     threads_.emplace_back([this, part = caller(*comm, false)] {
       while (!part->evicted()) {
         if (part->next() % kVoteEvery != 0) {
@@ -143,6 +172,8 @@ class Incarnation {
   const Options& options_;
   int file_;
   std::unique_ptr<Caller> world_;
+  std::unique_ptr<Caller> idle_;  // Makes no calls, and is the parent of subgroups.
+  Sequence reopened_subgroup_ = 0;
   std::vector<std::string> lasting_;
   std::atomic<bool> stopping_ = false;
   std::vector<std::jthread> threads_;
