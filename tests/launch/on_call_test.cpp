@@ -137,9 +137,9 @@ TEST_F(OnCall, WhatACrashedMachineLeftBehindIsNotTakenForAJob) {
 
 TEST_F(OnCall, AWarningNamesTheHostAtTheFarEndOfALink) {
   const Result result = play(R"(more="--impair 1-3:300000:1000000:0s:0s"; start
-      await grep -q lossy a b; touch enough; wait; cat a b)");
-  EXPECT_THAT(result.output, testing::ContainsRegex(
-                                 "the link to node (1 at .0,1. of A|3 at .1,1. of B) is lossy"));
+      await grep -q carries a b; touch enough; wait; cat a b)");
+  EXPECT_THAT(result.output,
+              HasSubstr("the link from node 1 at (0,1) of A to node 3 at (1,1) of B carries"));
 }
 
 TEST_F(OnCall, ALauncherSaysWhomItWaitsFor) {
