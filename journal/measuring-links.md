@@ -56,3 +56,38 @@ suspected the packets, which that makes 1.8 times as large, but it was the pacin
 A node now paces at 0.9 of the most that it or a neighbour has taken in, once its port has stood at that peak
 with a queue behind it. Waiting for the port's own test reached only some of the nodes, and the broadcast then took 2.4 s
 for 2.1. Plans still follow the setting, since a sum's bits must not depend on a measurement.
+
+## Results
+
+On 1,024 processes at scale 10, once each, timed alternately on an idle machine. Seconds of the timestep that was struck:
+
+| | healthy | a cut; a one-way cut | 1% damaged | a link at a tenth | a 2 s pause | a kill | a cut after it |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| verdicts | 5.1 | 5.68; 5.52 | 5.18 | 5.86 | 7.01 | 6.71 | 6.33 |
+| rates | 5.1 | 5.70; 5.55 | 5.29 | 5.50 | 7.00 | 6.62 | 6.40 |
+
+On the 8x8 kernel grid at 100 Mbit/s, once each. The first three rows are from a busy machine:
+
+| `bandwidth` | first timestep; second | a cut; then | a link at a tenth; then |
+| --- | --- | --- | --- |
+| right | 4.83; 4.83 | 5.37; 5.05 | 5.87; 4.96 |
+| ten times too high | 5.56; 4.86 | 5.58; 5.06 | **6.82**; 5.03 |
+| ten times too low | 4.91; 4.89 | **8.15; 5.2 to 5.4** | 5.58; **5.4** |
+| too high, idle machine | 5.52; 4.86 | 5.48; 5.01 | **7.60**; 4.97 |
+| the same with verdicts | 6.28; 5.35 | 5.81; 5.4 | 12.10; 5.12 |
+
+So a healthy job no longer needs the setting, but **a fault still costs more with a wrong one**. In the run of 6.82 the
+slow link was taken for silent and cut. The causes were not traced. Too high a setting makes windows longer, and a survey
+waits behind a slow link's whole window. Too low a one makes them shorter, which may starve a detour.
+
+300 healthy timesteps on 8x8 made no map, beside compilers and other jobs at a load of 50 to 600. Nor did
+`benchmarks/link-faults kernel-innocent`, except for one map each for its two slow ports. No real machines were tried.
+
+1,800 random faults on processes and 28,000 schedules brought no complaint. Seven schedules of 16x16 ran past the
+campaign's limit of 120 s a batch, at that load. Each passes alone, in 8 s to about 3 minutes. The slowest made 13 maps, and was
+planning whenever I looked.
+
+## What it is not
+
+It is not smaller: about 1,780 lines, where verdicts took 1,455. Rates, the cost of losses, ports and pacing are all
+new. A real link at 0.5 or 0.7 goes unmeasured if its backlog is under a tick deep, as with too low a setting.
