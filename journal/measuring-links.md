@@ -3,7 +3,7 @@
 ## The problem
 
 A link was either trusted or left out, by [thresholds](judging-links.md) that were wrong both ways. Plans
-can now [use a rate](slow-links.md), so the map needs one for each link: losses included, in coarse steps,
+can now use a rate, so the map needs one for each link: losses included, in coarse steps,
 and with no storm of maps. The old test sent trains for the full rate over a link at 1%, and the simulator
 had no real links, so half of it could be deleted with no test failing.
 
@@ -89,5 +89,5 @@ planning whenever I looked.
 
 ## What it is not
 
-It is not smaller: about 1,780 lines, where verdicts took 1,455. Rates, the cost of losses, ports and pacing are all
+It is not smaller: 1,751 lines, where verdicts took 1,455. Rates, the cost of losses, ports and pacing are all
 new. A real link at 0.5 or 0.7 goes unmeasured if its backlog is under a tick deep, as with too low a setting.
