@@ -74,5 +74,7 @@ proposes no map without it. Waiting cannot break agreement. A killed process sti
 ## What is left
 
 - MPICH 4.0 over UCX's TCP often hangs in `MPI_Finalize`, with or without the drop-in. The benchmark notes each time.
+- PETSc took 1.05 of its time on 8x8, where two ranks share a core. Starting and ending explain a quarter of that. The idle
+  nodes' heartbeats may be the rest, which was not tested.
 - The thresholds were measured at one speed, on grids of up to 8x8 that share one machine's cores. Beyond that they
   are extrapolated.
