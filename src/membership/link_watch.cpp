@@ -133,9 +133,14 @@ void LinkWatch::on_pong(const Pong& pong, Time now) {
 void LinkWatch::on_heartbeat(Time now) {
   const std::uint64_t heard = prober_.router().bytes_in(prober_.link());
   if (std::exchange(bytes_heard_, heard) != heard) last_heard_ = now;
+  // On a slow real link an acknowledgement waits behind the neighbour's data, so it is not overdue
+  // while that data still comes.
+  const std::uint32_t received = prober_.session().received();
+  if (std::exchange(packets_received_, received) != received) last_received_ = now;
+  const Duration overdue_for = std::min(silence_.stuck_for(now), now - last_received_);
   // The other end counts the link as up for as long as this one echoes it, even if this one does
   // not.
-  const Duration useless_for = std::max(silent_for(now), silence_.stuck_for(now));
+  const Duration useless_for = std::max(silent_for(now), overdue_for);
   if (their_session_ != 0 && useless_for >= timeouts_.suspicion) return new_session(now);
   if (state_ == LinkState::on_probation && now >= trusted_at_) state_ = LinkState::up;
   if (up()) rate_.on_heartbeat(now);

@@ -120,6 +120,8 @@ class LinkWatch {
   std::uint32_t hellos_heard_ = 0;  // The number of the last one.
   std::uint64_t bytes_heard_ = 0;
   Time last_heard_;
+  std::uint32_t packets_received_ = 0;  // Of the session, which leaves out hellos and probes.
+  Time last_received_;
   Time greeting_since_;
   int greetings_ = 0;  // Hellos that new connections have called for since then.
 };

@@ -64,6 +64,18 @@ TEST(RealLinks, KeepTheirShareUntilTheyCanCarryMore) {
   EXPECT_GT(run.maps.at(Epoch{3}), 9s);
 }
 
+// A window of data takes longer than the suspicion timeout, and acknowledgements wait behind it.
+TEST(RealLinks, ThatCrawlLoseNoNodeWhileDataStillComes) {
+  const SumJob job{.shape = {1, 3, false},
+                   .speed = {.bytes_per_second = 2e6},
+                   .emulated = false,
+                   .elements = 1 << 18};
+  LongSums run(job);
+  run.at(10ms, [&] { run.simulation.slow(link(0, 1), 0.01); });
+  run.run();
+  EXPECT_EQ(run.expect_only_delays(), Calm(job).digest);
+}
+
 TEST(RealLinks, AreNotBlamedForASlowPort) {
   for (const double share : {0.5, 0.2}) {
     LongSums run(kRealJob);
