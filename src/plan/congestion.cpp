@@ -91,9 +91,8 @@ double Congestion::strain(double seconds) const {
 }
 
 double Congestion::added_strain(Resource resource, std::size_t bytes) const {
-  const Burden now = load_.burden(resource);
-  return strain(now.seconds() + static_cast<double>(bytes) / now.bytes_per_second) -
-         strain(now.seconds());
+  return strain(load_.burden(resource, static_cast<double>(bytes)).seconds()) -
+         strain(load_.burden(resource).seconds());
 }
 
 // A link has one sender, whose port carries all that it does. So it counts only if it is slower.

@@ -86,8 +86,20 @@ double Load::total(Kind kind) const {
   return std::accumulate(of(kind).begin(), of(kind).end(), 0.0);
 }
 
-Burden Load::burden(Resource resource) const {
-  return {resource, bytes(resource), capacity(*site_, resource)};
+// A port that receives from a slow link waits for the end of each packet. Its queue makes up for
+// two packets' time, and the rest is added to all else that the port has to do. Waits for several
+// links overlap, so each link answers only for its own.
+Burden Load::burden(Resource resource, double more) const {
+  constexpr double kPacketsMadeUp = 2;
+  Burden burden{resource, bytes(resource) + more, capacity(*site_, resource)};
+  const double stall = site_->speed.bytes_per_second / burden.bytes_per_second - 1 - kPacketsMadeUp;
+  if (resource.kind != Kind::link || stall <= 0 || burden.bytes < 1) return burden;
+  const NodeId head =
+      site_->map.shape().neighbour(tail_of(resource.number), direction_of(resource.number)).value();
+  const Resource port{Kind::port_in, index(head)};
+  const double seconds = (bytes(port) + stall * burden.bytes) / capacity(*site_, port);
+  burden.bytes_per_second = std::min(burden.bytes_per_second, burden.bytes / seconds);
+  return burden;
 }
 
 Burden Load::fullest(Kind kind) const {

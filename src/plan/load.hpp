@@ -47,7 +47,8 @@ class Load {
   std::size_t count(Resource::Kind kind) const { return of(kind).size(); }
   double bytes(Resource resource) const { return of(resource.kind)[resource.number]; }
   double total(Resource::Kind kind) const;
-  Burden burden(Resource resource) const;
+  // As it would be with `more` bytes. A very slow link counts as slower still if it stalls a port.
+  Burden burden(Resource resource, double more = 0) const;
   // The one that takes longest. Of equals, the first in the order of kinds and numbers.
   Burden fullest(Resource::Kind kind) const;
   Burden fullest(std::initializer_list<Resource::Kind> kinds) const;

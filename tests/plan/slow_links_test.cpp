@@ -114,8 +114,16 @@ TEST(SlowLinks, AreSharedWithRelaysWhereThatBeatsBothKeepingAndCutting) {
       asking_for(on(Forwarding::port, whole(kTorus)), Collective::allreduce, "row-column-halves");
   Site cut = sound;
   cut.map.cut(kInRow);
-  EXPECT_LT(fullest(slowed(sound, {kInRow}, 0.3), Collective::allreduce),
+  EXPECT_LT(fullest(slowed(sound, {kInRow}, 0.4), Collective::allreduce),
             0.95 * fullest(cut, Collective::allreduce));
+}
+
+TEST(SlowLinks, GetNoShareIfEachPacketWouldStallAFullPort) {
+  const Site worn = slowed(on(Forwarding::port, whole(kTorus)), {kInRow}, 0.05);
+  for (const Collective collective : {Collective::broadcast, Collective::allreduce}) {
+    const Traffic traffic = traffic_of(worn, collective);
+    EXPECT_EQ(traffic.nodes[index(kInRow.first)].links[index(Direction::east)].bytes, 0U);
+  }
 }
 
 TEST(SlowLinks, AllRoundOneNodeShareItsFlows) {
