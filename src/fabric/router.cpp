@@ -196,6 +196,10 @@ void Router::send_control(Packet packet, Duration patience) {
   packet.epoch = epoch_;
   packet.source = packet.port = self_;
   packet.head = packet.tail = now_;
+  // Padding for one link's test leaves by a real port too. If data did not make room for it, the
+  // port's queue would grow, and the link would be blamed for that.
+  if (!emulated_ && packet.kind == Kind::padding && packet.route.hops() == 1)
+    pacer_.sent(wire_size(packet), now_);
   pass_control(std::move(packet), patience);
 }
 
