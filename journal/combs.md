@@ -106,6 +106,31 @@ A whole torus keeps the bucket algorithm, and a cut may not change that. With a 
 total both went the long way round, through every machine. The sum took 3.25 to 3.49 in five draws, and the timestep up to 6.99.
 Totals are only copied, so they now go both ways from the column's root as far as the cut, and the sum takes 2.63 to 2.76.
 
+## Where it stands
+
+Median seconds a timestep, simulated, and the worst of ten draws made after the design was fixed ([raw](../results/damaged-machines)).
+`7ce3f8c` had two draws.
+
+| map | `7ce3f8c` | aim | now |
+| --- | --- | --- | --- |
+| healthy | 5.32 | no worse | 5.32 and 5.34 in two builds, with the same plans |
+| one dead node | 6.57 | 5.7 | 5.58 |
+| one cut | 5.83 | 5.5 | 5.36 |
+| two dead, in different rows; in one row | 6.70; 8.25 | 5.9; 6.8 | 5.55; 5.84 |
+| `damaged.toml` | 9.82 | 7.0 | 6.24 |
+| a mesh | 6.67 | 6.0 | **6.18** |
+| two rows cut apart | 9.90 | 7.0 | 6.45 |
+| `port` | 37 | 5.9 | 5.55 |
+| `port` with one dead node; one cut | | | 5.70; 6.05 |
+| a mesh with one dead node | | | 6.33, and 6.66 in earlier draws |
+| 10 dead nodes and 4 cuts | | | median 5.95, worst 9.10; 6.60 and 7.68 in earlier draws |
+
+**The mesh misses.** Its scatter and gather cross 31 machines in a line, and take 0.3 s more than on a torus. Its sum takes 2.52 as lines.
+Closed lines would gain about 0.2, but then one cut would take the sum to 5.2, so I kept the lines.
+
+With many faults it is the sum that suffers, in 11 of 20 draws. Its order may not follow a cut, and I did not trace which cuts hurt.
+With `port` the broadcast takes the snake, which the model has 1% ahead of combs, and which noise puts 7% behind them.
+
 ## On 32 machines
 
 [The machines](../results/damaged-machines/README.md) were virtual ones of 8 cores, with a row on each. **No set passed `gridcast check`**,
@@ -119,13 +144,14 @@ Every byte was right, with no conflict. Each figure is the median timestep of on
 | `7ce3f8c` there | | 7.26 | |
 | c: with large packets | 5.11, 5.10, 5.08 | **5.27, 5.17, 5.20** | |
 | b, with emulation off | 5.41 | 4.73 | 4.71 |
+| d: other machines, one of which sent 451 Mbit/s | 5.84, 5.89 | 5.76, 7.54 | 6.91 |
 
 In set b a dead node cost 70 CPU seconds a timestep, which the simulator cannot see, and so stolen CPU hurt far more. One hole opens
 rings in many rows, for a comb or two. I had counted any such ring as a line, and lines get packets of 100 kB where rings get 250. With
 the ring's packets the excess is 35 s, and the simulated sum gains 0.04 as well. Set c was also calmer than b, so its times do not prove the gain.
 
-The 7.07 is a cut in the row of a machine that had lost up to 28% of its CPU. A ring that closes over its own row has each of that
-machine's emulated routers copy the whole traffic once more, which the model does not price between machines.
+The 7.07 and the 6.91 are cuts in a row, the first on a machine that had lost up to 28% of its CPU. A ring that closes over its own row
+has each of that machine's emulated routers copy the whole traffic once more. That is the likely cause, but I did not trace it.
 
 A machine that came back took one map, and 5.34 and 5.72 s for that timestep. Losing its power had cost 6.46 and 10.0.
 

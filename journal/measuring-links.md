@@ -81,11 +81,16 @@ slow link was taken for silent and cut. The causes were not traced. Too high a s
 waits behind a slow link's whole window. Too low a one makes them shorter, which may starve a detour.
 
 300 healthy timesteps on 8x8 made no map, beside compilers and other jobs at a load of 50 to 600. Nor did
-`benchmarks/link-faults kernel-innocent`, except for one map each for its two slow ports. No real machines were tried.
+`benchmarks/link-faults kernel-innocent`, except for one map each for its two slow ports. Nor did 100 timesteps on 64 real machines, whose hosts took up to
+27% of their CPU ([raw](../results/real-links/README.md)), nor 30 at full size on 32 poor ones.
 
 1,800 random faults on processes and 28,000 schedules brought no complaint. Seven schedules of 16x16 ran past the
 campaign's limit of 120 s a batch, at that load. Each passes alone, in 8 s to about 3 minutes. The slowest made 13 maps, and was
 planning whenever I looked.
+
+About 100,000 more schedules found one fault, twice. On a real link at a fiftieth of its rate, acknowledgements waited over 3 s behind
+the neighbour's data, so the link was given up, and a node with no other way was evicted. The rule was old, but the simulator had had no
+queue to show it. An acknowledgement is now overdue only once the neighbour's packets have stopped coming too.
 
 ## What it is not
 

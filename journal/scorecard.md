@@ -3,6 +3,23 @@
 Ratios are to the bound, on 1,024 real processes at scale 10, unless a row says otherwise. **Bold** is a
 miss. No run had a wrong result or a split outcome, nor a link conflict except under `naive`.
 
+## After a lasting fault
+
+[combs.md](combs.md) and [model-of-load.md](model-of-load.md) have each run. These overtake the older figures below for damage and for the planner.
+
+| | asked | `7ce3f8c` | now |
+| --- | --- | --- | --- |
+| Simulated between machines, in seconds: one dead; one cut | 5.7; 5.5 | 6.57; 5.83 | 5.58; 5.36 |
+| two dead in different rows; in one row | 5.9; 6.8 | 6.70; 8.25 | 5.55; 5.84 |
+| `damaged.toml`; two rows cut apart; `port` | 7.0; 7.0; 5.9 | 9.82; 9.90; 37 | 6.24; 6.45; 5.55 |
+| a mesh | 6.0 | 6.67 | **6.18** |
+| 32 machines, none of whose sets passed `check`: one dead node costs | 8% | 43% | 1 to 3% in the calmest set; **up to 28%** in others |
+| one cut costs | 8% | | 0 to 8% in a fairly calm set; **up to 33%** in others |
+| a machine comes back | one map, 7.5 s | two, 11.2 s | one, 5.3 and 5.7 s |
+| 256 machines without routers: a cut; a lost machine | 6 s | 6.1 to 6.5; 5.9 to 6.3 | 5.88; 5.89 |
+| `port` and a node on each machine, simulated: one cut; healthy | 1.08; 1.03 | 1.132; 1.009 | 1.078; 1.015 |
+| Planning a damaged map | 10 ms | | **5 to 20 ms** |
+
 ## The slowest 1%
 
 On an idle virtual machine of 32 Zen 5 cores at `63f0688`, unless a row says otherwise.
