@@ -128,7 +128,9 @@ Median seconds a timestep, simulated, and the worst of ten draws made after the 
 **The mesh misses.** Its scatter and gather cross 31 machines in a line, and take 0.3 s more than on a torus. Its sum takes 2.52 as lines.
 Closed lines would gain about 0.2, but then one cut would take the sum to 5.2, so I kept the lines.
 
-With many faults it is the sum that suffers, in 11 of 20 draws. Its order may not follow a cut, and I did not trace which cuts hurt.
+With many faults it is the sum that suffers, in 11 of 20 draws. Three of the four that I looked at had a hole and a cut in one row. A sum's
+order may not follow a cut, so the row's ring goes through the next machines at both gaps. In the worst, a cut ring closed over its own row,
+whose lighter flows gave way to it and were all relayed through the next machines. Routing should have weighed that.
 With `port` the broadcast takes the snake, which the model has 1% ahead of combs, and which noise puts 7% behind them.
 
 ## On 32 machines
