@@ -49,9 +49,9 @@ Routed take_stock(const Site& site, const Demand& demand, const Routing& routing
 struct Prediction {
   std::size_t packet_bytes = 0;  // A multiple of the element.
   Burden fullest;
-  double depth = 0;  // With relays, and less the first packet, which `sending` counts.
+  double depth = 0;   // With relays, and less the first packet, which `sending` counts.
   double queued = 0;  // For the share of the time in which an average port is busy.
-  double hops = 0;   // With the longest detour and the commit.
+  double hops = 0;    // With the longest detour and the commit.
   // What takes longer than the fullest resource, if anything does, and so sets `sending`.
   std::string_view held_back_by;
 
