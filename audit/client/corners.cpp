@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cmath>
 #include <csignal>
+#include <fstream>
 #include <gridcast/gridcast.hpp>
 #include <map>
 #include <numeric>
@@ -335,6 +336,15 @@ const std::map<std::string, void (*)(Communicator&)> kCorners = {
     {"many-maps", many_maps},
 };
 
+// A rank that ended sooner would make the launcher end the job, before any join() had timed out.
+void outlast_the_others(const std::string& folder) {
+  for (int ended = 0; ended < 8; std::this_thread::sleep_for(100ms)) {
+    std::ifstream events(folder + "/events");
+    ended = 0;
+    for (std::string line; std::getline(events, line);) ended += line.find("\"end\"") != line.npos;
+  }
+}
+
 void claim_join_fails(const gridcast::JoinOptions& options, std::string_view naming) {
   try {
     gridcast::join(options);
@@ -355,6 +365,7 @@ int main(int /*argc*/, char** argv) {
   audit::record_file = ::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
   if (corner == "missing-node") {
     if (rank != "5") audit::claim_join_fails({}, "node 5");
+    if (rank == "5") audit::outlast_the_others(argv[1]);
   } else if (corner == "other-settings") {
     audit::claim_join_fails({.settings = {{"latency", rank + "1us"}}, .exchange = {}}, "latency");
   } else {
