@@ -47,6 +47,7 @@ Seconds for a timestep after the one in which the fault struck, from `benchmarks
 | --- | --- | --- | --- | --- |
 | healthy; the link cut | 4.74; 4.73 | 4.80; 4.99 | 4.82; 4.82 | 4.80; 5.10 |
 | one link at 0.05 | 4.74 | 4.99 | 4.82 | |
+| at 0.1 | 4.74 | 5.04 | | 5.07 |
 | at 0.3 | 4.74 | 4.95 | | |
 | at 0.5 | 4.74 | 4.80 | | |
 | at 0.7 | 4.74 | 4.80 | 4.82 | |
@@ -57,12 +58,17 @@ On 8x8 no run missed a window, and every share up to 0.8 is within 1.1% of the b
 is not mapped, and costs 4.7% with routers. The full-size sweep was run only in part, for want of cores.
 
 **`worn.toml` on 1,024 processes has not been shown to keep its windows.** Other work took 68 to 79% of the host in
-those runs, and even their first, healthy timestep missed. With routers, the digests were those of the kill alone. With
+those runs, and three of the four missed even their first, healthy timestep. Both runs with routers then finished no timestep for
+90 s or so, until they were stopped: starved nodes took good links for cut, and lost their majority again and again. I have not
+traced that. Each false cut also has a node predict its cost, which may feed it. As far as they got, their digests were those
+of the kill alone. With
 `port` a timestep took 119 s of CPU, twice what it does with routers, since its packets are sized for nodes that have cores
 of their own.
 
 `benchmarks/worn-week` simulates weeks of failures on 16x16. Version `7ce3f8c` missed 2.1 windows a day over four weeks, with a
-p99 of 5.05 s, and 34 a day in a week with four cases of slowness.
+p99 of 5.05 s, and 34 a day in a week with four cases of slowness. The same four weeks now give 2.1 and 5.09 s. They hold
+only one case of slowness, which the old threshold happened to judge rightly, so they show no gain. The week with four has not
+been run again.
 
 ## Planning time
 
