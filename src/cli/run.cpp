@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <fstream>
 #include <iterator>
 #include <set>
 #include <sstream>
@@ -7,6 +8,7 @@
 #include "bench/workload.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
+#include "launch/child.hpp"
 #include "launch/event_log.hpp"
 #include "observe/story.hpp"
 #include "runtime/quantities.hpp"
@@ -29,6 +31,23 @@ struct Failure {
   Rank rank = 0;
   std::string story;
 };
+
+// A plain MPI program that `mpirun` did not start is a job of one rank, so each copy would do all
+// of the work and end well. An executable names the libraries that it needs near its beginning.
+void warn_of_plain_mpi(const std::string& program) {
+  constexpr std::streamsize kBeginning = 1 << 20;
+  std::string bytes(kBeginning, '\0');
+  std::ifstream(launch::find_program(program), std::ios::binary).read(bytes.data(), kBeginning);
+  const auto needs = [&](const std::string& library) {
+    return bytes.find('\0' + library) != std::string::npos;
+  };
+  if (!bytes.starts_with("\177ELF") || !needs("libmpi") || needs("libgridcast.so")) return;
+  fmt::print(
+      stderr,
+      "gridcast: {} is an MPI program, and each copy will be an MPI job of one rank. For one "
+      "job, start it with `mpirun` and the drop-in (docs/mpi.md)\n",
+      program);
+}
 
 class Run : public launch::Observer {
  public:
@@ -188,6 +207,9 @@ Action define_run(CLI::App& command) {
     options->job.map = settings.first_map();
     options->job.ranks_per_node = static_cast<int>(settings.ranks_per_node);
     options->job.terminal_output = true;
+    if (options->job.map.shape().size() * settings.ranks_per_node > 1) {
+      warn_of_plain_mpi(options->job.program.front());
+    }
     return Run(*options).run();
   };
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <system_error>
 
 #include "gridcast/gridcast.hpp"
 #include "observe/wording.hpp"
@@ -41,6 +42,7 @@ class Examination {
       if (answer.status) hear(*answer.status);
     }
     for (const NodeId node : survey_.first_map.live_nodes()) examine_node(node);
+    find_stalled_hosts();
     blame_ranks();
     found_.delays = find_delays(survey_);
     std::ranges::stable_sort(found_.links, {}, &LinkRate::bytes_per_second);
@@ -150,6 +152,24 @@ class Examination {
     blame(Culprit::Kind::silent_node, node,
           fmt::format("{} does not answer ({}), and is silent toward {}", describe(node), problem,
                       counted(witnesses, "answering neighbour")));
+  }
+
+  // A host that is up refuses calls to a node that has ended. So if some of its nodes are in touch
+  // and it refuses none, the silent ones are paused or behind a slow network, and need no restart.
+  void find_stalled_hosts() {
+    const std::string refused = std::make_error_code(std::errc::connection_refused).message();
+    const auto has_ended = [&](NodeId node) {
+      return survey_.latest[index(node)].problem == refused;
+    };
+    for (const NodeId node : survey_.first_map.live_nodes()) {
+      const bool in_touch = survey_.latest[index(node)].status ||
+                            std::ranges::count(found_.unanswered_but_heard, node) > 0;
+      if (!in_touch || index(node) >= survey_.hosts.size()) continue;
+      const auto gone = found_.gone.find(survey_.hosts[index(node)]);
+      if (gone != found_.gone.end() && std::ranges::none_of(gone->second, has_ended)) {
+        found_.stalled_hosts.insert(gone->first);
+      }
+    }
   }
 
   // Only a sender that answered both times, and went unheard both times, has shown that the fault

@@ -2,6 +2,8 @@
 // what others wait for while it waits for nothing itself.
 #pragma once
 
+#include <set>
+
 #include "observe/survey.hpp"
 
 namespace gridcast::observe {
@@ -62,6 +64,8 @@ struct Diagnosis {
   std::vector<Culprit> culprits;
   std::vector<engine::Status::Weakness> weaknesses;  // The dearest first.
   std::map<std::string, std::vector<NodeId>> gone;   // The nodes that seem not to run, by host.
+  // Those of the hosts in `gone` that are up, and on which no node is known to have ended.
+  std::set<std::string> stalled_hosts;
 };
 
 std::vector<Delay> find_delays(const Survey& survey);

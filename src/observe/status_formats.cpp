@@ -53,7 +53,13 @@ std::string to_do(const Diagnosis& diagnosis) {
         "{:12}check this machine's network, and ask on another: no majority answers here\n",
         "To do");
   }
-  return section("To do", diagnosis.gone, [](const auto& host) {
+  return section("To do", diagnosis.gone, [&](const auto& host) {
+    if (diagnosis.stalled_hosts.contains(host.first)) {
+      return fmt::format(
+          "look for a slow network or a stopped process on {}, which is up: "
+          "no answer from {}",
+          host.first, listed_nodes(host.second));
+    }
     return fmt::format("run the job's command again on {}: no answer from {}", host.first,
                        listed_nodes(host.second));
   });

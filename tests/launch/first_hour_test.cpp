@@ -25,6 +25,17 @@ TEST_F(FirstHour, ProcessesOfMpirunOrSrunAreToldHowToBeOneJob) {
   }
 }
 
+TEST_F(FirstHour, APlainMpiProgramIsToldThatItsCopiesAreNotOneJob) {
+  // An empty library of the right name stands for MPI, which need not be installed.
+  ASSERT_EQ(run("cc -shared -xc /dev/null -o libmpi.so && echo 'int main(void) { return 0; }' | "
+                "cc -xc - -Wl,--no-as-needed,-rpath,$PWD -L. -lmpi -o model")
+                .code,
+            0);
+  EXPECT_THAT(run("gridcast run --grid 1x2 -- ./model").output,
+              HasSubstr("./model is an MPI program"));
+  EXPECT_EQ(run("gridcast run -- ./model; gridcast run --grid 1x2 -- true").output, "");
+}
+
 TEST_F(FirstHour, AMisspeltVariableGetsOneSuggestion) {
   EXPECT_EQ(
       with_rank("GRIDCAST_HOME=/ GRIDCAST_BANDWITH=1 gridcast run --grid 1x2 -- $rank m m").output,

@@ -50,6 +50,15 @@ TEST_F(OnCall, ACutIsNamedWithItsHostsAndItsCostInOneWarningAndByStatus) {
                                    HasSubstr("code 0, code 0, code 0, \nwarnings 1\n")));
 }
 
+TEST_F(OnCall, ARestartIsAdvisedForANodeThatHasEndedAndNotForOneThatIsStopped) {
+  EXPECT_THAT(play(R"(start; export TMPDIR=$A; kill -STOP $(cat pid5)
+      await 'gridcast status | grep "To do"'; kill -9 $(cat pid5); await grep -q SIGKILL c
+      await 'gridcast status | grep "To do"'; gridcast stop; wait)")
+                  .output,
+              AllOf(HasSubstr("a stopped process on C, which is up: no answer from node 5"),
+                    HasSubstr("run the job's command again on C: no answer from node 5")));
+}
+
 TEST_F(OnCall, StopEndsTheJobOnEveryMachine) {
   EXPECT_THAT(
       play("start; TMPDIR=$B gridcast stop; codes $a $b $c; cat c").output,
