@@ -82,3 +82,34 @@ These remain:
 - A launcher that came back gives the wrong cause for the timestep that it missed. Launchers time events by their own clocks.
 - A rank that exits while the others are in a collective warns that it was evicted. Their `mismatch` says what happened.
 - After `gridcast stop` or `scancel`, a story ends with lost links, since some machines end a moment before others.
+
+## An independent trial
+
+Someone who had read none of the code followed the README and its links from a clean clone, and then ran the
+ocean model on the four namespaces above. The host's load was 150 to 500. Crashes with a rerun, Ctrl-C on one machine and
+the benchmark on four were repeated with the second trial's script. Slurm, `make test` and the page's zoom were not tried.
+
+These worked as written: C++, C, Fortran and Python, under a prefix too; `pip install .`; `make run`, and its page in
+Chromium; the drop-in; and the messages for `mpirun` on a native program, a misspelt variable, mismatched calls, a crash
+after `printf` and a rank that never joins. Ctrl-C and SIGTERM left a story. So did the operator's part: `slots=`, a wrong key,
+a machine lost and brought back, a cut between two machines, `status`, `story` and `stop`.
+
+It found two traps, which are mended:
+
+- **With one machine's network held to 500 kbit/s, `status` said to run the job's command again there**, which
+  restarts nothing. A host that is up refuses calls to a node that has ended. So if it refuses none, and some of its
+  nodes are in touch, `status` now says to look for a slow network or a stopped process. The test stops a process:
+  a second try with the slow network left no node silent.
+- **`gridcast run` on a plain MPI program ran a lone MPI job for each rank, and exited with 0.** It now warns, if the
+  executable names an MPI library and not Gridcast. A warning whenever no rank joins would also have caught
+  scripts and mpi4py, but it would be noise for `gridcast run -- hostname`.
+
+These remain:
+
+- A machine so slow that none of its nodes answers or is heard still looks lost. At 500 kbit/s the job spent most of the time
+  in recovery, and often `status` had no `To do`.
+- The drop-in suggests nothing for a misspelt variable when it starts no node. For `GRIDCAST_GIRD` it says only that
+  `GRIDCAST_GRID` is not set. Misspelt flags and commands get no suggestion either.
+- An outcome says that a crashed rank "left", which is also the word for a good end. The launcher's line has the signal.
+- On an overloaded host, the benchmark on four machines said both that the CPU set its times and that the cause was not found.
+- `pip install .` compiles for 3 to 5 minutes, and only then finds out that it cannot fetch NumPy.
