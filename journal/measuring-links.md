@@ -90,7 +90,8 @@ planning whenever I looked.
 
 About 100,000 more schedules found one fault, twice. On a real link at a fiftieth of its rate, acknowledgements waited over 3 s behind
 the neighbour's data, so the link was given up, and a node with no other way was evicted. The rule was old, but the simulator had had no
-queue to show it. An acknowledgement is now overdue only once the neighbour's packets have stopped coming too.
+queue to show it. An acknowledgement is now not overdue while the neighbour's data comes and its hellos do not. My first fix asked
+only for the data, and a test showed that it put off dropping a link that stalls one way.
 
 ## What it is not
 

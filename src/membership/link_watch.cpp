@@ -73,7 +73,7 @@ void LinkWatch::begin_link_session() {
 }
 
 void LinkWatch::on_hello(const Hello& hello, Time now) {
-  last_heard_ = now;
+  last_heard_ = last_hello_ = now;
   their_share_ = hello.is_on_probation != 0 ? Share{} : std::min(hello.share, Share::full);
   port_.hear(hello.peaks);
   if (hello.session != their_session_) {
@@ -134,10 +134,11 @@ void LinkWatch::on_heartbeat(Time now) {
   const std::uint64_t heard = prober_.router().bytes_in(prober_.link());
   if (std::exchange(bytes_heard_, heard) != heard) last_heard_ = now;
   // On a slow real link an acknowledgement waits behind the neighbour's data, so it is not overdue
-  // while that data still comes.
+  // while that data comes and the neighbour's hellos, which wait there too, do not.
   const std::uint32_t received = prober_.session().received();
-  if (std::exchange(packets_received_, received) != received) last_received_ = now;
-  const Duration overdue_for = std::min(silence_.stuck_for(now), now - last_received_);
+  const bool has_received = std::exchange(packets_received_, received) != received;
+  if (has_received && now - last_hello_ >= timeouts_.late_hello()) last_backlog_ = now;
+  const Duration overdue_for = std::min(silence_.stuck_for(now), now - last_backlog_);
   // The other end counts the link as up for as long as this one echoes it, even if this one does
   // not.
   const Duration useless_for = std::max(silent_for(now), overdue_for);

@@ -121,7 +121,8 @@ class LinkWatch {
   std::uint64_t bytes_heard_ = 0;
   Time last_heard_;
   std::uint32_t packets_received_ = 0;  // Of the session, which leaves out hellos and probes.
-  Time last_received_;
+  Time last_hello_;
+  Time last_backlog_;  // When the neighbour's packets last came without its hellos.
   Time greeting_since_;
   int greetings_ = 0;  // Hellos that new connections have called for since then.
 };

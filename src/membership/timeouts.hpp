@@ -33,6 +33,8 @@ struct Timeouts {
 
   // How often links are looked at while any packet is unacknowledged.
   Duration tick() const { return link / 6; }
+  // Hellos that are so far apart have waited in a queue.
+  Duration late_hello() const { return 3 * heartbeat; }
   // A ping whose answer takes longer has waited in a queue.
   Duration late_answer() const { return 3 * tick() / 2; }
   // A new connection loses what the old one held. Were that repeated, a link so slow that it seems
