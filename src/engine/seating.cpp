@@ -24,13 +24,14 @@ plan::Site site_of(const Seating& seating, const NodeConfig& config, const Map& 
 
 }  // namespace
 
-Seating::Seating(const NodeConfig& config, const Map& map, const RankList& roster)
+Seating::Seating(const NodeConfig& config, const Map& map, const RankList& roster,
+                 const plan::Planner* earlier)
     : ranks_per_node(config.ranks_per_node),
       roster(roster),
       world_ranks(roster.expand()),
       by_node(live_ranks(*this, map)),
       members(by_node),
-      planner(site_of(*this, config, map)),
+      planner(site_of(*this, config, map), earlier),
       trees(map, nodes()) {
   std::ranges::stable_sort(by_node, {}, [this](Rank rank) { return node_of(rank); });
 }
@@ -38,11 +39,14 @@ Seating::Seating(const NodeConfig& config, const Map& map, const RankList& roste
 std::shared_ptr<Seating> Sites::seating(const NodeConfig& config, const Map& map,
                                         const RankList& roster) {
   std::erase_if(known_, [](const auto& seating) { return seating.expired(); });
+  const plan::Planner* earlier = nullptr;
   for (const auto& known : known_) {
     auto seating = known.lock();
-    if (seating->roster == roster && seating->map() == map) return seating;
+    if (seating->roster != roster) continue;
+    if (seating->map() == map) return seating;
+    earlier = &seating->planner;
   }
-  auto seating = std::make_shared<Seating>(config, map, roster);
+  auto seating = std::make_shared<Seating>(config, map, roster, earlier);
   known_.push_back(seating);
   return seating;
 }

@@ -8,7 +8,8 @@
 namespace gridcast::engine {
 
 struct Seating {
-  Seating(const NodeConfig& config, const Map& map, const RankList& roster);
+  Seating(const NodeConfig& config, const Map& map, const RankList& roster,
+          const plan::Planner* earlier = nullptr);
 
   const Map& map() const { return trees.map(); }  // The planner's may leave out other nodes.
   const std::vector<NodeId>& nodes() const { return planner.site().members; }

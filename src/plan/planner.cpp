@@ -46,22 +46,43 @@ struct Decision {
   }
 };
 
+// What reductions are planned on, and their bids. Neither changes with cuts or rates, so they pass
+// from one map's planner to the next for as long as the members stay.
+struct Reductions {
+  std::shared_ptr<const Ground> ground;
+  std::deque<std::pair<Problem, Bid>> bids;  // The latest first.
+
+  const Bid& bid(const Problem& problem) {
+    const auto known = std::ranges::find(bids, problem, &std::pair<Problem, Bid>::first);
+    if (known != bids.end()) return known->second;
+    if (bids.size() == kDecisionsKept) bids.pop_back();
+    return bids.emplace_front(problem, winning_bid(*ground, problem)).second;
+  }
+};
+
+bool are_alike(const Ground& one, const Ground& other) {
+  return one.site() == other.site() && one.may_borrow() == other.may_borrow();
+}
+
 }  // namespace
 
 struct Planner::State {
-  Ground real;
-  std::optional<Ground> ideal;     // For reductions, unless it would be the same.
+  std::shared_ptr<const Ground> owned_real;
+  const Ground& real = *owned_real;
+  std::shared_ptr<Reductions> reductions;
   std::deque<Decision> decisions;  // The latest first.
 
   const Ground& ground(const Problem& problem) const {
-    return combines(problem.collective) && ideal ? *ideal : real;
+    return combines(problem.collective) ? *reductions->ground : real;
   }
 
   Decision& decide(const Problem& problem) {
     const auto known = std::ranges::find(decisions, problem, &Decision::problem);
     if (known != decisions.end()) return *known;
     if (decisions.size() == kDecisionsKept) decisions.pop_back();
-    Decision& decision = decisions.emplace_front(problem, winning_bid(ground(problem), problem));
+    Decision& decision =
+        decisions.emplace_front(problem, combines(problem.collective) ? reductions->bid(problem)
+                                                                      : winning_bid(real, problem));
     if (&ground(problem) == &real) decision.routing = std::move(decision.bid.routing);
     if (!real.map().rates().slow_links().empty()) spare_bottlenecks(decision);
     return decision;
@@ -100,14 +121,17 @@ struct Planner::State {
   }
 };
 
-Planner::Planner(Site site) {
+Planner::Planner(Site site, const Planner* earlier) {
   site = as_planned(std::move(site));
-  Ground ideal = Ground::for_reductions(site);
-  state_ = std::make_unique<State>(State{Ground(std::move(site))});
-  const Ground& real = state_->real;
-  if (ideal.site() != real.site() || ideal.may_borrow() != real.may_borrow()) {
-    state_->ideal = std::move(ideal);
-  }
+  auto ideal = std::make_shared<const Ground>(Ground::for_reductions(site));
+  auto real = std::make_shared<const Ground>(std::move(site));
+  const bool inherits =
+      earlier != nullptr && are_alike(*ideal, *earlier->state_->reductions->ground);
+  auto reductions =
+      inherits ? earlier->state_->reductions
+               : std::make_shared<Reductions>(Reductions{are_alike(*ideal, *real) ? real : ideal});
+  state_ = std::make_unique<State>(
+      State{.owned_real = std::move(real), .reductions = std::move(reductions)});
 }
 
 Planner::~Planner() = default;

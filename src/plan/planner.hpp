@@ -29,7 +29,8 @@ struct Choice {
 // process may share one.
 class Planner {
  public:
-  explicit Planner(Site site);
+  // `earlier` may be the planner of the map before. It only saves time, and changes no plan.
+  explicit Planner(Site site, const Planner* earlier = nullptr);
   ~Planner();
 
   const Site& site() const;  // See as_planned().
