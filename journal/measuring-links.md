@@ -93,6 +93,13 @@ the neighbour's data, so the link was given up, and a node with no other way was
 queue to show it. An acknowledgement is now not overdue while the neighbour's data comes and its hellos do not. My first fix asked
 only for the data, and a test showed that it put off dropping a link that stalls one way.
 
+**On a starved host, shares ran away.** `worn.toml --scale 40` on 8 cores has 128 processes on each. There the lossy node's links sank to 1% in
+five runs of five, with 16 to 26 maps, timesteps of 30 to 50 s, and in four of them nodes that lost their majority for a while. `7ce3f8c` took 10 to 14 s,
+in 6 maps. I first blamed planning, and kept a sum's bid from map to map, which did not help. The cause was the gauge: a share only goes down, so the unluckiest few
+losses set it, and a link that is avoided gives ever smaller samples. It now goes no lower than its last twenty losses say, pooled by bytes. Three runs then had 11 or 12 maps
+up to timestep 8, took 7 to 20 s, and never lost the majority. The shares still end too low, at 3 to 60%. And a node sends no hello while it plans, which
+on such a host takes seconds.
+
 ## What it is not
 
 It is not smaller: 1,751 lines, where verdicts took 1,455. Rates, the cost of losses, ports and pacing are all

@@ -24,10 +24,22 @@ class LossGauge {
   void forget() { recent_.clear(); }
 
  private:
+  // What the link did from one loss to the next, or over many such spans.
+  struct Sample {
+    double sent_bytes = 0;
+    double lost_bytes = 0;
+    double working_seconds = 0;
+    double seconds = 0;
+
+    double share() const;
+    void add(const Sample& newer);
+  };
+
   Prober& prober_;
   const Timeouts& timeouts_;
   std::vector<std::pair<Time, Loss>> recent_;
   Shortfall shortfall_;
+  Sample history_;
   // These are since the last sample.
   Duration working_{};
   Duration out_{};
