@@ -93,11 +93,14 @@ the neighbour's data, so the link was given up, and a node with no other way was
 queue to show it. An acknowledgement is now not overdue while the neighbour's data comes and its hellos do not. My first fix asked
 only for the data, and a test showed that it put off dropping a link that stalls one way.
 
+After the first fix, 256,000 schedules broke no promise. But 22 large ones ran past the campaign's limit of 120 s a batch, where none did at `7ce3f8c`.
+Alone, each passes in 1 to 4 minutes. The one that I profiled spent three quarters of that planning, mostly routes round slow links.
+
 **On a starved host, shares ran away.** `worn.toml --scale 40` on 8 cores has 128 processes on each. There the lossy node's links sank to 1% in
-five runs of five, with 16 to 26 maps, timesteps of 30 to 50 s, and in four of them nodes that lost their majority for a while. `7ce3f8c` took 10 to 14 s,
-in 6 maps. I first blamed planning, and kept a sum's bid from map to map, which did not help. The cause was the gauge: a share only goes down, so the unluckiest few
-losses set it, and a link that is avoided gives ever smaller samples. It now goes no lower than its last twenty losses say, pooled by bytes. Three runs then had 11 or 12 maps
-up to timestep 8, took 7 to 20 s, and never lost the majority. The shares still end too low, at 3 to 60%. And a node sends no hello while it plans, which
+five runs of five, with 19 to 26 maps, timesteps of up to 51 s, and nodes that lost their majority for a while ([raw](../results/slow-links/worn-on-8-cores.txt)).
+`7ce3f8c` took up to 14 s, in 6 maps. I first blamed planning, and kept a sum's bid from map to map, which did not help. The cause was the gauge: a share only goes down, so the unluckiest few
+losses set it, and a link that is avoided gives ever smaller samples. It now goes no lower than its last twenty losses say, pooled by bytes. Three runs then had 13 to 16 maps,
+took up to 20 s, and never lost the majority. The shares still end too low, at 3 to 60%. And a node sends no hello while it plans, which
 on such a host takes seconds.
 
 ## What it is not

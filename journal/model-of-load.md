@@ -65,7 +65,7 @@ them, and then again with a cut. Two designs did not bring that under 10 ms:
 2. No trial with a cut on a torus with routers, and none for a small gain. It left meshes as slow as they were, and gave a
    sum with one dead node to `tree-packing`, so it is not in.
 
-The next thing to try is to keep a reduction's bid from one map to the next while its members stay the same.
+A reduction's bid is now kept from one map to the next while its members stay the same. That does nothing for the first map, or after a death.
 
 ## Known faults
 
