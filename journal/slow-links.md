@@ -59,8 +59,9 @@ is not mapped, and costs 4.7% with routers. The full-size sweep was run only in 
 
 **`worn.toml` on 1,024 processes has not been shown to keep its windows.** Other work took 68 to 79% of the host in
 those runs, and three of the four missed even their first, healthy timestep. Both runs with routers then finished no timestep for
-90 s or so, until they were stopped: starved nodes took good links for cut, and lost their majority again and again. I have not
-traced that. Each false cut also has a node predict its cost, which may feed it. As far as they got, their digests were those
+90 s or so, until they were stopped: starved nodes took good links for cut, and lost their majority again and again. That was
+[traced to the gauge of losses](measuring-links.md) and mended. A run after that, with 52% of the host busy, kept its even timesteps' windows until the kill,
+and then took 7.6 to 11.6 s. As far as they got, their digests were those
 of the kill alone. With
 `port` a timestep took 119 s of CPU, twice what it does with routers, since its packets are sized for nodes that have cores
 of their own.
