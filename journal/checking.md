@@ -371,3 +371,52 @@ allocations failing, on a first and a further rank; and a row that missed deadli
 
 Not mended: the limits at the end of [endings.md](endings.md), and Ctrl-C in Python's `join()`, which waits until that returns.
 Strangers on the network were left to the existing tests.
+
+## An independent check of combs, rates, borrowers and subgroups
+
+Someone who wrote none of the system added [scenarios for each](../audit/wear_scenarios.py), and played them and the older ones
+as the work landed, at a load of 40 to 780. The checker also wrote the repairs below, so those have had no independent check.
+
+| commit | jobs | successful returns | long successes, and those struck midway | breaches |
+| --- | --- | --- | --- | --- |
+| `8a41c46` | 33 | 255,303 | 3,802; 949 | none. One job missed its aim, since no link was yet found slow. |
+| `52dc967` | 41 | 224,010 | 1,474; 399 | none |
+| `9b70af0` | 156 | 1,066,975 | 14,162; 1,881 | `missing-node`, which was out of date |
+| `0876e12` | one of 1,024 processes | 38,590 | 31; 5 | none |
+| `c24d62f` | 156 | 1,066,533 | 14,254; 1,886 | none |
+| `14db598`, after the last change to the library | 156 | 1,038,232 | 15,613; 1,924 | **one deadline blamed the wrong ranks** |
+| `14db598` | one of 1,024 processes | 30,310 | 25; 7 | none |
+
+**None gave a wrong result, a split outcome, other bits, a link conflict, a hang or a needless eviction.** Three things were wrong:
+
+- **A missed deadline named six ranks that had called in time**, by 18 to 28 ms, once in `early-0`. Other ranks were truly late, and all
+  got the same outcome. By the times on record, a recovery for a troubled link reached those six before they called, and a stalled link
+  then held it up until the deadline had passed. **It is not mended**, and `late_named` still objects to it.
+- **A restarted rank that called `subgroup()` again crashed its node**, if the others still held that subgroup. Reading found it. It now
+  gets `membership_changed` and can `reopen()` it. The test fails without either half of the fix.
+- Link schedules 385,994 and 462,956, which another campaign found, evicted a healthy node. Both passed at `c24d62f`.
+
+At `c24d62f`, 10,000 seeded schedules from 7,000,000 drew no complaint, but two on the largest grids ran past the campaign's limit
+of time: link schedules 7,000,499 and 7,001,899. Alone they pass, in 66 and 71 s of CPU. At `14db598`, 6,000 from 7,005,000 all passed.
+
+The new scenarios caught each of five planted bugs: a borrower that does not clear the grid, a sum that is planned on the real cuts and
+rates, a silent node that is evicted against the setting, a subgroup that forgets an absence, and a request that reads the caller's input.
+Not covered: real machines, slow links on real processes with emulation off, the sanitizers, and the older jobs of 256 and 1,024 processes.
+
+Each fault test that changed after `0e9a0ba` was judged too:
+
+| changed test | verdict |
+| --- | --- |
+| `SlowTrains`, `SlowBacklog` and `Backlog`, deleted with the old speed test | **Weaker.** Six conditions of `BacklogTest` could be deleted with no test of links failing, among them that both ports had room. `backlog_excuses_test.cpp` catches each. |
+| `BadLink`, `RealLinks`, `SlowNode`, `VerySlowLink` and the flapping links, which now expect a share and not a cut | They follow the new design, and most ask for the exact share. Eight other planted bugs each failed one or more. `VerySlowLink` no longer shows that resets alone convict a link, but `BadLink` does. |
+| The schedules' fluttering rates, and their slow links with emulation off | As strict, and wider. They excuse nobody. Lone resets fell from 20% to 16% of link faults. |
+| The simulator's redial | It now does what the real links do. |
+| `zero_copy` in the endings, the habits, the audit, the random client and `exiter.cpp` | As strict. Without the halt at `exit()`, the endings fail in C, C++ and Fortran, and so do `Departures` and the audit. Without the copy of the input, they fail in C++ and Fortran. |
+| The chained request in `checks.c` | It follows the new promise, and fails without the refusal. |
+| The two pinned seeds, and the request that is destroyed in mid-call | Both seeds still run. Each of the three direct tests fails with its bug put back. |
+| The drop-in's tests, the launcher's wrong key, and wrapped operations | As strict or stricter, by reading. The drop-in's tests ask for emulation or `threshold=0`, so that it still takes their calls. |
+| `OnCall.AWarningNamesTheHostAtTheFarEndOfALink` | It had failed since `829a8b6`, waiting for a warning that is gone. It now asks for the new one, with both hosts. |
+| The audit's `missing-node` | It had failed since `710bba8`, as the launcher now ends the job first. Its rank now stays until the others' `join()` has named it. |
+
+A reading of the requests that work on copies found nothing wrong. Opening a subgroup twice under one name, which the header
+forbids, still stops the node at an assertion and gives no clear error.
