@@ -44,18 +44,23 @@ not derived.
 | --- | --- | --- | --- |
 | Simulated choices within 10% of the best; the worst | 99%; 1.5 | 97.5%; 1.69 | 99.13%; 1.44, on a fresh seed |
 | Single deaths that take `ring`, in each of six settings | 0 | 105 | 0 |
-| Real processes: choices within 5% of the best; the worst | all | 23 of 36; 1.21 | 55 of 58; 1.14 |
+| Real processes: choices within 5% of the best; the worst | all | 23 of 36; 1.21 | 113 of 120; 1.14: **missed** |
 | `port`, a node on each machine: one cut; healthy | 1.08 | 1.056 to 1.086; 1.016 | 1.051 to 1.078; 1.015 |
 | Planning, in ms | 10 | | 3 healthy, and 5 to 20 otherwise: **missed** |
 
 The sweep leaves out 32x32 from 10 MB up, and its margin is thin. A sixth of its misses are scatters that `direct` would win, which
 runs only when asked for. The race on real processes ran only the rivals that were predicted at least 2% under the choice's real time,
-and never `ring`, which had taken 1.7 to 4.4 there. It covers 29 of the 30 maps, each at one of the two scales, so half of it is still to be run.
+and never `ring`, which had taken 1.7 to 4.4 there. For 79 of the 120 choices that left no rival to run. It covers all 30 maps at both
+scales, in two halves. The first (55 of 58; 1.14) ran on a draft of 118cd8f, whose own hash was not recorded. The second (58 of 62; 1.11)
+ran on c24d62f. The quicker of two timesteps counts, so the race hides a slow first one.
 The first race had other draws and only 18 runs, so the two columns are not like for like.
 
-All three misses there involve flows through many routers. A sum beside a dead column avoids combs for their routers' bytes, which
+The first half's three misses all involve flows through many routers. A sum beside a dead column avoids combs for their routers' bytes, which
 at scale 32 cost little. A snake through a map's one link is slower on real processes than in simulation. And after a cut
 `forked-chains` is sometimes quicker than it scores.
+
+The second half has that last miss again (1.057), and three sums whose cause was not looked for. `snake` lost to `tree-packing` on the
+map of dead ends (1.109) and on a mesh with ten deaths (1.055), both at scale 10. With 102 deaths at scale 32 it was the other way round (1.064).
 
 **Planning.** Laying one set of trees or combs takes 1 to 2.5 ms, and routing it about 1 ms. A sum with close rivals lays each of
 them, and then again with a cut. Two designs did not bring that under 10 ms:
@@ -69,6 +74,10 @@ A reduction's bid is now kept from one map to the next while its members stay th
 
 ## Known faults
 
+- On 1,024 processes that share 32 cores, 4fd8a1d is slower than 7ce3f8c, which had the old model. With one dead node, or on a mesh, the
+  first timestep takes 11% longer and the second 3%, with 30 to 38% more CPU. On a healthy torus the first takes 3% longer, and the median
+  is the same within its noise ([figures](../results/main-job/7ce3f8c-against-4fd8a1d.txt)). Planning may be the cause, since 20 ms in
+  each process is 0.6 s of such a machine, but that was not checked and much else changed between the two.
 - Without routers, a hole in the row next to the root's can make a broadcast's combs 470 deep (`--dead 45 --forwarding port
   --placement rows`). The model sees it, and predicts 1.17 of the bound.
 - The model does not count the wait for a turn to borrow links.
