@@ -18,7 +18,11 @@ miss. No run had a wrong result or a split outcome, nor a link conflict except u
 | a machine comes back | one map, 7.5 s | two, 11.2 s | one, 5.3 and 5.7 s |
 | 256 machines without routers: a cut; a lost machine | 6 s | 6.1 to 6.5; 5.9 to 6.3 | 5.88; 5.89 |
 | `port` and a node on each machine, simulated: one cut; healthy | 1.08; 1.03 | 1.132; 1.009 | 1.078; 1.015 |
-| Planning a damaged map | 10 ms | | **5 to 20 ms** |
+| Planning a damaged map | 10 ms | about 2 ms | **5 to 20 ms** |
+| Choices within 5% of the fastest, on real processes | all | | **113 of 120**, worst 1.14 |
+| One host, timed alternately ([raw](../results/main-job/7ce3f8c-against-4fd8a1d.txt)): the healthy median; its first timestep | no worse | 1.066; 1.065 | 1.069; **1.097** |
+| one dead node: the first timestep; the second | no worse | 1.122; 1.121 | **1.250; 1.151** |
+| a mesh: the same | no worse | 1.174; 1.148 | **1.303; 1.179** |
 
 ## The slowest 1%
 
