@@ -116,6 +116,7 @@ ending, are in `results/endings`.
 In 1,863 of those 2,064 jobs a victim came to its ending. In the rest, all ranks made a last call from an exit
 handler, or a fault came first. 1,082,474 successes were judged. A segmentation fault was then excused in the 18 jobs
 whose Fortran routine frees its array first, and no longer is.
+Once requests worked on copies, 2,064 jobs again had no wrong success and no hang ([raw](../results/endings/after-copies.txt)).
 
 - Under the sanitizers, none of 500 jobs failed: 300 of endings, and 200 of the older habits.
 - `exit()` from a signal handler hung 15 of 400 jobs before, and none of 1,200 after.
