@@ -420,3 +420,11 @@ Each fault test that changed after `0e9a0ba` was judged too:
 
 A reading of the requests that work on copies found nothing wrong. Opening a subgroup twice under one name, which the header
 forbids, still stops the node at an assertion and gives no clear error.
+
+## An open hang
+
+    build/process-faults --seed 9111 --kinds links --grid 4x4 --faults 100 --gap 150 --most-bytes 4000000 --set emulate false
+
+stopped making progress in 7 of 13 runs at `1c3143d` ([one record](../results/link-faults/hang-9111.txt)). No result was wrong. In each case that I looked
+at, one row's communicator sat in a broadcast or an allreduce, with all four nodes in it and none done. New maps did not free it. Where I saw the map, it had a
+link of another row at 90%, and a cut. Six runs of `7ce3f8c`, whose seeds draw other faults, were clean, so it is probably new. It is not traced.

@@ -57,8 +57,9 @@ Seconds for a timestep after the one in which the fault struck, from `benchmarks
 On 8x8 no run missed a window, and every share up to 0.8 is within 1.1% of the better of keeping and cutting. A link at 0.9
 is not mapped, and costs 4.7% with routers. The full-size sweep was run only in part, for want of cores.
 
-**`worn.toml` on 1,024 processes has not been shown to keep its windows.** Other work took 68 to 79% of the host in
-those runs, and three of the four missed even their first, healthy timestep. Both runs with routers then finished no timestep for
+**`worn.toml` on 1,024 processes kept every even timestep's window in one run**, with routers on an idle host, at up to 5.88 s
+([raw](../results/slow-links/worn-router-idle.txt)). That has not been shown with `port`. Other work took 68 to 79% of the host in
+the earlier runs, and three of the four missed even their first, healthy timestep. Both runs with routers then finished no timestep for
 90 s or so, until they were stopped: starved nodes took good links for cut, and lost their majority again and again. That was
 [traced to the gauge of losses](measuring-links.md) and mended. A run after that, with 52% of the host busy, kept its even timesteps' windows until the kill,
 and then took 7.6 to 11.6 s. As far as they got, their digests were those
