@@ -26,7 +26,8 @@ plan::Site site_of(const Seating& seating, const NodeConfig& config, const Map& 
 
 Seating::Seating(const NodeConfig& config, const Map& map, const RankList& roster,
                  const plan::Planner* earlier)
-    : ranks_per_node(config.ranks_per_node),
+    : agreed_map(map),
+      ranks_per_node(config.ranks_per_node),
       roster(roster),
       world_ranks(roster.expand()),
       by_node(live_ranks(*this, map)),

@@ -11,10 +11,11 @@ struct Seating {
   Seating(const NodeConfig& config, const Map& map, const RankList& roster,
           const plan::Planner* earlier = nullptr);
 
-  const Map& map() const { return trees.map(); }  // The planner's may leave out other nodes.
+  const Map& map() const { return agreed_map; }
   const std::vector<NodeId>& nodes() const { return planner.site().members; }
   NodeId node_of(Rank rank) const { return node_id(world_ranks[rank] / ranks_per_node); }
 
+  Map agreed_map;  // The planner's may leave out other nodes, and the trees' slow links.
   Slot ranks_per_node;
   RankList roster;
   std::vector<Rank> world_ranks;  // The roster, expanded.

@@ -28,7 +28,6 @@ class CommitTrees {
   // A short reduction is quickest, and wakes the fewest nodes, if it follows Paths from here.
   static NodeId call_root(const Map& map, const std::vector<NodeId>& members);
 
-  const Map& map() const { return map_; }
   Branch calls(NodeId member) const { return calls_.branch(map_, member); }
   Branch commits(NodeId member) const { return commits_.branch(map_, member); }
   bool is_nearer_commit_root(NodeId member) const {
