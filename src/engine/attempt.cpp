@@ -30,6 +30,13 @@ std::uint64_t plan_key(const Issue& call) {
   return XXH3_64bits_withSeed(call.name.data(), call.name.size(), hash);
 }
 
+// Of what all members' programs have in common.
+std::uint32_t hash_of(const plan::Program& program, const Seating& planned_on) {
+  const std::uint64_t seed = planned_on.map_hash + 2 * program.packet_bytes + program.borrows_links;
+  return static_cast<std::uint32_t>(
+      XXH3_64bits_withSeed(program.algorithm.data(), program.algorithm.size(), seed));
+}
+
 }  // namespace
 
 std::uint64_t fingerprint(const Issue& call) {
@@ -80,7 +87,7 @@ Attempt::Attempt(Surroundings& around, Seat& seat, Sequence sequence,
 void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
   const Issue& call = *calls.front().issue;
   const Seating& seating = *seat_.seating;
-  root_gone_ = has_root(call.collective) && !seating.map().live(seating.node_of(call.root));
+  root_gone_ = has_root(call.collective) && !seating.map.live(seating.node_of(call.root));
   if (root_gone_ || (call.count == 0 && call.counts.empty())) return;
 
   Buffers buffers(seating, calls, around_.host.memory());
@@ -96,6 +103,7 @@ void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
           ? std::make_shared<const plan::Program>(resumption->planned_on->planner.rerouted(
                 buffers.problem(), seat_.self, seating.planner.site()))
           : seat_.program(plan_key(call), buffers.problem());
+  plan_hash_ = hash_of(*program, resumption ? *resumption->planned_on : seating);
   warn_of_fallback(call.collective, *program);
   if (program->borrows_links) lease_ = Lease::wanted;
   // After a new map, old credit says nothing about the routes.
@@ -123,12 +131,8 @@ void Attempt::warn_of_fallback(Collective collective, const plan::Program& progr
 
 void Attempt::on_packet(fabric::Packet packet) {
   const Verb verb = verb_of(packet);
-  const bool same_call = packet.label.check == label_.check;
-  if (verb == Verb::called) {
-    ++children_called_;
-    differ_ = differ_ || !same_call || packet.label.amount != 0;
-  }
-  if (!same_call) return;
+  if (verb == Verb::called) return on_called(packet);
+  if (packet.label.check != label_.check) return;
   switch (verb) {
     case Verb::data:
     case Verb::data_awaited:
@@ -168,11 +172,23 @@ void Attempt::on_packet(fabric::Packet packet) {
   }
 }
 
+void Attempt::on_called(const fabric::Packet& packet) {
+  differ_ = differ_ || packet.label.check != label_.check || packet.label.amount != 0;
+  if (differ_ || packet.label.tag == plan_hash_) {
+    ++children_called_;
+    return;
+  }
+  around_.host.warn(fmt::format(
+      "nodes {} and {} made different plans for collective {}, which is therefore held up; if they "
+      "run the same build with the same settings, please report this as a bug",
+      index(seat_.self), index(packet.source), sequence_));
+}
+
 bool Attempt::advance() {
   if (committed_) return false;
   if (!said_called_ && all_called()) {
     said_called_ = true;
-    if (seat_.calls.parent) send(*seat_.calls.parent, Verb::called, differ_ ? 1 : 0);
+    if (seat_.calls.parent) send(*seat_.calls.parent, Verb::called, plan_hash_, differ_ ? 1 : 0);
   }
   if (lease_ != Lease::held) advance_lease();
   const bool may_send = lease_ == Lease::held || starts_before_go_;
@@ -252,9 +268,10 @@ void Attempt::on_committed() {
   send_down(tree_for_commit(), Verb::committed);
 }
 
-void Attempt::send(const Route& route, Verb verb, std::size_t amount) {
-  around_.router.send_control(
-      {.kind = fabric::Kind::control, .label = labelled(label_, verb, 0, amount), .route = route});
+void Attempt::send(const Route& route, Verb verb, std::uint32_t tag, std::size_t amount) {
+  around_.router.send_control({.kind = fabric::Kind::control,
+                               .label = labelled(label_, verb, tag, amount),
+                               .route = route});
 }
 
 void Attempt::send_down(const plan::Branch& branch, Verb verb) {

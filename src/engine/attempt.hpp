@@ -5,6 +5,10 @@
 //   prepared   up the commit tree, from nodes that are matched and hold their output
 //   committed  back down
 //
+// Each member plans for itself, and members with different plans could put bytes in wrong places.
+// Only a bug, or builds that round differently, can cause that. As a safeguard, `called` carries a
+// hash of the plan too, and a call whose plans differ is never matched.
+//
 // In a gather or a reduce, nobody is prepared until it has heard that the root holds the result.
 // That word goes up the call tree (root_holds) and back down (result_is_held). If the root is
 // nearer to the top of the commit tree, the two trees swap these parts, which saves up to one
@@ -93,13 +97,14 @@ class Attempt {
   void advance_lease();
   void advance_commit();
   void begin_clearing();
+  void on_called(const fabric::Packet& packet);
   void on_go();
   void on_root_holds();
   void on_result_is_held();
   void on_matched();
   void on_committed();
 
-  void send(const Route& route, Verb verb, std::size_t amount = 0);
+  void send(const Route& route, Verb verb, std::uint32_t tag = 0, std::size_t amount = 0);
   void send_down(const plan::Branch& branch, Verb verb);
   void announce(membership::Point point, std::uint32_t detail = 0) const;
 
@@ -110,6 +115,7 @@ class Attempt {
   Time started_at_;
   std::unique_ptr<Execution> execution_;
 
+  std::uint32_t plan_hash_ = 0;
   bool differ_ = false;
   bool root_gone_ = false;
   bool is_result_root_ = false;

@@ -27,7 +27,7 @@ Rosters by_colour(const LocalCall& split, const Seating& parent, Memory& memory)
 }
 
 Rosters by_place(SplitBy by, const Seating& parent) {
-  const Shape& shape = parent.map().shape();
+  const Shape& shape = parent.map.shape();
   Rosters rosters;
   for (Rank rank = 0; rank < std::ssize(parent.world_ranks); ++rank) {
     const NodeId node = parent.node_of(rank);

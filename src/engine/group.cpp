@@ -20,7 +20,7 @@ std::optional<Failure> change_of_members(const Seating& before, const Map& map,
   for (Rank rank = 0; rank < std::ssize(before.world_ranks); ++rank) {
     const NodeId node = before.node_of(rank);
     const bool is_new = std::ranges::binary_search(admitted, node);
-    if (before.map().live(node) && (is_new || !map.live(node))) left.push_back(rank);
+    if (before.map.live(node) && (is_new || !map.live(node))) left.push_back(rank);
     if (is_new) came.push_back(rank);
   }
   if (left.empty() && came.empty()) return std::nullopt;
@@ -145,7 +145,7 @@ void Group::succeed() {
   std::map<Slot, Opened> children;
   if (collective == Collective::split) {
     children = keeper_.adopt(family_of(first_call(), *seat_.seating, around_.host.memory()),
-                             seat_.seating->map());
+                             seat_.seating->map);
   }
   attempt_.reset();
   resumption_.reset();
@@ -287,8 +287,7 @@ void Group::move_to(const Map& map, const std::vector<NodeId>& admitted, const P
   has_newcomer_ = has_newcomer_ || (failure && !failure->came.empty());
   said_closing_ = false;
   if (!failure && verdict) failure = failure_in(*verdict, seat_.seating->members);
-  if (map != seat_.seating->map())
-    seat_ = seat_on(around_.config, map, id(), seat_.seating->roster);
+  if (map != seat_.seating->map) seat_ = seat_on(around_.config, map, id(), seat_.seating->roster);
   if (failure) fail(*failure);
 }
 

@@ -32,7 +32,7 @@ class Group {
 
   CommunicatorId id() const { return seat_.id; }
   const std::shared_ptr<const Family>& family() const { return family_; }
-  const Map& map() const { return seat_.seating->map(); }
+  const Map& map() const { return seat_.seating->map; }
   std::map<Slot, Opened> opened() const;
 
   void issue(Slot slot, Issue call);

@@ -1,9 +1,22 @@
 #include "engine/seating.hpp"
 
+#include <xxhash.h>
+
 #include <algorithm>
+
+#include "fabric/codec.hpp"
 
 namespace gridcast::engine {
 namespace {
+
+std::uint64_t hash_of(const Map& map) {
+  fabric::Encoder encoder;
+  encoder.put(map.dead_nodes());
+  encoder.put(map.cuts());
+  encoder.put(map.rates());
+  const fabric::Bytes bytes = encoder.take();
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
 
 std::vector<Rank> live_ranks(const Seating& seating, const Map& map) {
   std::vector<Rank> ranks;
@@ -26,7 +39,8 @@ plan::Site site_of(const Seating& seating, const NodeConfig& config, const Map& 
 
 Seating::Seating(const NodeConfig& config, const Map& map, const RankList& roster,
                  const plan::Planner* earlier)
-    : agreed_map(map),
+    : map(map),
+      map_hash(hash_of(map)),
       ranks_per_node(config.ranks_per_node),
       roster(roster),
       world_ranks(roster.expand()),
@@ -44,7 +58,7 @@ std::shared_ptr<Seating> Sites::seating(const NodeConfig& config, const Map& map
   for (const auto& known : known_) {
     auto seating = known.lock();
     if (seating->roster != roster) continue;
-    if (seating->map() == map) return seating;
+    if (seating->map == map) return seating;
     earlier = &seating->planner;
   }
   auto seating = std::make_shared<Seating>(config, map, roster, earlier);

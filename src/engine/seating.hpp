@@ -11,11 +11,12 @@ struct Seating {
   Seating(const NodeConfig& config, const Map& map, const RankList& roster,
           const plan::Planner* earlier = nullptr);
 
-  const Map& map() const { return agreed_map; }
   const std::vector<NodeId>& nodes() const { return planner.site().members; }
   NodeId node_of(Rank rank) const { return node_id(world_ranks[rank] / ranks_per_node); }
 
-  Map agreed_map;  // The planner's may leave out other nodes, and the trees' slow links.
+  // The agreed map itself. The planner and the trees each work on a changed copy of their own.
+  Map map;
+  std::uint64_t map_hash;
   Slot ranks_per_node;
   RankList roster;
   std::vector<Rank> world_ranks;  // The roster, expanded.

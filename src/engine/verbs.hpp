@@ -13,7 +13,8 @@ enum class Verb : std::uint32_t {
   credit,
   resend,  // The reader holds this much, and the writer is to go on from there.
   // Up the call tree.
-  called,  // `amount` is 1 if any calls in the subtree differ.
+  called,  // `amount` is 1 if any calls in the subtree differ. `tag` is a hash of the sender's
+           // plan.
   root_holds,
   links_cleared,
   // Down the call tree.

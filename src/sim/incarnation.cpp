@@ -108,18 +108,19 @@ void Incarnation::warn(std::string_view text) {
 void Incarnation::attach() {
   if (++attached_ < ranks_.size()) return;
   const Setup& setup = stage_.setup;
-  core_.emplace(engine::NodeConfig{.first_map = setup.first_map,
-                                   .node = node_,
-                                   .ranks_per_node = setup.ranks_per_node,
-                                   .emulated = setup.emulated,
-                                   .forwarding = setup.forwarding,
-                                   .speed = setup.speed,
-                                   .timeouts = setup.timeouts,
-                                   .algorithms = setup.algorithms,
-                                   .placement = setup.placement,
-                                   .nonce = stage_.random.next(),
-                                   .sites = stage_.sites},
-                *this, stage_.clock.now());
+  core_.emplace(
+      engine::NodeConfig{.first_map = setup.first_map,
+                         .node = node_,
+                         .ranks_per_node = setup.ranks_per_node,
+                         .emulated = setup.emulated,
+                         .forwarding = setup.forwarding,
+                         .speed = setup.speed,
+                         .timeouts = setup.timeouts,
+                         .algorithms = setup.algorithms,
+                         .placement = setup.placement,
+                         .nonce = stage_.random.next(),
+                         .sites = setup.shares_plans ? stage_.sites : engine::make_sites()},
+      *this, stage_.clock.now());
   set_link_speeds();
   stage_.network.set_presence(node_, Presence::listening);
   stage_.clock.set_alarm(node_, stage_.clock.now());

@@ -31,6 +31,9 @@ struct Setup {
   membership::Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
   Placement placement;
+  // One cache of plans for all nodes saves most of a large grid's planning. But it hides the bugs
+  // by which real nodes, with a cache each, would come to different plans.
+  bool shares_plans = true;
 
   std::uint64_t seed = 0;
   Duration jitter{};  // A node or a rank wakes up to this late.

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "engine/verbs.hpp"
 #include "simulated_job.hpp"
 
 namespace gridcast {
@@ -210,6 +211,26 @@ TEST(Outcome, AUsersOwnOperationCombinesWholeElements) {
     ASSERT_TRUE(world.allreduce(std::span(cells), std::span(cells), deeper));
     EXPECT_TRUE(std::ranges::all_of(cells, [](Deepest cell) { return cell.where[0] == 11; }));
   });
+}
+
+TEST(Outcome, MembersWhosePlansDifferNeverSucceed) {
+  std::string warnings;
+  const auto other_plan = [](fabric::Packet& packet) {
+    const bool is_call = engine::verb_of(packet) == engine::Verb::called;
+    if (packet.kind == fabric::Kind::control && is_call && packet.source == node_id(0))
+      packet.label.tag = 1;
+  };
+  const sim::Setup setup{.first_map = Map({3, 3}),
+                         .patience = 5s,
+                         .tamper = other_plan,
+                         .warn = [&](std::string_view text) { warnings += text; }};
+  sim::Simulation simulation(setup, [](sim::Process& process) {
+    Communicator world = process.join();
+    Values data(1000);
+    EXPECT_FALSE(world.broadcast(std::span(data), 0));
+  });
+  EXPECT_THAT(simulation.run().value_or(""), testing::HasSubstr("hung"));
+  EXPECT_THAT(warnings, testing::HasSubstr("and 0 made different plans for collective 0"));
 }
 
 TEST(StartUp, NamesTheNodeThatNeverCame) {

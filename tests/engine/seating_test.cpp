@@ -13,7 +13,7 @@ TEST(Seating, KeepsTheAgreedMapThoughItsTreesAvoidASlowLink) {
   const NodeConfig config{.first_map = map};
   const RankList roster(std::vector<Rank>{0, 1, 2, 3});
   const std::shared_ptr<Seating> seating = config.sites->seating(config, map, roster);
-  EXPECT_TRUE(seating->map() == map);
+  EXPECT_TRUE(seating->map == map);
   EXPECT_EQ(config.sites->seating(config, map, roster), seating);
 }
 

@@ -205,5 +205,31 @@ TEST(FoundBug, NobodyIsLeftOutForTheTimeThatAMinorityMissedIt) {
   EXPECT_THAT(job.last_members(), testing::ElementsAre(0, 1, 3, 4, 5, 6, 7));
 }
 
+// The old row closes while the new one opens, so only some of its nodes still hold its plans. They
+// once planned round the slow link, while the others took it for a cut.
+TEST(FoundBug, ARowThatIsSplitOffAgainBesideASlowLinkRunsOnePlan) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    const sim::Setup setup{
+        .first_map = Map({4, 4}), .shares_plans = false, .seed = seed, .jitter = 300us};
+    sim::Simulation simulation(setup, [&](sim::Process& process) {
+      Communicator world = process.join();
+      std::vector<int> long_message(4 << 20);
+      for (int round = 0; round < 6; ++round) {
+        Split row = world.split_rows("rows" + std::to_string(round));
+        const std::vector<int> mine(8, world.rank());
+        std::vector<int> all(4 * mine.size());
+        ASSERT_TRUE(row.communicator.value().allgather(std::span(mine), std::span(all)));
+        for (std::size_t i = 0; i < all.size(); ++i)
+          ASSERT_EQ(all[i], world.rank() / 4 * 4 + static_cast<int>(i / mine.size()));
+        if (round >= 3) continue;
+        // The broadcast shows up another slow link, and so brings a new map.
+        if (world.rank() == 0) simulation.slow(link(4 * round + 1, 4 * round + 2), 0.3);
+        ASSERT_TRUE(row.communicator->broadcast(std::span(long_message), 0));
+      }
+    });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace gridcast::faults

@@ -67,6 +67,7 @@ sim::Setup draw_setup(std::uint64_t seed, Random& random) {
     setup.forwarding = setup.emulated ? Forwarding::port : Forwarding::router;
   }
   setup.placement = draw_placement(seed, setup.first_map.shape(), setup.speed);
+  setup.shares_plans = setup.first_map.live_count() > 16;
   if (setup.first_map.live_count() > 64) setup.ranks_per_node = 1;
   // Heartbeats through the two long waits would otherwise take most of a campaign's time.
   setup.timeouts.isolation = 30s;
