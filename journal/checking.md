@@ -391,7 +391,7 @@ as the work landed, at a load of 40 to 780. The checker also wrote the repairs b
 
 - **A missed deadline named six ranks that had called in time**, by 18 to 28 ms, once in `early-0`. Other ranks were truly late, and all
   got the same outcome. By the times on record, a recovery for a troubled link reached those six before they called, and a stalled link
-  then held it up until the deadline had passed. **It is not mended**, and `late_named` still objects to it.
+  then held it up until the deadline had passed. It has since been mended (below).
 - **A restarted rank that called `subgroup()` again crashed its node**, if the others still held that subgroup. Reading found it. It now
   gets `membership_changed` and can `reopen()` it. The test fails without either half of the fix.
 - Link schedules 385,994 and 462,956, which another campaign found, evicted a healthy node. Both passed at `c24d62f`.
@@ -419,12 +419,34 @@ Each fault test that changed after `0e9a0ba` was judged too:
 | The audit's `missing-node` | It had failed since `710bba8`, as the launcher now ends the job first. Its rank now stays until the others' `join()` has named it. |
 
 A reading of the requests that work on copies found nothing wrong. Opening a subgroup twice under one name, which the header
-forbids, still stops the node at an assertion and gives no clear error.
+forbids, stopped the node at an assertion. It is now refused.
 
-## An open hang
+## Members that planned on different maps
 
     build/process-faults --seed 9111 --kinds links --grid 4x4 --faults 100 --gap 150 --most-bytes 4000000 --set emulate false
 
-stopped making progress in 7 of 13 runs at `1c3143d` ([one record](../results/link-faults/hang-9111.txt)). No result was wrong. In each case that I looked
-at, one row's communicator sat in a broadcast or an allreduce, with all four nodes in it and none done. New maps did not free it. Where I saw the map, it had a
-link of another row at 90%, and a cut. Six runs of `7ce3f8c`, whose seeds draw other faults, were clean, so it is probably new. It is not traced.
+stopped making progress in 7 of 13 runs at `1c3143d` ([one record](../results/link-faults/hang-9111.txt)). One row's communicator sat in a
+collective, with all four nodes in it and none done, and new maps did not free it. I suspected split flows, the resending of single
+packets, and idle communicators. All three guesses were wrong. A dump of each channel's counters showed two nodes of the row running one plan, and two another.
+
+Two changes that were each right had met. One read a communicator's map back from its commit trees. The other had those trees treat slow
+links as cut. So a row that was split off was planned as if slow links were cut, unless the node still held the plans of an earlier
+communicator of the same ranks, and only some nodes did.
+
+**It could also give a wrong result as a success.** 256,000 schedules had missed it, because simulated nodes shared one cache of plans and so
+could not disagree. With a cache for each node, 12 of 4,000 link schedules failed: 11 hung, and 1,000,003,740 returned a wrong result. The fault was
+in the code from `a2eac0d` on, and not in `7ce3f8c`.
+
+- A communicator now keeps the agreed map itself.
+- Schedules of up to 16 nodes give each node its own cache. Larger ones still share, since planning would otherwise be most of their time.
+- `called` carries a hash of the map, algorithm and packet size that its sender planned with, and a call whose hashes differ is never matched. So the next
+  such bug is a hang with a warning. An assertion would have turned it into a death, but would let one bad packet end a node.
+
+## A deadline that blamed ranks that had called in time
+
+The audit's breach above had two causes, and a simulated pause during a recovery shows both every time.
+
+- One node can report before the deadline and another after it. Nodes share no clock, but the leader knows how long its survey took. A verdict now blames
+  somebody only if the deadline was overdue by more than that, and otherwise leaves it to the next recovery. Believing only the leader's own deadline is simpler,
+  but 32 rows that are late together would then need 32 recoveries.
+- A call's age was counted to the moment that its node froze, which differs widely among nodes when a recovery starts again. It is now counted to the latest survey.

@@ -285,8 +285,8 @@ class GRIDCAST_API Communicator {
   Split split_columns(std::string_view name = "columns");
   Split duplicate(std::string_view name);
   // A communicator of these ranks, in this order, which only they call for. It takes no number
-  // here. They all give the same name and ranks, or they wait for each other for ever, and the job
-  // never uses that name for those ranks again. It fails with `membership_changed` if one of them
+  // here. They all give the same name and ranks, or they wait for each other for ever. To use
+  // that name for those ranks again is `refused`. It fails with `membership_changed` if one of them
   // has ever been absent. Throws std::invalid_argument for ranks that lack the caller, and on the
   // world itself: only a split tells all nodes to expect other communicators, so use a duplicate.
   Split subgroup(std::string_view name, std::span<const Rank> ranks);

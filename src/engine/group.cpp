@@ -233,7 +233,7 @@ Time Group::decision_due() const {
   return first;
 }
 
-Progress Group::report(Time frozen_since) {
+Progress Group::report(Time surveyed) {
   Progress progress{.next = next_,
                     .successes = successes_,
                     .some_begun = resumption_ || (attempt_ && attempt_->moves_data()),
@@ -249,11 +249,12 @@ Progress Group::report(Time frozen_since) {
     if (!first.call.refusal.empty()) {
       progress.refusals.add({RankList({caller.rank}), first.call.refusal});
     }
-    const Duration age = frozen_since - first.issued;
+    const Duration age = surveyed - first.issued;
     progress.latest_caller = std::min(progress.latest_caller, {age, caller.rank});
     if (first.deadline <= around_.now) {
       const std::optional halfway(age - first.call.deadline.value() / 2);
       progress.missed_deadline = std::max(progress.missed_deadline, halfway);
+      progress.overdue = std::max(progress.overdue, around_.now - first.deadline);
     }
   }
   for (const auto& [call, ranks] : callers) progress.callers[call] = RankList(ranks);

@@ -51,7 +51,7 @@ class Group {
   bool has_ended() const { return ended_; }
 
   // A recovery: report, then settle under the old map, then move to the new one.
-  Progress report(Time frozen_since);
+  Progress report(Time surveyed);
   std::optional<Family> offspring() const;  // Of a split that is prepared.
   void settle(const Progress* verdict);
   void move_to(const Map& map, const std::vector<NodeId>& admitted, const Progress* verdict);

@@ -68,7 +68,7 @@ void Groups::activate(Group& group) {
 }
 
 void Groups::issue(Slot slot, Issue call) {
-  if (std::optional<Finished> failure = open_subgroup(call)) {
+  if (std::optional<Finished> failure = open_subgroup(slot, call)) {
     return around_.host.notify(slot, std::move(*failure));
   }
   Group* group = find(call.communicator);
@@ -89,7 +89,7 @@ void Groups::issue(Slot slot, Issue call) {
 // A rank that has come back fails here too, even if its node was admitted to that very subgroup.
 //
 // Returns the call's outcome if it fails at once.
-std::optional<Finished> Groups::open_subgroup(const Issue& call) {
+std::optional<Finished> Groups::open_subgroup(Slot slot, const Issue& call) {
   if (call.subgroup.empty()) return std::nullopt;
   const Group* world = find(CommunicatorId::world);
   if (!world) return std::nullopt;
@@ -101,6 +101,15 @@ std::optional<Finished> Groups::open_subgroup(const Issue& call) {
   }
   if (!absent.empty()) {
     return Finished{call.communicator, call.sequence, Error::membership_changed, RankList(absent)};
+  }
+  if (!subgroups_called_.emplace(call.communicator, slot).second) {
+    std::vector<Rank> all(roster.size());
+    std::iota(all.begin(), all.end(), 0);
+    return Finished{.communicator = call.communicator,
+                    .sequence = call.sequence,
+                    .error = Error::refused,
+                    .culprits = RankList(all),
+                    .reason = "this subgroup was opened before; give a new one another name"};
   }
   if (find(call.communicator)) return std::nullopt;
   const auto family = std::make_shared<Family>(Family::subgroup(call.name, call.subgroup));
@@ -201,14 +210,16 @@ void Groups::replay_for_unborn() {
 }
 
 void Groups::freeze() {
-  frozen_since_ = around_.awake;
+  if (!frozen_since_) frozen_since_ = around_.awake;
+  survey_ = {around_.now, around_.awake};
   for_unborn_.clear();
 }
 
 fabric::Bytes Groups::report() {
+  survey_.answered = around_.now;
   Tally tally{.grid_is_shared = around_.grid_is_shared};
   for (const auto& group : groups_) {
-    tally.communicators[group->id()] = group->report(frozen_since_.value());
+    tally.communicators[group->id()] = group->report(survey_.came_awake);
     if (const auto& family = group->family()) tally.families.emplace(family->child(0), *family);
     if (std::optional<Family> family = group->offspring()) {
       const auto unborn = std::make_shared<Family>(std::move(*family));
@@ -228,7 +239,9 @@ fabric::Bytes Groups::merge(const fabric::Bytes& one, const fabric::Bytes& other
 
 fabric::Bytes Groups::judge(const fabric::Bytes& merged, bool admits_anyone) {
   Tally tally = Tally::decode(merged, world_size());
-  tally.conclude(admits_anyone);
+  // A survey begins and ends at its leader. One that is only joining keeps no such times.
+  const Duration survey = frozen_since_ ? survey_.answered - survey_.came : Duration::max();
+  tally.conclude(admits_anyone, survey);
   return fabric::encode(tally);
 }
 

@@ -51,7 +51,7 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   void share_grid();
   Group* find(CommunicatorId id);
   void activate(Group& group);
-  std::optional<Finished> open_subgroup(const Issue& call);
+  std::optional<Finished> open_subgroup(Slot slot, const Issue& call);
   void replay_for_unborn();
   Group& open(const Group::Start& start, const Map& map);
   std::vector<Group::Start> own_children(const std::shared_ptr<const Family>& family) const;
@@ -66,7 +66,13 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   std::vector<Group*> active_;
   std::set<NodeId> ever_absent_;            // From a map that this node has held.
   std::vector<fabric::Packet> for_unborn_;  // From nodes that learnt of a split sooner.
+  std::set<std::pair<CommunicatorId, Slot>> subgroups_called_;  // Each may be opened only once.
   std::optional<Time> frozen_since_;
+  // When the latest survey reached this node, by the clock and by Surroundings::awake, and when the
+  // node answered it.
+  struct {
+    Time came, came_awake, answered;
+  } survey_;
   // Until then, no deadline, mismatch or refusal starts a recovery. Faults of links and nodes do.
   Time cool_down_ends_;
   bool just_finished_ = false;

@@ -29,6 +29,7 @@ void add_progress(Progress& all, Progress other) {
   all.some_begun = all.some_begun || other.some_begun;
   all.all_prepared = all.all_prepared && other.all_prepared;
   all.missed_deadline = std::max(all.missed_deadline, other.missed_deadline);
+  all.overdue = std::max(all.overdue, other.overdue);
   all.latest_caller = std::min(all.latest_caller, other.latest_caller);
   all.forms.merge(other.forms);
   all.refusals.add(other.refusals);
@@ -93,7 +94,7 @@ void Tally::add(Tally other) {
   }
 }
 
-void Tally::conclude(bool admits_anyone) {
+void Tally::conclude(bool admits_anyone, Duration survey) {
   std::erase_if(families, [&](const auto& entry) {
     // The call that makes a family is its parent's split, or a subgroup's own first.
     const auto& [id, family] = entry;
@@ -103,6 +104,7 @@ void Tally::conclude(bool admits_anyone) {
   });
   grid_is_shared = grid_is_shared || !families.empty();
   for (auto& [id, progress] : communicators) {
+    progress.all_reported_after_deadline = progress.overdue >= survey;
     if (progress.shows_failure()) continue;
     progress.callers.clear();
     progress.forms.clear();
@@ -124,6 +126,8 @@ std::optional<Failure> failure_in(const Progress& verdict, const RankList& membe
   // A rank can be late and still call before the recovery reaches it.
   const auto [age, latest] = verdict.latest_caller;
   if (late.empty() && age < *verdict.missed_deadline) late = RankList({latest});
+  // Reports from before the deadline cannot show who was late. The next recovery will.
+  if (!late.empty() && !verdict.all_reported_after_deadline) return std::nullopt;
   return Failure{.error = Error::deadline_missed, .culprits = late};
 }
 

@@ -26,11 +26,14 @@ struct Progress {
   bool all_prepared = false;
   bool root_gone = false;
   bool is_last = false;  // `next` is the communicator's `leave`.
-  // If a deadline has passed: how long before the freeze half of it had gone.
+  // If a deadline has passed: how long before the survey half of it had gone.
   std::optional<Duration> missed_deadline;
+  // And how long before a report it passed. Only a verdict sets `all_reported_after_deadline`.
+  Duration overdue{};
+  bool all_reported_after_deadline = false;
   std::map<std::uint64_t, RankList> callers;  // Of `next`, by fingerprint.
   std::map<std::uint64_t, CallForm> forms;    // Likewise.
-  // The last of them to call, and how long before its node froze.
+  // The last of them to call, and how long before the survey reached its node.
   std::pair<Duration, Rank> latest_caller{Duration::max(), 0};
   Refusals refusals;  // Among the callers.
 
@@ -42,7 +45,8 @@ struct Progress {
 
   auto fields() {
     return std::tie(next, successes, some_lag, some_begun, all_prepared, root_gone, is_last,
-                    missed_deadline, callers, forms, latest_caller, refusals);
+                    missed_deadline, overdue, all_reported_after_deadline, callers, forms,
+                    latest_caller, refusals);
   }
 };
 
@@ -55,8 +59,9 @@ struct Tally {
   // Empty if the bytes make no sense in a job of this many ranks.
   static Tally decode(const fabric::Bytes& bytes, int world_size);
   void add(Tally other);
-  // Drops what no node needs in order to act on the verdict.
-  void conclude(bool admits_anyone);
+  // Drops what no node needs in order to act on the verdict. All reports were made within
+  // `survey` of each other.
+  void conclude(bool admits_anyone, Duration survey);
 
   auto fields() { return std::tie(grid_is_shared, communicators, families); }
 };

@@ -234,9 +234,9 @@ void Agreement::enter(Ballot ballot, std::optional<Direction> parent) {
   highest_round_ = std::max(highest_round_, ballot.round);
   wave_ = Wave{ballot, parent};
   if (parent) wave_->heard.insert(*parent);
+  if (standing_ == Standing::member) ledger_.freeze();
   if (!first) return;
   router_.close();
-  if (standing_ == Standing::member) ledger_.freeze();
   announce(Point::frozen);
 }
 

@@ -9,7 +9,8 @@ class Ledger {
  public:
   virtual ~Ledger() = default;
 
-  // Nothing may become prepared, start or finish from now until install() or evict().
+  // Nothing may become prepared, start or finish from now until install() or evict(). It is called
+  // again for each further ballot.
   virtual void freeze() = 0;
   virtual Bytes report() = 0;
   // Empty bytes are the report of a node that has nothing to say.

@@ -127,6 +127,26 @@ TEST(Outcome, ADeadlineThatPassesDuringARecoveryBlamesNobodyWhoCalledInTime) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+// Rank 10's node reports before its rank calls. Rank 0's is paused, and reports after the deadline.
+TEST(Outcome, ARankThatCallsInTimeButAfterItsNodeHasReportedIsNotBlamed) {
+  for (const int victim : {1, 2, 4, 5, 7, 8, 13}) {
+    sim::Simulation simulation({.first_map = Map({4, 4})}, [&](sim::Process& process) {
+      Communicator world = process.join();
+      Split pair = world.split("pair", world.rank() % 10 == 0 ? 0 : -1);
+      if (!pair.communicator) return;
+      if (world.rank() == 10) {
+        process.sleep(10ms);
+        simulation.pause(node_id(0), 500ms);
+        simulation.kill(node_id(victim));
+        process.sleep(50ms);
+      }
+      pair.communicator->set_deadline(200ms);
+      EXPECT_THAT(pair.communicator->barrier().culprits(), testing::Not(testing::Contains(1)));
+    });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+  }
+}
+
 TEST(Outcome, AnOutputThatStraddlesItsInputsEndIsZeroedOnlyOutsideIt) {
   simulate(kGrid, [](Communicator& world) {
     const auto blocks = static_cast<std::size_t>(world.size()) * 2;

@@ -39,6 +39,18 @@ TEST(Subgroups, WrongRanksAndTheWorldItselfAreRefused) {
   });
 }
 
+TEST(Subgroups, OneThatWasOpenedBeforeIsRefused) {
+  simulate({.first_map = Map({1, 2})}, [](Communicator& world) {
+    constexpr std::array kRanks = {0, 1};
+    Communicator all = world.duplicate("all").communicator.value();
+    std::optional<Communicator> part = all.subgroup("part", kRanks).communicator;
+    EXPECT_THAT(all.subgroup("part", kRanks).outcome.message(), testing::HasSubstr("another name"));
+    expect_sum_of_ones(part.value());
+    part.reset();
+    EXPECT_EQ(all.subgroup("part", kRanks).outcome.error(), Error::refused);
+  });
+}
+
 // Ranks 0, 2, 8 and 10 open a subgroup 2 s apart. The fault strikes at every half second of that.
 void open_around(const std::function<void(sim::Simulation&)>& fault,
                  const std::function<void(Split)>& judge) {

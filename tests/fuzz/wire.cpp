@@ -97,7 +97,7 @@ void read_tally(std::span<const std::byte> bytes) {
   const Bytes all(bytes.begin(), bytes.end());
   engine::Tally tally = engine::Tally::decode(all, kRanks);
   tally.add(engine::Tally::decode(all, kRanks));
-  tally.conclude(true);
+  tally.conclude(true, {});
   for (const auto& [id, progress] : tally.communicators) {
     engine::failure_in(progress, engine::RankList({0, 1, 2}));
   }
