@@ -19,7 +19,9 @@ int main(int count, char** arguments) {
   }
   for (std::uint64_t seed = first; seed < first + std::stoull(arguments[2]); ++seed) {
     const Verdict verdict = run_schedule(seed);
-    std::cout << nlohmann::json{{"complaints", verdict.complaints}, {"tally", verdict.tally}}
+    std::cout << nlohmann::json{{"complaints", verdict.complaints},
+                                {"fingerprint", verdict.fingerprint},
+                                {"tally", verdict.tally}}
               << std::endl;
   }
 }

@@ -1,9 +1,12 @@
 #include "trial.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <ostream>
+
+#include "fabric/codec.hpp"
 
 namespace gridcast::faults {
 namespace {
@@ -25,8 +28,23 @@ Duration longest_agony(const membership::Timeouts& timeouts) {
 // By then a node that is in reach again knows whether it is still in the map.
 Duration time_to_settle(const membership::Timeouts& timeouts) { return 3 * timeouts.suspicion; }
 
-sim::Setup with_patience(sim::Setup setup) {
+std::uint64_t hash_of(const fabric::Packet& packet, std::uint64_t seed) {
+  const fabric::Label& label = packet.label;
+  fabric::Encoder header;
+  std::apply(
+      [&](const auto&... field) { (header.put(field), ...); },
+      std::tie(packet.kind, packet.session, packet.number, packet.acknowledged, packet.epoch,
+               packet.source, packet.port, packet.head, packet.tail, label.owner, label.check,
+               label.sequence, label.tag, label.amount, label.verb, packet.route.bytes()));
+  const fabric::Bytes bytes = header.take();
+  seed = XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+  return XXH3_64bits_withSeed(packet.payload.bytes().data(), packet.payload.size, seed);
+}
+
+sim::Setup for_trial(sim::Setup setup, std::uint64_t& fingerprint) {
   setup.patience = 2 * longest_agony(setup.timeouts);
+  if (setup.tamper || !std::getenv("HASH_PACKETS")) return setup;
+  setup.tamper = [&](const fabric::Packet& packet) { fingerprint = hash_of(packet, fingerprint); };
   return setup;
 }
 
@@ -75,7 +93,7 @@ class Trial::Rank final : public Surroundings {
 };
 
 Trial::Trial(const sim::Setup& setup, const Script& script, std::ostream* story)
-    : setup_(with_patience(setup)),
+    : setup_(for_trial(setup, verdict_.fingerprint)),
       script_(script),
       story_(story),
       random_(setup.seed),

@@ -10,7 +10,8 @@ using Tally = std::map<std::string, std::size_t>;
 struct Verdict {
   std::vector<std::string> complaints;
   Tally tally;
-  std::uint64_t fingerprint = 0;  // Of every line of a simulated history, with its time.
+  // Of every line of a simulated history and, if HASH_PACKETS is set, of every packet.
+  std::uint64_t fingerprint = 0;
 
   void add(const history::Checker& checker) {
     for (const history::Breach& breach : checker.breaches())
