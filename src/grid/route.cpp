@@ -7,8 +7,6 @@ namespace {
 
 constexpr std::size_t kLongestRun = 64;
 
-Direction direction_of(char run) { return kDirections[static_cast<unsigned char>(run) & 3U]; }
-std::size_t hops_of(char run) { return (static_cast<unsigned char>(run) >> 2U) + 1U; }
 char run_of(Direction direction, std::size_t hops) {
   return static_cast<char>((hops - 1) << 2U | index(direction));
 }
@@ -19,12 +17,6 @@ Route Route::from_bytes(std::string runs) {
   Route route;
   route.runs_ = std::move(runs);
   return route;
-}
-
-std::size_t Route::hops() const {
-  std::size_t total = 0;
-  for (const char run : runs_) total += hops_of(run);
-  return total;
 }
 
 Direction Route::front() const {

@@ -38,16 +38,6 @@ std::optional<Shape> Shape::parse(std::string_view text, bool wrap) {
   return Shape{*rows, *columns, wrap};
 }
 
-std::optional<Direction> Shape::direction(NodeId from, NodeId to) const {
-  const int offset = static_cast<int>(to) - static_cast<int>(from);
-  const auto leads_there = [&](Direction direction) { return neighbour(from, direction) == to; };
-  const bool along_row = std::abs(offset) < columns;
-  const Direction onward = along_row ? Direction::east : Direction::south;
-  const Direction likely = offset > 0 ? onward : opposite(onward);
-  if (leads_there(likely)) return likely;
-  return leads_there(opposite(likely)) ? std::optional(opposite(likely)) : std::nullopt;
-}
-
 std::string Shape::describe() const {
   return fmt::format("{}x{} {}", rows, columns, wrap ? "torus" : "mesh");
 }

@@ -60,7 +60,7 @@ struct Shape {
   bool operator==(const Shape&) const = default;
 };
 
-// Inline, since planning asks this of every link several times.
+// Both are inline, since planning asks them of every link several times.
 inline std::optional<NodeId> Shape::neighbour(NodeId from, Direction direction) const {
   const bool along_row = direction == Direction::east || direction == Direction::west;
   const bool onward = direction == Direction::east || direction == Direction::south;
@@ -72,6 +72,16 @@ inline std::optional<NodeId> Shape::neighbour(NodeId from, Direction direction) 
   if (place + step >= 0 && place + step < round) return static_cast<NodeId>(next);
   if (!(along_row ? rows_are_rings() : columns_are_rings())) return std::nullopt;
   return static_cast<NodeId>(onward ? next - round : next + round);
+}
+
+inline std::optional<Direction> Shape::direction(NodeId from, NodeId to) const {
+  const int offset = static_cast<int>(to) - static_cast<int>(from);
+  const auto either = [&](Direction onward, Direction back) -> std::optional<Direction> {
+    if (neighbour(from, onward) == to) return onward;
+    return neighbour(from, back) == to ? std::optional(back) : std::nullopt;
+  };
+  return -columns < offset && offset < columns ? either(Direction::east, Direction::west)
+                                               : either(Direction::south, Direction::north);
 }
 
 }  // namespace gridcast

@@ -19,6 +19,9 @@ class Congestion {
   Congestion(const Site& site, const Demand& demand);
 
   void add(const Demand::Ends& flow, const Way& way) { add(flow, way, 1); }
+  void add(const Demand::Ends& flow, Direction hop) {
+    load_.add_hop(flow.from, hop, flow.to, static_cast<double>(flow.bytes));
+  }
   void remove(const Demand::Ends& flow, const Way& way) { add(flow, way, -1); }
 
   // Once every flow has a route: from now on, a resource is full when it takes as long as the plan

@@ -135,10 +135,14 @@ Routed take_stock(const Site& site, const Demand& demand, const Routing& routing
                 .typical_link = typical_link(site.map, load),
                 .router_bytes = passed / static_cast<double>(site.placement.machines())};
   for (std::size_t flow = 0; flow < demand.flows.size(); ++flow) {
-    const Way way = routing.way(flow);
     const Demand::Ends& ends = demand.flows[flow];
-    const auto hops = static_cast<double>(way.route.hops());
     const double windows = static_cast<double>(ends.bytes) / static_cast<double>(ends.window);
+    if (routing.ways().hop(flow)) {
+      routed.credit_hops = std::max(routed.credit_hops, 2 * (windows - 1));
+      continue;
+    }
+    const Way& way = routing.way(flow);
+    const auto hops = static_cast<double>(way.route.hops());
     routed.credit_hops = std::max(routed.credit_hops, 2 * hops * (windows - 1));
     const auto note = [&](const Route& route, bool relayed) {
       const auto length = static_cast<double>(route.hops());

@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <numeric>
-
-#include "plan/wiring.hpp"
 
 namespace gridcast::plan {
 
@@ -50,9 +49,16 @@ Load::Load(const Site& site) : site_(&site) {
 
 Load::Load(const Site& site, const Demand& demand, const Routing& routing) : Load(site) {
   for (std::size_t flow = 0; flow < demand.flows.size(); ++flow) {
-    const auto bytes = static_cast<double>(demand.flows[flow].bytes);
-    const Way way = routing.way(flow);
-    add(demand.flows[flow].from, way, bytes);
+    const Demand::Ends& ends = demand.flows[flow];
+    const auto bytes = static_cast<double>(ends.bytes);
+    if (const std::optional<Direction> hop = routing.ways().hop(flow)) {
+      add({Kind::port_out, index(ends.from)}, bytes);
+      add({Kind::port_in, index(ends.to)}, bytes);
+      add_hop(ends.from, *hop, ends.to, bytes);
+      continue;
+    }
+    const Way& way = routing.way(flow);
+    add(ends.from, way, bytes);
     if (const auto other = way.goes_on_with)
       add(demand.flows[*other].from, routing.way(*other), bytes);
   }
@@ -66,20 +72,16 @@ void Load::add(NodeId from, const Way& way, double bytes) {
       add(from, {path.route, path.relayed}, bytes * static_cast<double>(path.parts) / parts);
     return;
   }
-  const Placement& placement = site_->placement;
   NodeId tail = from;
-  for (Route rest = way.route; !rest.empty();) {
-    const NodeId head = site_->map.shape().neighbour(tail, rest.front()).value();
-    of(Kind::link)[link_index(tail, rest.front())] += bytes;
-    rest.pop_front();
-    if (tail == from || way.relayed) of(Kind::port_out)[index(tail)] += bytes;
-    if (rest.empty() || way.relayed) of(Kind::port_in)[index(head)] += bytes;
-    if (placement.separates(tail, head)) {
-      of(Kind::machine_out)[placement.machine(tail)] += bytes;
-      of(Kind::machine_in)[placement.machine(head)] += bytes;
-    }
+  std::size_t left = way.route.hops();
+  way.route.all_hops([&](Direction hop) {
+    const NodeId head = site_->map.shape().neighbour(tail, hop).value();
+    add_hop(tail, hop, head, bytes);
+    if (tail == from || way.relayed) add({Kind::port_out, index(tail)}, bytes);
+    if (--left == 0 || way.relayed) add({Kind::port_in, index(head)}, bytes);
     tail = head;
-  }
+    return true;
+  });
 }
 
 double Load::total(Kind kind) const {
@@ -102,11 +104,24 @@ Burden Load::burden(Resource resource, double more) const {
   return burden;
 }
 
+// Only a slow resource can take longer than the one with the most bytes.
 Burden Load::fullest(Kind kind) const {
-  Burden fullest = burden({kind, 0});
-  for (std::size_t number = 1; number < count(kind); ++number) {
+  const std::size_t heaviest = std::ranges::max_element(of(kind)) - of(kind).begin();
+  Burden fullest = burden({kind, heaviest});
+  const auto consider = [&](std::size_t number) {
     const Burden next = burden({kind, number});
-    if (next.seconds() > fullest.seconds()) fullest = next;
+    if (std::pair(next.seconds(), fullest.resource.number) > std::pair(fullest.seconds(), number))
+      fullest = next;
+  };
+  const Map& map = site_->map;
+  if (kind == Kind::link) {
+    for (const auto& [link, share] : map.rates().slow_links()) {
+      const Direction way = map.shape().direction(link.first, link.second).value();
+      consider(link_index(link.first, way));
+      consider(link_index(link.second, opposite(way)));
+    }
+  } else if (kind == Kind::port_out || kind == Kind::port_in) {
+    for (const auto& [node, share] : map.rates().slow_ports()) consider(index(node));
   }
   return fullest;
 }

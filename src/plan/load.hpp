@@ -6,6 +6,7 @@
 
 #include "plan/problem.hpp"
 #include "plan/routing.hpp"
+#include "plan/wiring.hpp"
 
 namespace gridcast::plan {
 
@@ -42,6 +43,14 @@ class Load {
 
   // Negative bytes take a flow off again.
   void add(NodeId from, const Way& way, double bytes);
+  // One hop of a flow: its link and the networks that it crosses, and no port.
+  void add_hop(NodeId tail, Direction hop, NodeId head, double bytes) {
+    const Placement& placement = site_->placement;
+    add({Resource::Kind::link, link_index(tail, hop)}, bytes);
+    if (!placement.separates(tail, head)) return;
+    add({Resource::Kind::machine_out, placement.machine(tail)}, bytes);
+    add({Resource::Kind::machine_in, placement.machine(head)}, bytes);
+  }
   void add(Resource resource, double bytes) { of(resource.kind)[resource.number] += bytes; }
 
   std::size_t count(Resource::Kind kind) const { return of(kind).size(); }

@@ -32,6 +32,7 @@ Plan::Plan(const Ground& ground, const Problem& problem, std::size_t packet_byte
       shown_(shown),
       routing_(routing) {
   demand_.packet_bytes = program_.packet_bytes = packet_bytes;
+  demand_.flows.reserve(ground.members().size());
   demand_.others = row::load_of_other_rows(ground, problem);
 }
 
@@ -154,7 +155,7 @@ Program Plan::finish(std::string_view algorithm, const Routing& routing) && {
     if (outlet.tag >= kFirstLocal) continue;
     std::size_t flow = without_strand(outlet.tag);
     if (!shows(demand_.flows[flow].from)) flow = routing.way(flow).goes_on_with.value_or(flow);
-    const Way way = routing.way(flow);
+    const Way& way = routing.way(flow);
     outlet.peer = way.goes_on_with ? demand_.flows[*way.goes_on_with].from : demand_.flows[flow].to;
     outlet.route = way.route;
     outlet.relayed = way.relayed;

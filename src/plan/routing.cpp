@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <deque>
+#include <map>
 
 #include "grid/invariant.hpp"
 #include "plan/congestion.hpp"
@@ -33,8 +34,47 @@ constexpr std::size_t kRiseToSearchAgain = 2;
 // A plan that takes this much longer than it must is worth laying out again.
 constexpr double kWorthAnotherLayout = 1.02;
 
+// Which flows use each link. Most links have one or none, so all share one pool of lists.
+class LinkUsers {
+ public:
+  LinkUsers(std::size_t links, std::size_t flows) : latest_(links, kNone) { uses_.reserve(flows); }
+
+  void add(std::size_t link, std::size_t flow) {
+    uses_.push_back({static_cast<std::uint32_t>(flow), latest_[link]});
+    latest_[link] = uses_.size() - 1;
+  }
+  void remove(std::size_t link, std::size_t flow) {
+    std::uint32_t* use = &latest_[link];
+    while (uses_[*use].flow != flow) use = &uses_[*use].earlier;
+    *use = uses_[*use].earlier;
+  }
+
+  template <class Visit>
+  void for_each(std::size_t link, Visit visit) const {
+    for (std::uint32_t use = latest_[link]; use != kNone; use = uses_[use].earlier)
+      visit(uses_[use].flow);
+  }
+  // A copy, in the order in which they came.
+  boost::container::small_vector<std::size_t, 4> of(std::size_t link) const {
+    boost::container::small_vector<std::size_t, 4> flows;
+    for_each(link, [&](std::size_t flow) { flows.push_back(flow); });
+    std::ranges::reverse(flows);
+    return flows;
+  }
+
+ private:
+  static constexpr std::uint32_t kNone = UINT32_MAX;
+  struct Use {
+    std::uint32_t flow = 0;
+    std::uint32_t earlier = kNone;
+  };
+
+  std::vector<std::uint32_t> latest_;  // By link.
+  std::vector<Use> uses_;
+};
+
 struct Routes {
-  std::vector<Way> ways;
+  Ways ways;
   std::vector<Link> bottlenecks;
 };
 
@@ -48,23 +88,25 @@ class Router {
         borrow_(borrow),
         may_add_couriers_(may_add_couriers),
         ways_(flows_.size()),
-        links_(wiring_.links()),
+        users_(wiring_.links(), flows_.size()),
+        fights_(wiring_.links()),
         congestion_(site, demand) {
     for (const Demand::Ends& ends : flows_) most_bytes_ = std::max(most_bytes_, ends.bytes);
     for (const auto& [flow, route] : demand.chosen) {
-      const bool works = wiring_.follow(flows_[flow].from, route, [](NodeId, Direction) {});
-      if (works && borrow) take(flow, route, false);
+      if (!borrow || !wiring_.follow(flows_[flow].from, route, [](NodeId, Direction) {})) continue;
+      route.hops() == 1 ? take_hop(flow, route.front()) : take(flow, route, false);
     }
     for (const bool light : {false, true}) {
       for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
-        if (gives_way(flow) == light && ways_[flow].route.empty()) take_own_link(flow);
+        const bool has_way = ways_.has_own(flow) || ways_.hop(flow);
+        if (!has_way && gives_way(flow) == light) take_own_link(flow);
       }
     }
   }
 
   Routes route() && {
     if (!borrow_) relay_all();
-    std::vector<std::size_t> fights(flows_.size());
+    std::map<std::size_t, std::size_t> fights;  // By flow.
     while (!waiting_.empty()) {
       const std::size_t flow = next_waiting();
       const bool may_fight = !gives_way(flow) && fights[flow]++ < kMostFights;
@@ -75,11 +117,6 @@ class Router {
   }
 
  private:
-  struct LinkState {
-    boost::container::small_vector<std::uint32_t, 2> flows;
-    std::size_t fights = 0;
-  };
-
   // A flow while slow links are relieved. It is whole, and its own only part, until it is split.
   struct Parts {
     std::vector<std::size_t> flows;
@@ -124,7 +161,7 @@ class Router {
       for (const auto& [tail, head] : {link, Link(link.second, link.first)}) {
         const std::optional<Direction> hop = wiring_.direction(tail, head);
         if (!hop) continue;
-        for (const std::size_t flow : links_[link_index(tail, *hop)].flows) {
+        for (const std::size_t flow : users_.of(link_index(tail, *hop))) {
           congestion_.remove(flows_[flow], ways_[flow]);
           if (price(flow, tail, *hop) > way_round && std::ranges::count(held_up, flow) == 0)
             held_up.push_back(flow);
@@ -166,8 +203,8 @@ class Router {
       waiting_.push_back(flows_.size());
       flows_.push_back(flows_[flow]);
       wholes_.push_back(flow);
-      ways_.emplace_back();
     }
+    ways_.resize(flows_.size());
   }
 
   std::size_t whole_of(std::size_t flow) const {
@@ -212,7 +249,7 @@ class Router {
     parts.fights += waiting_.size() > waiting ? 1 : 0;
   }
 
-  std::vector<Way> joined_ways() {
+  Ways joined_ways() {
     for (const auto& [whole, parts] : parts_) {
       std::vector<Path> paths;
       for (const std::size_t part : parts.flows) {
@@ -228,9 +265,10 @@ class Router {
       }
       std::ranges::stable_sort(paths, std::greater(), &Path::parts);
       const auto follow_paths = [&](std::size_t flow) {
-        ways_[flow].route = paths.front().route;
-        ways_[flow].relayed = paths.front().relayed;
-        if (paths.size() > 1) ways_[flow].split = paths;
+        Way& way = ways_.own(flow);
+        way.route = paths.front().route;
+        way.relayed = paths.front().relayed;
+        if (paths.size() > 1) way.split = paths;
       };
       follow_paths(whole);
       std::ranges::for_each(parts.followers, follow_paths);
@@ -249,7 +287,7 @@ class Router {
     if (ends.from == ends.to) return;
     const std::optional<Direction> hop = wiring_.direction(ends.from, ends.to);
     if (hop && rivals_toll(ends.from, ends.from, *hop) == 0) {
-      take(flow, Route(*hop), false);
+      take_hop(flow, *hop);
     } else {
       waiting_.push_back(flow);
     }
@@ -274,7 +312,7 @@ class Router {
     return [=, this](NodeId tail, Direction hop) -> std::optional<std::size_t> {
       const std::size_t rivals = rivals_toll(flows_[flow].from, tail, hop);
       if (rivals > (may_fight ? kTollForHeavyFlow : 0)) return {};
-      const std::size_t fights = links_[link_index(tail, hop)].fights;
+      const std::size_t fights = fights_[link_index(tail, hop)];
       return price(flow, tail, hop) + fights + rivals * (1 + fights);
     };
   }
@@ -294,7 +332,7 @@ class Router {
       if (wiring_.fewest_hops(flows_[flow].from, wiring_.head(tail, hop), flows_[flow].to) >
           most_hops)
         return {};
-      const std::size_t fights = links_[link_index(tail, hop)].fights;
+      const std::size_t fights = fights_[link_index(tail, hop)];
       return price(flow, tail, hop) +
              congestion_.price_of_port(tail, flows_[flow].bytes) * (tail != flows_[flow].from) +
              Congestion::kMostPrice * rivals_toll(tail, tail, hop) * (1 + fights);
@@ -321,7 +359,7 @@ class Router {
       return !other.light && other.to == ends.to && other.from != ends.from;
     });
     if (!ends.light || ways_[flow].goes_on_with || heavy == flows_.end()) return false;
-    ways_[flow].goes_on_with = heavy - flows_.begin();
+    ways_.own(flow).goes_on_with = heavy - flows_.begin();
     ends.to = heavy->from;
     waiting_.push_back(flow);
     return true;
@@ -330,8 +368,9 @@ class Router {
   std::size_t price(std::size_t flow, NodeId tail, Direction hop) const {
     return congestion_.price_of_link(tail, hop, wiring_.head(tail, hop), flows_[flow].bytes);
   }
+  bool is_relayed(std::size_t flow) const { return ways_.has_own(flow) && ways_[flow].relayed; }
   NodeId port(std::size_t flow, NodeId tail) const {
-    return ways_[flow].relayed ? tail : flows_[flow].from;
+    return is_relayed(flow) ? tail : flows_[flow].from;
   }
   std::size_t toll_for(std::size_t flow) const {
     return gives_way(flow) ? kTollForLightFlow : kTollForHeavyFlow;
@@ -340,32 +379,37 @@ class Router {
   // For the worst of the flows that would have to leave the link to `sender`.
   std::size_t rivals_toll(NodeId sender, NodeId tail, Direction hop) const {
     std::size_t toll = 0;
-    for (const std::size_t flow : links_[link_index(tail, hop)].flows) {
+    users_.for_each(link_index(tail, hop), [&](std::size_t flow) {
       if (port(flow, tail) != sender)
-        toll = std::max(toll, ways_[flow].relayed ? kTollForRelay : toll_for(flow));
-    }
+        toll = std::max(toll, is_relayed(flow) ? kTollForRelay : toll_for(flow));
+    });
     return toll;
   }
 
   void seize(std::size_t flow, Route route, bool relayed) {
     take(flow, std::move(route), relayed);
     wiring_.follow(flows_[flow].from, ways_[flow].route, [&](NodeId tail, Direction hop) {
-      LinkState& link = links_[link_index(tail, hop)];
-      for (const std::size_t other : std::vector(link.flows.begin(), link.flows.end())) {
+      for (const std::size_t other : users_.of(link_index(tail, hop))) {
         if (port(other, tail) == port(flow, tail)) continue;
         evict(other);
-        ++link.fights;
+        ++fights_[link_index(tail, hop)];
       }
     });
   }
 
+  // For a flow that has had no way yet.
+  void take_hop(std::size_t flow, Direction hop) {
+    ways_.set_hop(flow, hop);
+    users_.add(link_index(flows_[flow].from, hop), flow);
+    congestion_.add(flows_[flow], hop);
+  }
+
   void take(std::size_t flow, Route route, bool relayed) {
-    Way& way = ways_[flow];
+    Way& way = ways_.own(flow);
     way.relayed = relayed && route.hops() > 1;
     way.route = std::move(route);
-    wiring_.follow(flows_[flow].from, way.route, [&](NodeId tail, Direction hop) {
-      links_[link_index(tail, hop)].flows.push_back(flow);
-    });
+    wiring_.follow(flows_[flow].from, way.route,
+                   [&](NodeId tail, Direction hop) { users_.add(link_index(tail, hop), flow); });
     congestion_.add(flows_[flow], way);
   }
 
@@ -375,12 +419,10 @@ class Router {
   }
 
   void lift(std::size_t flow) {
-    wiring_.follow(flows_[flow].from, ways_[flow].route, [&](NodeId tail, Direction hop) {
-      auto& flows = links_[link_index(tail, hop)].flows;
-      flows.erase(std::ranges::find(flows, flow));
-    });
+    wiring_.follow(flows_[flow].from, ways_[flow].route,
+                   [&](NodeId tail, Direction hop) { users_.remove(link_index(tail, hop), flow); });
     congestion_.remove(flows_[flow], ways_[flow]);
-    ways_[flow].route = {};
+    ways_.own(flow).route = {};
   }
 
   const Site& site_;
@@ -390,43 +432,44 @@ class Router {
   std::size_t most_bytes_ = 0;       // Of any one flow.
   bool borrow_;
   bool may_add_couriers_;
-  std::vector<Way> ways_;
-  std::vector<LinkState> links_;
+  Ways ways_;
+  LinkUsers users_;
+  std::vector<std::uint32_t> fights_;  // By link.
   Congestion congestion_;
   std::deque<std::size_t> waiting_;
 
   // While slow links are relieved.
-  std::vector<Way> first_ways_;         // As they were before.
+  Ways first_ways_;                     // As they were before.
   std::map<std::size_t, Parts> parts_;  // By the whole flow.
   std::vector<std::size_t> wholes_;     // Of the parts that follow the demand's flows.
 };
 
 // Flows between neighbours have nothing to negotiate. That is most plans, including those made
-// afresh for each new root or set of block sizes. Empty if any flow needs more.
-std::vector<std::optional<Direction>> hops_between_neighbours(const Map& map,
-                                                              const Demand& demand) {
-  if (!demand.chosen.empty()) return {};
-  std::vector<std::optional<Direction>> hops;
-  hops.reserve(demand.flows.size());
-  for (const Demand::Ends& ends : demand.flows) {
+// afresh for each new root or set of block sizes. Nothing if any flow needs more.
+std::optional<Ways> ways_between_neighbours(const Map& map, const Demand& demand) {
+  const auto goes_far = [](const auto& chosen) { return chosen.second.hops() > 1; };
+  if (std::ranges::any_of(demand.chosen, goes_far)) return std::nullopt;
+  const bool has_slow_links = !map.rates().slow_links().empty();
+  Ways ways(demand.flows.size());
+  for (std::size_t flow = 0; flow < ways.size(); ++flow) {
+    const Demand::Ends& ends = demand.flows[flow];
+    if (ends.from == ends.to) continue;
     const std::optional<Direction> hop = map.shape().direction(ends.from, ends.to);
-    if (ends.from != ends.to && (!hop || map.is_cut(ends.from, *hop))) return {};
-    if (map.rates().of({ends.from, ends.to}) != gridcast::Share::full) return {};
-    hops.push_back(hop);
+    if (!hop || map.is_cut(ends.from, *hop)) return std::nullopt;
+    if (has_slow_links && map.rates().of({ends.from, ends.to}) != gridcast::Share::full)
+      return std::nullopt;
+    ways.set_hop(flow, *hop);
   }
-  return hops;
+  return ways;
 }
 
 }  // namespace
 
-Way Routing::way(std::size_t flow) const {
-  if (hops_.empty()) return ways_[flow];
-  return {.route = hops_[flow] ? Route(*hops_[flow]) : Route()};
-}
-
-Routing::Routing(const Site& site, const Demand& demand, bool borrow)
-    : hops_(hops_between_neighbours(site.map, demand)) {
-  if (!hops_.empty()) return;
+Routing::Routing(const Site& site, const Demand& demand, bool borrow) {
+  if (std::optional<Ways> ways = ways_between_neighbours(site.map, demand)) {
+    ways_ = std::move(*ways);
+    return;
+  }
   Routes routes = Router(site, demand, borrow, true).route();
   take_ways(std::move(routes.ways));
   bottlenecks_ = std::move(routes.bottlenecks);
@@ -437,18 +480,21 @@ Routing Routing::moved_to(const Site& site, Demand demand, bool borrow) const {
     if (const auto other = ways_[flow].goes_on_with)
       demand.flows[flow].to = demand.flows[*other].from;
   }
-  std::vector<Way> ways = Router(site, demand, borrow, false).route().ways;
-  for (std::size_t flow = 0; flow < ways_.size(); ++flow)
-    ways[flow].goes_on_with = ways_[flow].goes_on_with;
+  Ways ways = Router(site, demand, borrow, false).route().ways;
+  for (std::size_t flow = 0; flow < ways_.size(); ++flow) {
+    if (const auto other = ways_[flow].goes_on_with) ways.own(flow).goes_on_with = other;
+  }
   Routing moved;
   moved.take_ways(std::move(ways));
   return moved;
 }
 
-void Routing::take_ways(std::vector<Way> ways) {
+void Routing::take_ways(Ways ways) {
   const auto borrows = [](const auto& way) { return !way.relayed && way.route.hops() > 1; };
   ways_ = std::move(ways);
-  for (const Way& way : ways_) {
+  for (std::size_t flow = 0; flow < ways_.size(); ++flow) {
+    if (!ways_.has_own(flow)) continue;
+    const Way& way = ways_[flow];
     has_couriers_ |= way.goes_on_with.has_value();
     relayed_flows_ += way.relayed || std::ranges::any_of(way.split, &Path::relayed) ? 1 : 0;
     borrows_links_ |= borrows(way) || std::ranges::any_of(way.split, borrows);

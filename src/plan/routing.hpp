@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "grid/route.hpp"
-#include "plan/program.hpp"
+#include "plan/ways.hpp"
 
 namespace gridcast::plan {
 
@@ -27,15 +27,6 @@ struct Demand {
   std::size_t packet_bytes = 1;
 };
 
-struct Way {
-  Route route;
-  bool relayed = false;
-  // A light flow that cannot reach its end goes only as far as the sender of this other flow, its
-  // courier. That node sends it on over the other flow's way.
-  std::optional<std::size_t> goes_on_with;
-  std::vector<Path> split;  // All its ways, if it has several. `route` is then the fullest.
-};
-
 // In order of preference, a flow takes: the route that was chosen for it, if that is alive and
 // allowed; the link to its neighbour; a detour over links that no other port uses, moving other
 // flows aside if need be, light ones first; or a relay through the ports on its way. Without
@@ -53,7 +44,8 @@ class Routing {
   // keeps the courier that it has, and none gets a new one.
   Routing moved_to(const Site& site, Demand demand, bool borrow) const;
 
-  Way way(std::size_t flow) const;
+  const Ways& ways() const { return ways_; }
+  const Way& way(std::size_t flow) const { return ways_[flow]; }
   bool borrows_links() const { return borrows_links_; }
   bool has_couriers() const { return has_couriers_; }
   std::size_t relayed_flows() const { return relayed_flows_; }
@@ -63,11 +55,9 @@ class Routing {
 
  private:
   Routing() = default;
-  void take_ways(std::vector<Way> ways);
+  void take_ways(Ways ways);
 
-  // Either the one hop of each flow, if all are between neighbours, or the way of each.
-  std::vector<std::optional<Direction>> hops_;
-  std::vector<Way> ways_;
+  Ways ways_;
   std::vector<Link> bottlenecks_;
   bool borrows_links_ = false;
   bool has_couriers_ = false;

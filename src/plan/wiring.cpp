@@ -12,13 +12,6 @@ Wiring::Wiring(const Map& map) : shape_(map.shape()), heads_(shape_.size() * kDi
   }
 }
 
-std::optional<Direction> Wiring::direction(NodeId from, NodeId to) const {
-  for (const Direction hop : kDirections) {
-    if (across(from, hop) == to) return hop;
-  }
-  return std::nullopt;
-}
-
 std::size_t fewest_hops(const Shape& shape, NodeId from, NodeId to) {
   const auto along = [&](int offset, int size) {
     return shape.wrap ? std::min(std::abs(offset), size - std::abs(offset)) : std::abs(offset);

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "grid/map.hpp"
@@ -35,7 +36,12 @@ class Wiring {
     const NodeId neighbour = head(node, direction);
     return neighbour == node ? std::nullopt : std::optional(neighbour);
   }
-  std::optional<Direction> direction(NodeId from, NodeId to) const;
+  std::optional<Direction> direction(NodeId from, NodeId to) const {
+    for (const Direction hop : kDirections) {
+      if (head(from, hop) == to && to != from) return hop;
+    }
+    return std::nullopt;
+  }
   std::size_t fewest_hops(NodeId from, NodeId to) const {
     return plan::fewest_hops(shape_, from, to);
   }
@@ -51,14 +57,12 @@ class Wiring {
 
   // Calls visit(tail, direction) for each hop. False, and stops, at a link that does not work.
   template <class Visit>
-  bool follow(NodeId node, Route route, Visit visit) const {
-    for (; !route.empty(); route.pop_front()) {
-      const std::optional<NodeId> next = across(node, route.front());
-      if (!next) return false;
-      visit(node, route.front());
-      node = *next;
-    }
-    return true;
+  bool follow(NodeId node, const Route& route, Visit visit) const {
+    return route.all_hops([&](Direction hop) {
+      const NodeId tail = std::exchange(node, head(node, hop));
+      if (node != tail) visit(tail, hop);
+      return node != tail;
+    });
   }
 
   // What a hop costs, which is at least 1, or nothing if it is forbidden.

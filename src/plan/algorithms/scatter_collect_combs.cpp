@@ -27,7 +27,8 @@ struct Layout {
   Layout(const Ground& ground, NodeId root)
       : frame(ground.shape(), lie_of_rows(ground)),
         combs(pack_combs(ground.own_map(),
-                         {.frame = frame, .closes_lines = ground.may_borrow(), .root = root})) {}
+                         {.frame = frame, .closes_lines = ground.may_borrow(), .root = root})
+                  .trees) {}
 
   Frame frame;
   Packing combs;

@@ -6,26 +6,28 @@
 namespace gridcast::plan {
 
 Combs::Combs(const Map& map, const CombOptions& options)
-    : Packing(pack_combs(map, options)),
+    : Combs(map, options.frame, pack_combs(map, options)) {}
+
+Combs::Combs(const Map& map, const Frame& frame, PackedCombs packed)
+    : Packing(std::move(packed.trees)),
       trunks_(map.shape().size()),
       hops_to_trunk_(trunks_.size() * trees()),
       abreast_(wiring().links()) {
-  const std::vector<int> columns = trunk_columns(map, options.frame);
+  const std::vector<int> columns = trunk_columns(map, frame);
   for (std::size_t tree = 0; tree < trees(); ++tree) {
-    mark_trunk(map, options.frame, tree, columns[tree]);
-    measure_teeth(tree);
+    mark_trunk(map, frame, tree, columns[tree]);
+    measure_teeth(tree, packed.runs[tree]);
   }
-  std::vector<std::size_t> row_lengths(options.frame.rows());
-  const Direction east = options.frame.real(Direction::east);
+  std::vector<std::size_t> row_lengths(frame.rows());
+  const Direction east = frame.real(Direction::east);
   for (const NodeId node : map.live_nodes()) {
-    ++row_lengths[options.frame.row(node)];
+    ++row_lengths[frame.row(node)];
     const std::size_t against_the_rest =
         std::min(std::popcount(to_parent(node, east)), std::popcount(to_child(node, east)));
     has_lines_ = has_lines_ || 4 * against_the_rest >= trees();
     for (const Direction way : kDirections)
       abreast_[link_index(node, way)] = count_abreast(node, way);
   }
-  longest_tooth_ = std::ranges::max(hops_to_trunk_);
   columns_per_trunk_ = std::max<std::size_t>(std::ranges::max(row_lengths) / trees(), 1);
 }
 
@@ -50,11 +52,16 @@ void Combs::mark_trunk(const Map& map, const Frame& frame, std::size_t tree, int
   }
 }
 
-void Combs::measure_teeth(std::size_t tree) {
-  descend(tree, [&](NodeId parent, NodeId child) {
-    if (!holds(trunks_at(child), tree))
-      hops_to_trunk_[index(child) * trees() + tree] = hops_to_trunk(tree, parent) + 1;
-  });
+void Combs::measure_teeth(std::size_t tree, const std::vector<Run>& runs) {
+  const std::size_t stride = trees();
+  for (auto [node, way, left] : runs) {
+    for (std::size_t hops = hops_to_trunk(tree, node); left > 0; --left) {
+      node = wiring().head(node, way);
+      hops = holds(trunks_at(node), tree) ? 0 : hops + 1;
+      hops_to_trunk_[index(node) * stride + tree] = hops;
+      longest_tooth_ = std::max(longest_tooth_, hops);
+    }
+  }
 }
 
 std::size_t Combs::count_abreast(NodeId node, Direction way) const {

@@ -37,8 +37,10 @@ class Combs : public Packing {
   std::size_t abreast(NodeId node, Direction way) const { return abreast_[link_index(node, way)]; }
 
  private:
+  Combs(const Map& map, const Frame& frame, PackedCombs packed);
+
   void mark_trunk(const Map& map, const Frame& frame, std::size_t tree, int home);
-  void measure_teeth(std::size_t tree);
+  void measure_teeth(std::size_t tree, const std::vector<Run>& runs);
   std::size_t count_abreast(NodeId node, Direction way) const;
 
   std::size_t columns_per_trunk_ = 1;

@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <climits>
 #include <queue>
+#include <utility>
 
 #include "plan/combs/segments.hpp"
 
@@ -58,26 +59,43 @@ class CombPacker {
         frame_(options.frame),
         root_(options.root),
         segments_(map, options),
-        excess_(map.shape().size()) {
+        excess_(map.shape().size()),
+        overloads_(segments_.size()) {
     const std::vector<int> columns = trunk_columns(map, frame_);
     for (const int column : columns) combs_.push_back({origin_in(column, columns.size())});
   }
 
-  Packing pack() && {
+  PackedCombs pack() && {
     for (Comb& comb : combs_) grow(comb);
-    limit_ = unavoidable_excess();
-    for (int pass = 0; pass < kMostPasses && std::ranges::max(excess_) > limit_; ++pass) {
-      if (pass > 0) ++limit_;
+    set_limit(unavoidable_excess());
+    for (int pass = 0; pass < kMostPasses && std::ranges::max(overloads_) > 0; ++pass) {
+      if (pass > 0) set_limit(limit_ + 1);
       for (Comb& comb : combs_) {
         forget(comb);
         grow(comb);
       }
     }
-    return as_packing();
+    if (root_) {
+      for (Comb& comb : combs_) turn_toward_root(comb);
+    }
+    return as_trees();
   }
 
  private:
-  int& excess(NodeId node) { return excess_[index(node)]; }
+  int excess(NodeId node) const { return excess_[index(node)]; }
+  void add_excess(NodeId node, int shares) {
+    const bool was_over = excess(node) > limit_;
+    excess_[index(node)] += shares;
+    if (was_over != (excess(node) > limit_))
+      overloads_[segments_.number_of(node)] += was_over ? -1 : 1;
+  }
+  void set_limit(int limit) {
+    limit_ = limit;
+    std::ranges::transform(segments_, overloads_.begin(), [&](const Segment& segment) {
+      return std::ranges::count_if(segment.nodes,
+                                   [&](NodeId node) { return excess(node) > limit; });
+    });
+  }
   int overload_if_forked(NodeId node) const {
     return std::max(excess_[index(node)] + 1 - limit_, 0);
   }
@@ -106,7 +124,7 @@ class CombPacker {
 
   void grow(Comb& comb) {
     comb.teeth.assign(segments_.size(), {});
-    if (root_) ++excess(*root_);
+    if (root_) add_excess(*root_, 1);
     enter(comb, comb.origin, {.hops = 0});
     while (!offers_.empty()) {
       const Offer offer = offers_.top();
@@ -118,8 +136,7 @@ class CombPacker {
       now.cost > offer.cost ? offers_.push(now) : accept(comb, now);
     }
     for (std::size_t number = 0; number < segments_.size(); ++number) {
-      if (segments_[number].kind == Segment::Kind::ring)
-        open_ring(segments_[number], comb.teeth[number]);
+      if (segments_[number].kind == Segment::Kind::ring) open_ring(number, comb.teeth[number]);
     }
   }
 
@@ -188,8 +205,10 @@ class CombPacker {
 
   // Leaves out the link whose two ends most need to be leaves. Other things being equal, no other
   // segment is reached the long way round, and the ring turns its usual way.
-  void open_ring(const Segment& ring, Tooth& tooth) {
+  void open_ring(std::size_t number, Tooth& tooth) {
+    const Segment& ring = segments_[number];
     count_links(ring, tooth, -1);
+    const bool needs_relief = overloads_[number] > 0 || excess(ring.at(tooth.entry)) >= limit_;
     const auto relief = [&](int place) {
       const int links = excess(ring.at(place)) + (ring.wrapped(place) == tooth.entry ? 1 : 0);
       return std::max(links - limit_, 0);
@@ -203,51 +222,116 @@ class CombPacker {
       if (merit <= best) continue;
       best = merit;
       tooth.first = first;
+      if (merit.second && !needs_relief) break;
     }
     count_links(ring, tooth, 1);
   }
 
   void count_links(const Segment& segment, const Tooth& tooth, int times) {
-    excess(segment.at(tooth.first)) -= times;
-    excess(segment.at(tooth.first - 1)) -= times;
+    add_excess(segment.at(tooth.first), -times);
+    add_excess(segment.at(tooth.first - 1), -times);
     if (!tooth.parent) return;
-    excess(segment.at(tooth.entry)) += times;
-    excess(*tooth.parent) += times;
+    add_excess(segment.at(tooth.entry), times);
+    add_excess(*tooth.parent, times);
   }
   void forget(const Comb& comb) {
     for (std::size_t number = 0; number < segments_.size(); ++number)
       count_links(segments_[number], comb.teeth[number], -1);
-    if (root_) --excess(*root_);
+    if (root_) add_excess(*root_, -1);
   }
 
-  Packing as_packing() const {
+  // The teeth between the root and the origin are entered from their other side instead.
+  void turn_toward_root(Comb& comb) const {
+    comb.origin = root_.value();
+    std::optional<NodeId> parent;
+    for (std::optional<NodeId> entry = root_; entry;) {
+      Tooth& tooth = comb.teeth[segments_.number_of(*entry)];
+      const NodeId exit = segments_.holding(*entry).at(tooth.entry);
+      tooth.entry = segments_.place_of(*entry);
+      entry = std::exchange(tooth.parent, std::exchange(parent, exit));
+    }
+  }
+
+  PackedCombs as_trees() const {
     Wiring wiring(map_);
     for (const Segment& segment : segments_) {
       if (segment.kind == Segment::Kind::closed_line)
         wiring.bridge(segment.nodes.back(), segment.onward, segment.nodes.front());
     }
     std::vector<NodeId> origins;
-    std::vector<TreeSet> parents(wiring.links());
+    std::vector<std::vector<Run>> runs;
+    int height = 0;
     for (const Comb& comb : combs_) {
-      const TreeSet tree = TreeSet{1} << origins.size();
       origins.push_back(comb.origin);
-      for (std::size_t number = 0; number < segments_.size(); ++number) {
-        const Segment& segment = segments_[number];
-        const Tooth& tooth = comb.teeth[number];
-        Direction up = segment.onward;
-        for (int place = tooth.first; place < tooth.first + segment.size(); ++place) {
-          const NodeId node = segment.at(place);
-          if (segment.wrapped(place) != tooth.entry) {
-            parents[link_index(node, up)] |= tree;
-            continue;
-          }
-          up = opposite(up);
-          if (tooth.parent)
-            parents[link_index(node, wiring.direction(node, *tooth.parent).value())] |= tree;
-        }
+      height = std::max(height, list_runs(comb, wiring, runs.emplace_back()));
+    }
+    std::vector<TreeSet> parents = parents_by_link(wiring);
+    return {{std::move(wiring), std::move(origins), std::move(parents),
+             static_cast<std::size_t>(height), root_},
+            std::move(runs)};
+  }
+
+  // Returns the comb's height. A tooth waits until its parent's has been listed.
+  int list_runs(const Comb& comb, const Wiring& wiring, std::vector<Run>& runs) const {
+    std::vector<int> depths(segments_.size(), kUnreached);  // Of each tooth's entry.
+    const auto from_first = [&](std::size_t number, int place) {
+      return segments_[number].wrapped(place - comb.teeth[number].first);
+    };
+    int height = 0;
+    runs.reserve(3 * segments_.size());
+    const auto list = [&](const auto& self, std::size_t number) -> int {
+      if (depths[number] != kUnreached) return depths[number];
+      const Segment& segment = segments_[number];
+      const Tooth& tooth = comb.teeth[number];
+      const NodeId entry = segment.at(tooth.entry);
+      int depth = 0;
+      if (tooth.parent) {
+        const std::size_t above = segments_.number_of(*tooth.parent);
+        depth = self(self, above) + 1 +
+                std::abs(from_first(above, segments_.place_of(*tooth.parent)) -
+                         from_first(above, comb.teeth[above].entry));
+        runs.push_back({*tooth.parent, wiring.direction(*tooth.parent, entry).value(), 1});
+      }
+      const int behind = from_first(number, tooth.entry);
+      const int ahead = segment.size() - 1 - behind;
+      runs.push_back({entry, opposite(segment.onward), behind});
+      runs.push_back({entry, segment.onward, ahead});
+      height = std::max(height, depth + std::max(behind, ahead));
+      return depths[number] = depth;
+    };
+    for (std::size_t number = 0; number < segments_.size(); ++number) list(list, number);
+    return height;
+  }
+
+  // A comb's links along a segment all point one way up to its entry, and the other way beyond it.
+  // So it is enough to note where each comb begins and ends to do so, on a segment laid out twice
+  // over, and one sweep then finds the combs on every link.
+  std::vector<TreeSet> parents_by_link(const Wiring& wiring) const {
+    std::vector<TreeSet> parents(wiring.links());
+    for (std::size_t number = 0; number < segments_.size(); ++number) {
+      const Segment& segment = segments_[number];
+      std::vector<std::pair<TreeSet, TreeSet>> changes(2 * segment.nodes.size());  // Onward; back.
+      for (std::size_t tree = 0; tree < combs_.size(); ++tree) {
+        const TreeSet bit = TreeSet{1} << tree;
+        const Tooth& tooth = combs_[tree].teeth[number];
+        const int entry = tooth.first + segment.wrapped(tooth.entry - tooth.first);
+        changes[tooth.first].first ^= bit;
+        changes[entry].first ^= bit;
+        changes[entry + 1].second ^= bit;
+        changes[tooth.first + segment.size()].second ^= bit;
+        if (!tooth.parent) continue;
+        const NodeId node = segment.at(entry);
+        parents[link_index(node, wiring.direction(node, *tooth.parent).value())] |= bit;
+      }
+      TreeSet onward = 0;
+      TreeSet back = 0;
+      for (int place = 0; place < std::ssize(changes); ++place) {
+        parents[link_index(segment.at(place), segment.onward)] |= onward ^= changes[place].first;
+        parents[link_index(segment.at(place), opposite(segment.onward))] |= back ^=
+            changes[place].second;
       }
     }
-    return {std::move(wiring), std::move(origins), std::move(parents), root_};
+    return parents;
   }
 
   const Map& map_;
@@ -255,8 +339,9 @@ class CombPacker {
   std::optional<NodeId> root_;
   Segments segments_;
   std::vector<Comb> combs_;
-  std::vector<int> excess_;  // By node, in shares.
-  int limit_ = INT_MAX / 2;  // More excess than this is an overload.
+  std::vector<int> excess_;     // By node, in shares.
+  std::vector<int> overloads_;  // By segment, the nodes whose excess is over the limit.
+  int limit_ = INT_MAX / 2;     // More excess than this is an overload.
   std::priority_queue<Offer, std::vector<Offer>, std::greater<>> offers_;
 };
 
@@ -275,7 +360,7 @@ std::vector<int> trunk_columns(const Map& map, const Frame& frame) {
   return columns;
 }
 
-Packing pack_combs(const Map& map, const CombOptions& options) {
+PackedCombs pack_combs(const Map& map, const CombOptions& options) {
   return CombPacker(map, options).pack();
 }
 

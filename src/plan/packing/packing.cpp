@@ -198,13 +198,18 @@ Packing::Packing(const Map& map, std::size_t trees, std::optional<NodeId> root)
   for (std::size_t tree = 0; tree < trees; ++tree) packer.grow(tree, origins_[tree]);
   packer.balance(2 * static_cast<int>(trees));
   most_links_ = packer.most_links();
-  finish(root);
+  for (std::size_t tree = 0; root && tree < trees; ++tree) turn_toward(tree, *root);
+  find_children();
+  measure_height();
 }
 
 Packing::Packing(Wiring wiring, std::vector<NodeId> origins, std::vector<TreeSet> parents,
-                 std::optional<NodeId> root)
-    : wiring_(std::move(wiring)), origins_(std::move(origins)), parents_(std::move(parents)) {
-  finish(root);
+                 std::size_t height, std::optional<NodeId> root)
+    : wiring_(std::move(wiring)),
+      origins_(std::move(origins)),
+      parents_(std::move(parents)),
+      height_(height) {
+  find_children();
   for (std::size_t number = 0; number < wiring_.shape().size(); ++number) {
     const NodeId node = node_id(number);
     std::size_t links = node == root ? trees() : 0;
@@ -214,14 +219,16 @@ Packing::Packing(Wiring wiring, std::vector<NodeId> origins, std::vector<TreeSet
   }
 }
 
-void Packing::finish(std::optional<NodeId> root) {
-  for (std::size_t tree = 0; root && tree < trees(); ++tree) turn_toward(tree, *root);
+void Packing::find_children() {
   children_.resize(parents_.size());
   for (std::size_t link = 0; link < parents_.size(); ++link) {
     const NodeId parent = wiring_.head(tail_of(link), direction_of(link));
     children_[link_index(parent, opposite(direction_of(link)))] |= parents_[link];
   }
-  // All trees at once, a level at a time. Each node holds the trees in which it is on that level.
+}
+
+// All trees at once, a level at a time. Each node holds the trees in which it is on that level.
+void Packing::measure_height() {
   std::vector<TreeSet> level(wiring_.shape().size());
   std::vector<TreeSet> below(level.size());
   std::vector<NodeId> nodes;
@@ -246,22 +253,6 @@ void Packing::finish(std::optional<NodeId> root) {
     nodes.swap(next);
     level.swap(below);
   }
-}
-
-// Every neighbour is written down, and only children are kept. No processor could predict a branch
-// here, and every node walks these trees whenever the map changes.
-std::vector<Link> Packing::links_of(std::size_t tree) const {
-  std::vector<Link> links(wiring_.shape().size() + 1);
-  std::size_t count = 0;
-  NodeId node = origin(tree);
-  for (std::size_t next = 0; next <= count; node = links[next++].second) {
-    for (const Direction way : kDirections) {
-      links[count] = {node, wiring_.head(node, way)};
-      count += to_child(node, way) >> tree & 1U;
-    }
-  }
-  links.resize(count);
-  return links;
 }
 
 void Packing::turn_toward(std::size_t tree, NodeId root) {

@@ -25,9 +25,10 @@ class Packing {
   // Over the live nodes of a connected map. With a `root`, every tree starts there. Without, each
   // starts at a node of its own, which follows from the live nodes alone, whatever is cut.
   Packing(const Map& map, std::size_t trees, std::optional<NodeId> root);
-  // Of trees that were laid some other way. `parents` goes by link_index (see to_parent).
+  // Of trees that were laid some other way. `parents` goes by link_index (see to_parent). With a
+  // `root`, that is every tree's origin.
   Packing(Wiring wiring, std::vector<NodeId> origins, std::vector<TreeSet> parents,
-          std::optional<NodeId> root);
+          std::size_t height, std::optional<NodeId> root);
 
   const Wiring& wiring() const { return wiring_; }
   std::size_t trees() const { return origins_.size(); }
@@ -37,11 +38,6 @@ class Packing {
   TreeSet to_parent(NodeId node, Direction way) const { return parents_[link_index(node, way)]; }
   TreeSet to_child(NodeId node, Direction way) const { return children_[link_index(node, way)]; }
   std::optional<Direction> parent(std::size_t tree, NodeId node) const;
-  // Calls visit(parent, child) for each of a tree's links, in breadth-first order.
-  template <class Visit>
-  void descend(std::size_t tree, Visit visit) const {
-    for (const auto& [parent, child] : links_of(tree)) visit(parent, child);
-  }
   // The way from `node` to the child whose subtree holds `other`, if there is one.
   std::optional<Direction> toward(std::size_t tree, NodeId node, NodeId other) const;
 
@@ -52,8 +48,8 @@ class Packing {
   std::size_t most_links() const { return most_links_; }
 
  private:
-  std::vector<Link> links_of(std::size_t tree) const;
-  void finish(std::optional<NodeId> root);
+  void find_children();
+  void measure_height();
   void turn_toward(std::size_t tree, NodeId root);
 
   Wiring wiring_;
