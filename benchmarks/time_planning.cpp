@@ -2,11 +2,13 @@
 // for each step of a workload, with nothing remembered. It prints milliseconds of CPU.
 //
 //   time-planning workloads/stratus-forge.toml scale=10 dead=530 forwarding=port
+//   time-planning workloads/stratus-forge.toml slow=404-405@60,137-138@5
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <ctime>
 #include <numeric>
+#include <sstream>
 
 #include "bench/casting.hpp"
 #include "bench/workload.hpp"
@@ -79,6 +81,23 @@ void report(const bench::Workload& workload) {
   fmt::print("\n");
 }
 
+// Reads links with their percentages, as in "404-405@60,137-138@5".
+void slow_down(Map& map, const std::string& links) {
+  std::istringstream text(links);
+  for (std::string link; std::getline(text, link, ',');) {
+    std::istringstream fields(link);
+    std::size_t one = 0;
+    std::size_t other = 0;
+    int percent = 0;
+    char dash = 0;
+    char at = 0;
+    fields >> one >> dash >> other >> at >> percent;
+    map.rates().set(Link(node_id(one), node_id(other)), step_below(percent / 100.0));
+    if (!fields || !map.rates().fits(map.shape()))
+      throw std::invalid_argument(fmt::format("{} is not a link like 404-405@60", link));
+  }
+}
+
 }  // namespace
 }  // namespace gridcast
 
@@ -92,7 +111,10 @@ int main(int count, char** words) try {
   if (const auto scale = overrides.settings.extract("scale")) {
     overrides.scale = std::stoul(scale.mapped());
   }
-  gridcast::report(gridcast::bench::read_workload(words[1], overrides));
+  const auto slow = overrides.settings.extract("slow");
+  gridcast::bench::Workload workload = gridcast::bench::read_workload(words[1], overrides);
+  if (slow) gridcast::slow_down(workload.map, slow.mapped());
+  gridcast::report(workload);
 } catch (const std::exception& error) {
   fmt::print(stderr, "time-planning: {}\n", error.what());
   return 2;

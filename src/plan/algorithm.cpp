@@ -48,7 +48,8 @@ std::span<const Algorithm> algorithms() {
 }
 
 Cost bound_of(const Ground& ground, const Problem& problem) {
-  return {.port_bytes = mean_port_bytes(ground.site(), problem), .hops = ground.least_radius()};
+  return {.port_bytes = mean_port_bytes(ground.site(), problem),
+          .hops = ground.extent().least_radius()};
 }
 
 bool Algorithm::serves(Collective collective) const {

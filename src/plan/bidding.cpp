@@ -1,6 +1,7 @@
 #include "plan/bidding.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <tuple>
 
@@ -12,6 +13,25 @@ namespace {
 constexpr std::size_t kTinyBytes = 256;
 // A reduction may score this much worse than the best, for the sake of a cut that may never come.
 constexpr double kMostPremium = 1.03;
+
+// A few links may be far fuller than the rest, and a cut will seldom hit those. So this is one that
+// is as full as the link on which an average byte finds itself, from the middle of the grid.
+Link typical_link(const Map& map, const Load& load) {
+  const std::size_t links = load.count(Resource::Kind::link);
+  const auto bytes = [&](std::size_t link) { return load.bytes({Resource::Kind::link, link}); };
+  double squares = 0;
+  for (std::size_t link = 0; link < links; ++link) squares += bytes(link) * bytes(link);
+  const double mean = squares / std::max(load.total(Resource::Kind::link), 1.0);
+  const Shape& shape = map.shape();
+  const std::size_t middle =
+      link_index(shape.node(shape.rows / 2, shape.columns / 2), kDirections[0]);
+  std::size_t nearest = middle;
+  for (std::size_t link = middle + 1; link != middle; link = link + 1 < links ? link + 1 : 0) {
+    if (std::abs(bytes(link) - mean) < std::abs(bytes(nearest) - mean)) nearest = link;
+  }
+  const NodeId tail = tail_of(nearest);
+  return {tail, map.across(tail, direction_of(nearest)).value_or(tail)};
+}
 
 class Contest {
  public:
@@ -41,11 +61,12 @@ class Contest {
   }
 
  private:
-  enum class Step : std::uint8_t { least_cost, cost, routing, done };
+  enum class Step : std::uint8_t { least_cost, cost, flows, routing, done };
   struct Entry {
     Bid bid;
     bool is_unrivalled = false;
     Step next = Step::least_cost;
+    Demand demand;  // Once its flows are written.
   };
 
   // Scores count only among entries of the same standing. The lowest is the best.
@@ -66,19 +87,23 @@ class Contest {
     }
   }
 
-  // A cut lowers no score, so a rival that is already behind the safest need not be worked out.
+  // A cut lowers no score, so a rival that is already behind the safest need not be laid out. Its
+  // later steps cost less than the trial with a cut, and may show that none is needed.
   Entry& safest(Entry& leader) {
     Entry* safest = &leader;
-    const auto may_win = [&](const Entry& rival) {
+    const auto is_close = [&](const Entry& rival) {
       return standing(rival) == standing(leader) &&
-             rival.bid.score() < kMostPremium * leader.bid.score() &&
-             rival.bid.score() < score_with_cut(safest->bid);
+             rival.bid.score() < kMostPremium * leader.bid.score();
+    };
+    const auto may_win = [&](const Entry& rival) {
+      return is_close(rival) && rival.bid.score() < score_with_cut(*safest);
     };
     for (Entry& rival : entries_) {
       if (&rival == &leader) continue;
-      while (rival.next != Step::done && may_win(rival)) advance(rival);
-      if (may_win(rival) && score_with_cut(rival.bid) < score_with_cut(safest->bid))
-        safest = &rival;
+      while (rival.next != Step::done &&
+             (rival.next == Step::cost ? may_win(rival) : is_close(rival)))
+        advance(rival);
+      if (may_win(rival) && score_with_cut(rival) < score_with_cut(*safest)) safest = &rival;
     }
     return *safest;
   }
@@ -91,10 +116,14 @@ class Contest {
       entry.next = Step::cost;
     } else if (entry.next == Step::cost) {
       offer(bid, algorithm.cost(ground_, problem_));
-      entry.next = bid.cost ? Step::routing : Step::done;
+      entry.next = bid.cost ? Step::flows : Step::done;
+    } else if (entry.next == Step::flows) {
+      entry.demand = demand_of(bid, ground_);
+      bid.prediction = predict_with(bid, least_stock(ground_.site(), entry.demand, borrows(bid)));
+      entry.next = Step::routing;
     } else {
-      bid.routed = route(bid, ground_, bid.routing);
-      bid.prediction = predict_with(bid, bid.routed);
+      bid.routing.emplace(ground_.site(), entry.demand, borrows(bid));
+      bid.prediction = predict_with(bid, take_stock(ground_.site(), entry.demand, *bid.routing));
       entry.next = Step::done;
     }
   }
@@ -105,25 +134,29 @@ class Contest {
   }
 
   // The packets keep their size, since the flows that are routed may depend on it.
-  Routed route(const Bid& bid, const Ground& actual, std::optional<Routing>& routing) const {
+  Demand demand_of(const Bid& bid, const Ground& actual) const {
     Plan plan(ground_, problem_, bid.prediction.packet_bytes, ground_.members().front(), nullptr,
               &actual);
     bid.algorithm->write(plan);
-    routing.emplace(actual.site(), plan.demand(), bid.cost.value().borrows && ground_.may_borrow());
-    return take_stock(actual.site(), plan.demand(), *routing);
+    return std::move(plan).demand();
   }
+
+  bool borrows(const Bid& bid) const { return bid.cost.value().borrows && ground_.may_borrow(); }
 
   Prediction predict_with(const Bid& bid, const Routed& routed) const {
     return predict(bid.cost.value(), ground_.site(), problem_, routed);
   }
 
   // A cut that parts the members ends the communicator, whatever its algorithm.
-  double score_with_cut(Bid& bid) const {
+  double score_with_cut(Entry& entry) const {
+    Bid& bid = entry.bid;
     if (bid.score_with_cut) return *bid.score_with_cut;
     double score = bid.score();
-    if (const std::optional<Ground> cut = ground_.with_cut(bid.routed.typical_link)) {
-      std::optional<Routing> routing;
-      score = std::max(score, predict_with(bid, route(bid, *cut, routing)).score());
+    const Load load(ground_.site(), entry.demand, bid.routing.value());
+    if (const std::optional<Ground> cut = ground_.with_cut(typical_link(ground_.map(), load))) {
+      const Demand demand = demand_of(bid, *cut);
+      const Routing routing(cut->site(), demand, borrows(bid));
+      score = std::max(score, predict_with(bid, take_stock(cut->site(), demand, routing)).score());
     }
     return bid.score_with_cut.emplace(score);
   }

@@ -2,9 +2,10 @@
 //
 // A bid is worked out in steps, each dearer than the last, and none lowers its score:
 //
-//   1. Algorithm::least_cost, from the grid's size alone.
+//   1. Algorithm::least_cost, from the members' Extent alone.
 //   2. Algorithm::cost, which may lay the schedule out.
-//   3. Writing and routing its flows, which gives their Load.
+//   3. Writing its flows, whose ends show the least that routers and networks must carry.
+//   4. Routing them, which gives their Load.
 //
 // The bid in the lead always takes the next step, so the first to take them all has won. All of it
 // looks only at `ground`. For a reduction that hides the cuts, so they cannot change its bits.
@@ -22,7 +23,6 @@ struct Bid {
   const Algorithm* algorithm = nullptr;
   std::optional<Cost> cost;  // Nothing if it cannot run here.
   Prediction prediction;
-  Routed routed;
   std::optional<Routing> routing;        // On the ground's own map, once it has been routed.
   std::optional<double> score_with_cut;  // If that decided the contest.
 

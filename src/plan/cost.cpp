@@ -79,25 +79,6 @@ double crowding(const Site& site, double port_bytes, double packet, double route
   return std::max(1 - kCores / nodes, 0.0) * bytes / site.speed.bytes_per_second;
 }
 
-// A few links may be far fuller than the rest, and a cut will seldom hit those. So this is one that
-// is as full as the link on which an average byte finds itself, from the middle of the grid.
-Link typical_link(const Map& map, const Load& load) {
-  const std::size_t links = load.count(Resource::Kind::link);
-  const auto bytes = [&](std::size_t link) { return load.bytes({Resource::Kind::link, link}); };
-  double squares = 0;
-  for (std::size_t link = 0; link < links; ++link) squares += bytes(link) * bytes(link);
-  const double mean = squares / std::max(load.total(Resource::Kind::link), 1.0);
-  const Shape& shape = map.shape();
-  const std::size_t middle =
-      link_index(shape.node(shape.rows / 2, shape.columns / 2), kDirections[0]);
-  std::size_t nearest = middle;
-  for (std::size_t link = middle + 1; link != middle; link = link + 1 < links ? link + 1 : 0) {
-    if (std::abs(bytes(link) - mean) < std::abs(bytes(nearest) - mean)) nearest = link;
-  }
-  const NodeId tail = tail_of(nearest);
-  return {tail, map.across(tail, direction_of(nearest)).value_or(tail)};
-}
-
 // A link at a fifth of its rate holds a packet for as long as four relays would.
 double longest_hold(const Site& site, const Load& load) {
   double longest = 0;
@@ -132,7 +113,6 @@ Routed take_stock(const Site& site, const Demand& demand, const Routing& routing
   const Burden network = load.fullest({Kind::machine_out, Kind::machine_in});
   Routed routed{.fullest = network.seconds() > port.seconds() ? network : port,
                 .port_seconds = port.seconds(),
-                .typical_link = typical_link(site.map, load),
                 .router_bytes = passed / static_cast<double>(site.placement.machines())};
   for (std::size_t flow = 0; flow < demand.flows.size(); ++flow) {
     const Demand::Ends& ends = demand.flows[flow];
@@ -156,6 +136,25 @@ Routed take_stock(const Site& site, const Demand& demand, const Routing& routing
   }
   routed.relays = std::max(routed.relays, longest_hold(site, load));
   return routed;
+}
+
+Routed least_stock(const Site& site, const Demand& demand, bool borrow) {
+  const Shape& shape = site.map.shape();
+  const Placement& placement = site.placement;
+  std::size_t passed = 0;
+  std::vector<std::size_t> leaving(placement.machines());
+  std::vector<std::size_t> entering(placement.machines());
+  for (const Demand::Ends& ends : demand.flows) {
+    if (borrow && ends.from != ends.to && !shape.direction(ends.from, ends.to))
+      passed += ends.bytes * (fewest_hops(shape, ends.from, ends.to) - 1);
+    if (!placement.separates(ends.from, ends.to)) continue;
+    leaving[placement.machine(ends.from)] += ends.bytes;
+    entering[placement.machine(ends.to)] += ends.bytes;
+  }
+  const Resource network{Resource::Kind::machine_in};
+  const std::size_t most = std::max(std::ranges::max(leaving), std::ranges::max(entering));
+  return {.fullest = {network, static_cast<double>(most), capacity(site, network)},
+          .router_bytes = static_cast<double>(passed) / static_cast<double>(placement.machines())};
 }
 
 bool nodes_share_cores(const Site& site) {

@@ -35,7 +35,6 @@ struct Cost {
 struct Routed {
   Burden fullest;
   double port_seconds = 0;  // Of the fullest port or link.
-  Link typical_link{};      // Of those that carry much. Both ends are the same if there is none.
   double router_bytes = 0;  // What the routers of one machine pass on, on average.
   double relays = 0;        // The most ports that pass one flow on.
   double detour = 0;        // The most hops that one flow goes out of its way.
@@ -44,6 +43,9 @@ struct Routed {
   double credit_hops = 0;
 };
 Routed take_stock(const Site& site, const Demand& demand, const Routing& routing);
+// The least that any routing can add. A flow must leave its sender's machine and enter its
+// receiver's. If it may borrow, it also crosses the routers on a shortest way.
+Routed least_stock(const Site& site, const Demand& demand, bool borrow);
 
 // All in seconds.
 struct Prediction {

@@ -1,7 +1,6 @@
 #include "plan/ground.hpp"
 
 #include <algorithm>
-#include <cmath>
 
 namespace gridcast::plan {
 namespace {
@@ -32,6 +31,7 @@ Site as_planned(Site site) {
 Ground::Ground(Site site)
     : site_(std::move(site)),
       own_map_(members_only(map(), members())),
+      extent_(shape(), members()),
       may_borrow_(site_.may_borrow()),
       places_(shape().size(), -1) {
   for (std::size_t i = 0; i < members().size(); ++i) {
@@ -59,15 +59,6 @@ std::optional<Ground> Ground::with_cut(Link link) const {
   Ground ground(std::move(site));
   ground.may_borrow_ = may_borrow_;
   return ground;
-}
-
-// At most 2r(r + 1) other nodes lie within r hops. A whole map also spans its rows and columns, and
-// each missing member can shorten that by one hop at most.
-double Ground::least_radius() const {
-  const int across = shape().rows / 2 + shape().columns / 2;
-  const auto missing = static_cast<double>(shape().size() - members().size());
-  return std::max(across - missing,
-                  std::floor((std::sqrt(2.0 * static_cast<double>(members().size()) - 1) - 1) / 2));
 }
 
 const void* Ground::recall(std::type_index type, NodeId root) const {

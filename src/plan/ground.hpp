@@ -6,6 +6,7 @@
 #include <optional>
 #include <typeindex>
 
+#include "plan/extent.hpp"
 #include "plan/problem.hpp"
 
 namespace gridcast::plan {
@@ -38,8 +39,7 @@ class Ground {
   // Whether working links join the members without the help of other nodes.
   bool members_are_connected() const { return own_map_.live_count() == members().size(); }
   bool may_borrow() const { return may_borrow_; }
-  // From any member, some other is at least this many hops away.
-  double least_radius() const;
+  const Extent& extent() const { return extent_; }
   bool is_member(NodeId node) const { return places_[index(node)] >= 0; }
   // Its index in members(), and so in Problem::blocks.
   std::size_t place(NodeId member) const { return places_[index(member)]; }
@@ -75,6 +75,7 @@ class Ground {
 
   Site site_;
   Map own_map_;
+  Extent extent_;
   bool may_borrow_;
   std::vector<int> places_;
   mutable std::list<Memo> memos_;  // The most recently used first.

@@ -113,6 +113,11 @@ Rectangle::Rectangle(const Ground& ground) {
     }
   }
   lattice.emplace(std::move(rows), closed[turned ? 0 : 1]);
+  const auto is_apart = [&](NodeId member) {
+    return ground.site().placement.separates(member, ground.members().front());
+  };
+  suits_allreduce = lattice->rows.front().closed() || lattice->height() == 1 ||
+                    std::ranges::none_of(ground.members(), is_apart);
 }
 
 }  // namespace gridcast::plan

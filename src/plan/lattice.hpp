@@ -39,12 +39,10 @@ Lie lie_of_rows(const Ground& ground);
 struct Rectangle {
   explicit Rectangle(const Ground& ground);
 
-  // Rows that are lines would wait for their columns at every round, unless there is only one.
-  bool suits_allreduce() const {
-    return lattice && (lattice->rows.front().closed() || lattice->height() == 1);
-  }
-
   std::optional<Lattice> lattice;
+  // Rows that are lines keep only two short rounds ahead of their columns. That is enough inside
+  // one machine, and far too little for a column that meets the stalls of a network.
+  bool suits_allreduce = false;
 };
 
 }  // namespace gridcast::plan

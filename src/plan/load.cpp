@@ -84,9 +84,7 @@ void Load::add(NodeId from, const Way& way, double bytes) {
   });
 }
 
-double Load::total(Kind kind) const {
-  return std::accumulate(of(kind).begin(), of(kind).end(), 0.0);
-}
+double Load::total(Kind kind) const { return std::reduce(of(kind).begin(), of(kind).end()); }
 
 // A port that receives from a slow link waits for the end of each packet. Its queue makes up for
 // two packets' time, and the rest is added to all else that the port has to do. Waits for several

@@ -94,7 +94,8 @@ class Plan {
   Duration time_for(std::size_t packets, const Stripe& stripe) const;
   LaneWriter lane(NodeId node, std::size_t rounds = 1, Duration pace = {});
 
-  const Demand& demand() const { return demand_; }
+  const Demand& demand() const& { return demand_; }
+  Demand demand() && { return std::move(demand_); }
   Program finish(std::string_view algorithm, const Routing& routing) &&;
 
  private:

@@ -10,7 +10,7 @@ namespace {
 std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   const std::optional<Lattice>& lattice = ground.layout<Rectangle>().lattice;
   if (!lattice) return std::nullopt;
-  if (problem.collective == Collective::allreduce && !ground.layout<Rectangle>().suits_allreduce())
+  if (problem.collective == Collective::allreduce && !ground.layout<Rectangle>().suits_allreduce)
     return std::nullopt;
   return bucket_cost(*lattice, ground, problem);
 }

@@ -8,6 +8,7 @@
 //
 // The combs that add up are laid as if no link were cut. Totals are only copied, so theirs follow
 // the cuts without changing a bit.
+#include <cmath>
 #include <utility>
 
 #include "plan/algorithm.hpp"
@@ -47,26 +48,33 @@ const Combs& combs_for_sums(const Ground& ground, const Problem& problem) {
                                                   : ground.layout<Sums>();
 }
 
-// A whole torus with routers needs no combs, which take longer to lay out than its plain rings.
+// A whole rectangle with routers needs no combs, which take longer to lay out than its plain rows.
 bool applies(const Ground& ground, const Problem& problem) {
-  const bool is_plain = ground.may_borrow() && ground.layout<Rectangle>().suits_allreduce();
+  const bool is_plain = ground.may_borrow() && ground.layout<Rectangle>().suits_allreduce;
   return ground.members_are_connected() && ground.members().size() > 1 &&
          (problem.collective == Collective::reduce || !is_plain);
 }
 
+// What the time of a sum follows from.
+struct Measures {
+  double trees = 0;
+  double most_links = 0;
+  double trunk = 0;  // In hops, as is the tooth.
+  double tooth = 0;
+  double packets_in_piece = 1;
+  bool has_lines = false;
+};
+
 // A lane takes its teeth in turn, a piece of each. So where a port has nothing else to send, a sum
 // waits at each hop of its tooth for a piece of another. That is so in a reduce, and in the middle
-// of a line, which waits for its ends. An allreduce keeps all ports of a ring busy from the start.
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  if (!applies(ground, problem)) return std::nullopt;
-  const Combs& combs = combs_for_sums(ground, problem);
-  const auto trees = static_cast<double>(combs.trees());
-  const double share = static_cast<double>(problem.bytes) / trees;
-  const auto tooth = static_cast<double>(combs.longest_tooth());
-  const double trunk = static_cast<double>(combs.height()) - tooth;
-  const double piece =
-      std::clamp(share / kTinyPieceBytes, 1.0, static_cast<double>(packets_in_piece(combs)));
-  Cost cost{.port_bytes = share * static_cast<double>(combs.most_links()),
+// of a line, which waits for its ends. An allreduce keeps all ports of a ring busy from the start,
+// so a tooth there adds no depth, just as in the bucket algorithm.
+Cost cost_of(const Measures& combs, const Site& site, const Problem& problem) {
+  const double share = static_cast<double>(problem.bytes) / combs.trees;
+  const double trunk = combs.trunk;
+  const double tooth = combs.tooth;
+  const double piece = std::clamp(share / kTinyPieceBytes, 1.0, combs.packets_in_piece);
+  Cost cost{.port_bytes = share * combs.most_links,
             .depth = 2 * trunk,
             .hops = 2 * trunk + tooth / 2,
             .hidden_hops = 2 * tooth,
@@ -78,22 +86,47 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
     cost.queued = tooth * piece;
     cost.hops -= trunk;
     cost.hidden_hops = tooth;
-  } else if (combs.has_lines()) {
+  } else if (combs.has_lines) {
     cost.depth += tooth;
     cost.queued = tooth * (piece - 1);
     cost.hops -= tooth / 2;
   } else {
     cost.depth += 2 * piece;
-    cost.hidden_depth = std::max(tooth - 2 * piece, 0.0);
-    cost.least_packet = steady_ring_packet(ground.site(), share);
+    cost.least_packet = steady_ring_packet(site, share);
   }
   return cost;
 }
 
+std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
+  if (!applies(ground, problem)) return std::nullopt;
+  const Combs& combs = combs_for_sums(ground, problem);
+  return cost_of({.trees = static_cast<double>(combs.trees()),
+                  .most_links = static_cast<double>(combs.most_links()),
+                  .trunk = static_cast<double>(combs.height() - combs.longest_tooth()),
+                  .tooth = static_cast<double>(combs.longest_tooth()),
+                  .packets_in_piece = static_cast<double>(packets_in_piece(combs)),
+                  .has_lines = combs.has_lines()},
+                 ground.site(), problem);
+}
+
+// The depth of a whole grid's combs. A row's line stays open unless routers can close it.
 Cost least_cost(const Ground& ground, const Problem& problem) {
-  Cost cost = bound_of(ground, problem);
-  cost.hidden_hops = std::exchange(cost.hops, 0);
-  return cost;
+  Cost least = bound_of(ground, problem);
+  least.hidden_hops = std::exchange(least.hops, 0);
+  if (!ground.extent().fills_grid()) return least;
+  const Frame frame(ground.shape(), lie_of_rows(ground));
+  const double trees = std::min<double>(frame.columns(), kMostTrees);
+  const bool has_holes = ground.members().size() < ground.shape().size();
+  Cost whole = cost_of({.trees = trees,
+                        .most_links = 2 * trees,
+                        .trunk = std::floor(frame.rows() / 2.0),
+                        .tooth = frame.columns() - 1.0,
+                        .packets_in_piece = kPacketsOnLink,
+                        .has_lines = !ground.shape().wrap || (has_holes && !closes_lines(ground))},
+                       ground.site(), problem);
+  whole.hops = least.hops;  // Holes may shorten a tooth, and short sums would show that.
+  whole.hidden_hops = least.hidden_hops;
+  return whole;
 }
 
 void write(Plan& plan) {

@@ -56,8 +56,15 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   return cost_of(problem, vectors - 1, static_cast<double>(combs.height()));
 }
 
+// The comb of the farthest column goes along the root's row, down its column and along a whole row.
+// On a torus its trunk goes the whole way round.
 Cost least_cost(const Ground& ground, const Problem& problem) {
-  return cost_of(problem, 1 + 1.0 / kMostTrees, ground.least_radius());
+  double height = ground.extent().least_reach(problem.root);
+  if (ground.extent().fills_grid()) {
+    const int side = std::min(ground.shape().rows, ground.shape().columns);
+    height += side - 1 + (ground.shape().wrap ? side / 2 - 1 : 0);
+  }
+  return cost_of(problem, 1 + 1.0 / kMostTrees, height);
 }
 
 void write(Plan& plan) {

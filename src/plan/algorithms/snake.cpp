@@ -91,8 +91,14 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   return itinerary ? std::optional(cost_of(*itinerary, ground, problem)) : std::nullopt;
 }
 
+// A share crosses all the rings, and then goes round the last. Where rows cannot wrap round, a ring
+// takes in two of them.
 Cost least_cost(const Ground& ground, const Problem& problem) {
-  return cost_of(ground.site(), problem, kMostShares, ground.least_radius());
+  const Shape& shape = ground.shape();
+  double stages = ground.extent().least_radius();
+  if (ground.extent().fills_grid())
+    stages += (shape.wrap ? 1 : 2) * (std::min(shape.rows, shape.columns) - 2);
+  return cost_of(ground.site(), problem, kMostShares, std::max(stages, 1.0));
 }
 
 void write(Plan& plan) { write_lanes(plan, *best(plan.ground(), plan.problem())); }

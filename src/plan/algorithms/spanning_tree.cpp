@@ -78,7 +78,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
 Cost least_cost(const Ground& ground, const Problem& problem) {
   const Shape& shape = ground.shape();
   const bool forks = std::ssize(ground.members()) > 2 * (shape.rows + shape.columns);
-  return cost_of(shape, problem, forks ? 2 : 0, ground.least_radius());
+  return cost_of(shape, problem, forks ? 2 : 0, ground.extent().least_radius());
 }
 
 // The root has nowhere to keep the whole sum, so it deals each block out as soon as it is added up.

@@ -100,8 +100,26 @@ double least_for_networks(const Ground& ground, const Problem& problem) {
   return bytes / 2 * site.speed.bytes_per_second / capacity(site, {Resource::Kind::machine_out});
 }
 
+// Each tree must reach the member that is farthest from its origin. Stepping round busy nodes adds
+// an eighth or more to that, unless it is the whole way across. With a root, the way to the origin
+// comes first.
+double least_height(const Ground& ground, const Problem& problem) {
+  const Extent& extent = ground.extent();
+  const Shape& shape = ground.shape();
+  if (!extent.fills_grid()) return extent.least_radius();
+  double height = 0;
+  for (const NodeId origin : spread_origins(ground.members(), trees_for(ground))) {
+    const auto from_root = static_cast<double>(fewest_hops(shape, problem.root, origin));
+    const double own =
+        std::min(extent.least_reach(origin) * 9 / 8, shape.rows + shape.columns - 2.0);
+    height = std::max(height,
+                      is_one_piece(problem.collective) ? from_root + extent.least_radius() : own);
+  }
+  return height;
+}
+
 Cost least_cost(const Ground& ground, const Problem& problem) {
-  Cost cost = cost_of_height(ground, problem, ground.least_radius());
+  Cost cost = cost_of_height(ground, problem, least_height(ground, problem));
   cost.port_bytes =
       std::max(bound_of(ground, problem).port_bytes, least_for_networks(ground, problem));
   return cost;

@@ -154,7 +154,9 @@ class Lanes {
 
   void add(std::size_t tree, const Move& move) {
     const Range share = share_of(plan_.problem(), tree, combs_.trees());
-    const std::size_t piece = piece_size(share_bytes_, rounds_, plan_.problem().element);
+    // Whole packets, or each piece would end in a scrap that costs as much CPU as a full one.
+    const std::size_t piece =
+        divide_up(share_bytes_, rounds_ * plan_.packet_bytes()) * plan_.packet_bytes();
     Plan::LaneWriter writer = holds(combs_.trunks_at(plan_.shown()), tree)
                                   ? lane(kTrunkPriority)
                                   : teeth_[index(combs_.parent(tree, plan_.shown()).value())];

@@ -8,8 +8,8 @@ namespace gridcast::plan {
 
 // A share moves in pieces, and a ring has only one piece in flight for each trunk. Were that one
 // packet a link, every late wake-up would stall the whole ring.
+inline constexpr std::size_t kPacketsOnLink = 4;
 inline std::size_t packets_in_piece(const Combs& combs) {
-  constexpr std::size_t kPacketsOnLink = 4;
   return kPacketsOnLink * combs.columns_per_trunk();
 }
 

@@ -22,20 +22,6 @@ constexpr int kHopsForEachExtraLink = 4;
 constexpr int kMostExtraLinksCounted = 16;
 constexpr int kUnreached = -1;
 
-// Evenly through the nodes' numbers, and so over the rows. Steps of the golden ratio keep them out
-// of each other's columns.
-std::vector<NodeId> spread_origins(const std::vector<NodeId>& nodes, std::size_t trees) {
-  constexpr std::size_t kWhole = 987;
-  constexpr std::size_t kGolden = 610;
-  std::vector<NodeId> origins;
-  origins.reserve(trees);
-  for (std::size_t tree = 0; tree < trees; ++tree) {
-    const std::size_t place = tree * kWhole + (tree + 1) * kGolden % kWhole;
-    origins.push_back(nodes[place * nodes.size() / (trees * kWhole)]);
-  }
-  return origins;
-}
-
 // Nodes by a small priority, the latest first among equals. A node is in it at most once.
 class BucketQueue {
  public:
@@ -187,6 +173,20 @@ class Packer {
 };
 
 }  // namespace
+
+// Evenly through the nodes' numbers, and so over the rows. Steps of the golden ratio keep them out
+// of each other's columns.
+std::vector<NodeId> spread_origins(const std::vector<NodeId>& nodes, std::size_t trees) {
+  constexpr std::size_t kWhole = 987;
+  constexpr std::size_t kGolden = 610;
+  std::vector<NodeId> origins;
+  origins.reserve(trees);
+  for (std::size_t tree = 0; tree < trees; ++tree) {
+    const std::size_t place = tree * kWhole + (tree + 1) * kGolden % kWhole;
+    origins.push_back(nodes[place * nodes.size() / (trees * kWhole)]);
+  }
+  return origins;
+}
 
 Packing::Packing(const Map& map, std::size_t trees, std::optional<NodeId> root)
     : wiring_(map), parents_(wiring_.links()) {

@@ -20,6 +20,9 @@ using TreeSet = std::uint32_t;  // Bit t stands for tree t.
 inline constexpr std::size_t kMostTrees = 32;
 constexpr bool holds(TreeSet trees, std::size_t tree) { return (trees >> tree & 1U) != 0; }
 
+// Where each tree starts to grow.
+std::vector<NodeId> spread_origins(const std::vector<NodeId>& nodes, std::size_t trees);
+
 class Packing {
  public:
   // Over the live nodes of a connected map. With a `root`, every tree starts there. Without, each
