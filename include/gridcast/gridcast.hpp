@@ -360,6 +360,27 @@ GRIDCAST_API Preview preview(const JoinOptions& options = {});
 // an exchange, it leaves only by destroying them, and at once. Throws JoinError.
 GRIDCAST_API Communicator join(const JoinOptions& options = {});
 
+// join() in two steps, for a wrapper whose program may never make a call. A rank on standby knows
+// its neighbours and listens for them, but has no node, and so takes no CPU time and sends nothing.
+// Once any rank of the job is woken, all are.
+class GRIDCAST_API Standby {
+ public:
+  // All ranks do this at once. It makes all of join()'s exchanges. Throws JoinError.
+  explicit Standby(const JoinOptions& options);
+  ~Standby();
+
+  // Sleeps until some rank is woken, and then joins. Every rank must have a thread waiting here.
+  // Gives nothing if cancel() comes first. Throws JoinError.
+  std::optional<Communicator> join_when_woken();
+  // Any thread may call these.
+  void wake();
+  void cancel();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
 // Ends the whole job, whose launchers exit with `code`, or with 1 if that is 0. It flushes standard
 // output, and runs no destructor. Without `gridcast run`, only this rank dies.
 [[noreturn]] GRIDCAST_API void abort(int code = 1);

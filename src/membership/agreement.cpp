@@ -330,9 +330,13 @@ void Agreement::on_stalled(const Stalled& stalled) {
 }
 
 void Agreement::announce_silent_nodes() {
-  // A minority would name everybody else. It says that it lacks a majority instead.
-  if (missing_since_.size() > wave_->findings.members.size()) return;
+  // A minority would name everybody else. It says that it lacks a majority instead. Before the
+  // first map nobody has one to lack, so its leader names its own neighbours.
+  const auto& reached = last_ ? wave_->findings.members : wave_->findings.joiners;
+  const bool is_minority = missing_since_.size() > reached.size();
+  if (is_minority && last_) return;
   for (const auto& [node, since] : missing_since_) {
+    if (is_minority && !map_.shape().direction(self_, node)) continue;
     if (neighbours_.awake() - since >= kAnnounceAfter && announced_silent_.insert(node).second) {
       witness_.observe({Point::waits_for_node, epoch(), index(node)});
     }
@@ -345,7 +349,7 @@ void Agreement::try_to_propose() {
     return timeouts_.evicts_silent_nodes &&
            neighbours_.awake() - missing.second >= timeouts_.suspicion;
   });
-  if (!timeouts_.evicts_silent_nodes && last_) announce_silent_nodes();
+  if (!timeouts_.evicts_silent_nodes) announce_silent_nodes();
   if (!wave_->has_quorum || (!waited && !findings.highest_vote)) return;
 
   Decision decision;

@@ -20,6 +20,7 @@ struct Job {
   std::map<Direction, HostPort> neighbours;  // Over the links of the first map.
   std::set<Direction> own_wires;      // The sides on which the node has an address of their own.
   std::vector<Descriptor> listeners;  // Only a node's first rank has any.
+  bool neighbours_stand_by = false;   // If so, they start their nodes only once they are called.
 
   // From the address file and the key file. A job of one process needs neither.
   static Job from_files(const Settings& settings);

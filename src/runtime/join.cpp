@@ -11,6 +11,7 @@
 #include "runtime/mailbox.hpp"
 #include "runtime/poller.hpp"
 #include "runtime/prefault.hpp"
+#include "runtime/sleeper.hpp"
 #include "runtime/termination.hpp"
 #include "runtime/way_to_node.hpp"
 
@@ -108,21 +109,23 @@ Settings settings_to_join_with(const JoinOptions& options) {
   }
 }
 
-std::unique_ptr<client::Endpoint> open_endpoint(const JoinOptions& options,
-                                                const Settings& settings) {
-  try {
-    if (!settings.first_map().live(settings.node())) {
-      throw std::invalid_argument(settings.shape.describe(settings.node()) +
-                                  " is declared dead, so it must not be started");
-    }
-    guard_exits(settings);
-    save_recording_on_termination(settings);
-    Job job = options.exchange ? Job::from_exchange(settings, options.exchange)
-                               : Job::from_files(settings);
-    return std::make_unique<RankEndpoint>(std::move(job));
-  } catch (const std::exception& error) {
-    throw JoinError(error.what());
+Job find_job(const JoinOptions& options, const Settings& settings) try {
+  if (!settings.first_map().live(settings.node())) {
+    throw std::invalid_argument(settings.shape.describe(settings.node()) +
+                                " is declared dead, so it must not be started");
   }
+  guard_exits(settings);
+  save_recording_on_termination(settings);
+  return options.exchange ? Job::from_exchange(settings, options.exchange)
+                          : Job::from_files(settings);
+} catch (const std::exception& error) {
+  throw JoinError(error.what());
+}
+
+std::unique_ptr<client::Endpoint> open_endpoint(Job job) try {
+  return std::make_unique<RankEndpoint>(std::move(job));
+} catch (const std::exception& error) {
+  throw JoinError(error.what());
 }
 
 // The notes let the launcher see that ranks wait for one that has ended without joining.
@@ -131,7 +134,7 @@ Communicator open_world(const JoinOptions& options) {
   const Mailbox launcher(settings.mailbox);
   launcher.leave(Mailbox::joining(settings.rank));
   try {
-    Communicator world = client::open_world(open_endpoint(options, settings));
+    Communicator world = client::open_world(open_endpoint(find_job(options, settings)));
     if (!launcher.read(Mailbox::kJoined)) launcher.leave(Mailbox::kJoined);
     return world;
   } catch (const JoinError&) {
@@ -181,3 +184,31 @@ gridcast::Communicator gridcast::join(const JoinOptions& options) {
   runtime::arrange_departure(world, options.exchange ? Launcher::other : Launcher::own);
   return world;
 }
+
+struct gridcast::Standby::State : runtime::Sleeper {
+  using Sleeper::Sleeper;
+};
+
+gridcast::Standby::Standby(const JoinOptions& options) try {
+  if (!options.exchange) throw std::invalid_argument("a rank on standby needs an `exchange`");
+  runtime::finish_departures();
+  state_ = std::make_unique<State>(
+      runtime::find_job(options, runtime::settings_to_join_with(options)), options.exchange);
+} catch (const std::exception& error) {
+  throw JoinError(error.what());
+}
+
+gridcast::Standby::~Standby() = default;
+
+std::optional<gridcast::Communicator> gridcast::Standby::join_when_woken() try {
+  std::optional<runtime::Job> job = state_->sleep();
+  if (!job) return std::nullopt;
+  Communicator world = client::open_world(runtime::open_endpoint(std::move(*job)));
+  runtime::arrange_departure(world, runtime::Launcher::other);
+  return world;
+} catch (const std::system_error& error) {
+  throw JoinError(error.what());
+}
+
+void gridcast::Standby::wake() { state_->wake(); }
+void gridcast::Standby::cancel() { state_->cancel(); }

@@ -26,7 +26,8 @@ constexpr Duration kHandshakePatience = 5s;
 constexpr Duration kFirstRetry = 2ms;
 constexpr Duration kLastRetry = 200ms;
 
-// One end of each link calls. The other only probes, to learn whether the caller has died.
+// One end of each link calls. The other only probes, to learn whether the caller has died, or to
+// wake it from standby.
 bool calls(Direction side) { return side == Direction::east || side == Direction::south; }
 
 Task<> sleep_until_cancelled(asio::steady_timer& timer, Time latest) {
@@ -57,6 +58,7 @@ class Switchboard::Desk {
     asio::post(context_, [this] {
       for (const auto& [direction, address] : job_.neighbours) {
         auto side = std::make_shared<Side>(Side{direction, address, asio::steady_timer(context_)});
+        side->may_be_asleep = job_.neighbours_stand_by;
         sides_[direction] = side.get();
         spawn(keep_line(std::move(side)));
       }
@@ -84,6 +86,7 @@ class Switchboard::Desk {
     asio::steady_timer timer;
     LineNumber line = LineNumber::none;
     bool thought_alive = false;
+    bool may_be_asleep = false;
     Duration retry_after = kFirstRetry;
     LineNumber being_replaced = LineNumber::none;
   };
@@ -116,7 +119,8 @@ class Switchboard::Desk {
 
   Task<> keep_line(std::shared_ptr<Side> side) {
     const auto wanted = [&side] {
-      return side->line == LineNumber::none && (calls(side->direction) || side->thought_alive);
+      return side->line == LineNumber::none &&
+             (calls(side->direction) || side->thought_alive || side->may_be_asleep);
     };
     for (;;) {
       while (!wanted()) co_await sleep_until_cancelled(side->timer, kNever);
@@ -131,6 +135,7 @@ class Switchboard::Desk {
     const std::uint64_t lines_before = lines_made_;
     try {
       Socket socket = co_await connect_to(side.address, kConnectPatience);
+      side.may_be_asleep = false;
       if (calls(side.direction)) co_await call(side, std::move(socket));
     } catch (const std::system_error& error) {
       note_shortage(error.code().value());

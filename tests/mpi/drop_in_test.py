@@ -184,6 +184,11 @@ class Faults(MpiTest):
         self.assertIn("whose rank 1 is silent", output)
         self.assertEqual(self.calls(output, emulated=False), (40, 0))
 
+    def test_a_rank_that_is_stopped_once_the_nodes_run_is_named_and_waited_for(self):
+        output = self.scene("late_pause", **BY_THE_RULE, threshold="1kB")
+        self.assertIn("whose rank 1 is silent", output)
+        self.assertEqual(self.calls(output, emulated=False), (80, 0))
+
     def test_a_cut_link_only_delays(self):
         self.assertEqual(self.calls(self.scene("sums", silent_cut="0-1")), (40, 0))
 
@@ -203,6 +208,23 @@ class Faults(MpiTest):
 
 
 class Start(MpiTest):
+    def test_no_node_runs_until_a_call_is_taken(self):
+        self.scene("short_then_long", **BY_THE_RULE)
+
+    def test_a_first_call_on_a_few_ranks_starts_the_nodes_of_all(self):
+        # A summary would keep the other ranks from reaching the rest of MPI_Finalize.
+        for summary in 0, 1:
+            output = self.scene("first_call_on_a_few", ranks=12, grid="2x3", wrap="off",
+                                summary=summary, **BY_THE_RULE)
+            self.assertNotIn("warning", output)
+        self.assertEqual(self.calls(output, emulated=False), (4, 0))
+
+    def test_settings_that_differ_end_the_job_before_any_call(self):
+        own = ('GRIDCAST_HEARTBEAT=$((100 + ${PMI_RANK:-$OMPI_COMM_WORLD_RANK} / 3))ms '
+               'exec "$0" unused_communicators')
+        output = self.mpirun("sh", "-c", own, program("scenes"), succeeds=False, **BY_THE_RULE)
+        self.assertRegex(output, "`heartbeat` must be the same.* rank 3 has 101")
+
     def test_without_a_grid_the_host_runs_everything_and_says_so(self):
         output = self.scene("sums", grid="")
         self.assertIn("GRIDCAST_GRID is not set", output)

@@ -6,6 +6,8 @@
 #include <array>
 #include <csignal>
 #include <cstdio>
+#include <filesystem>
+#include <fstream>
 #include <map>
 #include <string>
 #include <thread>
@@ -400,6 +402,41 @@ void pause_rank_1() {
   sums();
 }
 
+void pause_once_nodes_run() {
+  sums();
+  pause_rank_1<9>();
+}
+
+bool hosts_a_node() {
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    std::ifstream(thread.path() / "comm") >> name;
+    if (name == "gridcast-node") return true;
+  }
+  return false;
+}
+
+void short_sums_and_then_a_long_one() {
+  sum_ones(MPI_COMM_WORLD);
+  expect(!hosts_a_node(), "no node before a call is taken");
+  MPI_Barrier(MPI_COMM_WORLD);
+  sum_ones(MPI_COMM_WORLD, kLong / 4);
+  expect(hosts_a_node(), "a node after that");
+}
+
+// On a mesh of 2x3 with two ranks a node. Only the second ranks of the eastern nodes make a call.
+// Rank 0 waits in the host for its result, and the rest are in MPI_Finalize.
+void first_call_on_a_few_ranks() {
+  const bool takes_part = rank % 2 == 1 && rank / 2 % 3 != 0;
+  MPI_Comm part = split(takes_part ? 1 : 0);
+  std::vector<int> values(kLong / 4, 1);
+  if (takes_part) MPI_Allreduce(MPI_IN_PLACE, values.data(), kLong / 4, MPI_INT, MPI_SUM, part);
+  if (rank == 3) MPI_Send(values.data(), 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
+  if (rank != 0) return;
+  MPI_Recv(values.data(), 1, MPI_INT, 3, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  expect(values.front() == 4, "the sum of four ranks");
+}
+
 // The default error handler would have the child end the whole job.
 void forked_child() {
   MPI_Comm copy = MPI_COMM_NULL;
@@ -453,6 +490,9 @@ int main(int argc, char** argv) {
       {"sums", sums},
       {"pause", pause_rank_1<2>},
       {"long_pause", pause_rank_1<9>},
+      {"late_pause", pause_once_nodes_run},
+      {"short_then_long", short_sums_and_then_a_long_one},
+      {"first_call_on_a_few", first_call_on_a_few_ranks},
       {"own_operation", own_operation},
       {"unused_communicators", unused_communicators},
       {"placed", placed},

@@ -29,6 +29,8 @@
 
 namespace gridcast::mpi {
 
+inline constexpr int kBadInput = 2;  // An exit code.
+
 // Thrown, before anything is sent, to leave a valid call to the host. In a correct program the
 // reason holds on all ranks alike.
 struct Declined {

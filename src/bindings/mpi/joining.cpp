@@ -7,13 +7,14 @@
 #include <numeric>
 #include <sstream>
 
+#include "job.hpp"
 #include "summary.hpp"
 #include "twins.hpp"
 
 namespace gridcast::mpi {
 namespace {
 
-constexpr int kBadInput = 2;
+constexpr const char* kForEver = "31536000s";  // A year.
 
 std::string variable(const char* name) {
   const char* value = std::getenv(name);
@@ -29,7 +30,8 @@ JoinOptions options_of_job() {
   if (!has_grid()) return {.settings = {{"grid", "1x1"}, {"placement", "auto"}}};
   JoinOptions options{.defaults = {{"emulate", "false"},
                                    {"evict-silent", "false"},
-                                   {"isolation-timeout", "31536000s"}}};
+                                   {"isolation-timeout", kForEver},
+                                   {"start-timeout", kForEver}}};
   const Grid grid = preview(options).grid;
   const int nodes = grid.rows * grid.columns;
   options.defaults["ranks-per-node"] = std::to_string(std::max(world_size() / nodes, 1));
@@ -87,21 +89,6 @@ std::vector<std::uint64_t> machines_of_nodes(const Preview& settings,
   return machines;
 }
 
-// join() blocks, so it gets a thread, and sends its exchanges back to the one that may call MPI.
-Communicator join_beside_host(JoinOptions options) {
-  Errands errands;
-  options.exchange = [&](const std::string& mine) {
-    std::vector<std::string> all;
-    errands.run([&] { all = host_allgather(mine); });
-    return all;
-  };
-  auto world = std::async(std::launch::async, [&] { return join(options); });
-  return wait_beside_host([&](auto pause) {
-    errands.serve();
-    return get_within(world, pause);
-  });
-}
-
 void say_how_calls_will_run(const Preview& settings) {
   if (!has_grid()) {
     fmt::print(stderr, "gridcast: GRIDCAST_GRID is not set, so the host MPI runs every call\n");
@@ -137,11 +124,9 @@ void join_through_host() {
     const std::vector<std::uint64_t> machines = compare_terms(settings);
     if (has_grid()) rule() = Rule(settings, machines_of_nodes(settings, machines));
     if (world_rank() == 0) say_how_calls_will_run(settings);
-    if (rule().may_take_anything()) {
-      open_twins(join_beside_host(options));
-    } else if (settings.summary) {
-      open_twins(std::nullopt);
-    }
+    if (rule().may_take_anything()) stand_by(options);
+    if (rule().takes_everything()) running_job();
+    if (rule().may_take_anything() || settings.summary) open_twins();
     if (settings.summary) start_counting();
   } catch (const std::exception& error) {
     end_job(error.what());

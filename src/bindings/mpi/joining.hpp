@@ -3,7 +3,7 @@
 
 namespace gridcast::mpi {
 
-// Collective over the world. Sets the rule, and joins Gridcast if the rule may take any call. Ends
+// Collective over the world. Sets the rule, and stands by if the rule may take any call. Ends
 // the job with a message if the settings are wrong.
 void join_through_host();
 

@@ -3,6 +3,7 @@
 
 #include <cstdlib>
 
+#include "job.hpp"
 #include "joining.hpp"
 #include "summary.hpp"
 #include "twins.hpp"
@@ -23,7 +24,7 @@ void require_right_host() {
   if (version.starts_with("Open MPI") == kForOpenMpi) return;
   fmt::print(stderr, "gridcast: this program uses another MPI: load libgridcast_{}.so instead\n",
              kForOpenMpi ? "mpich" : "openmpi");
-  std::_Exit(2);
+  std::_Exit(kBadInput);
 }
 
 template <class Host, class... Arguments>
@@ -58,7 +59,7 @@ GRIDCAST_ENTRY(Finalize)() {
   if (in_forked_child()) return MPI_SUCCESS;
   print_summary(gridcast_world());
   close_twins();
-  return GRIDCAST_HOST(Finalize)();
+  return finalize_with_host();
 }
 
 // A Fortran program names none of the functions above, so a linker that keeps only the libraries

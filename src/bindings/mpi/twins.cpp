@@ -6,6 +6,8 @@
 #include <set>
 #include <utility>
 
+#include "job.hpp"
+
 namespace gridcast::mpi {
 namespace {
 
@@ -13,8 +15,6 @@ struct Twins {
   std::atomic<bool> serving = false;
   int keyval = MPI_KEYVAL_INVALID;
   Twin* of_world = nullptr;
-  std::optional<Communicator> world;
-  std::optional<Communicator> parent;  // Of all twins but the world's.
   std::mutex mutex;
   std::set<Twin*> opened;
 };
@@ -54,15 +54,6 @@ int forget(MPI_Comm /*comm*/, int /*keyval*/, void* value, void* /*state*/) {
   return MPI_SUCCESS;
 }
 
-Outcome outcome_of(Communicator& open, Call call, Errands* errands = nullptr) {
-  call.zero_copy = true;  // To the program this is a blocking call.
-  Request request = open.start(call);
-  return wait_beside_host([&](auto pause) {
-    if (errands != nullptr) errands->serve();
-    return request.wait_for(pause);
-  });
-}
-
 }  // namespace
 
 void Twin::bind(MPI_Comm comm) {
@@ -94,16 +85,22 @@ void Twin::require_in_step() const {
 
 Communicator& Twin::open() {
   if (open_) return *open_;
+  RunningJob& job = running_job();
+  Communicator opened = comm_ == MPI_COMM_WORLD ? job.world : open_subgroup(job.parent);
+  const std::scoped_lock lock(twins().mutex);
+  twins().opened.insert(this);
+  return open_.emplace(std::move(opened));
+}
+
+Communicator Twin::open_subgroup(Communicator& parent) {
   const std::vector<Rank> ranks = world_ranks(comm_);
-  Split split = run_beside_host(
-      [&] { return twins().parent.value().subgroup(fmt::format("{:016x}", id_), ranks); });
+  Split split =
+      run_beside_host([&] { return parent.subgroup(fmt::format("{:016x}", id_), ranks); });
   if (!split.communicator) {
     failure_ = split.outcome.message();
     throw Failed(failure_);
   }
-  const std::scoped_lock lock(twins().mutex);
-  twins().opened.insert(this);
-  return open_.emplace(std::move(*split.communicator));
+  return std::move(*split.communicator);
 }
 
 void Twin::complete(Call call) {
@@ -138,41 +135,21 @@ void Twin::agree_to_pass_on(std::string_view function, std::string_view reason) 
   complete({.signature = fmt::format("{}: {}", function, reason)});
 }
 
-void open_twins(std::optional<Communicator> world) {
+void open_twins() {
   Twins& all = twins();
-  all.world = world;
-  if (world) {
-    Split copy = run_beside_host([&] { return world->duplicate("mpi"); });
-    if (!copy.outcome) throw JoinError(copy.outcome.message());
-    all.parent = std::move(copy.communicator);
-  }
   PMPI_Comm_create_keyval(duplicate, forget, &all.keyval, nullptr);
-  all.of_world = new Twin(0, std::move(world));
+  all.of_world = new Twin(0);
   all.of_world->bind(MPI_COMM_WORLD);
-  all.opened.insert(all.of_world);
   PMPI_Comm_set_attr(MPI_COMM_WORLD, all.keyval, all.of_world);
   all.serving = true;
 }
 
+// A rank that is still in a call on one of them hears now that this one has gone.
 void close_twins() {
   Twins& all = twins();
-  if (!all.serving.exchange(false) || !all.world) return;
-  // A rank that is still in a call on another communicator hears now that this one has gone.
-  {
-    const std::scoped_lock lock(all.mutex);
-    for (Twin* twin : std::exchange(all.opened, {})) twin->close();
-  }
-  all.parent.reset();
-  // The host is served until all ranks are here, and not while they leave: MPICH over UCX's TCP
-  // hangs if one rank polls while another is already finalizing.
-  // The rank leaves whatever comes of this. A failure is logged, since nobody looks at it.
-  (void)outcome_of(*all.world, {.collective = Collective::barrier, .signature = "Finalize"});
-  all.world.reset();
-}
-
-const Communicator* gridcast_world() {
-  const std::optional<Communicator>& world = twins().world;
-  return world ? &*world : nullptr;
+  all.serving = false;
+  const std::scoped_lock lock(all.mutex);
+  for (Twin* twin : std::exchange(all.opened, {})) twin->close();
 }
 
 Twin* twin_of(MPI_Comm comm) {

@@ -27,8 +27,7 @@ using TwinId = std::uint64_t;
 
 class Twin {
  public:
-  explicit Twin(TwinId id, std::optional<Communicator> open = std::nullopt)
-      : id_(id), open_(std::move(open)) {}
+  explicit Twin(TwinId id) : id_(id) {}
 
   // All that follows needs this first. MPI_Comm_idup makes a twin before there is a handle.
   void bind(MPI_Comm comm);
@@ -58,6 +57,7 @@ class Twin {
 
  private:
   Communicator& open();
+  Communicator open_subgroup(Communicator& parent);
   void check_step();
 
   TwinId id_;
@@ -73,11 +73,10 @@ class Twin {
   std::shared_ptr<Errands> errands_;
 };
 
-// Collective over the world. Without `world`, twins are only there to be counted.
-void open_twins(std::optional<Communicator> world);
-// Leaves the job. Later calls go to the host.
+// Gives the world its twin. Under a rule that takes nothing, twins are only there to be counted.
+void open_twins();
+// Later calls go to the host.
 void close_twins();
-const Communicator* gridcast_world();  // Null unless the job has joined.
 
 // Null if `comm` has none, which is then so on all its ranks.
 Twin* twin_of(MPI_Comm comm);

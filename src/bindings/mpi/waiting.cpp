@@ -14,6 +14,15 @@ void poll_host() {
   (MPI_ANY_SOURCE, kTagThatNobodySends, private_world(), &found, MPI_STATUS_IGNORE);
 }
 
+Outcome outcome_of(Communicator& communicator, Call call, Errands* errands) {
+  call.zero_copy = true;  // To the program this is a blocking call.
+  Request request = communicator.start(call);
+  return wait_beside_host([&](auto pause) {
+    if (errands != nullptr) errands->serve();
+    return request.wait_for(pause);
+  });
+}
+
 void Errands::run(const std::function<void()>& errand) {
   if (std::this_thread::get_id() == waiter_) return errand();
   std::unique_lock lock(mutex_);

@@ -12,6 +12,8 @@
 #include <optional>
 #include <thread>
 
+#include "gridcast/gridcast.hpp"
+
 namespace gridcast::mpi {
 
 // Lets the host move what it can.
@@ -44,17 +46,23 @@ auto wait_beside_host(WaitFor wait_for) {
   }
 }
 
-template <class T>
-std::optional<T> get_within(std::future<T>& future, std::chrono::microseconds pause) {
-  if (future.wait_for(pause) != std::future_status::ready) return std::nullopt;
-  return future.get();
+// Runs one collective, and the errands that come meanwhile.
+Outcome outcome_of(Communicator& communicator, Call call, Errands* errands = nullptr);
+
+// Returns once `future` is ready.
+template <class Future>
+void await(const Future& future) {
+  wait_beside_host([&](auto pause) {
+    return future.wait_for(pause) == std::future_status::ready ? std::optional(true) : std::nullopt;
+  });
 }
 
 // For what Gridcast offers only as a blocking call.
 template <class Blocking>
 auto run_beside_host(Blocking blocking) {
   auto future = std::async(std::launch::async, std::move(blocking));
-  return wait_beside_host([&](auto pause) { return get_within(future, pause); });
+  await(future);
+  return future.get();
 }
 
 }  // namespace gridcast::mpi
