@@ -54,9 +54,9 @@ void tiny_sums() {
 
 // The median time of a synchronous send to a rank that has waited in a long broadcast for 50 ms.
 void message_to_waiter() {
-  std::vector<double> field(1 << 17, rank);
+  std::vector<double> field(1 << 18, rank);
   std::vector<double> seconds;
-  for (int sample = 0; sample < 31; ++sample) {
+  for (int sample = 0; sample < 15; ++sample) {
     int word = 0;
     MPI_Request request = MPI_REQUEST_NULL;
     if (rank == 1) MPI_Irecv(&word, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, &request);
@@ -81,7 +81,7 @@ void duplicates() {
 }
 
 void stopped_for_a_minute() {
-  std::vector<double> field(1 << 17, 1.0);
+  std::vector<double> field(1 << 18, 1.0);
   const std::string me = std::to_string(getpid());
   const std::string stop = "kill -STOP " + me + "; sleep 60; kill -CONT " + me;
   const double start = MPI_Wtime();

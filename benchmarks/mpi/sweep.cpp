@@ -80,10 +80,11 @@ double median(std::vector<double> values) {
 }
 
 // The medians of the host and of the drop-in. Each goes first in every other sample. Short calls
-// are the noisiest, so they get further samples for a fixed time.
-std::pair<double, double> compare(const Collective& collective, int fewest_samples) {
+// are the noisiest, so they get further samples for a fixed time. The longest need no warming.
+std::pair<double, double> compare(const Collective& collective, long bytes, int fewest_samples) {
   constexpr double kSecondsOfSamples = 0.15;
-  const int calls = std::clamp(int(5e-4 / timed(collective, false, 1)), 1, 200);
+  const int calls =
+      bytes >= 16 << 20 ? 1 : std::clamp(int(5e-4 / timed(collective, false, 1)), 1, 200);
   const double until = MPI_Wtime() + kSecondsOfSamples;
   std::vector<double> seconds[2];
   for (int sample = 0; sample < fewest_samples || !is_past(until); ++sample) {
@@ -124,7 +125,7 @@ int main(int argc, char** argv) {
     for (long bytes = least;; bytes = std::min(most, bytes * std::stol(argv[3]))) {
       for (const auto& [name, call] : collectives(in.data(), out.data(), int(bytes / 8), comm)) {
         if (!lists(argv[5], name) || (name == "barrier" && bytes != least)) continue;
-        const auto [host, drop_in] = compare(call, std::stoi(argv[4]));
+        const auto [host, drop_in] = compare(call, bytes, std::stoi(argv[4]));
         if (rank != 0) continue;
         std::printf("%s %s %ld %g %g\n", part.c_str(), name.c_str(), bytes, host, drop_in);
         std::fflush(stdout);

@@ -29,6 +29,12 @@
 
 namespace gridcast::mpi {
 
+#ifdef OPEN_MPI
+inline constexpr bool kForOpenMpi = true;
+#else
+inline constexpr bool kForOpenMpi = false;
+#endif
+
 inline constexpr int kBadInput = 2;  // An exit code.
 
 // Thrown, before anything is sent, to leave a valid call to the host. In a correct program the

@@ -13,11 +13,6 @@ namespace {
 
 // The other MPI's handles would crash the first call. Its library is searched before this one's.
 void require_right_host() {
-#ifdef OPEN_MPI
-  constexpr bool kForOpenMpi = true;
-#else
-  constexpr bool kForOpenMpi = false;
-#endif
   std::string version(1 << 16, '\0');  // The hosts disagree on how long it may be.
   int length = 0;
   PMPI_Get_library_version(version.data(), &length);

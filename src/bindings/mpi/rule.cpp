@@ -5,6 +5,8 @@
 #include <set>
 #include <utility>
 
+#include "host.hpp"
+
 namespace gridcast::mpi {
 namespace {
 
@@ -12,20 +14,25 @@ constexpr double kMeasuredBytesPerSecond = 125e6;
 // With fewer, the host's simplest algorithms are as good as any.
 constexpr std::size_t kFewestNodes = 4;
 // A program's own operation is handed to the calling thread and back at every step.
-constexpr double kUserDefinedFactor = 8;
+constexpr double kUserDefinedFactor = 4;
 
 // From this length on Gridcast wins. Nothing, for a collective in which it never does reliably.
-// A call must make up for the time that its pipelines and its commit take to cross the grid, which
-// a sum does twice as often as a broadcast.
+//
+// A call loses a fixed time for each hop across the grid, while its pipelines fill and while it
+// commits. It must make that up by sending less through each port than the host does. A host's good
+// broadcast sends the vector once more than Gridcast's. A sum loses twice the time and saves twice
+// the bytes, so it breaks even at the same length. Open MPI sends a whole broadcast down each
+// branch of a tree, which leaves four times as much to save.
 std::optional<std::size_t> measured_threshold(Collective collective, const Grid& grid) {
-  constexpr std::size_t kBytesForEachHop = 64 << 10;
-  const std::size_t hops = std::max({grid.rows, grid.columns, 4});
+  constexpr std::size_t kBytesForEachHop = 128 << 10;
+  constexpr int kFewestHops = 8;  // Nothing smaller than 4x4 was measured.
+  const std::size_t break_even = kBytesForEachHop * std::max(grid.rows + grid.columns, kFewestHops);
   switch (collective) {
     case Collective::broadcast:
-      return hops * kBytesForEachHop;
+      return kForOpenMpi ? break_even / 4 : break_even;
     case Collective::reduce:
     case Collective::allreduce:
-      return 2 * hops * kBytesForEachHop;
+      return break_even;
     default:
       return std::nullopt;
   }
