@@ -184,6 +184,11 @@ class Faults(MpiTest):
         self.assertIn("whose rank 1 is silent", output)
         self.assertEqual(self.calls(output, emulated=False), (40, 0))
 
+    def test_a_rank_that_is_stopped_before_the_nodes_run_is_named_and_waited_for(self):
+        output = self.scene("early_pause", **BY_THE_RULE, threshold="1kB")
+        self.assertIn("whose rank 1 is silent", output)
+        self.assertEqual(self.calls(output, emulated=False), (40, 0))
+
     def test_a_rank_that_is_stopped_once_the_nodes_run_is_named_and_waited_for(self):
         output = self.scene("late_pause", **BY_THE_RULE, threshold="1kB")
         self.assertIn("whose rank 1 is silent", output)

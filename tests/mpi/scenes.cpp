@@ -402,6 +402,12 @@ void pause_rank_1() {
   sums();
 }
 
+// The others give rank 1 time to stop before they wake it.
+void pause_before_nodes_run() {
+  if (rank != 1) sleep(1);
+  pause_rank_1<9>();
+}
+
 void pause_once_nodes_run() {
   sums();
   pause_rank_1<9>();
@@ -490,6 +496,7 @@ int main(int argc, char** argv) {
       {"sums", sums},
       {"pause", pause_rank_1<2>},
       {"long_pause", pause_rank_1<9>},
+      {"early_pause", pause_before_nodes_run},
       {"late_pause", pause_once_nodes_run},
       {"short_then_long", short_sums_and_then_a_long_one},
       {"first_call_on_a_few", first_call_on_a_few_ranks},
