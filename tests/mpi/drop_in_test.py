@@ -176,6 +176,9 @@ class Faults(MpiTest):
     def test_finalize_does_not_complete_the_other_ranks_barrier(self):
         self.scene("barrier_meets_finalize", summary=0)
 
+    def test_finalize_on_standby_fails_the_other_ranks_first_call(self):
+        self.scene("sum_meets_finalize", summary=0, **BY_THE_RULE)
+
     def test_a_pause_only_delays(self):
         self.assertEqual(self.calls(self.scene("pause")), (40, 0))
 

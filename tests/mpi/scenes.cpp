@@ -430,6 +430,15 @@ void short_sums_and_then_a_long_one() {
   expect(hosts_a_node(), "a node after that");
 }
 
+void the_first_long_sum_meets_finalize() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  std::vector<char> data(kLong);
+  if (rank == 3) return;
+  const int code =
+      MPI_Allreduce(MPI_IN_PLACE, data.data(), kLong, MPI_BYTE, MPI_BOR, MPI_COMM_WORLD);
+  expect(code != MPI_SUCCESS, "no sum without rank 3");
+}
+
 // On a mesh of 2x3 with two ranks a node. Only the second ranks of the eastern nodes make a call.
 // Rank 0 waits in the host for its result, and the rest are in MPI_Finalize.
 void first_call_on_a_few_ranks() {
@@ -497,6 +506,7 @@ int main(int argc, char** argv) {
       {"pause", pause_rank_1<2>},
       {"long_pause", pause_rank_1<9>},
       {"early_pause", pause_before_nodes_run},
+      {"sum_meets_finalize", the_first_long_sum_meets_finalize},
       {"late_pause", pause_once_nodes_run},
       {"short_then_long", short_sums_and_then_a_long_one},
       {"first_call_on_a_few", first_call_on_a_few_ranks},
