@@ -70,7 +70,7 @@ void Group::issue(Slot slot, Issue call) {
   GRIDCAST_ASSERT(caller && !caller->closing && call.sequence == caller->issued);
   ++caller->issued;
   const Time deadline = call.deadline ? around_.now + *call.deadline : kNever;
-  caller->queue.push_back({std::move(call), deadline, around_.awake});
+  caller->queue.push_back({std::move(call), deadline, around_.now});
   hand_out_failures();
 }
 
@@ -249,10 +249,10 @@ Progress Group::report(Time surveyed) {
     if (!first.call.refusal.empty()) {
       progress.refusals.add({RankList({caller.rank}), first.call.refusal});
     }
-    const Duration age = surveyed - first.issued;
-    progress.latest_caller = std::min(progress.latest_caller, {age, caller.rank});
+    progress.latest_caller =
+        std::min(progress.latest_caller, {surveyed - first.issued, caller.rank});
     if (first.deadline <= around_.now) {
-      const std::optional halfway(age - first.call.deadline.value() / 2);
+      const std::optional halfway(around_.now - first.issued - first.call.deadline.value() / 2);
       progress.missed_deadline = std::max(progress.missed_deadline, halfway);
       progress.overdue = std::max(progress.overdue, around_.now - first.deadline);
     }

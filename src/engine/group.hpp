@@ -64,7 +64,7 @@ class Group {
   struct Queued {
     Issue call;
     Time deadline = kNever;
-    Time issued;  // On the awake clock.
+    Time issued;
   };
   struct Caller {
     Slot slot = 0;

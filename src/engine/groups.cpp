@@ -211,7 +211,7 @@ void Groups::replay_for_unborn() {
 
 void Groups::freeze() {
   if (!frozen_since_) frozen_since_ = around_.awake;
-  survey_ = {around_.now, around_.awake};
+  survey_.came = around_.now;
   for_unborn_.clear();
 }
 
@@ -219,7 +219,7 @@ fabric::Bytes Groups::report() {
   survey_.answered = around_.now;
   Tally tally{.grid_is_shared = around_.grid_is_shared};
   for (const auto& group : groups_) {
-    tally.communicators[group->id()] = group->report(survey_.came_awake);
+    tally.communicators[group->id()] = group->report(survey_.came);
     if (const auto& family = group->family()) tally.families.emplace(family->child(0), *family);
     if (std::optional<Family> family = group->offspring()) {
       const auto unborn = std::make_shared<Family>(std::move(*family));

@@ -68,10 +68,9 @@ class Groups final : public membership::Ledger, private Group::Keeper {
   std::vector<fabric::Packet> for_unborn_;  // From nodes that learnt of a split sooner.
   std::set<std::pair<CommunicatorId, Slot>> subgroups_called_;  // Each may be opened only once.
   std::optional<Time> frozen_since_;
-  // When the latest survey reached this node, by the clock and by Surroundings::awake, and when the
-  // node answered it.
+  // When the latest survey reached this node, and when the node answered it.
   struct {
-    Time came, came_awake, answered;
+    Time came, answered;
   } survey_;
   // Until then, no deadline, mismatch or refusal starts a recovery. Faults of links and nodes do.
   Time cool_down_ends_;

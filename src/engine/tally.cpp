@@ -105,6 +105,7 @@ void Tally::conclude(bool admits_anyone, Duration survey) {
   grid_is_shared = grid_is_shared || !families.empty();
   for (auto& [id, progress] : communicators) {
     progress.all_reported_after_deadline = progress.overdue >= survey;
+    if (progress.missed_deadline) *progress.missed_deadline -= survey;
     if (progress.shows_failure()) continue;
     progress.callers.clear();
     progress.forms.clear();
@@ -123,11 +124,13 @@ std::optional<Failure> failure_in(const Progress& verdict, const RankList& membe
   }
   if (late.empty() && verdict.callers.size() > 1) return mismatch_in(verdict, members);
   if (!verdict.missed_deadline) return std::nullopt;
-  // A rank can be late and still call before the recovery reaches it.
+  // Reports from before the deadline cannot show who was late. The next recovery will. A rank that
+  // is alone need not wait for that.
+  if (!verdict.all_reported_after_deadline && members.expand().size() > 1) return std::nullopt;
+  // A rank can be late and still call before the recovery reaches it. The survey came to its node
+  // no sooner than it began, so this blames no rank that called in the deadline's first half.
   const auto [age, latest] = verdict.latest_caller;
   if (late.empty() && age < *verdict.missed_deadline) late = RankList({latest});
-  // Reports from before the deadline cannot show who was late. The next recovery will.
-  if (!late.empty() && !verdict.all_reported_after_deadline) return std::nullopt;
   return Failure{.error = Error::deadline_missed, .culprits = late};
 }
 

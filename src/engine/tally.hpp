@@ -26,7 +26,8 @@ struct Progress {
   bool all_prepared = false;
   bool root_gone = false;
   bool is_last = false;  // `next` is the communicator's `leave`.
-  // If a deadline has passed: how long before the survey half of it had gone.
+  // If a deadline has passed: how long before a report half of it had gone. In a verdict, how long
+  // before the survey began, at the least.
   std::optional<Duration> missed_deadline;
   // And how long before a report it passed. Only a verdict sets `all_reported_after_deadline`.
   Duration overdue{};

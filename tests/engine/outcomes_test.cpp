@@ -147,6 +147,23 @@ TEST(Outcome, ARankThatCallsInTimeButAfterItsNodeHasReportedIsNotBlamed) {
   }
 }
 
+// All call at once, but a stall holds up both the call and the recovery's survey of one node.
+TEST(Outcome, ASurveyThatReachesOneNodeLateMakesNoOtherRankLookLate) {
+  for (auto stall = 150ms; stall < 1s; stall += 100ms) {
+    const auto seed = static_cast<std::uint64_t>(stall.count());
+    sim::Simulation simulation(
+        {.first_map = Map({1, 4, false}), .seed = seed}, [&](sim::Process& process) {
+          Communicator world = process.join();
+          process.sleep(1ms);
+          if (world.rank() == 0) simulation.stall({node_id(2), node_id(3)}, stall);
+          process.sleep(1ms);
+          world.set_deadline(100ms);
+          EXPECT_THAT(world.barrier().culprits(), ElementsAre()) << stall.count();
+        });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+  }
+}
+
 TEST(Outcome, AnOutputThatStraddlesItsInputsEndIsZeroedOnlyOutsideIt) {
   simulate(kGrid, [](Communicator& world) {
     const auto blocks = static_cast<std::size_t>(world.size()) * 2;
