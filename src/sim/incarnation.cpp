@@ -118,6 +118,7 @@ void Incarnation::attach() {
                          .timeouts = setup.timeouts,
                          .algorithms = setup.algorithms,
                          .placement = setup.placement,
+                         .merges_wake_ups = setup.merges_wake_ups,
                          .nonce = stage_.random.next(),
                          .sites = setup.shares_plans ? stage_.sites : engine::make_sites()},
       *this, stage_.clock.now());

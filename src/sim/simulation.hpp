@@ -34,6 +34,7 @@ struct Setup {
   // One cache of plans for all nodes saves most of a large grid's planning. But it hides the bugs
   // by which real nodes, with a cache each, would come to different plans.
   bool shares_plans = true;
+  bool merges_wake_ups = false;  // As real nodes do. See engine::NodeConfig.
 
   std::uint64_t seed = 0;
   Duration jitter{};  // A node or a rank wakes up to this late.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <stdexcept>
 
 #include "recorder.hpp"
 
@@ -62,6 +63,21 @@ Split ask_to_split(const Step& step, Communicator& parent) {
   return parent.split(step.name, own.colour, own.key);
 }
 
+// All but a few of the parent's members, which may borrow links; a row; or a few, in any order.
+std::vector<Rank> ranks_of_subgroup(const Step& step, const Channel& of) {
+  const Communicator& parent = of.communicator;
+  sim::Random random(step.draw);
+  std::vector<Rank> ranks = of.first_members;  // Ranks hear of later changes at different times.
+  const Rank kept = random.pick(ranks);
+  const std::size_t kind = random.below(4);
+  std::erase_if(ranks, [&](Rank rank) {
+    if (kind == 0) return parent.position(rank).row != parent.position(kept).row;
+    return rank != kept && random.percent(kind == 1 ? 70 : 12);
+  });
+  if (random.percent(50)) std::swap(ranks.front(), ranks[random.below(ranks.size())]);
+  return ranks;
+}
+
 // From one admission until the vote to stop, or an eviction.
 class Life {
  public:
@@ -97,7 +113,9 @@ class Life {
     std::optional<Channel>& on = channels_.at(step.communicator);
     if (!on) return;
     const bool decided = on->communicator.next_sequence() % kFreshStart > step.position;
-    if (step.task == Task::split) {
+    if (step.task == Task::subgroup) {
+      subgroup(step, *on);
+    } else if (step.task == Task::split) {
       decided ? reopen(step, *on) : split(step, *on);
     } else if (!decided) {
       step.task == Task::call ? call(step, *on) : vote();
@@ -141,6 +159,23 @@ class Life {
     const bool right = is_right(result.communicator, step, parent.communicator, outcome.members());
     recorder_.returned(parent, outcome, right ? " output=exact" : " output=other");
     if (result.communicator) channels_.at(step.creates) = recorder_.opened(*result.communicator);
+  }
+
+  // A member that failed while another succeeded would leave that one hanging. A rank that has come
+  // back must fail, and then finds the subgroup if the others still hold it.
+  void subgroup(const Step& step, Channel& parent) {
+    const std::vector<Rank> ranks = ranks_of_subgroup(step, parent);
+    const bool came_back = world().communicator.rejoined();
+    if (std::ranges::count(ranks, parent.communicator.rank()) > 0) {
+      surroundings_.sleep(recorder_.random().up_to(recorder_.random().percent(10) ? 20ms : 100us));
+      const Split result = parent.communicator.subgroup(step.name, ranks);
+      const Error error = result.outcome.error();
+      if (needs_rejoin(error)) return;  // The next call is told so too.
+      if (error != Error::membership_changed && (error != Error::none || came_back))
+        throw std::logic_error(fmt::format("subgroup {} gave {}", step.name, name(error)));
+      if (result.communicator) channels_.at(step.creates) = recorder_.opened(*result.communicator);
+    }
+    if (came_back) reopen(step, world());
   }
 
   void reopen(const Step& step, Channel& parent) {

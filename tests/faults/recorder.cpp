@@ -43,12 +43,14 @@ Channel Recorder::opened(Communicator communicator) {
   for (Rank rank = 0; rank < communicator.size(); ++rank) {
     roster[rank] = communicator.world_rank(rank);
   }
-  std::string name = communicator.name();
+  // A subgroup that is reopened counts as the world's child, so its parents' names are left out.
+  std::string name = communicator.name().substr(communicator.name().rfind('/') + 1);
   if (name != "world") name += fmt::format("@{}", roster.front());
   write("opened", fmt::format("comm={} roster={} members={} next={} successes={}", name,
                               list_text(roster), list_text(communicator.members()),
                               communicator.next_sequence(), communicator.successes()));
-  return {std::move(communicator), std::move(name)};
+  std::vector<Rank> members = communicator.members();
+  return {std::move(communicator), std::move(name), std::move(members)};
 }
 
 void Recorder::called(const Channel& on, std::string_view fields) {

@@ -13,6 +13,7 @@ namespace gridcast::faults {
 struct Channel {
   Communicator communicator;
   std::string name;
+  std::vector<Rank> first_members;
 };
 
 class Recorder {

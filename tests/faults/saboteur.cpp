@@ -258,7 +258,12 @@ bool Saboteur::corrupt(Link link) {
 bool Saboteur::stall(const std::vector<Link>& links) {
   const Duration longest = hiding_time_left();
   if (links.empty() || longest <= 0s) return false;
-  trial_.stall(links, random_.percent(30) ? longest : some_time(longest));
+  const Duration duration = random_.percent(30) ? longest : some_time(longest);
+  if (focus_ && focus_->stalls_connections && links.size() == 1) {
+    trial_.stall_connection(links.front(), duration);
+  } else {
+    trial_.stall(links, duration);
+  }
   return true;
 }
 

@@ -13,7 +13,8 @@ enum class Malice : std::uint8_t {
 
 // Makes most faults trouble links, while data is moving.
 struct LinkFocus {
-  Duration longest_call{};  // Roughly.
+  Duration longest_call{};          // Roughly.
+  bool stalls_connections = false;  // In place of single links, so that a new connection helps.
 };
 
 class Saboteur {

@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 
 Shape draw_shape(std::uint64_t seed, Random& random) {
   const bool wrap = random.percent(60);
+  if (seed >= kFirstCommunicatorSchedule) return {random.between(2, 6), random.between(3, 6), wrap};
   if (seed % 100 == 99) return {16, random.between(16, 18), wrap};
   const int longest = random.percent(25) ? 8 : 4;
   return {random.between(1, longest), random.between(1, longest), wrap};
@@ -75,7 +76,27 @@ sim::Setup draw_setup(std::uint64_t seed, Random& random) {
     setup.timeouts.isolation = 8s;
     setup.timeouts.start = 20s;
   }
+  if (seed >= kFirstCommunicatorSchedule) {
+    setup.shares_plans = false;
+    setup.merges_wake_ups = true;
+    setup.emulated = random.percent(65);
+  }
   return setup;
+}
+
+// A few links are slow throughout, so that most communicators are made under a map with rates.
+void wear_from_the_start(Trial& trial, const sim::Setup& setup, Random random) {
+  const std::vector<NodeId> nodes = setup.first_map.live_nodes();
+  for (int spots = random.between(0, 4); spots > 0; --spots) {
+    const NodeId node = random.pick(nodes);
+    const double share = random.pick(std::array{0.05, 0.2, 0.5});
+    const std::optional<NodeId> other = setup.first_map.across(node, random.pick(kDirections));
+    if (!setup.emulated && random.percent(20)) {
+      trial.simulation().slow_port(node, 0.4);
+    } else if (other) {
+      trial.slow({node, *other}, share, std::nullopt);
+    }
+  }
 }
 
 std::string describe(const sim::Setup& setup) {
@@ -115,15 +136,18 @@ Verdict run_schedule(std::uint64_t seed, std::ostream* story) {
   if (on_links)
     all_bytes = std::max<std::size_t>(all_bytes, random.pick(std::array{1, 2, 4}) << 20);
   const std::size_t most_bytes = std::max<std::size_t>(all_bytes / ranks, 1 << 10);
-  const Script script(seed, most_bytes);
+  const bool on_communicators = seed >= kFirstCommunicatorSchedule;
+  const Script script(seed, most_bytes, Twists::some,
+                      on_communicators ? Communicators::many : Communicators::few);
   Malice malice = random.pick(std::array{Malice::harmless, Malice::minority, Malice::minority,
                                          Malice::minority, Malice::unbounded});
   if (on_links && random.percent(30)) malice = Malice::harmless;
   std::optional<LinkFocus> focus;
-  if (on_links) focus = {setup.speed.transmission(most_bytes)};
+  if (on_links) focus = {setup.speed.transmission(most_bytes), on_communicators};
 
   Trial trial(setup, script, story);
   Saboteur saboteur(trial, setup.first_map, malice, random.next(), focus);
+  if (on_communicators) wear_from_the_start(trial, setup, Random(random.next()));
   Verdict verdict = trial.run();
   for (const auto& [point, count] : saboteur.points_struck())
     verdict.tally["struck_at." + point] = count;

@@ -7,6 +7,9 @@ namespace gridcast::faults {
 
 // From this seed on, collectives are longer, and most faults trouble links in the middle of them.
 inline constexpr std::uint64_t kFirstLinkSchedule = 1'000'000'000;
+// From this one on, the same befalls a program of many communicators and subgroups, on a grid that
+// is worn from the start. Its nodes share no plans and merge their wake-ups, as real ones do.
+inline constexpr std::uint64_t kFirstCommunicatorSchedule = 2'000'000'000;
 
 Verdict run_schedule(std::uint64_t seed, std::ostream* story = nullptr);
 

@@ -31,6 +31,17 @@ Step split(Random& random, std::size_t phase, std::size_t creates) {
           .name = std::to_string(phase) + static_cast<char>('a' + creates - 1)};
 }
 
+// The first is the duplicate that subgroups need as their parent.
+Step split_or_subgroup(Random& random, std::size_t phase, std::size_t creates) {
+  Step step = split(random, phase, creates);
+  if (creates == 1) step.partition = Partition::duplicate;
+  if (creates == 1 || random.percent(40)) return step;
+  step.task = Task::subgroup;
+  step.communicator = 1;
+  step.partition = Partition::rank_colours;
+  return step;
+}
+
 }  // namespace
 
 bool reduces(Collective collective) {
@@ -43,12 +54,14 @@ bool has_root(Collective collective) {
          collective == Collective::gather || collective == Collective::reduce;
 }
 
-Script::Script(std::uint64_t seed, std::size_t most_bytes, Twists twists)
-    : seed_(seed), most_bytes_(most_bytes) {
+Script::Script(std::uint64_t seed, std::size_t most_bytes, Twists twists,
+               Communicators communicators)
+    : seed_(seed), most_bytes_(most_bytes), communicators_(communicators) {
   Random random(seed);
-  splits_ = random.below(kCommunicators);
-  world_calls_ = splits_ + random.between(2, 6);
-  percent_nonblocking_ = random.pick(std::array{0, 30, 80});
+  const bool has_many = communicators == Communicators::many;
+  splits_ = random.below(3) + (has_many ? kCommunicators - 3 : 0);
+  world_calls_ = splits_ + random.between(2, has_many ? 3 : 6);
+  percent_nonblocking_ = random.pick(has_many ? std::array{50, 80, 95} : std::array{0, 30, 80});
   percent_twisted_ = twists == Twists::none ? 0 : random.pick(std::array{0, 5, 20});
 }
 
@@ -110,14 +123,17 @@ std::vector<Step> Script::phase(std::size_t number) const {
   std::array<Sequence, kCommunicators> positions{number * world_calls_};
   std::array<bool, kCommunicators> whole_nodes{true};
   const auto add = [&](Step step) {
-    step.position = positions.at(step.communicator)++;
+    // A subgroup takes no number of its parent's, and the first of its own.
+    step.position = positions.at(step.task == Task::subgroup ? step.creates : step.communicator)++;
     steps.push_back(std::move(step));
   };
 
   for (std::size_t made = 1; made <= splits_; ++made) {
-    add(split(random, number, made));
+    const bool has_many = communicators_ == Communicators::many;
+    add(has_many ? split_or_subgroup(random, number, made) : split(random, number, made));
     whole_nodes.at(made) = whole_nodes.at(steps.back().communicator) &&
                            steps.back().partition != Partition::rank_colours;
+    if (has_many && random.percent(50)) add(call(random.next(), made, whole_nodes.at(made)));
   }
   while (positions[0] + 1 < (number + 1) * world_calls_) {
     const std::size_t on = random.below(splits_ + 1);

@@ -23,11 +23,13 @@ struct Recipe {
   Flaw flaw = Flaw::none;
 };
 
-enum class Task : std::uint8_t { call, split, vote_on_stopping };
+enum class Task : std::uint8_t { call, split, subgroup, vote_on_stopping };
 enum class Partition : std::uint8_t { rows, columns, duplicate, node_colours, rank_colours };
 enum class Twist : std::uint8_t { none, mismatch, deadline, refusal };
 
 enum class Twists : std::uint8_t { none, some };
+// `many` makes subgroups too, and keeps calls open on several communicators at once.
+enum class Communicators : std::uint8_t { few, many };
 
 struct Step {
   Task task = Task::call;
@@ -46,9 +48,10 @@ struct Step {
 
 class Script {
  public:
-  static constexpr std::size_t kCommunicators = 3;
+  static constexpr std::size_t kCommunicators = 6;  // At most, with the world.
 
-  Script(std::uint64_t seed, std::size_t most_bytes, Twists twists = Twists::some);
+  Script(std::uint64_t seed, std::size_t most_bytes, Twists twists = Twists::some,
+         Communicators communicators = Communicators::few);
 
   // The world's calls in each phase are equally many, and the last is the vote.
   std::vector<Step> phase(std::size_t number) const;
@@ -61,6 +64,7 @@ class Script {
 
   std::uint64_t seed_;
   std::size_t most_bytes_;
+  Communicators communicators_;
   std::size_t world_calls_;
   std::size_t splits_;
   std::size_t percent_nonblocking_;

@@ -342,6 +342,13 @@ void Trial::stall(const std::vector<Link>& links, Duration duration) {
   later(duration, [] {});
 }
 
+void Trial::stall_connection(Link one_way, Duration duration) {
+  striking("stalled_connection",
+           fmt::format("{} for {} us", describe(one_way), duration.count() / 1000));
+  simulation_.stall_connection(one_way, duration);
+  later(duration, [] {});
+}
+
 void Trial::refused(NodeId node) {
   if (!dead_.insert(node).second) return;
   const bool had_time = simulation_.now() - last_fault_ > time_to_settle(setup_.timeouts);

@@ -57,6 +57,7 @@ class Trial {
   void slow(Link link, double share, std::optional<Duration> duration);
   // For less than the timeout, as cut_briefly().
   void stall(const std::vector<Link>& links, Duration duration);
+  void stall_connection(Link one_way, Duration duration);
 
   Verdict run();
 
