@@ -92,7 +92,8 @@ def subgroups_agree(record):
         if line["error"] in ENDINGS:
             continue
         # A rank that has come back always fails, even if its former self succeeded.
-        earliest, is_first_life = first.setdefault(line["name"], line), line["life"][1:] == (0, 1)
+        earliest = first.setdefault((line["name"], *line["asked"]), line)
+        is_first_life = line["life"][1:] == (0, 1)
         if is_first_life and line["error"] != earliest["error"]:
             yield f"{what} gave {line['error']}, unlike at {earliest['life']}"
         if line["error"] == "none":

@@ -45,6 +45,7 @@ class Scenario:
     # Lasting communicators. Each has a thread of its own, but for "idle", which makes subgroups.
     splits: str = "rows,odd"
     brief_splits: int = 12  # One world call in so many makes a communicator for three calls.
+    churns: bool = False  # Most of those, and of the subgroups, are rows or columns.
     misuse: int = 0  # One call in so many has a deviant rank, one a late rank, one wrong calls.
     idle: int = 0  # Before one call in so many all ranks idle, and before another, one rank.
     camps: bool = False  # A third of the ranks deviate together, and not one.
@@ -118,7 +119,7 @@ class Scenario:
                 for fault in inside))
         keys = {"seed": self.seed, "bytes": self.most_bytes, "calls": self.calls,
                 "splits": self.splits, "brief_splits": self.brief_splits, "misuse": self.misuse,
-                "idle": self.idle, "survivors": self.survivors,
+                "idle": self.idle, "survivors": self.survivors, "churns": int(self.churns),
                 "long_on": self.long_on, "long_bytes": self.long_bytes, "forks": int(self.forks),
                 "long_misuse": self.long_misuse, "abandons": int(self.abandons),
                 "camps": int(self.camps), "skew_ms": self.skew_ms, "only": ",".join(self.only),

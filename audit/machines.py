@@ -19,7 +19,7 @@ FIRST_PORT = 7100
 KILLS = ("power_off", "kill_launcher")
 # Each has a `machine`. Those that last have `seconds`, and those of a path have `sender` too.
 FAULTS = (*KILLS, "bring_back", "freeze", "stop_launcher", "lose_on_path", "drop_connections",
-          "reset_connections")
+          "reset_connections", "slow_path")
 
 
 def shell(command):
@@ -109,6 +109,17 @@ class Machine:
     def lose_on_path(self, sender, percent):
         some = f"numgen random mod 100 < {percent}" if percent < 100 else ""
         return self._filter([f"ip saddr {address(sender)} {some} drop"])
+
+    def slow_path(self, sender, mbit):
+        """What one machine sends to this one waits in a queue. The job may have no `intake`."""
+        port, lane = f"dev to{self.index}", sender + 1
+        if "htb" not in shell(f"tc qdisc show {port}"):
+            shell(f"tc qdisc add {port} root handle 1: htb")
+        shell(f"""tc class add {port} parent 1: classid 1:{lane} htb rate {mbit}mbit quantum 16000
+            tc filter add {port} parent 1: prio {lane} protocol ip u32 \
+                match ip src {address(sender)} flowid 1:{lane}""")
+        return lambda: shell(f"""tc filter del {port} parent 1: prio {lane}
+            tc class del {port} classid 1:{lane}""")
 
     def _connections(self, sender, count):
         lines = self._inside(f"ss -Htn state established dst {address(sender)}").splitlines()

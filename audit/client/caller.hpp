@@ -40,6 +40,9 @@ class Caller {
   const Script& script() const { return script_; }
   Sequence next() const { return comm_.next_sequence(); }
   bool evicted() const { return evicted_; }
+  int line_of(Rank rank, bool is_row) const {
+    return is_row ? comm_.position(rank).row : comm_.position(rank).column;
+  }
 
   // Blocks, or leaves up to three calls open, as this rank alone chooses.
   void call(const Step& agreed) {
@@ -94,6 +97,10 @@ class Caller {
       for (int few = 0; few < 2; ++few) {
         if (Rank(shared.below(comm_.size())) / 2 == comm_.rank() / 2) colour = -1;
       }
+    }
+    if (script_.churns && name.starts_with("brief") && mix(salt) % 4 != 0) {
+      colour = line_of(comm_.rank(), mix(salt) % 4 != 1);
+      key = 0;
     }
     const Sequence sequence = next();
     Line(file_, "issue")("comm", id_)("seq", sequence)("op", "split")("name", name)(

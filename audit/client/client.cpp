@@ -94,6 +94,7 @@ class Incarnation {
                         .split_odds = is_world ? options_.number("brief_splits") : 0,
                         .idle_odds = options_.number("idle"),
                         .camps = options_.number("camps") != 0,
+                        .churns = options_.number("churns") != 0,
                         .skew_ms = options_.number("skew_ms"),
                         .only = options_.collectives("only"),
                         .roots = options_.ranks("roots"),
@@ -126,9 +127,19 @@ class Incarnation {
     const std::size_t size = dice.one_in(4) ? ranks.size() - few : few;
     while (ranks.size() > size) ranks.erase(ranks.begin() + dice.below(ranks.size()));
     std::swap(ranks.front(), ranks[dice.below(size)]);
+    if (world_->script().churns && !dice.one_in(4)) ranks = own_line(dice.one_in(2));
     if (std::ranges::count(ranks, world_->comm().rank()) == 0) return;
     std::this_thread::sleep_for(Dice(now_ns()).below(100) * 1ms);
     use_briefly(idle_->subgroup("sub" + std::to_string(sequence), ranks));
+  }
+
+  std::vector<Rank> own_line(bool is_row) const {
+    std::vector<Rank> ranks;
+    for (Rank rank = 0; rank < world_->comm().size(); ++rank) {
+      if (world_->line_of(rank, is_row) == world_->line_of(world_->comm().rank(), is_row))
+        ranks.push_back(rank);
+    }
+    return ranks;
   }
 
   // The others may have been in the middle of one when this rank died.

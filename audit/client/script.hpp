@@ -114,6 +114,7 @@ struct Script {
   std::uint64_t split_odds = 0;
   std::uint64_t idle_odds = 0;
   bool camps = false;
+  bool churns = false;  // Most brief splits and subgroups are of rows or columns, again and again.
   std::uint64_t skew_ms = 0;
   std::vector<Collective> only;  // If any, the collectives to choose from.
   std::vector<Rank> roots;       // Likewise.
