@@ -20,3 +20,5 @@ add_executable(process-faults processes_main.cpp)
 target_link_libraries(process-faults PRIVATE fault_schedules real_trial)
 
 gridcast_tests(faults USES fault_schedules real_trial)
+add_test(NAME faults.EveryPlantedBugStillFitsTheCode
+         COMMAND ${PROJECT_SOURCE_DIR}/tools/plant-bugs --check)
