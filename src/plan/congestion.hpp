@@ -28,6 +28,7 @@ class Congestion {
   // must anyway, wherever its flows go. And a packet pays for the time that slow links and relays
   // hold it. Returns that least time, in seconds.
   double aim_at_least_time(std::size_t packet_bytes);
+  double seconds_when_full() const { return seconds_; }
   const Load& load() const { return load_; }
   // What a relay pays for each port that holds its packets.
   std::size_t price_of_stop() const { return static_cast<std::size_t>(hops_per_packet_); }

@@ -78,22 +78,28 @@ struct Routes {
   std::vector<Link> bottlenecks;
 };
 
+struct Rules {
+  bool borrow = false;
+  bool may_add_couriers = true;
+  std::size_t most_fights = kMostFights;
+};
+
 class Router {
  public:
-  Router(const Site& site, const Demand& demand, bool borrow, bool may_add_couriers)
+  Router(const Site& site, const Demand& demand, Rules rules)
       : site_(site),
         wiring_(site.map),
         demand_(demand),
         flows_(demand.flows),
-        borrow_(borrow),
-        may_add_couriers_(may_add_couriers),
+        rules_(rules),
         ways_(flows_.size()),
         users_(wiring_.links(), flows_.size()),
         fights_(wiring_.links()),
         congestion_(site, demand) {
     for (const Demand::Ends& ends : flows_) most_bytes_ = std::max(most_bytes_, ends.bytes);
     for (const auto& [flow, route] : demand.chosen) {
-      if (!borrow || !wiring_.follow(flows_[flow].from, route, [](NodeId, Direction) {})) continue;
+      if (!rules.borrow || !wiring_.follow(flows_[flow].from, route, [](NodeId, Direction) {}))
+        continue;
       route.hops() == 1 ? take_hop(flow, route.front()) : take(flow, route, false);
     }
     for (const bool light : {false, true}) {
@@ -104,14 +110,27 @@ class Router {
     }
   }
 
-  Routes route() && {
-    if (!borrow_) relay_all();
+  // Gives every flow a way, as if no link were slow.
+  void negotiate() {
+    if (!rules_.borrow) relay_all();
     std::map<std::size_t, std::size_t> fights;  // By flow.
     while (!waiting_.empty()) {
       const std::size_t flow = next_waiting();
-      const bool may_fight = !gives_way(flow) && fights[flow]++ < kMostFights;
+      const bool may_fight = !gives_way(flow) && fights[flow]++ < rules_.most_fights;
       if (!take_detour(flow, may_fight)) take_relay(flow);
     }
+  }
+
+  double seconds() const { return congestion_.load().fullest().seconds(); }
+  bool may_have_evicted_too_much() const {
+    using Kind = Resource::Kind;
+    const Burden network = congestion_.load().fullest({Kind::machine_out, Kind::machine_in});
+    return has_evicted_ &&
+           network.seconds() > kWorthAnotherLayout * congestion_.seconds_when_full();
+  }
+
+  // Then spares the slow links.
+  Routes finish() && {
     if (site_.map.rates().slow_links().empty()) return {std::move(ways_)};
     return relieve_slow_links();
   }
@@ -240,7 +259,7 @@ class Router {
     }
     if (best.price > kRiseToSearchAgain * parts.price) {
       consider(wiring_.cheapest_route(ends.from, ends.to, relay, best.price - 1), true);
-      if (borrow_)
+      if (rules_.borrow)
         consider(wiring_.cheapest_route(ends.from, ends.to, detour, best.price - 1), false);
       parts.price = best.price;
     }
@@ -347,7 +366,7 @@ class Router {
     wiring_.follow(flows_[flow].from, *route, [&](NodeId tail, Direction hop) {
       takes_back |= rivals_toll(tail, tail, hop) == kTollForHeavyFlow;
     });
-    if (!takes_back || !may_add_couriers_ || !find_courier(flow))
+    if (!takes_back || !rules_.may_add_couriers || !find_courier(flow))
       seize(flow, std::move(*route), true);
   }
 
@@ -416,6 +435,7 @@ class Router {
   void evict(std::size_t flow) {
     lift(flow);
     waiting_.push_back(flow);
+    has_evicted_ = true;
   }
 
   void lift(std::size_t flow) {
@@ -430,19 +450,32 @@ class Router {
   const Demand& demand_;
   std::vector<Demand::Ends> flows_;  // A flow that gets a courier ends there.
   std::size_t most_bytes_ = 0;       // Of any one flow.
-  bool borrow_;
-  bool may_add_couriers_;
+  Rules rules_;
   Ways ways_;
   LinkUsers users_;
   std::vector<std::uint32_t> fights_;  // By link.
   Congestion congestion_;
   std::deque<std::size_t> waiting_;
+  bool has_evicted_ = false;
 
   // While slow links are relieved.
   Ways first_ways_;                     // As they were before.
   std::map<std::size_t, Parts> parts_;  // By the whole flow.
   std::vector<std::size_t> wholes_;     // Of the parts that follow the demand's flows.
 };
+
+// A flow that takes links from others pays a toll for each, and cannot see what they will all add
+// to a network together. A ring that closes over its own row may so push a whole row of light flows
+// into the next machine. If a network ends up overloaded, routes without fights get a try too.
+Routes route(const Site& site, const Demand& demand, Rules rules) {
+  Router router(site, demand, rules);
+  router.negotiate();
+  if (!router.may_have_evicted_too_much()) return std::move(router).finish();
+  rules.most_fights = 0;
+  Router peaceful(site, demand, rules);
+  peaceful.negotiate();
+  return std::move(peaceful.seconds() < router.seconds() ? peaceful : router).finish();
+}
 
 // Flows between neighbours have nothing to negotiate. That is most plans, including those made
 // afresh for each new root or set of block sizes. Nothing if any flow needs more.
@@ -470,7 +503,7 @@ Routing::Routing(const Site& site, const Demand& demand, bool borrow) {
     ways_ = std::move(*ways);
     return;
   }
-  Routes routes = Router(site, demand, borrow, true).route();
+  Routes routes = route(site, demand, {.borrow = borrow});
   take_ways(std::move(routes.ways));
   bottlenecks_ = std::move(routes.bottlenecks);
 }
@@ -480,7 +513,7 @@ Routing Routing::moved_to(const Site& site, Demand demand, bool borrow) const {
     if (const auto other = ways_[flow].goes_on_with)
       demand.flows[flow].to = demand.flows[*other].from;
   }
-  Ways ways = Router(site, demand, borrow, false).route().ways;
+  Ways ways = route(site, demand, {.borrow = borrow, .may_add_couriers = false}).ways;
   for (std::size_t flow = 0; flow < ways_.size(); ++flow) {
     if (const auto other = ways_[flow].goes_on_with) ways.own(flow).goes_on_with = other;
   }

@@ -31,7 +31,8 @@ struct Demand {
 // allowed; the link to its neighbour; a detour over links that no other port uses, moving other
 // flows aside if need be, light ones first; or a relay through the ports on its way. Without
 // `borrow`, every flow of several hops is relayed. Of several detours or relays it takes the
-// cheapest (see congestion.hpp).
+// cheapest (see congestion.hpp). If moving others aside overloads a network, all is routed again
+// without that, and the better routes are kept.
 //
 // A flow that a slow link would hold up is then routed again, in sixteen parts. Each takes the
 // cheapest way, whether that is the slow link, a detour or a relay. So the same prices decide

@@ -168,6 +168,27 @@ TEST(BetweenMachines, RowsLieAlongWhicheverAxisStaysInsideMachines) {
   expect_light(by_columns, 1);
 }
 
+Prediction predicted(const Site& site, Collective collective, std::size_t bytes) {
+  return Planner(site).predict(problem_on(site, collective, bytes / 8, {}));
+}
+
+// Row 16's links all carry a few combs backwards. Closing its ring over them pushed each of those
+// through the next machine, which took over three times the bound.
+TEST(BetweenMachines, ARingDoesNotPushAWholeRowOfLighterFlowsOutOfItsMachine) {
+  Map map = without({32, 32}, {389, 390, 419, 431, 567, 783, 789, 803, 931, 943});
+  for (const int node : {537, 975}) map.cut(node_id(node), Direction::east);
+  for (const int node : {14, 774}) map.cut(node_id(node), Direction::south);
+  const Site site = on_machines(map, Forwarding::router);
+  EXPECT_LT(predicted(site, Collective::allreduce, 128'000'000).seconds(), 2 * 2.05);
+}
+
+TEST(Combs, TakeOneShareMoreOnAPortRatherThanWindThroughHalfOfTheRows) {
+  for (const int hole : {41, 45, 51}) {
+    const Site site = on_machines(without({32, 32}, {hole}), Forwarding::port);
+    EXPECT_LT(predicted(site, Collective::broadcast, 256'000'000).depth, 100) << hole;
+  }
+}
+
 TEST(Combs, AreRightOnAnyMapAndAddInOneOrderWhicheverLinksAreCut) {
   Random random(5);
   for (int trial = 0; trial < 300; ++trial) {

@@ -22,8 +22,11 @@ namespace {
 // In hops that a comb would rather go round.
 constexpr int kHopsForOverload = 256;
 constexpr int kHopsForOpeningRing = 8;
-// Each pass after the first allows one more share of excess.
+// Each pass after the first allows one more share of excess. There is another if some port is still
+// overloaded, or if avoiding them has made a comb wind too far.
 constexpr int kMostPasses = 3;
+// One more share on a port takes a long collective about as long as this many more hops do.
+constexpr int kHopsWorthShare = 48;
 constexpr int kUnreached = -1;
 
 // How a comb takes in one segment.
@@ -68,7 +71,8 @@ class CombPacker {
   PackedCombs pack() && {
     for (Comb& comb : combs_) grow(comb);
     set_limit(unavoidable_excess());
-    for (int pass = 0; pass < kMostPasses && std::ranges::max(overloads_) > 0; ++pass) {
+    for (int pass = 0; pass < kMostPasses; ++pass) {
+      if (std::ranges::max(overloads_) == 0 && (pass == 0 || !winds_too_far())) break;
       if (pass > 0) set_limit(limit_ + 1);
       for (Comb& comb : combs_) {
         forget(comb);
@@ -120,6 +124,15 @@ class CombPacker {
   int unavoidable_excess() const {
     const auto forks = std::ranges::count_if(excess_, [](int excess) { return excess >= 2; });
     return 2 * forks > std::ssize(combs_) ? 2 : 1;
+  }
+
+  // A straight comb goes along its origin's row, down its column and along one more row.
+  bool winds_too_far() const {
+    const int straight = frame_.rows() + 2 * frame_.columns();
+    std::vector<Run> runs;
+    return std::ranges::any_of(combs_, [&](const Comb& comb) {
+      return list_runs(comb, runs) > straight + kHopsWorthShare;
+    });
   }
 
   void grow(Comb& comb) {
@@ -263,7 +276,7 @@ class CombPacker {
     int height = 0;
     for (const Comb& comb : combs_) {
       origins.push_back(comb.origin);
-      height = std::max(height, list_runs(comb, wiring, runs.emplace_back()));
+      height = std::max(height, list_runs(comb, runs.emplace_back()));
     }
     std::vector<TreeSet> parents = parents_by_link(wiring);
     return {{std::move(wiring), std::move(origins), std::move(parents),
@@ -272,12 +285,13 @@ class CombPacker {
   }
 
   // Returns the comb's height. A tooth waits until its parent's has been listed.
-  int list_runs(const Comb& comb, const Wiring& wiring, std::vector<Run>& runs) const {
+  int list_runs(const Comb& comb, std::vector<Run>& runs) const {
     std::vector<int> depths(segments_.size(), kUnreached);  // Of each tooth's entry.
     const auto from_first = [&](std::size_t number, int place) {
       return segments_[number].wrapped(place - comb.teeth[number].first);
     };
     int height = 0;
+    runs.clear();
     runs.reserve(3 * segments_.size());
     const auto list = [&](const auto& self, std::size_t number) -> int {
       if (depths[number] != kUnreached) return depths[number];
@@ -290,7 +304,7 @@ class CombPacker {
         depth = self(self, above) + 1 +
                 std::abs(from_first(above, segments_.place_of(*tooth.parent)) -
                          from_first(above, comb.teeth[above].entry));
-        runs.push_back({*tooth.parent, wiring.direction(*tooth.parent, entry).value(), 1});
+        runs.push_back({*tooth.parent, map_.shape().direction(*tooth.parent, entry).value(), 1});
       }
       const int behind = from_first(number, tooth.entry);
       const int ahead = segment.size() - 1 - behind;
