@@ -133,9 +133,10 @@ class Contest {
     if (cost) bid.prediction = predict(*cost, ground_.site(), problem_);
   }
 
-  // The packets keep their size, since the flows that are routed may depend on it.
+  // The packets keep their size, since the flows that are routed may depend on it. Any member
+  // may be shown, and the first is often a root, which has the most to write.
   Demand demand_of(const Bid& bid, const Ground& actual) const {
-    Plan plan(ground_, problem_, bid.prediction.packet_bytes, ground_.members().front(), nullptr,
+    Plan plan(ground_, problem_, bid.prediction.packet_bytes, ground_.members().back(), nullptr,
               &actual);
     bid.algorithm->write(plan);
     return std::move(plan).demand();

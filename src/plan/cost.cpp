@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "plan/program.hpp"
 #include "plan/wiring.hpp"
@@ -144,12 +145,29 @@ Routed least_stock(const Site& site, const Demand& demand, bool borrow) {
   std::size_t passed = 0;
   std::vector<std::size_t> leaving(placement.machines());
   std::vector<std::size_t> entering(placement.machines());
-  for (const Demand::Ends& ends : demand.flows) {
-    if (borrow && ends.from != ends.to && !shape.direction(ends.from, ends.to))
+  const auto cross = [&](NodeId from, NodeId to, std::size_t bytes) {
+    if (!placement.separates(from, to)) return;
+    leaving[placement.machine(from)] += bytes;
+    entering[placement.machine(to)] += bytes;
+  };
+  auto chosen = demand.chosen.begin();
+  for (std::size_t flow = 0; flow < demand.flows.size(); ++flow) {
+    const Demand::Ends& ends = demand.flows[flow];
+    const bool has_route = chosen != demand.chosen.end() && chosen->first == flow;
+    const Route* route = has_route ? &chosen++->second : nullptr;
+    if (!borrow || ends.from == ends.to || shape.direction(ends.from, ends.to)) {
+      cross(ends.from, ends.to, ends.bytes);
+    } else if (route == nullptr) {
+      cross(ends.from, ends.to, ends.bytes);
       passed += ends.bytes * (fewest_hops(shape, ends.from, ends.to) - 1);
-    if (!placement.separates(ends.from, ends.to)) continue;
-    leaving[placement.machine(ends.from)] += ends.bytes;
-    entering[placement.machine(ends.to)] += ends.bytes;
+    } else {
+      NodeId tail = ends.from;
+      for (const Direction hop : route->directions()) {
+        const NodeId head = shape.neighbour(tail, hop).value();
+        cross(std::exchange(tail, head), head, ends.bytes);
+      }
+      passed += ends.bytes * (route->hops() - 1);
+    }
   }
   const Resource network{Resource::Kind::machine_in};
   const std::size_t most = std::max(std::ranges::max(leaving), std::ranges::max(entering));

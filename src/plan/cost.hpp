@@ -44,7 +44,8 @@ struct Routed {
 };
 Routed take_stock(const Site& site, const Demand& demand, const Routing& routing);
 // The least that any routing can add. A flow must leave its sender's machine and enter its
-// receiver's. If it may borrow, it also crosses the routers on a shortest way.
+// receiver's. If it may borrow, it also crosses all that lies on its chosen route, or the routers
+// on a shortest one.
 Routed least_stock(const Site& site, const Demand& demand, bool borrow);
 
 // All in seconds.

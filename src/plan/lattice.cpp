@@ -60,7 +60,9 @@ Lattice Lattice::transposed() const {
   return {std::move(lines), rows.front().closed()};
 }
 
-Lie lie_of_rows(const Ground& ground) {
+namespace {
+
+Lie best_lie(const Ground& ground) {
   const Shape& shape = ground.shape();
   struct Axis {
     std::vector<bool> used;  // By place along it.
@@ -87,6 +89,15 @@ Lie lie_of_rows(const Ground& ground) {
       5 * std::ranges::count(south.used, true) > 6 * std::ranges::count(east.used, true);
   return is_tall ? Lie::columns : Lie::rows;
 }
+
+struct BestLie {
+  explicit BestLie(const Ground& ground) : lie(best_lie(ground)) {}
+  Lie lie;
+};
+
+}  // namespace
+
+Lie lie_of_rows(const Ground& ground) { return ground.layout<BestLie>().lie; }
 
 Rectangle::Rectangle(const Ground& ground) {
   const Shape& shape = ground.shape();

@@ -21,16 +21,25 @@ std::size_t fewest_hops(const Shape& shape, NodeId from, NodeId to) {
 }
 
 // A* (Hart, Nilsson and Raphael, 1968). Of equal prospects, the one that has come furthest goes
-// first.
+// first. The prospect includes the cheapest last hop. Otherwise a search for a node whose links are
+// all dear or taken would go through the whole grid first.
 std::optional<Route> Wiring::cheapest_route(NodeId from, NodeId to, const Toll& toll,
                                             std::size_t most) const {
-  using Reached = std::tuple<std::size_t, std::size_t, NodeId>;  // The prospect, and the hops left.
+  using Reached = std::tuple<std::size_t, std::size_t, NodeId>;  // The prospect, and what is left.
+  if (from == to) return Route();
+  std::size_t last_hop = SIZE_MAX;
+  for (const Direction back : kDirections) {
+    if (const std::optional<NodeId> tail = across(to, back))
+      last_hop = std::min(last_hop, toll(*tail, opposite(back)).value_or(SIZE_MAX));
+  }
+  if (last_hop == SIZE_MAX) return std::nullopt;
+
   std::vector<std::size_t> costs(shape_.size(), SIZE_MAX);
   std::vector<Direction> way_back(shape_.size());
   std::priority_queue<Reached, std::vector<Reached>, std::greater<>> frontier;
   costs[index(from)] = 0;
   const auto reach = [&](NodeId node) {
-    const std::size_t left = fewest_hops(node, to);
+    const std::size_t left = node == to ? 0 : fewest_hops(node, to) - 1 + last_hop;
     if (costs[index(node)] + left <= most) frontier.emplace(costs[index(node)] + left, left, node);
   };
   reach(from);

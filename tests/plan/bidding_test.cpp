@@ -90,6 +90,21 @@ TEST(Choice, OfTheMainJobsSumIsNeverOneRingOfAllNodes) {
   }
 }
 
+// Packets are most of the CPU where 1,024 processes share one host.
+TEST(Packets, OfASumOnOneHostAreNearlyAsLargeWithAHoleOrOnAMesh) {
+  const auto packet = [](const Map& map) {
+    Site site = whole(map);
+    site.speed.bytes_per_second /= 10;
+    return static_cast<double>(
+        chosen(site, Collective::allreduce, 12'800'000).prediction.packet_bytes);
+  };
+  const Map torus({32, 32});
+  Map holed = torus;
+  holed.set_live(node_id(530), false);
+  EXPECT_GT(packet(holed), 0.8 * packet(torus));
+  EXPECT_GT(packet(Map({32, 32, false})), 0.8 * packet(torus));
+}
+
 TEST(Packets, WithoutRoutersGrowWithTheGridOnlyAsFarAsWasMeasured) {
   const auto packet = [](Shape shape) {
     return chosen(without_routers(whole(shape)), Collective::halo, 1'000'000)

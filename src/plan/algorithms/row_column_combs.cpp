@@ -113,7 +113,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
 Cost least_cost(const Ground& ground, const Problem& problem) {
   Cost least = bound_of(ground, problem);
   least.hidden_hops = std::exchange(least.hops, 0);
-  if (!ground.extent().fills_grid()) return least;
+  if (!applies(ground, problem) || !ground.extent().fills_grid()) return least;
   const Frame frame(ground.shape(), lie_of_rows(ground));
   const double trees = std::min<double>(frame.columns(), kMostTrees);
   const bool has_holes = ground.members().size() < ground.shape().size();

@@ -46,9 +46,12 @@ class Channels {
  public:
   Channels(const Plan& plan, const Combs& combs, Travel travel)
       : combs_(combs), travel_(travel), self_(plan.shown()) {
+    bundles_.reserve(3 * plan.ground().members().size());
     for (const NodeId node : plan.ground().members()) {
+      const std::array<NodeId, 4> neighbours = plan.actual().map().around(node);
       for (const Direction way : kDirections) {
-        if (combs.to_parent(node, way) != 0) bundle_link(plan.actual(), node, way);
+        if (combs.to_parent(node, way) != 0)
+          bundle_link(plan.actual(), node, way, neighbours[index(way)] == node);
       }
     }
   }
@@ -97,14 +100,13 @@ class Channels {
  private:
   // Trunks, teeth that end at the parent, and teeth that go on. Where the link is cut, the last are
   // split so that several relays can share them, unless a ring can go back through its routers.
-  void bundle_link(const Ground& actual, NodeId child, Direction up) {
+  void bundle_link(const Ground& actual, NodeId child, Direction up, bool is_far) {
     const NodeId parent = combs_.wiring().head(child, up);
     const auto add = [&](TreeSet trees, std::size_t window) {
       if (trees != 0) bundles_.push_back({child, up, parent, trees, window});
     };
     const TreeSet all = combs_.to_parent(child, up);
     const TreeSet passing = all & ~combs_.trunks_at(parent);
-    const bool is_far = !actual.map().across(child, up);
     add(all & combs_.trunks_at(child), is_far ? kJunctionWindow : kTrunkWindow);
     add(all & ~passing & ~combs_.trunks_at(child), kJunctionWindow);
     const std::size_t window = 2 * combs_.abreast(child, up);
