@@ -6,7 +6,7 @@
 namespace gridcast {
 
 Placement::Placement(std::vector<std::uint16_t> machine_of_node, double bytes_per_second)
-    : rate_(bytes_per_second) {
+    : rate_(bytes_per_second), is_known_(true) {
   std::map<std::uint16_t, std::uint16_t> numbers;
   for (std::uint16_t& machine : machine_of_node) {
     machine = numbers.try_emplace(machine, numbers.size()).first->second;
@@ -48,7 +48,8 @@ Placement Placement::at_rate(double bytes_per_second) const {
 }
 
 bool Placement::operator==(const Placement& other) const {
-  if (machines_ != other.machines_ || rate_ != other.rate_) return false;
+  if (machines_ != other.machines_ || rate_ != other.rate_ || is_known_ != other.is_known_)
+    return false;
   return table_ == other.table_ || *table_ == *other.table_;
 }
 

@@ -15,8 +15,12 @@ class Placement {
  public:
   // By default, a machine's network carries this many times what a node's port does.
   static constexpr double kDefaultPortsOfBandwidth = 2;
+  // Many flows meet in a machine's network, in bursts, and it must also catch up after each stall.
+  // So one that is nearly full is slow, where a port that is kept busy by its one node is not.
+  static constexpr double kUsableShare = 0.8;
 
-  Placement() = default;  // All nodes on one machine.
+  // Nobody has said where nodes run. They count as one machine, so no network is planned for.
+  Placement() = default;
   // Machines are numbered afresh, from 0 in the order of their first nodes. `bytes_per_second` is
   // the nominal rate of each one's network, in and out at once. 0 stands for the default.
   explicit Placement(std::vector<std::uint16_t> machine_of_node, double bytes_per_second = 0);
@@ -35,6 +39,7 @@ class Placement {
   // The same machines, with a rate that keeps its proportion to a bandwidth divided by `scale`.
   Placement scaled_down(double scale) const { return at_rate(rate_ / scale); }
 
+  bool is_known() const { return is_known_; }
   std::size_t machines() const { return machines_; }
   std::size_t machine(NodeId node) const { return table_ ? (*table_)[index(node)] : 0; }
   bool separates(NodeId one, NodeId other) const { return machine(one) != machine(other); }
@@ -48,6 +53,7 @@ class Placement {
   std::shared_ptr<const std::vector<std::uint16_t>> table_;  // Null with one machine.
   std::size_t machines_ = 1;
   double rate_ = 0;
+  bool is_known_ = false;
 };
 
 }  // namespace gridcast

@@ -22,6 +22,8 @@ constexpr double kCpuBytesOfPacket = 10240;
 constexpr double kMostShareForPackets = 0.5;
 // So many of a machine's nodes have a core each, and need not wait for the others.
 constexpr double kCores = 32;
+// One machine can run a whole grid of so many nodes in the packets that suit machines of their own.
+constexpr std::size_t kMostNodesThatKeepUp = 256;
 // A node handles one packet while its port sends another, so only this share of that adds to the
 // time. What a router passes on is on its way meanwhile, and waits for all of the copying.
 constexpr double kShareOfHandlingShown = 0.25;
@@ -177,8 +179,10 @@ Routed least_stock(const Site& site, const Demand& demand, bool borrow) {
 
 bool nodes_share_cores(const Site& site) {
   const std::size_t machines = site.placement.machines();
-  return site.forwarding == Forwarding::router ||
-         (machines > 1 && machines < site.map.shape().size());
+  const std::size_t nodes = site.map.shape().size();
+  if (site.forwarding == Forwarding::router) return true;
+  if (machines > 1) return machines < nodes;
+  return site.placement.is_known() && nodes > kMostNodesThatKeepUp;
 }
 
 // Minimizes port_bytes * toll / packet + depth * packet.

@@ -9,13 +9,10 @@ namespace gridcast::plan {
 
 using Kind = Resource::Kind;
 
-// Many flows meet in a machine's network, in bursts, and it must also catch up after each stall. So
-// one that is nearly full is slow, where a port that is kept busy by its one node is not.
 double capacity(const Site& site, Resource resource) {
-  constexpr double kUsableShareOfNetwork = 0.8;
   const auto [kind, number] = resource;
   if (kind == Kind::machine_out || kind == Kind::machine_in)
-    return kUsableShareOfNetwork * site.placement.bytes_per_second(site.speed);
+    return Placement::kUsableShare * site.placement.bytes_per_second(site.speed);
   const Rates& rates = site.map.rates();
   const double nominal = site.speed.bytes_per_second;
   if (rates.all_full()) return nominal;

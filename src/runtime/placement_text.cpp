@@ -95,6 +95,7 @@ std::string list_text(const Placement& placement, std::size_t nodes) {
 }  // namespace
 
 Placement parse_placement(Text text, const Shape& shape) {
+  if (text == "auto") return {};
   if (text == "rows") return Placement::row_on_each_machine(shape);
   if (text == "columns") return Placement::blocks(shape, shape.rows, 1);
   if (text == "nodes") return Placement::blocks(shape, 1, 1);
@@ -115,7 +116,7 @@ Placement parse_placement(Text text, const Shape& shape) {
 }
 
 std::string placement_text(const Placement& placement, const Shape& shape) {
-  if (placement.machines() == 1) return "1";
+  if (placement.machines() == 1) return placement.is_known() ? "1" : "auto";
   // If the machines hold blocks, the first one's gives their size.
   int rows = 1;
   int columns = 1;

@@ -39,6 +39,18 @@ double load_of(std::string_view algorithm, const Map& map, Collective collective
          (trips * static_cast<double>(problem.bytes));
 }
 
+TEST(PacketsWithoutRouters, AreLargerOnlyIfOneMachineIsKnownToRunALargeGrid) {
+  const auto grows_on_one_machine = [](Shape shape) {
+    Site site = without_routers(Map(shape));
+    const Problem problem = problem_on(site, Collective::broadcast, 32 * kElements, NodeId{});
+    const std::size_t unplaced = Planner(site).predict(problem).packet_bytes;
+    site.placement = Placement::spread(shape, 1);
+    return Planner(site).predict(problem).packet_bytes > unplaced;
+  };
+  EXPECT_TRUE(grows_on_one_machine({32, 32}));
+  EXPECT_FALSE(grows_on_one_machine({8, 8}));
+}
+
 TEST(TreePacking, RelaysNothingRoundHolesAndNoCopyRoundCuts) {
   Random random(1);
   for (int trial = 0; trial < 40; ++trial) {
