@@ -25,14 +25,11 @@ LinkWatch::LinkWatch(const Map& map, NodeId self, Direction direction, const Tim
 void LinkWatch::on_change(fabric::LinkChange change, Time now) {
   switch (change) {
     case fabric::LinkChange::connected:
-      is_connected_ = true;
       if (state_ == LinkState::gone) state_ = LinkState::down;
       if (!up()) last_heard_ = now;
       silence_.on_connected(now);
       return greet(now);
     case fabric::LinkChange::disconnected:
-      is_connected_ = false;
-      return note_loss(now);
     case fabric::LinkChange::gap:
       return note_loss(now);
     case fabric::LinkChange::reachable:
@@ -163,7 +160,7 @@ bool LinkWatch::needs_ticks() const {
 void LinkWatch::on_tick(Time now) {
   if (!up()) return;
   silence_.on_tick(now);
-  rate_.on_tick(is_connected_ && !silence_.is_stalled(), now);
+  rate_.on_tick(silence_.is_stalled(), now);
 }
 
 void LinkWatch::note_loss(Time now) {

@@ -110,7 +110,6 @@ class LinkWatch {
   Time trusted_at_;                    // When probation ends.
   News news_;
   bool retired_ = false;
-  bool is_connected_ = false;
 
   std::uint64_t session_;
   std::uint64_t their_session_ = 0;

@@ -1,4 +1,8 @@
 // Measures what resets, damaged packets and stalled connections leave of a link's rate.
+//
+// Lost packets are counted and never timed, because on a starved host everything takes longer, and
+// the link would be blamed for that. Only a stall is timed, since the far kernel has vouched for
+// it.
 #pragma once
 
 #include "membership/evidence.hpp"
@@ -17,34 +21,30 @@ class LossGauge {
   LossGauge(Prober& prober, const Timeouts& timeouts) : prober_(prober), timeouts_(timeouts) {}
 
   // While the link has work. Times are on the node's awake clock.
-  void on_tick(bool is_delivering) { (is_delivering ? working_ : out_) += timeouts_.tick(); }
+  void on_tick(bool is_stalled);
   // Three losses or six stalls within Timeouts::kMemory make a link lossy, at the step below its
-  // full share. It goes lower only by what they are then measured to cost.
+  // full share. It goes lower only by what many more of them show.
   std::optional<Evidence> on_loss(Loss loss, Share expected, Time now);
   void forget() { recent_.clear(); }
 
  private:
-  // What the link did from one loss to the next, or over many such spans.
-  struct Sample {
-    double sent_bytes = 0;
-    double lost_bytes = 0;
-    double working_seconds = 0;
-    double seconds = 0;
-
-    double share() const;
-    void add(const Sample& newer);
+  // Since losses began to come close together, with less weight for what is older.
+  struct History {
+    double losses = 0;     // That found data on the link, and stalls.
+    double delivered = 0;  // Packets, in both directions, since a loss in either holds up both.
+    double stalled_ticks = 0;
+    double other_ticks = 0;
+    Duration cost{};  // Of stalls and of sending data again, since the share was last lowered.
   };
+
+  void count_loss();
+  double share() const;
 
   Prober& prober_;
   const Timeouts& timeouts_;
   std::vector<std::pair<Time, Loss>> recent_;
-  Shortfall shortfall_;
-  Sample history_;
-  // These are since the last sample.
-  Duration working_{};
-  Duration out_{};
-  std::uint64_t lost_bytes_ = 0;
-  std::uint64_t sent_before_ = 0;
+  History history_;
+  std::uint32_t delivered_ = 0;  // By the link's session, as of the last loss.
 };
 
 }  // namespace gridcast::membership

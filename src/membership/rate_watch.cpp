@@ -7,9 +7,9 @@ void RateWatch::on_heartbeat(Time now) {
   if (fault_ && !retest_ && now >= retest_at_) retest_.emplace(prober_, timeouts_, *fault_, now);
 }
 
-void RateWatch::on_tick(bool is_delivering, Time now) {
+void RateWatch::on_tick(bool is_stalled, Time now) {
   weigh(read_transmitter(), now);
-  losses_.on_tick(is_delivering);
+  losses_.on_tick(is_stalled);
   if (!retest_) return backlog_.on_tick(now);
   const Retest::Outcome outcome = retest_->on_tick(now);
   if (outcome == Retest::Outcome::failed) put_off_retest(now);

@@ -34,7 +34,7 @@ class RateWatch {
 
   // While the link is up. Times are on the node's awake clock.
   void on_heartbeat(Time now);
-  void on_tick(bool is_delivering, Time now);
+  void on_tick(bool is_stalled, Time now);
   void on_pong(const Pong& pong, Time now);
   void on_loss(Loss loss, Time now);
   bool needs_ticks() const { return retest_.has_value(); }

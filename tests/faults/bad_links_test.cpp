@@ -126,6 +126,25 @@ TEST(LossyLink, ThatOnlyOneEndDistrustsSetsOffNoStormOfMaps) {
   }
 }
 
+// Data waits long for its acknowledgement on a starved host, and none of that is the link's doing.
+TEST(LossyLink, KeepsItsShareWhenItsNodesAreStarved) {
+  LongSums run({.shape = {1, 3, false}, .sums = 20});
+  run.at(100ms, [&] { run.simulation.corrupt(link(0, 1), 0.01); });
+  sim::Random random(1);
+  for (Duration moment = 100ms; moment < 30s; moment += 40ms) {
+    run.at(moment, [&] { run.simulation.pause(node_id(random.below(2)), random.up_to(70ms)); });
+  }
+  run.run();
+  EXPECT_THAT(run.rates, ElementsAre("", "link 0-1 at 90%"));
+}
+
+TEST(LossyLink, ThatDamagesOnePacketInFiveLosesMostOfItsShare) {
+  LongSums run({.shape = {1, 3, false}, .sums = 3});
+  run.at(100ms, [&] { run.simulation.corrupt(link(0, 1), 0.2); });
+  run.run();
+  EXPECT_THAT(run.rates.back(), testing::MatchesRegex("link 0-1 at (10|15|20)%"));
+}
+
 TEST(VerySlowLink, ThatIsTheOnlyWayIsLeftToTheJob) {
   const SumJob job{.shape = {1, 2}, .speed = {.bytes_per_second = 2e6}, .elements = 1 << 18};
   const auto time_after = [&](int resets) {
