@@ -13,6 +13,7 @@ constexpr double kFirstTrainBytes = 32 << 10;
 // dwarf both, unless it is so slow that it takes long all the same.
 constexpr double kLastTrainBytes = 512 << 10;
 constexpr double kMostTrainBytes = 16 << 20;
+constexpr double kFarFaster = 2;
 
 }  // namespace
 
@@ -104,18 +105,22 @@ std::optional<Evidence> BacklogTest::on_train_answered(const Pong& pong, Time no
   const Train train = std::exchange(backlog_.train, std::nullopt).value_or(Train());
   const Traffic loaded = Traffic::between(std::exchange(backlog_.last, pong).value_or(pong), pong);
   const Traffic usual = backlog_.traffic;
+  const double rate = usual.link / usual.seconds;
   const double last_bytes =
       std::clamp(std::max(usual.out, usual.in) / usual.seconds * seconds(Timeouts::kTrain),
                  kLastTrainBytes, kMostTrainBytes);
-  if (train.bytes < last_bytes && now - train.ping.at < 2 * Timeouts::kTrain) {
+  const bool has_outrun_link = train.bytes >= kLastTrainBytes &&
+                               train.bytes >= kFarFaster * rate * loaded.seconds &&
+                               kClearRise * loaded.link >= rate * loaded.seconds;
+  if (!has_outrun_link && train.bytes < last_bytes && now - train.ping.at < 2 * Timeouts::kTrain) {
     send_train(std::min(4 * train.bytes, last_bytes), now);
     return std::nullopt;
   }
-  const double rate = usual.link / usual.seconds;
   const double rate_out =
       rate_of(prober_.router().bytes_out() - train.ping.bytes_out, now - train.ping.at);
-  const bool ports_had_room = rate_out >= kClearRise * usual.out / usual.seconds &&
-                              loaded.in / loaded.seconds >= kClearRise * usual.in / usual.seconds;
+  const bool ports_had_room =
+      has_outrun_link || (rate_out >= kClearRise * usual.out / usual.seconds &&
+                          loaded.in / loaded.seconds >= kClearRise * usual.in / usual.seconds);
   if (ports_had_room) port_.note_loaded(train.bytes / loaded.seconds, rate_out);
   // If the link has sped up too, the rise shows only that some hardship has passed.
   const bool is_still_slow =

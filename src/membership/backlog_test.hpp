@@ -1,13 +1,15 @@
 // Measures a real link, whose queue is out of sight, by the job's own data.
 //
 // 1. While data stays unacknowledged, a ping goes around the link at every tick. If its answer
-// shows
-//    that packets from before the previous ping have still not come, then the link had work all the
-//    time between the two, and what it delivered meanwhile is its rate. A starved neighbour never
-//    gives that answer, since it reads the link first.
+//    shows that packets from before the previous ping have still not come, then the link had work
+//    all the time between the two, and what it delivered meanwhile is its rate. A starved neighbour
+//    never gives that answer, since it reads the link first.
 // 2. The limit may still be the port at either end, which the link shares with three others. So
 //    once the link has lost enough time, a train of padding goes around it. If both ports then move
 //    more than before, and the link does not, the link is slow.
+// 3. The train may instead hold up the job's other data on its way, so that the ports move no more.
+//    But full ports would make the train and the link share their rate. So the link is also slow if
+//    the train was far faster, and took nothing from it.
 //
 // Nothing is sent over the link itself. A train starts short, and is followed by a longer one only
 // if it was quick. So the test costs little however slow the link or the way around may be.

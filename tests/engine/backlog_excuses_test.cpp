@@ -82,13 +82,19 @@ TEST_F(BackloggedLink, IsSlowBesidePortsThatAreHalfBusy) {
   EXPECT_NEAR(verdict({.out = 0.55, .in = 0.55}, {.out = 1, .in = 1}).value_or(1), 0.1, 0.01);
 }
 
+// The ports are no limit to a link that keeps its rate beside a train four times as fast.
+TEST_F(BackloggedLink, IsSlowIfTheTrainOnlyHoldsUpOtherData) {
+  EXPECT_NEAR(verdict({.out = 0.75, .in = 0.75}, {.out = 0.8, .in = 0.8}).value_or(1), 0.1, 0.01);
+}
+
+// A link that a full port holds back must give some of its rate up to the train.
 TEST_F(BackloggedLink, IsExcusedByAFullSenderThatIsSlowerThanItsSetting) {
-  EXPECT_EQ(verdict({.out = 0.5}, {.out = 0.55, .in = 0.55}), std::nullopt);
+  EXPECT_EQ(verdict({.out = 0.5}, {.link = 0.08, .out = 0.55, .in = 0.55}), std::nullopt);
   EXPECT_GT(trains(), 0);
 }
 
 TEST_F(BackloggedLink, IsExcusedByAFullReceiverThatIsSlowerThanItsSetting) {
-  EXPECT_EQ(verdict({.in = 0.5}, {.out = 0.55, .in = 0.55}), std::nullopt);
+  EXPECT_EQ(verdict({.in = 0.5}, {.link = 0.08, .out = 0.55, .in = 0.55}), std::nullopt);
   EXPECT_GT(trains(), 0);
 }
 
