@@ -18,6 +18,10 @@ bool touches_damage(const Map& map, NodeId node) {
          std::ranges::any_of(kDirections, [&](Direction way) { return map.is_cut(node, way); });
 }
 
+constexpr auto is_of_network = [](const auto& appraisal) {
+  return appraisal.spot.network_rate > 0;
+};
+
 Duration duration_of(double seconds) {
   return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
 }
@@ -38,6 +42,7 @@ void Appraiser::on_map(const Map& map, Time now) {
   if (std::exchange(sound_, sound) != sound) largest_.clear();  // They were over other members.
 
   const std::vector<Appraisal> earlier = std::exchange(appraisals_, {});
+  std::ranges::copy_if(earlier, std::back_inserter(appraisals_), is_of_network);
   if (!touches_damage(map, config_.node)) return;
   for (WeakSpot& spot : weak_spots(map, config_.first_map, config_.placement)) {
     if (spot.node != config_.node) continue;
@@ -47,7 +52,16 @@ void Appraiser::on_map(const Map& map, Time now) {
   }
 }
 
-void Appraiser::advance(Time now) {
+void Appraiser::advance(const Measured& measured, Time now) {
+  speed_.bytes_per_second = measured.full_rate;
+  if (const double rate = measured.slow_machine_rate;
+      std::exchange(slow_machine_rate_, rate) != rate) {
+    std::erase_if(appraisals_, is_of_network);
+    if (rate > 0) {
+      appraisals_.push_back(
+          {{.kind = WeakSpot::Kind::machine, .node = config_.node, .network_rate = rate}, now});
+    }
+  }
   for (Appraisal& appraisal : appraisals_) {
     if (now < appraisal.due) continue;
     for (const auto& [collective, call] : largest_) {
@@ -60,12 +74,18 @@ void Appraiser::advance(Time now) {
 }
 
 Appraiser::Seconds Appraiser::predict(const WeakSpot& spot, const Call& call) const {
-  const auto seconds_on = [&](Map map) {
+  const auto seconds_on = [&](Map map, double network_rate) {
     plan::Site site = call.site;
     site.map = std::move(map);
+    site.speed = speed_;
+    // A plan's machines are alike, so it takes as long as if all were as slow as the slowest.
+    const double nominal = config_.placement.bytes_per_second(config_.speed);
+    site.placement = site.placement.at_rate(
+        network_rate > 0 ? network_rate / Placement::kUsableShare
+                         : nominal * speed_.bytes_per_second / config_.speed.bytes_per_second);
     return plan::Planner(std::move(site)).predict(call.problem).seconds();
   };
-  return {seconds_on(spot.inflicted_on(sound_)), seconds_on(sound_)};
+  return {seconds_on(spot.inflicted_on(sound_), spot.network_rate), seconds_on(sound_, 0)};
 }
 
 Status::Weakness Appraiser::describe(const Appraisal& appraisal) const {
@@ -78,7 +98,7 @@ Status::Weakness Appraiser::describe(const Appraisal& appraisal) const {
     total = {total.with + seconds.with, total.without + seconds.without};
     calls.push_back(name(collective));
   }
-  std::string text = appraisal.spot.describe(config_.speed, node_name);
+  std::string text = appraisal.spot.describe(speed_, node_name);
   if (total.without > 0) {
     text +=
         fmt::format("; that costs {:.0f}%: the largest {} should take {:.3g} s, against {:.3g} s",

@@ -1,4 +1,5 @@
-// Says what a cut, a slow link or a slow port costs this program, in one warning and for `status`.
+// Says what a cut, or a slow link, port or machine costs this program, in one warning and for
+// `status`.
 //
 // Each weak spot has one node that speaks for it. That node remembers the largest call of each
 // collective that it has seen, and has the planner predict those twice: with the spot as the grid's
@@ -12,12 +13,18 @@ namespace gridcast::engine {
 
 class Appraiser {
  public:
+  // What this node knows beyond the map, in bytes a second.
+  struct Measured {
+    double full_rate = 0;          // Of a sound link, whatever the setting says.
+    double slow_machine_rate = 0;  // Of its machine's network, or 0 if that is well.
+  };
+
   Appraiser(const NodeConfig& config, Host& host) : config_(config), host_(host) {}
 
   void on_call(const plan::Site& site, const plan::Problem& problem);
   void on_map(const Map& map, Time now);
   // Plans one collective at most, so that the node is never away for long.
-  void advance(Time now);
+  void advance(const Measured& measured, Time now);
   std::vector<Status::Weakness> status() const;
 
  private:
@@ -41,6 +48,8 @@ class Appraiser {
 
   const NodeConfig& config_;
   Host& host_;
+  LinkSpeed speed_ = config_.speed;
+  double slow_machine_rate_ = 0;
   Map sound_;  // The latest map, at full rates and with only the cuts that were declared.
   std::map<Collective, Call> largest_;
   std::vector<Appraisal> appraisals_;

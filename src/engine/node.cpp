@@ -58,6 +58,7 @@ class Node::Parts {
   bool needs_majority() const;
   std::string why_not_admitted() const;
   void finish(const std::string& refusal);
+  Appraiser::Measured measured() const;
   Counted counted() const;
   Counted::LinkCount count_of(Direction link) const;
 
@@ -88,7 +89,7 @@ Time Node::Parts::advance(Time now) {
   if (needs.decision) agreement_.recover();
   agreement_.consider_returns(needs.is_between_collectives);
   if (agreement_.standing() == Standing::member && !agreement_.recovering())
-    around_.appraiser.advance(now);
+    around_.appraiser.advance(measured(), now);
   see_to_life();
   const Time router_wake = router_.advance();
   if (before != std::pair(agreement_.recovering(), agreement_.standing())) return now;
@@ -197,6 +198,12 @@ void Node::Parts::finish(const std::string& refusal) {
     const bool refused = joining || asked_[slot] == Ask::rejoin;
     around_.host.notify(slot, refused ? Notice(Refused{refusal}) : Notice(Left{}));
   }
+}
+
+Appraiser::Measured Node::Parts::measured() const {
+  const membership::Neighbours& neighbours = agreement_.neighbours();
+  return {config_.emulated ? config_.speed.bytes_per_second : neighbours.full_rate(),
+          neighbours.slow_machine_rate()};
 }
 
 Counted::LinkCount Node::Parts::count_of(Direction link) const {

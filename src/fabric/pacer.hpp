@@ -8,8 +8,8 @@
 // The port's work is the lesser of two estimates:
 //
 // - By the clock, as if the port ran at the `bandwidth` setting, or at what ports have been seen to
-//   carry if that is far less. So a node never sends slower than that, whatever happens to one link
-//   or to its acknowledgements.
+//   carry if that is far from it. So a node never sends slower than that, whatever happens to one
+//   link or to its acknowledgements.
 // - By the bytes that the transport has not had acknowledged. So a port that is faster than the
 //   setting is not held back to it.
 #pragma once
@@ -27,6 +27,7 @@ class Pacer {
 
   explicit Pacer(LinkSpeed speed) : speed_(speed) {}
 
+  const LinkSpeed& speed() const { return speed_; }
   void set_rate(double bytes_per_second) { speed_.bytes_per_second = bytes_per_second; }
   // `now` if the port takes a packet, and otherwise when to ask again.
   Time next_turn(Time now, const Wire& wire);

@@ -79,11 +79,15 @@ class Wire {
   virtual void transmit(Direction direction, Packet packet, Time needed_by) = 0;
   // Of all that has been transmitted, what a real transport may still hold.
   virtual std::size_t unacknowledged_bytes() const { return 0; }
+  virtual std::size_t unacknowledged_bytes_on(Direction /*link*/) const { return 0; }
   // If the link's connection still holds that packet, tries to make another. Should the neighbour's
   // machine answer, the driver reports LinkChange::reachable.
   virtual void redial(Direction /*link*/, Redial /*request*/) {}
   // Whether the link is one of several connections that compete for a machine's network.
   virtual bool shares_network(Direction /*link*/) const { return false; }
+  // The bytes a second that this network has taken in, and sent, since the last sample, for all of
+  // the machine's programs.
+  virtual std::array<double, 2> sample_shared_network() { return {}; }
 };
 
 }  // namespace gridcast::fabric

@@ -15,6 +15,10 @@ constexpr std::size_t kMostEarlyBytes = 64 << 20;
 // so that it still outlasts most late ones.
 constexpr Duration kLeastInHand = std::chrono::microseconds(2500);
 
+// At the full rate. A slow link is measured by its backlog, which must then outlast a tick (see
+// membership::BacklogTest).
+constexpr double kMostSecondsOnLink = 0.03;
+
 bool belongs_to_epoch(const Packet& packet) { return packet.kind >= Kind::control; }
 
 // The control lane waits for no port and counts no conflicts, so a collective's bytes must never
@@ -213,6 +217,7 @@ bool Router::port_takes(std::uint64_t owner, Direction first_hop) {
   const bool was_full = std::exchange(port_was_full_, false);
   if (lent_to_ && owner != *lent_to_) return false;
   if (links_[index(first_hop)].session.is_catching_up()) return false;
+  if (!emulated_ && holds_too_much(first_hop)) return has_come(now_ + Pacer::kLead);
   // A real machine with routers has a card for each link, and so no one queue to keep short.
   if (!emulated_) {
     return forwarding_ == Forwarding::router || has_come(pacer_.next_turn(now_, wire_));
@@ -224,6 +229,17 @@ bool Router::port_takes(std::uint64_t owner, Direction first_hop) {
   port_was_full_ = true;
   asked_for_ = std::min(asked_for_, sending_port_.needs_more_at());
   return false;
+}
+
+// Windows are sized by the `bandwidth` setting, so one that is too high makes them too long. A link
+// that then turns slow would hold a whole window, and the next map would wait behind it.
+bool Router::holds_too_much(Direction link) const {
+  const double rate = pacer_.speed().bytes_per_second;
+  if (rate >= speed_.bytes_per_second) return false;
+  const auto most = static_cast<std::size_t>(rate * kMostSecondsOnLink);
+  // The session hears of acknowledgements late, but costs no system call.
+  return links_[index(link)].session.unacknowledged_data_bytes() > most &&
+         wire_.unacknowledged_bytes_on(link) > most;
 }
 
 void Router::send_data(Packet packet) {

@@ -86,7 +86,7 @@ class Router {
   }
   std::size_t bytes_out_of_sight() const { return emulated_ ? 0 : wire_.unacknowledged_bytes(); }
   Duration time_until_received(std::size_t bytes) const {
-    return emulated_ ? Duration() : transmission(bytes);
+    return emulated_ ? Duration() : pacer_.speed().transmission(bytes);
   }
 
   std::uint64_t relayed_bytes() const { return relayed_bytes_; }
@@ -94,8 +94,8 @@ class Router {
   Duration port_time_lost() const { return port_time_lost_; }
   Duration transmission(std::size_t bytes) const { return speed_.transmission(bytes); }
   void set_link_share(Direction link, double share_of_bandwidth);
-  // Paces a real port at this rate, in place of the setting.
-  void pace_at(double bytes_per_second) { pacer_.set_rate(bytes_per_second); }
+  // What a real port and its links have been seen to carry, in place of the setting.
+  void set_real_rate(double bytes_per_second) { pacer_.set_rate(bytes_per_second); }
   void list_working_set(WorkingSet& set) const;
   // The data that this node is likely to be given next.
   std::span<const Packet> expected_data() const;
@@ -118,6 +118,7 @@ class Router {
   void resend(Direction link);
   void pass_control(Packet packet, Duration patience);
   void pass_data(Packet packet);
+  bool holds_too_much(Direction link) const;
   void through_port(Packet packet);
   void drain(Direction link);
   void transmit(Direction link, Packet packet, Duration patience);

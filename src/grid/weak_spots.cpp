@@ -139,6 +139,10 @@ Map WeakSpot::inflicted_on(Map sound) const {
 
 std::string WeakSpot::describe(const LinkSpeed& speed,
                                const std::function<std::string(NodeId)>& name) const {
+  if (network_rate > 0) {
+    return fmt::format("the network of the machine that runs {} is full at {:.3g} MB/s", name(node),
+                       network_rate / 1e6);
+  }
   if (kind == Kind::port)
     return fmt::format("the port of {} carries {}", name(node), carried(rates.slow_ports(), speed));
   const auto other_end = [&] {

@@ -14,13 +14,14 @@ struct WeakSpot {
     node,              // Several of its links.
     port,              // The node's own.
     between_machines,  // Several links that join the same two.
-    machine,           // Most of the links that leave it, or most of its nodes' ports.
+    machine,           // Its network, most of the links that leave it, or most of its ports.
   };
 
   Kind kind{};
   NodeId node{};           // At the spot, and on the machine that is meant. It speaks for the spot.
   std::vector<Link> cuts;  // The lower node is first.
   Rates rates;
+  double network_rate = 0;  // In bytes a second, if a machine's network is slow. No map holds that.
 
   // `sound`, with this spot as its only weakness.
   Map inflicted_on(Map sound) const;

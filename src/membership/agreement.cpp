@@ -40,7 +40,7 @@ Agreement::Agreement(const Map& first_map, const Placement& placement, NodeId se
       witness_(witness),
       first_map_(first_map),
       map_(first_map),
-      neighbours_(map_, self, timeouts, nonce, router),
+      neighbours_(map_, placement, self, timeouts, nonce, router),
       roll_call_(first_map_, placement, self, timeouts) {}
 
 void Agreement::on_arrival(const fabric::Arrival& arrival) {

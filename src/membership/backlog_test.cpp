@@ -98,7 +98,7 @@ void BacklogTest::send_train(double bytes, Time now) {
   backlog_.train = {prober_.ping(Ping::Way::behind_train, now), bytes,
                     static_cast<double>(prober_.session().unacknowledged_data_bytes())};
   send_padding(prober_.router(), ways[backlog_.way], bytes);
-  prober_.send(backlog_.train->ping, ways[backlog_.way]);
+  send_probe(prober_.router(), backlog_.train->ping, ways[backlog_.way]);
 }
 
 std::optional<Evidence> BacklogTest::on_train_answered(const Pong& pong, Time now) {

@@ -4,13 +4,14 @@
 
 namespace gridcast::membership {
 
-Neighbours::Neighbours(const Map& map, NodeId self, const Timeouts& timeouts, std::uint64_t nonce,
-                       fabric::Router& router)
+Neighbours::Neighbours(const Map& map, const Placement& placement, NodeId self,
+                       const Timeouts& timeouts, std::uint64_t nonce, fabric::Router& router)
     : shape_(map.shape()),
       self_(self),
       timeouts_(timeouts),
       router_(router),
-      port_(router, timeouts_) {
+      port_(router, timeouts_),
+      machine_(map, placement, self, timeouts_, router) {
   for (const Direction link : kDirections) {
     if (shape_.neighbour(self, link) && !map.is_cut(self, link)) {
       watches_[index(link)].emplace(map, self, link, timeouts_, nonce, router, port_);
@@ -37,6 +38,7 @@ void Neighbours::advance() {
     const auto is_slow = [&](Direction link) { return report(link).share < Share::full; };
     if (std::ranges::any_of(links, is_slow)) links.clear();
     port_slowed_ |= port_.on_heartbeat({links.data(), links.size()}, awake_);
+    machine_.on_heartbeat(awake_);
   }
   for (auto& watch : watches_) {
     if (watch && beats) watch->on_heartbeat(awake_);
@@ -54,6 +56,7 @@ Time Neighbours::wake_at() {
 }
 
 void Neighbours::on_new_map() {
+  machine_.on_new_map();
   for (auto& watch : watches_) {
     if (watch) watch->on_new_map();
   }
@@ -73,6 +76,9 @@ void Neighbours::on_probe(const fabric::Packet& probe) {
   stirred_ = true;
   const std::optional<Direction> link = shape_.direction(self_, probe.source);
   const std::optional<Probe> decoded = fabric::decode<Probe>(probe.payload.bytes());
+  if (const auto* backlog = decoded ? std::get_if<BacklogBetweenMachines>(&*decoded) : nullptr) {
+    return machine_.on_backlog(*backlog, awake_);
+  }
   if (!link || !decoded) return;
   if (auto& watch = watches_[index(*link)]) watch->on_probe(*decoded, awake_);
 }

@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "membership/link_watch.hpp"
+#include "membership/machine_watch.hpp"
 
 namespace gridcast::membership {
 
@@ -13,8 +14,8 @@ class Neighbours {
 
   // `map` is the node's latest, whichever that is at the time. Links that it cuts at first are
   // never tried.
-  Neighbours(const Map& map, NodeId self, const Timeouts& timeouts, std::uint64_t nonce,
-             fabric::Router& router);
+  Neighbours(const Map& map, const Placement& placement, NodeId self, const Timeouts& timeouts,
+             std::uint64_t nonce, fabric::Router& router);
   Neighbours(const Neighbours&) = delete;
 
   void set_time(Time now);
@@ -38,6 +39,9 @@ class Neighbours {
   // Whether the port's share has been lowered since this was last asked.
   bool take_port_slowed() { return std::exchange(port_slowed_, false); }
   Share port_share() const { return port_.share(); }
+  // In bytes a second: what a full share is, and what this machine carries if it was found slow.
+  double full_rate() const { return port_.full_rate(); }
+  double slow_machine_rate() const { return machine_.slow_rate(); }
 
   void send(Direction to, const Message& message);
   void flood(const Message& message, std::optional<Direction> except);
@@ -73,6 +77,7 @@ class Neighbours {
   PortWatch port_;
   bool port_slowed_ = false;
   std::array<std::optional<LinkWatch>, 4> watches_;
+  MachineWatch machine_;
 };
 
 }  // namespace gridcast::membership

@@ -10,9 +10,6 @@ namespace {
 constexpr double kKilo = 1000;
 // Two rates are taken for the same if the lower is this share of the higher.
 constexpr double kAlike = 0.7;
-// A busy host also holds a port back, so only a port well under its share is suspected.
-constexpr double kSlowPort = 0.6;
-constexpr int kLoadedBeats = 3;
 // A peak is a little too high. A pace that is too high lets the queue grow without end, while
 // acknowledgements make up for one that is too low.
 constexpr double kPacedShare = 0.9;
@@ -32,19 +29,33 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
     share_ = Share::full;
   }
   pace_port();
-  if (now < rests_until_) return false;
-  const std::optional<double> tested = test(kKilo * latest_.port, time, links);
-  if (!tested) return false;
 
-  // A host that is short of CPU for a moment looks like a slow port, so it must fail twice.
-  const bool fails = *tested < kSlowPort * fraction(share_);
-  const bool failed_lately =
-      std::exchange(failed_last_test_, fails) && now < rests_until_ + Timeouts::kMemory;
-  rests_until_ = now + (fails ? Timeouts::kMemory / 2 : Timeouts::kMemory);
-  if (!fails || !failed_lately) return false;
+  const auto shares_network = [&](Direction link) { return router_.wire().shares_network(link); };
+  const double rate = kKilo * latest_.port;
+  // A port that moves next to nothing is stalled or idle.
+  const bool is_pressed = rate * seconds(time) > kLongestPadding && links.size() > 1 &&
+                          rate_of(router_.bytes_out_of_sight(), timeouts_.late_answer()) > rate &&
+                          std::ranges::none_of(links, shares_network);
+  const auto result =
+      test_.on_heartbeat({rate, fraction(share_) * full_rate(), is_pressed, time}, now);
+  if (test_.wants_padding()) send_padding_over(links, rate);
+  if (!result) return false;
+  // That may show that no port here is any faster.
+  note_loaded(0, result->rate);
+  const double share = result->rate / full_rate();
+  if (!result->is_slow || share >= IntakeTest::kSlow * fraction(share_)) return false;
   back_off_.relapse(Timeouts::kMemory, now);
-  share_ = step_below(*tested);
+  share_ = step_below(share);
   return true;
+}
+
+// The padding grows only with what the port has been seen to take.
+void PortWatch::send_padding_over(std::span<const Direction> links, double rate) {
+  const double extra = 0.75 * test_.usual_rate() + 2 * std::max(rate - test_.usual_rate(), 0.0);
+  for (const Direction link : links) {
+    send_padding(router_, there_and_back(Route(link)),
+                 extra * seconds(timeouts_.heartbeat) / static_cast<double>(links.size()));
+  }
 }
 
 // A rate counts once it has lasted for two heartbeats, since a burst follows every stall.
@@ -70,50 +81,10 @@ void PortWatch::pace_port() {
   has_been_full_ |= full_beats_ >= kBeatsToBeFull;
   const double setting = router_.speed().bytes_per_second;
   const double peak = kKilo * known_.port;
-  router_.pace_at(has_been_full_ && peak < kAlike * setting
-                      ? std::max(kPacedShare * peak, setting / fabric::Pacer::kHighestSpeedFactor)
-                      : setting);
-}
-
-// Gives the port's share at the end of a test, or 1 if padding made it move more.
-std::optional<double> PortWatch::test(double rate, Duration time,
-                                      std::span<const Direction> links) {
-  const double share = rate / full_rate();
-  const auto shares_network = [&](Direction link) { return router_.wire().shares_network(link); };
-  // A port that moves next to nothing is stalled or idle.
-  const bool is_pressed = rate * seconds(time) > kLongestPadding && links.size() > 1 &&
-                          rate_of(router_.bytes_out_of_sight(), timeouts_.late_answer()) > rate &&
-                          std::ranges::none_of(links, shares_network);
-  Suspicion& it = suspicion_;
-  if (it.usual_rate > 0) {
-    it.loaded_rates += rate;
-    if (++it.loaded_beats == kLoadedBeats) {
-      const double loaded = it.loaded_rates / kLoadedBeats;
-      const bool had_room = loaded >= kClearRise * std::exchange(it, {}).usual_rate;
-      note_loaded(0, had_room ? rate : loaded);
-      return had_room || !is_pressed ? 1 : loaded / full_rate();
-    }
-  } else if (is_pressed) {
-    it.shortfall.add(share, time, share_);
-    if (!it.shortfall.is_worth_a_map()) return std::nullopt;
-    if (it.shortfall.share() >= kSlowPort * fraction(share_)) {
-      it = {};
-      return std::nullopt;
-    }
-    it.usual_rate = it.shortfall.share() * full_rate();
-  } else {
-    it = {};
-    return std::nullopt;
-  }
-  // The padding grows only with what the port has been seen to take.
-  const double extra = 0.75 * it.usual_rate + 2 * std::max(rate - it.usual_rate, 0.0);
-  for (const Direction link : links) {
-    Route there_and_back(link);
-    there_and_back.append(opposite(link));
-    send_padding(router_, there_and_back,
-                 extra * seconds(timeouts_.heartbeat) / static_cast<double>(links.size()));
-  }
-  return std::nullopt;
+  const bool is_wrong = kAlike * peak > setting || (has_been_full_ && peak < kAlike * setting);
+  router_.set_real_rate(
+      is_wrong ? std::max(kPacedShare * peak, setting / fabric::Pacer::kHighestSpeedFactor)
+               : setting);
 }
 
 void PortWatch::note_loaded(double link, double port) {

@@ -4,15 +4,15 @@
 // in, and hears the same from its neighbours. That is only a lower bound, for the job may never
 // have filled a port, so it overrules a higher setting only once padding has tried to.
 //
-// A port is suspected while it takes in little, although what it sends is long in being
-// acknowledged. Padding is then sent to all four neighbours and back. If only links or neighbours
-// are slow, the port takes in more than before. The test goes by intake because the node counts
-// that itself, where acknowledgements come in lumps, and late if the port is slow.
+// Plans go by the setting, but pacing, timeouts and warnings go by what is measured here.
+//
+// The port is put to an IntakeTest while what it sends is long in being acknowledged. Its padding
+// goes to all four neighbours.
 #pragma once
 
 #include "fabric/router.hpp"
 #include "membership/back_off.hpp"
-#include "membership/evidence.hpp"
+#include "membership/intake_test.hpp"
 
 namespace gridcast::membership {
 
@@ -41,21 +41,13 @@ class PortWatch {
   bool is_slow_for_a_link(double rate) const;
 
  private:
-  // All that is known of the present suspicion. Rates are in bytes a second.
-  struct Suspicion {
-    Shortfall shortfall;
-    double usual_rate = 0;  // Before any padding.
-    int loaded_beats = 0;
-    double loaded_rates = 0;  // Their sum.
-  };
-
   static Peaks higher(const Peaks& one, const Peaks& other) {
     return {std::max(one.link, other.link), std::max(one.port, other.port)};
   }
   double sample_intake(Duration time);
   void pace_port();
+  void send_padding_over(std::span<const Direction> links, double rate);
   bool bears_out_setting() const;
-  std::optional<double> test(double rate, Duration time, std::span<const Direction> links);
 
   fabric::Router& router_;
   const Timeouts& timeouts_;
@@ -68,9 +60,7 @@ class PortWatch {
   int full_beats_ = 0;  // In a row.
   bool has_been_full_ = false;
 
-  Suspicion suspicion_;
-  Time rests_until_;
-  bool failed_last_test_ = false;
+  IntakeTest test_;
   Share share_ = Share::full;
   BackOff back_off_;
 };

@@ -34,6 +34,13 @@ std::vector<Route> find_ways_around(const Map& map, NodeId from, Direction link)
 
 }  // namespace
 
+void send_probe(fabric::Router& router, const Probe& probe, const Route& route, Duration patience) {
+  router.send_control({.kind = fabric::Kind::probe,
+                       .route = route,
+                       .payload = fabric::Payload::copy(fabric::encode(probe))},
+                      patience);
+}
+
 double send_padding(fabric::Router& router, const Route& route, double bytes, double each) {
   const fabric::Payload zeros = fabric::Payload::copy(fabric::Bytes(
       static_cast<std::size_t>(std::clamp(each - fabric::kHeaderBytes, 0.0, kLongestPadding))));
@@ -50,23 +57,16 @@ const std::vector<Route>& Prober::ways_around() {
   return *ways_around_;
 }
 
-void Prober::send(const Probe& probe, const Route& route, Duration patience) {
-  router_.send_control({.kind = fabric::Kind::probe,
-                        .route = route,
-                        .payload = fabric::Payload::copy(fabric::encode(probe))},
-                       patience);
-}
-
 void Prober::send_around(const Probe& probe) {
-  for (const Route& way : ways_around()) send(probe, way);
+  for (const Route& way : ways_around()) send_probe(router_, probe, way);
 }
 
 void Prober::ping_over(Time now, Duration patience) {
-  send(Ping{.at = now}, Route(link_), patience);
+  send_probe(router_, Ping{.at = now}, Route(link_), patience);
 }
 
 void Prober::answer(const Ping& ping, Duration patience) {
-  if (ping.way == Ping::Way::over) return send(Pong{ping}, Route(link_), patience);
+  if (ping.way == Ping::Way::over) return send_probe(router_, Pong{ping}, Route(link_), patience);
   send_around(Pong{ping, router_.now(), session().id(), session().received(),
                    router_.bytes_in(link_), router_.bytes_in()});
 }

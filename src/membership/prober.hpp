@@ -53,13 +53,28 @@ struct ConnectionStalled {
   auto fields() { return std::tie(); }
 };
 
-using Probe = std::variant<Ping, Pong, SessionEnded, ConnectionStalled>;
+// For the node that watches a machine's network: bytes are waiting to cross between it and another.
+struct BacklogBetweenMachines {
+  std::uint32_t other_machine = 0;
+  auto fields() { return std::tie(other_machine); }
+};
+
+using Probe = std::variant<Ping, Pong, SessionEnded, ConnectionStalled, BacklogBetweenMachines>;
+
+// The receiver may put a probe off for as long as `patience`, to save a wake-up.
+void send_probe(fabric::Router& router, const Probe& probe, const Route& route,
+                Duration patience = {});
 
 // Sends packets of `each` bytes, headers included, until at least `bytes` have gone. Returns how
 // many bytes that was.
 inline constexpr double kLongestPadding = 16 << 10;
 double send_padding(fabric::Router& router, const Route& route, double bytes,
                     double each = kLongestPadding);
+
+inline Route there_and_back(Route way) {
+  way.append(way.reversed());
+  return way;
+}
 
 class Prober {
  public:
@@ -82,8 +97,6 @@ class Prober {
   const std::vector<Route>& ways_around();
   void on_new_map() { ways_around_.reset(); }
 
-  // The receiver may put a probe off for as long as `patience`, to save a wake-up.
-  void send(const Probe& probe, const Route& route, Duration patience = {});
   void send_around(const Probe& probe);
   void ping_over(Time now, Duration patience);
   Ping ping(Ping::Way way, Time now) const {

@@ -41,7 +41,8 @@ struct Timeouts {
   // stalled would never deliver a long packet. And a path that drops long packets stalls every
   // connection, so the suspicion timeout must get its turn between two.
   Duration between_replacements() const { return std::max(kMemory, suspicion + 10 * heartbeat); }
-  // For so long after a stall, a reset is taken to be the replacement of its connection.
+  // A stall's effects last so long: a reset is taken to be the replacement of its connection, and
+  // word of a backlog may itself have been held up.
   Duration after_stall() const { return 4 * link; }
 
   // A link's share is lowered only once its slowness has cost about as much as a new map does.

@@ -4,6 +4,7 @@
 #include "runtime/flight_recorder.hpp"
 #include "runtime/further_ranks.hpp"
 #include "runtime/inbox.hpp"
+#include "runtime/kernel_counters.hpp"
 #include "runtime/links.hpp"
 #include "runtime/wake_watch.hpp"
 
@@ -39,8 +40,12 @@ class Driver final : private engine::Host, private Switchboard::Listener {
 
   void transmit(Direction direction, fabric::Packet packet, Time needed_by) override;
   std::size_t unacknowledged_bytes() const override { return links_.unacknowledged_bytes(); }
+  std::size_t unacknowledged_bytes_on(Direction link) const override {
+    return links_.unacknowledged_bytes(link);
+  }
   void redial(Direction link, fabric::Redial request) override { links_.redial(link, request); }
   bool shares_network(Direction link) const override;
+  std::array<double, 2> sample_shared_network() override { return network_.sample(clock_now()); }
   void observe(const membership::Event& event) override;
   void notify(engine::Slot slot, engine::Notice notice) override;
   engine::Memory& memory() override { return ranks_; }
@@ -70,6 +75,7 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   Time rounded_;
   Time next_work_;
   WakeWatch wakes_;
+  NetworkMeter network_;
   std::size_t strike_passes_ = 0;
   Time next_shortage_warning_;
   Time save_map_at_ = kNever;  // No alarm is set for it, since heartbeats wake the node.

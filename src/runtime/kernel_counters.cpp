@@ -5,6 +5,8 @@
 #include <ctime>
 #include <filesystem>
 #include <fstream>
+#include <sstream>
+#include <utility>
 
 namespace gridcast::runtime {
 namespace {
@@ -70,6 +72,27 @@ CoreTimes all_cores_times() {
   CoreTimes sum;
   for (const auto& [core, times] : core_times()) sum += times;
   return sum;
+}
+
+// After two lines of headings, each has a card's name, eight counts for what it took in, and eight
+// for what it sent. Bytes come first.
+NetworkMeter::InAndOut NetworkMeter::sample(Time now) {
+  const double time = std::chrono::duration<double>(now - std::exchange(sampled_at_, now)).count();
+  InAndOut most{};
+  std::ifstream table("/proc/net/dev");
+  for (std::string line; std::getline(table, line);) {
+    const std::size_t colon = line.rfind(':');
+    if (colon == std::string::npos || line.find(" lo:") != std::string::npos) continue;
+    std::istringstream fields(line.substr(colon + 1));
+    std::array<double, 9> counts{};
+    for (double& count : counts) fields >> count;
+    const InAndOut bytes{counts.front(), counts.back()};
+    InAndOut& before = bytes_.try_emplace(line.substr(0, colon), bytes).first->second;
+    const InAndOut rates{(bytes[0] - before[0]) / time, (bytes[1] - before[1]) / time};
+    if (rates[0] + rates[1] > most[0] + most[1]) most = rates;
+    before = bytes;
+  }
+  return most;
 }
 
 }  // namespace gridcast::runtime

@@ -1,8 +1,10 @@
-// What the kernel has counted of the CPU: this process's use of it, and the machine's.
+// What the kernel has counted: this process's use of the CPU, and the machine's CPU and network.
 #pragma once
 
+#include <array>
 #include <iosfwd>
 #include <map>
+#include <string>
 
 #include "grid/shape.hpp"
 
@@ -27,5 +29,17 @@ struct CoreTimes {
 std::map<int, CoreTimes> parse_core_times(std::istream& stat);
 std::map<int, CoreTimes> core_times();
 CoreTimes all_cores_times();
+
+// The busiest network card is taken to be the job's.
+class NetworkMeter {
+ public:
+  using InAndOut = std::array<double, 2>;
+  // Its bytes a second since the last sample.
+  InAndOut sample(Time now);
+
+ private:
+  std::map<std::string, InAndOut> bytes_;  // By card.
+  Time sampled_at_;
+};
 
 }  // namespace gridcast::runtime

@@ -173,10 +173,13 @@ Time Links::settle(Time until) {
 
 std::size_t Links::unacknowledged_bytes() const {
   std::size_t bytes = 0;
-  for (const Side& side : sides_) {
-    if (side.connection) bytes += side.connection->unacknowledged_bytes();
-  }
+  for (const Direction direction : kDirections) bytes += unacknowledged_bytes(direction);
   return bytes;
+}
+
+std::size_t Links::unacknowledged_bytes(Direction direction) const {
+  const Side& side = sides_[index(direction)];
+  return side.connection ? side.connection->unacknowledged_bytes() : 0;
 }
 
 void Links::watch_delivery(Time now) {

@@ -27,6 +27,7 @@ class Links {
   // Sends what is held back, and waits a moment for the neighbours to have it.
   void hang_up();
   std::size_t unacknowledged_bytes() const;
+  std::size_t unacknowledged_bytes(Direction direction) const;
   void list_working_set(fabric::WorkingSet& set) const;
   // Samples the links' delivery, if that is due.
   void watch_delivery(Time now);

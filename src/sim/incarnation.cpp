@@ -72,9 +72,12 @@ void Incarnation::transmit(Direction direction, fabric::Packet packet, Time need
 
 std::size_t Incarnation::unacknowledged_bytes() const {
   std::size_t bytes = 0;
-  for (const Direction link : kDirections)
-    bytes += stage_.network.unacknowledged_bytes(node_, link);
+  for (const Direction link : kDirections) bytes += unacknowledged_bytes_on(link);
   return bytes;
+}
+
+std::size_t Incarnation::unacknowledged_bytes_on(Direction link) const {
+  return stage_.network.unacknowledged_bytes(node_, link);
 }
 
 bool Incarnation::shares_network(Direction /*link*/) const {

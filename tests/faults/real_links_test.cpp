@@ -53,6 +53,28 @@ TEST(RealLinks, AreMeasuredAgainstEachOtherIfTheSettingIsWrong) {
   }
 }
 
+// A cut link's bytes are never acknowledged, which used to hold its node to the setting.
+TEST(RealLinks, CostNoMoreWhenCutIfTheSettingIsTooLow) {
+  const auto time_with = [](double setting) {
+    LongSums run(with_setting(setting));
+    run.at(1500ms, [&] { run.simulation.cut(link(5, 6)); });
+    run.run();
+    return seconds(run.end());
+  };
+  EXPECT_LT(time_with(1.25e6), 1.03 * time_with(12.5e6));
+}
+
+// Its windows are longer, and the map would wait behind the whole of one.
+TEST(RealLinks, ThatAreSlowAreMappedAsSoonIfTheSettingIsTooHigh) {
+  const auto mapped_at = [](double setting) {
+    LongSums run(with_setting(setting));
+    run.at(1500ms, [&] { run.simulation.slow(link(5, 6), 0.1); });
+    run.run();
+    return seconds(run.maps.at(Epoch{2}));
+  };
+  EXPECT_LT(mapped_at(125e6), mapped_at(12.5e6) + 0.3);
+}
+
 TEST(RealLinks, KeepTheirShareUntilTheyCanCarryMore) {
   SumJob job = kRealJob;
   job.sums = 13;
