@@ -104,16 +104,16 @@ std::vector<int> world_ranks(MPI_Comm comm) {
   return ranks;
 }
 
-std::vector<std::string> host_allgather(const std::string& mine) {
+std::vector<std::string> host_allgather(const std::string& mine, MPI_Comm world) {
   int longest = int(mine.size());
-  GRIDCAST_HOST(Allreduce)(MPI_IN_PLACE, &longest, 1, MPI_INT, MPI_MAX, private_world());
+  GRIDCAST_HOST(Allreduce)(MPI_IN_PLACE, &longest, 1, MPI_INT, MPI_MAX, world);
   // A mark after each string tells it from its padding.
   const int width = longest + 1;
   std::string padded = mine + '.';
   padded.resize(width);
   std::string all(std::size_t(width) * world_size(), '\0');
   GRIDCAST_HOST(Allgather)
-  (padded.data(), width, MPI_CHAR, all.data(), width, MPI_CHAR, private_world());
+  (padded.data(), width, MPI_CHAR, all.data(), width, MPI_CHAR, world);
 
   std::vector<std::string> strings;
   for (std::size_t at = 0; at < all.size(); at += width) {

@@ -70,7 +70,8 @@ std::string host_error(int code);
 // Gives the exception in flight to the error handler of `comm`, and returns its code.
 int raise_current_exception(MPI_Comm comm);
 
-// The drop-in's own duplicate of the world. Its first use is collective, and is in MPI_Init.
+// The drop-in's own duplicate of the world. Its first use is collective, and is in MPI_Init,
+// unless the job takes and counts nothing, and so never needs it.
 MPI_Comm private_world();
 
 int world_rank();
@@ -78,7 +79,7 @@ int world_size();
 // Of the members, in their order.
 std::vector<int> world_ranks(MPI_Comm comm);
 std::vector<int> world_ranks_of_group(MPI_Group group);
-// Every rank's string, in rank order, carried by the host.
-std::vector<std::string> host_allgather(const std::string& mine);
+// Every rank's string, in rank order, carried by the host. In MPI_Init, the world is still ours.
+std::vector<std::string> host_allgather(const std::string& mine, MPI_Comm world = MPI_COMM_WORLD);
 
 }  // namespace gridcast::mpi

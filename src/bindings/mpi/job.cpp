@@ -66,7 +66,7 @@ void run_standby_thread(Job& job) try {
 }  // namespace
 
 void stand_by(JoinOptions options) {
-  options.exchange = host_allgather;
+  options.exchange = [](const std::string& mine) { return host_allgather(mine); };
   the_job = new Job(options);
   // The thread inherits this mask, and so takes none of the program's signals.
   sigset_t all;

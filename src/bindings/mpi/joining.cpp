@@ -124,9 +124,11 @@ void join_through_host() {
     const std::vector<std::uint64_t> machines = compare_terms(settings);
     if (has_grid()) rule() = Rule(settings, machines_of_nodes(settings, machines));
     if (world_rank() == 0) say_how_calls_will_run(settings);
+    if (!rule().may_take_anything() && !settings.summary) return;
+    private_world();
     if (rule().may_take_anything()) stand_by(options);
     if (rule().takes_everything()) running_job();
-    if (rule().may_take_anything() || settings.summary) open_twins();
+    open_twins();
     if (settings.summary) start_counting();
   } catch (const std::exception& error) {
     end_job(error.what());

@@ -137,7 +137,8 @@ void CountedCall::end() const {
 void print_summary(const Communicator* world) {
   if (!counting_since) return;
   const double run_seconds = seconds_since(*std::exchange(counting_since, std::nullopt));
-  const std::vector<std::string> reports = host_allgather(own_report(world, run_seconds));
+  const std::vector<std::string> reports =
+      host_allgather(own_report(world, run_seconds), private_world());
   if (world_rank() != 0) return;
   Totals totals;
   for (const std::string& report : reports) add(totals, report);
