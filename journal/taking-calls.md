@@ -3,7 +3,8 @@
 The [first drop-in](mpi-drop-in.md) took every collective. On a 4x4 kernel grid that made GPAW 2.4 times as
 fast, but CP2K lost a third, and an ocean model with many tiny sums ran 4.7 times slower. A pause of 5 s
 ended a job that plain MPI finished. [docs/mpi.md](../docs/mpi.md) has the present figures, and
-[results/mpi-drop-in](../results/mpi-drop-in) the raw ones. Unless it says otherwise, all below was timed
+[results/mpi-drop-in](../results/mpi-drop-in) the raw ones. [starting-nodes-late.md](starting-nodes-late.md) has what a program
+pays that takes nothing. Unless it says otherwise, all below was timed
 alternately on an idle virtual machine of 32 EPYC cores, at 1 Gbit/s.
 
 ## The rule
@@ -12,15 +13,18 @@ alternately on an idle virtual machine of 32 EPYC cores, at 1 Gbit/s.
 | --- | --- |
 | Time both sides during the run, and keep the faster | Not built. The choice, and so a sum's bits, would differ from run to run. |
 | 256 KiB for everything | Loses: a sum of that length takes 1.36 of Open MPI's time on 4x4, and on 8x8 one of 512 KiB takes 1.31. |
-| **64 KiB for each node along the grid's longer side, and twice that for a sum** | At the threshold itself, 0.37 to 0.84 of the host's time ([raw](../results/mpi-drop-in/thresholds.txt)). |
+| 64 KiB for each node along the grid's longer side, and twice that for a sum | Read from [a sweep](../results/mpi-drop-in/thresholds.txt) that lacked MPICH on 8x8. There a broadcast of 1 MiB takes 1.58 of MPICH's time, and a sum 1.16. |
+| A length for each node of the communicator | Not built. It fits 4x4 and 8x8, but only since 64 ranks crowd 32 cores, and would leave 24 MB to the host on 32x32. |
+| **128 KiB times rows plus columns, and a quarter of that for Open MPI's broadcast** | At the threshold itself on 8x8, 0.20 to 0.93 of the host's time. |
 
-Gridcast has a fixed cost that grows with the grid's width: its pipelines must fill, and its commit crosses the grid.
-A sum goes there and back. The rule is no finer than that, so it leaves some gains to the host, such as a
-sum of 256 KiB on a row of four (0.77).
+Gridcast has a fixed cost that grows with the way across the grid: its pipelines must fill, and its commit crosses it. On 8x8
+that is 11 ms for a broadcast and 20 for a sum. It must be made up from the bytes that the host sends and Gridcast does not.
+**Wrong guess: the hosts are alike.** For 8 MiB on 8x8, Open MPI's broadcast takes 1.2 s and MPICH's 0.22, though their sums take the same.
+The rule is no finer than that, so it leaves some gains to the host, such as a sum of 1 MiB on a row of eight (0.55).
 
 A user-defined operation runs on the calling thread, since it may use that thread's variables or call MPI. The
 hand-over at every step made a 1 MiB sum on 8x8 take 1.78, and one of 4 MiB 1.15. Hence a threshold
-eight times as high.
+four times as high, where it takes 0.59.
 
 Gathers and scatters are bound by the root's port under either library, and took 1.1 of the host's time. Sums over
 interleaved ranks took 1.3 to 1.4. Both stay with the host.
@@ -74,7 +78,9 @@ proposes no map without it. Waiting cannot break agreement. A killed process sti
 ## What is left
 
 - MPICH 4.0 over UCX's TCP often hangs in `MPI_Finalize`, with or without the drop-in. The benchmark notes each time.
-- PETSc took 1.05 of its time on 8x8, where two ranks share a core. Starting and ending explain a quarter of that. The idle
-  nodes' heartbeats may be the rest, which was not tested.
+- Polling the host costs a taken call of 1 MiB on 8x8 up to a quarter of its time, against polling every 4 ms, and one of
+  4 MiB 6%.
+- The rule cannot see a machine that is short of CPU, where Gridcast suffers more than the host. At a load of 118 on 32 cores,
+  a sum of 64 MiB took 1.52 of Open MPI's time, and 3.0 with the program's own operation. Idle, they take 0.49 and 0.53.
 - The thresholds were measured at one speed, on grids of up to 8x8 that share one machine's cores. Beyond that they
   are extrapolated.
