@@ -19,6 +19,9 @@ exchanges. They open no connection that a sum on the world would not. A passed c
 and a message 50. PETSc then took 0.96 and CP2K 0.97, where the host against itself took 0.98 and 0.96. So most of
 the misses that began this may have been noise: they had two runs a side, and no control.
 
+Over shared memory, where no node ever started, PETSc still took 1.06. **Wrong guess: it is the duplicate of the world.** Without that
+it took 1.04, in twelve runs. It runs 0.04% more instructions, and a job of one solve took 0.98, with a placebo library at 0.99. So no cause is known.
+
 Starting late moves errors late. Settings that differ would have ended a job hours in, so they are compared on standby.
 And a node with no map used to wait in silence for the others, which is wrong once it may wait for ever. It now names them.
 

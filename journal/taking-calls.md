@@ -80,6 +80,8 @@ proposes no map without it. Waiting cannot break agreement. A killed process sti
 - MPICH 4.0 over UCX's TCP often hangs in `MPI_Finalize`, with or without the drop-in. The benchmark notes each time.
 - Polling the host costs a taken call of 1 MiB on 8x8 up to a quarter of its time, against polling every 4 ms, and one of
   4 MiB 6%.
+- A message to a waiting rank took 1.9 and 2.2 times as long on 8x8, where 64 ranks wake in turn on 32 cores. Spinning and
+  a pause of 3 us are the two cures above, and both cost the taken calls more than that.
 - The rule cannot see a machine that is short of CPU, where Gridcast suffers more than the host. At a load of 118 on 32 cores,
   a sum of 64 MiB took 1.52 of Open MPI's time, and 3.0 with the program's own operation. Idle, they take 0.49 and 0.53.
 - The thresholds were measured at one speed, on grids of up to 8x8 that share one machine's cores. Beyond that they
