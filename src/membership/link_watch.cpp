@@ -85,13 +85,22 @@ void LinkWatch::on_hello(const Hello& hello, Time now) {
   if (hello.is_retired != 0) return set_gone(now);
   if (state_ == LinkState::gone) state_ = LinkState::down;
   hello.echo == session_ && !retired_ ? come_up(now) : go_down(now);
-  if (hello.misses_hellos != 0) send_keepalive();
+  if (hello.hears == Hello::Hears::nothing) send_keepalive();
+  // A link keeps its order, and every packet shows how many went before it. So while the neighbour
+  // hears this end and sees no gap, what it has not acknowledged is still queued, perhaps behind
+  // seconds of padding or probes.
+  if (hello.hears == Hello::Hears::all_in_order && up()) last_excused_ = now;
 }
 
 // An idle node reads its hellos only at its own heartbeats, so any longer wait would be two. A
 // hello that is merely late costs a keepalive.
 bool LinkWatch::misses_hellos(Time now) const {
   return up() && silent_for(now) >= timeouts_.heartbeat;
+}
+
+Hello::Hears LinkWatch::hears(Time now) const {
+  if (misses_hellos(now)) return Hello::Hears::nothing;
+  return prober_.session().has_gap() ? Hello::Hears::a_gap : Hello::Hears::all_in_order;
 }
 
 // The silence test needs a packet that goes unacknowledged, and an idle link has none.
@@ -130,12 +139,11 @@ void LinkWatch::on_pong(const Pong& pong, Time now) {
 void LinkWatch::on_heartbeat(Time now) {
   const std::uint64_t heard = prober_.router().bytes_in(prober_.link());
   if (std::exchange(bytes_heard_, heard) != heard) last_heard_ = now;
-  // On a slow real link an acknowledgement waits behind the neighbour's data, so it is not overdue
-  // while that data comes and the neighbour's hellos, which wait there too, do not.
-  const std::uint32_t received = prober_.session().received();
-  const bool has_received = std::exchange(packets_received_, received) != received;
-  if (has_received && now - last_hello_ >= timeouts_.late_hello()) last_backlog_ = now;
-  const Duration overdue_for = std::min(silence_.stuck_for(now), now - last_backlog_);
+  // On a slow real link an acknowledgement waits behind the neighbour's other packets, so it is not
+  // overdue while those come and the neighbour's hellos, which wait there too, do not.
+  if (last_heard_ - last_hello_ >= timeouts_.late_hello())
+    last_excused_ = std::max(last_excused_, last_heard_);
+  const Duration overdue_for = std::min(silence_.stuck_for(now), now - last_excused_);
   // The other end counts the link as up for as long as this one echoes it, even if this one does
   // not.
   const Duration useless_for = std::max(silent_for(now), overdue_for);
@@ -233,7 +241,7 @@ void LinkWatch::say_hello(Time now, Duration patience) {
                     .share = rate_.share(),
                     .is_retired = static_cast<std::uint8_t>(retired_),
                     .is_on_probation = static_cast<std::uint8_t>(state_ != LinkState::up),
-                    .misses_hellos = static_cast<std::uint8_t>(misses_hellos(now))};
+                    .hears = hears(now)};
   prober_.router().send_control({.kind = fabric::Kind::hello,
                                  .label = std::bit_cast<fabric::Label>(hello),
                                  .route = Route(prober_.link())},

@@ -30,6 +30,9 @@ namespace gridcast::membership {
 
 // It travels as a packet's label, so that an idle node allocates nothing.
 struct Hello {
+  // What the sender has lately had over this link.
+  enum class Hears : std::uint8_t { all_in_order, nothing, a_gap };
+
   std::uint64_t session = 0;
   std::uint64_t echo = 0;
   std::uint32_t number = 0;
@@ -37,7 +40,7 @@ struct Hello {
   Share share{};
   std::uint8_t is_retired = 0;
   std::uint8_t is_on_probation = 0;
-  std::uint8_t misses_hellos = 0;
+  Hears hears{};
 };
 
 class LinkWatch {
@@ -89,6 +92,7 @@ class LinkWatch {
   void greet(Time now);
   void say_hello(Time now, Duration patience);
   bool misses_hellos(Time now) const;
+  Hello::Hears hears(Time now) const;
   void send_keepalive();
   void on_pong(const Pong& pong, Time now);
   void note_loss(Time now);
@@ -119,9 +123,8 @@ class LinkWatch {
   std::uint32_t hellos_heard_ = 0;  // The number of the last one.
   std::uint64_t bytes_heard_ = 0;
   Time last_heard_;
-  std::uint32_t packets_received_ = 0;  // Of the session, which leaves out hellos and probes.
   Time last_hello_;
-  Time last_backlog_;  // When the neighbour's packets last came without its hellos.
+  Time last_excused_;  // When a missing acknowledgement was last known to be only in a queue.
   Time greeting_since_;
   int greetings_ = 0;  // Hellos that new connections have called for since then.
 };

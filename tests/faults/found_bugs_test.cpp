@@ -231,5 +231,31 @@ TEST(FoundBug, ARowThatIsSplitOffAgainBesideASlowLinkRunsOnePlan) {
   }
 }
 
+// Seconds of padding and probes gather on the slow link. Nobody acknowledges those, so the packet
+// behind them seemed to be stuck, and the nodes beyond the link were left out.
+TEST(FoundBug, ALinkThatIsBusyWithPaddingIsNotTakenForDead) {
+  for (const double share : {0.01, 0.02, 0.03}) {
+    for (const std::size_t bytes : {500'000, 2'000'000}) {
+      const sim::Setup setup{.first_map = Map({7, 1, false}),
+                             .emulated = false,
+                             .speed = {2e6, 2us},
+                             .patience = 600s};
+      sim::Simulation simulation(setup, [&](sim::Process& process) {
+        Communicator world = process.join();
+        Communicator twin = world.duplicate("twin").communicator.value();
+        std::vector<std::byte> edges(4 * bytes);
+        std::vector<std::byte> halos(4 * bytes);
+        Request halo =
+            world.start({.collective = Collective::halo, .input = edges, .output = halos});
+        std::vector<std::byte> message(bytes);
+        EXPECT_TRUE(twin.broadcast(std::span(message), 3)) << share << ' ' << bytes;
+        EXPECT_TRUE(halo.wait());
+      });
+      simulation.after(200ms, [&] { simulation.slow(link(1, 2), share); });
+      EXPECT_EQ(simulation.run(), std::nullopt);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace gridcast::faults
