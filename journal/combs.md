@@ -125,12 +125,24 @@ Median seconds a timestep, simulated, and the worst of ten draws made after the 
 | a mesh with one dead node | | | 6.33, and 6.66 in earlier draws |
 | 10 dead nodes and 4 cuts | | | median 5.95, worst 9.10; 6.60 and 7.68 in earlier draws |
 
+New draws at `bcdbfb3` gave 5.34 healthy, 5.57 with one dead node, 5.35 with a cut, 5.58 and 5.88 with two dead, 6.24 on `damaged.toml`,
+6.18 on a mesh, 6.21 with two rows cut apart and 5.55 with `port`. Only 9 of the draws with two dead in one row and 5 of the draws with two rows cut apart had finished in the time. The last three rows were not run again.
+
 **The mesh misses.** Its scatter and gather cross 31 machines in a line, and take 0.3 s more than on a torus. Its sum takes 2.52 as lines.
 Closed lines would gain about 0.2, but then one cut would take the sum to 5.2, so I kept the lines.
+Two more designs failed. Windows of 64 packets or more left the scatter as it was, and took the gather from 0.37 to 0.43 or more. The bucket
+algorithm, with rows four long rounds ahead, took 2.42 for the sum where combs took 2.50 in the same three draws, which is not enough.
 
 With many faults it is the sum that suffers, in 11 of 20 draws. Three of the four that I looked at had a hole and a cut in one row. A sum's
 order may not follow a cut, so the row's ring goes through the next machines at both gaps. In the worst, a cut ring closed over its own row,
-whose lighter flows gave way to it and were all relayed through the next machines. Routing should have weighed that.
+whose lighter flows gave way to it and were all relayed through the next machines. A toll for each link cannot show what
+they add up to, so routes without fights are now tried wherever fights overload a network. That sum then takes 3.5 s, and not 5.68. Of 150 other such
+maps, 9 are predicted to gain, by up to 2.7 s, and none to lose. Rows with both a hole and a cut still take 3 to 5 s.
+
+Without routers, a hole in the row next to the root's made some broadcasts' combs 550 deep, and `--dead 45` took 3.37 s. To save one share on one port,
+they opened ring after ring so that each went the whole way round. A layout that winds so far now counts as a failed pass. They are 77 deep,
+and predicted at 2.31 s where they were at 2.64.
+
 With `port` the broadcast takes the snake, which the model has 1% ahead of combs, and which noise puts 7% behind them.
 
 ## On 32 machines

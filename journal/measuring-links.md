@@ -95,6 +95,7 @@ only for the data, and a test showed that it put off dropping a link that stalls
 
 After the first fix, 256,000 schedules broke no promise. But 22 large ones ran past the campaign's limit of 120 s a batch, where none did at `7ce3f8c`.
 Alone, each passes in 1 to 4 minutes. The one that I profiled spent three quarters of that planning, mostly routes round slow links.
+That was [a bug](planning-time.md#the-minutes-were-a-bug), which made every simulated node plan for itself.
 
 **On a starved host, shares ran away.** `worn.toml --scale 40` on 8 cores has 128 processes on each. There the lossy node's links sank to 1% in
 five runs of five, with 19 to 26 maps, timesteps of up to 51 s, and nodes that lost their majority for a while ([raw](../results/slow-links/worn-on-8-cores.txt)).

@@ -62,22 +62,16 @@ at scale 32 cost little. A snake through a map's one link is slower on real proc
 The second half has that last miss again (1.057), and three sums whose cause was not looked for. `snake` lost to `tree-packing` on the
 map of dead ends (1.109) and on a mesh with ten deaths (1.055), both at scale 10. With 102 deaths at scale 32 it was the other way round (1.064).
 
-**Planning.** Laying one set of trees or combs takes 1 to 2.5 ms, and routing it about 1 ms. A sum with close rivals lays each of
-them, and then again with a cut. Two designs did not bring that under 10 ms:
+That race was not run again after the changes of [planning-time.md](planning-time.md), which alter the sums of a whole mesh and of a torus with holes.
 
-1. Cheaper walks, a bound that rules out packed trees between machines, and reusing combs. They are in, and change no plan. On a busy
-   machine `damaged.toml` with a row on each machine went from 14 to 8.5 ms, and a mesh from 20 to 11.
-2. No trial with a cut on a torus with routers, and none for a small gain. It left meshes as slow as they were, and gave a
-   sum with one dead node to `tree-packing`, so it is not in.
+**Planning** took 5 to 20 ms at first, and two designs did not bring it under 10: cheaper walks, and no trial with a cut on a torus with
+routers. The second gave a sum with one dead node to `tree-packing`, so it is not in. [planning-time.md](planning-time.md) has what worked.
 
 A reduction's bid is now kept from one map to the next while its members stay the same. That does nothing for the first map, or after a death.
 
 ## Known faults
 
-- On 1,024 processes that share 32 cores, 4fd8a1d is slower than 7ce3f8c, which had the old model. With one dead node, or on a mesh, the
-  first timestep takes 11% longer and the second 3%, with 30 to 38% more CPU. On a healthy torus the first takes 3% longer, and the median
-  is the same within its noise ([figures](../results/main-job/7ce3f8c-against-4fd8a1d.txt)). Planning may be the cause, since 20 ms in
-  each process is 0.6 s of such a machine, but that was not checked and much else changed between the two.
-- Without routers, a hole in the row next to the root's can make a broadcast's combs 470 deep (`--dead 45 --forwarding port
-  --placement rows`). The model sees it, and predicts 1.17 of the bound.
+- Without routers, a healthy torus with a row on each machine broadcasts along the snake. The model has it 1% ahead of combs, and under
+  noise it is 7% behind them. The likely cause is that a comb's trunk runs ahead of its rows, and a track cannot. That was not traced, and
+  the model counts a stall alike in both.
 - The model does not count the wait for a turn to borrow links.

@@ -5,24 +5,26 @@ miss. No run had a wrong result or a split outcome, nor a link conflict except u
 
 ## After a lasting fault
 
-[combs.md](combs.md) and [model-of-load.md](model-of-load.md) have each run. These overtake the older figures below for damage and for the planner.
+[combs.md](combs.md), [model-of-load.md](model-of-load.md) and [planning-time.md](planning-time.md) have each run. These overtake the older figures below for damage and for the planner.
 
 | | asked | `7ce3f8c` | now |
 | --- | --- | --- | --- |
-| Simulated between machines, in seconds: one dead; one cut | 5.7; 5.5 | 6.57; 5.83 | 5.58; 5.36 |
-| two dead in different rows; in one row | 5.9; 6.8 | 6.70; 8.25 | 5.55; 5.84 |
-| `damaged.toml`; two rows cut apart; `port` | 7.0; 7.0; 5.9 | 9.82; 9.90; 37 | 6.24; 6.45; 5.55 |
+| Simulated between machines, in seconds: one dead; one cut | 5.7; 5.5 | 6.57; 5.83 | 5.57; 5.35 |
+| two dead in different rows; in one row | 5.9; 6.8 | 6.70; 8.25 | 5.58; 5.88 |
+| `damaged.toml`; two rows cut apart; `port` | 7.0; 7.0; 5.9 | 9.82; 9.90; 37 | 6.24; 6.21 (of 5 draws, and 6.45 in ten earlier ones); 5.55 |
 | a mesh | 6.0 | 6.67 | **6.18** |
 | 32 machines, none of whose sets passed `check`: one dead node costs | 8% | 43% | 1 to 3% in the calmest set; **up to 28%** in others |
 | one cut costs | 8% | | 0 to 8% in a fairly calm set; **up to 33%** in others |
 | a machine comes back | one map, 7.5 s | two, 11.2 s | one, 5.3 and 5.7 s |
 | 256 machines without routers: a cut; a lost machine | 6 s | 6.1 to 6.5; 5.9 to 6.3 | 5.88; 5.89 |
 | `port` and a node on each machine, simulated: one cut; healthy | 1.08; 1.03 | 1.132; 1.009 | 1.078; 1.015 |
-| Planning a damaged map | 10 ms | about 2 ms | **5 to 20 ms** |
-| Choices within 5% of the fastest, on real processes | all | | **113 of 120**, worst 1.14 |
-| One host, timed alternately ([raw](../results/main-job/7ce3f8c-against-4fd8a1d.txt)): the healthy median; its first timestep | no worse | 1.066; 1.065 | 1.069; **1.097** |
-| one dead node: the first timestep; the second | no worse | 1.122; 1.121 | **1.250; 1.151** |
-| a mesh: the same | no worse | 1.174; 1.148 | **1.303; 1.179** |
+| Planning a damaged map | 10 ms | about 2 ms | 1 to 8 ms; with slow links 1 to **17** |
+| Choices within 5% of the fastest, on real processes | all | | **113 of 120**, worst 1.14, before the last changes to sums |
+| One host, medians of three alternate runs ([raw](../results/main-job/7ce3f8c-against-bcdbfb3.txt)): the first timestep; the second | no worse | 1.081; 1.065 | 1.071; 1.071 |
+| with one dead node | no worse | 1.114; 1.103 | **1.121**; 1.106 |
+| on a mesh | no worse | 1.141; 1.133 | **1.152**; 1.128 |
+
+Runs of one version differ by 1 to 4%, which is more than any of those last differences. But with a dead node the first timestep was the slower in all three pairs.
 
 ## The slowest 1%
 
