@@ -29,7 +29,7 @@ The cost model had three. Plans may not ask whether they are emulated, so each n
 | Packets large enough to outlast a late wake-up | yes | no: a socket's buffer does that |
 | The snake's leaves keep pace by the clock | yes | no: a low `bandwidth` must not slow real links |
 
-The 5 us is an estimate of two system calls, and was not measured on hardware. The price of the rule
-is that a `port` machine rehearsed with 1,024 processes on one host sends about twice the packets at
-full size, and 3.6 times at scale 10, and so may run out of CPU. Rehearse large ones with `--simulate`.
+The 5 us is an estimate of two system calls, and was not measured on hardware. A `port` machine
+rehearsed with 1,024 processes on one host then sent 3.6 times the packets at scale 10, and ran out of CPU.
+It now gets the larger ones if the placement says so ([slow-links.md](slow-links.md#the-worn-grid)).
 Real hardware that declares `router` gets the emulator's larger packets and its pacing.

@@ -3,6 +3,25 @@
 Ratios are to the bound, on 1,024 real processes at scale 10, unless a row says otherwise. **Bold** is a
 miss. No run had a wrong result or a split outcome, nor a link conflict except under `naive`.
 
+## A grid that wears out
+
+[slow-links.md](slow-links.md) and [measuring-links.md](measuring-links.md) have each run. Times are in seconds.
+
+| | asked | `7ce3f8c` | now |
+| --- | --- | --- | --- |
+| `worn.toml`'s slowest even timestep: `router` | 6, same digests | nearly all missed | 5.70, same digests |
+| `port` | 6, same digests | | 5.76 idle, before later changes; **6.48** with 16% of the host busy; **digests not compared** |
+| Simulated at full size, one link at 0.05 to 0.95: missed windows; later timesteps, up to 0.8 | 1; 1.03 of the better | up to 7.3 s | 0; 1.001 |
+| four lossy links; four at half | 5.1; 5.5 | 7.5 to 8.4; 8.8 | 4.87; 4.93 |
+| 8x8 kernel grid, `bandwidth` ten times wrong: the second timestep | within 3% | 10% more | within 1% |
+| a slow link; a cut | as with the right one | | within 2%; the same if too low, **5% more** if too high |
+| A slow port; a slow machine is named | in two timesteps | only by `bench` | both in the first, on network namespaces |
+| No map while healthy | 300; 20 beside compilers; 100 on 64 machines | | All three before the last changes to the detectors, on machines that **failed `check`**. Since then **197**, on 8x8 beside compilers. |
+| Links that damage 1% of packets, on a starved host | about 90% | | **60 to 70%** |
+| Simulated missed windows a day: all failures; slowness alone | | 2.1; 56 | 2.14; 0 |
+| Each deletion of a detector or an exemption | fails a test | none did | all do |
+| Lines of link health | fewer | 1,455 | **about 2,100** |
+
 ## After a lasting fault
 
 [combs.md](combs.md), [model-of-load.md](model-of-load.md) and [planning-time.md](planning-time.md) have each run. These overtake the older figures below for damage and for the planner.

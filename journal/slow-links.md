@@ -45,32 +45,51 @@ Seconds for a timestep after the one in which the fault struck, from `benchmarks
 
 | simulated | 8x8 at scale 10: `router` | `port` | 32x32 at full size: `router` | `port` |
 | --- | --- | --- | --- | --- |
-| healthy; the link cut | 4.74; 4.73 | 4.80; 4.99 | 4.82; 4.82 | 4.80; 5.10 |
-| one link at 0.05 | 4.74 | 4.99 | 4.82 | |
-| at 0.1 | 4.74 | 5.04 | | 5.07 |
-| at 0.3 | 4.74 | 4.95 | | |
-| at 0.5 | 4.74 | 4.80 | | |
-| at 0.7 | 4.74 | 4.80 | 4.82 | |
+| healthy; the link cut | 4.74; 4.73 | 4.80; 4.99 | 4.82; 4.82 | 4.81; 5.10 |
+| one link at 0.05 | 4.74 | 4.99 | 4.82 | 5.07 |
+| at 0.1 | 4.74 | 5.04 | 4.82 | 5.07 |
+| at 0.3 | 4.74 | 4.95 | 4.82 | 5.03 |
+| at 0.5 | 4.74 | 4.80 | 4.82 | 4.81 |
+| at 0.7 | 4.74 | 4.80 | 4.82 | 4.81 |
+| at 0.9, which is not mapped | | | 5.10 | 4.81 |
 | a node's four links lose a packet in 100 | 4.79 | 4.83 | 4.87 (was 7.5) | 4.85 (was 8.4) |
-| its four links at half | 4.77 | 4.83 | 4.93 (was 8.8) | 4.88 |
+| its four links at half | 4.77 | 4.83 | 4.93 (was 8.8) | 4.89 |
 
-On 8x8 no run missed a window, and every share up to 0.8 is within 1.1% of the better of keeping and cutting. A link at 0.9
-is not mapped, and costs 4.7% with routers. The full-size sweep was run only in part, for want of cores.
+At full size no run missed a window, not even in the timestep that was struck, which took at most 5.72 s. Every share up to 0.8 is within 0.1% of
+the better of keeping and cutting, or beats it. Each run had two timesteps. The sweep, the weeks and the worn grid with routers predate the last two changes to routing and planning.
 
-**`worn.toml` on 1,024 processes kept every even timestep's window in one run**, with routers on an idle host, at up to 5.88 s
-([raw](../results/slow-links/worn-router-idle.txt)). That has not been shown with `port`. Other work took 68 to 79% of the host in
-the earlier runs, and three of the four missed even their first, healthy timestep. Both runs with routers then finished no timestep for
-90 s or so, until they were stopped: starved nodes took good links for cut, and lost their majority again and again. That was
-[traced to the gauge of losses](measuring-links.md) and mended. A run after that, with 52% of the host busy, kept its even timesteps' windows until the kill,
-and then took 7.6 to 11.6 s. As far as they got, their digests were those
-of the kill alone. With
-`port` a timestep took 119 s of CPU, twice what it does with routers, since its packets are sized for nodes that have cores
-of their own.
+## The worn grid
 
-`benchmarks/worn-week` simulates weeks of failures on 16x16. Version `7ce3f8c` missed 2.1 windows a day over four weeks, with a
-p99 of 5.05 s, and 34 a day in a week with four cases of slowness. The same four weeks now give 2.1 and 5.09 s. They hold
-only one case of slowness, which the old threshold happened to judge rightly, so they show no gain. The week with four has not
-been run again.
+`benchmarks/worn-grid` runs `worn.toml` on 1,024 processes, and compares its digests with those of the kill alone.
+
+| | even timesteps, s | CPU seconds a timestep | digests |
+| --- | --- | --- | --- |
+| `router`, idle ([raw](../results/slow-links/worn-router.txt)) | 5.06 to 5.70 | 61 | all 52 the same |
+| the same with an earlier gauge of losses ([raw](../results/slow-links/worn-router-idle.txt)) | up to 5.88 | 57 | |
+| `port`, idle, with larger packets as the only change ([raw](../results/slow-links/worn-port-idle.txt)) | 5.39 to 5.76 | 77 | |
+| `port`, with 16% of the host busy ([raw](../results/slow-links/worn-port-host-16-percent-busy.txt)) | 5.61 to 5.86, but **6.09 and 6.48** after the kill | 67 | |
+
+**With `port`, the final code has not run on an idle host, and its digests were not compared with the kill alone**, for want of time there. `bench` found no wrong result.
+
+It does not hold on a busy host. With 52% of it busy and routers, even timesteps took 7.6 to 11.6 s after the kill. At 68 to 79%, three of four runs missed even their first, healthy timestep.
+
+With `port`, a timestep first took 119 s of CPU. A placement of one machine also stood for nodes that nobody had placed, so it got the small packets of real hardware.
+Larger packets for every such job took the simulated torus from 1.016 to 1.034 of its bound, and the mesh to 1.09. So a placement now knows whether anybody gave it, and only a launcher's one machine
+with over 256 nodes gets them.
+
+## Weeks and years
+
+`benchmarks/worn-week` simulates failures on 16x16, at published rates. Four weeks showed no gain over `7ce3f8c`, and the draw is the reason. Lasting slowness comes once a month, so they hold one case, which
+the old threshold happened to judge rightly. Their missed windows follow deaths, since a call that loses a member is made again. So slowness is now also drawn alone, for two years
+([raw](../results/slow-links/weeks.txt)):
+
+| missed windows a day; p99 in s | `7ce3f8c`: `router` | `port` | now: `router` | `port` |
+| --- | --- | --- | --- | --- |
+| four weeks of all failures | 2.14; 5.05 | 2.04; 5.27 | 2.14; 5.07 | did not finish |
+| 104 weeks of slowness alone, with 21 cases | 55.6; 4.85 | 57.8; 4.82 | 0; 4.86 | 0; 4.90 |
+| the worst of those weeks | 1,846; 7.26 | 2,342; 8.56 | 0; 4.95 | 0; 5.25 |
+
+With routers, six of the 21 cases used to miss every window until they were repaired. How long a repair takes is our guess, and the old figure is in proportion to it.
 
 ## Planning time
 
