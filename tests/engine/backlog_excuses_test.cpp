@@ -87,6 +87,19 @@ TEST_F(BackloggedLink, IsSlowIfTheTrainOnlyHoldsUpOtherData) {
   EXPECT_NEAR(verdict({.out = 0.75, .in = 0.75}, {.out = 0.8, .in = 0.8}).value_or(1), 0.1, 0.01);
 }
 
+TEST_F(BackloggedLink, IsExcusedIfItKeepsItsRateBesideATrainThatIsLittleFaster) {
+  EXPECT_EQ(verdict({.link = 0.4, .out = 0.75, .in = 0.75}, {.link = 0.4, .out = 0.85, .in = 0.85}),
+            std::nullopt);
+  EXPECT_GT(trains(), 0);
+}
+
+// A short train may only have slipped through a queue in one burst.
+TEST_F(BackloggedLink, IsNotBlamedForBeingOutrunByAShortTrain) {
+  EXPECT_TRUE(
+      verdict({.link = 0.01, .out = 0.75, .in = 0.75}, {.link = 0.01, .out = 0.8, .in = 0.8}));
+  EXPECT_EQ(trains(), 3);
+}
+
 // A link that a full port holds back must give some of its rate up to the train.
 TEST_F(BackloggedLink, IsExcusedByAFullSenderThatIsSlowerThanItsSetting) {
   EXPECT_EQ(verdict({.out = 0.5}, {.link = 0.08, .out = 0.55, .in = 0.55}), std::nullopt);
