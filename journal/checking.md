@@ -450,3 +450,59 @@ The audit's breach above had two causes, and a simulated pause during a recovery
   somebody only if the deadline was overdue by more than that, and otherwise leaves it to the next recovery. Believing only the leader's own deadline is simpler,
   but 32 rows that are late together would then need 32 recoveries.
 - A call's age was counted to the moment that its node froze, which differs widely among nodes when a recovery starts again. It is now counted to the latest survey.
+
+## An independent search for another such meeting
+
+Someone who wrote none of the system read all that had changed in the core since `7ce3f8c`, for any way in which members could come to
+different plans, routes or verdicts. **It found no second wrong result or hang.** It found one wrong blame, and several gaps in the checks.
+The checker also wrote the repairs and the new schedules, so those have had no independent check.
+
+**A missed deadline could still blame a rank that had called with all the others.** Each node counted a call's age to the moment that the survey
+reached it. When a stall held the survey up on its way to one node, that node's call looked old, and another was named as the last to call. It did so
+for 8 of 9 stalls of 150 to 950 ms, under a deadline of 100 ms. The leader now allows for the whole time that its survey took, so a name is never a guess.
+The price is that a late rank which called before the survey came goes unnamed if the survey takes over half the deadline to reach it. Ages had been
+on the clock that stops during a pause, which hid one case of this, and are now on the ordinary one.
+
+| what the checks shared or left out | what now covers it | result |
+| --- | --- | --- |
+| Every test of plans asked one planner for all members' programs. | `separate_planners_test.cpp` gives each member a planner with a past of its own, through three maps with cuts and rates. It compares programs, proves them and their reroutings, and compares the order of combining. | No difference in 54,000 trials up to 8x8, 27,000 more after planning was made faster, and 4,005 up to 14x14 |
+| No schedule made a subgroup, merged wake-ups, slowed a port or stalled one connection. Those of over 16 nodes shared their plans. | A third family of schedules does all of that, with up to six communicators at once. The older seeds draw what they did: 60 of them gave the same counts. | No complaint in 3,000 at first, 600 at `843180b` and 400 at `da6a5e2` |
+| The audit never split communicators off beside slow links with emulation off. | `churn-*` and `machines-churn-*` | No breach |
+| Two planted bugs no longer fitted the code. | They do again, and a test says when one does not. | All 17 are caught. The Spin models were not run again. |
+
+With the bug of the different maps put back, the new checks fail as follows. Each failure was a hang. The older link schedules failed 3 times in 1,000.
+
+| | with the plans' hash | without it |
+| --- | --- | --- |
+| The first 100 of the new schedules | 7 | 5 |
+| Four jobs of churn on real processes | 4 | 3 |
+
+The new schedules' own first hangs were the tester's mistake: ranks drew a subgroup from their parent's present members, of which they hear at different times.
+
+These held, by reading and in those runs:
+
+- **A deadline cannot go unreported for ever.** A verdict leaves it to the next recovery only if it is less overdue than the survey was long, and each
+  such recovery makes it more overdue by that much.
+- **Healthy members cannot differ in their plans' hash.** It follows from the agreed map on which the call began, and from the call. It leaves
+  out routes and lanes, so it would not notice planners that differ only in those. The test of separate planners would.
+- **A rank that has come back** always fails in `subgroup()`, and then finds the subgroup with `reopen()`. The new schedules demand the failure after every restart.
+- Not mended: two threads of one rank that open the same subgroup at once would share one call's number, by reading. The header forbids using a name twice.
+
+Each fault test that changed after `c88482e` was judged too. None was deleted.
+
+| changed test | verdict |
+| --- | --- |
+| The two excuses of a backlogged link by a full port, in which the link now yields some of its rate | They follow the new rule, and each still fails without its excuse. But two of that rule's three conditions could be deleted with no test of backlogs failing. Each now has one. |
+| A campaign's limit, now 120 s of CPU where it was 120 s by the clock | As strict. A schedule is one thread that never waits, and one that blocks is still ended by the clock. |
+| A cache of plans for each node; the hash of every packet | Stricter, and no change unless asked for. |
+
+The whole audit was then played again, at a load of 70 to 200:
+
+| commit | jobs | successful returns | long successes, and those struck midway | breaches |
+| --- | --- | --- | --- | --- |
+| `843180b` | 160 | 963,035 | 12,543; 1,708 | none |
+| `843180b` | one of 1,024 processes, on an idle machine | 30,278 | 24; 8 | none |
+| `da6a5e2`, after one more change to link health | 21 with troubled links | 225,010 | 2,116; 141 | none |
+
+5,251 float sums had the same bits as in another job, and all 51 forged records were noticed. Not covered: real machines and their separate
+clocks, the sanitizers, and the other six jobs of 256 and 1,024 processes.
