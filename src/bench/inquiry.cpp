@@ -220,6 +220,8 @@ class Inquiry {
   std::string slowest_step_text(const TimestepResult& timestep) const {
     const auto lost = [](const StepResult& step) { return step.seconds - step.bound_seconds; };
     const auto worst = std::ranges::max_element(timestep.steps, {}, lost);
+    // Real links may be faster than the rate that the bounds assume.
+    if (lost(*worst) <= 0) return "no step took longer than its bound";
     return fmt::format("the {} took {} over its bound",
                        name_in(kOpNames, workload_.steps.at(worst - timestep.steps.begin()).op),
                        time_text(lost(*worst)));
