@@ -506,3 +506,25 @@ The whole audit was then played again, at a load of 70 to 200:
 
 5,251 float sums had the same bits as in another job, and all 51 forged records were noticed. Not covered: real machines and their separate
 clocks, the sanitizers, and the other six jobs of 256 and 1,024 processes.
+
+## A million schedules with rates that change
+
+At `843180b`, on 20 virtual machines ([raw](../results/slow-links/schedules.txt)), 1,000,000 schedules struck 1.5 million changes of a link's rate. Meanwhile 60 jobs
+of real processes took 6,000 faults, with emulation on and off, and drew no complaint ([raw](../results/slow-links/real-faults.txt)). No schedule gave a wrong result, but **20 failed**:
+
+| | what happened | |
+| --- | --- | --- |
+| 1,003,258,439 | Two healthy nodes were left out, behind a real link at 3% of its rate. | Mended. |
+| 1,003,027,653 | A sum over a link of 40 kB/s, the only way, ended 10 s after the test's limit of 357 s. Its result was exact. | **Still fails.** |
+| 18 on 16x16 or more | Their batches ran out of CPU time. Alone, each ended with no complaint, in 47 to 213 s. The one that I read made 1,385 calls on 287 nodes, twice. | **Still too long.** |
+
+**The needless eviction.** A link is given up when its oldest packet has gone unacknowledged for 3 s. But padding and probes are never acknowledged, and seconds of them
+had gathered ahead of that packet. I first excused a link while padding was arriving. That passed the seed, but a scenario at 1% of the rate still failed, on
+a queue of nothing but pings. The rule that covers both needs no counter: every packet shows how many numbered ones went before it, so a neighbour that hears this end and sees no gap
+has lost nothing. Its hellos now say so. After that change, 45,000 more schedules and 1,000 real faults drew no complaint, though one more batch ran out of CPU time.
+
+**The slow sum.** The test allows what the bytes need to cross the link once, and a fixed slack. A ring on three nodes crosses it 4/3 times. On healthy links the ring is 1.5 times as fast
+as any rival there, and a sum's order may not depend on measured rates, so the planner is right to keep it. I left the limit too, since a wider one would excuse every slow sum.
+The limit on CPU time stays as well: the 22 seeds that had overrun it before were a symptom of the bug with two maps.
+
+I wrote none of the last independent check's own changes, and read its fix to the blame for deadlines and its change to `subgroups_agree`. Both are sound.

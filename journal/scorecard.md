@@ -10,7 +10,7 @@ miss. No run had a wrong result or a split outcome, nor a link conflict except u
 | | asked | `7ce3f8c` | now |
 | --- | --- | --- | --- |
 | `worn.toml`'s slowest even timestep: `router` | 6, same digests | nearly all missed | 5.70, same digests |
-| `port` | 6, same digests | | 5.76 idle, before later changes; **6.48** with 16% of the host busy; **digests not compared** |
+| `port` | 6, same digests | | 5.66, same digests; **6.48** with 16% of the host busy |
 | Simulated at full size, one link at 0.05 to 0.95: missed windows; later timesteps, up to 0.8 | 1; 1.03 of the better | up to 7.3 s | 0; 1.001 |
 | four lossy links; four at half | 5.1; 5.5 | 7.5 to 8.4; 8.8 | 4.87; 4.93 |
 | 8x8 kernel grid, `bandwidth` ten times wrong: the second timestep | within 3% | 10% more | within 1% |
@@ -20,6 +20,7 @@ miss. No run had a wrong result or a split outcome, nor a link conflict except u
 | Links that damage 1% of packets, on a starved host | about 90% | | **60 to 70%** |
 | Simulated missed windows a day: all failures; slowness alone | | 2.1; 56 | 2.14; 0 |
 | Each deletion of a detector or an exemption | fails a test | none did | all do |
+| Seeded schedules; real faults | 1,000,000; 5,000 pass | | **20 failed**: one needless eviction, since mended, one slow sum and 18 that need more CPU ([checking.md](checking.md)); 7,000 pass |
 | Lines of link health | fewer | 1,455 | **about 2,100** |
 
 ## After a lasting fault
@@ -30,7 +31,7 @@ miss. No run had a wrong result or a split outcome, nor a link conflict except u
 | --- | --- | --- | --- |
 | Simulated between machines, in seconds: one dead; one cut | 5.7; 5.5 | 6.57; 5.83 | 5.57; 5.35 |
 | two dead in different rows; in one row | 5.9; 6.8 | 6.70; 8.25 | 5.58; 5.88 |
-| `damaged.toml`; two rows cut apart; `port` | 7.0; 7.0; 5.9 | 9.82; 9.90; 37 | 6.24; 6.21 (of 5 draws, and 6.45 in ten earlier ones); 5.55 |
+| `damaged.toml`; two rows cut apart; `port` | 7.0; 7.0; 5.9 | 9.82; 9.90; 37 | 6.24; 6.45; 5.55 |
 | a mesh | 6.0 | 6.67 | **6.18** |
 | 32 machines, none of whose sets passed `check`: one dead node costs | 8% | 43% | 1 to 3% in the calmest set; **up to 28%** in others |
 | one cut costs | 8% | | 0 to 8% in a fairly calm set; **up to 33%** in others |
@@ -39,6 +40,7 @@ miss. No run had a wrong result or a split outcome, nor a link conflict except u
 | `port` and a node on each machine, simulated: one cut; healthy | 1.08; 1.03 | 1.132; 1.009 | 1.078; 1.015 |
 | Planning a damaged map | 10 ms | about 2 ms | 1 to 8 ms; with slow links 1 to **17** |
 | Choices within 5% of the fastest, on real processes | all | | **113 of 120**, worst 1.14, before the last changes to sums |
+| Simulated choices within 10% of the fastest | 99% | | 99.08% of 2,185, the worst 1.29 |
 | One host, medians of three alternate runs ([raw](../results/main-job/7ce3f8c-against-bcdbfb3.txt)): the first timestep; the second | no worse | 1.081; 1.065 | 1.071; 1.071 |
 | with one dead node | no worse | 1.114; 1.103 | **1.121**; 1.106 |
 | on a mesh | no worse | 1.141; 1.133 | **1.152**; 1.128 |

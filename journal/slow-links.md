@@ -66,10 +66,9 @@ the better of keeping and cutting, or beats it. Each run had two timesteps. The 
 | --- | --- | --- | --- |
 | `router`, idle ([raw](../results/slow-links/worn-router.txt)) | 5.06 to 5.70 | 61 | all 52 the same |
 | the same with an earlier gauge of losses ([raw](../results/slow-links/worn-router-idle.txt)) | up to 5.88 | 57 | |
+| `port`, idle ([raw](../results/slow-links/worn-port.txt)) | 5.44 to 5.66 | 82 | all 52 the same |
 | `port`, idle, with larger packets as the only change ([raw](../results/slow-links/worn-port-idle.txt)) | 5.39 to 5.76 | 77 | |
 | `port`, with 16% of the host busy ([raw](../results/slow-links/worn-port-host-16-percent-busy.txt)) | 5.61 to 5.86, but **6.09 and 6.48** after the kill | 67 | |
-
-**With `port`, the final code has not run on an idle host, and its digests were not compared with the kill alone**, for want of time there. `bench` found no wrong result.
 
 It does not hold on a busy host. With 52% of it busy and routers, even timesteps took 7.6 to 11.6 s after the kill. At 68 to 79%, three of four runs missed even their first, healthy timestep.
 
