@@ -22,10 +22,9 @@ include(cmake/Layers.cmake)
 include(cmake/PcFiles.cmake)
 
 # Lowest first: a folder may use only those before it.
-foreach(folder grid plan fabric membership engine client observe runtime sim history launch bench report check cli)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
-    add_subdirectory(src/${folder})
-  endif()
+foreach(folder base os grid plan verifier fabric membership engine client observe config transport
+        bootstrap runtime sim history launch workload bench report check cli)
+  add_subdirectory(src/${folder})
 endforeach()
 
 add_subdirectory(src/bindings)

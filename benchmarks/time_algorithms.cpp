@@ -13,12 +13,12 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "bench/step.hpp"
+#include "config/settings.hpp"
 #include "engine/roles.hpp"
-#include "plan/bidding.hpp"
-#include "runtime/settings.hpp"
+#include "plan/estimates.hpp"
 #include "sim/provenance.hpp"
 #include "sim/simulation.hpp"
+#include "workload/step.hpp"
 
 namespace gridcast {
 namespace {
@@ -37,11 +37,11 @@ void require(const Outcome& outcome) {
 class Question {
  public:
   explicit Question(const json& asked)
-      : settings_(runtime::read_settings(asked.at("settings"))),
+      : settings_(config::read_settings(asked.at("settings"))),
         members_(settings_.first_map().live_nodes()) {
     for (const NodeId node : asked.value("left_out", json::array())) std::erase(members_, node);
-    const auto* op = std::ranges::find(bench::kOpNames, asked.at("op").get<std::string>());
-    problem_ = {.collective = static_cast<Collective>(op - bench::kOpNames.begin()),
+    const auto* op = std::ranges::find(workload::kOpNames, asked.at("op").get<std::string>());
+    problem_ = {.collective = static_cast<Collective>(op - workload::kOpNames.begin()),
                 .bytes = asked.at("bytes"),
                 .element = kElement,
                 .root = asked.at("root")};
@@ -56,24 +56,25 @@ class Question {
   }
 
   // Some algorithms bid only when they are asked for.
-  json bids() const {
-    plan::Site site{.map = settings_.first_map(),
-                    .members = members_,
-                    .speed = settings_.speed,
-                    .forwarding = settings_.forwarding,
-                    .algorithms = settings_.algorithms,
-                    .placement = settings_.placement};
-    site = plan::as_planned(std::move(site));
-    json bids = json::array({winning_bid(site)});
+  json estimates() const {
+    plan::CommTopology topology{.map = settings_.first_map(),
+                                .members = members_,
+                                .speed = settings_.speed,
+                                .forwarding = settings_.forwarding,
+                                .algorithms = settings_.algorithms,
+                                .placement = settings_.placement};
+    topology = plan::as_planned(std::move(topology));
+    json estimates = json::array({winning_estimate(topology)});
     for (const std::string_view name : plan::algorithm_names(problem_.collective)) {
-      site.algorithms[problem_.collective] = name;
-      json bid = winning_bid(site);
-      if (bid.at("algorithm") == name && bids.front().at("algorithm") != name) bids.push_back(bid);
+      topology.algorithms[problem_.collective] = name;
+      json estimate = winning_estimate(topology);
+      if (estimate.at("algorithm") == name && estimates.front().at("algorithm") != name)
+        estimates.push_back(estimate);
     }
-    std::sort(bids.begin() + 1, bids.end(), [](const json& one, const json& other) {
+    std::sort(estimates.begin() + 1, estimates.end(), [](const json& one, const json& other) {
       return one.at("predicted") < other.at("predicted");
     });
-    return bids;
+    return estimates;
   }
 
   json simulate(Duration late, Duration limit) {
@@ -131,13 +132,14 @@ class Question {
     return placement.machines() > 1 ? placement.bytes_per_second(settings_.speed) : 0;
   }
 
-  json winning_bid(const plan::Site& site) const {
+  json winning_estimate(const plan::CommTopology& topology) const {
     const bool combines = plan::combines(problem_.collective);
-    const plan::Bid bid = plan::winning_bid(
-        combines ? plan::Ground::for_reductions(site) : plan::Ground(site), problem_);
-    return {{"algorithm", bid.algorithm->name},
-            {"predicted", bid.prediction.seconds()},
-            {"packet", bid.prediction.packet_bytes}};
+    const plan::Estimate estimate = plan::winning_estimate(
+        combines ? plan::PlanContext::for_reductions(topology) : plan::PlanContext(topology),
+        problem_);
+    return {{"algorithm", estimate.algorithm->name},
+            {"predicted", estimate.prediction.seconds()},
+            {"packet", estimate.prediction.packet_bytes}};
   }
 
   std::vector<std::size_t> block_counts() const {
@@ -169,14 +171,14 @@ class Question {
             .counts = counts};
   }
 
-  runtime::Settings settings_;
+  config::Settings settings_;
   std::vector<NodeId> members_;
   plan::Problem problem_;
 };
 
 json answer(const json& asked) {
   Question question(asked);
-  if (!asked.contains("simulate")) return question.bids();
+  if (!asked.contains("simulate")) return question.estimates();
   const json& how = asked.at("simulate");
   return question.simulate(duration_of(how.at("late")), duration_of(how.at("limit")));
 }

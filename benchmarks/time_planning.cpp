@@ -1,4 +1,4 @@
-// What one node spends on planning after a new map: its seating, its commit trees and its program
+// What one node spends on planning after a new map: its rank map, its commit trees and its program
 // for each step of a workload, with nothing remembered. It prints milliseconds of CPU.
 //
 //   time-planning workloads/stratus-forge.toml scale=10 dead=530 forwarding=port
@@ -10,9 +10,9 @@
 #include <numeric>
 #include <sstream>
 
-#include "bench/casting.hpp"
-#include "bench/workload.hpp"
 #include "engine/problem.hpp"
+#include "workload/call_params.hpp"
+#include "workload/workload.hpp"
 
 namespace gridcast {
 namespace {
@@ -30,7 +30,7 @@ struct Lap {
   double milliseconds = 0;
 };
 
-std::vector<Lap> plan_afresh(const bench::Workload& workload, NodeId node) {
+std::vector<Lap> plan_afresh(const workload::Workload& workload, NodeId node) {
   std::vector<Lap> laps;
   const auto time = [&](const auto& work) {
     const double start = cpu_milliseconds();
@@ -43,26 +43,26 @@ std::vector<Lap> plan_afresh(const bench::Workload& workload, NodeId node) {
                                   .forwarding = workload.forwarding,
                                   .speed = workload.speed,
                                   .placement = workload.placement};
-  std::optional<engine::Seating> seating;
+  std::optional<engine::RankMap> rank_map;
   time([&] {
-    seating.emplace(config, workload.map, engine::RankList(world));
-    seating->trees.calls(node);
-    seating->trees.commits(node);
+    rank_map.emplace(config, workload.map, engine::RankList(world));
+    rank_map->trees.calls(node);
+    rank_map->trees.commits(node);
     return "seating";
   });
-  const bench::Script script{.seed = workload.seed, .steps = workload.steps};
-  const std::vector<Rank> members = seating->members.expand();
+  const workload::Script script{.seed = workload.seed, .steps = workload.steps};
+  const std::vector<Rank> members = rank_map->members.expand();
   for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
-    const bench::Step& step = workload.steps[number];
+    const workload::WorkloadStep& step = workload.steps[number];
     if (!step.moves_data()) continue;
-    const bench::Casting call{script, {.step = number}, {workload.map.shape()}, members};
-    const engine::Issue issue = call.issue();
-    time([&] { return seating->planner.program(problem_of(issue, *seating), node).algorithm; });
+    const workload::CallParams call{script, {.step = number}, {workload.map.shape()}, members};
+    const engine::CollectiveArgs issue = call.issue();
+    time([&] { return rank_map->planner.program(problem_of(issue, *rank_map), node).algorithm; });
   }
   return laps;
 }
 
-void report(const bench::Workload& workload) {
+void report(const workload::Workload& workload) {
   const std::vector<NodeId> nodes = workload.map.live_nodes();
   std::vector<std::vector<Lap>> trials;
   for (std::size_t trial = 0; trial < kTrials; ++trial) {
@@ -103,7 +103,7 @@ void slow_down(Map& map, const std::string& links) {
 
 int main(int count, char** words) try {
   if (count < 2) throw std::invalid_argument("usage: time-planning WORKLOAD [SETTING=VALUE]...");
-  gridcast::bench::Overrides overrides;
+  gridcast::workload::Overrides overrides;
   for (const std::string word : std::span(words + 2, words + count)) {
     const std::size_t equals = word.find('=');
     overrides.settings[word.substr(0, equals)] = word.substr(equals + 1);
@@ -112,7 +112,7 @@ int main(int count, char** words) try {
     overrides.scale = std::stoul(scale.mapped());
   }
   const auto slow = overrides.settings.extract("slow");
-  gridcast::bench::Workload workload = gridcast::bench::read_workload(words[1], overrides);
+  gridcast::workload::Workload workload = gridcast::workload::read_workload(words[1], overrides);
   if (slow) gridcast::slow_down(workload.map, slow.mapped());
   gridcast::report(workload);
 } catch (const std::exception& error) {

@@ -15,18 +15,39 @@ if(GRIDCAST_SANITIZE STREQUAL thread)
   add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>)
 endif()
 
-# gridcast_layer(NAME [USES targets...]) makes the target gridcast_NAME from every source below the
-# current folder. Its headers are "NAME/file.hpp", and only targets that use it can include them.
+# gridcast_check_includes(TARGET [layers...]) fails TARGET's build if a file below the current folder
+# includes a header of any other layer. Include paths alone cannot do that, since a layer needs the
+# paths of all that its headers include in turn.
+function(gridcast_check_includes target)
+  file(GLOB_RECURSE files CONFIGURE_DEPENDS *.cpp *.hpp)
+  set(script ${PROJECT_SOURCE_DIR}/cmake/check-includes)
+  add_custom_command(OUTPUT ${target}.includes DEPENDS ${script} ${files} VERBATIM
+    COMMAND sh ${script} ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR} ${ARGN}
+    COMMAND ${CMAKE_COMMAND} -E touch ${target}.includes)
+  add_custom_target(${target}_includes DEPENDS ${target}.includes)
+  add_dependencies(${target} ${target}_includes)
+endfunction()
+
+# gridcast_layer(NAME [USES layers...] [LIBRARIES others...]) makes the target gridcast_NAME from
+# every source below the current folder. Its headers are "NAME/file.hpp". It may include only those
+# and the headers of the layers that it names, which must be lower ones.
 function(gridcast_layer name)
-  cmake_parse_arguments(PARSE_ARGV 1 layer "" "" USES)
+  cmake_parse_arguments(PARSE_ARGV 1 layer "" "" "USES;LIBRARIES")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
-  set(window ${PROJECT_BINARY_DIR}/layers/${name})
-  file(MAKE_DIRECTORY ${window})
-  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${window}/${name} SYMBOLIC)
+  set(headers ${PROJECT_BINARY_DIR}/layers/${name})
+  file(MAKE_DIRECTORY ${headers})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${headers}/${name} SYMBOLIC)
   add_library(gridcast_${name} STATIC ${sources})
-  target_include_directories(gridcast_${name} PUBLIC ${window} ${PROJECT_SOURCE_DIR}/include)
-  target_link_libraries(gridcast_${name} PUBLIC ${layer_USES})
+  target_include_directories(gridcast_${name} PUBLIC ${headers} ${PROJECT_SOURCE_DIR}/include)
+  foreach(lower ${layer_USES})
+    if(NOT TARGET gridcast_${lower})
+      message(FATAL_ERROR "The layer ${name} may not use ${lower}, which is not below it")
+    endif()
+    target_link_libraries(gridcast_${name} PUBLIC gridcast_${lower})
+  endforeach()
+  target_link_libraries(gridcast_${name} PUBLIC ${layer_LIBRARIES})
+  gridcast_check_includes(gridcast_${name} ${name} ${layer_USES})
 endfunction()
 
 # gridcast_tests(NAME [USES targets...]) makes one GoogleTest program of the folder's *_test.cpp.

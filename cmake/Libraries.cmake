@@ -18,3 +18,6 @@ set(Python_ROOT_DIR /usr CACHE PATH "Where the Python to build for is installed"
 
 # Asio chooses its allocator by which standard headers came before it, so files would disagree.
 add_compile_definitions(ASIO_DISABLE_STD_ALIGNED_ALLOC)
+
+find_library(SODIUM_ARCHIVE libsodium.a REQUIRED)
+find_library(CRYPTO_ARCHIVE libcrypto.a REQUIRED)

@@ -68,7 +68,7 @@ roots, up to 3 ranks a node, every step and fault), with their histories checked
   About 1 in 1,000 still does: damage has made rows unequal, or the rank that began first was killed.
 - **A node admitted while the others were leaving** was given a communicator that they had closed.
   That was the engine's bug, and is fixed.
-- **A crash** of such a late node's further ranks: the benchmark took the last map of empty
+- **A crash** of such a late node's local ranks: the benchmark took the last map of empty
   statistics.
 
 No run gave a wrong result, a split outcome or a conflict.

@@ -34,7 +34,7 @@ for a timer of 200 ms or more, which turns a short stop into a long stall.
 | A shorter timer, or a fixed rate for each link | One socket option. | Both [were tried](full-size.md): the first had the worst tail of all, and the second slows the scatter. |
 | **A window that the connections share** | No loss, no copy, no further process. Each link keeps its own socket, keys and failures. | Acknowledgements must be polled for. |
 
-The window is a table in shared memory (`src/runtime/shared_window.hpp`). In the throwaway program
+The window is a table in shared memory (`src/transport/shared_window.hpp`). In the throwaway program
 ([raw](../results/between-machines/plain-tcp-with-a-window.txt)) it removed every timeout at each size tried.
 But 0.6 MB could not carry the rate on two pairs, and 1 MB was slow to catch up after a stop.
 

@@ -47,7 +47,7 @@ ever returned a wrong byte.
 | 5 | 1 in 20,000 | A node admitted as the job ended sent data through a closed router, and hit an assertion. | Nothing advances once the job has ended. |
 | 6 | 1 in 20,000 | A leaving node whose mapped links were gone left at once, though a cut link had healed, and cost the others their majority. | It counts cut links too. |
 | 7 | 1 in 20,000, once schedules hunted leaders | A node was evicted 10 ms after it was last in reach, because its only way was through a node that an old vote had just evicted. | A neighbour that was lately left out counts as not yet silent. |
-| 8 | real processes, 9 of 75 short jobs | On a node's further rank, `test()` said that N was open while N+1's bytes had landed. N's outcome was still in the socket. | `test()` drains the socket first. |
+| 8 | real processes, 9 of 75 short jobs | On a node's local rank, `test()` said that N was open while N+1's bytes had landed. N's outcome was still in the socket. | `test()` drains the socket first. |
 | 9 | the fuzzer | The fix for 1 could admit a node with no world, given a verdict that made no sense. | The world is always given. |
 
 **One hang is not proved explained.** A real job on a 4x5 mesh stopped for good after its 150 faults,
@@ -212,7 +212,7 @@ Later, `long-no-new-map` once missed its aim, as none of its four resets lost da
 **After the last fix**, at `6bf189e`, `audit/run --small --chaos 2` found no breach in 115 jobs, with 1.1
 million successful returns and 11,213 long successes. It took 4 min 16 s at a load of 130 to 210. Twelve
 more ways to exit with a call open each failed the call with "left": from the main thread, another thread or
-a signal handler, on a first or a further rank, with a static buffer from before or after `join()`. The
+a signal handler, on a node leader or a local rank, with a static buffer from before or after `join()`. The
 jobs of 256 and 1,024 processes were not repeated.
 
 ## A million schedules, with links that fail
@@ -367,7 +367,7 @@ most requests. Without the halt at `exit()`, 30 of 89 endings still fail.
 These held: C calls from exit handlers, thread keys' destructors and destructor functions; ending by `error()`, by two `exit`s
 at once, from a terminate handler, a `SIGSEGV` handler or an alternate stack, after `siglongjmp`, and by `pthread_exit` or
 `pthread_cancel`; 14 polymorphic Fortran buffers; 7 pairs of different built-in MPI operations or types; each of 150
-allocations failing, on a first and a further rank; and a row that missed deadlines beside a column's sum (0.22 s, from 0.21).
+allocations failing, on a node leader and a local rank; and a row that missed deadlines beside a column's sum (0.22 s, from 0.21).
 
 Not mended: the limits at the end of [endings.md](endings.md), and Ctrl-C in Python's `join()`, which waits until that returns.
 Strangers on the network were left to the existing tests.

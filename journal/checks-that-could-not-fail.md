@@ -8,7 +8,7 @@ checks stayed green whatever happened.
 | Conflicts with emulation off | Every tool printed 0, though a real link has no queue of ours to count at. | "not measured", null in JSON, and no sample for Prometheus. |
 | A port four times too fast | 0.71 of the bound, and exit code 0. | `bench` exits with 1: three of the main job's four steps beat their bounds on 4x4. |
 | Payload in the control lane | Unnoticed. | The router asserts on sending it, and takes it for a lost packet on receipt. |
-| `gridcast plan` | Posed its own problem, and split a broadcast between bytes where the engine splits between elements. | Both use `engine::problem_of` and `engine::Seating`. |
+| `gridcast plan` | Posed its own problem, and split a broadcast between bytes where the engine splits between elements. | Both use `engine::problem_of` and `engine::RankMap`. |
 
 `tools/plant-bugs` plants the second and third, and demands that `bench` and the tests each fail.
 

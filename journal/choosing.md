@@ -78,8 +78,8 @@ borrow links, which wake late at every hop whatever the schedule.
 ## Planning time
 
 After a fault every node replans at once, so with 32 nodes on a core each millisecond costs the job 32.
-Bids are now worked out in steps, and only while they lead (`src/plan/bidding.hpp`). Milliseconds of CPU
-for a seating and the main job's four programs at 32x32, from `time-planning`, on a busy machine:
+Bids are now worked out in steps, and only while they lead (`src/plan/estimates.hpp`). Milliseconds of CPU
+for a rank map and the main job's four programs at 32x32, from `time-planning`, on a busy machine:
 
 | map | `router`: before | now | `port`: before | now |
 | --- | --- | --- | --- | --- |

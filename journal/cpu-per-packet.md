@@ -22,11 +22,11 @@ Each line adds to those above it. Zen 3 figures within a line are from one run, 
 
 | change | Zen 3 | Zen 5 |
 | --- | --- | --- |
-| Non-temporal stores to the output (`fabric/streaming_copy.hpp`) | 125 to 116 | 46.5 to 43.6 |
+| Non-temporal stores to the output (`base/streaming_copy.hpp`) | 125 to 116 | 46.5 to 43.6 |
 | The same into links | 116 to 101 | 43.6 to 40.1 |
 | A sum writes over the packet that brought its operand | the sum: 66 to 59 | |
 | A forwarded packet keeps its checksum | not measured alone | |
-| A list of cache lines, prefetched on waking (`fabric/working_set.hpp`) | 86.8 to 83.4 | 42.6 to 37.6 |
+| A list of cache lines, prefetched on waking (`base/working_set.hpp`) | 86.8 to 83.4 | 42.6 to 37.6 |
 | A payload is checked when it is used | 83.4 to 79.4 | 37.6 to 37.3 |
 | An arrival waits for the wake-up that the sending port needs anyway | the sum: 36 to 31.7 | |
 | Heartbeats and ticks wait up to 10 ms for one | 71.3 to 68.6 | |

@@ -89,7 +89,7 @@ A relayed ring doubles a sum's time. Maps on which that happened:
 | negotiated, rings before tracks | 3 of 500 | 13 of 200 | 22 of 100 |
 | a ring that a relay displaces may negotiate again | 1 of 500 | 2 of 200 | 16 of 100 |
 | the same, with stacked rings | 4 of 2,000 | 4 of 200 | 32 of 100 |
-| **and couriers** | **0 of 2,000** | **0 of 200** | **4 of 100** |
+| **and forwarders** | **0 of 2,000** | **0 of 200** | **4 of 100** |
 
 All the failures that I drew were dead ends made by a cut, which both a ring and a track must enter.
 One cut at a mesh's corner is enough. Now the ring's sender takes the track's bytes in with its own.

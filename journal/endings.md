@@ -24,7 +24,7 @@ the thread that made the call, and so by reasoning not a watchdog's own `thread_
 handler that a watchdog's `exit()` runs. The campaign has both. It also leaks 48 bytes a call.
 
 But every way out passes through one call instruction at the end of glibc's `exit()`, or its twin in
-`quick_exit()`. `join()` redirects those (`runtime/exit_hook.hpp`), so nothing can run first, and there is no
+`quick_exit()`. `join()` redirects those (`os/exit_hook.hpp`), so nothing can run first, and there is no
 order to win. A call pays nothing for it. The price is code for each processor, and a library that changes
 another's. Where it cannot, `join()` refuses, since a silent fallback would be the old hole.
 
@@ -84,7 +84,7 @@ These are medians of a sum on 2x2, taken in turns on a busy machine, in microsec
 | Loopback TCP | 302; 294; 299 | 687; 679; 688 | 3,482; 3,538; 3,759 | 20,036; 20,392; 26,764 |
 
 A call that uses an open request's output would now read stale bytes, so it is refused, as MPI forbids it. It was never
-sound: two sums in place, on nodes of two ranks, gave 10 for 16 as a success, since further ranks copy as they call.
+sound: two sums in place, on nodes of two ranks, gave 10 for 16 as a success, since local ranks copy as they call.
 
 ## The rest
 
@@ -130,5 +130,5 @@ Once requests worked on copies, 2,064 jobs again had no wrong success and no han
 - An exception can still destroy what the program's own code refers to: a table that a custom operation has captured by
   reference, or the buffer of another thread's blocking call. Each gave a wrong success in 3 of 3 jobs that aimed at it.
   They are dangling references in the program, and the library can copy neither for free.
-- Throwing from a signal handler, through a further rank's wait, breaks glibc's condition variable, and hangs that node.
+- Throwing from a signal handler, through a local rank's wait, breaks glibc's condition variable, and hangs that node.
 - Two copies of the library cannot both hook one process. The second one's `join()` refuses.

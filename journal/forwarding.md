@@ -9,7 +9,7 @@ unpaced. Nobody saw that one dead node nearly triples a timestep until it was ru
 ## What was decided
 
 - `forwarding` is all that a plan knows of the machine, besides its bandwidth and latency.
-  `plan::Site` has no field for emulation, so no plan can come to depend on it.
+  `plan::CommTopology` has no field for emulation, so no plan can come to depend on it.
 - **The fabric charges relays, whatever the plan says.** With `port`, every data packet of more than
   one hop takes each port on its way. Trusting plans to mark their relays would have worked today, but
   a plan that forgot would then be faster in rehearsal than on hardware.

@@ -18,7 +18,7 @@ Saving a page only before it is overwritten would not do. A writer keeps views o
 a link loses them, and those must not change. So a page is saved before it is read as well, and the node reads only
 the copy.
 
-A node's further ranks still copy first. They are other processes, so the node's one thread would have to
+A node's local ranks still copy first. They are other processes, so the node's one thread would have to
 fetch each page and write it back, where they now copy side by side.
 
 A broadcast in place copies nothing, and a reduce copies only on its root. Their figures in place differ from the

@@ -36,7 +36,7 @@ the node, which ran until the last destructor, was still sending it. `tests/bind
 | Always `_exit` | Loses the program's unflushed files. Kept for a node that does not halt within a second. |
 | **Each call makes our handler the newest, and it halts the node** | Chosen then. It still ran too late for some buffers, and [endings.md](endings.md) replaces it. |
 
-A halted node keeps its links open, so the rank still dies with its process. A further rank asks its node
+A halted node keeps its links open, so the rank still dies with its process. A local rank asks its node
 to halt, and waits for the answer. Since a destructor may wait for a request or join a thread that is in a
 call, waits end with `evicted` after two seconds. Each call pays for a walk over glibc's exit handlers
 and two changes of the signal mask: a barrier on one node went from 8 to 10 or 11 µs of CPU, on a busy machine.

@@ -12,7 +12,7 @@ programs for 12,000 random cases.
 ## The minutes were a bug
 
 I expected a search round slow links that ran away. But no single plan in two such schedules took over 7 ms. There were 65,595 planners in one
-of them, because a seating gave out the map of its commit trees, in which slow links are cut. So the simulator never found a seating again, and each of
+of them, because a rank map gave out the map of its commit trees, in which slow links are cut. So the simulator never found a rank map again, and each of
 272 nodes planned for itself. The same mistake opened new communicators on the wrong map, which could hang a job.
 With that alone mended, four such schedules took 20 to 46 s of CPU on a busy machine.
 

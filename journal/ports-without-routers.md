@@ -98,7 +98,7 @@ trees among themselves. With 10 cuts, free lanes do about as well (1.21 to 1.34,
 
 ## Two things that went wrong
 
-**A wrong sum.** The rootless trees and those rooted at node 0 shared a key in `Ground::layout`. Each
+**A wrong sum.** The rootless trees and those rooted at node 0 shared a key in `PlanContext::layout`. Each
 plan alone passed the verifier. The engine's tests, which run many collectives on one planner, caught
 a reduce that left three quarters of its output unwritten. It had not been merged.
 

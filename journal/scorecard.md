@@ -203,7 +203,7 @@ Behaviour:
 - Naming a late rank is best effort if it calls before a delayed recovery reaches it. By reading, a rank
   that called in time and was then paused might be named.
 - A long pause inside a job's very last collective leaves that node alone, and `bench` calls it a hang.
-- A stopped first rank blocks its node's other ranks, in `test()` too. A stopped further rank blocks its
+- A stopped node leader blocks its node's other ranks, in `test()` too. A stopped local rank blocks its
   node during a custom reduction.
 - Deadlines or mismatches that come faster than a long collective runs will starve it
   (since [mended](repeated-failures.md)).

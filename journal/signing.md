@@ -62,7 +62,7 @@ difference, but that was not profiled. The main job's usual transport is shared 
   and a socket in the file system needs a folder that hand-started ranks agree on and nobody can take
   first. So the node adds a random ending, which callers find in `/proc/net/unix`.
 - **Launchers** already signed each message with its number and direction. **`gridcast status`** has
-  one signed message each way and nothing after. **Shared memory and further ranks** check the user
+  one signed message each way and nothing after. **Shared memory and local ranks** check the user
   at both ends of a unix socket, which leaves no middle to sit in.
 - **The state folder** held a copy of the key, and its writers followed links. It now holds only the
   key file's name, and every file is created afresh and renamed into place.

@@ -31,11 +31,11 @@ that failed 150 communicators made that 7.5 s. Not waiting would lose the record
 aborts. Waiting only while the last write was quick would still let a disk that takes 40 ms stop the
 node. So all waits share one allowance: 50 ms at once, and a twentieth of the time in the long run.
 
-## A custom operation, or a further rank that is stopped
+## A custom operation, or a local rank that is stopped
 
-The node ran a custom operation itself, or waited for the further rank that holds it. So a rank that was
+The node ran a custom operation itself, or waited for the local rank that holds it. So a rank that was
 stopped for 4 s got its node evicted, and so did an operation that took that long. The socket to a
-further rank blocked too, once it was full or a message had come only in part.
+local rank blocked too, once it was full or a message had come only in part.
 
 | option | |
 | --- | --- |
@@ -44,7 +44,7 @@ further rank blocked too, once it was full or a message had come only in part.
 | Run an operation in the node while it is quick | The first slow one is found too late. |
 | **The lane waits, and the operation runs elsewhere** | Chosen. Built-in operations keep their path. |
 
-The first rank's operations run on a thread that starts with the first of them. Operands are copied, and
+The node leader's operations run on a thread that starts with the first of them. Operands are copied, and
 a rank's notices queue behind its operations, so a failed call cannot return while its operation runs.
 
 Microseconds for an allreduce on 2x2 with emulation off, three runs each, at a load of 75 on 32 cores:

@@ -53,7 +53,7 @@ far slower at it than a waiting thread that drives the node itself. Two more gue
 or the poll itself cost the rest, are the two rows that changed nothing. Half of the rest was a bug: a timed wait
 went on to a condition variable with a time just past, and the kernel sleeps for the timer slack all the same.
 
-A node's further ranks deadlocked on a user-defined operation: `test()` waited for a lock, whose holder waited
+A node's local ranks deadlocked on a user-defined operation: `test()` waited for a lock, whose holder waited
 for the testing thread to run the operation. The differential test with two ranks a node found that.
 
 ## Communicators that are free until used

@@ -7,7 +7,7 @@ These needed a decision.
 launcher. A rank could not abort, an operator could not stop the job, a rerun could not reach the
 launcher that held its port, and the launcher could not tell who had joined. Signals carry no text, and
 the launchers' own port needs a key and a place in the job. So there is one mechanism: notes, which are
-files in the launcher's private folder (`runtime/mailbox.hpp`).
+files in the launcher's private folder (`bootstrap/mailbox.hpp`).
 
 **A rerun after a crash.** The new launcher could take the old one's place. But the old one may still
 have healthy nodes, which would die with it. So the rerun asks the old one to restart what has ended, and

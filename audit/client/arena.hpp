@@ -35,7 +35,7 @@ class Arena {
     std::size_t bytes = 0;
   };
 
-  Arena(const Step& step, Rank rank, int size, Dice dice) : step_(step) {
+  Arena(const AuditStep& step, Rank rank, int size, Dice dice) : step_(step) {
     for (Rank each = 0; each < size && step.uneven != 0; ++each)
       counts_.push_back(step.block(each));
     measure(rank, size);
@@ -118,7 +118,7 @@ class Arena {
     }
   }
 
-  Step step_;
+  AuditStep step_;
   std::vector<std::size_t> counts_;
   Region in_;
   Region out_;

@@ -27,7 +27,7 @@ ssize_t deliver(int socket, void* buffer, std::size_t room, ssize_t got) {
   if (got <= 0 || now_ns() < next_harm_ns || !is_tcp(socket)) return got;
   Dice dice(now_ns());
   next_harm_ns = now_ns() + static_cast<std::int64_t>(dice.below(2 * kMeanGapNs));
-  Line{record_file, "spoiled"};
+  AuditLine{record_file, "spoiled"};
   auto* bytes = static_cast<std::byte*>(buffer);
   const std::size_t filled = std::min<std::size_t>(room, got);
   const std::size_t at = dice.below(dice.one_in(2) ? filled : std::min<std::size_t>(filled, 48));

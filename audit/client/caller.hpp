@@ -16,9 +16,9 @@ using gridcast::Error;
 using gridcast::Outcome;
 using gridcast::Sequence;
 
-class Caller {
+class AuditCaller {
  public:
-  Caller(Communicator comm, Script script, int file)
+  AuditCaller(Communicator comm, AuditScript script, int file)
       : comm_(std::move(comm)),
         id_(id_of(comm_)),
         script_(std::move(script)),
@@ -26,18 +26,18 @@ class Caller {
         dice_(mix(script_.seed) + comm_.rank()) {
     script_.seed += digest(std::as_bytes(std::span(id_)));
     script_.size = comm_.size();
-    Line(file_, "open")("comm", id_)("rank", comm_.rank())("ranks", runs(world_ranks(comm_)))(
+    AuditLine(file_, "open")("comm", id_)("rank", comm_.rank())("ranks", runs(world_ranks(comm_)))(
         "members", runs(comm_.members()))("seq", next())("successes", comm_.successes());
   }
-  Caller(const Caller&) = delete;
-  ~Caller() {
+  AuditCaller(const AuditCaller&) = delete;
+  ~AuditCaller() {
     drain();
     while (!returned_.empty()) retire();
     retire_long();
   }
 
   Communicator& comm() { return comm_; }
-  const Script& script() const { return script_; }
+  const AuditScript& script() const { return script_; }
   Sequence next() const { return comm_.next_sequence(); }
   bool evicted() const { return evicted_; }
   int line_of(Rank rank, bool is_row) const {
@@ -45,11 +45,11 @@ class Caller {
   }
 
   // Blocks, or leaves up to three calls open, as this rank alone chooses.
-  void call(const Step& agreed) {
+  void call(const AuditStep& agreed) {
     if (script_.skew_ms != 0) std::this_thread::sleep_for(dice_.below(script_.skew_ms) * 1ms);
     if (script_.long_bytes != 0) return call_long();
     const bool deviant = agreed.deviates(comm_.rank());
-    const Step step = deviant ? deviate(agreed, comm_.size(), Dice(next())) : agreed;
+    const AuditStep step = deviant ? deviate(agreed, comm_.size(), Dice(next())) : agreed;
     auto open = std::make_unique<Open>(next(), step, comm_, Dice(dice_.below(~0ULL)));
     if (step.late == comm_.rank()) std::this_thread::sleep_for(3 * kDeadline);
     if (step.idle || step.idler == comm_.rank()) std::this_thread::sleep_for(kIdle);
@@ -77,9 +77,9 @@ class Caller {
     drain();
     std::array<std::int32_t, 1> ballot = {yes ? 1 : 0};
     const Sequence sequence = next();
-    Line(file_, "issue")("comm", id_)("seq", sequence)("op", "vote")("yes", yes);
+    AuditLine(file_, "issue")("comm", id_)("seq", sequence)("op", "vote")("yes", yes);
     const Outcome outcome = comm_.allreduce(std::span(ballot), std::span(ballot), Op::min);
-    Line line(file_, "return");
+    AuditLine line(file_, "return");
     describe(line("yes", ballot[0]), sequence, outcome);
     return outcome && ballot[0] == 1 && outcome.members().size() >= needed;
   }
@@ -103,25 +103,25 @@ class Caller {
       key = 0;
     }
     const Sequence sequence = next();
-    Line(file_, "issue")("comm", id_)("seq", sequence)("op", "split")("name", name)(
+    AuditLine(file_, "issue")("comm", id_)("seq", sequence)("op", "split")("name", name)(
         "colour", colour)("key", key);
     const bool is_whole = name == "twin" || name == "idle";
     gridcast::Split split = name == "rows"      ? comm_.split_rows()
                             : name == "columns" ? comm_.split_columns()
                             : is_whole          ? comm_.duplicate(name)
                                                 : comm_.split(name, colour, key);
-    Line line(file_, "return");
+    AuditLine line(file_, "return");
     line("part", runs(split.communicator ? world_ranks(*split.communicator) : std::vector<Rank>()));
     describe(line, sequence, split.outcome);
     return split.communicator;
   }
 
   std::optional<Communicator> subgroup(const std::string& name, const std::vector<Rank>& ranks) {
-    Line(file_, "subgroup_called")("name", name)("asked", ranks);
+    AuditLine(file_, "subgroup_called")("name", name)("asked", ranks);
     const gridcast::Split split = comm_.subgroup(name, ranks);
     evicted_ |= gridcast::needs_rejoin(split.outcome.error());
-    Line(file_, "subgroup_returned")("name", name)("asked", ranks)("left",
-                                                                   runs(split.outcome.left()))(
+    AuditLine(file_, "subgroup_returned")("name", name)("asked", ranks)("left",
+                                                                        runs(split.outcome.left()))(
         "error", split.outcome ? "none" : gridcast::name(split.outcome.error()))(
         "got", split.communicator ? world_ranks(*split.communicator) : std::vector<Rank>());
     return split.communicator;
@@ -137,10 +137,10 @@ class Caller {
   static constexpr std::size_t kWatched = 4;
 
   struct Open {
-    Open(Sequence number, const Step& what, const Communicator& comm, Dice dice)
+    Open(Sequence number, const AuditStep& what, const Communicator& comm, Dice dice)
         : sequence(number), step(what), arena(what, comm.rank(), comm.size(), dice) {}
     Sequence sequence;
-    Step step;
+    AuditStep step;
     Arena arena;
     std::optional<gridcast::Request> request;
     std::int64_t started = 0;
@@ -171,7 +171,7 @@ class Caller {
   void call_long() {
     const Sequence sequence = next();
     auto call = std::make_unique<LongCall>(script_, sequence, comm_.rank());
-    call->describe_issue(Line(file_, "issue")("comm", id_)("seq", sequence));
+    call->describe_issue(AuditLine(file_, "issue")("comm", id_)("seq", sequence));
     comm_.set_deadline(call->deadline());
     std::optional<gridcast::Request> request;
     if (call->is_abandoned() || dice_.one_in(2)) {
@@ -186,7 +186,7 @@ class Caller {
     call->take_back();
     comm_.set_deadline(std::nullopt);
     {
-      Line line(file_, "return");
+      AuditLine line(file_, "return");
       describe(line, sequence, outcome);
       call->describe_return(line, bool(outcome));
     }
@@ -197,7 +197,7 @@ class Caller {
   void retire_long() {
     const auto& [sequence, call] = last_long_;
     if (!call) return;
-    Line(file_, "later")("comm", id_)("seq", sequence)("used", call->used_since_return());
+    AuditLine(file_, "later")("comm", id_)("seq", sequence)("used", call->used_since_return());
   }
 
   // Looks at the later calls first, so that what it sees there came before the oldest's test().
@@ -216,7 +216,7 @@ class Caller {
   }
 
   // What is wrong with this rank's call, in words that the reason for refusing it must hold.
-  std::string flaw(const Step& step) const {
+  std::string flaw(const AuditStep& step) const {
     if (!step.is_wrong_on(comm_.rank())) return "";
     const bool has_type = step.collective != Collective::barrier && comm_.rank() % 2 == 0;
     return has_type ? "type" : "the wrapper of rank " + std::to_string(comm_.rank()) + " objects";
@@ -233,9 +233,9 @@ class Caller {
   }
 
   void record_issue(Open& open) {
-    const Step& step = open.step;
+    const AuditStep& step = open.step;
     const auto region = [](Arena::Region each) { return std::array{each.at, each.bytes}; };
-    Line(file_, "issue")("comm", id_)("seq", open.sequence)("op", name(step.collective))(
+    AuditLine(file_, "issue")("comm", id_)("seq", open.sequence)("op", name(step.collective))(
         "element", step.element->name)("count", step.count)("uneven", step.uneven)(
         "salt", step.salt)("root", step.has_root() ? step.root : -1)("deviant", step.deviant)(
         "wrong", flaw(step))("deadline", step.late < 0 ? 0 : kDeadline.count())(
@@ -245,7 +245,7 @@ class Caller {
 
   void record_return(std::unique_ptr<Open> open, const Outcome& outcome) {
     {
-      Line line(file_, "return");
+      AuditLine line(file_, "return");
       Arena& arena = open->arena;
       line("arena", digest(arena.all()))("input", digest(arena.input()));
       line("output", digest(arena.output()))("overtaken", open->overtaken)("started",
@@ -272,7 +272,7 @@ class Caller {
     return {static_cast<double>(sums[0]), static_cast<double>(sums[1])};
   }
 
-  void describe(Line& line, Sequence sequence, const Outcome& outcome) {
+  void describe(AuditLine& line, Sequence sequence, const Outcome& outcome) {
     evicted_ |= gridcast::needs_rejoin(outcome.error());
     line("comm", id_)("seq", sequence)("numbered", outcome.sequence());
     line("error", outcome ? "none" : name(outcome.error()))("op", name(outcome.collective()));
@@ -291,13 +291,13 @@ class Caller {
 
   void retire() {
     Open& old = *returned_.front();
-    Line(file_, "later")("comm", id_)("seq", old.sequence)("arena", digest(old.arena.all()));
+    AuditLine(file_, "later")("comm", id_)("seq", old.sequence)("arena", digest(old.arena.all()));
     returned_.pop_front();
   }
 
   Communicator comm_;
   std::string id_;
-  Script script_;
+  AuditScript script_;
   int file_;
   Dice dice_;
   std::deque<std::unique_ptr<Open>> open_;

@@ -80,26 +80,27 @@ class Incarnation {
  private:
   bool is_evicted() const { return world_->evicted() || (idle_ && idle_->evicted()); }
 
-  std::unique_ptr<Caller> caller(const Communicator& comm, bool is_world) const {
+  std::unique_ptr<AuditCaller> caller(const Communicator& comm, bool is_world) const {
     const std::string name = comm.name();
     const bool is_long =
         options_.text("long_on").find(name.substr(name.rfind('/') + 1)) != std::string::npos;
-    const Script script{.seed = options_.number("seed"),
-                        .least_bytes = options_.number("least_bytes"),
-                        .most_bytes = options_.number("bytes"),
-                        .long_bytes = is_long ? options_.number("long_bytes") : 0,
-                        .misuse_odds = options_.number("misuse"),
-                        .long_misuse_odds = options_.number("long_misuse"),
-                        .abandons = is_world && options_.number("abandons") != 0,
-                        .split_odds = is_world ? options_.number("brief_splits") : 0,
-                        .idle_odds = options_.number("idle"),
-                        .camps = options_.number("camps") != 0,
-                        .churns = options_.number("churns") != 0,
-                        .skew_ms = options_.number("skew_ms"),
-                        .only = options_.collectives("only"),
-                        .roots = options_.ranks("roots"),
-                        .halos = is_world || name.ends_with("rows") || name.ends_with("columns")};
-    return std::make_unique<Caller>(comm, script, file_);
+    const AuditScript script{
+        .seed = options_.number("seed"),
+        .least_bytes = options_.number("least_bytes"),
+        .most_bytes = options_.number("bytes"),
+        .long_bytes = is_long ? options_.number("long_bytes") : 0,
+        .misuse_odds = options_.number("misuse"),
+        .long_misuse_odds = options_.number("long_misuse"),
+        .abandons = is_world && options_.number("abandons") != 0,
+        .split_odds = is_world ? options_.number("brief_splits") : 0,
+        .idle_odds = options_.number("idle"),
+        .camps = options_.number("camps") != 0,
+        .churns = options_.number("churns") != 0,
+        .skew_ms = options_.number("skew_ms"),
+        .only = options_.collectives("only"),
+        .roots = options_.ranks("roots"),
+        .halos = is_world || name.ends_with("rows") || name.ends_with("columns")};
+    return std::make_unique<AuditCaller>(comm, script, file_);
   }
 
   void step_world() {
@@ -113,7 +114,7 @@ class Incarnation {
       stopping_ = world_->vote(enough, options_.number("survivors"));
       return;
     }
-    const Step step = world_->script().step(sequence);
+    const AuditStep step = world_->script().step(sequence);
     if (step.collective != Collective::split) return world_->call(step);
     use_briefly(world_->split("brief" + std::to_string(sequence), step.salt));
   }
@@ -182,8 +183,8 @@ class Incarnation {
 
   const Options& options_;
   int file_;
-  std::unique_ptr<Caller> world_;
-  std::unique_ptr<Caller> idle_;  // Makes no calls, and is the parent of subgroups.
+  std::unique_ptr<AuditCaller> world_;
+  std::unique_ptr<AuditCaller> idle_;  // Makes no calls, and is the parent of subgroups.
   Sequence reopened_subgroup_ = 0;
   std::vector<std::string> lasting_;
   std::atomic<bool> stopping_ = false;
@@ -226,16 +227,16 @@ int take_part(const Options& options, const std::string& rank) {
   if (options.number("forks")) forker = std::jthread(keep_forking);
   try {
     for (Communicator world = gridcast::join(join);; world = world.rejoin()) {
-      Line(file, "joined")("rejoined", world.rejoined());
+      AuditLine(file, "joined")("rejoined", world.rejoined());
       if (options.number("nuisances")) begin_nuisances();
       if (options.number("bad_wires")) spoil_wires(file);
       if (Incarnation(world, options, file).run()) break;
     }
   } catch (const gridcast::JoinError& error) {
-    Line(file, "refused")("message", error.what());
+    AuditLine(file, "refused")("message", error.what());
     return 1;
   }
-  Line{file, "left"};
+  AuditLine{file, "left"};
   return 0;
 }
 

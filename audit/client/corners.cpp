@@ -33,7 +33,7 @@ int record_file = -1;
 
 template <class Got, class Due>
 void claim(std::string_view what, const Got& got, const Due& due) {
-  Line(record_file, "claim")("what", what)("got", got)("due", due);
+  AuditLine(record_file, "claim")("what", what)("got", got)("due", due);
 }
 
 void claim_error(std::string_view what, const Outcome& outcome, Error due) {
@@ -250,7 +250,7 @@ void exit_destroys_a_buffer(Communicator& world) {
   claim_error("it is a death", first ? world.barrier() : first, Error::membership_changed);
 }
 
-// A further rank's memory is reached by system calls, which stop short where a process would crash.
+// A local rank's memory is reached by system calls, which stop short where a process would crash.
 template <bool kOfInput>
 void inaccessible_page(Communicator& world) {
   const Pages mine(100'000);
@@ -372,5 +372,5 @@ int main(int /*argc*/, char** argv) {
     gridcast::Communicator world = gridcast::join();
     audit::kCorners.at(corner)(world);
   }
-  audit::Line{audit::record_file, "left"};
+  audit::AuditLine{audit::record_file, "left"};
 }

@@ -17,20 +17,20 @@ inline std::int64_t now_ns() {
   return std::chrono::steady_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
 }
 
-class Line {
+class AuditLine {
  public:
-  Line(int file, std::string_view event) : file_(file) {
+  AuditLine(int file, std::string_view event) : file_(file) {
     text_.precision(17);
     text_ << R"({"event":")" << event << R"(","time":)" << now_ns();
   }
-  Line(const Line&) = delete;
-  ~Line() {
+  AuditLine(const AuditLine&) = delete;
+  ~AuditLine() {
     const std::string whole = text_.str() + "}\n";
     if (::write(file_, whole.data(), whole.size()) != std::ssize(whole)) std::abort();
   }
 
   template <class T>
-  Line& operator()(std::string_view key, const T& value) {
+  AuditLine& operator()(std::string_view key, const T& value) {
     text_ << ",\"" << key << "\":";
     put(value);
     return *this;

@@ -21,7 +21,7 @@ using namespace std::chrono_literals;
 
 class LongCall {
  public:
-  LongCall(const Script& script, gridcast::Sequence sequence, Rank rank)
+  LongCall(const AuditScript& script, gridcast::Sequence sequence, Rank rank)
       : sequence_(sequence), rank_(rank), counts_(script.size) {
     draw(script);
     const std::size_t whole =
@@ -39,7 +39,7 @@ class LongCall {
     if (!step_.in_place) first_->make_read_only();
   }
 
-  void describe_issue(Line& line) {
+  void describe_issue(AuditLine& line) {
     line("op", name(step_.collective))("element", kind_.name)("count", step_.count);
     line("root", step_.has_root() ? step_.root : -1)("counts", counts_.words());
     line("wrong", refusal())("deadline", deadline().value_or(0ns).count());
@@ -75,7 +75,7 @@ class LongCall {
     }
   }
 
-  void describe_return(Line& line, bool success) {
+  void describe_return(AuditLine& line, bool success) {
     line("input", digest(std::as_bytes(input())))("combined", combined_at_return_);
     line("zeroed", std::ranges::count(output(), 0) == std::ssize(output()));
     if (success && kind_.floats && out_words_ != 0) line("factors", unscale());
@@ -95,7 +95,7 @@ class LongCall {
     bool floats;
   };
   enum class Misuse { none, deadline, refusal, other_size, abandon };
-  struct LongStep : Step {
+  struct LongStep : AuditStep {
     bool in_place = false;
   };
   static constexpr Kind kIntegers{"u64", Type::u64, 1, false};
@@ -113,7 +113,7 @@ class LongCall {
     return std::bit_cast<double>((word >> 12) | std::bit_cast<std::uint64_t>(1.0));
   }
 
-  void draw(const Script& script) {
+  void draw(const AuditScript& script) {
     using enum Collective;
     Dice once(mix(script.seed) + sequence_);
     const Collective mover =

@@ -54,7 +54,7 @@ inline constexpr std::array kElements = {
     Element{"u32x5", Type::byte, Op::custom, 4, 5},
 };
 
-struct Step {
+struct AuditStep {
   Collective collective = Collective::barrier;
   const Element* element = &kElements[1];
   std::size_t count = 0;     // Elements in the vector, in an even block or in a halo's side.
@@ -103,7 +103,7 @@ struct Step {
   }
 };
 
-struct Script {
+struct AuditScript {
   std::uint64_t seed = 0;
   std::size_t least_bytes = 0;
   std::size_t most_bytes = 0;
@@ -121,10 +121,10 @@ struct Script {
   int size = 0;
   bool halos = false;
 
-  Step step(gridcast::Sequence sequence) const {
+  AuditStep step(gridcast::Sequence sequence) const {
     Dice dice(mix(seed) + sequence);
     if (dice.one_in(split_odds)) return {.collective = Collective::split, .salt = sequence};
-    Step step = dice.one_in(5) && only.empty() ? recurring_sum(dice) : any_step(dice);
+    AuditStep step = dice.one_in(5) && only.empty() ? recurring_sum(dice) : any_step(dice);
     step.camp = camps;
     if (dice.one_in(misuse_odds)) {
       step.deviant = static_cast<Rank>(dice.below(size));
@@ -139,20 +139,21 @@ struct Script {
 
  private:
   // One of a few float sums, which come back under every map so that their bits can be compared.
-  Step recurring_sum(Dice& dice) const {
+  AuditStep recurring_sum(Dice& dice) const {
     constexpr std::array kSums = {Collective::allreduce, Collective::allreduce, Collective::reduce,
                                   Collective::reduce_scatter};
-    Step step{.collective = kSums[dice.below(4)], .element = kElements.data(), .root = size / 3};
+    AuditStep step{
+        .collective = kSums[dice.below(4)], .element = kElements.data(), .root = size / 3};
     const std::size_t bytes = dice.one_in(2) ? most_bytes / 2 : 512;
     step.count = 1 + bytes / 8 / (step.has_blocks() ? size : 1);
     return step;
   }
 
-  Step any_step(Dice& dice) const {
-    Step step{.collective = static_cast<Collective>(dice.below(halos ? 9 : 8)),
-              .element = &kElements[1 + dice.below(kElements.size() - 1)],
-              .salt = dice.below(1ULL << 48),
-              .root = static_cast<Rank>(dice.below(size))};
+  AuditStep any_step(Dice& dice) const {
+    AuditStep step{.collective = static_cast<Collective>(dice.below(halos ? 9 : 8)),
+                   .element = &kElements[1 + dice.below(kElements.size() - 1)],
+                   .salt = dice.below(1ULL << 48),
+                   .root = static_cast<Rank>(dice.below(size))};
     if (!only.empty()) step.collective = only[dice.below(only.size())];
     if (!roots.empty()) step.root = roots[dice.below(roots.size())] % size;
     const auto most = static_cast<double>(most_bytes);
@@ -170,7 +171,7 @@ struct Script {
 };
 
 // The step with exactly one thing changed, as a program with a bug would call it.
-inline Step deviate(Step step, int size, Dice dice) {
+inline AuditStep deviate(AuditStep step, int size, Dice dice) {
   const std::uint64_t way = dice.below(4);
   const bool reduces = step.collective == Collective::allreduce;
   if (step.collective == Collective::barrier) {

@@ -26,9 +26,9 @@ namespace gridcast {
 
 namespace client {
 struct Access;
-struct Handle;
-struct Pending;
-struct Report;
+struct CommHandle;
+struct PendingCall;
+struct OutcomeData;
 }  // namespace client
 
 // How a collective ended. It is the same on every live rank. A failure is logged unless the program
@@ -58,7 +58,7 @@ class [[nodiscard]] GRIDCAST_API Outcome {
 
  private:
   friend struct client::Access;
-  std::shared_ptr<const client::Report> report_;
+  std::shared_ptr<const client::OutcomeData> report_;
 };
 
 GRIDCAST_API std::ostream& operator<<(std::ostream& out, const Outcome& outcome);
@@ -85,7 +85,7 @@ class [[nodiscard]] GRIDCAST_API Request {
  private:
   friend struct client::Access;
   Request();
-  std::shared_ptr<client::Pending> pending_;
+  std::shared_ptr<client::PendingCall> pending_;
 };
 
 // Any collective, spelled out. Communicator's typed methods fill one in.
@@ -316,7 +316,7 @@ class GRIDCAST_API Communicator {
  private:
   friend struct client::Access;
   Communicator() = default;
-  std::shared_ptr<client::Handle> handle_;
+  std::shared_ptr<client::CommHandle> handle_;
 };
 
 struct [[nodiscard]] Split {

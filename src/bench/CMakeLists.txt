@@ -1,2 +1,2 @@
-gridcast_layer(bench USES gridcast_history gridcast_launch gridcast_runtime gridcast_sim xxhash
-                          nlohmann_json::nlohmann_json)
+gridcast_layer(bench USES base os grid membership observe config runtime sim history launch
+               workload)

@@ -4,8 +4,8 @@
 
 #include <optional>
 
-#include "bench/script.hpp"
 #include "observe/wording.hpp"
+#include "workload/script.hpp"
 
 namespace gridcast::bench {
 namespace {
@@ -15,12 +15,14 @@ constexpr double kUsableShare = 0.9;
 constexpr double kBytesPerCoreSecond = 400e6;  // That one core carries through emulated ports.
 constexpr std::size_t kMostScale = 1'000'000'000;
 
-double memory_needed(const Workload& workload, std::size_t processes) {
-  return static_cast<double>(buffer_bytes(workload, write_script(workload), processes)) +
+double memory_needed(const workload::Workload& workload, std::size_t processes) {
+  return static_cast<double>(
+             workload::buffer_bytes(workload, workload::write_script(workload), processes)) +
          kProcessBytes * static_cast<double>(processes);
 }
 
-bool fits(const Workload& workload, std::size_t processes, const Machine& machine) {
+bool fits(const workload::Workload& workload, std::size_t processes,
+          const MachineResources& machine) {
   return memory_needed(workload, processes) <= kUsableShare * static_cast<double>(machine.memory);
 }
 
@@ -38,7 +40,7 @@ std::optional<std::size_t> least_round_scale(Test suits) {
 }  // namespace
 
 void check_memory(const WorkloadAtScale& workload, std::size_t scale, std::size_t processes,
-                  const Machine& machine) {
+                  const MachineResources& machine) {
   if (fits(workload(scale), processes, machine)) return;
   const std::optional<std::size_t> enough = least_round_scale([&](std::size_t larger) {
     return larger > scale && fits(workload(larger), processes, machine);
@@ -51,9 +53,9 @@ void check_memory(const WorkloadAtScale& workload, std::size_t scale, std::size_
              : "no --scale would fit: shrink --grid"));
 }
 
-std::size_t fitting_scale(const WorkloadAtScale& workload, const Machine& machine) {
+std::size_t fitting_scale(const WorkloadAtScale& workload, const MachineResources& machine) {
   const auto suits = [&](std::size_t scale) {
-    const Workload scaled = workload(scale);
+    const workload::Workload scaled = workload(scale);
     const double traffic =
         scaled.speed.bytes_per_second * static_cast<double>(scaled.map.live_count());
     return fits(scaled, scaled.processes(), machine) &&

@@ -5,13 +5,13 @@
 #include <csignal>
 #include <cstring>
 
-#include "bench/core_history.hpp"
-#include "bench/host.hpp"
+#include "bench/results/core_history.hpp"
+#include "config/quantities.hpp"
+#include "config/settings.hpp"
 #include "launch/capacity.hpp"
 #include "launch/cores.hpp"
 #include "launch/launcher.hpp"
-#include "runtime/quantities.hpp"
-#include "runtime/settings.hpp"
+#include "os/resource_usage.hpp"
 
 namespace gridcast::bench {
 namespace {
@@ -24,61 +24,61 @@ constexpr Duration kLoadsPeriod = 20s;
 // By which one rank may begin a part before another that reported it sooner.
 constexpr Duration kLongestLag = 10s;
 
-launch::Job complete(launch::Job job, const Production& production) {
-  const Workload& workload = production.workload;
+launch::JobSpec complete(launch::JobSpec job, const BenchConfig& config) {
+  const workload::Workload& workload = config.workload;
   job.map = workload.map;
   job.ranks_per_node = workload.ranks_per_node;
   job.settings["forwarding"] = name(workload.forwarding);
-  job.settings["bandwidth"] = runtime::rate_text(workload.speed.bytes_per_second);
-  job.settings["latency"] = runtime::time_text(workload.speed.latency);
+  job.settings["bandwidth"] = config::rate_text(workload.speed.bytes_per_second);
+  job.settings["latency"] = config::time_text(workload.speed.latency);
   job.settings["machine-bandwidth"] =
-      runtime::rate_text(workload.placement.bytes_per_second(workload.speed));
+      config::rate_text(workload.placement.bytes_per_second(workload.speed));
   job.program.insert(job.program.end(), {std::filesystem::read_symlink("/proc/self/exe"),
-                                         kRankCommand, to_line(production.script)});
+                                         kRankCommand, to_line(config.script)});
   // Ranks that drew their inputs from different scripts would take each other's sums for wrong.
-  Script shared = production.script;
+  workload::Script shared = config.script;
   shared.keeps_history = false;
   job.terms = fmt::format("{} {}", to_line(shared), job.settings["bandwidth"]);
-  for (const ScheduledFault& due : workload.faults) job.terms += due.fault.describe();
-  if (production.random_faults) job.terms += std::to_string(production.random_faults->seed);
+  for (const workload::ScheduledFault& due : workload.faults) job.terms += due.fault.describe();
+  if (config.random_faults) job.terms += std::to_string(config.random_faults->seed);
   return job;
 }
 
 // SIGKILL is a fault from outside, which the job must survive. Any other end is Gridcast's own bug.
-Report report_of(const launch::Process& process, const launch::Exit& exit) {
+RankReport report_of(const launch::ProcessInfo& process, const launch::Exit& exit) {
   if (exit.signal == SIGKILL) return {.killed = {process.node}};
   const std::string how = exit.signal == 0 ? fmt::format("exited with code {}", exit.code)
                                            : fmt::format("crashed: {}", strsignal(exit.signal));
   return {.problems = {fmt::format("rank {} {}", process.rank, how)}};
 }
 
-class RealJob final : public launch::Observer, public Controls {
+class RealJob final : public launch::LauncherObserver, public JobControls {
  public:
-  RealJob(const Production& production, launch::Job job)
-      : production_(production),
-        launcher_(complete(std::move(job), production), *this),
-        conductor_(production, *this, launcher_.machine()) {}
+  RealJob(const BenchConfig& config, launch::JobSpec job)
+      : config_(config),
+        launcher_(complete(std::move(job), config), *this),
+        runner_(config, *this, launcher_.machine()) {}
 
-  Share share() const {
-    return {launcher_.nodes().size() * production_.workload.ranks_per_node, launcher_.reports(),
+  MachineShare share() const {
+    return {launcher_.nodes().size() * config_.workload.ranks_per_node, launcher_.reports(),
             launcher_.placement()};
   }
 
   Result run() {
     if (launcher_.machines() > 1) publish_regularly();
-    if (production_.script.measures_delays) sample_cores_regularly();
-    const HostLoad load;
+    if (config_.script.measures_delays) sample_cores_regularly();
+    const os::HostLoad load;
     const launch::Ending ending = launcher_.run();
     if (!ending.never_came.empty()) throw std::runtime_error(ending.trouble());
-    if (!ending.lost.empty() || ending.order) conductor_.hear({.notices = {ending.trouble()}});
+    if (!ending.lost.empty() || ending.order) runner_.hear({.notices = {ending.trouble()}});
     std::vector<std::string> names(launcher_.machines());
     for (std::size_t at = 0; at < names.size(); ++at) names[at] = launcher_.machine_name(at);
-    Result result = conductor_.conclude({.processes = production_.workload.processes(),
-                                         .machines = launcher_.machines(),
-                                         .cores = launch::available_cores(),
-                                         .others_share = load.others_share(),
-                                         .machine_names = std::move(names),
-                                         .machine_of_node = launcher_.machine_of_node()});
+    Result result = runner_.conclude({.processes = config_.workload.processes(),
+                                      .machines = launcher_.machines(),
+                                      .cores = launch::available_cores(),
+                                      .others_share = load.others_share(),
+                                      .machine_names = std::move(names),
+                                      .machine_of_node = launcher_.machine_of_node()});
     if (ending.signal != 0) result.interrupted = launch::Exit{.signal = ending.signal}.status();
     if (ending.order) result.interrupted = ending.order->code;
     return result;
@@ -95,56 +95,56 @@ class RealJob final : public launch::Observer, public Controls {
   std::vector<NodeId> running_nodes() const override { return {running_.begin(), running_.end()}; }
   void stop() override { launcher_.stop(); }
 
-  void started(const launch::Process& process) override { running_.insert(process.node); }
-  void striking(const launch::Fault& fault) override { conductor_.striking(fault); }
+  void started(const launch::ProcessInfo& process) override { running_.insert(process.node); }
+  void striking(const launch::Fault& fault) override { runner_.striking(fault); }
   void idle() override { publish(true); }
 
-  void wrote(const launch::Process& process, launch::Stream stream,
+  void wrote(const launch::ProcessInfo& process, launch::OutputStream stream,
              std::string_view line) override {
-    std::optional<Report> report;
-    if (stream == launch::Stream::out) report = report_from_line(line);
+    std::optional<RankReport> report;
+    if (stream == launch::OutputStream::out) report = report_from_line(line);
     if (report) return take(std::move(*report));
     fmt::print(stderr, "[{}] {}\n", process.rank, line);
   }
 
-  void ended(const launch::Process& process, const launch::Exit& exit) override {
+  void ended(const launch::ProcessInfo& process, const launch::Exit& exit) override {
     if (!exit.expected && (exit.code != 0 || exit.signal != 0)) take(report_of(process, exit));
     running_.erase(running_.find(process.node));
   }
 
   void heard(std::size_t machine, std::string_view line) override {
     if (machine == launcher_.machine()) return;
-    std::optional<Report> report = report_from_line(line);
-    if (!report) return conductor_.hear({.problems = {"another machine sent a garbled report"}});
+    std::optional<RankReport> report = report_from_line(line);
+    if (!report) return runner_.hear({.problems = {"another machine sent a garbled report"}});
     for (auto& [timestep, when] : report->began) when = now();
-    conductor_.hear(std::move(*report));
+    runner_.hear(std::move(*report));
   }
 
  private:
-  void take(Report report) {
-    for (auto& [number, tally] : report.parts) {
-      tally.delays.place(launcher_.machine(), launcher_.machine_of_node());
-      auto timing = tally.timings.extract(0);
+  void take(RankReport report) {
+    for (auto& [number, totals] : report.parts) {
+      totals.delays.place(launcher_.machine(), launcher_.machine_of_node());
+      auto timing = totals.timings.extract(0);
       if (!timing) continue;
-      for (auto& [own, delays] : tally.delays.machines)
+      for (auto& [own, delays] : totals.delays.machines)
         delays.cores = use_of_cores(timing.mapped().timed);
-      tally.timings[launcher_.machine()] = std::move(timing.mapped());
+      totals.timings[launcher_.machine()] = std::move(timing.mapped());
     }
     if (launcher_.machines() > 1 && report.history.empty()) {
       if (!unpublished_) unpublished_.emplace();
       unpublished_->add(report);
     }
-    conductor_.hear(std::move(report));
+    runner_.hear(std::move(report));
   }
 
   void sample_cores_regularly() {
-    cores_.add(now(), runtime::core_times());
+    cores_.add(now(), os::core_times());
     after(CoreHistory::kPeriod, [this] { sample_cores_regularly(); });
   }
 
   CoreUse use_of_cores(Interval timed) {
     if (timed.from == kNever) return {};
-    if (!cores_.reaches(timed.to)) cores_.add(now(), runtime::core_times());
+    if (!cores_.reaches(timed.to)) cores_.add(now(), os::core_times());
     cores_.forget_before(timed.from - kLongestLag);
     return cores_.during(timed);
   }
@@ -157,7 +157,7 @@ class RealJob final : public launch::Observer, public Controls {
   void publish(bool with_loads) {
     if (launcher_.machines() == 1 || (!unpublished_ && !with_loads)) return;
     const bool has_news = unpublished_.has_value();
-    Report report = std::exchange(unpublished_, std::nullopt).value_or(Report());
+    RankReport report = std::exchange(unpublished_, std::nullopt).value_or(RankReport());
     held_loads_.add(std::exchange(report.loads, {}));
     if (with_loads) {
       report.loads = std::exchange(held_loads_, {});
@@ -166,11 +166,11 @@ class RealJob final : public launch::Observer, public Controls {
     if (has_news || !report.loads.memory.empty()) launcher_.publish(to_line(report));
   }
 
-  const Production& production_;
+  const BenchConfig& config_;
   launch::Launcher launcher_;
-  Conductor conductor_;
+  BenchRunner runner_;
   std::multiset<NodeId> running_;
-  std::optional<Report> unpublished_;
+  std::optional<RankReport> unpublished_;
   CoreHistory cores_{launch::allowed_cores()};
   Loads held_loads_;
   Time loads_published_ = now();
@@ -178,9 +178,9 @@ class RealJob final : public launch::Observer, public Controls {
 
 }  // namespace
 
-std::optional<Result> run_on_processes(const Production& production, launch::Job job,
-                                       const std::function<void(const Share&)>& ready) {
-  RealJob real(production, std::move(job));
+std::optional<Result> run_on_processes(const BenchConfig& config, launch::JobSpec job,
+                                       const std::function<void(const MachineShare&)>& ready) {
+  RealJob real(config, std::move(job));
   ready(real.share());
   Result result = real.run();
   if (real.share().reports) return result;

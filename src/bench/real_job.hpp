@@ -1,8 +1,8 @@
 // A benchmark on real processes, on one machine or many.
 #pragma once
 
-#include "bench/conductor.hpp"
-#include "launch/job.hpp"
+#include "bench/runner.hpp"
+#include "launch/job_spec.hpp"
 
 namespace gridcast::bench {
 
@@ -10,7 +10,7 @@ namespace gridcast::bench {
 inline constexpr const char* kRankCommand = "bench-rank";
 
 // This machine's.
-struct Share {
+struct MachineShare {
   std::size_t processes = 0;
   bool reports = true;
   Placement placement;  // Of the whole job.
@@ -19,8 +19,8 @@ struct Share {
 // `job` gives the machines, the settings, and any program to wrap each rank's command in.
 // `ready` is called before any process starts, and may refuse by throwing. Gives nothing if another
 // machine reports for this one.
-std::optional<Result> run_on_processes(const Production& production, launch::Job job,
-                                       const std::function<void(const Share&)>& ready);
+std::optional<Result> run_on_processes(const BenchConfig& config, launch::JobSpec job,
+                                       const std::function<void(const MachineShare&)>& ready);
 
 // What each of those processes does with its argument.
 void run_rank_process(std::string_view script_line);

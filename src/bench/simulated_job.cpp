@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <ctime>
 
-#include "bench/host.hpp"
-#include "bench/provenance_store.hpp"
-#include "bench/rank_program.hpp"
+#include "bench/rank/provenance_store.hpp"
+#include "bench/rank/rank_program.hpp"
+#include "os/resource_usage.hpp"
 #include "sim/simulation.hpp"
 
 namespace gridcast::bench {
@@ -14,15 +14,15 @@ namespace {
 using launch::FaultKind;
 
 // The smallest steps keep their real bytes, for as long as they fit.
-std::set<std::uint32_t> steps_too_large(const Production& production, std::size_t memory) {
+std::set<std::uint32_t> steps_too_large(const BenchConfig& config, std::size_t memory) {
   std::multimap<double, std::uint32_t> by_size;
-  const Workload& workload = production.workload;
+  const workload::Workload& workload = config.workload;
   for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
-    Script alone = production.script;
-    for (Part& part : alone.parts) {
-      std::erase_if(part.runs, [&](const Part::Run& run) { return run.step != number; });
+    workload::Script alone = config.script;
+    for (workload::Part& part : alone.parts) {
+      std::erase_if(part.runs, [&](const workload::Part::Run& run) { return run.step != number; });
     }
-    by_size.emplace(buffer_bytes(workload, alone, workload.processes()), number);
+    by_size.emplace(workload::buffer_bytes(workload, alone, workload.processes()), number);
   }
   std::set<std::uint32_t> too_large;
   double held = 0;
@@ -34,20 +34,20 @@ std::set<std::uint32_t> steps_too_large(const Production& production, std::size_
   return too_large;
 }
 
-class SimulatedJob final : public Controls {
+class SimulatedJob final : public JobControls {
  public:
-  SimulatedJob(const Production& production, const SimulationOptions& options,
+  SimulatedJob(const BenchConfig& config, const SimulationOptions& options,
                std::set<std::uint32_t> steps_without_bits)
-      : production_(production),
+      : config_(config),
         options_(options),
         steps_without_bits_(std::move(steps_without_bits)),
         simulation_(setup(), [this](sim::Process& process) { play(process); }),
-        conductor_(production, *this) {}
+        runner_(config, *this) {}
 
   Result run() {
-    if (const auto complaint = simulation_.run()) conductor_.hear({.problems = {*complaint}});
-    conductor_.hear({.loads = {.memory = {{0, {process_memory().peak}}}}});
-    return conductor_.conclude(
+    if (const auto complaint = simulation_.run()) runner_.hear({.problems = {*complaint}});
+    runner_.hear({.loads = {.memory = {{0, {os::process_memory().peak}}}}});
+    return runner_.conclude(
         {.simulated = true, .processes = 1, .steps_without_bits = steps_without_bits_});
   }
 
@@ -59,7 +59,7 @@ class SimulatedJob final : public Controls {
   void stop() override { simulation_.stop(); }
 
   void strike(const launch::Fault& fault) override {
-    conductor_.striking(fault);
+    runner_.striking(fault);
     for (const NodeId node : fault.nodes) {
       if (fault.kind == FaultKind::kill) simulation_.kill(node);
       if (fault.kind == FaultKind::restart) simulation_.restart(node);
@@ -77,7 +77,7 @@ class SimulatedJob final : public Controls {
   }
 
   void strike_at_random(const launch::FaultMix& mix, std::size_t count) override {
-    random_faults_.emplace(production_.workload.map, mix, count);
+    random_faults_.emplace(config_.workload.map, mix, count);
     strike_next();
   }
 
@@ -85,51 +85,50 @@ class SimulatedJob final : public Controls {
   class Fiber;
 
   sim::Setup setup() {
-    const Workload& workload = production_.workload;
-    return {.first_map = workload.map,
-            .ranks_per_node = static_cast<engine::Slot>(workload.ranks_per_node),
-            .emulated = production_.emulated,
-            .forwarding = workload.forwarding,
-            .speed = workload.speed,
-            .timeouts = production_.timeouts,
-            .algorithms = production_.algorithms,
-            .placement = workload.placement,
-            .seed = workload.seed,
-            .jitter = options_.late,
-            .noise = options_.noise,
-            .patience = std::chrono::hours(24 * 365),  // The conductor watches for hangs.
-            .memory = &pool_.provenance,
-            .warn = [this](std::string_view text) {
-              conductor_.hear({.notices = {std::string(text)}});
-            }};
+    const workload::Workload& workload = config_.workload;
+    return {
+        .first_map = workload.map,
+        .ranks_per_node = static_cast<engine::Slot>(workload.ranks_per_node),
+        .emulated = config_.emulated,
+        .forwarding = workload.forwarding,
+        .speed = workload.speed,
+        .timeouts = config_.timeouts,
+        .algorithms = config_.algorithms,
+        .placement = workload.placement,
+        .seed = workload.seed,
+        .jitter = options_.late,
+        .noise = options_.noise,
+        .patience = std::chrono::hours(24 * 365),  // The conductor watches for hangs.
+        .memory = &pool_.provenance,
+        .warn = [this](std::string_view text) { runner_.hear({.notices = {std::string(text)}}); }};
   }
 
   void strike_next() {
     const std::optional<launch::TimedFault> next = random_faults_->next();
     if (!next) return;
     after(next->after, [this, fault = next->fault] {
-      if (!conductor_.finishing()) strike(fault);
+      if (!runner_.finishing()) strike(fault);
       strike_next();
     });
   }
 
   void play(sim::Process& process);
 
-  const Production& production_;
+  const BenchConfig& config_;
   const SimulationOptions& options_;
   std::set<std::uint32_t> steps_without_bits_;
   ProvenancePool pool_;
   std::multiset<NodeId> running_;
   std::optional<launch::RandomFaults> random_faults_;
   sim::Simulation simulation_;
-  Conductor conductor_;
+  BenchRunner runner_;
 };
 
-class SimulatedJob::Fiber final : public Surroundings {
+class SimulatedJob::Fiber final : public RankEnvironment {
  public:
   Fiber(SimulatedJob& job, sim::Process& process)
       : job_(job),
-        workload_(job.production_.workload),
+        workload_(job.config_.workload),
         process_(process),
         provenance_(job.pool_),
         entry_(job.running_.insert(node_id(process.rank() / workload_.ranks_per_node))) {}
@@ -153,11 +152,11 @@ class SimulatedJob::Fiber final : public Surroundings {
            static_cast<int>(workload_.processes());
   }
   std::size_t peak_resident_bytes() const override { return 0; }
-  void send(Report report) override { job_.conductor_.hear(std::move(report)); }
+  void send(RankReport report) override { job_.runner_.hear(std::move(report)); }
 
  private:
   SimulatedJob& job_;
-  const Workload& workload_;
+  const workload::Workload& workload_;
   sim::Process& process_;
   RealStore real_;
   ProvenanceStore provenance_;
@@ -166,23 +165,23 @@ class SimulatedJob::Fiber final : public Surroundings {
 
 void SimulatedJob::play(sim::Process& process) {
   Fiber fiber(*this, process);
-  run_rank(production_.script, fiber);
+  run_rank(config_.script, fiber);
 }
 
 }  // namespace
 
-void fill_in_placement(Workload& workload, const sim::Noise& noise) {
+void fill_in_placement(workload::Workload& workload, const sim::Noise& noise) {
   if (workload.placement_given || noise.row_intake == 0) return;
   workload.placement =
       workload.placement.with_machines_of(Placement::row_on_each_machine(workload.map.shape()));
 }
 
-Result run_simulated(Production production, const SimulationOptions& options) {
-  fill_in_placement(production.workload, options.noise);
-  const std::set<std::uint32_t> too_large = steps_too_large(production, options.memory);
+Result run_simulated(BenchConfig config, const SimulationOptions& options) {
+  fill_in_placement(config.workload, options.noise);
+  const std::set<std::uint32_t> too_large = steps_too_large(config, options.memory);
   // Nothing can copy provenance, as a call in place may have to.
-  for (const std::uint32_t step : too_large) production.script.steps[step].in_place = false;
-  return SimulatedJob(production, options, too_large).run();
+  for (const std::uint32_t step : too_large) config.script.steps[step].in_place = false;
+  return SimulatedJob(config, options, too_large).run();
 }
 
 }  // namespace gridcast::bench

@@ -1,7 +1,7 @@
 // A benchmark on the virtual clock, in this process.
 #pragma once
 
-#include "bench/conductor.hpp"
+#include "bench/runner.hpp"
 #include "gridcast/gridcast.hpp"
 #include "sim/noise.hpp"
 
@@ -20,8 +20,8 @@ struct SimulationOptions {
 
 // A limit on what a row takes in says that each row is a machine, unless a placement was given.
 // The nodes are not told the limit.
-void fill_in_placement(Workload& workload, const sim::Noise& noise);
+void fill_in_placement(workload::Workload& workload, const sim::Noise& noise);
 
-Result run_simulated(Production production, const SimulationOptions& options = {});
+Result run_simulated(BenchConfig config, const SimulationOptions& options = {});
 
 }  // namespace gridcast::bench

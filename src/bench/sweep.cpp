@@ -11,24 +11,26 @@ constexpr auto kHalf = "  {:>11} {:>8} {:>8} {:>7} {:>6}";
 constexpr auto kTail = "  {:>12}  {}\n";
 
 // Each size has any warm-up, then a step out of place, then one in place.
-std::size_t steps_a_size(const Sweep& sweep) { return sweep.warm_ups > 0 ? 3 : 2; }
+std::size_t steps_a_size(const SizeSweep& sweep) { return sweep.warm_ups > 0 ? 3 : 2; }
 
-double algorithm_bandwidth(const Step& step, const StepResult& result) {
+double algorithm_bandwidth(const workload::WorkloadStep& step, const StepResult& result) {
   if (result.seconds == 0) return 0;
   return static_cast<double>(step.bytes()) * step.repeat / result.seconds / 1e9;
 }
 
 // Scaled so that it can be held against a link's bandwidth, as in nccl-tests' PERFORMANCE.md.
-double bus_bandwidth(const Workload& workload, const Step& step, const StepResult& result) {
+double bus_bandwidth(const workload::Workload& workload, const workload::WorkloadStep& step,
+                     const StepResult& result) {
   const auto nodes = static_cast<double>(workload.map.live_count());
   double factor = 1;
   if (step.has_blocks()) factor = (nodes - 1) / nodes;
-  if (step.op == StepOp::allreduce) factor = 2 * (nodes - 1) / nodes;
-  if (step.op == StepOp::halo) factor = kDirections.size();
+  if (step.op == workload::StepOp::allreduce) factor = 2 * (nodes - 1) / nodes;
+  if (step.op == workload::StepOp::halo) factor = kDirections.size();
   return factor * algorithm_bandwidth(step, result);
 }
 
-void print_half(const Workload& workload, const Step& step, const StepResult& result) {
+void print_half(const workload::Workload& workload, const workload::WorkloadStep& step,
+                const StepResult& result) {
   const double share = result.seconds > 0 ? result.bound_seconds / result.seconds : 0;
   fmt::print(kHalf, fmt::format("{:.1f}", result.seconds / step.repeat * 1e6),
              fmt::format("{:.4f}", algorithm_bandwidth(step, result)),
@@ -36,14 +38,14 @@ void print_half(const Workload& workload, const Step& step, const StepResult& re
              fmt::format("{:.1f}", 100 * share), result.wrong_results);
 }
 
-void print_row(const Workload& workload, const TimestepResult& timestep, std::size_t in_place,
-               bool emulated) {
-  const Step& step = workload.steps[in_place];
+void print_row(const workload::Workload& workload, const TimestepResult& timestep,
+               std::size_t in_place, bool emulated) {
+  const workload::WorkloadStep& step = workload.steps[in_place];
   const StepResult& apart = timestep.steps[in_place - 1];
   const StepResult& together = timestep.steps[in_place];
   fmt::print(" ");
-  fmt::print(kSize, step.bytes(), step.count, type_name(step.type),
-             step.combines() ? name_in(kReduceNames, step.reduce) : "none",
+  fmt::print(kSize, step.bytes(), step.count, workload::type_name(step.type),
+             step.combines() ? workload::name_in(workload::kReduceNames, step.reduce) : "none",
              step.rooted() ? step.root : -1);
   print_half(workload, step, apart);
   print_half(workload, step, together);
@@ -68,7 +70,7 @@ void print_head() {
   std::fflush(stdout);
 }
 
-std::vector<std::size_t> sizes(const Sweep& sweep) {
+std::vector<std::size_t> sizes(const SizeSweep& sweep) {
   if (!sweep.step.moves_data()) return {0};
   if (sweep.least_bytes > sweep.most_bytes) throw std::invalid_argument("-b is larger than -e");
   std::vector<std::size_t> all = {sweep.least_bytes};
@@ -84,16 +86,18 @@ std::vector<std::size_t> sizes(const Sweep& sweep) {
 
 }  // namespace
 
-Workload Sweep::workload(const runtime::Settings& grid, std::size_t scale) const {
+workload::Workload SizeSweep::workload(const config::Settings& grid, std::size_t scale) const {
   if (static_cast<std::size_t>(step.root) >= grid.ranks()) {
     throw std::invalid_argument(
         fmt::format("the root {} is outside the {}, which has ranks 0 to {}", step.root,
                     grid.shape.describe(), grid.ranks() - 1));
   }
-  Workload made{.name = fmt::format("{} sweep", name_in(kOpNames, step.op)), .scale = scale};
+  workload::Workload made{
+      .name = fmt::format("{} sweep", workload::name_in(workload::kOpNames, step.op)),
+      .scale = scale};
   made.take_grid(grid);
   for (const std::size_t bytes : sizes(*this)) {
-    Step sized = step;
+    workload::WorkloadStep sized = step;
     sized.set_bytes(bytes, scale);
     sized.repeat = warm_ups;
     if (warm_ups > 0) made.steps.push_back(sized);
@@ -105,18 +109,19 @@ Workload Sweep::workload(const runtime::Settings& grid, std::size_t scale) const
   return made;
 }
 
-Progress Sweep::printer(const Workload& workload, const Script& script, bool emulated) const {
+ProgressCallback SizeSweep::printer(const workload::Workload& workload,
+                                    const workload::Script& script, bool emulated) const {
   print_head();
-  return [&, emulated](PartNumber number, const TimestepResult& timestep) {
-    const Part::Run& run = script.part(number).runs.back();
-    const Step& done = workload.steps[run.step];
+  return [&, emulated](workload::PartNumber number, const TimestepResult& timestep) {
+    const workload::Part::Run& run = script.part(number).runs.back();
+    const workload::WorkloadStep& done = workload.steps[run.step];
     if (done.in_place && run.first_repeat + run.repeats == done.repeat) {
       print_row(workload, timestep, run.step, emulated);
     }
   };
 }
 
-void Sweep::print_foot(const Workload& workload, const Result& result) const {
+void SizeSweep::print_foot(const workload::Workload& workload, const Result& result) const {
   if (result.timesteps.empty()) return;
   double sum = 0;
   for (std::size_t last = steps_a_size(*this); last <= workload.steps.size();

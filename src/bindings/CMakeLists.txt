@@ -1,5 +1,6 @@
 file(GLOB c_api CONFIGURE_DEPENDS c/*.cpp)
 target_sources(gridcast PRIVATE ${c_api})
+gridcast_check_includes(gridcast)  # Bindings use the public API alone.
 target_compile_features(gridcast INTERFACE cxx_std_20)
 add_library(gridcast::gridcast ALIAS gridcast)
 

@@ -1,1 +1,1 @@
-gridcast_layer(check USES gridcast_report gridcast_bench gridcast_launch)
+gridcast_layer(check USES base os grid observe config bootstrap launch report)

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "fabric/codec.hpp"
-#include "runtime/machine.hpp"
+#include "base/codec.hpp"
+#include "os/machine.hpp"
 
 namespace gridcast::check {
 namespace {
@@ -25,31 +25,31 @@ struct Datagram {
   in_pktinfo& info() { return *reinterpret_cast<in_pktinfo*>(CMSG_DATA(CMSG_FIRSTHDR(&message))); }
 
   sockaddr_in address;
-  runtime::Digest signature{};
+  config::Digest signature{};
   std::array<std::byte, 64> body{};
   std::array<iovec, 2> parts = {{{&signature, sizeof(signature)}, {&body, sizeof(body)}}};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in_pktinfo))> control{};
   msghdr message{&address, sizeof(address), parts.data(), parts.size(), &control, sizeof(control)};
 };
 
-runtime::Digest signature_of(const runtime::Key& key, std::span<const std::byte> body) {
+config::Digest signature_of(const config::Key& key, std::span<const std::byte> body) {
   return key.derive("beacon", body);
 }
 
 }  // namespace
 
-Beacons::Beacons(const runtime::Job& job, std::span<const runtime::NodeAddress> addresses)
+Beacons::Beacons(const bootstrap::JobConfig& job, std::span<const config::NodeAddress> addresses)
     : job_(job), port_(addresses.front().main.port) {
   for (const auto& [side, place] : addresses[index(job.settings.node())].sides) {
     if (!job.neighbours.contains(side)) continue;
-    for (const runtime::Interface& interface : runtime::interfaces()) {
+    for (const os::Interface& interface : os::interfaces()) {
       if (htonl(interface.address) == ::inet_addr(place.host.c_str())) {
         interfaces_[side] = interface.index;
       }
     }
   }
   if (interfaces_.empty()) return;
-  socket_ = runtime::Descriptor(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  socket_ = os::Descriptor(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const int on = 1;
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof(on));
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_BROADCAST, &on, sizeof(on));
@@ -62,8 +62,8 @@ Beacons::Beacons(const runtime::Job& job, std::span<const runtime::NodeAddress> 
 
 void Beacons::send() const {
   for (const auto& [side, interface] : interfaces_) {
-    const fabric::Bytes body =
-        fabric::encode(Beacon{{job_.settings.node(), side}, runtime::machine_identity()});
+    const base::Bytes body =
+        base::encode(Beacon{{job_.settings.node(), side}, os::machine_identity()});
     Datagram datagram(port_);
     datagram.signature = signature_of(job_.key, body);
     std::ranges::copy(body, datagram.body.begin());
@@ -78,15 +78,15 @@ std::map<Direction, std::vector<End>> Beacons::heard() const {
   constexpr int kMostDatagrams = 4096;
   std::map<Direction, std::vector<End>> heard;
   if (interfaces_.empty()) return heard;
-  const std::uint64_t identity = runtime::machine_identity();
+  const std::uint64_t identity = os::machine_identity();
   for (int count = 0; count < kMostDatagrams; ++count) {
     Datagram datagram(port_);
     const ssize_t size = ::recvmsg(socket_.get(), &datagram.message, 0);
     if (size < 0) break;
-    if (size < static_cast<ssize_t>(sizeof(runtime::Digest))) continue;
-    const auto body = std::span(datagram.body).first(size - sizeof(runtime::Digest));
+    if (size < static_cast<ssize_t>(sizeof(config::Digest))) continue;
+    const auto body = std::span(datagram.body).first(size - sizeof(config::Digest));
     if (datagram.signature != signature_of(job_.key, body)) continue;
-    const std::optional<Beacon> beacon = fabric::decode<Beacon>(body);
+    const std::optional<Beacon> beacon = base::decode<Beacon>(body);
     if (!beacon || beacon->identity == identity) continue;
     for (const auto& [side, interface] : interfaces_) {
       if (interface != datagram.info().ipi_ifindex) continue;

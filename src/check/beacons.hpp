@@ -6,25 +6,25 @@
 // IPv4, and no reverse-path filter that drops packets from unexpected subnets.
 #pragma once
 
+#include "bootstrap/job_config.hpp"
 #include "check/measurements.hpp"
-#include "runtime/job.hpp"
 
 namespace gridcast::check {
 
 class Beacons {
  public:
   // Listens from now on. Where it cannot, nothing is heard.
-  Beacons(const runtime::Job& job, std::span<const runtime::NodeAddress> addresses);
+  Beacons(const bootstrap::JobConfig& job, std::span<const config::NodeAddress> addresses);
 
   void send() const;
   // The ends, on other machines, that have been heard on each side's interface.
   std::map<Direction, std::vector<End>> heard() const;
 
  private:
-  const runtime::Job& job_;
+  const bootstrap::JobConfig& job_;
   std::uint16_t port_;                   // Node 0's, since all nodes need the same one.
   std::map<Direction, int> interfaces_;  // By the kernel's index.
-  runtime::Descriptor socket_;
+  os::Descriptor socket_;
 };
 
 }  // namespace gridcast::check

@@ -9,21 +9,23 @@ NodeId far_node(const Measurements& measurements, End end) {
   return measurements.map.across(end.node, end.side).value_or(end.node);
 }
 
-std::vector<Path> find_paths(const Measurements& measurements) {
-  std::map<std::tuple<std::size_t, std::size_t, Direction, std::optional<NodeId>>, Path> paths;
+std::vector<MachinePath> find_paths(const Measurements& measurements) {
+  std::map<std::tuple<std::size_t, std::size_t, Direction, std::optional<NodeId>>, MachinePath>
+      paths;
   for (const auto& [receiver, node] : measurements.nodes) {
     for (const auto& [side, link] : node.sides) {
       if (link.carrier == Carrier::inside || !works(measurements, {receiver, side})) continue;
       const NodeId sender = far_node(measurements, {receiver, side});
-      const Path empty{measurements.nodes.at(sender).machine, node.machine, opposite(side),
-                       link.carrier};
+      const MachinePath empty{measurements.nodes.at(sender).machine, node.machine, opposite(side),
+                              link.carrier};
       const auto apart = link.carrier == Carrier::own_wire ? std::optional(sender) : std::nullopt;
-      Path& path = paths.try_emplace({empty.from, empty.to, side, apart}, empty).first->second;
+      MachinePath& path =
+          paths.try_emplace({empty.from, empty.to, side, apart}, empty).first->second;
       path.links.emplace_back(sender, receiver);
       path.rate += static_cast<double>(link.rate_in);
     }
   }
-  std::vector<Path> all;
+  std::vector<MachinePath> all;
   all.reserve(paths.size());
   for (auto& [name, path] : paths) all.push_back(std::move(path));
   return all;
@@ -38,7 +40,7 @@ double rate_inside(const NodeMeasurement& node) {
 }
 
 std::map<std::size_t, MachineCapacity> find_machines(const Measurements& measurements,
-                                                     const std::vector<Path>& paths) {
+                                                     const std::vector<MachinePath>& paths) {
   std::map<std::size_t, MachineCapacity> machines;
   std::map<std::size_t, double> wake_ups;
   for (const auto& [number, node] : measurements.nodes) wake_ups[node.machine] += node.wake_ups;
@@ -53,7 +55,7 @@ std::map<std::size_t, MachineCapacity> find_machines(const Measurements& measure
   // Paths in one direction were loaded at the same time, so they add up.
   std::map<std::pair<std::size_t, Direction>, double> in;
   std::map<std::pair<std::size_t, Direction>, double> out;
-  for (const Path& path : paths) {
+  for (const MachinePath& path : paths) {
     if (path.carrier != Carrier::network) continue;
     MachineCapacity& to = machines[path.to];
     MachineCapacity& from = machines[path.from];
@@ -95,7 +97,7 @@ bool works(const Measurements& measurements, End end) {
   return called(end.node, end.side) && called(far_node(measurements, end), opposite(end.side));
 }
 
-std::string describe(const Path& path, const Measurements& measurements) {
+std::string describe(const MachinePath& path, const Measurements& measurements) {
   const std::string& from = measurements.machine_names[path.from];
   const std::string& to = measurements.machine_names[path.to];
   if (path.links.size() > 1) {

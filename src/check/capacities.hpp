@@ -10,7 +10,7 @@ namespace gridcast::check {
 // The links that lead one way from one machine to another, over a shared network. TCP shares a
 // network unevenly for a short while, so only their sum means anything. A link with a wire of its
 // own is a path by itself.
-struct Path {
+struct MachinePath {
   std::size_t from = 0;  // Machines.
   std::size_t to = 0;
   Direction travel{};
@@ -34,7 +34,7 @@ struct MachineCapacity {
 struct Capacities {
   explicit Capacities(const Measurements& measurements);
 
-  std::vector<Path> paths;
+  std::vector<MachinePath> paths;
   std::map<std::size_t, MachineCapacity> machines;
   // What to plan with: the median node's port, and half the median round trip. Nothing if no link
   // works.
@@ -52,7 +52,7 @@ T median(std::vector<T> values) {
 bool works(const Measurements& measurements, End end);
 
 // "link 27>28", or "the 32 links from ocean03 south to ocean04".
-std::string describe(const Path& path, const Measurements& measurements);
+std::string describe(const MachinePath& path, const Measurements& measurements);
 std::string short_rate(double bytes_per_second);  // "98.7 Mbit/s"
 
 }  // namespace gridcast::check

@@ -61,34 +61,34 @@ void find_bad_wires(const Measurements& measurements, std::vector<Finding>& find
 void find_slow_paths(const Measurements& measurements, const Capacities& capacities,
                      std::vector<Finding>& findings) {
   std::map<std::size_t, std::vector<double>> rates;
-  for (const Path& path : capacities.paths) rates[path.links.size()].push_back(path.rate);
+  for (const MachinePath& path : capacities.paths) rates[path.links.size()].push_back(path.rate);
   std::map<std::size_t, double> usual;
   for (const auto& [links, alike] : rates) usual[links] = median(alike);
-  const auto slow = [&](const Path* path) {
+  const auto slow = [&](const MachinePath* path) {
     return path->rate == 0 || path->rate < kSlowShare * usual[path->links.size()];
   };
-  const auto figures = [&](const Path* path) {
+  const auto figures = [&](const MachinePath* path) {
     return fmt::format("{}, where the median is {}", short_rate(path->rate),
                        short_rate(usual[path->links.size()]));
   };
 
-  std::map<std::pair<std::size_t, std::string_view>, std::vector<const Path*>> of_machine;
-  for (const Path& path : capacities.paths) {
+  std::map<std::pair<std::size_t, std::string_view>, std::vector<const MachinePath*>> of_machine;
+  for (const MachinePath& path : capacities.paths) {
     if (path.from == path.to) continue;
     of_machine[{path.to, "takes in"}].push_back(&path);
     of_machine[{path.from, "sends"}].push_back(&path);
   }
-  std::set<const Path*> explained;
+  std::set<const MachinePath*> explained;
   for (const auto& [which, paths] : of_machine) {
     if (paths.size() < 2 || !std::ranges::all_of(paths, slow)) continue;
     explained.insert(paths.begin(), paths.end());
     findings.push_back(
         {Kind::slow_machine,
          fmt::format("{} {} at most {}", measurements.machine_names[which.first], which.second,
-                     figures(std::ranges::max(paths, {}, &Path::rate))),
+                     figures(std::ranges::max(paths, {}, &MachinePath::rate))),
          {which.first}});
   }
-  for (const Path& path : capacities.paths) {
+  for (const MachinePath& path : capacities.paths) {
     if (!slow(&path) || explained.contains(&path)) continue;
     findings.push_back({Kind::slow_link,
                         fmt::format("{} carried {}", describe(path, measurements), figures(&path)),
@@ -123,8 +123,8 @@ void find_shortfalls(const Measurements& measurements, const Capacities& capacit
                      const Forecast& forecast, std::vector<Finding>& findings) {
   std::set<std::size_t> named;
   for (const bool paths : {false, true}) {
-    for (const Resource& resource : forecast.resources) {
-      if ((resource.kind == Resource::Kind::path) != paths) continue;
+    for (const SharedResource& resource : forecast.resources) {
+      if ((resource.kind == SharedResource::Kind::path) != paths) continue;
       if (resource.rate >= kLeastHeadroom * resource.need) continue;
       Finding finding{
           Kind::too_little_capacity,
@@ -133,7 +133,7 @@ void find_shortfalls(const Measurements& measurements, const Capacities& capacit
                       forecast.workload, short_rate(resource.need), 100 * (kLeastHeadroom - 1)),
           {resource.number}};
       if (paths) {
-        const Path& path = capacities.paths[resource.number];
+        const MachinePath& path = capacities.paths[resource.number];
         if (named.contains(path.from) || named.contains(path.to)) continue;
         finding.machines = both(path.from, path.to);
         finding.links = path.links;
@@ -177,14 +177,15 @@ std::vector<Finding> judge(const Measurements& measurements, const Capacities& c
   return findings;
 }
 
-std::string describe(const Resource& resource, const Measurements& measurements,
+std::string describe(const SharedResource& resource, const Measurements& measurements,
                      const Capacities& capacities) {
-  if (resource.kind == Resource::Kind::path) {
+  if (resource.kind == SharedResource::Kind::path) {
     return describe(capacities.paths[resource.number], measurements) + " carried";
   }
   const std::string& machine = measurements.machine_names[resource.number];
-  if (resource.kind == Resource::Kind::machine_inside) return "the nodes of " + machine + " moved";
-  return machine + (resource.kind == Resource::Kind::machine_in ? " took in" : " sent");
+  if (resource.kind == SharedResource::Kind::machine_inside)
+    return "the nodes of " + machine + " moved";
+  return machine + (resource.kind == SharedResource::Kind::machine_in ? " took in" : " sent");
 }
 
 }  // namespace gridcast::check

@@ -37,7 +37,7 @@ std::vector<Finding> judge(const Measurements& measurements, const Capacities& c
                            const Forecast& forecast);
 
 // "ocean03 takes in", or "link 27>28 carries".
-std::string describe(const Resource& resource, const Measurements& measurements,
+std::string describe(const SharedResource& resource, const Measurements& measurements,
                      const Capacities& capacities);
 
 }  // namespace gridcast::check

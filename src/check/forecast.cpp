@@ -3,10 +3,10 @@
 namespace gridcast::check {
 namespace {
 
-using Kind = Resource::Kind;
+using Kind = SharedResource::Kind;
 
 struct Load {
-  Resource resource;
+  SharedResource resource;
   std::vector<End> senders;  // Of the links that it carries.
 };
 
@@ -17,7 +17,7 @@ std::vector<Load> list_loads(const Map& map, const Capacities& capacities) {
         .first->second.senders.push_back(sender);
   };
   for (std::size_t number = 0; number < capacities.paths.size(); ++number) {
-    const Path& path = capacities.paths[number];
+    const MachinePath& path = capacities.paths[number];
     for (const auto& [from, to] : path.links) {
       const End sender{from, path.travel};
       add(Kind::path, number, path.rate, sender);
@@ -53,7 +53,7 @@ double bytes_through(const Load& load, const report::Schedule& schedule) {
 
 }  // namespace
 
-Forecast make_forecast(bench::Workload workload, const runtime::Settings& settings,
+Forecast make_forecast(workload::Workload workload, const config::Settings& settings,
                        const Capacities& capacities) {
   if (!settings.emulate && capacities.speed) workload.speed = *capacities.speed;
   Forecast forecast{workload.name, settings.emulate, workload.window};

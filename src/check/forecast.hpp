@@ -10,7 +10,7 @@
 namespace gridcast::check {
 
 // Something that all the bytes of some links must pass.
-struct Resource {
+struct SharedResource {
   enum class Kind : std::uint8_t { path, machine_in, machine_out, machine_inside };
 
   Kind kind{};
@@ -25,11 +25,11 @@ struct Forecast {
   std::optional<Duration> window;
   double seconds = 0;  // Of a timestep.
   std::optional<report::WorstDeath> one_dead;
-  std::vector<Resource> resources;
+  std::vector<SharedResource> resources;
 };
 
 // Emulated links have the workload's speed, and real ones the speed that was measured.
-Forecast make_forecast(bench::Workload workload, const runtime::Settings& settings,
+Forecast make_forecast(workload::Workload workload, const config::Settings& settings,
                        const Capacities& capacities);
 
 }  // namespace gridcast::check

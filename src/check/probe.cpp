@@ -14,25 +14,25 @@
 #include <random>
 #include <set>
 
-#include "bench/host.hpp"
-#include "bench/printable.hpp"
+#include "base/printable.hpp"
+#include "bootstrap/acceptor.hpp"
+#include "bootstrap/peer_socket_setup.hpp"
 #include "check/beacons.hpp"
 #include "check/capacities.hpp"
 #include "check/rate_meter.hpp"
-#include "runtime/call_taker.hpp"
-#include "runtime/line_setup.hpp"
-#include "runtime/machine.hpp"
+#include "os/machine.hpp"
+#include "os/resource_usage.hpp"
 
 namespace gridcast::check {
 namespace {
 
 using namespace std::chrono_literals;
 using asio::use_awaitable;
-using runtime::clock_now;
-using runtime::Deadline;
-using runtime::Handshake;
-using runtime::Socket;
-using runtime::Task;
+using bootstrap::Coroutine;
+using bootstrap::Handshake;
+using bootstrap::Socket;
+using bootstrap::SocketTimeout;
+using os::clock_now;
 
 // TCP repeats a lost SYN after a second.
 constexpr Duration kPatience = 2500ms;
@@ -48,17 +48,17 @@ struct Introduction {
   std::size_t machine = 0;
   std::size_t nodes = 0;  // On that machine.
   std::uint64_t identity = 0;
-  runtime::Terms terms;
+  bootstrap::AgreedSettings terms;
   auto fields() { return std::tie(end, machine, nodes, identity, terms); }
 };
 
 // Runs the tasks at once, and returns when all have ended. A task's socket may break: it has then
 // measured less, which is its result.
-Task<> all_of(std::vector<Task<>> tasks) {
+Coroutine<> all_of(std::vector<Coroutine<>> tasks) {
   const auto executor = co_await asio::this_coro::executor;
   asio::steady_timer all_ended(executor, kNever);
   std::size_t running = tasks.size();
-  for (Task<>& task : tasks) {
+  for (Coroutine<>& task : tasks) {
     asio::co_spawn(executor, std::move(task), [&](const std::exception_ptr&) {
       if (--running == 0) all_ended.cancel();
     });
@@ -81,13 +81,13 @@ class Probe {
         go_on_(io, SIGUSR1),
         place_(place),
         load_time_(load_time),
-        job_(runtime::Job::from_files(runtime::read_settings())),
-        addresses_(runtime::read_addresses(job_.settings.addresses)),
+        job_(bootstrap::JobConfig::from_files(config::read_settings())),
+        addresses_(config::read_addresses(job_.settings.addresses)),
         beacons_(job_, addresses_),
         result_{.node = job_.settings.node(), .machine = place.machine} {}
 
-  Task<> run() {
-    for (runtime::Descriptor& listener : job_.listeners) {
+  Coroutine<> run() {
+    for (os::Descriptor& listener : job_.listeners) {
       asio::co_spawn(io_, call_taker_.take_calls(std::move(listener)), asio::detached);
     }
     co_await next_phase();
@@ -114,7 +114,7 @@ class Probe {
         1000 * std::max(stolen.empty() ? 0 : median(stolen), stolen_inside.value_or(0)));
 
     for (auto& [side, ends] : beacons_.heard()) result_.sides[side].heard = std::move(ends);
-    say(bench::to_printable(result_));
+    say(base::to_printable(result_));
   }
 
  private:
@@ -123,7 +123,7 @@ class Probe {
     std::fflush(stdout);
   }
 
-  Task<> next_phase() {
+  Coroutine<> next_phase() {
     say("");
     co_await go_on_.async_wait(use_awaitable);
   }
@@ -132,8 +132,8 @@ class Probe {
     return job_.settings.shape.neighbour(result_.node, side).value_or(result_.node);
   }
 
-  fabric::Bytes introduction(Direction side) const {
-    return fabric::encode(
+  base::Bytes introduction(Direction side) const {
+    return base::encode(
         Introduction{{result_.node, side}, result_.machine, place_.nodes, identity_, job_.terms()});
   }
 
@@ -149,9 +149,9 @@ class Probe {
     if (carrier != Carrier::own_wire && (place_.nodes > 1 || far.nodes > 1)) shared_.insert(side);
   }
 
-  Task<> take_call(std::shared_ptr<Socket> call) {
+  Coroutine<> take_call(std::shared_ptr<Socket> call) {
     Socket& socket = *call;
-    const Deadline deadline(socket, kPatience);
+    const SocketTimeout deadline(socket, kPatience);
     Handshake handshake(socket, job_.key, Handshake::Role::callee);
     co_await handshake.trade_nonces();
     const auto caller = Handshake::understand<Introduction>(co_await handshake.receive());
@@ -163,14 +163,14 @@ class Probe {
     }
   }
 
-  Task<> call_neighbours() {
-    std::vector<Task<>> calls;
+  Coroutine<> call_neighbours() {
+    std::vector<Coroutine<>> calls;
     calls.reserve(job_.neighbours.size());
     for (const auto& [side, address] : job_.neighbours) calls.push_back(call(side, address));
     co_await all_of(std::move(calls));
   }
 
-  Task<> call(Direction side, runtime::HostPort address) {
+  Coroutine<> call(Direction side, config::HostPort address) {
     try {
       keep(outgoing_, side, co_await connect(side, address));
       if (!shared_.contains(side)) keep(spare_outgoing_, side, co_await connect(side, address));
@@ -180,7 +180,7 @@ class Probe {
   }
 
   // In a flood of strangers, the neighbour may hang up on a call before it has proved itself.
-  Task<Socket> connect(Direction side, const runtime::HostPort& address) {
+  Coroutine<Socket> connect(Direction side, const config::HostPort& address) {
     for (const Time latest = clock_now() + kPatience;;) {
       try {
         co_return co_await connect_once(side, address);
@@ -190,29 +190,30 @@ class Probe {
                              error.code() == asio::error::broken_pipe;
         if (!hung_up || clock_now() > latest) throw;
       }
-      co_await runtime::pause_for(kSleep);
+      co_await bootstrap::pause_for(kSleep);
     }
   }
 
-  Task<Socket> connect_once(Direction side, const runtime::HostPort& address) {
-    Socket socket = co_await runtime::connect_to(address, kPatience);
-    const Deadline deadline(socket, kPatience);
+  Coroutine<Socket> connect_once(Direction side, const config::HostPort& address) {
+    Socket socket = co_await bootstrap::connect_to(address, kPatience);
+    const SocketTimeout deadline(socket, kPatience);
     Handshake handshake(socket, job_.key, Handshake::Role::caller);
     co_await handshake.trade_nonces();
     co_await handshake.send(introduction(side));
     const auto callee = Handshake::understand<Introduction>(co_await handshake.receive());
     if (callee.end.node != neighbour(side)) {
       result_.sides[side].reached = callee.end.node;
-      throw runtime::Stranger("another node answers");
+      throw bootstrap::HandshakeError("another node answers");
     }
     const std::string who = fmt::format("node {}", index(callee.end.node));
-    if (const auto why = job_.disagreement(callee.terms, who)) throw runtime::Stranger(*why);
+    if (const auto why = job_.disagreement(callee.terms, who))
+      throw bootstrap::HandshakeError(*why);
     note_carrier(side, callee);
     co_return socket;
   }
 
   void keep(std::map<Direction, Socket>& sockets, Direction side, Socket socket) {
-    runtime::tune_tcp(socket, job_.settings);
+    bootstrap::tune_tcp(socket, job_.settings);
     // Closing then drops what is unsent, which would otherwise load the port in the next phase.
     socket.set_option(Socket::linger(true, 0));
     // Thousands of links with the kernel's own limit would take gigabytes.
@@ -230,26 +231,26 @@ class Probe {
   }
 
   // Nor must they all wake at once.
-  Task<> stagger(Duration gap) const {
+  Coroutine<> stagger(Duration gap) const {
     std::random_device random;
-    co_await runtime::pause_for(Duration(random() % spaced(gap).count()));
+    co_await bootstrap::pause_for(Duration(random() % spaced(gap).count()));
   }
 
-  Task<> time_round_trips() {
-    std::vector<Task<>> tasks;
+  Coroutine<> time_round_trips() {
+    std::vector<Coroutine<>> tasks;
     tasks.reserve(outgoing_.size() + incoming_.size());
     for (auto& [side, socket] : outgoing_) tasks.push_back(ping(socket, result_.sides[side]));
     for (auto& [side, socket] : incoming_) tasks.push_back(echo(socket));
     co_await all_of(std::move(tasks));
   }
 
-  Task<> time_wake_ups() {
+  Coroutine<> time_wake_ups() {
     constexpr std::uint32_t kWakeUpsPerBeacon = 25;
     co_await stagger(kSleep);
     for (const Time end = clock_now() + kRestTime; clock_now() < end; ++result_.wake_ups) {
       if (result_.wake_ups % kWakeUpsPerBeacon == 0) beacons_.send();
       const Time due = clock_now() + spaced(kSleep);
-      co_await runtime::pause_for(spaced(kSleep));
+      co_await bootstrap::pause_for(spaced(kSleep));
       const Duration lateness = clock_now() - due;
       result_.late_wake_ups += lateness > NodeMeasurement::kLate ? 1 : 0;
       result_.latest_wake_up = std::max(result_.latest_wake_up, lateness);
@@ -257,13 +258,13 @@ class Probe {
   }
 
   // Each ping is a byte that says whether more will follow.
-  Task<> ping(Socket& socket, SideMeasurement& found) const {
-    const Deadline deadline(socket, kRestTime + kPatience);
+  Coroutine<> ping(Socket& socket, SideMeasurement& found) const {
+    const SocketTimeout deadline(socket, kRestTime + kPatience);
     const Time end = clock_now() + kRestTime;
     std::vector<Duration> trips;
     co_await stagger(kPingGap);
     for (char more = 1; more != 0;) {
-      co_await runtime::pause_for(spaced(kPingGap));
+      co_await bootstrap::pause_for(spaced(kPingGap));
       const Time sent = clock_now();
       more = sent < end ? 1 : 0;
       co_await asio::async_write(socket, asio::buffer(&more, 1), use_awaitable);
@@ -274,8 +275,8 @@ class Probe {
     found.round_trip = trips[trips.size() / 2];
   }
 
-  static Task<> echo(Socket& socket) {
-    const Deadline deadline(socket, kRestTime + kPatience);
+  static Coroutine<> echo(Socket& socket) {
+    const SocketTimeout deadline(socket, kRestTime + kPatience);
     for (char more = 1; more != 0;) {
       co_await asio::async_read(socket, asio::buffer(&more, 1), use_awaitable);
       co_await asio::async_write(socket, asio::buffer(&more, 1), use_awaitable);
@@ -284,11 +285,11 @@ class Probe {
 
   // With a direction, the links that leave the machine that way. Without, all that stay inside.
   // Returns the share of the CPU that was stolen meanwhile, if there were any such links.
-  Task<std::optional<double>> load(std::optional<Direction> travel) {
+  Coroutine<std::optional<double>> load(std::optional<Direction> travel) {
     const auto chosen = [&](Direction side, Direction its_travel) {
       return result_.sides[side].carrier == Carrier::inside ? !travel : travel == its_travel;
     };
-    std::vector<Task<>> tasks;
+    std::vector<Coroutine<>> tasks;
     for (auto& [side, socket] : outgoing_) {
       if (chosen(side, side)) tasks.push_back(send(std::move(socket)));
     }
@@ -296,19 +297,19 @@ class Probe {
       if (chosen(side, opposite(side))) tasks.push_back(receive(std::move(socket), side));
     }
     if (tasks.empty()) co_return std::nullopt;
-    const bench::HostLoad host;
+    const os::HostLoad host;
     co_await all_of(std::move(tasks));
     co_return host.stolen_share();
   }
 
   // Until the receiver hangs up.
-  Task<> send(Socket socket) {
-    const Deadline deadline(socket, kMostTries * load_time_ + kPatience);
+  Coroutine<> send(Socket socket) {
+    const SocketTimeout deadline(socket, kMostTries * load_time_ + kPatience);
     for (;;) co_await asio::async_write(socket, asio::buffer(noise_), use_awaitable);
   }
 
   // Links that share a network take up each other's slack, so their means add up to its rate.
-  Task<> receive(Socket socket, Direction side) {
+  Coroutine<> receive(Socket socket, Direction side) {
     const RateMeter meter = co_await measure(socket);
     result_.sides[side].rate_in =
         std::llround(shared_.contains(side) ? meter.mean() : meter.rate());
@@ -318,8 +319,8 @@ class Probe {
   // With every queue of the grid full, acknowledgements are late, and some connections stall or do
   // not find their window in time. So a link that carried less than this node's links do when they
   // run steadily gets more tries, on a new connection and a quieter network.
-  Task<> retest(Direction travel) {
-    std::vector<Task<>> tasks;
+  Coroutine<> retest(Direction travel) {
+    std::vector<Coroutine<>> tasks;
     if (auto spare = spare_outgoing_.extract(travel)) {
       tasks.push_back(send_if_asked(std::move(spare.mapped())));
     }
@@ -329,16 +330,16 @@ class Probe {
     co_await all_of(std::move(tasks));
   }
 
-  Task<> send_if_asked(Socket socket) {
+  Coroutine<> send_if_asked(Socket socket) {
     {
-      const Deadline deadline(socket, kPatience);
+      const SocketTimeout deadline(socket, kPatience);
       char asked = 0;
       co_await asio::async_read(socket, asio::buffer(&asked, 1), use_awaitable);
     }
     co_await send(std::move(socket));
   }
 
-  Task<> receive_if_slow(Socket socket, Direction side) {
+  Coroutine<> receive_if_slow(Socket socket, Direction side) {
     const double enough = steady_rates_.empty() ? 1 : 0.9 * median(steady_rates_);
     std::uint64_t& rate = result_.sides[side].rate_in;
     for (int tries = 0; tries < kMostTries && static_cast<double>(rate) < enough; ++tries) {
@@ -350,8 +351,8 @@ class Probe {
 
   // The first third does not count: the sender may begin later, TCP is still finding its window,
   // and a token bucket lets a burst through.
-  Task<RateMeter> measure(Socket& socket) {
-    const Deadline deadline(socket, load_time_ + kPatience);
+  Coroutine<RateMeter> measure(Socket& socket) {
+    const SocketTimeout deadline(socket, load_time_ + kPatience);
     RateMeter meter(clock_now(), load_time_ / 3);
     for (const Time end = clock_now() + load_time_; meter.latest() < end;) {
       const std::size_t count =
@@ -365,12 +366,12 @@ class Probe {
   asio::signal_set go_on_;
   Place place_;
   Duration load_time_;
-  runtime::Job job_;
-  std::vector<runtime::NodeAddress> addresses_;
+  bootstrap::JobConfig job_;
+  std::vector<config::NodeAddress> addresses_;
   Beacons beacons_;
-  runtime::CallTaker call_taker_{[this](auto call) { return take_call(std::move(call)); }};
+  bootstrap::Acceptor call_taker_{[this](auto call) { return take_call(std::move(call)); }};
   NodeMeasurement result_;
-  std::uint64_t identity_ = runtime::machine_identity();
+  std::uint64_t identity_ = os::machine_identity();
   std::map<Direction, Socket> outgoing_;
   std::map<Direction, Socket> incoming_;
   std::map<Direction, Socket> spare_outgoing_;  // For a retest, on sides that are not shared.

@@ -1,4 +1,4 @@
-gridcast_layer(cli USES gridcast_check gridcast_report gridcast_bench gridcast_launch)
+gridcast_layer(cli USES os observe config bootstrap sim launch workload bench report check)
 
 add_executable(gridcast_command main.cpp)
 set_target_properties(gridcast_command PROPERTIES OUTPUT_NAME gridcast)

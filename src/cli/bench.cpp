@@ -5,41 +5,42 @@
 
 #include "bench/fit.hpp"
 #include "bench/real_job.hpp"
+#include "bench/results/summary.hpp"
 #include "bench/simulated_job.hpp"
-#include "bench/summary.hpp"
 #include "cli/bench_options.hpp"
 #include "cli/commands.hpp"
 #include "launch/capacity.hpp"
+#include "os/read_text.hpp"
 
 namespace gridcast::cli {
 namespace {
 
-runtime::SettingTexts given_settings(const BenchOptions& options) {
-  runtime::SettingTexts texts = options.job.settings;
+config::SettingTexts given_settings(const BenchOptions& options) {
+  config::SettingTexts texts = options.job.settings;
   if (!options.job.cluster.wiring.empty()) texts.emplace("emulate", "false");
   return texts;
 }
 
 bench::WorkloadAtScale workload_source(const BenchOptions& options) {
   if (options.file.empty()) {
-    runtime::SettingTexts texts = given_settings(options);
-    if (runtime::read_settings({{"dead", ""}, {"cut", ""}, {"placement", "auto"}}).shape.size() ==
+    config::SettingTexts texts = given_settings(options);
+    if (config::read_settings({{"dead", ""}, {"cut", ""}, {"placement", "auto"}}).shape.size() ==
         1) {
       texts.emplace("grid", kSweepGrid);
     }
-    return [&sweep = options.sweep, grid = runtime::read_settings(texts)](std::size_t scale) {
+    return [&sweep = options.sweep, grid = config::read_settings(texts)](std::size_t scale) {
       return sweep.workload(grid, scale);
     };
   }
-  return [&options, text = bench::read_text(options.file)](std::size_t scale) {
-    return bench::parse_workload(text, options.file,
-                                 {scale, options.timesteps, options.seed, given_settings(options)});
+  return [&options, text = os::read_text(options.file)](std::size_t scale) {
+    return workload::parse_workload(
+        text, options.file, {scale, options.timesteps, options.seed, given_settings(options)});
   };
 }
 
-std::string transport_name(const runtime::Settings& settings, const bench::Venue& venue) {
+std::string transport_name(const config::Settings& settings, const bench::RunInfo& venue) {
   if (venue.simulated) return "simulated";
-  if (!venue.emulated || settings.transport == runtime::Transport::tcp) return "tcp";
+  if (!venue.emulated || settings.transport == config::Transport::tcp) return "tcp";
   return venue.machines > 1 ? "shared memory and tcp" : "shared memory";
 }
 
@@ -61,18 +62,18 @@ class Bench {
         source_(workload_source(options)),
         scale_(options.scale ? *options.scale : bench::fitting_scale(source_, machine_)) {
     production_.workload = source_(scale_);
-    settings_ = runtime::read_settings(settings_for_the_workload());
+    settings_ = config::read_settings(settings_for_the_workload());
     const bool naive = std::ranges::any_of(
         settings_.algorithms, [](const auto& asked) { return asked.second == "naive"; });
-    production_.script = bench::write_script(production_.workload, naive || sweeping());
+    production_.script = workload::write_script(production_.workload, naive || sweeping());
     production_.script.keeps_history = !options.history.empty();
     production_.script.measures_delays =
-        !options.simulate && !sweeping() && bench::steps_are_long(production_.workload);
+        !options.simulate && !sweeping() && workload::steps_are_long(production_.workload);
     production_.timeouts = settings_.timeouts;
     production_.algorithms = settings_.algorithms;
     production_.emulated = settings_.emulate;
     const bool can_slow_links = settings_.emulate || options.simulate;
-    for (const bench::ScheduledFault& scheduled : production_.workload.faults) {
+    for (const workload::ScheduledFault& scheduled : production_.workload.faults) {
       launch::require_possible(scheduled.fault.kind, can_slow_links);
     }
     production_.patience = options.hang_timeout;
@@ -85,7 +86,7 @@ class Bench {
     if (!own) return 0;
     bench::Result& result = *own;
     if (result.interrupted != 0 && result.timesteps.empty()) return result.interrupted;
-    result.venue.transport = transport_name(settings_, result.venue);
+    result.run_info.transport = transport_name(settings_, result.run_info);
     if (sweeping()) {
       options_.sweep.print_foot(production_.workload, result);
     } else {
@@ -100,9 +101,9 @@ class Bench {
  private:
   bool sweeping() const { return options_.file.empty(); }
 
-  runtime::SettingTexts settings_for_the_workload() const {
-    runtime::SettingTexts texts = given_settings(options_);
-    texts.merge(bench::grid_settings(production_.workload.map.shape()));
+  config::SettingTexts settings_for_the_workload() const {
+    config::SettingTexts texts = given_settings(options_);
+    texts.merge(workload::grid_settings(production_.workload.map.shape()));
     return texts;
   }
 
@@ -117,12 +118,13 @@ class Bench {
   }
 
   std::optional<bench::Result> launch() {
-    return bench::run_on_processes(production_, options_.job, [this](const bench::Share& share) {
-      bench::check_memory(source_, scale_, share.processes, machine_);
-      production_.workload.placement = share.placement;
-      prepare();
-      if (share.reports) announce();
-    });
+    return bench::run_on_processes(
+        production_, options_.job, [this](const bench::MachineShare& share) {
+          bench::check_memory(source_, scale_, share.processes, machine_);
+          production_.workload.placement = share.placement;
+          prepare();
+          if (share.reports) announce();
+        });
   }
 
   void prepare() {
@@ -135,7 +137,7 @@ class Bench {
   }
 
   void announce() {
-    const bench::Workload& workload = production_.workload;
+    const workload::Workload& workload = production_.workload;
     for (const std::string& notice : workload.notices) fmt::print(stderr, "gridcast: {}\n", notice);
     if (!options_.scale) {
       fmt::print("Scale {} suits this machine's {} and {} of free memory.\n", scale_,
@@ -156,12 +158,12 @@ class Bench {
   }
 
   const BenchOptions& options_;
-  bench::Machine machine_{launch::available_memory(), launch::available_cores()};
+  bench::MachineResources machine_{launch::available_memory(), launch::available_cores()};
   bench::WorkloadAtScale source_;
   std::size_t scale_;
-  runtime::Settings settings_;
+  config::Settings settings_;
   std::optional<std::ofstream> history_;
-  bench::Production production_;
+  bench::BenchConfig production_;
 };
 
 }  // namespace
@@ -174,8 +176,9 @@ Action define_bench(CLI::App& command) {
       throw std::invalid_argument("bench needs a workload file, or --op for a sweep (see --help)");
     }
     if (options->sweeps) {
-      apply_bare_algorithm_to(bench::kOpNames.at(static_cast<std::size_t>(options->sweep.step.op)),
-                              options->job.settings);
+      apply_bare_algorithm_to(
+          workload::kOpNames.at(static_cast<std::size_t>(options->sweep.step.op)),
+          options->job.settings);
     }
     return Bench(*options).run();
   };

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "runtime/quantities.hpp"
+#include "config/quantities.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -24,7 +24,7 @@ CLI::Option* add(CLI::App& command, Text flags, Text meaning, std::function<void
 }
 
 std::uint32_t count_from(std::size_t least, Text text) {
-  const std::size_t count = runtime::parse_count(text);
+  const std::size_t count = config::parse_count(text);
   if (count >= least && count <= INT32_MAX) return count;
   throw std::invalid_argument(fmt::format("{} is not from {} to {}", text, least, INT32_MAX));
 }
@@ -38,32 +38,30 @@ std::size_t choice(std::span<const std::string_view> names, Text text) {
 Type sweep_type(Text text) {
   constexpr std::array<std::string_view, 8> kNames = {"f64",    "f32",   "i64",   "i32",
                                                       "double", "float", "int64", "int32"};
-  return bench::kTypes.at(choice(kNames, text) % bench::kTypes.size());
+  return workload::kTypes.at(choice(kNames, text) % workload::kTypes.size());
 }
 
 void add_sweep_options(CLI::App& command, BenchOptions& options) {
-  bench::Sweep& sweep = options.sweep;
-  const auto collectives = std::span(bench::kOpNames).first(bench::kOpNames.size() - 1);
+  bench::SizeSweep& sweep = options.sweep;
+  const auto collectives = std::span(workload::kOpNames).first(workload::kOpNames.size() - 1);
   CLI::Option* op =
       add(command, "--op", fmt::format("Sweep this collective, on {} unless --grid.", kSweepGrid),
           [&, collectives](Text text) {
-            sweep.step.op = static_cast<bench::StepOp>(choice(collectives, text));
+            sweep.step.op = static_cast<workload::StepOp>(choice(collectives, text));
             options.sweeps = true;
           });
   op->group("Sweep")->excludes("file")->excludes("--timesteps");
   for (CLI::Option* option : {
            add(command, "-b,--minbytes", "The first size: 8.",
-               [&](Text text) { sweep.least_bytes = runtime::parse_size(text); }),
+               [&](Text text) { sweep.least_bytes = config::parse_size(text); }),
            add(command, "-e,--maxbytes", "The last size: 32M.",
-               [&](Text text) { sweep.most_bytes = runtime::parse_size(text); }),
+               [&](Text text) { sweep.most_bytes = config::parse_size(text); }),
            add(command, "--bytes", "Only this size.",
-               [&](Text text) {
-                 sweep.least_bytes = sweep.most_bytes = runtime::parse_size(text);
-               }),
+               [&](Text text) { sweep.least_bytes = sweep.most_bytes = config::parse_size(text); }),
            add(command, "-f,--stepfactor", "Multiply the size by this: 2.",
                [&](Text text) { sweep.factor = count_from(2, text); }),
            add(command, "-i,--stepbytes", "Add this to the size instead.",
-               [&](Text text) { sweep.increment = runtime::parse_size(text); }),
+               [&](Text text) { sweep.increment = config::parse_size(text); }),
            add(command, "-n,--iters", "Timed calls of each size: 5.",
                [&](Text text) { sweep.iterations = count_from(1, text); }),
            add(command, "-w,--warmup_iters", "Untimed calls before those: 1.",
@@ -72,7 +70,7 @@ void add_sweep_options(CLI::App& command, BenchOptions& options) {
                [&](Text text) { sweep.step.type = sweep_type(text); }),
            add(command, "-o,--redop", "sum, prod, min or max.",
                [&](Text text) {
-                 sweep.step.reduce = static_cast<Op>(choice(bench::kReduceNames, text));
+                 sweep.step.reduce = static_cast<Op>(choice(workload::kReduceNames, text));
                }),
            add(command, "-r,--root", "The root's rank: 0.",
                [&](Text text) { sweep.step.root = static_cast<Rank>(count_from(0, text)); }),
@@ -92,18 +90,18 @@ void add_workload_options(CLI::App& command, BenchOptions& options) {
     options.timesteps = count_from(1, text);
   })->type_name("N");
   add(command, "--seed", "Instead of the file's.", [&](Text text) {
-    options.seed = runtime::parse_count(text);
+    options.seed = config::parse_count(text);
   })->type_name("N");
 }
 
 void add_noise_options(CLI::App& command, BenchOptions& options) {
   sim::Noise& noise = options.noise;
   const auto add_time = [&](Text flags, Text meaning, Duration& time) {
-    return add(command, flags, meaning, [&](Text text) { time = runtime::parse_time(text); })
+    return add(command, flags, meaning, [&](Text text) { time = config::parse_time(text); })
         ->type_name("TIME");
   };
   const auto read_percent = [&](Text text) {
-    const std::size_t percent = runtime::parse_count(text);
+    const std::size_t percent = config::parse_count(text);
     if (percent >= 100) throw std::invalid_argument(fmt::format("{} is not below 100", text));
     noise.stolen_share = static_cast<double>(percent) / 100;
   };
@@ -118,7 +116,7 @@ void add_noise_options(CLI::App& command, BenchOptions& options) {
                [&](Text text) { noise.stolen_rows = count_from(1, text); })
                ->type_name("N"),
            add(command, "--row-intake", "The most that a row takes in from the other rows.",
-               [&](Text text) { noise.row_intake = runtime::parse_rate(text); })
+               [&](Text text) { noise.row_intake = config::parse_rate(text); })
                ->type_name("RATE"),
            add_time("--row-delay", "Delay each packet between rows by up to this.",
                     noise.row_delay),
@@ -141,7 +139,7 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
       ->type_name("FILE")
       ->group(rare_group("For tests"));
   add(command, "--hang-timeout", "Give up when no collective has succeeded for this long.",
-      [&](Text text) { options.hang_timeout = runtime::parse_time(text); })
+      [&](Text text) { options.hang_timeout = config::parse_time(text); })
       ->type_name("TIME");
   add_wrapper_option(command, options.job);
   options.job.fixed_addresses = true;

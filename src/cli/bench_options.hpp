@@ -21,8 +21,8 @@ struct BenchOptions {
   std::string history;
   std::optional<Duration> hang_timeout;
   bool sweeps = false;
-  bench::Sweep sweep;
-  launch::Job job;
+  bench::SizeSweep sweep;
+  launch::JobSpec job;
   RandomFaultOptions random;
 };
 

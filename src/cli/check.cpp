@@ -1,12 +1,12 @@
 #include <fmt/format.h>
 
+#include "check/check_report.hpp"
+#include "check/check_run.hpp"
 #include "check/probe.hpp"
-#include "check/survey.hpp"
-#include "check/verdict.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
 #include "cli/output_file.hpp"
-#include "runtime/quantities.hpp"
+#include "config/quantities.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -16,7 +16,7 @@ constexpr Duration kShortestLoad = std::chrono::milliseconds(100);
 struct CheckOptions {
   std::filesystem::path file;
   std::size_t scale = 1;
-  launch::Job job;
+  launch::JobSpec job;
   Duration load_time = std::chrono::milliseconds(600);
   std::string json;
 };
@@ -24,20 +24,20 @@ struct CheckOptions {
 int run_check(CheckOptions options) {
   if (options.load_time < kShortestLoad) throw std::invalid_argument("--load-time is under 100ms");
   if (!options.json.empty()) write_file(options.json, [](std::ostream& /*emptied*/) {});
-  runtime::SettingTexts& texts = options.job.settings;
+  config::SettingTexts& texts = options.job.settings;
   if (!options.job.cluster.wiring.empty()) texts.emplace("emulate", "false");
-  std::optional<bench::Workload> workload;
+  std::optional<workload::Workload> workload;
   if (!options.file.empty()) {
-    workload = bench::read_workload(options.file, {.scale = options.scale, .settings = texts});
-    texts.merge(runtime::grid_texts(workload->map, workload->ranks_per_node));
+    workload = workload::read_workload(options.file, {.scale = options.scale, .settings = texts});
+    texts.merge(config::grid_texts(workload->map, workload->ranks_per_node));
   }
-  const runtime::Settings settings = runtime::read_settings(texts);
+  const config::Settings settings = config::read_settings(texts);
   options.job.map = settings.first_map();
 
-  check::Survey survey = check::take_survey(options.job, options.load_time);
+  check::CheckRun survey = check::take_survey(options.job, options.load_time);
   if (survey.signal != 0) return kBySignal + survey.signal;
   if (workload) workload->placement = workload->placement.with_machines_of(survey.placement);
-  const check::Verdict verdict(std::move(survey.measurements), settings, workload);
+  const check::CheckReport verdict(std::move(survey.measurements), settings, workload);
   if (survey.reports) fmt::print("{}", verdict.text());
   if (survey.reports && !options.json.empty()) {
     write_file(options.json, [&](std::ostream& out) { out << verdict.json() << '\n'; });
@@ -70,7 +70,7 @@ Action define_check_probe(CLI::App& command) {
   command.add_option("cores", place->cores)->required()->check(CLI::PositiveNumber);
   command.add_option("load-time", *load_time)->required();
   return [place, load_time] {
-    check::run_probe(*place, runtime::parse_time(*load_time));
+    check::run_probe(*place, config::parse_time(*load_time));
     return 0;
   };
 }

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "runtime/quantities.hpp"
-#include "runtime/settings.hpp"
+#include "config/quantities.hpp"
+#include "config/settings.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -20,7 +20,7 @@ constexpr std::string_view kOfEveryDay[] = {"emulate", "encrypt", "log", "settin
 constexpr std::string_view kRare = "(rarely needed)";
 constexpr const char* kSwitchType = "[on|off]";
 
-std::string group_of(const runtime::Setting& setting, bool of_the_grid) {
+std::string group_of(const config::Setting& setting, bool of_the_grid) {
   if (of_the_grid) return "Grid";
   if (std::ranges::count(kOfEveryDay, setting.name) > 0) return "Settings";
   return rare_group(setting.meaning.starts_with("For tests") ? "For tests" : "Further settings");
@@ -28,19 +28,19 @@ std::string group_of(const runtime::Setting& setting, bool of_the_grid) {
 
 bool is_switch_value(std::string_view word) {
   try {
-    runtime::parse_switch(word);
+    config::parse_switch(word);
     return true;
   } catch (const std::invalid_argument&) {
     return false;
   }
 }
 
-bool is_switch(const runtime::Setting& setting) {
+bool is_switch(const config::Setting& setting) {
   return setting.fallback == "true" || setting.fallback == "false";
 }
 
-void add_settings(CLI::App& command, launch::Job& job, bool of_the_grid) {
-  for (const runtime::Setting& setting : runtime::setting_table()) {
+void add_settings(CLI::App& command, launch::JobSpec& job, bool of_the_grid) {
+  for (const config::Setting& setting : config::setting_table()) {
     if (std::ranges::count(kOfTheLauncher, setting.name) > 0) continue;
     if ((std::ranges::count(kOfTheGrid, setting.name) > 0) != of_the_grid) continue;
     const std::string name(setting.name);
@@ -133,7 +133,7 @@ CLI::Option* add_time(CLI::App& command, const std::string& flag, Duration& time
                       const std::string& meaning) {
   const auto read = [&time, flag](const std::string& text) {
     try {
-      time = runtime::parse_time(text);
+      time = config::parse_time(text);
     } catch (const std::invalid_argument& error) {
       throw CLI::ValidationError(flag, error.what());
     }
@@ -143,7 +143,7 @@ CLI::Option* add_time(CLI::App& command, const std::string& flag, Duration& time
       ->default_str(fmt::format("{}s", std::chrono::duration<double>(time).count()));
 }
 
-void add_job_options(CLI::App& command, launch::Job& job) {
+void add_job_options(CLI::App& command, launch::JobSpec& job) {
   command.add_option("--state", job.state, "Keep the nodes' state folders here, and not in /tmp.")
       ->envname("GRIDCAST_STATE");
   command.add_option("--restarts", job.restarts, "Restart each node that dies, this many times.")
@@ -152,11 +152,11 @@ void add_job_options(CLI::App& command, launch::Job& job) {
   add_settings(command, job, false);
 }
 
-void add_grid_options(CLI::App& command, launch::Job& job) { add_settings(command, job, true); }
+void add_grid_options(CLI::App& command, launch::JobSpec& job) { add_settings(command, job, true); }
 
-void add_wrapper_option(CLI::App& command, launch::Job& job) {
+void add_wrapper_option(CLI::App& command, launch::JobSpec& job) {
   const auto read = [&job](const std::string& text) {
-    for (const std::string_view word : runtime::words(text, " ")) job.program.emplace_back(word);
+    for (const std::string_view word : config::words(text, " ")) job.program.emplace_back(word);
   };
   command
       .add_option_function<std::string>("--wrapper", read,

@@ -3,17 +3,17 @@
 
 #include <CLI/CLI.hpp>
 
-#include "launch/job.hpp"
+#include "launch/job_spec.hpp"
 #include "launch/random_faults.hpp"
 
 namespace gridcast::cli {
 
 // Fills in the job's cluster, state, restarts, and the settings that no workload file holds.
-void add_job_options(CLI::App& command, launch::Job& job);
+void add_job_options(CLI::App& command, launch::JobSpec& job);
 // The rest of the settings: those that describe the grid, and choose algorithms.
-void add_grid_options(CLI::App& command, launch::Job& job);
+void add_grid_options(CLI::App& command, launch::JobSpec& job);
 // Fills in the first words of the job's program.
-void add_wrapper_option(CLI::App& command, launch::Job& job);
+void add_wrapper_option(CLI::App& command, launch::JobSpec& job);
 
 CLI::Option* add_time(CLI::App& command, const std::string& flag, Duration& time,
                       const std::string& meaning);

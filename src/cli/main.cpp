@@ -5,8 +5,8 @@
 
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
+#include "config/settings.hpp"
 #include "launch/rerun.hpp"
-#include "runtime/settings.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -60,7 +60,7 @@ int dispatch(int count, char** arguments) {
   }
   // The job's own processes would each say it again.
   if (!app.get_subcommands().front()->get_group().empty()) {
-    for (const std::string& warning : runtime::misspelt_variables()) {
+    for (const std::string& warning : config::misspelt_variables()) {
       fmt::print(stderr, "gridcast: {}\n", warning);
     }
   }

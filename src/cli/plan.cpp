@@ -2,21 +2,21 @@
 
 #include <cmath>
 
-#include "bench/group.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
+#include "config/quantities.hpp"
+#include "config/settings.hpp"
 #include "observe/wording.hpp"
 #include "report/schedule_formats.hpp"
 #include "report/timestep.hpp"
-#include "runtime/quantities.hpp"
-#include "runtime/settings.hpp"
+#include "workload/rank_group.hpp"
 
 namespace gridcast::cli {
 namespace {
 
 struct PlanOptions {
   std::filesystem::path file;
-  launch::Job job;  // For its settings alone.
+  launch::JobSpec job;  // For its settings alone.
   std::string op = "broadcast";
   std::string bytes = "1MB";
   std::string type = "f64";
@@ -38,15 +38,18 @@ CLI::Validator one_of(const Names& names) {
   return CLI::IsMember(std::vector<std::string>(names.begin(), names.end()));
 }
 
-bench::Step step_from_flags(const PlanOptions& options, const bench::Workload& workload) {
-  bench::Step step{
-      .op = static_cast<bench::StepOp>(place_in(bench::kOpNames, options.op)),
+workload::WorkloadStep step_from_flags(const PlanOptions& options,
+                                       const workload::Workload& workload) {
+  workload::WorkloadStep step{
+      .op = static_cast<workload::StepOp>(place_in(workload::kOpNames, options.op)),
       .root = options.root,
-      .skew = static_cast<std::uint64_t>(std::llround(options.skew / bench::Step::kSkewUnit)),
-      .type = bench::kTypes.at(place_in(bench::kTypeNames, options.type)),
-      .over = static_cast<bench::Over>(place_in(bench::kOverNames, options.over))};
-  step.count = (runtime::parse_size(options.bytes) + step.element() - 1) / step.element();
-  const int ranks = bench::Group{workload.map.shape(), workload.ranks_per_node, step.over}.size();
+      .skew = static_cast<std::uint64_t>(
+          std::llround(options.skew / workload::WorkloadStep::kSkewUnit)),
+      .type = workload::kTypes.at(place_in(workload::kTypeNames, options.type)),
+      .over = static_cast<workload::Over>(place_in(workload::kOverNames, options.over))};
+  step.count = (config::parse_size(options.bytes) + step.element() - 1) / step.element();
+  const int ranks =
+      workload::RankGroup{workload.map.shape(), workload.ranks_per_node, step.over}.size();
   if (step.root >= ranks) {
     throw std::invalid_argument(fmt::format(
         "--root: {} is outside the communicator, which has ranks 0 to {}", step.root, ranks - 1));
@@ -55,27 +58,28 @@ bench::Step step_from_flags(const PlanOptions& options, const bench::Workload& w
 }
 
 // Flags outrank the file.
-runtime::SettingTexts setting_texts(const PlanOptions& options, const bench::Workload& from_file) {
-  runtime::SettingTexts texts = options.job.settings;
+config::SettingTexts setting_texts(const PlanOptions& options,
+                                   const workload::Workload& from_file) {
+  config::SettingTexts texts = options.job.settings;
   apply_bare_algorithm_to(options.op, texts);
   if (options.file.empty()) {
     texts.emplace("grid", "8x8");
     return texts;
   }
-  texts.merge(runtime::grid_texts(from_file.map, from_file.ranks_per_node));
+  texts.merge(config::grid_texts(from_file.map, from_file.ranks_per_node));
   texts.emplace("forwarding", name(from_file.forwarding));
-  texts.emplace("bandwidth", runtime::rate_text(from_file.speed.bytes_per_second));
-  texts.emplace("latency", runtime::time_text(from_file.speed.latency));
+  texts.emplace("bandwidth", config::rate_text(from_file.speed.bytes_per_second));
+  texts.emplace("latency", config::time_text(from_file.speed.latency));
   return texts;
 }
 
 // `naive` is there to show conflicts, so they are no fault of its plan.
 bool as_promised(const report::Schedule& schedule) {
-  return schedule.verdict || (schedule.verdict.flaw == plan::Flaw::link_conflict &&
+  return schedule.verdict || (schedule.verdict.flaw == verifier::Flaw::link_conflict &&
                               schedule.chosen().algorithm == "naive");
 }
 
-void print_forecast(const bench::Workload& workload, const report::Algorithms& algorithms) {
+void print_forecast(const workload::Workload& workload, const report::Algorithms& algorithms) {
   const auto seconds_of = [&](const report::Schedule& schedule) {
     return report::nominal_seconds(schedule, workload.speed);
   };
@@ -89,10 +93,10 @@ void print_forecast(const bench::Workload& workload, const report::Algorithms& a
 }
 
 int show_plans(const PlanOptions& options) {
-  bench::Workload workload;
+  workload::Workload workload;
   if (!options.file.empty())
-    workload = bench::read_workload(options.file, {.scale = options.scale});
-  const runtime::Settings settings = runtime::read_settings(setting_texts(options, workload));
+    workload = workload::read_workload(options.file, {.scale = options.scale});
+  const config::Settings settings = config::read_settings(setting_texts(options, workload));
   workload.map = settings.first_map();
   workload.forwarding = settings.forwarding;
   workload.speed = settings.speed;
@@ -126,11 +130,11 @@ int show_plans(const PlanOptions& options) {
 
 void add_step_options(CLI::App& command, PlanOptions& options, CLI::Option* file) {
   for (CLI::Option* option : {
-           command.add_option("--op", options.op)->check(one_of(bench::kOpNames)),
+           command.add_option("--op", options.op)->check(one_of(workload::kOpNames)),
            command.add_option("--bytes", options.bytes, "The whole vector, or a halo's side."),
            command.add_option("--root", options.root, "A rank.")->check(CLI::NonNegativeNumber),
-           command.add_option("--type", options.type)->check(one_of(bench::kTypeNames)),
-           command.add_option("--over", options.over)->check(one_of(bench::kOverNames)),
+           command.add_option("--type", options.type)->check(one_of(workload::kTypeNames)),
+           command.add_option("--over", options.over)->check(one_of(workload::kOverNames)),
            command.add_option("--skew", options.skew, "Of the blocks.")
                ->check(CLI::Range(0., 100.)),
        }) {

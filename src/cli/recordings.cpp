@@ -1,13 +1,13 @@
 // The two subcommands that read flight recordings.
 #include <fmt/format.h>
 
+#include "bootstrap/mailbox.hpp"
 #include "cli/commands.hpp"
 #include "cli/output_file.hpp"
-#include "launch/directions.hpp"
+#include "launch/job_locator.hpp"
 #include "observe/story.hpp"
 #include "observe/trace.hpp"
 #include "observe/wording.hpp"
-#include "runtime/mailbox.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -28,7 +28,8 @@ std::shared_ptr<Folders> add_folders(CLI::App& command) {
 std::vector<observe::Recording> load(Folders& folders) {
   if (folders.empty()) folders = {launch::only_launcher("Name its --state folder")};
   for (std::filesystem::path& folder : folders) {
-    if (const auto state = runtime::Mailbox(folder).read(runtime::Mailbox::kState)) folder = *state;
+    if (const auto state = bootstrap::Mailbox(folder).read(bootstrap::Mailbox::kState))
+      folder = *state;
   }
   observe::Recordings found = observe::load_recordings(folders);
   for (const std::filesystem::path& file : found.unreadable) {
@@ -44,7 +45,7 @@ std::vector<observe::Recording> load(Folders& folders) {
 
 observe::Hosts hosts_named_in(const std::filesystem::path& folder) {
   try {
-    return runtime::host_names(runtime::read_addresses(launch::directions_in(folder)));
+    return config::host_names(config::read_addresses(launch::directions_in(folder)));
   } catch (const std::invalid_argument&) {
     return {};  // A job that was started by hand leaves no directions.
   }

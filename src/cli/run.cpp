@@ -5,20 +5,20 @@
 #include <set>
 #include <sstream>
 
-#include "bench/workload.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
+#include "config/quantities.hpp"
+#include "config/settings.hpp"
 #include "launch/child.hpp"
 #include "launch/event_log.hpp"
 #include "observe/story.hpp"
-#include "runtime/quantities.hpp"
-#include "runtime/settings.hpp"
+#include "workload/workload.hpp"
 
 namespace gridcast::cli {
 namespace {
 
 struct RunOptions {
-  launch::Job job;
+  launch::JobSpec job;
   RandomFaultOptions random;
   std::filesystem::path faults;
   std::filesystem::path event_log;
@@ -49,14 +49,14 @@ void warn_of_plain_mpi(const std::string& program) {
       program);
 }
 
-class Run : public launch::Observer {
+class Run : public launch::LauncherObserver {
  public:
   explicit Run(const RunOptions& options)
       : options_(options), log_(options.event_log), launcher_(options.job, *this) {}
 
   int run() {
     if (!options_.faults.empty()) {
-      for (const auto& due : bench::read_fault_file(options_.faults, options_.job.map)) {
+      for (const auto& due : workload::read_fault_file(options_.faults, options_.job.map)) {
         launch::require_possible(due.fault.kind, emulated());
         launcher_.after(due.after, [this, fault = due.fault] { launcher_.strike(fault); });
       }
@@ -66,20 +66,20 @@ class Run : public launch::Observer {
     return conclude(launcher_.run());
   }
 
-  void started(const launch::Process& process) override {
+  void started(const launch::ProcessInfo& process) override {
     if (!began_) began_ = std::chrono::steady_clock::now();
     log_.started(process);
   }
 
-  void wrote(const launch::Process& process, launch::Stream stream,
+  void wrote(const launch::ProcessInfo& process, launch::OutputStream stream,
              std::string_view line) override {
-    std::FILE* out = stream == launch::Stream::out ? stdout : stderr;
+    std::FILE* out = stream == launch::OutputStream::out ? stdout : stderr;
     const std::string label = options_.unlabelled ? "" : fmt::format("[{}] ", process.rank);
     fmt::print(out, "{}{}\n", label, line);
     std::fflush(out);
   }
 
-  void ended(const launch::Process& process, const launch::Exit& exit) override {
+  void ended(const launch::ProcessInfo& process, const launch::Exit& exit) override {
     log_.ended(process, exit);
     const int code = exit.status();
     if (code == 0) succeeded_.insert(process.rank);
@@ -122,10 +122,10 @@ class Run : public launch::Observer {
 
  private:
   bool emulated() const {
-    const launch::Job& job = options_.job;
+    const launch::JobSpec& job = options_.job;
     const auto asked = job.settings.find("emulate");
-    if (asked != job.settings.end()) return runtime::parse_switch(asked->second);
-    return job.cluster.wiring.empty() && runtime::read_settings(job.settings).emulate;
+    if (asked != job.settings.end()) return config::parse_switch(asked->second);
+    return job.cluster.wiring.empty() && config::read_settings(job.settings).emulate;
   }
 
   static constexpr std::size_t kFailuresTold = 10;
@@ -203,7 +203,7 @@ Action define_run(CLI::App& command) {
       .add_option("--event-log", options->event_log, "Write faults, starts and ends as JSON lines.")
       ->group("Faults");
   return [options] {
-    const runtime::Settings settings = runtime::read_settings(options->job.settings);
+    const config::Settings settings = config::read_settings(options->job.settings);
     options->job.map = settings.first_map();
     options->job.ranks_per_node = static_cast<int>(settings.ranks_per_node);
     options->job.terminal_output = true;

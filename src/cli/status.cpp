@@ -6,19 +6,19 @@
 #include <fstream>
 #include <thread>
 
+#include "bootstrap/admin.hpp"
+#include "bootstrap/mailbox.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
-#include "launch/directions.hpp"
+#include "launch/job_locator.hpp"
 #include "launch/scratch.hpp"
 #include "observe/status_formats.hpp"
-#include "runtime/admin.hpp"
-#include "runtime/mailbox.hpp"
 
 namespace gridcast::cli {
 namespace {
 
 namespace fs = std::filesystem;
-using Replies = std::vector<runtime::AdminReply>;
+using Replies = std::vector<bootstrap::AdminReply>;
 
 struct StatusOptions {
   fs::path folder;
@@ -43,7 +43,7 @@ void locate(StatusOptions& options) {
     const fs::path file = launch::directions_in(options.folder);
     options.addresses = fs::exists(file) ? file : options.folder / "addresses";
   }
-  const launch::Directions directions = launch::read_directions(options.addresses);
+  const launch::JobLocator directions = launch::read_directions(options.addresses);
   // The launcher's own copy is still right if the user's file has been replaced.
   if (options.key_file.empty())
     options.key_file =
@@ -57,24 +57,25 @@ std::vector<observe::Answer> answers(Replies replies) {
   return all;
 }
 
-observe::Survey take_survey(const StatusOptions& options) {
-  const std::vector<runtime::NodeAddress> addresses = runtime::read_addresses(options.addresses);
-  const runtime::Key key = runtime::Key::read(options.key_file);
-  std::vector<runtime::AdminQuestion> questions;
+observe::JobStatus take_survey(const StatusOptions& options) {
+  const std::vector<config::NodeAddress> addresses = config::read_addresses(options.addresses);
+  const config::Key key = config::Key::read(options.key_file);
+  std::vector<bootstrap::AdminQuestion> questions;
   for (std::size_t node = 0; node < addresses.size(); ++node) questions.push_back({node_id(node)});
 
   const Time second_round = std::chrono::steady_clock::now() + options.patience;
-  Replies earlier = ask_nodes(addresses, key, questions, options.patience);
+  Replies earlier = bootstrap::ask_nodes(addresses, key, questions, options.patience);
   const auto told = std::ranges::find_if(earlier, [](auto& reply) { return !reply.job.empty(); });
   if (told == earlier.end()) {
-    const runtime::Mailbox launcher(launch::read_directions(options.addresses).mailbox);
-    if (const auto absent = launcher.read(runtime::Mailbox::kAbsent); absent && !absent->empty()) {
+    const bootstrap::Mailbox launcher(launch::read_directions(options.addresses).mailbox);
+    if (const auto absent = launcher.read(bootstrap::Mailbox::kAbsent);
+        absent && !absent->empty()) {
       throw std::runtime_error("no node answers. The launcher here waits for " + *absent);
     }
     throw std::runtime_error(fmt::format("no node answers ({}). Is the job running, with this key?",
                                          earlier.empty() ? "none is listed" : earlier[0].problem));
   }
-  const runtime::Settings job = runtime::read_settings(told->job);
+  const config::Settings job = config::read_settings(told->job);
   if (job.shape.size() != addresses.size()) {
     throw std::invalid_argument(fmt::format("{} does not list the nodes of a {}",
                                             options.addresses.string(), job.shape.describe()));
@@ -85,8 +86,8 @@ observe::Survey take_survey(const StatusOptions& options) {
           .speed = job.speed,
           .heartbeat = job.timeouts.heartbeat,
           .earlier = answers(std::move(earlier)),
-          .latest = answers(ask_nodes(addresses, key, questions, options.patience)),
-          .hosts = runtime::host_names(addresses)};
+          .latest = answers(bootstrap::ask_nodes(addresses, key, questions, options.patience)),
+          .hosts = config::host_names(addresses)};
 }
 
 int stop(fs::path folder) {
@@ -94,15 +95,15 @@ int stop(fs::path folder) {
   constexpr auto kElsewhere = "Run this on any machine of the job";
   if (folder.empty()) folder = launch::only_launcher(kElsewhere);
   const fs::path mailbox = launch::read_directions(launch::directions_in(folder)).mailbox;
-  const runtime::StopOrder order{kBySignal + SIGTERM,
-                                 "`gridcast stop` was run on " + asio::ip::host_name()};
-  std::ifstream absent_note(mailbox / runtime::Mailbox::kAbsent);
-  if (!runtime::Mailbox(mailbox).order_stop(order)) {
+  const bootstrap::StopOrder order{kBySignal + SIGTERM,
+                                   "`gridcast stop` was run on " + asio::ip::host_name()};
+  std::ifstream absent_note(mailbox / bootstrap::Mailbox::kAbsent);
+  if (!bootstrap::Mailbox(mailbox).order_stop(order)) {
     throw std::invalid_argument(fmt::format("{} leads to no launcher here. {}, without a folder",
                                             folder.string(), kElsewhere));
   }
   const Time latest = std::chrono::steady_clock::now() + 30s;
-  while (launch::Scratch::in_use(mailbox)) {
+  while (launch::ScratchFolder::in_use(mailbox)) {
     if (std::chrono::steady_clock::now() > latest) {
       throw std::runtime_error(fmt::format("the launcher of {} does not answer", mailbox.string()));
     }
@@ -141,7 +142,7 @@ Action define_status(CLI::App& command) {
   command.add_flag("--prometheus", options->prometheus, "Print metrics.")->excludes(json);
   return [options] {
     locate(*options);
-    const observe::Survey survey = take_survey(*options);
+    const observe::JobStatus survey = take_survey(*options);
     const observe::Diagnosis diagnosis = observe::diagnose(survey);
     if (options->prometheus) {
       fmt::print("{}", observe::status_metrics(survey, diagnosis));

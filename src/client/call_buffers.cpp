@@ -16,7 +16,7 @@ std::span<std::byte> overlap(std::span<const std::byte> input, std::span<std::by
   return output.subspan(begin - out, end - begin);
 }
 
-Scratch at_least(std::size_t size, Scratch spare) {
+ScratchBuffer at_least(std::size_t size, ScratchBuffer spare) {
   if (spare.size >= size) return spare;
   spare = {};
   return {std::make_unique_for_overwrite<std::byte[]>(size), size};
@@ -38,7 +38,7 @@ CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> 
       node_output_(output) {}
 
 CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> output,
-                         const std::function<Scratch()>& take_spare, bool hosts_node)
+                         const std::function<ScratchBuffer()>& take_spare, bool hosts_node)
     : CallBuffers(input, output) {
   if (shared_.empty()) return;
   const std::size_t size = std::min(input.size(), output.size());
@@ -56,7 +56,7 @@ CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> 
 }
 
 CallBuffers CallBuffers::copied(Collective collective, std::span<const std::byte> input,
-                                std::span<std::byte> output, Scratch spare) {
+                                std::span<std::byte> output, ScratchBuffer spare) {
   CallBuffers buffers(input, output);
   // A custom operation may count on its operands being as well aligned as the caller's.
   constexpr std::size_t kAlignment = 64;
@@ -71,7 +71,7 @@ CallBuffers CallBuffers::copied(Collective collective, std::span<const std::byte
   return buffers;
 }
 
-Scratch CallBuffers::settle(bool success, Endpoint& endpoint) {
+ScratchBuffer CallBuffers::settle(bool success, Endpoint& endpoint) {
   if (success) {
     if (node_output_.data() != output_.data()) fabric::copy_bytes(node_output_, output_.data());
   } else if (shared_.empty()) {

@@ -8,7 +8,7 @@
 namespace gridcast::client {
 
 // Memory that is touched for the first time is slow, so a rank hands this from call to call.
-struct Scratch {
+struct ScratchBuffer {
   std::unique_ptr<std::byte[]> bytes;
   std::size_t size = 0;
 };
@@ -21,12 +21,12 @@ class CallBuffers {
   CallBuffers(std::span<const std::byte> input, std::span<std::byte> output);
   // A node in this rank's own process is left to fill the input's stand-in, as it goes.
   CallBuffers(std::span<const std::byte> input, std::span<std::byte> output,
-              const std::function<Scratch()>& take_spare, bool hosts_node);
+              const std::function<ScratchBuffer()>& take_spare, bool hosts_node);
 
   // For a request: both get stand-ins, so that only this and settle() touch the caller's. Its
   // program runs on meanwhile, and an exception or a return may free them before the request.
   static CallBuffers copied(Collective collective, std::span<const std::byte> input,
-                            std::span<std::byte> output, Scratch spare);
+                            std::span<std::byte> output, ScratchBuffer spare);
 
   bool empty() const { return input_.empty() && output_.empty(); }
   std::span<const std::byte> input() const { return input_; }
@@ -36,7 +36,7 @@ class CallBuffers {
   engine::InputCopy* unfinished_copy() const { return copy_is_lazy_ ? copy_.get() : nullptr; }
 
   // Leaves the caller's buffers as the outcome promises, and gives back the stand-in's memory.
-  Scratch settle(bool success, Endpoint& endpoint);
+  ScratchBuffer settle(bool success, Endpoint& endpoint);
 
  private:
   std::span<const std::byte> input_;
@@ -44,7 +44,7 @@ class CallBuffers {
   std::span<std::byte> shared_;  // The bytes of the output that are also input.
   std::span<const std::byte> node_input_;
   std::span<std::byte> node_output_;
-  Scratch scratch_;
+  ScratchBuffer scratch_;
   std::unique_ptr<engine::InputCopy> copy_;
   bool copy_is_lazy_ = false;
 };

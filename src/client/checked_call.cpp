@@ -69,8 +69,8 @@ struct Sizes {
   std::size_t all = 0;
 };
 
-Sizes size_blocks(const Call& call, const Identity& communicator, std::size_t own_bytes,
-                  engine::Issue& issue) {
+Sizes size_blocks(const Call& call, const CommIdentity& communicator, std::size_t own_bytes,
+                  engine::CollectiveArgs& issue) {
   const auto ranks = static_cast<std::size_t>(communicator.size);
   if (call.counts.empty()) {
     issue.count = own_bytes / issue.element;
@@ -92,8 +92,8 @@ Sizes size_blocks(const Call& call, const Identity& communicator, std::size_t ow
   return {call.counts[communicator.rank], all};
 }
 
-Sizes size_vector(const Call& call, const Identity& communicator, std::size_t bytes,
-                  engine::Issue& issue) {
+Sizes size_vector(const Call& call, const CommIdentity& communicator, std::size_t bytes,
+                  engine::CollectiveArgs& issue) {
   const std::size_t elements = bytes / issue.element;
   issue.count = elements;
   if (call.collective == Collective::halo) {
@@ -109,13 +109,13 @@ Sizes size_vector(const Call& call, const Identity& communicator, std::size_t by
 
 }  // namespace
 
-void check_rank(Rank rank, std::string_view role, const Identity& communicator) {
+void check_rank(Rank rank, std::string_view role, const CommIdentity& communicator) {
   if (rank >= 0 && rank < communicator.size) return;
   throw std::invalid_argument(fmt::format("{} {} is outside {}, whose ranks are 0 to {}", role,
                                           rank, communicator.name, communicator.size - 1));
 }
 
-CheckedCall check(const Call& call, const Identity& communicator) {
+CheckedCall check(const Call& call, const CommIdentity& communicator) {
   if (!call.refusal.empty()) throw std::invalid_argument(call.refusal);
   if (call.collective > Collective::halo) {
     throw std::invalid_argument("a Call cannot split or leave: use Communicator::split()");
@@ -124,7 +124,7 @@ CheckedCall check(const Call& call, const Identity& communicator) {
       .issue = {.collective = call.collective, .signature = hash_of_signature(call)}};
   if (call.collective == Collective::barrier) return checked;
 
-  engine::Issue& issue = checked.issue;
+  engine::CollectiveArgs& issue = checked.issue;
   issue.type = call.type;
   issue.element = element_size(call);
   if (engine::has_root(call.collective)) {
@@ -153,7 +153,7 @@ CheckedCall check(const Call& call, const Identity& communicator) {
   return checked;
 }
 
-engine::Issue refusal(Collective collective, const std::exception& error) {
+engine::CollectiveArgs refusal(Collective collective, const std::exception& error) {
   const bool is_out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
   std::string reason = is_out_of_memory ? "out of memory" : error.what();
   if (reason.empty()) reason = "no reason was given";
@@ -166,7 +166,7 @@ engine::Issue refusal(Collective collective, const std::exception& error) {
           .refusal = std::move(reason)};
 }
 
-CallBuffers refused_buffers(const Call& call, const Identity& communicator) {
+CallBuffers refused_buffers(const Call& call, const CommIdentity& communicator) {
   // With no valid root, this rank may have been meant as it, and hold the only copy of the data.
   const bool root_is_unknown = call.root < 0 || call.root >= communicator.size;
   if (call.collective == Collective::broadcast && root_is_unknown) return {};

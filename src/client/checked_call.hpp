@@ -7,18 +7,18 @@ namespace gridcast::client {
 
 // Arguments that the collective or this rank ignores are cleared, so that they cannot mismatch.
 struct CheckedCall {
-  engine::Issue issue;
+  engine::CollectiveArgs issue;
   std::span<const std::byte> input;
   std::span<std::byte> output;
 };
 
 // Throws std::invalid_argument.
-CheckedCall check(const Call& call, const Identity& communicator);
-void check_rank(Rank rank, std::string_view role, const Identity& communicator);
+CheckedCall check(const Call& call, const CommIdentity& communicator);
+void check_rank(Rank rank, std::string_view role, const CommIdentity& communicator);
 
 // What is issued in place of a call that `error` stopped.
-engine::Issue refusal(Collective collective, const std::exception& error);
+engine::CollectiveArgs refusal(Collective collective, const std::exception& error);
 // The buffers that a refused call would have used, so that it fails as any other call does.
-CallBuffers refused_buffers(const Call& call, const Identity& communicator);
+CallBuffers refused_buffers(const Call& call, const CommIdentity& communicator);
 
 }  // namespace gridcast::client

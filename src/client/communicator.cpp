@@ -2,16 +2,16 @@
 
 #include "client/checked_call.hpp"
 #include "client/session.hpp"
-#include "engine/family.hpp"
+#include "engine/split_record.hpp"
 
 namespace gridcast {
 namespace {
 
 using client::Access;
 using client::CallBuffers;
-using client::Handle;
-using client::Pending;
-using client::Style;
+using client::CallStyle;
+using client::CommHandle;
+using client::PendingCall;
 using engine::SplitBy;
 
 engine::Address address_of(const void* pointer) {
@@ -21,12 +21,13 @@ engine::Address address_of(const void* pointer) {
 // Issues what `prepare(pending)` returns, or a refusal if it throws. Either way `call` takes its
 // number: a rank that skipped one would match each later call with the others' previous one.
 template <class Prepare>
-Request post(Handle& handle, const Call& call, Prepare prepare, Style style = Style::blocking) try {
-  auto pending = std::make_shared<Pending>();
+Request post(CommHandle& handle, const Call& call, Prepare prepare,
+             CallStyle style = CallStyle::blocking) try {
+  auto pending = std::make_shared<PendingCall>();
   pending->session = handle.session;
-  pending->standing = handle.standing;
+  pending->status = handle.status;
   pending->style = style;
-  engine::Issue issue;
+  engine::CollectiveArgs issue;
   try {
     issue = prepare(*pending);
   } catch (const std::exception& error) {
@@ -42,17 +43,18 @@ Request post(Handle& handle, const Call& call, Prepare prepare, Style style = St
   std::terminate();
 }
 
-CallBuffers buffers_for(const client::CheckedCall& call, Style style, client::Session& session) {
+CallBuffers buffers_for(const client::CheckedCall& call, CallStyle style,
+                        client::Session& session) {
   if (call.input.empty() && call.output.empty()) return {};
-  if (style == Style::copying_request) {
+  if (style == CallStyle::copying_request) {
     return CallBuffers::copied(call.issue.collective, call.input, call.output,
                                session.take_spare());
   }
   return {call.input, call.output, [&] { return session.take_spare(); }, session.hosts_node()};
 }
 
-Request begin(Handle& handle, const Call& call, Style style) {
-  const auto prepare = [&](Pending& pending) {
+Request begin(CommHandle& handle, const Call& call, CallStyle style) {
+  const auto prepare = [&](PendingCall& pending) {
     client::CheckedCall checked = client::check(call, handle.identity());
     pending.buffers = buffers_for(checked, style, *handle.session);
     pending.combine = call.combine;
@@ -65,24 +67,26 @@ Request begin(Handle& handle, const Call& call, Style style) {
   return post(handle, call, prepare, style);
 }
 
-std::optional<Communicator> adopt(Handle& parent, std::string_view name,
-                                  std::shared_ptr<client::Standing> standing) {
-  if (!standing) return std::nullopt;
-  auto child = std::make_shared<Handle>(parent.session, std::move(standing));
+std::optional<Communicator> adopt(CommHandle& parent, std::string_view name,
+                                  std::shared_ptr<client::CommStatus> status) {
+  if (!status) return std::nullopt;
+  auto child = std::make_shared<CommHandle>(parent.session, std::move(status));
   std::erase_if(parent.children, [](const auto& known) { return known.second.expired(); });
   parent.children[std::string(name)] = child;
   return Access::communicator(std::move(child));
 }
 
 // The split has succeeded everywhere. A rank that threw here would be out of step, so it dies.
-std::optional<Communicator> open_child(Handle& parent, const engine::Opened& created) noexcept {
+std::optional<Communicator> open_child(CommHandle& parent, const engine::Opened& created) noexcept {
   const client::ProcessMutex::Lock lock(parent.children_mutex);
   return adopt(parent, created.name, client::Session::open(created, parent.identity()));
 }
 
-Split split_by(Handle& handle, SplitBy by, std::string_view name, engine::SplitChoice choice = {}) {
-  const auto prepare = [&](Pending& pending) {
-    engine::Issue call{.collective = Collective::split, .name = std::string(name), .split_by = by};
+Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
+               engine::SplitChoice choice = {}) {
+  const auto prepare = [&](PendingCall& pending) {
+    engine::CollectiveArgs call{
+        .collective = Collective::split, .name = std::string(name), .split_by = by};
     if (by == SplitBy::colour) {
       pending.choices.assign(handle.identity().size + 1, choice);
       call.element = sizeof choice;
@@ -100,14 +104,14 @@ Split split_by(Handle& handle, SplitBy by, std::string_view name, engine::SplitC
 
 }  // namespace
 
-Handle::Handle(std::shared_ptr<Session> session, std::shared_ptr<Standing> standing)
-    : session(std::move(session)), standing(std::move(standing)) {}
+CommHandle::CommHandle(std::shared_ptr<Session> session, std::shared_ptr<CommStatus> status)
+    : session(std::move(session)), status(std::move(status)) {}
 
-Handle::~Handle() {
+CommHandle::~CommHandle() {
   if (closes) session->close(identity());
 }
 
-Communicator Access::communicator(std::shared_ptr<Handle> handle) {
+Communicator Access::communicator(std::shared_ptr<CommHandle> handle) {
   Communicator communicator;
   communicator.handle_ = std::move(handle);
   return communicator;
@@ -124,7 +128,7 @@ const std::string& Communicator::name() const { return handle_->identity().name;
 Grid Communicator::grid() const { return handle_->identity().grid; }
 
 std::vector<Rank> Communicator::members() const {
-  return *handle_->session->snapshot(*handle_->standing).members;
+  return *handle_->session->snapshot(*handle_->status).members;
 }
 
 Position Communicator::position(Rank rank) const {
@@ -139,11 +143,11 @@ Rank Communicator::world_rank(Rank rank) const {
 
 Request Communicator::start(const Call& call) {
   const bool copies = !call.zero_copy && handle_->session->can_copy_buffers();
-  return begin(*handle_, call, copies ? Style::copying_request : Style::zero_copy_request);
+  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::zero_copy_request);
 }
 
 Outcome Communicator::run(const Call& call) {
-  return begin(*handle_, call, Style::blocking).wait();
+  return begin(*handle_, call, CallStyle::blocking).wait();
 }
 
 Split Communicator::split(std::string_view name, int colour, int key) {
@@ -160,7 +164,7 @@ Split Communicator::duplicate(std::string_view name) {
 }
 
 Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks) {
-  const client::Identity& parent = handle_->identity();
+  const client::CommIdentity& parent = handle_->identity();
   if (parent.id == engine::CommunicatorId::world) {
     throw std::invalid_argument("subgroup() is not for the world itself: call it on a duplicate");
   }
@@ -174,16 +178,16 @@ Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks)
     members.push_back(static_cast<Rank>(roster.size()));
     roster.push_back(world_rank(rank));
   }
-  const auto family = engine::Family::subgroup(std::string(name), engine::RankList(roster));
+  const auto family = engine::SplitRecord::subgroup(std::string(name), engine::RankList(roster));
   const engine::Opened opened{.id = family.child(0),
                               .name = family.name,
                               .roster = family.rosters.front(),
                               .members = engine::RankList(members),
                               .rank = static_cast<Rank>(own - ranks.begin())};
   const auto child =
-      std::make_shared<Handle>(handle_->session, client::Session::open(opened, parent));
-  Outcome outcome = post(*child, {}, [&](Pending&) {
-                      return engine::Issue{.name = opened.name, .subgroup = opened.roster};
+      std::make_shared<CommHandle>(handle_->session, client::Session::open(opened, parent));
+  Outcome outcome = post(*child, {}, [&](PendingCall&) {
+                      return engine::CollectiveArgs{.name = opened.name, .subgroup = opened.roster};
                     }).wait();
   // A failure opens nothing, and a rank that has come back may yet reopen() one that it had before.
   child->closes = outcome.peek() == Error::none;
@@ -214,11 +218,11 @@ std::optional<Communicator> Communicator::reopen(std::string_view name) {
 }
 
 Sequence Communicator::next_sequence() const {
-  return handle_->session->snapshot(*handle_->standing).next;
+  return handle_->session->snapshot(*handle_->status).next;
 }
 
 std::uint64_t Communicator::successes() const {
-  return handle_->session->snapshot(*handle_->standing).successes;
+  return handle_->session->snapshot(*handle_->status).successes;
 }
 
 Statistics Communicator::statistics() const { return handle_->session->statistics(); }

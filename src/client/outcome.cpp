@@ -8,7 +8,7 @@ namespace gridcast {
 namespace {
 
 // "rank 530 at (16,18)", or "ranks 3 at (0,3), 4 at (0,4) and 30 more".
-std::string name_ranks(const std::vector<Rank>& ranks, const client::Identity& communicator) {
+std::string name_ranks(const std::vector<Rank>& ranks, const client::CommIdentity& communicator) {
   constexpr std::size_t kNamed = 4;
   std::string text = ranks.size() == 1 ? "rank" : "ranks";
   for (std::size_t i = 0; i < std::min(ranks.size(), kNamed); ++i) {
@@ -18,7 +18,7 @@ std::string name_ranks(const std::vector<Rank>& ranks, const client::Identity& c
   return ranks.size() > kNamed ? fmt::format("{} and {} more", text, ranks.size() - kNamed) : text;
 }
 
-std::string explain(const client::Report& report) {
+std::string explain(const client::OutcomeData& report) {
   const auto named = [&](const std::vector<Rank>& ranks) {
     return name_ranks(ranks, *report.identity);
   };
@@ -69,8 +69,8 @@ const std::vector<Rank>& Outcome::culprits() const { return report_->culprits; }
 const std::string& Outcome::reason() const { return report_->reason; }
 const std::string& Outcome::algorithm() const { return report_->algorithm; }
 
-std::string client::describe(const Report& report) {
-  const Identity& communicator = *report.identity;
+std::string client::describe(const OutcomeData& report) {
+  const CommIdentity& communicator = *report.identity;
   const bool is_world = communicator.id == engine::CommunicatorId::world;
   return fmt::format("collective {} ({}){} {}", report.sequence, name(report.collective),
                      is_world ? "" : " of " + communicator.name, explain(report));
@@ -85,7 +85,7 @@ std::ostream& operator<<(std::ostream& out, const Outcome& outcome) {
   return out << outcome.message();
 }
 
-Outcome client::Access::outcome(std::shared_ptr<const Report> report) {
+Outcome client::Access::outcome(std::shared_ptr<const OutcomeData> report) {
   Outcome outcome;
   outcome.report_ = std::move(report);
   return outcome;

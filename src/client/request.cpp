@@ -36,7 +36,7 @@ void Request::abandon() { pending_->session->abandon(*pending_); }
 
 Sequence Request::sequence() const { return pending_->report.sequence; }
 
-Request client::Access::request(std::shared_ptr<Pending> pending) {
+Request client::Access::request(std::shared_ptr<PendingCall> pending) {
   Request request;
   request.pending_ = std::move(pending);
   return request;

@@ -11,9 +11,9 @@
 namespace gridcast::client {
 namespace {
 
-using engine::Ask;
+using engine::NodeRequest;
 
-Members changed(const std::vector<Rank>& members, const Report& change) {
+MemberList changed(const std::vector<Rank>& members, const OutcomeData& change) {
   std::vector<Rank> stayed;
   std::ranges::set_difference(members, change.left, std::back_inserter(stayed));
   auto now = std::make_shared<std::vector<Rank>>();
@@ -43,9 +43,10 @@ void adopt_orphans(std::vector<engine::Opened>& all) {
 }
 
 // It reads only what no other thread writes.
-std::shared_ptr<const Report> evicted(const Report& call) {
-  return std::make_shared<Report>(Report{call.identity, call.collective, call.sequence, call.root,
-                                         Error::evicted, std::make_shared<std::vector<Rank>>()});
+std::shared_ptr<const OutcomeData> evicted(const OutcomeData& call) {
+  return std::make_shared<OutcomeData>(OutcomeData{call.identity, call.collective, call.sequence,
+                                                   call.root, Error::evicted,
+                                                   std::make_shared<std::vector<Rank>>()});
 }
 
 }  // namespace
@@ -66,7 +67,7 @@ void Session::leave() noexcept {
     }
     if (!open_calls_.empty()) return;
     leaving_ = true;
-    if (!ended_) endpoint_->post(Ask::leave);
+    if (!ended_) endpoint_->post(NodeRequest::leave);
     wait_until(lock, std::nullopt, [] { return false; });
     // At exit, the statics that the node uses are destroyed next.
     endpoint_->hang_up();
@@ -137,7 +138,7 @@ void Session::on_notice(engine::Notice notice) noexcept {
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
     unwanted_.insert(closing->communicator);
     close_unwanted();
-  } else if (auto* counted = std::get_if<engine::Counted>(&notice)) {
+  } else if (auto* counted = std::get_if<engine::NodeCounters>(&notice)) {
     latest_count_ = std::move(*counted);
     ++counts_heard_;
   } else {
@@ -165,9 +166,9 @@ void Session::close_unwanted() {
   }
 }
 
-void Session::conclude(Pending& pending, engine::Finished finished) noexcept {
-  Report& report = pending.report;
-  Standing& standing = *pending.standing;
+void Session::conclude(PendingCall& pending, engine::Finished finished) noexcept {
+  OutcomeData& report = pending.report;
+  CommStatus& status = *pending.status;
   report.error = finished.error;
   report.left = finished.left.expand();
   report.came = finished.came.expand();
@@ -175,38 +176,38 @@ void Session::conclude(Pending& pending, engine::Finished finished) noexcept {
   report.algorithm = std::move(finished.algorithm);
   report.reason = std::move(finished.reason);
   if (report.error == Error::membership_changed) {
-    standing.members = changed(*standing.members, report);
+    status.members = changed(*status.members, report);
   }
-  report.members = standing.members;
+  report.members = status.members;
   if (needs_rejoin(report.error)) note_ending(*report.identity, report.error);
 
   if (report.error == Error::none) {
-    ++standing.successes;
+    ++status.successes;
     pending.created = std::move(finished.created);
   }
   // After a halt, exit() may have destroyed the buffers. No success is concluded then.
   const bool may_write = report.error == Error::none || !halted_;
-  if (may_write && pending.style != Style::copying_request) settle(pending);
+  if (may_write && pending.style != CallStyle::copying_request) settle(pending);
   if (report.error != Error::none) watch(report);
-  pending.outcome = std::make_shared<Report>(report);
+  pending.outcome = std::make_shared<OutcomeData>(report);
 }
 
-void Session::settle(Pending& pending) {
-  Scratch used = pending.buffers.settle(pending.report.error == Error::none, *endpoint_);
+void Session::settle(PendingCall& pending) {
+  ScratchBuffer used = pending.buffers.settle(pending.report.error == Error::none, *endpoint_);
   if (used.size > spare_.size) spare_ = std::move(used);
 }
 
-const Pending* Session::request_that_writes(std::span<const std::byte> bytes) const {
+const PendingCall* Session::request_that_writes(std::span<const std::byte> bytes) const {
   const auto beyond = held_outputs_.lower_bound(std::to_address(bytes.end()));
   if (bytes.empty() || beyond == held_outputs_.begin()) return nullptr;
-  const Pending* const last = std::prev(beyond)->second;
+  const PendingCall* const last = std::prev(beyond)->second;
   const std::byte* const end = std::to_address(last->buffers.output().end());
   return std::less()(bytes.data(), end) ? last : nullptr;
 }
 
 // What such a call would read depends on timing, and on whether the request then fails.
-void Session::refuse_if_buffers_are_held(Pending& pending, engine::Issue& call) const {
-  const Pending* holder = request_that_writes(pending.buffers.input());
+void Session::refuse_if_buffers_are_held(PendingCall& pending, engine::CollectiveArgs& call) const {
+  const PendingCall* holder = request_that_writes(pending.buffers.input());
   if (holder == nullptr) holder = request_that_writes(pending.buffers.output());
   if (holder == nullptr) return;
   pending.buffers = {};  // They are not this call's to zero.
@@ -220,23 +221,23 @@ void Session::refuse_if_buffers_are_held(Pending& pending, engine::Issue& call) 
 }
 
 // Only a program that asks for a request's outcome shows that the buffers still exist.
-void Session::hand_back_buffers(Pending& pending) noexcept {
+void Session::hand_back_buffers(PendingCall& pending) noexcept {
   if (!pending.outcome || !pending.holds_buffers) return;
   release_buffers(pending);
-  if (pending.style != Style::copying_request) return;
+  if (pending.style != CallStyle::copying_request) return;
   if (!halted_) return settle(pending);
   // exit() may have destroyed the output, and without it this is no success.
   if (pending.report.error == Error::none) pending.outcome = evicted(pending.report);
 }
 
-void Session::release_buffers(Pending& pending) {
+void Session::release_buffers(PendingCall& pending) {
   const std::span<std::byte> output = pending.buffers.output();
   if (std::exchange(pending.holds_buffers, false) && !output.empty()) {
     held_outputs_.erase(output.data());
   }
 }
 
-void Session::watch(Report& failure) {
+void Session::watch(OutcomeData& failure) {
   Warn warn = endpoint_->unchecked_failure_log();
   if (!warn) return;
   failure.unchecked = std::make_shared<UncheckedFailure>(describe(failure), std::move(warn));
@@ -246,20 +247,20 @@ void Session::watch(Report& failure) {
   unchecked_.push_back(failure.unchecked);
 }
 
-void Session::note_ending(const Identity& communicator, Error error) {
+void Session::note_ending(const CommIdentity& communicator, Error error) {
   if (communicator.incarnation == std::ssize(endings_)) endings_.push_back(error);
 }
 
-bool Session::is_current(const Identity& communicator) const {
+bool Session::is_current(const CommIdentity& communicator) const {
   return communicator.incarnation == incarnation_ && !ended_;
 }
 
-std::shared_ptr<Handle> Session::admission() {
+std::shared_ptr<CommHandle> Session::admission() {
   Lock lock(mutex_);
   return admission(lock);
 }
 
-std::shared_ptr<Handle> Session::admission(Lock& lock) {
+std::shared_ptr<CommHandle> Session::admission(Lock& lock) {
   if (!wait_until(lock, std::nullopt, [&] { return admitted_.has_value(); })) {
     throw JoinError("cannot join the job: " + (refusal_.empty() ? "the node has left" : refusal_));
   }
@@ -268,14 +269,14 @@ std::shared_ptr<Handle> Session::admission(Lock& lock) {
     const Grid grid{welcome.rows, welcome.columns, welcome.wrap, welcome.ranks_per_node};
     world_ = open(welcome.communicators.front(), {.incarnation = incarnation_, .grid = grid});
   }
-  std::shared_ptr<Handle> handle = world_handle_.lock();
-  if (!handle) world_handle_ = handle = std::make_shared<Handle>(shared_from_this(), world_);
+  std::shared_ptr<CommHandle> handle = world_handle_.lock();
+  if (!handle) world_handle_ = handle = std::make_shared<CommHandle>(shared_from_this(), world_);
   return handle;
 }
 
 // Of several threads that come here after one eviction, the first asks the node. The others find
 // that the next incarnation has begun, and share its admission.
-std::shared_ptr<Handle> Session::rejoin(const Identity& from) {
+std::shared_ptr<CommHandle> Session::rejoin(const CommIdentity& from) {
   Lock lock(mutex_);
   if (from.incarnation == std::ssize(endings_) && !ended_) {
     throw std::invalid_argument(
@@ -290,7 +291,7 @@ std::shared_ptr<Handle> Session::rejoin(const Identity& from) {
     unwanted_.clear();
     world_.reset();
     world_handle_.reset();
-    if (!ended_) endpoint_->post(Ask::rejoin);
+    if (!ended_) endpoint_->post(NodeRequest::rejoin);
   }
   return admission(lock);
 }
@@ -301,22 +302,23 @@ bool Session::rejoined() {
   return admitted_ && admitted_->job_was_running;
 }
 
-std::shared_ptr<Standing> Session::open(const engine::Opened& opened, const Identity& parent) {
-  Identity identity{.id = opened.id,
-                    .incarnation = parent.incarnation,
-                    .name = parent.name.empty() ? opened.name : parent.name + "/" + opened.name,
-                    .grid = parent.grid,
-                    .roster = opened.roster.expand(),
-                    .rank = opened.rank};
+std::shared_ptr<CommStatus> Session::open(const engine::Opened& opened,
+                                          const CommIdentity& parent) {
+  CommIdentity identity{.id = opened.id,
+                        .incarnation = parent.incarnation,
+                        .name = parent.name.empty() ? opened.name : parent.name + "/" + opened.name,
+                        .grid = parent.grid,
+                        .roster = opened.roster.expand(),
+                        .rank = opened.rank};
   identity.size = static_cast<int>(identity.roster.size());
   if (opened.id == engine::CommunicatorId::world) identity.roster = std::vector<Rank>();
   identity.holds_whole_nodes = holds_whole_nodes(identity.roster, identity.grid.ranks_per_node);
-  return std::make_shared<Standing>(Standing{
-      std::make_shared<Identity>(std::move(identity)),
+  return std::make_shared<CommStatus>(CommStatus{
+      std::make_shared<CommIdentity>(std::move(identity)),
       std::make_shared<std::vector<Rank>>(opened.members.expand()), opened.next, opened.successes});
 }
 
-std::shared_ptr<Standing> Session::reopen(const Identity& parent, std::string_view name) {
+std::shared_ptr<CommStatus> Session::reopen(const CommIdentity& parent, std::string_view name) {
   const Lock lock(mutex_);
   if (!admitted_ || !is_current(parent)) return nullptr;
   std::vector<engine::Opened>& dormant = admitted_->communicators;
@@ -325,12 +327,12 @@ std::shared_ptr<Standing> Session::reopen(const Identity& parent, std::string_vi
   };
   const auto latest = std::find_if(dormant.rbegin(), dormant.rend(), is_wanted);
   if (latest == dormant.rend()) return nullptr;
-  auto standing = open(*latest, parent);
+  auto status = open(*latest, parent);
   dormant.erase(std::next(latest).base());
-  return standing;
+  return status;
 }
 
-void Session::close(const Identity& communicator) {
+void Session::close(const CommIdentity& communicator) {
   if (out_of_reach()) return;
   const Lock lock(mutex_);
   if (communicator.id == engine::CommunicatorId::world) return;
@@ -345,20 +347,20 @@ void Session::post_closes() {
   }
 }
 
-Standing Session::snapshot(const Standing& standing) {
-  if (out_of_reach()) return standing;
+CommStatus Session::snapshot(const CommStatus& status) {
+  if (out_of_reach()) return status;
   const Lock lock(mutex_);
-  return standing;
+  return status;
 }
 
-Scratch Session::take_spare() {
+ScratchBuffer Session::take_spare() {
   if (ProcessMutex::interrupted()) return {};
   const Lock lock(mutex_);
   return std::exchange(spare_, {});
 }
 
-void Session::issue(Pending& pending, engine::Issue call) {
-  pending.report = {pending.standing->identity, call.collective, 0, call.root};
+void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
+  pending.report = {pending.status->identity, call.collective, 0, call.root};
   if (ProcessMutex::interrupted()) return;
   Lock lock(mutex_);
   // Other threads run on during exit(), but the node takes no call after the rank's last.
@@ -366,13 +368,13 @@ void Session::issue(Pending& pending, engine::Issue call) {
   if (!ended_ && !pending.buffers.empty() && !endpoint_->may_lend_buffers()) halt();
   post_closes();
   refuse_if_buffers_are_held(pending, call);
-  pending.holds_buffers = pending.style != Style::blocking;
+  pending.holds_buffers = pending.style != CallStyle::blocking;
   if (pending.holds_buffers && !pending.buffers.output().empty()) {
     held_outputs_[pending.buffers.output().data()] = &pending;
   }
-  const Identity& communicator = *pending.standing->identity;
+  const CommIdentity& communicator = *pending.status->identity;
   call.communicator = communicator.id;
-  pending.report.sequence = call.sequence = pending.standing->next++;
+  pending.report.sequence = call.sequence = pending.status->next++;
   if (ended_) note_ending(communicator, Error::evicted);
   if (communicator.incarnation < std::ssize(endings_)) {
     return conclude(pending, {.error = endings_[communicator.incarnation]});
@@ -381,18 +383,19 @@ void Session::issue(Pending& pending, engine::Issue call) {
   if (!halted_) endpoint_->post(std::move(call));
 }
 
-std::shared_ptr<const Report> Session::await(Pending& pending, std::optional<Duration> timeout) {
+std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
+                                                  std::optional<Duration> timeout) {
   if (ProcessMutex::interrupted()) return evicted(pending.report);
   Lock lock(mutex_);
   wait_until(lock, timeout, [&] { return pending.outcome != nullptr; });
   // The node may have sent the outcome and begun a later call, whose bytes the caller could see.
-  const bool has_successor = pending.standing->next > pending.report.sequence + 1;
+  const bool has_successor = pending.status->next > pending.report.sequence + 1;
   if (!pending.outcome && has_successor) catch_up(lock);
   hand_back_buffers(pending);
   return pending.outcome;
 }
 
-void Session::abandon(Pending& pending) {
+void Session::abandon(PendingCall& pending) {
   if (ProcessMutex::interrupted()) return;
   Lock lock(mutex_);
   retire_if_open(lock, pending);
@@ -401,12 +404,12 @@ void Session::abandon(Pending& pending) {
 
 // Waiting for the outcome instead could hang the job, since the others may be waiting for this rank
 // in a call that it will now never make.
-void Session::discard(Pending& pending) noexcept {
+void Session::discard(PendingCall& pending) noexcept {
   if (out_of_reach()) return;
   Lock lock(mutex_);
   try {
     const auto log_mistake = [&](std::string_view consequence) {
-      const Identity& communicator = *pending.report.identity;
+      const CommIdentity& communicator = *pending.report.identity;
       endpoint_->warn(fmt::format(
           "rank {} destroyed the open request of collective {} ({}) of {}, which {}: wait for a "
           "request first, or abandon() it",
@@ -430,26 +433,26 @@ void Session::discard(Pending& pending) noexcept {
 
 // Returns whether the call was open. One without an outcome is of the present incarnation, since
 // rejoin() waits for all. So a late abandon() cannot end the next.
-bool Session::retire_if_open(Lock& lock, Pending& pending) {
+bool Session::retire_if_open(Lock& lock, PendingCall& pending) {
   if (!pending.outcome) catch_up(lock);
   if (pending.outcome) return false;
-  retire(lock, *pending.standing->identity);
+  retire(lock, *pending.status->identity);
   wait_until(lock, std::nullopt, [&] { return pending.outcome != nullptr; });
   // This failure is the one that the program asked for.
-  const Report& report = pending.report;
+  const OutcomeData& report = pending.report;
   if (report.error == Error::evicted && report.unchecked) report.unchecked->dismiss();
   return true;
 }
 
-void Session::retire(Lock& lock, const Identity& communicator) {
+void Session::retire(Lock& lock, const CommIdentity& communicator) {
   if (!is_current(communicator)) return;
-  endpoint_->post(Ask::retire);
+  endpoint_->post(NodeRequest::retire);
   catch_up(lock);
   // Every call may have finished first, and then no outcome has told of the ending.
   note_ending(communicator, Error::evicted);
 }
 
-void Session::retire(const Identity& communicator) {
+void Session::retire(const CommIdentity& communicator) {
   Lock lock(mutex_);
   retire(lock, communicator);
 }
@@ -458,14 +461,14 @@ void Session::retire(const Identity& communicator) {
 void Session::catch_up(Lock& lock) {
   if (ended_) return;
   const std::uint64_t question = ++counts_asked_;
-  endpoint_->post(Ask::statistics);
+  endpoint_->post(NodeRequest::statistics);
   wait_until(lock, std::nullopt, [&] { return counts_heard_ >= question; });
 }
 
 Statistics Session::statistics() {
   Lock lock(mutex_);
   catch_up(lock);
-  const engine::Counted& counted = latest_count_;
+  const engine::NodeCounters& counted = latest_count_;
   Statistics statistics{.emulated = counted.emulated,
                         .relayed_bytes = counted.relayed_bytes,
                         .resent_bytes = counted.resent_bytes,

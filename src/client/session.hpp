@@ -39,28 +39,28 @@ class Session : public std::enable_shared_from_this<Session> {
   void halt_if_a_call_is_open();
 
   // These two return the world, or throw JoinError.
-  std::shared_ptr<Handle> admission();
-  std::shared_ptr<Handle> rejoin(const Identity& from);
+  std::shared_ptr<CommHandle> admission();
+  std::shared_ptr<CommHandle> rejoin(const CommIdentity& from);
   bool rejoined();
 
-  static std::shared_ptr<Standing> open(const engine::Opened& opened, const Identity& parent);
+  static std::shared_ptr<CommStatus> open(const engine::Opened& opened, const CommIdentity& parent);
   // One of the communicators that admission told of.
-  std::shared_ptr<Standing> reopen(const Identity& parent, std::string_view name);
-  void close(const Identity& communicator);
-  Standing snapshot(const Standing& standing);
+  std::shared_ptr<CommStatus> reopen(const CommIdentity& parent, std::string_view name);
+  void close(const CommIdentity& communicator);
+  CommStatus snapshot(const CommStatus& status);
 
   bool hosts_node() const { return endpoint_->hosts_node(); }
   bool can_copy_buffers() const { return endpoint_->can_copy_buffers(); }
-  Scratch take_spare();
-  void issue(Pending& pending, engine::Issue call);
+  ScratchBuffer take_spare();
+  void issue(PendingCall& pending, engine::CollectiveArgs call);
   // With no timeout, it always returns a report.
-  std::shared_ptr<const Report> await(Pending& pending, std::optional<Duration> timeout);
+  std::shared_ptr<const OutcomeData> await(PendingCall& pending, std::optional<Duration> timeout);
   // Both return once the node has let go of the call's buffers, and end the incarnation if there is
   // no outcome yet. The second is for a request that is destroyed, and logs that as a mistake.
-  void abandon(Pending& pending);
-  void discard(Pending& pending) noexcept;
+  void abandon(PendingCall& pending);
+  void discard(PendingCall& pending) noexcept;
   // Ends the incarnation to which the communicator belongs, unless that is over.
-  void retire(const Identity& communicator);
+  void retire(const CommIdentity& communicator);
   Statistics statistics();
 
  private:
@@ -71,23 +71,23 @@ class Session : public std::enable_shared_from_this<Session> {
   std::optional<engine::Notice> receive(Lock& lock, std::optional<Duration> timeout);
   void catch_up(Lock& lock);
   void post_closes();
-  bool retire_if_open(Lock& lock, Pending& pending);
-  void retire(Lock& lock, const Identity& communicator);
+  bool retire_if_open(Lock& lock, PendingCall& pending);
+  void retire(Lock& lock, const CommIdentity& communicator);
   void halt();
   // A notice cannot be had twice. So if memory runs out in these, the rank dies: the others can go
   // on after a death, but not with a rank that has lost an outcome.
   void on_notice(engine::Notice notice) noexcept;
-  void conclude(Pending& pending, engine::Finished finished) noexcept;
-  void settle(Pending& pending);
-  const Pending* request_that_writes(std::span<const std::byte> bytes) const;
-  void refuse_if_buffers_are_held(Pending& pending, engine::Issue& call) const;
-  void hand_back_buffers(Pending& pending) noexcept;
-  void release_buffers(Pending& pending);
+  void conclude(PendingCall& pending, engine::Finished finished) noexcept;
+  void settle(PendingCall& pending);
+  const PendingCall* request_that_writes(std::span<const std::byte> bytes) const;
+  void refuse_if_buffers_are_held(PendingCall& pending, engine::CollectiveArgs& call) const;
+  void hand_back_buffers(PendingCall& pending) noexcept;
+  void release_buffers(PendingCall& pending);
   void close_unwanted();
-  void watch(Report& failure);
-  void note_ending(const Identity& communicator, Error error);
-  std::shared_ptr<Handle> admission(Lock& lock);
-  bool is_current(const Identity& communicator) const;
+  void watch(OutcomeData& failure);
+  void note_ending(const CommIdentity& communicator, Error error);
+  std::shared_ptr<CommHandle> admission(Lock& lock);
+  bool is_current(const CommIdentity& communicator) const;
 
   std::unique_ptr<Endpoint> endpoint_;
   ProcessMutex mutex_;
@@ -103,21 +103,21 @@ class Session : public std::enable_shared_from_this<Session> {
   int incarnation_ = 0;
   std::vector<Error> endings_;  // By incarnation, for those that are over: evicted or isolated.
   // Of this incarnation. Its numbers must outlive its handles, since rejoin() may give it again.
-  std::shared_ptr<Standing> world_;
-  std::weak_ptr<Handle> world_handle_;
+  std::shared_ptr<CommStatus> world_;
+  std::weak_ptr<CommHandle> world_handle_;
   bool leaving_ = false;
   bool ended_ = false;  // The node will say no more.
   std::string refusal_;
   std::optional<engine::Admitted> admitted_;   // Its communicators are those not yet reopened.
   std::set<engine::CommunicatorId> unwanted_;  // Of those, the ones that others have closed.
-  std::map<std::pair<engine::CommunicatorId, Sequence>, Pending*> open_calls_;
+  std::map<std::pair<engine::CommunicatorId, Sequence>, PendingCall*> open_calls_;
   // The requests that hold an output, by where it begins. No two of those overlap.
-  std::map<const std::byte*, Pending*> held_outputs_;
+  std::map<const std::byte*, PendingCall*> held_outputs_;
   std::vector<std::weak_ptr<UncheckedFailure>> unchecked_;  // Those that the program still holds.
-  Scratch spare_;
+  ScratchBuffer spare_;
   std::uint64_t counts_asked_ = 0;
   std::uint64_t counts_heard_ = 0;
-  engine::Counted latest_count_;
+  engine::NodeCounters latest_count_;
 };
 
 }  // namespace gridcast::client

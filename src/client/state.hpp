@@ -9,7 +9,7 @@ namespace gridcast::client {
 class Session;
 
 // What never changes about a communicator.
-struct Identity {
+struct CommIdentity {
   engine::CommunicatorId id{};
   int incarnation = 0;  // Of the session, when this was opened.
   std::string name;
@@ -26,23 +26,23 @@ struct Identity {
   }
 };
 
-using Members = std::shared_ptr<const std::vector<Rank>>;
+using MemberList = std::shared_ptr<const std::vector<Rank>>;
 
 // A communicator as of the last outcome. Guarded by the session's lock.
-struct Standing {
-  std::shared_ptr<const Identity> identity;
-  Members members;
+struct CommStatus {
+  std::shared_ptr<const CommIdentity> identity;
+  MemberList members;
   Sequence next = 0;
   std::uint64_t successes = 0;
 };
 
-struct Report {
-  std::shared_ptr<const Identity> identity;
+struct OutcomeData {
+  std::shared_ptr<const CommIdentity> identity;
   Collective collective{};
   Sequence sequence = 0;
   Rank root = 0;
   Error error = Error::none;
-  Members members;
+  MemberList members;
   std::vector<Rank> left;
   std::vector<Rank> came;
   std::vector<Rank> culprits;
@@ -51,57 +51,59 @@ struct Report {
   std::shared_ptr<UncheckedFailure> unchecked;  // Null for a success.
 };
 
-std::string describe(const Report& report);
+std::string describe(const OutcomeData& report);
 
 // How a call treats the program's buffers.
-enum class Style : std::uint8_t {
+enum class CallStyle : std::uint8_t {
   blocking,
   zero_copy_request,
   copying_request,  // They are touched only inside start(), and as the program takes the outcome.
 };
 
 // An issued call, with everything that must live for as long as the node may use it.
-struct Pending {
+struct PendingCall {
   std::shared_ptr<Session> session;
-  std::shared_ptr<Standing> standing;
-  Report report;
+  std::shared_ptr<CommStatus> status;
+  OutcomeData report;
   CallBuffers buffers;
-  Style style = Style::blocking;
+  CallStyle style = CallStyle::blocking;
   // From start() until the program is given an outcome, which may be long after there is one.
   bool holds_buffers = false;
   std::vector<engine::SplitChoice> choices;  // A split's input, and then its output.
   Combine combine;
 
-  std::shared_ptr<const Report> outcome;
+  std::shared_ptr<const OutcomeData> outcome;
   std::optional<engine::Opened> created;
 
   bool has_output_to_write() const {
-    return holds_buffers && style == Style::copying_request && !buffers.output().empty();
+    return holds_buffers && style == CallStyle::copying_request && !buffers.output().empty();
   }
 };
 
-struct Handle {
-  Handle(std::shared_ptr<Session> session, std::shared_ptr<Standing> standing);
-  Handle(const Handle&) = delete;
-  Handle& operator=(const Handle&) = delete;
-  ~Handle();
+struct CommHandle {
+  CommHandle(std::shared_ptr<Session> session, std::shared_ptr<CommStatus> status);
+  CommHandle(const CommHandle&) = delete;
+  CommHandle& operator=(const CommHandle&) = delete;
+  ~CommHandle();
 
-  const Identity& identity() const { return *standing->identity; }
+  const CommIdentity& identity() const { return *status->identity; }
 
   std::shared_ptr<Session> session;
-  std::shared_ptr<Standing> standing;
+  std::shared_ptr<CommStatus> status;
   std::optional<Duration> deadline;
   bool closes = true;           // Whether its end closes the communicator.
   ProcessMutex children_mutex;  // Threads that have rejoined share a world, and reopen from it.
-  std::map<std::string, std::weak_ptr<Handle>, std::less<>> children;
+  std::map<std::string, std::weak_ptr<CommHandle>, std::less<>> children;
 };
 
 struct Access {
-  static Outcome outcome(std::shared_ptr<const Report> report);
-  static Request request(std::shared_ptr<Pending> pending);
-  static Communicator communicator(std::shared_ptr<Handle> handle);
-  static Pending& pending(const Request& request) { return *request.pending_; }
-  static const Handle& handle(const Communicator& communicator) { return *communicator.handle_; }
+  static Outcome outcome(std::shared_ptr<const OutcomeData> report);
+  static Request request(std::shared_ptr<PendingCall> pending);
+  static Communicator communicator(std::shared_ptr<CommHandle> handle);
+  static PendingCall& pending(const Request& request) { return *request.pending_; }
+  static const CommHandle& handle(const Communicator& communicator) {
+    return *communicator.handle_;
+  }
 };
 
 }  // namespace gridcast::client

@@ -10,7 +10,7 @@
 namespace gridcast::engine {
 namespace {
 
-using membership::Point;
+using membership::EventKind;
 
 constexpr std::size_t kRecentPrograms = 32;
 // On borrowed routes that have not delivered yet, before `go`. The router of a node that is late to
@@ -20,7 +20,7 @@ constexpr std::size_t kMostBytesBeforeGo = plan::kMaxWindowBytes / 2;
 constexpr Duration kLongCollective = std::chrono::milliseconds(10);
 
 // All that a call's plan depends on. Calls that differ only in their signatures share a plan.
-std::uint64_t plan_key(const Issue& call) {
+std::uint64_t plan_key(const CollectiveArgs& call) {
   const auto word = [](auto value) { return static_cast<std::uint64_t>(value); };
   const std::array words = {word(call.collective), word(call.type), word(call.element),
                             word(call.op),         word(call.root), word(call.count),
@@ -31,7 +31,7 @@ std::uint64_t plan_key(const Issue& call) {
 }
 
 // Of what all members' programs have in common.
-std::uint32_t hash_of(const plan::Program& program, const Seating& planned_on) {
+std::uint32_t hash_of(const plan::Program& program, const RankMap& planned_on) {
   const std::uint64_t seed = planned_on.map_hash + 2 * program.packet_bytes + program.borrows_links;
   return static_cast<std::uint32_t>(
       XXH3_64bits_withSeed(program.algorithm.data(), program.algorithm.size(), seed));
@@ -39,41 +39,41 @@ std::uint32_t hash_of(const plan::Program& program, const Seating& planned_on) {
 
 }  // namespace
 
-std::uint64_t fingerprint(const Issue& call) {
+std::uint64_t fingerprint(const CollectiveArgs& call) {
   return XXH3_64bits_withSeed(&call.signature, sizeof call.signature, plan_key(call));
 }
 
-Seat::Seat(CommunicatorId id, std::shared_ptr<Seating> seating, NodeId self)
+LocalView::LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeId self)
     : id(id),
-      seating(std::move(seating)),
+      rank_map(std::move(rank_map)),
       self(self),
-      calls(this->seating->trees.calls(self)),
-      commits(this->seating->trees.commits(self)) {}
+      calls(this->rank_map->trees.calls(self)),
+      commits(this->rank_map->trees.commits(self)) {}
 
-std::shared_ptr<const plan::Program> Seat::program(std::uint64_t key,
-                                                   const plan::Problem& problem) {
+std::shared_ptr<const plan::Program> LocalView::program(std::uint64_t key,
+                                                        const plan::Problem& problem) {
   auto found = std::ranges::find_if(recent_programs,
                                     [&](const auto& recent) { return recent.first == key; });
   if (found == recent_programs.end()) {
     if (recent_programs.size() == kRecentPrograms) recent_programs.pop_back();
     recent_programs.emplace_back(
-        key, std::make_shared<plan::Program>(seating->planner.program(problem, self)));
+        key, std::make_shared<plan::Program>(rank_map->planner.program(problem, self)));
     found = recent_programs.end() - 1;
   }
   std::rotate(recent_programs.begin(), found, found + 1);
   return recent_programs.front().second;
 }
 
-Attempt::Attempt(Surroundings& around, Seat& seat, Sequence sequence,
+Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
                  std::span<const LocalCall> calls, Resumption* resumption)
-    : around_(around),
-      seat_(seat),
+    : context_(context),
+      view_(view),
       sequence_(sequence),
-      label_{.owner = static_cast<std::uint64_t>(seat.id),
+      label_{.owner = static_cast<std::uint64_t>(view.id),
              .check = fingerprint(*calls.front().issue),
              .sequence = static_cast<std::uint32_t>(sequence)},
-      started_at_(around.now) {
-  announce(resumption && resumption->execution ? Point::resumed : Point::started,
+      started_at_(context.now) {
+  announce(resumption && resumption->execution ? EventKind::resumed : EventKind::started,
            static_cast<std::uint32_t>(calls.front().issue->collective));
   differ_ = std::ranges::any_of(calls.subspan(1), [&](const LocalCall& call) {
     return fingerprint(*call.issue) != label_.check;
@@ -81,93 +81,93 @@ Attempt::Attempt(Surroundings& around, Seat& seat, Sequence sequence,
   // A refused call agrees with none, even if every rank's was refused alike.
   for (const LocalCall& call : calls) differ_ = differ_ || !call.issue->refusal.empty();
   if (!differ_) plan(calls, resumption);
-  if (!around.grid_is_shared) around.router.pass_only(label_);
+  if (!context.grid_is_shared) context.router.pass_only(label_);
 }
 
 void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
-  const Issue& call = *calls.front().issue;
-  const Seating& seating = *seat_.seating;
-  root_gone_ = has_root(call.collective) && !seating.map.live(seating.node_of(call.root));
+  const CollectiveArgs& call = *calls.front().issue;
+  const RankMap& rank_map = *view_.rank_map;
+  root_gone_ = has_root(call.collective) && !rank_map.map.live(rank_map.node_of(call.root));
   if (root_gone_ || (call.count == 0 && call.counts.empty())) return;
 
-  Buffers buffers(seating, calls, around_.host.memory());
+  Buffers buffers(rank_map, calls, context_.host.memory());
   if (buffers.problem().bytes == 0) return;
-  around_.appraiser.on_call(seating.planner.site(), buffers.problem());
+  context_.slowdown_reporter.on_call(rank_map.planner.topology(), buffers.problem());
   awaits_root_ = ends_at_root(call.collective);
-  is_result_root_ = awaits_root_ && buffers.problem().root == seat_.self;
-  swaps_trees_ = awaits_root_ && seating.trees.is_nearer_commit_root(buffers.problem().root);
-  takes_shortcuts_ = around_.router.transmission(buffers.problem().bytes) >= kLongCollective;
-  const bool has_new_routes = resumption && resumption->planned_on != seat_.seating;
+  is_result_root_ = awaits_root_ && buffers.problem().root == view_.self;
+  swaps_trees_ = awaits_root_ && rank_map.trees.is_nearer_commit_root(buffers.problem().root);
+  takes_shortcuts_ = context_.router.transmission(buffers.problem().bytes) >= kLongCollective;
+  const bool has_new_routes = resumption && resumption->planned_on != view_.rank_map;
   const auto program =
       has_new_routes
           ? std::make_shared<const plan::Program>(resumption->planned_on->planner.rerouted(
-                buffers.problem(), seat_.self, seating.planner.site()))
-          : seat_.program(plan_key(call), buffers.problem());
-  plan_hash_ = hash_of(*program, resumption ? *resumption->planned_on : seating);
+                buffers.problem(), view_.self, rank_map.planner.topology()))
+          : view_.program(plan_key(call), buffers.problem());
+  plan_hash_ = hash_of(*program, resumption ? *resumption->planned_on : rank_map);
   warn_of_fallback(call.collective, *program);
   if (program->borrows_links) lease_ = Lease::wanted;
   // After a new map, old credit says nothing about the routes.
-  starts_before_go_ = !around_.grid_is_shared && !resumption;
+  starts_before_go_ = !context_.grid_is_shared && !resumption;
   if (resumption) execution_ = std::move(resumption->execution);
   if (!execution_)
-    execution_ = std::make_unique<Execution>(program, std::move(buffers), label_, around_);
+    execution_ = std::make_unique<Execution>(program, std::move(buffers), label_, context_);
   if (resumption) execution_->resume(program);
   execution_->limit_untried_routes(program->borrows_links ? kMostBytesBeforeGo : SIZE_MAX);
 }
 
 // Every member finds the same, and remembers it. Only the first says so, and only the first time.
 void Attempt::warn_of_fallback(Collective collective, const plan::Program& program) {
-  const auto asked = around_.config.algorithms.find(collective);
-  if (asked == around_.config.algorithms.end() || asked->second == program.algorithm) return;
-  const bool is_news = around_.known_to_fall_back.insert(collective).second;
-  const std::vector<NodeId>& members = seat_.seating->nodes();
-  if (!is_news || seat_.self != members.front()) return;
-  around_.host.warn(fmt::format(
+  const auto asked = context_.config.algorithms.find(collective);
+  if (asked == context_.config.algorithms.end() || asked->second == program.algorithm) return;
+  const bool is_news = context_.known_to_fall_back.insert(collective).second;
+  const std::vector<NodeId>& members = view_.rank_map->nodes();
+  if (!is_news || view_.self != members.front()) return;
+  context_.host.warn(fmt::format(
       "{}={} was asked for, but cannot run this call over {} nodes of map {}, so {} does instead; "
       "this is said only once",
-      name(collective), asked->second, members.size(), static_cast<std::uint32_t>(around_.epoch),
+      name(collective), asked->second, members.size(), static_cast<std::uint32_t>(context_.epoch),
       program.algorithm));
 }
 
 void Attempt::on_packet(fabric::Packet packet) {
-  const Verb verb = verb_of(packet);
-  if (verb == Verb::called) return on_called(packet);
+  const Opcode opcode = opcode_of(packet);
+  if (opcode == Opcode::called) return on_called(packet);
   if (packet.label.check != label_.check) return;
-  switch (verb) {
-    case Verb::data:
-    case Verb::data_awaited:
+  switch (opcode) {
+    case Opcode::data:
+    case Opcode::data_awaited:
       if (execution_) execution_->on_data(std::move(packet));
       break;
-    case Verb::credit:
+    case Opcode::credit:
       if (execution_) execution_->on_credit(packet);
       break;
-    case Verb::resend:
+    case Opcode::resend:
       if (execution_) execution_->on_resend(packet);
       break;
-    case Verb::root_holds:
+    case Opcode::root_holds:
       return on_root_holds();
-    case Verb::result_is_held:
+    case Opcode::result_is_held:
       return on_result_is_held();
-    case Verb::clear_links:
+    case Opcode::clear_links:
       return begin_clearing();
-    case Verb::links_cleared:
+    case Opcode::links_cleared:
       ++children_cleared_;
       break;
-    case Verb::go:
+    case Opcode::go:
       return on_go();
-    case Verb::matched:
+    case Opcode::matched:
       return on_matched();
-    case Verb::prepared:
+    case Opcode::prepared:
       ++children_prepared_;
       break;
-    case Verb::committed:
+    case Opcode::committed:
       if (said_prepared_) on_committed();
       break;
-    case Verb::called:
-    case Verb::closing:
-    case Verb::turn_wanted:
-    case Verb::turn_granted:
-    case Verb::turn_ended:
+    case Opcode::called:
+    case Opcode::closing:
+    case Opcode::turn_wanted:
+    case Opcode::turn_granted:
+    case Opcode::turn_ended:
       break;
   }
 }
@@ -178,17 +178,17 @@ void Attempt::on_called(const fabric::Packet& packet) {
     ++children_called_;
     return;
   }
-  around_.host.warn(fmt::format(
+  context_.host.warn(fmt::format(
       "nodes {} and {} made different plans for collective {}, which is therefore held up; if they "
       "run the same build with the same settings, please report this as a bug",
-      index(seat_.self), index(packet.source), sequence_));
+      index(view_.self), index(packet.source), sequence_));
 }
 
 bool Attempt::advance() {
   if (committed_) return false;
   if (!said_called_ && all_called()) {
     said_called_ = true;
-    if (seat_.calls.parent) send(*seat_.calls.parent, Verb::called, plan_hash_, differ_ ? 1 : 0);
+    if (view_.calls.parent) send(*view_.calls.parent, Opcode::called, plan_hash_, differ_ ? 1 : 0);
   }
   if (lease_ != Lease::held) advance_lease();
   const bool may_send = lease_ == Lease::held || starts_before_go_;
@@ -198,90 +198,90 @@ bool Attempt::advance() {
 }
 
 void Attempt::advance_lease() {
-  const bool is_call_root = !seat_.calls.parent;
+  const bool is_call_root = !view_.calls.parent;
   if (lease_ == Lease::wanted && is_call_root && all_called() && !differ_) {
-    if (!around_.grid_is_shared) return on_go();
+    if (!context_.grid_is_shared) return on_go();
     lease_ = Lease::queued;
-    around_.lender.ask_for_turn(label_.owner);
+    context_.lender.ask_for_turn(label_.owner);
   }
-  if (lease_ == Lease::queued && around_.lender.has_turn(label_.owner)) begin_clearing();
-  if (lease_ != Lease::clearing || children_cleared_ < seat_.calls.children.size() ||
-      !around_.router.quiet()) {
+  if (lease_ == Lease::queued && context_.lender.has_turn(label_.owner)) begin_clearing();
+  if (lease_ != Lease::clearing || children_cleared_ < view_.calls.children.size() ||
+      !context_.router.quiet()) {
     return;
   }
   lease_ = Lease::cleared;
-  announce(Point::borrowed);
-  is_call_root ? on_go() : send(*seat_.calls.parent, Verb::links_cleared);
+  announce(EventKind::borrowed);
+  is_call_root ? on_go() : send(*view_.calls.parent, Opcode::links_cleared);
 }
 
 void Attempt::begin_clearing() {
   if (lease_ > Lease::queued) return;
   lease_ = Lease::clearing;
-  around_.router.lend(label_.owner);
-  send_down(seat_.calls, Verb::clear_links);
+  context_.router.lend(label_.owner);
+  send_down(view_.calls, Opcode::clear_links);
 }
 
 void Attempt::on_go() {
   if (std::exchange(lease_, Lease::held) == Lease::held) return;
   if (execution_) execution_->limit_untried_routes(SIZE_MAX);
-  send_down(seat_.calls, Verb::go);
+  send_down(view_.calls, Opcode::go);
 }
 
 void Attempt::advance_commit() {
   if (!delivered_ && lease_ == Lease::held && (!execution_ || execution_->done())) {
     delivered_ = true;
-    announce(Point::delivered);
+    announce(EventKind::delivered);
     if (is_result_root_) on_root_holds();
   }
-  if (!matched_ && !seat_.calls.parent && all_called() && !differ_) on_matched();
+  if (!matched_ && !view_.calls.parent && all_called() && !differ_) on_matched();
   if (!prepared_ && matched_ && delivered_ && !awaits_root_) {
     prepared_ = true;
-    announce(Point::prepared);
+    announce(EventKind::prepared);
   }
   const plan::Branch& tree = tree_for_commit();
   if (!said_prepared_ && prepared_ && children_prepared_ == tree.children.size()) {
     said_prepared_ = true;
-    tree.parent ? send(*tree.parent, Verb::prepared) : on_committed();
+    tree.parent ? send(*tree.parent, Opcode::prepared) : on_committed();
   }
 }
 
 void Attempt::on_root_holds() {
   const std::optional<Route>& parent = tree_for_result().parent;
-  parent ? send(*parent, Verb::root_holds) : on_result_is_held();
+  parent ? send(*parent, Opcode::root_holds) : on_result_is_held();
 }
 
 void Attempt::on_result_is_held() {
-  if (std::exchange(awaits_root_, false)) send_down(tree_for_result(), Verb::result_is_held);
+  if (std::exchange(awaits_root_, false)) send_down(tree_for_result(), Opcode::result_is_held);
 }
 
 void Attempt::on_matched() {
   if (std::exchange(matched_, true)) return;
-  announce(Point::matched);
-  send_down(seat_.calls, Verb::matched);
+  announce(EventKind::matched);
+  send_down(view_.calls, Opcode::matched);
 }
 
 void Attempt::on_committed() {
   if (std::exchange(committed_, true)) return;
-  announce(Point::committed);
-  if (around_.router.lent_to() == label_.owner) around_.router.lend(std::nullopt);
-  around_.lender.end_turn(label_.owner);
-  send_down(tree_for_commit(), Verb::committed);
+  announce(EventKind::committed);
+  if (context_.router.lent_to() == label_.owner) context_.router.lend(std::nullopt);
+  context_.lender.end_turn(label_.owner);
+  send_down(tree_for_commit(), Opcode::committed);
 }
 
-void Attempt::send(const Route& route, Verb verb, std::uint32_t tag, std::size_t amount) {
-  around_.router.send_control({.kind = fabric::Kind::control,
-                               .label = labelled(label_, verb, tag, amount),
-                               .route = route});
+void Attempt::send(const Route& route, Opcode opcode, std::uint32_t tag, std::size_t amount) {
+  context_.router.send_control({.kind = fabric::Kind::control,
+                                .label = labelled(label_, opcode, tag, amount),
+                                .route = route});
 }
 
-void Attempt::send_down(const plan::Branch& branch, Verb verb) {
-  for (const Route& child : branch.children) send(child, verb);
+void Attempt::send_down(const plan::Branch& branch, Opcode opcode) {
+  for (const Route& child : branch.children) send(child, opcode);
   if (!takes_shortcuts_) return;
-  for (const Route& shortcut : branch.shortcuts) send(shortcut, verb);
+  for (const Route& shortcut : branch.shortcuts) send(shortcut, opcode);
 }
 
-void Attempt::announce(Point point, std::uint32_t detail) const {
-  around_.announce(point, seat_.id, sequence_, detail);
+void Attempt::announce(EventKind kind, std::uint32_t detail) const {
+  context_.announce(kind, view_.id, sequence_, detail);
 }
 
 }  // namespace gridcast::engine

@@ -33,20 +33,20 @@
 #pragma once
 
 #include "engine/execution.hpp"
-#include "engine/surroundings.hpp"
-#include "engine/verbs.hpp"
+#include "engine/node_context.hpp"
+#include "engine/opcodes.hpp"
 
 namespace gridcast::engine {
 
-std::uint64_t fingerprint(const Issue& call);
+std::uint64_t fingerprint(const CollectiveArgs& call);
 
 // One node's place in a communicator, under one map.
-struct Seat {
-  Seat(CommunicatorId id, std::shared_ptr<Seating> seating, NodeId self);
+struct LocalView {
+  LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeId self);
   std::shared_ptr<const plan::Program> program(std::uint64_t key, const plan::Problem& problem);
 
   CommunicatorId id;
-  std::shared_ptr<Seating> seating;
+  std::shared_ptr<RankMap> rank_map;
   NodeId self;
   plan::Branch calls;
   plan::Branch commits;
@@ -56,15 +56,15 @@ struct Seat {
 // A collective that some member had begun when the map changed. All members keep to the plan that
 // it began with, even those that start only now, and take just its routes from the new map.
 struct Resumption {
-  std::shared_ptr<Seating> planned_on;
+  std::shared_ptr<RankMap> planned_on;
   std::unique_ptr<Execution> execution;  // If this node had begun.
 };
 
 class Attempt {
  public:
   // It takes the execution out of `resumption`, which is null for a collective that is new.
-  Attempt(Surroundings& around, Seat& seat, Sequence sequence, std::span<const LocalCall> calls,
-          Resumption* resumption);
+  Attempt(NodeContext& context, LocalView& view, Sequence sequence,
+          std::span<const LocalCall> calls, Resumption* resumption);
   std::unique_ptr<Execution> suspend() && { return std::move(execution_); }
 
   void on_packet(fabric::Packet packet);
@@ -77,21 +77,21 @@ class Attempt {
   bool prepared() const { return prepared_; }
   bool committed() const { return committed_; }
   // Only the call root finds this, once every member has called.
-  bool mismatched() const { return all_called() && differ_ && !seat_.calls.parent; }
+  bool mismatched() const { return all_called() && differ_ && !view_.calls.parent; }
   // Such a call is committed like any other, so that all fail alike even if their roots differ.
   bool root_gone() const { return root_gone_; }
   std::string algorithm() const { return execution_ ? execution_->program().algorithm : ""; }
   Time started_at() const { return started_at_; }
-  void list_working_set(fabric::WorkingSet& set) const {
+  void list_working_set(base::WorkingSet& set) const {
     if (execution_) execution_->list_working_set(set);
   }
 
  private:
   enum class Lease : std::uint8_t { wanted, queued, clearing, cleared, held };
 
-  bool all_called() const { return children_called_ == seat_.calls.children.size(); }
-  const plan::Branch& tree_for_result() const { return swaps_trees_ ? seat_.commits : seat_.calls; }
-  const plan::Branch& tree_for_commit() const { return swaps_trees_ ? seat_.calls : seat_.commits; }
+  bool all_called() const { return children_called_ == view_.calls.children.size(); }
+  const plan::Branch& tree_for_result() const { return swaps_trees_ ? view_.commits : view_.calls; }
+  const plan::Branch& tree_for_commit() const { return swaps_trees_ ? view_.calls : view_.commits; }
   void plan(std::span<const LocalCall> calls, Resumption* resumption);
   void warn_of_fallback(Collective collective, const plan::Program& program);
   void advance_lease();
@@ -104,12 +104,12 @@ class Attempt {
   void on_matched();
   void on_committed();
 
-  void send(const Route& route, Verb verb, std::uint32_t tag = 0, std::size_t amount = 0);
-  void send_down(const plan::Branch& branch, Verb verb);
-  void announce(membership::Point point, std::uint32_t detail = 0) const;
+  void send(const Route& route, Opcode opcode, std::uint32_t tag = 0, std::size_t amount = 0);
+  void send_down(const plan::Branch& branch, Opcode opcode);
+  void announce(membership::EventKind kind, std::uint32_t detail = 0) const;
 
-  Surroundings& around_;
-  Seat& seat_;
+  NodeContext& context_;
+  LocalView& view_;
   Sequence sequence_;
   fabric::Label label_;
   Time started_at_;

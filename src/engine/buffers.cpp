@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
+#include "base/invariant.hpp"
 #include "engine/input_copy.hpp"
 #include "engine/problem.hpp"
 #include "engine/roles.hpp"
-#include "grid/invariant.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -39,7 +39,7 @@ void extend(std::vector<Extent>& mapping, const Extent& more) {
 }
 
 // Where each rank's block starts in a caller's whole vector, and where the last ends.
-std::vector<std::size_t> block_offsets(const Issue& call, std::size_t ranks) {
+std::vector<std::size_t> block_offsets(const CollectiveArgs& call, std::size_t ranks) {
   std::vector<std::size_t> offsets(ranks + 1);
   for (std::size_t rank = 0; rank < ranks; ++rank) {
     offsets[rank + 1] = offsets[rank] + block_bytes(call, static_cast<Rank>(rank));
@@ -49,13 +49,13 @@ std::vector<std::size_t> block_offsets(const Issue& call, std::size_t ranks) {
 
 }  // namespace
 
-Buffers::Buffers(const Seating& seating, std::span<const LocalCall> calls, Memory& memory)
-    : memory_(memory), first_(calls.front()), problem_(problem_of(*first_.issue, seating)) {
+Buffers::Buffers(const RankMap& rank_map, std::span<const LocalCall> calls, Memory& memory)
+    : memory_(memory), first_(calls.front()), problem_(problem_of(*first_.issue, rank_map)) {
   for (const auto& [slot, rank, call] : calls) {
     if (call->input_copy != nullptr) input_copies_.emplace_back(slot, call->input_copy);
   }
   if (has_blocks(problem_.collective)) {
-    map_blocks(seating, calls);
+    map_blocks(rank_map, calls);
   } else if (problem_.collective == Collective::halo) {
     map_sides(calls);
   } else {
@@ -72,13 +72,14 @@ void Buffers::map_vectors(std::span<const LocalCall> calls) {
   }
 }
 
-void Buffers::map_blocks(const Seating& seating, std::span<const LocalCall> calls) {
-  const std::vector<std::size_t> offsets = block_offsets(*first_.issue, seating.world_ranks.size());
+void Buffers::map_blocks(const RankMap& rank_map, std::span<const LocalCall> calls) {
+  const std::vector<std::size_t> offsets =
+      block_offsets(*first_.issue, rank_map.world_ranks.size());
   const auto size_of = [&](Rank rank) { return offsets[rank + 1] - offsets[rank]; };
 
   std::vector<std::size_t> places(offsets.size());
   std::size_t place = 0;
-  for (const Rank rank : seating.by_node) {
+  for (const Rank rank : rank_map.by_node) {
     places[rank] = place;
     place += size_of(rank);
   }
@@ -90,7 +91,7 @@ void Buffers::map_blocks(const Seating& seating, std::span<const LocalCall> call
       extend(mappings[0], {{places[call.rank], size_of(call.rank)}, call.slot, address});
     } else if (holds == Holds::all) {
       Mapping& mapping = mappings.emplace_back();
-      for (const Rank rank : seating.by_node) {
+      for (const Rank rank : rank_map.by_node) {
         extend(mapping, {{places[rank], size_of(rank)}, call.slot, address + offsets[rank]});
       }
     }
@@ -185,7 +186,7 @@ Payload Buffers::join(std::span<const Payload> parts) {
   return parts.size() == 1 ? parts.front() : memory_.join(parts);
 }
 
-void Buffers::list_working_set(fabric::WorkingSet& set) const {
+void Buffers::list_working_set(base::WorkingSet& set) const {
   for (const std::vector<Mapping>* mappings : {&inputs_, &outputs_}) {
     if (mappings->empty()) continue;
     set.add(mappings->front());

@@ -1,21 +1,21 @@
 // Shows a plan the buffers of all a node's ranks as one input and one output.
 #pragma once
 
-#include "engine/seating.hpp"
+#include "engine/rank_map.hpp"
 
 namespace gridcast::engine {
 
 struct LocalCall {
   Slot slot = 0;
   Rank rank = 0;
-  const Issue* issue = nullptr;
+  const CollectiveArgs* issue = nullptr;
 };
 
 // In the plan's vector, blocks lie in the order of their nodes, and absent ranks have none.
 class Buffers {
  public:
   // The calls agree, and are in rank order. Their root is live.
-  Buffers(const Seating& seating, std::span<const LocalCall> calls, Memory& memory);
+  Buffers(const RankMap& rank_map, std::span<const LocalCall> calls, Memory& memory);
 
   const plan::Problem& problem() const { return problem_; }
 
@@ -29,7 +29,7 @@ class Buffers {
   std::vector<Payload> read_each_input(plan::Range range);
   Combined start_combining(const Operands& operands);
   Payload join(std::span<const Payload> parts);
-  void list_working_set(fabric::WorkingSet& set) const;
+  void list_working_set(base::WorkingSet& set) const;
 
  private:
   struct Extent {
@@ -40,7 +40,7 @@ class Buffers {
   using Mapping = std::vector<Extent>;  // Ascending, and never overlapping.
 
   void map_vectors(std::span<const LocalCall> calls);
-  void map_blocks(const Seating& seating, std::span<const LocalCall> calls);
+  void map_blocks(const RankMap& rank_map, std::span<const LocalCall> calls);
   void map_sides(std::span<const LocalCall> calls);
   Payload read(const Mapping& mapping, plan::Range range);
   void before_access(Slot slot, Address address, std::size_t size);

@@ -7,7 +7,7 @@
 #include <variant>
 #include <vector>
 
-#include "fabric/codec.hpp"
+#include "base/codec.hpp"
 #include "grid/shape.hpp"
 
 namespace gridcast::engine {
@@ -56,7 +56,7 @@ class RankList {
 class InputCopy;
 
 // One rank's call, already checked. The input and the output never overlap.
-struct Issue {
+struct CollectiveArgs {
   CommunicatorId communicator{};
   Sequence sequence = 0;
   Collective collective = Collective::barrier;
@@ -90,11 +90,12 @@ struct Close {
   auto fields() { return std::tie(communicator); }
 };
 
-// Ask::leave is answered by Left, Ask::rejoin by Admitted or Refused, and Ask::statistics by
-// Counted. Ask::retire ends the incarnation, and with it every open call.
-enum class Ask : std::uint8_t { statistics, retire, rejoin, leave };
+// NodeRequest::leave is answered by Left, NodeRequest::rejoin by Admitted or Refused, and
+// NodeRequest::statistics by NodeCounters. NodeRequest::retire ends the incarnation, and with it
+// every open call.
+enum class NodeRequest : std::uint8_t { statistics, retire, rejoin, leave };
 
-using Command = std::variant<Issue, Close, Ask>;
+using Command = std::variant<CollectiveArgs, Close, NodeRequest>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {
@@ -155,7 +156,7 @@ struct Closing {
   auto fields() { return std::tie(communicator); }
 };
 
-struct Counted {
+struct NodeCounters {
   struct LinkCount : Statistics::Link {
     auto fields() {
       return std::tie(data_bytes, conflicts, max_flows, busy, health, slow_bytes_per_second,
@@ -197,6 +198,6 @@ struct Left {
   auto fields() { return std::tie(); }
 };
 
-using Notice = std::variant<Admitted, Refused, Finished, Closing, Counted, Left>;
+using Notice = std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left>;
 
 }  // namespace gridcast::engine

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "engine/verbs.hpp"
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
+#include "engine/opcodes.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -35,24 +35,27 @@ std::size_t bytes_over_all_rounds(const plan::Step& step, std::size_t rounds) {
 }  // namespace
 
 Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffers,
-                     fabric::Label label, Surroundings& around)
+                     fabric::Label label, NodeContext& context)
     : program_(std::move(program)),
       buffers_(std::move(buffers)),
       label_(label),
-      around_(around),
-      self_(around.config.node),
-      router_(around.router),
-      inlets_(program_->inlets.size()),
-      outlets_(program_->outlets.size()),
+      context_(context),
+      self_(context.config.node),
+      router_(context.router),
+      recv_channels_(program_->recv_channels.size()),
+      send_channels_(program_->send_channels.size()),
       cursors_(program_->lanes.size()),
       unfinished_lanes_(cursors_.size()) {
-  for (Index i = 0; i < inlets_.size(); ++i) {
-    inlet_by_name_[channel_name(program_->inlets[i].peer, program_->inlets[i].tag)] = i;
+  for (Index i = 0; i < recv_channels_.size(); ++i) {
+    recv_channel_by_name_[channel_name(program_->recv_channels[i].peer,
+                                       program_->recv_channels[i].tag)] = i;
     // The first credit tells the writer that the route delivers.
-    if (program_->borrows_links && program_->inlets[i].route.hops() > 1) inlets_[i].awaited = 1;
+    if (program_->borrows_links && program_->recv_channels[i].route.hops() > 1)
+      recv_channels_[i].awaited = 1;
   }
-  for (Index i = 0; i < outlets_.size(); ++i) {
-    outlet_by_name_[channel_name(program_->outlets[i].peer, program_->outlets[i].tag)] = i;
+  for (Index i = 0; i < send_channels_.size(); ++i) {
+    send_channel_by_name_[channel_name(program_->send_channels[i].peer,
+                                       program_->send_channels[i].tag)] = i;
   }
   for (Index lane = 0; lane < cursors_.size(); ++lane) {
     survey_lane(lane);
@@ -66,18 +69,19 @@ void Execution::resume(std::shared_ptr<const plan::Program> rerouted) {
   const auto same_channel = [](const plan::ChannelEnd& one, const plan::ChannelEnd& other) {
     return one.peer == other.peer && one.tag == other.tag && one.window == other.window;
   };
-  GRIDCAST_ASSERT(std::ranges::equal(program_->inlets, rerouted->inlets, same_channel) &&
-                  std::ranges::equal(program_->outlets, rerouted->outlets, same_channel));
+  GRIDCAST_ASSERT(
+      std::ranges::equal(program_->recv_channels, rerouted->recv_channels, same_channel) &&
+      std::ranges::equal(program_->send_channels, rerouted->send_channels, same_channel));
   program_ = std::move(rerouted);
   note_routes();
   outbox_.clear();
   ahead_.clear();
-  for (Outlet& outlet : outlets_) outlet.awaits_resend = true;
-  for (Index inlet = 0; inlet < inlets_.size(); ++inlet) {
-    if (program_->inlets[inlet].peer == self_) continue;
-    if (inlets_[inlet].read > 0) send_credit(inlet, {});
-    if (inlets_[inlet].received < inlets_[inlet].total)
-      ask_to_resend(inlet, inlets_[inlet].received);
+  for (SendChannel& send_channel : send_channels_) send_channel.awaits_resend = true;
+  for (Index recv_channel = 0; recv_channel < recv_channels_.size(); ++recv_channel) {
+    if (program_->recv_channels[recv_channel].peer == self_) continue;
+    if (recv_channels_[recv_channel].read > 0) send_credit(recv_channel, {});
+    if (recv_channels_[recv_channel].received < recv_channels_[recv_channel].total)
+      ask_to_resend(recv_channel, recv_channels_[recv_channel].received);
   }
 }
 
@@ -85,14 +89,14 @@ void Execution::survey_lane(Index lane) {
   const plan::Lane& loop = program_->lanes[lane];
   for (const plan::Step& step : loop.steps) {
     for (const Index sink : step.sinks) {
-      outlets_[sink].lane = lane;
-      auto& known = cursors_[lane].outlets;
+      send_channels_[sink].lane = lane;
+      auto& known = cursors_[lane].send_channels;
       if (std::ranges::find(known, sink) == known.end()) known.push_back(sink);
     }
     for (const plan::Source source : step.sources) {
       if (source < 0) continue;
-      inlets_[source].lane = lane;
-      inlets_[source].total += bytes_over_all_rounds(step, loop.rounds);
+      recv_channels_[source].lane = lane;
+      recv_channels_[source].total += bytes_over_all_rounds(step, loop.rounds);
     }
   }
 }
@@ -119,7 +123,7 @@ bool Execution::can_fire(Index lane) {
   if (cursor.combined) return cursor.combined->has_value();
   if (cursor.awaiting) {
     const auto is_read = [&](Index sink) {
-      return outlets_[sink].credited == outlets_[sink].written;
+      return send_channels_[sink].credited == send_channels_[sink].written;
     };
     const plan::Step& step = program_->lanes[lane].steps[*cursor.awaiting];
     if (!std::ranges::all_of(step.sinks, is_read)) return false;
@@ -131,11 +135,11 @@ bool Execution::can_fire(Index lane) {
   }
   const std::size_t size = std::min(cursor.rest.size, program_->packet_bytes);
   const auto has_bytes = [&](plan::Source source) {
-    return source < 0 || inlets_[source].received - inlets_[source].read >= size;
+    return source < 0 || recv_channels_[source].received - recv_channels_[source].read >= size;
   };
   const auto has_room = [&](Index sink) {
-    return outlets_[sink].written + size - outlets_[sink].credited <=
-           allowance(program_->outlets[sink]);
+    return send_channels_[sink].written + size - send_channels_[sink].credited <=
+           allowance(program_->send_channels[sink]);
   };
   const plan::Step& step = step_of(lane);
   return std::ranges::all_of(step.sources, has_bytes) && std::ranges::all_of(step.sinks, has_room);
@@ -155,7 +159,7 @@ bool Execution::is_early(Index lane) {
 void Execution::enqueue(Index lane) {
   if (is_early(lane)) return early_.push_back(lane);
   const bool needs_port = std::ranges::any_of(
-      step_of(lane).sinks, [&](Index sink) { return program_->outlets[sink].peer != self_; });
+      step_of(lane).sinks, [&](Index sink) { return program_->send_channels[sink].peer != self_; });
   if (!needs_port) return ready_otherwise_.push_back(lane);
   const auto priority = [&](Index of) { return program_->lanes[of].priority; };
   std::size_t place = ready_for_port_.size();
@@ -185,23 +189,24 @@ bool Execution::run() {
 
 bool Execution::empty_outbox() {
   while (!outbox_.empty()) {
-    const plan::ChannelEnd& channel = program_->outlets[outbox_.front().outlet];
+    const plan::ChannelEnd& channel = program_->send_channels[outbox_.front().send_channel];
     const std::size_t turn = channel.split ? next_path(*channel.split) : 0;
-    const plan::Path* path = channel.split ? &program_->splits[*channel.split][turn] : nullptr;
+    const plan::SplitPath* path = channel.split ? &program_->splits[*channel.split][turn] : nullptr;
     const Route& route = path ? path->route : channel.route;
     const bool relayed = path ? path->relayed : channel.relayed;
-    const bool is_untried = outlets_[outbox_.front().outlet].credited == 0 && route.hops() > 1;
+    const bool is_untried =
+        send_channels_[outbox_.front().send_channel].credited == 0 && route.hops() > 1;
     if (is_untried && bytes_for_untried_routes_ == 0) return false;
     if (!router_.port_takes(label_.owner, route.front())) return false;
-    auto [outlet, packet] = outbox_.pop_front();
+    auto [send_channel, packet] = outbox_.pop_front();
     if (is_untried)
       bytes_for_untried_routes_ -= std::min(bytes_for_untried_routes_, packet.payload.size);
-    std::size_t& left_port = outlets_[outlet].left_port;
-    if (packet.position < left_port) around_.resent_bytes += packet.payload.size;
+    std::size_t& left_port = send_channels_[send_channel].left_port;
+    if (packet.position < left_port) context_.resent_bytes += packet.payload.size;
     left_port = std::max(left_port, packet.position + packet.payload.size);
     if (path) dealt_[*channel.split][turn] += packet.payload.size;
     router_.send_data({.kind = relayed ? fabric::Kind::relayed : fabric::Kind::data,
-                       .label = label_of(outlet, packet),
+                       .label = label_of(send_channel, packet),
                        .route = route,
                        .payload = std::move(packet.payload)});
   }
@@ -210,7 +215,7 @@ bool Execution::empty_outbox() {
 
 // The one that is furthest behind its share, so that each path's packets are evenly spaced.
 std::size_t Execution::next_path(std::size_t split) const {
-  const std::vector<plan::Path>& paths = program_->splits[split];
+  const std::vector<plan::SplitPath>& paths = program_->splits[split];
   const auto due = [&](std::size_t path) {
     return (dealt_[split][path] + program_->packet_bytes / 2) / paths[path].parts;
   };
@@ -226,7 +231,7 @@ void Execution::take_turn(Index lane) {
   do {
     fire(lane);
   } while (outbox_.empty() && can_fire(lane) && next_fits());
-  for (const Index outlet : unflushed_) flush(outlet);
+  for (const Index send_channel : unflushed_) flush(send_channel);
   unflushed_.clear();
   cursors_[lane].queued = false;
   wake(lane);
@@ -283,49 +288,50 @@ Payload Execution::read(plan::Source source, plan::Range range) {
 }
 
 Payload Execution::take(Index from, std::size_t size) {
-  Inlet& inlet = inlets_[from];
+  RecvChannel& recv_channel = recv_channels_[from];
   boost::container::small_vector<Payload, 2> parts;
   for (std::size_t wanted = size; wanted > 0; wanted -= parts.back().size) {
-    Payload& front = inlet.waiting.front();
+    Payload& front = recv_channel.waiting.front();
     if (front.size <= wanted) {
-      parts.push_back(inlet.waiting.pop_front());
+      parts.push_back(recv_channel.waiting.pop_front());
     } else {
       parts.push_back(front.slice(0, wanted));
       front = front.slice(wanted, front.size - wanted);
     }
   }
-  inlet.read += size;
+  recv_channel.read += size;
   return_credit(from);
   return buffers_.join({parts.data(), parts.size()});
 }
 
 void Execution::return_credit(Index to) {
-  Inlet& inlet = inlets_[to];
-  const plan::ChannelEnd& channel = program_->inlets[to];
-  const bool is_awaited = inlet.credited < inlet.awaited && inlet.awaited <= inlet.read;
-  if (!is_awaited && inlet.read - inlet.credited < credit_batch(channel)) return;
+  RecvChannel& recv_channel = recv_channels_[to];
+  const plan::ChannelEnd& channel = program_->recv_channels[to];
+  const bool is_awaited =
+      recv_channel.credited < recv_channel.awaited && recv_channel.awaited <= recv_channel.read;
+  if (!is_awaited && recv_channel.read - recv_channel.credited < credit_batch(channel)) return;
 
   // Near the end of a stream the writer needs no more room, but credit lets it drop what it keeps.
-  const bool needs_room = inlet.credited + allowance(channel) < inlet.total;
+  const bool needs_room = recv_channel.credited + allowance(channel) < recv_channel.total;
   const bool is_urgent =
-      is_awaited || (needs_room && inlet.received - inlet.credited >= channel.window);
+      is_awaited || (needs_room && recv_channel.received - recv_channel.credited >= channel.window);
   send_credit(to, is_urgent ? Duration{} : router_.transmission(program_->packet_bytes));
 }
 
 void Execution::send_credit(Index to, Duration patience) {
-  Inlet& inlet = inlets_[to];
-  const plan::ChannelEnd& channel = program_->inlets[to];
-  inlet.credited = inlet.read;
-  const fabric::Label label = labelled(label_, Verb::credit, channel.tag, inlet.read);
+  RecvChannel& recv_channel = recv_channels_[to];
+  const plan::ChannelEnd& channel = program_->recv_channels[to];
+  recv_channel.credited = recv_channel.read;
+  const fabric::Label label = labelled(label_, Opcode::credit, channel.tag, recv_channel.read);
   if (channel.peer == self_) return grant(self_, label);
   router_.send_control({.kind = fabric::Kind::control, .label = label, .route = channel.route},
                        patience);
 }
 
-void Execution::ask_to_resend(Index inlet, std::size_t position) {
-  const plan::ChannelEnd& channel = program_->inlets[inlet];
+void Execution::ask_to_resend(Index recv_channel, std::size_t position) {
+  const plan::ChannelEnd& channel = program_->recv_channels[recv_channel];
   router_.send_control({.kind = fabric::Kind::control,
-                        .label = labelled(label_, Verb::resend, channel.tag, position),
+                        .label = labelled(label_, Opcode::resend, channel.tag, position),
                         .route = channel.route});
 }
 
@@ -334,11 +340,11 @@ void Execution::write_output(Index lane, plan::Range range, const Payload& value
   const auto overlaps = [&](std::optional<std::size_t> offset, std::size_t size) {
     return offset && *offset < range.end() && range.offset < *offset + size;
   };
-  for (const Index to : cursors_[lane].outlets) {
-    Outlet& outlet = outlets_[to];
-    if (overlaps(outlet.unsent_output_offset, outlet.written - outlet.sent))
-      outlet.unsent_output_offset.reset();
-    for (Kept& kept : outlet.kept) {
+  for (const Index to : cursors_[lane].send_channels) {
+    SendChannel& send_channel = send_channels_[to];
+    if (overlaps(send_channel.unsent_output_offset, send_channel.written - send_channel.sent))
+      send_channel.unsent_output_offset.reset();
+    for (Kept& kept : send_channel.kept) {
       if (overlaps(kept.output_offset, kept.payload.size)) kept = with_its_bytes(kept);
     }
   }
@@ -354,40 +360,41 @@ Execution::Kept Execution::with_its_bytes(const Kept& kept) {
 
 void Execution::write(Index to, const Payload& payload, std::optional<std::size_t> output_offset,
                       bool awaited) {
-  Outlet& outlet = outlets_[to];
-  if (outlet.written - outlet.sent + payload.size > program_->packet_bytes) flush(to);
-  std::optional<std::size_t>& first = outlet.unsent_output_offset;
-  if (outlet.unsent.empty()) {
+  SendChannel& send_channel = send_channels_[to];
+  if (send_channel.written - send_channel.sent + payload.size > program_->packet_bytes) flush(to);
+  std::optional<std::size_t>& first = send_channel.unsent_output_offset;
+  if (send_channel.unsent.empty()) {
     first = output_offset;
-  } else if (first && output_offset != *first + (outlet.written - outlet.sent)) {
+  } else if (first && output_offset != *first + (send_channel.written - send_channel.sent)) {
     first.reset();
   }
-  outlet.unsent.push_back(payload);
-  outlet.written += payload.size;
-  outlet.awaited = awaited;
-  if (awaited || outlet.written - outlet.sent == program_->packet_bytes) return flush(to);
-  if (outlet.unsent.size() == 1) unflushed_.push_back(to);
+  send_channel.unsent.push_back(payload);
+  send_channel.written += payload.size;
+  send_channel.awaited = awaited;
+  if (awaited || send_channel.written - send_channel.sent == program_->packet_bytes)
+    return flush(to);
+  if (send_channel.unsent.size() == 1) unflushed_.push_back(to);
 }
 
 void Execution::flush(Index to) {
-  Outlet& outlet = outlets_[to];
-  if (outlet.unsent.empty()) return;
-  Kept packet{.payload = buffers_.join({outlet.unsent.data(), outlet.unsent.size()}),
-              .position = outlet.sent,
-              .awaited = outlet.awaited};
-  outlet.unsent.clear();
-  outlet.sent = outlet.written;
-  if (program_->outlets[to].peer == self_)
+  SendChannel& send_channel = send_channels_[to];
+  if (send_channel.unsent.empty()) return;
+  Kept packet{.payload = buffers_.join({send_channel.unsent.data(), send_channel.unsent.size()}),
+              .position = send_channel.sent,
+              .awaited = send_channel.awaited};
+  send_channel.unsent.clear();
+  send_channel.sent = send_channel.written;
+  if (program_->send_channels[to].peer == self_)
     return deliver(self_, label_of(to, packet), packet.payload);
-  if (!outlet.awaits_resend) outbox_.push_back({to, packet});
-  packet.output_offset = outlet.unsent_output_offset;
+  if (!send_channel.awaits_resend) outbox_.push_back({to, packet});
+  packet.output_offset = send_channel.unsent_output_offset;
   if (packet.output_offset) packet.payload = {.size = packet.payload.size};
-  outlet.kept.push_back(std::move(packet));
+  send_channel.kept.push_back(std::move(packet));
 }
 
-fabric::Label Execution::label_of(Index outlet, const Kept& packet) const {
-  return labelled(label_, packet.awaited ? Verb::data_awaited : Verb::data,
-                  program_->outlets[outlet].tag, packet.position);
+fabric::Label Execution::label_of(Index send_channel, const Kept& packet) const {
+  return labelled(label_, packet.awaited ? Opcode::data_awaited : Opcode::data,
+                  program_->send_channels[send_channel].tag, packet.position);
 }
 
 void Execution::on_data(fabric::Packet packet) {
@@ -395,23 +402,24 @@ void Execution::on_data(fabric::Packet packet) {
 }
 
 void Execution::deliver(NodeId from, const fabric::Label& label, Payload payload) {
-  const auto found = inlet_by_name_.find(channel_name(from, label.tag));
-  if (found == inlet_by_name_.end()) return;
+  const auto found = recv_channel_by_name_.find(channel_name(from, label.tag));
+  if (found == recv_channel_by_name_.end()) return;
   const Index to = found->second;
-  Inlet& inlet = inlets_[to];
-  const std::uint32_t lead = label.amount - static_cast<std::uint32_t>(inlet.received);
-  const std::size_t position = inlet.received + lead;
-  const std::size_t limit = std::min(inlet.total, inlet.read + allowance(program_->inlets[to]));
+  RecvChannel& recv_channel = recv_channels_[to];
+  const std::uint32_t lead = label.amount - static_cast<std::uint32_t>(recv_channel.received);
+  const std::size_t position = recv_channel.received + lead;
+  const std::size_t limit =
+      std::min(recv_channel.total, recv_channel.read + allowance(program_->recv_channels[to]));
   if (position + std::max<std::size_t>(payload.size, 1) > limit) return;
   if (payload.size == 0) return ask_to_resend(to, position);
-  Arrived packet{std::move(payload), static_cast<Verb>(label.verb) == Verb::data_awaited};
+  Arrived packet{std::move(payload), static_cast<Opcode>(label.opcode) == Opcode::data_awaited};
   if (lead > 0) return void(ahead_.try_emplace({to, position}, std::move(packet)));
   for (;;) {
-    inlet.received += packet.payload.size;
-    inlet.waiting.push_back(std::move(packet.payload));
-    if (packet.awaited) inlet.awaited = inlet.received;
-    auto next = ahead_.extract({to, inlet.received});
-    if (!next) return wake(inlet.lane);
+    recv_channel.received += packet.payload.size;
+    recv_channel.waiting.push_back(std::move(packet.payload));
+    if (packet.awaited) recv_channel.awaited = recv_channel.received;
+    auto next = ahead_.extract({to, recv_channel.received});
+    if (!next) return wake(recv_channel.lane);
     packet = std::move(next.mapped());
   }
 }
@@ -419,30 +427,31 @@ void Execution::deliver(NodeId from, const fabric::Label& label, Payload payload
 void Execution::on_credit(const fabric::Packet& packet) { grant(packet.source, packet.label); }
 
 void Execution::grant(NodeId from, const fabric::Label& label) {
-  const auto found = outlet_by_name_.find(channel_name(from, label.tag));
-  if (found == outlet_by_name_.end()) return;
-  Outlet& outlet = outlets_[found->second];
-  const std::uint32_t more = label.amount - static_cast<std::uint32_t>(outlet.credited);
-  if (more > outlet.sent - outlet.credited) return;
-  outlet.credited += more;
-  while (!outlet.kept.empty() &&
-         outlet.kept.front().position + outlet.kept.front().payload.size <= outlet.credited) {
-    outlet.kept.pop_front();
+  const auto found = send_channel_by_name_.find(channel_name(from, label.tag));
+  if (found == send_channel_by_name_.end()) return;
+  SendChannel& send_channel = send_channels_[found->second];
+  const std::uint32_t more = label.amount - static_cast<std::uint32_t>(send_channel.credited);
+  if (more > send_channel.sent - send_channel.credited) return;
+  send_channel.credited += more;
+  while (!send_channel.kept.empty() &&
+         send_channel.kept.front().position + send_channel.kept.front().payload.size <=
+             send_channel.credited) {
+    send_channel.kept.pop_front();
   }
-  wake(outlet.lane);
+  wake(send_channel.lane);
 }
 
 void Execution::on_resend(const fabric::Packet& packet) {
-  const auto found = outlet_by_name_.find(channel_name(packet.source, packet.label.tag));
-  if (found == outlet_by_name_.end()) return;
+  const auto found = send_channel_by_name_.find(channel_name(packet.source, packet.label.tag));
+  if (found == send_channel_by_name_.end()) return;
   const Index to = found->second;
-  Outlet& outlet = outlets_[to];
+  SendChannel& send_channel = send_channels_[to];
   const std::uint32_t uncredited =
-      packet.label.amount - static_cast<std::uint32_t>(outlet.credited);
-  const std::size_t position = outlet.credited + uncredited;
+      packet.label.amount - static_cast<std::uint32_t>(send_channel.credited);
+  const std::size_t position = send_channel.credited + uncredited;
 
-  const bool lost_all = std::exchange(outlet.awaits_resend, false);
-  for (const Kept& kept : outlet.kept) {
+  const bool lost_all = std::exchange(send_channel.awaits_resend, false);
+  for (const Kept& kept : send_channel.kept) {
     if (lost_all && kept.position >= position) outbox_.push_back({to, with_its_bytes(kept)});
     if (!lost_all && kept.position == position) outbox_.insert(0, {to, with_its_bytes(kept)});
   }
@@ -450,39 +459,41 @@ void Execution::on_resend(const fabric::Packet& packet) {
 
 void Execution::note_routes() {
   dealt_.clear();
-  for (const std::vector<plan::Path>& paths : program_->splits) dealt_.emplace_back(paths.size());
-  trails_.assign(inlets_.size(), {});
+  for (const std::vector<plan::SplitPath>& paths : program_->splits)
+    dealt_.emplace_back(paths.size());
+  first_uses_.assign(recv_channels_.size(), {});
   for (Index lane = 0; lane < cursors_.size(); ++lane) {
     for (const plan::Step& step : program_->lanes[lane].steps | std::views::reverse) {
       for (const plan::Source source : step.sources) {
-        if (source >= 0) trails_[source] = {lane, step.sinks.empty() ? 0 : step.sinks[0], &step};
+        if (source >= 0)
+          first_uses_[source] = {lane, step.sinks.empty() ? 0 : step.sinks[0], &step};
       }
     }
   }
 }
 
-void Execution::list_working_set(fabric::WorkingSet& set) const {
+void Execution::list_working_set(base::WorkingSet& set) const {
   set.add(*this);
   set.add(*program_);
   buffers_.list_working_set(set);
-  set.add_bytes(std::to_address(inlet_by_name_.begin()),
-                inlets_.size() * sizeof(ByName::value_type));
-  set.add_items(trails_);
+  set.add_bytes(std::to_address(recv_channel_by_name_.begin()),
+                recv_channels_.size() * sizeof(ByName::value_type));
+  set.add_items(first_uses_);
   set.add_items(unflushed_);
   ready_for_port_.list_working_set(set);
   outbox_.list_working_set(set);
   for (const fabric::Packet& packet : router_.expected_data()) {
-    const auto found = inlet_by_name_.find(channel_name(packet.source, packet.label.tag));
-    if (found == inlet_by_name_.end()) continue;
-    const auto& [lane, outlet, step] = trails_[found->second];
-    set.add(inlets_[found->second]);
-    set.add(program_->inlets[found->second]);
+    const auto found = recv_channel_by_name_.find(channel_name(packet.source, packet.label.tag));
+    if (found == recv_channel_by_name_.end()) continue;
+    const auto& [lane, send_channel, step] = first_uses_[found->second];
+    set.add(recv_channels_[found->second]);
+    set.add(program_->recv_channels[found->second]);
     set.add(cursors_[lane]);
     set.add(program_->lanes[lane]);
     set.add_bytes(step, sizeof(*step));
-    if (outlets_.empty()) continue;
-    set.add(outlets_[outlet]);
-    set.add(program_->outlets[outlet]);
+    if (send_channels_.empty()) continue;
+    set.add(send_channels_[send_channel]);
+    set.add(program_->send_channels[send_channel]);
   }
 }
 

@@ -25,14 +25,14 @@
 #include <map>
 
 #include "engine/buffers.hpp"
-#include "engine/surroundings.hpp"
+#include "engine/node_context.hpp"
 
 namespace gridcast::engine {
 
 class Execution {
  public:
   Execution(std::shared_ptr<const plan::Program> program, Buffers buffers, fabric::Label label,
-            Surroundings& around);
+            NodeContext& context);
 
   // Goes on under a new map. `rerouted` differs from the present program only in its routes.
   void resume(std::shared_ptr<const plan::Program> rerouted);
@@ -48,7 +48,7 @@ class Execution {
   bool run();
   bool done() const { return unfinished_lanes_ == 0 && outbox_.empty(); }
   const plan::Program& program() const { return *program_; }
-  void list_working_set(fabric::WorkingSet& set) const;
+  void list_working_set(base::WorkingSet& set) const;
 
  private:
   using Index = std::uint32_t;
@@ -56,14 +56,14 @@ class Execution {
 
   // Where an inlet's bytes go first. A broadcast has dozens of lanes, each of which is out of the
   // cache by its next turn, so this lets its state be listed without being read.
-  struct Trail {
+  struct FirstUse {
     Index lane = 0;
-    Index outlet = 0;
+    Index send_channel = 0;
     const plan::Step* step = nullptr;
   };
-  struct Inlet {
+  struct RecvChannel {
     Index lane = 0;
-    fabric::Fifo<Payload> waiting;
+    base::Fifo<Payload> waiting;
     std::size_t total = 0;  // That the stream will ever carry.
     std::size_t received = 0;
     std::size_t read = 0;
@@ -80,11 +80,11 @@ class Execution {
     std::optional<std::size_t> output_offset;
     bool awaited = false;
   };
-  struct Outlet {
+  struct SendChannel {
     Index lane = 0;
     boost::container::small_vector<Payload, 1> unsent;
     std::optional<std::size_t> unsent_output_offset;  // If the output holds them all, in a row.
-    fabric::Fifo<Kept>
+    base::Fifo<Kept>
         kept;  // A packet each, up to `sent`. Those that are wholly credited are dropped.
     std::size_t left_port = 0;  // The furthest position that has ever gone out.
     bool awaits_resend = false;
@@ -94,7 +94,7 @@ class Execution {
     bool awaited = false;
   };
   struct Outgoing {
-    Index outlet = 0;
+    Index send_channel = 0;
     Kept packet;
   };
   struct Cursor {
@@ -102,7 +102,7 @@ class Execution {
     std::size_t step = 0;
     plan::Range rest;               // Of the current step. Empty once the lane is through.
     std::optional<Index> awaiting;  // The step whose delivery it waits for.
-    boost::container::small_vector<Index, 4> outlets;  // All that the lane writes to.
+    boost::container::small_vector<Index, 4> send_channels;  // All that the lane writes to.
     Combined combined;  // The next fragment, once its sources have been read.
     bool queued = false;
     bool finished = false;
@@ -120,33 +120,33 @@ class Execution {
   void fire(Index lane);
   std::optional<Payload> value_of(Index lane, plan::Range range);
   Payload read(plan::Source source, plan::Range range);
-  Payload take(Index inlet, std::size_t size);
-  void return_credit(Index inlet);
-  void send_credit(Index inlet, Duration patience);
-  void ask_to_resend(Index inlet, std::size_t position);
-  void write(Index outlet, const Payload& payload, std::optional<std::size_t> output_offset,
+  Payload take(Index recv_channel, std::size_t size);
+  void return_credit(Index recv_channel);
+  void send_credit(Index recv_channel, Duration patience);
+  void ask_to_resend(Index recv_channel, std::size_t position);
+  void write(Index send_channel, const Payload& payload, std::optional<std::size_t> output_offset,
              bool awaited);
   void write_output(Index lane, plan::Range range, const Payload& value);
   Kept with_its_bytes(const Kept& kept);
-  void flush(Index outlet);
+  void flush(Index send_channel);
   void deliver(NodeId from, const fabric::Label& label, Payload payload);
   void grant(NodeId from, const fabric::Label& label);
-  fabric::Label label_of(Index outlet, const Kept& packet) const;
+  fabric::Label label_of(Index send_channel, const Kept& packet) const;
   bool empty_outbox();
   std::size_t next_path(std::size_t split) const;
 
   std::shared_ptr<const plan::Program> program_;
   Buffers buffers_;
   fabric::Label label_;
-  Surroundings& around_;
+  NodeContext& context_;
   NodeId self_;
   fabric::Router& router_;
 
-  std::vector<Inlet> inlets_;
-  std::vector<Outlet> outlets_;
-  ByName inlet_by_name_;
-  ByName outlet_by_name_;
-  std::vector<Trail> trails_;                               // By inlet.
+  std::vector<RecvChannel> recv_channels_;
+  std::vector<SendChannel> send_channels_;
+  ByName recv_channel_by_name_;
+  ByName send_channel_by_name_;
+  std::vector<FirstUse> first_uses_;                        // By inlet.
   std::map<std::pair<Index, std::size_t>, Arrived> ahead_;  // Of their turn, by inlet and position.
   std::vector<std::vector<std::size_t>> dealt_;             // Bytes, by split and then by path.
   std::vector<Cursor> cursors_;
@@ -155,10 +155,10 @@ class Execution {
   Time started_ = kNever;
   boost::container::small_vector<Index, 4> early_;  // Ready, but ahead of their pace.
   std::vector<Index> combining_;                    // Waiting for a custom operation.
-  fabric::Fifo<Index> ready_for_port_;
-  fabric::Fifo<Index> ready_otherwise_;
+  base::Fifo<Index> ready_for_port_;
+  base::Fifo<Index> ready_otherwise_;
   std::vector<Index> unflushed_;
-  fabric::Fifo<Outgoing> outbox_;
+  base::Fifo<Outgoing> outbox_;
   std::size_t bytes_for_untried_routes_ = SIZE_MAX;
   std::size_t work_ = 0;  // Since run() began, in bytes.
 };

@@ -14,13 +14,13 @@ void Lender::move_to(const Map& map) {
 void Lender::on_packet(const fabric::Packet& packet) {
   const bool is_on_map =
       map_ && index(packet.source) < map_->shape().size() && map_->live(packet.source);
-  if (is_on_map) receive(packet.source, verb_of(packet), packet.label.owner);
+  if (is_on_map) receive(packet.source, opcode_of(packet), packet.label.owner);
 }
 
 void Lender::end_turn(std::uint64_t owner) {
   if (!has_turn(owner)) return;
   granted_.reset();
-  send(lender(), Verb::turn_ended, owner);
+  send(lender(), Opcode::turn_ended, owner);
 }
 
 NodeId Lender::lender() {
@@ -28,23 +28,23 @@ NodeId Lender::lender() {
   return *lender_;
 }
 
-void Lender::send(NodeId to, Verb verb, std::uint64_t owner) {
-  if (to == self_) return receive(self_, verb, owner);
+void Lender::send(NodeId to, Opcode opcode, std::uint64_t owner) {
+  if (to == self_) return receive(self_, opcode, owner);
   router_.send_control({.kind = fabric::Kind::control,
-                        .label = labelled({.owner = owner}, verb),
+                        .label = labelled({.owner = owner}, opcode),
                         .route = Paths(map_.value(), self_).route(to)});
 }
 
-void Lender::receive(NodeId from, Verb verb, std::uint64_t owner) {
+void Lender::receive(NodeId from, Opcode opcode, std::uint64_t owner) {
   const Borrower borrower{from, owner};
-  if (verb == Verb::turn_granted) {
+  if (opcode == Opcode::turn_granted) {
     granted_ = owner;
-  } else if (verb == Verb::turn_wanted) {
+  } else if (opcode == Opcode::turn_wanted) {
     queue_.push_back(borrower);
-    if (queue_.size() == 1) send(from, Verb::turn_granted, owner);
+    if (queue_.size() == 1) send(from, Opcode::turn_granted, owner);
   } else if (!queue_.empty() && queue_.front() == borrower) {
     queue_.pop_front();
-    if (!queue_.empty()) send(queue_.front().call_root, Verb::turn_granted, queue_.front().owner);
+    if (!queue_.empty()) send(queue_.front().call_root, Opcode::turn_granted, queue_.front().owner);
   }
 }
 

@@ -14,7 +14,7 @@
 
 #include <deque>
 
-#include "engine/verbs.hpp"
+#include "engine/opcodes.hpp"
 #include "fabric/router.hpp"
 #include "grid/map.hpp"
 
@@ -26,11 +26,11 @@ class Lender {
   Lender(NodeId self, fabric::Router& router) : self_(self), router_(router) {}
 
   void move_to(const Map& map);
-  static bool is_for_lender(Verb verb) { return verb >= Verb::turn_wanted; }
+  static bool is_for_lender(Opcode opcode) { return opcode >= Opcode::turn_wanted; }
   void on_packet(const fabric::Packet& packet);
 
   // For a call root. The owner is its communicator, as in a packet's label.
-  void ask_for_turn(std::uint64_t owner) { send(lender(), Verb::turn_wanted, owner); }
+  void ask_for_turn(std::uint64_t owner) { send(lender(), Opcode::turn_wanted, owner); }
   bool has_turn(std::uint64_t owner) const { return granted_ == owner; }
   void end_turn(std::uint64_t owner);
 
@@ -43,8 +43,8 @@ class Lender {
   };
 
   NodeId lender();
-  void send(NodeId to, Verb verb, std::uint64_t owner);
-  void receive(NodeId from, Verb verb, std::uint64_t owner);
+  void send(NodeId to, Opcode opcode, std::uint64_t owner);
+  void receive(NodeId from, Opcode opcode, std::uint64_t owner);
 
   NodeId self_;
   fabric::Router& router_;

@@ -2,9 +2,9 @@
 #include <complex>
 #include <cstring>
 
+#include "base/invariant.hpp"
+#include "base/streaming_copy.hpp"
 #include "engine/memory.hpp"
-#include "fabric/streaming_copy.hpp"
-#include "grid/invariant.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -83,10 +83,11 @@ Payload LocalMemory::read(Slot /*slot*/, Address address, std::size_t size) {
 }
 
 void LocalMemory::write(Slot /*slot*/, Address address, const Payload& payload) {
-  fabric::streaming_copy(payload.bytes(), reinterpret_cast<std::byte*>(address));
+  base::streaming_copy(payload.bytes(), reinterpret_cast<std::byte*>(address));
 }
 
-Payload LocalMemory::combine(Slot /*slot*/, const Issue& call, Payload left, const Payload& right) {
+Payload LocalMemory::combine(Slot /*slot*/, const CollectiveArgs& call, Payload left,
+                             const Payload& right) {
   GRIDCAST_ASSERT(left.size == right.size && left.size % call.element == 0);
   // Mostly `left` has just come over a link, and is in the cache, which a new buffer would not be.
   // The program's own operation may count on the alignment of a new one.
@@ -101,7 +102,8 @@ Payload LocalMemory::combine(Slot /*slot*/, const Issue& call, Payload left, con
   return left;
 }
 
-Combined LocalMemory::start_combining(Slot slot, const Issue& call, const Operands& operands) {
+Combined LocalMemory::start_combining(Slot slot, const CollectiveArgs& call,
+                                      const Operands& operands) {
   return std::make_shared<std::optional<Payload>>(fold(
       operands,
       [&](const Payload& left, const Payload& right) { return combine(slot, call, left, right); }));

@@ -34,10 +34,12 @@ class Memory {
   virtual void write(Slot slot, Address address, const Payload& payload) = 0;
   // left (op) right, with the operation of the call that `slot` made. The result takes the
   // place of a `left` that nothing else holds.
-  virtual Payload combine(Slot slot, const Issue& call, Payload left, const Payload& right) = 0;
+  virtual Payload combine(Slot slot, const CollectiveArgs& call, Payload left,
+                          const Payload& right) = 0;
   // For Op::custom, which is the program's own code and may take any time. A driver with a real
   // clock runs it elsewhere, and holds back the rank's later notices until it has returned.
-  virtual Combined start_combining(Slot slot, const Issue& call, const Operands& operands) = 0;
+  virtual Combined start_combining(Slot slot, const CollectiveArgs& call,
+                                   const Operands& operands) = 0;
   virtual Payload join(std::span<const Payload> parts) = 0;
 };
 
@@ -46,8 +48,10 @@ class LocalMemory : public Memory {
  public:
   Payload read(Slot slot, Address address, std::size_t size) override;
   void write(Slot slot, Address address, const Payload& payload) override;
-  Payload combine(Slot slot, const Issue& call, Payload left, const Payload& right) override;
-  Combined start_combining(Slot slot, const Issue& call, const Operands& operands) override;
+  Payload combine(Slot slot, const CollectiveArgs& call, Payload left,
+                  const Payload& right) override;
+  Combined start_combining(Slot slot, const CollectiveArgs& call,
+                           const Operands& operands) override;
   Payload join(std::span<const Payload> parts) override;
 };
 

@@ -6,10 +6,10 @@
 #include <map>
 #include <memory>
 
+#include "base/working_set.hpp"
 #include "engine/memory.hpp"
 #include "engine/status.hpp"
 #include "fabric/packet.hpp"
-#include "fabric/working_set.hpp"
 #include "grid/forwarding.hpp"
 #include "grid/map.hpp"
 #include "grid/placement.hpp"
@@ -18,10 +18,10 @@
 
 namespace gridcast::engine {
 
-class Sites;
+class RankMapCache;
 
 // A cache of plans and trees. Nodes in one process and thread may share one.
-std::shared_ptr<Sites> make_sites();
+std::shared_ptr<RankMapCache> make_rank_map_cache();
 
 struct NodeConfig {
   Map first_map;  // The grid, less the nodes and links that were declared dead and cut.
@@ -38,10 +38,10 @@ struct NodeConfig {
   // For a driver whose wake-ups cost CPU: what is in no hurry waits for one that is near.
   bool merges_wake_ups = false;
   std::uint64_t nonce = 0;  // Random, and new for every process.
-  std::shared_ptr<Sites> sites = make_sites();
+  std::shared_ptr<RankMapCache> rank_maps = make_rank_map_cache();
 };
 
-class Host : public fabric::Wire, public membership::Witness {
+class Host : public fabric::Wire, public membership::EventSink {
  public:
   virtual void notify(Slot slot, Notice notice) = 0;
   virtual Memory& memory() = 0;
@@ -72,7 +72,7 @@ class Node {
   // True after Left or Refused went to every rank. The driver sends what it holds, and closes.
   bool finished() const;
   Status status() const;
-  void list_working_set(fabric::WorkingSet& set) const;
+  void list_working_set(base::WorkingSet& set) const;
   // Makes an emulated outgoing link slower than the rest, as a faulty one would be.
   void set_link_share(Direction direction, double share_of_bandwidth);
 

@@ -2,15 +2,15 @@
 // the plan which it proves is the one that runs.
 #pragma once
 
-#include "engine/seating.hpp"
+#include "engine/rank_map.hpp"
 
 namespace gridcast::engine {
 
-// Blocks lie in the order of Seating::by_node, so a node's ranks share one, and absent ranks have
+// Blocks lie in the order of RankMap::by_node, so a node's ranks share one, and absent ranks have
 // none. The call's root is live.
-plan::Problem problem_of(const Issue& call, const Seating& seating);
+plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map);
 
-inline std::size_t block_bytes(const Issue& call, Rank rank) {
+inline std::size_t block_bytes(const CollectiveArgs& call, Rank rank) {
   return (call.counts.empty() ? call.count : call.counts[rank]) * call.element;
 }
 

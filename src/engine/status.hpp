@@ -11,7 +11,7 @@ struct Status {
     NodeId node{};
     bool up = false;
     Duration silent_for{};
-    Counted::LinkCount sent;
+    NodeCounters::LinkCount sent;
     auto fields() { return std::tie(node, up, silent_for, sent); }
   };
 
@@ -33,7 +33,7 @@ struct Status {
     }
   };
 
-  // A weak spot that this node speaks for (see appraiser.hpp).
+  // A weak spot that this node speaks for (see slowdown_reporter.hpp).
   struct Weakness {
     WeakSpot::Kind kind{};
     NodeId node{};

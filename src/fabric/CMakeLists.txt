@@ -1,1 +1,1 @@
-gridcast_layer(fabric USES gridcast_grid xxhash)
+gridcast_layer(fabric USES base grid)

@@ -71,7 +71,7 @@ bool LinkQueue::holds_data_from(NodeId port) const {
          });
 }
 
-void LinkQueue::list_working_set(WorkingSet& set) const {
+void LinkQueue::list_working_set(base::WorkingSet& set) const {
   if (flows_.empty()) return;
   set.add(flows_[turn_]);
   flows_[turn_].waiting.list_working_set(set);

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "fabric/fifo.hpp"
+#include "base/fifo.hpp"
 #include "fabric/packet.hpp"
 #include "fabric/transmitter.hpp"
 
@@ -38,7 +38,7 @@ class LinkQueue {
   Time quiet_at() const { return waiting_ == 0 ? data_.free_at() : kNever; }
   const Statistics::Link& counters() const { return counters_; }
   const Work& work() const { return work_; }
-  void list_working_set(WorkingSet& set) const;
+  void list_working_set(base::WorkingSet& set) const;
 
  private:
   struct Waiting {
@@ -47,7 +47,7 @@ class LinkQueue {
   };
   struct Flow {
     NodeId port{};
-    Fifo<Waiting> waiting;
+    base::Fifo<Waiting> waiting;
     Time leaves_at;  // When its last transmitted packet is off the link.
   };
 

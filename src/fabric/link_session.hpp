@@ -12,7 +12,7 @@
 // place, and the reader asks the writer for the bytes. So routers hold no payload for resending.
 #pragma once
 
-#include "fabric/fifo.hpp"
+#include "base/fifo.hpp"
 #include "fabric/packet.hpp"
 
 namespace gridcast::fabric {
@@ -49,7 +49,7 @@ class LinkSession {
   std::uint32_t acknowledged() const { return acknowledged_; }
   // Whether the next packet in order is known to have been lost.
   bool has_gap() const { return has_gap_; }
-  const Fifo<Unacknowledged>& unacknowledged() const { return unacknowledged_; }
+  const base::Fifo<Unacknowledged>& unacknowledged() const { return unacknowledged_; }
   std::size_t unacknowledged_data_bytes() const { return data_bytes_; }
 
  private:
@@ -59,7 +59,7 @@ class LinkSession {
   std::uint32_t received_ = 0;
   bool has_gap_ = false;
   std::uint32_t acknowledged_ = 0;
-  Fifo<Unacknowledged> unacknowledged_;  // Numbered from `acknowledged_`.
+  base::Fifo<Unacknowledged> unacknowledged_;  // Numbered from `acknowledged_`.
   std::size_t data_bytes_ = 0;
   std::size_t resent_ = 0;  // How many of them have been sent more than once.
 };

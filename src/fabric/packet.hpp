@@ -28,7 +28,7 @@ struct Label {
   std::uint32_t sequence = 0;
   std::uint32_t tag = 0;
   std::uint32_t amount = 0;
-  std::uint32_t verb = 0;
+  std::uint32_t opcode = 0;
 };
 
 // A packet's bytes cross to the next process as its transmission is scheduled, with the times at

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "fabric/fifo.hpp"
+#include "base/fifo.hpp"
 #include "fabric/packet.hpp"
 
 namespace gridcast::fabric {
@@ -17,13 +17,13 @@ class ReceivingPort {
   std::optional<Packet> pop(Time now);
   Time wake_at() const;
   void drop_all() { waiting_.clear(); }
-  const Fifo<Packet>& waiting() const { return waiting_; }
+  const base::Fifo<Packet>& waiting() const { return waiting_; }
 
  private:
   std::size_t next_in_turn() const;
 
   LinkSpeed speed_;
-  Fifo<Packet> waiting_;  // By the arrival of their heads.
+  base::Fifo<Packet> waiting_;  // By the arrival of their heads.
   Time free_at_;
   NodeId served_{};  // The sender of the last packet.
 };

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
 
 namespace gridcast::fabric {
 namespace {
@@ -136,7 +136,7 @@ void Router::route(Direction from, Packet packet) {
 
 std::optional<Arrival> Router::next_arrival() {
   for (const Direction from : kDirections) {
-    Fifo<Due>& in = links_[index(from)].in;
+    base::Fifo<Due>& in = links_[index(from)].in;
     while (!in.empty() && in.front().at <= now_) {
       Arrival arrival{from, in.pop_front().what};
       const Packet* packet = std::get_if<Packet>(&arrival.what);
@@ -346,11 +346,11 @@ void Router::set_link_share(Direction link, double share_of_bandwidth) {
   links_[index(link)].out.set_speed({speed_.bytes_per_second * share_of_bandwidth, speed_.latency});
 }
 
-void Router::list_working_set(WorkingSet& set) const {
+void Router::list_working_set(base::WorkingSet& set) const {
   set.add(*this);
   receiving_port_.waiting().list_working_set(set);
   for (const Packet& packet : expected_data()) {
-    if (packet.payload.block) set.add_bytes(packet.payload.block.get(), kCacheLine);
+    if (packet.payload.block) set.add_bytes(packet.payload.block.get(), base::kCacheLine);
   }
   for (const Link& link : links_) {
     if (link.session.unacknowledged().empty()) continue;  // It is idle.
@@ -361,7 +361,7 @@ void Router::list_working_set(WorkingSet& set) const {
 }
 
 std::span<const Packet> Router::expected_data() const {
-  const Fifo<Packet>& waiting = receiving_port_.waiting();
+  const base::Fifo<Packet>& waiting = receiving_port_.waiting();
   return {waiting.begin(), std::min<std::size_t>(waiting.size(), kSlackPackets)};
 }
 

@@ -96,7 +96,7 @@ class Router {
   void set_link_share(Direction link, double share_of_bandwidth);
   // What a real port and its links have been seen to carry, in place of the setting.
   void set_real_rate(double bytes_per_second) { pacer_.set_rate(bytes_per_second); }
-  void list_working_set(WorkingSet& set) const;
+  void list_working_set(base::WorkingSet& set) const;
   // The data that this node is likely to be given next.
   std::span<const Packet> expected_data() const;
 
@@ -107,7 +107,7 @@ class Router {
   };
   struct Link {
     LinkQueue out;
-    Fifo<Due> in;
+    base::Fifo<Due> in;
     LinkSession session;
     Time resent_until;  // When the last packet that was sent again reaches the far end.
     std::uint64_t bytes_in = 0;
@@ -143,8 +143,8 @@ class Router {
   bool port_was_full_ = false;  // When it was last asked.
   Duration port_time_lost_{};
   ReceivingPort receiving_port_;
-  Fifo<Packet> unpaced_;  // Data for this node, with emulation off.
-  Pacer pacer_{speed_};   // In place of those two, with emulation off.
+  base::Fifo<Packet> unpaced_;  // Data for this node, with emulation off.
+  Pacer pacer_{speed_};         // In place of those two, with emulation off.
   std::deque<Packet> relays_;
   std::uint64_t bytes_given_ = 0;  // To the wire.
   std::uint64_t relayed_bytes_ = 0;

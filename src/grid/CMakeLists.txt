@@ -1,1 +1,1 @@
-gridcast_layer(grid USES fmt::fmt-header-only)
+gridcast_layer(grid USES base)

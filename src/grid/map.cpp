@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
 #include "grid/paths.hpp"
 
 namespace gridcast {

@@ -1,6 +1,6 @@
 #include "grid/paths.hpp"
 
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
 
 namespace gridcast {
 

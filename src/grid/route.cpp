@@ -1,6 +1,6 @@
 #include "grid/route.hpp"
 
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
 
 namespace gridcast {
 namespace {

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.hpp"
 #include "gridcast/types.hpp"
 
 namespace gridcast {
@@ -19,11 +20,6 @@ constexpr std::size_t index(Direction direction) { return static_cast<std::size_
 constexpr NodeId node_id(std::size_t number) { return static_cast<NodeId>(number); }
 constexpr Direction opposite(Direction direction) { return kDirections[index(direction) ^ 2U]; }
 std::string_view name(Direction direction);
-
-// The core is told the time, and never reads a clock.
-using Duration = std::chrono::nanoseconds;
-using Time = std::chrono::steady_clock::time_point;
-inline constexpr Time kNever = Time::max();
 
 // Of each direction of a link, and of a node's port.
 struct LinkSpeed {

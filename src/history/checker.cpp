@@ -8,7 +8,7 @@
 namespace gridcast::history {
 namespace {
 
-std::string describe(const Outcome& outcome) {
+std::string describe(const HistoryOutcome& outcome) {
   return fmt::format("{} (members={} left={} came={} culprits={} reason={})", outcome.error,
                      list_text(outcome.members), list_text(outcome.left), list_text(outcome.came),
                      list_text(outcome.culprits), outcome.reason);
@@ -17,7 +17,7 @@ std::string describe(const Outcome& outcome) {
 }  // namespace
 
 void Checker::read(std::string_view text) {
-  const Line line(text);
+  const HistoryLine line(text);
   const std::string_view kind = line.kind();
   if (kind == "opened") {
     opened(line);
@@ -43,24 +43,24 @@ void Checker::read(std::string_view text) {
   }
 }
 
-Checker::Life& Checker::life(const Line& line) {
+Checker::Life& Checker::life(const HistoryLine& line) {
   Life& found = lives_[fmt::format("{} {}", line.word("rank"), line.word("life"))];
   found.world_rank = static_cast<int>(line.number("rank"));
   return found;
 }
 
-Checker::Place& Checker::place(const Line& line) {
+Checker::Place& Checker::place(const HistoryLine& line) {
   Life& owner = life(line);
   const auto found = owner.places.find(line.word("comm"));
   if (found == owner.places.end()) throw std::invalid_argument("its communicator was not opened");
   return found->second;
 }
 
-Communicator& Checker::communicator(const Line& line) {
+HistoryCommunicator& Checker::communicator(const HistoryLine& line) {
   return record_.communicators[std::string(line.word("comm"))];
 }
 
-void Checker::expect(bool kept, Promise promise, const Line& line, std::string_view what) {
+void Checker::expect(bool kept, Promise promise, const HistoryLine& line, std::string_view what) {
   if (kept) return;
   const std::string where =
       line.find("seq") ? fmt::format("{} {} on ", line.word("comm"), line.word("seq")) : "";
@@ -68,8 +68,8 @@ void Checker::expect(bool kept, Promise promise, const Line& line, std::string_v
       {promise, fmt::format("{}world rank {}: {}", where, line.word("rank"), what)});
 }
 
-void Checker::opened(const Line& line) {
-  Communicator& shared = communicator(line);
+void Checker::opened(const HistoryLine& line) {
+  HistoryCommunicator& shared = communicator(line);
   const Ranks roster = line.list("roster");
   if (shared.roster.empty()) shared.roster = roster;
   expect(roster == shared.roster, Promise::no_silent_shrinking, line,
@@ -84,25 +84,25 @@ void Checker::opened(const Line& line) {
   shared.starts.insert(start);
 }
 
-void Checker::called(const Line& line) {
+void Checker::called(const HistoryLine& line) {
   Place& own = place(line);
   const std::uint64_t sequence = line.number("seq");
   expect(sequence == own.next_call, Promise::order, line, "a number was skipped or used twice");
   own.next_call = sequence + 1;
 
-  Call call{std::string(line.word("call")), std::string(line.find("args").value_or(""))};
+  HistoryCall call{std::string(line.word("call")), std::string(line.find("args").value_or(""))};
   if (line.find("root")) call.root = static_cast<int>(line.number("root"));
   call.has_deadline = line.find("deadline").has_value();
   call.flaw = line.find("wrong").value_or("");
   own.leaving = call.name == "leave";
   if (life(line).evicted) return;
 
-  Collective& collective = communicator(line).collectives[sequence];
+  HistoryCollective& collective = communicator(line).collectives[sequence];
   collective.callers.push_back({own.rank, &*collective.calls.insert(std::move(call)).first,
                                 line.find("at") ? line.number("at") : 0});
 }
 
-void Checker::returned(const Line& line) {
+void Checker::returned(const HistoryLine& line) {
   const std::string_view error = line.word("error");
   Place& own = place(line);
   const std::uint64_t sequence = line.number("seq");
@@ -117,12 +117,12 @@ void Checker::returned(const Line& line) {
     return;
   }
   expect(!own.is_over, Promise::one_map, line, "it had an outcome after `evicted` or `isolated`");
-  Collective& collective = communicator(line).collectives[sequence];
+  HistoryCollective& collective = communicator(line).collectives[sequence];
   check_outcome(line, collective);
   if (error == "none") check_bits(line, collective);
 }
 
-void Checker::ended(const Line& line) {
+void Checker::ended(const HistoryLine& line) {
   Life& owner = life(line);
   owner.ended = true;
   for (const auto& [name, own] : owner.places) {
@@ -131,7 +131,7 @@ void Checker::ended(const Line& line) {
   }
 }
 
-void Checker::check_buffers(const Line& line, bool succeeded) {
+void Checker::check_buffers(const HistoryLine& line, bool succeeded) {
   expect(line.find("input") != "changed", Promise::nothing_partial, line, "its input was changed");
   const std::optional<std::string_view> output = line.find("output");
   if (!output) return;
@@ -142,13 +142,13 @@ void Checker::check_buffers(const Line& line, bool succeeded) {
   }
 }
 
-void Checker::check_outcome(const Line& line, Collective& collective) {
-  const Outcome outcome{std::string(line.word("error")),
-                        line.list("members"),
-                        line.list("left"),
-                        line.list("came"),
-                        line.list("culprits"),
-                        std::string(line.find("reason").value_or(""))};
+void Checker::check_outcome(const HistoryLine& line, HistoryCollective& collective) {
+  const HistoryOutcome outcome{std::string(line.word("error")),
+                               line.list("members"),
+                               line.list("left"),
+                               line.list("came"),
+                               line.list("culprits"),
+                               std::string(line.find("reason").value_or(""))};
   if (!collective.outcome) collective.outcome = outcome;
   if (outcome != *collective.outcome) {
     expect(
@@ -162,7 +162,7 @@ void Checker::check_outcome(const Line& line, Collective& collective) {
   }
 }
 
-void Checker::check_bits(const Line& line, Collective& collective) {
+void Checker::check_bits(const HistoryLine& line, HistoryCollective& collective) {
   const std::optional<std::string_view> bits = line.find("bits");
   bool is_news = line.find("part").has_value();
   if (bits && collective.bits.empty()) {

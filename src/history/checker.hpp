@@ -38,18 +38,18 @@ class Checker {
     bool ended = false;
   };
 
-  Life& life(const Line& line);
-  Place& place(const Line& line);
-  Communicator& communicator(const Line& line);
-  void expect(bool kept, Promise promise, const Line& line, std::string_view what);
+  Life& life(const HistoryLine& line);
+  Place& place(const HistoryLine& line);
+  HistoryCommunicator& communicator(const HistoryLine& line);
+  void expect(bool kept, Promise promise, const HistoryLine& line, std::string_view what);
 
-  void opened(const Line& line);
-  void called(const Line& line);
-  void returned(const Line& line);
-  void ended(const Line& line);
-  void check_buffers(const Line& line, bool succeeded);
-  void check_outcome(const Line& line, Collective& collective);
-  void check_bits(const Line& line, Collective& collective);
+  void opened(const HistoryLine& line);
+  void called(const HistoryLine& line);
+  void returned(const HistoryLine& line);
+  void ended(const HistoryLine& line);
+  void check_buffers(const HistoryLine& line, bool succeeded);
+  void check_outcome(const HistoryLine& line, HistoryCollective& collective);
+  void check_bits(const HistoryLine& line, HistoryCollective& collective);
 
   Record record_;
   std::unordered_map<std::string, Life> lives_;

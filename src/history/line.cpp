@@ -38,7 +38,7 @@ std::string list_text(std::span<const int> ranks) {
   return text;
 }
 
-Line::Line(std::string_view text) {
+HistoryLine::HistoryLine(std::string_view text) {
   if (const std::size_t label = text.find("] "); label != std::string_view::npos) {
     text.remove_prefix(label + 2);
   }
@@ -51,21 +51,21 @@ Line::Line(std::string_view text) {
   }
 }
 
-std::optional<std::string_view> Line::find(std::string_view key) const {
+std::optional<std::string_view> HistoryLine::find(std::string_view key) const {
   for (const auto& [name, value] : fields_) {
     if (name == key) return value;
   }
   return std::nullopt;
 }
 
-std::string_view Line::word(std::string_view key) const {
+std::string_view HistoryLine::word(std::string_view key) const {
   if (const auto value = find(key)) return *value;
   throw std::invalid_argument(fmt::format("there is no {}=", key));
 }
 
-std::uint64_t Line::number(std::string_view key) const { return to_number(word(key)); }
+std::uint64_t HistoryLine::number(std::string_view key) const { return to_number(word(key)); }
 
-Ranks Line::list(std::string_view key) const {
+Ranks HistoryLine::list(std::string_view key) const {
   Ranks ranks;
   for (std::string_view rest = find(key).value_or(""); !rest.empty();) {
     std::string_view run = take_until(rest, ',');

@@ -15,9 +15,9 @@ using Ranks = std::vector<int>;
 std::string list_text(std::span<const int> ranks);  // "0-3,7"
 
 // Views the text that it is given. A missing or malformed field throws std::invalid_argument.
-class Line {
+class HistoryLine {
  public:
-  explicit Line(std::string_view text);
+  explicit HistoryLine(std::string_view text);
 
   std::string_view kind() const { return kind_; }
   std::optional<std::string_view> find(std::string_view key) const;

@@ -20,7 +20,7 @@ Ranks without(const Ranks& ranks, const Ranks& removed) {
 // Walks through one communicator's collectives in order.
 class Walk {
  public:
-  Walk(const Record& record, std::string_view name, const Communicator& communicator,
+  Walk(const Record& record, std::string_view name, const HistoryCommunicator& communicator,
        std::vector<Breach>& breaches)
       : record_(record), name_(name), communicator_(communicator), breaches_(breaches) {}
 
@@ -31,7 +31,7 @@ class Walk {
         check_start(*start);
       }
       move_to(sequence);
-      const Collective collective = with_standing_calls(logged);
+      const HistoryCollective collective = with_standing_calls(logged);
       if (collective.outcome) check(collective, *collective.outcome);
     }
   }
@@ -45,7 +45,7 @@ class Walk {
   }
 
   // A rank's call is that of its latest life. One that is leaving goes on doing so, whatever fails.
-  Collective with_standing_calls(Collective collective) {
+  HistoryCollective with_standing_calls(HistoryCollective collective) {
     std::map<int, Caller> by_rank = leaving_;
     for (const Caller& caller : collective.callers) {
       by_rank[caller.rank] = caller;
@@ -76,7 +76,7 @@ class Walk {
     successes_ = start.successes;
   }
 
-  void check(const Collective& collective, const Outcome& outcome) {
+  void check(const HistoryCollective& collective, const HistoryOutcome& outcome) {
     if (outcome.error == "membership_changed") {
       check_change(outcome);
     } else {
@@ -96,7 +96,7 @@ class Walk {
     ++sequence_;
   }
 
-  void check_change(const Outcome& outcome) {
+  void check_change(const HistoryOutcome& outcome) {
     expect(!outcome.left.empty() || !outcome.came.empty(), Promise::no_silent_shrinking,
            "the members changed, but nobody left or came");
     if (name_ == "world") check_excuses(outcome.left);
@@ -122,7 +122,7 @@ class Walk {
   }
 
   // Members that cannot be shown to have stayed away count as having called.
-  Ranks silent_members(const Collective& collective, const Outcome& outcome) const {
+  Ranks silent_members(const HistoryCollective& collective, const HistoryOutcome& outcome) const {
     Ranks called;
     for (const Caller& caller : collective.callers) called.push_back(caller.rank);
     Ranks silent = without(outcome.members, called);
@@ -132,10 +132,11 @@ class Walk {
   }
 
   // The members that made each different call, the most common first.
-  static std::vector<Ranks> factions(const Collective& collective, const Outcome& outcome) {
-    std::map<Call, Ranks> by_call;
+  static std::vector<Ranks> factions(const HistoryCollective& collective,
+                                     const HistoryOutcome& outcome) {
+    std::map<HistoryCall, Ranks> by_call;
     for (const Caller& caller : collective.callers) {
-      Call call = *caller.call;
+      HistoryCall call = *caller.call;
       call.has_deadline = false;
       if (holds(outcome.members, caller.rank)) by_call[call].push_back(caller.rank);
     }
@@ -146,7 +147,7 @@ class Walk {
     return groups;
   }
 
-  void check_success(const Collective& collective, const Outcome& outcome) {
+  void check_success(const HistoryCollective& collective, const HistoryOutcome& outcome) {
     const Ranks silent = silent_members(collective, outcome);
     expect(silent.empty(), Promise::exactly_once, "it succeeded although {} never called",
            list_text(silent));
@@ -159,14 +160,14 @@ class Walk {
     }
   }
 
-  void check_root_gone(const Collective& collective, const Outcome& outcome) {
-    const bool gone = std::ranges::any_of(collective.calls, [&](const Call& call) {
+  void check_root_gone(const HistoryCollective& collective, const HistoryOutcome& outcome) {
+    const bool gone = std::ranges::any_of(collective.calls, [&](const HistoryCall& call) {
       return call.root && !holds(outcome.members, *call.root);
     });
     expect(gone, Promise::no_silent_shrinking, "its root is said to be gone, but is a member");
   }
 
-  void check_mismatch(const Collective& collective, const Outcome& outcome) {
+  void check_mismatch(const HistoryCollective& collective, const HistoryOutcome& outcome) {
     if (!record_.lost.empty()) return;
     const std::vector<Ranks> groups = factions(collective, outcome);
     expect(groups.size() > 1, Promise::no_hangs, "a mismatch, although the calls agreed");
@@ -177,7 +178,7 @@ class Walk {
            list_text(outcome.culprits), list_text(groups.front()));
   }
 
-  void check_refusals(const Collective& collective, const Outcome& outcome) {
+  void check_refusals(const HistoryCollective& collective, const HistoryOutcome& outcome) {
     if (!record_.lost.empty()) return;
     Ranks wrong;
     std::string first_flaw;
@@ -196,9 +197,10 @@ class Walk {
            "its reason is {}, but what was wrong is {}", outcome.reason, first_flaw);
   }
 
-  void check_deadline(const Collective& collective, const Outcome& outcome) {
-    expect(!record_.lost.empty() || std::ranges::any_of(collective.calls, &Call::has_deadline),
-           Promise::no_hangs, "it missed a deadline that nobody set");
+  void check_deadline(const HistoryCollective& collective, const HistoryOutcome& outcome) {
+    expect(
+        !record_.lost.empty() || std::ranges::any_of(collective.calls, &HistoryCall::has_deadline),
+        Promise::no_hangs, "it missed a deadline that nobody set");
     Ranks late = silent_members(collective, outcome);
     for (const Caller& caller : collective.callers) {
       if (!holds(outcome.members, caller.rank)) continue;
@@ -213,7 +215,7 @@ class Walk {
 
   const Record& record_;
   std::string_view name_;
-  const Communicator& communicator_;
+  const HistoryCommunicator& communicator_;
   std::vector<Breach>& breaches_;
 
   std::uint64_t sequence_ = 0;

@@ -28,7 +28,7 @@ struct Breach {
 };
 
 // Ranks are the communicator's own from here on, unless they are called world ranks.
-struct Outcome {
+struct HistoryOutcome {
   std::string error;
   Ranks members;
   Ranks left;
@@ -36,29 +36,29 @@ struct Outcome {
   Ranks culprits;
   std::string reason;
 
-  bool operator==(const Outcome&) const = default;
+  bool operator==(const HistoryOutcome&) const = default;
 };
 
-struct Call {
+struct HistoryCall {
   std::string name;
   std::string arguments;
   std::optional<int> root;
   bool has_deadline = false;
   std::string flaw;  // If the call is wrong by itself: a word that the reason must hold.
 
-  auto operator<=>(const Call&) const = default;
+  auto operator<=>(const HistoryCall&) const = default;
 };
 
 struct Caller {
   int rank = 0;
-  const Call* call = nullptr;
+  const HistoryCall* call = nullptr;
   std::uint64_t at = 0;  // 0 without a common clock.
 };
 
-struct Collective {
-  std::set<Call> calls;
+struct HistoryCollective {
+  std::set<HistoryCall> calls;
   std::vector<Caller> callers;
-  std::optional<Outcome> outcome;  // The first that anyone reported.
+  std::optional<HistoryOutcome> outcome;  // The first that anyone reported.
   std::uint64_t first_returned_at = UINT64_MAX;
   std::string bits;
 };
@@ -72,14 +72,14 @@ struct Start {
   auto operator<=>(const Start&) const = default;
 };
 
-struct Communicator {
+struct HistoryCommunicator {
   Ranks roster;
   std::set<Start> starts;
-  std::map<std::uint64_t, Collective> collectives;
+  std::map<std::uint64_t, HistoryCollective> collectives;
 };
 
 struct Record {
-  std::map<std::string, Communicator, std::less<>> communicators;
+  std::map<std::string, HistoryCommunicator, std::less<>> communicators;
   // By world rank: how many faults might each have put it out of the map.
   std::map<int, int> excuses;
   std::set<int> lost;

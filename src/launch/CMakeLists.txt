@@ -1,1 +1,1 @@
-gridcast_layer(launch USES gridcast_runtime)
+gridcast_layer(launch USES base os grid observe config transport bootstrap runtime)

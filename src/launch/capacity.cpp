@@ -11,7 +11,7 @@
 #include <optional>
 #include <vector>
 
-#include "launch/bulletin.hpp"
+#include "launch/gossip_log.hpp"
 
 #include "runtime/prefault.hpp"
 
@@ -51,7 +51,7 @@ std::size_t raise_limit(int resource) {
 }
 
 std::size_t files_needed(std::size_t processes) {
-  constexpr std::size_t kSpare = 64 + Bulletin::kMostUnprovenCallers;
+  constexpr std::size_t kSpare = 64 + GossipLog::kMostUnprovenCallers;
   return 3 * processes + kSpare;
 }
 

@@ -10,27 +10,27 @@ namespace {
 // signature and the message. So nobody without the key can make a launcher hold more than a header.
 // The first message each way is empty, and only proves the key.
 using Length = std::uint32_t;
-constexpr std::size_t kSignature = sizeof(runtime::Digest);
+constexpr std::size_t kSignature = sizeof(config::Digest);
 constexpr std::size_t kHeader = sizeof(Length) + 2 * kSignature;
 
 template <class T>
-void append(fabric::Bytes& bytes, const T& value) {
+void append(base::Bytes& bytes, const T& value) {
   const auto raw = std::as_bytes(std::span(&value, 1));
   bytes.insert(bytes.end(), raw.begin(), raw.end());
 }
 
 }  // namespace
 
-Channel::Channel(asio::ip::tcp::socket socket, const runtime::Key& key)
+LauncherChannel::LauncherChannel(asio::ip::tcp::socket socket, const config::Key& key)
     : socket_(std::move(socket)), key_(key), length_key_(key.subkey("sizes")) {}
 
-void Channel::accept(Receiver receiver, Source source) {
+void LauncherChannel::accept(Receiver receiver, Source source) {
   receiver_ = std::move(receiver);
   source_ = std::move(source);
   greet();
 }
 
-void Channel::call(const asio::ip::tcp::endpoint& peer, Receiver receiver, Source source) {
+void LauncherChannel::call(const asio::ip::tcp::endpoint& peer, Receiver receiver, Source source) {
   caller_ = true;
   socket_.async_connect(peer, [self = shared_from_this(), receiver = std::move(receiver),
                                source = std::move(source)](asio::error_code error) {
@@ -38,24 +38,24 @@ void Channel::call(const asio::ip::tcp::endpoint& peer, Receiver receiver, Sourc
   });
 }
 
-void Channel::greet() {
+void LauncherChannel::greet() {
   asio::error_code ignored;
   socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
-  fabric::Bytes challenge;
+  base::Bytes challenge;
   append(challenge, mine_);
   write(std::move(challenge));
   read();
 }
 
-void Channel::read() {
+void LauncherChannel::read() {
   socket_.async_read_some(asio::buffer(arriving_), [this, self = shared_from_this()](
                                                        asio::error_code error, std::size_t size) {
     if (error) return close();
     if (proven()) silent_ticks_ = 0;
     unread_.insert(unread_.end(), arriving_.begin(), arriving_.begin() + size);
-    if (!theirs_ && unread_.size() >= sizeof(runtime::Digest)) {
-      std::memcpy(theirs_.emplace().data(), unread_.data(), sizeof(runtime::Digest));
-      unread_.erase(unread_.begin(), unread_.begin() + sizeof(runtime::Digest));
+    if (!theirs_ && unread_.size() >= sizeof(config::Digest)) {
+      std::memcpy(theirs_.emplace().data(), unread_.data(), sizeof(config::Digest));
+      unread_.erase(unread_.begin(), unread_.begin() + sizeof(config::Digest));
     }
     while (open() && take_message()) {
     }
@@ -64,7 +64,7 @@ void Channel::read() {
   });
 }
 
-bool Channel::take_message() {
+bool LauncherChannel::take_message() {
   if (unread_.size() < kHeader) return false;
   Length length = 0;
   std::memcpy(&length, unread_.data(), sizeof(length));
@@ -85,8 +85,8 @@ bool Channel::take_message() {
   return true;
 }
 
-fabric::Bytes Channel::context(bool outgoing, std::span<const std::byte> message) const {
-  fabric::Bytes bytes;
+base::Bytes LauncherChannel::context(bool outgoing, std::span<const std::byte> message) const {
+  base::Bytes bytes;
   append(bytes, "gridcast launchers");
   append(bytes, outgoing == caller_);
   append(bytes, outgoing ? mine_ : theirs_.value_or(mine_));
@@ -96,18 +96,18 @@ fabric::Bytes Channel::context(bool outgoing, std::span<const std::byte> message
   return bytes;
 }
 
-void Channel::wake() {
+void LauncherChannel::wake() {
   if (closed_ || !theirs_ || !leaving_.empty()) return;
   // The caller signs first, so that a stranger who calls gets nothing to test guesses on.
   if (sent_ == 0 && (caller_ || proven())) return send({});
   if (!proven()) return;
-  if (const std::optional<fabric::Bytes> message = source_()) return send(*message);
+  if (const std::optional<base::Bytes> message = source_()) return send(*message);
   asio::error_code ignored;
   if (finishing_) socket_.shutdown(asio::socket_base::shutdown_send, ignored);
 }
 
-void Channel::send(const fabric::Bytes& message) {
-  fabric::Bytes frame;
+void LauncherChannel::send(const base::Bytes& message) {
+  base::Bytes frame;
   append(frame, static_cast<Length>(message.size()));
   append(frame, length_key_.sign(context(true, frame)));
   append(frame, key_.sign(context(true, message)));
@@ -116,7 +116,7 @@ void Channel::send(const fabric::Bytes& message) {
   write(std::move(frame));
 }
 
-void Channel::write(fabric::Bytes bytes) {
+void LauncherChannel::write(base::Bytes bytes) {
   leaving_ = std::move(bytes);
   // After an error, the reader closes the channel, once it has all that came before.
   asio::async_write(socket_, asio::buffer(leaving_),
@@ -127,12 +127,12 @@ void Channel::write(fabric::Bytes bytes) {
                     });
 }
 
-void Channel::finish() {
+void LauncherChannel::finish() {
   finishing_ = true;
   wake();
 }
 
-void Channel::close() {
+void LauncherChannel::close() {
   closed_ = true;
   asio::error_code ignored;
   socket_.close(ignored);

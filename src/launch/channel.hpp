@@ -6,18 +6,18 @@
 #include <functional>
 #include <memory>
 
-#include "fabric/codec.hpp"
-#include "runtime/key.hpp"
+#include "base/codec.hpp"
+#include "config/key.hpp"
 
 namespace gridcast::launch {
 
-class Channel : public std::enable_shared_from_this<Channel> {
+class LauncherChannel : public std::enable_shared_from_this<LauncherChannel> {
  public:
   using Receiver = std::function<void(std::span<const std::byte> message)>;
   // Asked whenever the connection can take another message.
-  using Source = std::function<std::optional<fabric::Bytes>()>;
+  using Source = std::function<std::optional<base::Bytes>()>;
 
-  Channel(asio::ip::tcp::socket socket, const runtime::Key& key);
+  LauncherChannel(asio::ip::tcp::socket socket, const config::Key& key);
 
   void accept(Receiver receiver, Source source);
   void call(const asio::ip::tcp::endpoint& peer, Receiver receiver, Source source);
@@ -38,20 +38,20 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void greet();
   void read();
   bool take_message();
-  void write(fabric::Bytes bytes);
-  void send(const fabric::Bytes& message);
-  fabric::Bytes context(bool outgoing, std::span<const std::byte> message) const;
+  void write(base::Bytes bytes);
+  void send(const base::Bytes& message);
+  base::Bytes context(bool outgoing, std::span<const std::byte> message) const;
 
   asio::ip::tcp::socket socket_;
-  runtime::Key key_;
-  runtime::Key length_key_;
+  config::Key key_;
+  config::Key length_key_;
   Receiver receiver_;
   Source source_;
-  runtime::Digest mine_ = runtime::random_digest();
-  std::optional<runtime::Digest> theirs_;
+  config::Digest mine_ = config::random_digest();
+  std::optional<config::Digest> theirs_;
   std::array<std::byte, 1 << 14> arriving_{};
-  fabric::Bytes unread_;
-  fabric::Bytes leaving_;
+  base::Bytes unread_;
+  base::Bytes leaving_;
   std::uint64_t sent_ = 0;
   std::uint64_t received_ = 0;
   int silent_ticks_ = 0;

@@ -13,8 +13,8 @@
 
 #include <csignal>
 
+#include "config/quantities.hpp"
 #include "launch/disks.hpp"
-#include "runtime/quantities.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -58,8 +58,8 @@ bool open_terminal(int (&ends)[2]) {
 }
 
 // Between fork and exec, so nothing here may allocate.
-[[noreturn]] void become(const Command& command, char** arguments, char** variables, int launcher,
-                         std::array<int, 2> outputs) {
+[[noreturn]] void become(const CommandLine& command, char** arguments, char** variables,
+                         int launcher, std::array<int, 2> outputs) {
   ::setpgid(0, 0);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != launcher) ::_exit(kCannotExecute);
@@ -94,7 +94,7 @@ std::string find_program(const std::string& name) {
     throw std::invalid_argument(name + " does not exist, or cannot be executed");
   }
   const char* path = std::getenv("PATH");
-  for (const std::string_view folder : runtime::words(path == nullptr ? "" : path, ":")) {
+  for (const std::string_view folder : config::words(path == nullptr ? "" : path, ":")) {
     if (std::string file = fmt::format("{}/{}", folder, name); runnable(file)) return file;
   }
   throw std::invalid_argument(
@@ -103,7 +103,7 @@ std::string find_program(const std::string& name) {
 
 class Child::Output : public std::enable_shared_from_this<Output> {
  public:
-  Output(asio::io_context& io, Stream stream, Reader reader)
+  Output(asio::io_context& io, OutputStream stream, Reader reader)
       : pipe_(io), stream_(stream), reader_(std::move(reader)) {}
 
   // Returns the end for the child to write to.
@@ -151,15 +151,15 @@ class Child::Output : public std::enable_shared_from_this<Output> {
   }
 
   asio::posix::stream_descriptor pipe_;
-  Stream stream_;
+  OutputStream stream_;
   Reader reader_;
   std::string partial_;
 };
 
-Child::Child(asio::io_context& io, const Command& command, const Reader& reader)
+Child::Child(asio::io_context& io, const CommandLine& command, const Reader& reader)
     : pidfd_(io),
-      outputs_{std::make_shared<Output>(io, Stream::out, reader),
-               std::make_shared<Output>(io, Stream::error, reader)} {
+      outputs_{std::make_shared<Output>(io, OutputStream::out, reader),
+               std::make_shared<Output>(io, OutputStream::error, reader)} {
   const std::vector<std::string> entries = environment(command.variables);
   std::vector<char*> arguments = pointers(command.arguments);
   std::vector<char*> variables = pointers(entries);

@@ -11,7 +11,7 @@
 
 namespace gridcast::launch {
 
-struct Command {
+struct CommandLine {
   std::string file;  // From find_program.
   std::vector<std::string> arguments;
   std::map<std::string, std::string> variables;  // These replace the launcher's own.
@@ -27,10 +27,10 @@ std::string find_program(const std::string& name);
 
 class Child {
  public:
-  using Reader = std::function<void(Stream, std::string_view line)>;
+  using Reader = std::function<void(OutputStream, std::string_view line)>;
 
   // Throws std::system_error.
-  Child(asio::io_context& io, const Command& command, const Reader& reader);
+  Child(asio::io_context& io, const CommandLine& command, const Reader& reader);
   ~Child();
 
   int pid() const { return pid_; }

@@ -38,7 +38,7 @@ std::vector<int> allowed_cores() {
 }
 
 std::vector<std::optional<int>> choose_cores(std::size_t processes,
-                                             const runtime::Settings& settings) {
+                                             const config::Settings& settings) {
   constexpr std::size_t kCrowd = 16;
   const std::vector<int> cores = allowed_cores();
   const bool pin =

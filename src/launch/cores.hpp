@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "runtime/settings.hpp"
+#include "config/settings.hpp"
 
 namespace gridcast::launch {
 
@@ -15,6 +15,6 @@ std::vector<int> allowed_cores();
 
 // For each of this machine's processes, in rank order.
 std::vector<std::optional<int>> choose_cores(std::size_t processes,
-                                             const runtime::Settings& settings);
+                                             const config::Settings& settings);
 
 }  // namespace gridcast::launch

@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
-#include "runtime/settings.hpp"
+#include "config/settings.hpp"
 
 namespace gridcast::launch {
 namespace {
 
-std::string fields_of(const Process& process) {
+std::string fields_of(const ProcessInfo& process) {
   return fmt::format(R"("rank":{},"node":{},"start":{},"pid":{})", process.rank,
                      index(process.node), process.start, process.pid);
 }
@@ -20,9 +20,9 @@ EventLog::EventLog(const std::filesystem::path& file) {
   if (!out_) throw std::invalid_argument("cannot write " + file.string());
 }
 
-void EventLog::started(const Process& process) { write("start", fields_of(process)); }
+void EventLog::started(const ProcessInfo& process) { write("start", fields_of(process)); }
 
-void EventLog::ended(const Process& process, const Exit& exit) {
+void EventLog::ended(const ProcessInfo& process, const Exit& exit) {
   write("end", fmt::format(R"({},"code":{},"signal":{},"expected":{})", fields_of(process),
                            exit.code, exit.signal, exit.expected));
 }
@@ -36,7 +36,7 @@ void EventLog::striking(const Fault& fault) {
   write(kFaultKindNames[static_cast<std::size_t>(fault.kind)],
         fmt::format(
             R"("nodes":[{}],"links":[{}],"duration_ns":{},"disk":"{}","one_way":{},"share":{})",
-            runtime::nodes_text(fault.nodes), fmt::join(links, ","), fault.duration.count(),
+            config::nodes_text(fault.nodes), fmt::join(links, ","), fault.duration.count(),
             kDiskNames[static_cast<std::size_t>(fault.disk)], fault.one_way, fault.share));
 }
 

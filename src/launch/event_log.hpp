@@ -13,8 +13,8 @@ class EventLog {
   // An empty path logs nothing. Throws std::invalid_argument.
   explicit EventLog(const std::filesystem::path& file);
 
-  void started(const Process& process);
-  void ended(const Process& process, const Exit& exit);
+  void started(const ProcessInfo& process);
+  void ended(const ProcessInfo& process, const Exit& exit);
   void striking(const Fault& fault);
 
  private:

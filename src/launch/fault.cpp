@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "runtime/settings.hpp"
+#include "config/settings.hpp"
 
 namespace gridcast::launch {
 
@@ -16,11 +16,11 @@ void require_possible(FaultKind kind, bool emulated) {
 std::string Fault::describe() const {
   std::string text(kFaultKindNames[static_cast<std::size_t>(kind)]);
   if (!nodes.empty()) {
-    text += fmt::format(" node{} {}", nodes.size() > 1 ? "s" : "", runtime::nodes_text(nodes));
+    text += fmt::format(" node{} {}", nodes.size() > 1 ? "s" : "", config::nodes_text(nodes));
   }
   if (!links.empty()) {
     text += fmt::format(" link{} {}", links.size() > 1 ? "s" : "",
-                        runtime::links_text(links, one_way ? '>' : '-'));
+                        config::links_text(links, one_way ? '>' : '-'));
   }
   const double seconds = std::chrono::duration<double>(duration).count();
   if (kind == FaultKind::pause || kind == FaultKind::stall) {

@@ -9,13 +9,13 @@
 #include <filesystem>
 #include <fstream>
 
-#include "runtime/quantities.hpp"
+#include "config/quantities.hpp"
 
 namespace gridcast::launch {
 namespace {
 
-using runtime::parse_count;
-using runtime::words;
+using config::parse_count;
+using config::words;
 
 void expand_ranges(const std::string& pattern, std::vector<std::string>& hosts) {
   const std::size_t open = pattern.find('[');
@@ -111,14 +111,15 @@ std::vector<std::string> expand_hosts(const std::string& list) {
   return hosts;
 }
 
-std::optional<Task> this_task() {
+std::optional<SchedulerTask> this_task() {
   for (const Starter& starter : kStarters) {
     const std::string count = variable(starter.count);
     if (count.empty() || variable(starter.local).empty()) continue;
     if (parse_count(count) < 2) break;
-    return Task{parse_count(variable(starter.number)), parse_count(count),
-                parse_count(variable(starter.local)),
-                variable(starter.local_count) == count ? "127.0.0.1" : variable(starter.hosts)};
+    return SchedulerTask{
+        parse_count(variable(starter.number)), parse_count(count),
+        parse_count(variable(starter.local)),
+        variable(starter.local_count) == count ? "127.0.0.1" : variable(starter.hosts)};
   }
   return std::nullopt;
 }

@@ -12,7 +12,7 @@ namespace gridcast::launch {
 // Throws std::invalid_argument.
 std::vector<std::string> expand_hosts(const std::string& list);
 
-struct Task {
+struct SchedulerTask {
   std::size_t number = 0;
   std::size_t count = 1;
   std::size_t local = 0;  // Its number among the tasks on its host.
@@ -20,7 +20,7 @@ struct Task {
 };
 
 // Nothing, unless this process is one of several that srun or mpirun started together.
-std::optional<Task> this_task();
+std::optional<SchedulerTask> this_task();
 
 // The first address of `host`, in numeric form. Throws std::invalid_argument.
 std::string numeric_address(const std::string& host);

@@ -7,11 +7,11 @@
 #include <asio/steady_timer.hpp>
 #include <set>
 
-#include "launch/bulletin.hpp"
 #include "launch/capacity.hpp"
-#include "launch/directions.hpp"
+#include "launch/gossip_log.hpp"
+#include "launch/job_locator.hpp"
+#include "launch/local_processes.hpp"
 #include "launch/rerun.hpp"
-#include "launch/share.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -29,12 +29,13 @@ constexpr std::size_t kDeserterTicks = 30;
 // With an isolation timeout up to this, a stranded job is left to hear `isolated` and act on it.
 constexpr Duration kTolerableWait = std::chrono::minutes(1);
 
-std::size_t checked_size(const Layout& layout) {
+std::size_t checked_size(const JobLayout& layout) {
   check_capacity(layout.ranks.size());
   return layout.ranks.size();
 }
 
-runtime::SettingTexts write_files(const Job& job, const Layout& layout, const Scratch& scratch) {
+config::SettingTexts write_files(const JobSpec& job, const JobLayout& layout,
+                                 const ScratchFolder& scratch) {
   const std::filesystem::path& given = job.cluster.key_file;
   if (given.empty() && layout.machines.size() > 1) {
     throw std::invalid_argument(
@@ -44,12 +45,12 @@ runtime::SettingTexts write_files(const Job& job, const Layout& layout, const Sc
   // Ranks read a copy, so that restarts still work if the user's file is replaced.
   const std::filesystem::path key = scratch.folder() / "key";
   if (given.empty()) {
-    runtime::Key::create_file(key);
+    config::Key::create_file(key);
   } else {
-    runtime::Key::read(given);
+    config::Key::read(given);
     std::filesystem::copy_file(given, key);
   }
-  runtime::write_addresses(scratch.folder() / "addresses", layout.addresses);
+  config::write_addresses(scratch.folder() / "addresses", layout.addresses);
   leave_directions(scratch.folder(), layout.addresses, key, scratch.folder());
   return {{"key-file", key},
           {"addresses", scratch.folder() / "addresses"},
@@ -58,20 +59,20 @@ runtime::SettingTexts write_files(const Job& job, const Layout& layout, const Sc
 }
 
 // Made from the job's name too, so that a launcher of another job with the same key is not heard.
-runtime::Key launchers_key(const runtime::SettingTexts& files) {
-  return runtime::Key::read(files.at("key-file"))
+config::Key launchers_key(const config::SettingTexts& files) {
+  return config::Key::read(files.at("key-file"))
       .subkey("launchers", std::as_bytes(std::span(files.at("job-name"))));
 }
 
 // Paths and addresses may differ from machine to machine, so they are left out.
-std::uint64_t fingerprint(const Job& job) {
+std::uint64_t fingerprint(const JobSpec& job) {
   return std::hash<std::string>()(fmt::format(
-      "{} {} {} {} {}", job.map.shape().describe(), runtime::nodes_text(job.map.live_nodes()),
-      runtime::links_text(job.map.cuts()), job.ranks_per_node, job.terms));
+      "{} {} {} {} {}", job.map.shape().describe(), config::nodes_text(job.map.live_nodes()),
+      config::links_text(job.map.cuts()), job.ranks_per_node, job.terms));
 }
 
 // The program's folder may differ too.
-std::uint64_t command_fingerprint(const Job& job) {
+std::uint64_t command_fingerprint(const JobSpec& job) {
   if (!job.terms.empty()) return 0;  // Those say all that matters.
   return std::hash<std::string>()(
       fmt::format("{} {}", std::filesystem::path(job.program.at(0)).filename().string(),
@@ -106,36 +107,36 @@ std::string Ending::trouble() const {
 
 class Launcher::Parts {
  public:
-  Parts(Job job, Observer& observer)
+  Parts(JobSpec job, LauncherObserver& observer)
       : job_(std::move(job)),
         observer_(observer),
         layout_(job_),
         scratch_(checked_size(layout_)),
         files_(write_files(job_, layout_, scratch_)),
         share_(io_, job_, layout_, scratch_, files_, observer),
-        bulletin_(io_, layout_, launchers_key(files_),
-                  [&observer](std::size_t machine, auto line) { observer.heard(machine, line); }),
-        census_(io_, layout_.addresses, runtime::Key::read(files_.at("key-file"))),
-        standing_{.job = fingerprint(job_), .command = command_fingerprint(job_)} {
+        gossip_log_(io_, layout_, launchers_key(files_),
+                    [&observer](std::size_t machine, auto line) { observer.heard(machine, line); }),
+        census_(io_, layout_.addresses, config::Key::read(files_.at("key-file"))),
+        launcher_status_{.job = fingerprint(job_), .command = command_fingerprint(job_)} {
     if (layout_.machines.size() > 1) accept_reruns(job_, mailbox_);
     // By now the share has made the state folder, and checked who controls it.
     const std::filesystem::path& key = job_.cluster.key_file;
     leave_directions(share_.state(), layout_.addresses, key.empty() ? key : absolute(key),
                      scratch_.folder());
-    mailbox_.leave(runtime::Mailbox::kState, share_.state().string());
+    mailbox_.leave(bootstrap::Mailbox::kState, share_.state().string());
     note_absent({});
   }
 
-  const Job& job() const { return job_; }
-  const Layout& layout() const { return layout_; }
-  const Share& share() const { return share_; }
-  Bulletin& bulletin() { return bulletin_; }
+  const JobSpec& job() const { return job_; }
+  const JobLayout& layout() const { return layout_; }
+  const LocalProcesses& share() const { return share_; }
+  GossipLog& gossip_log() { return gossip_log_; }
 
   bool reports() const {
     // A signal to every task leaves the report with the first.
-    const auto before = [&](const Standing& it, std::size_t machine) {
+    const auto before = [&](const LauncherStatus& it, std::size_t machine) {
       return machine < layout_.self && it.beat > 0 &&
-             (!bulletin_.lost(machine) || (it.left && ending_.signal != 0));
+             (!gossip_log_.lost(machine) || (it.left && ending_.signal != 0));
     };
     return !layout_.tasks || machines_that(before).empty();
   }
@@ -160,7 +161,7 @@ class Launcher::Parts {
   }
 
   void strike(const Fault& fault) {
-    if (standing_.stopped) return;
+    if (launcher_status_.stopped) return;
     observer_.striking(fault);
     share_.strike(fault);
     if (fault.kind == FaultKind::pause) after(fault.duration, [=, this] { share_.resume(fault); });
@@ -178,7 +179,7 @@ class Launcher::Parts {
   }
 
   void stop() {
-    if (std::exchange(standing_.stopped, true)) return;
+    if (std::exchange(launcher_status_.stopped, true)) return;
     end_processes(SIGTERM);
   }
 
@@ -218,24 +219,24 @@ class Launcher::Parts {
     if (std::exchange(children_ended_, false)) share_.collect();
     if (phase_ == Phase::gathering) gather();
     if (phase_ == Phase::running) supervise();
-    note_absent(machines_that([this](const Standing& it, auto at) {
-      return !it.idle && !it.left && (it.beat == 0 || bulletin_.lost(at));
+    note_absent(machines_that([this](const LauncherStatus& it, auto at) {
+      return !it.idle && !it.left && (it.beat == 0 || gossip_log_.lost(at));
     }));
-    bulletin_.tick();
-    if (phase_ == Phase::closing && (bulletin_.finished() || Clock::now() > give_up_at_)) {
-      bulletin_.deliver();
+    gossip_log_.tick();
+    if (phase_ == Phase::closing && (gossip_log_.finished() || Clock::now() > give_up_at_)) {
+      gossip_log_.deliver();
       return io_.stop();
     }
-    at(Clock::now() + Bulletin::kTick, [this] { tick(); });
+    at(Clock::now() + GossipLog::kTick, [this] { tick(); });
   }
 
   void take_orders() {
-    if (!standing_.stopped) standing_.order = mailbox_.stop_order();
-    for (const Standing& standing : bulletin_.standings()) {
-      if (!standing_.order) standing_.order = standing.order;
+    if (!launcher_status_.stopped) launcher_status_.order = mailbox_.stop_order();
+    for (const LauncherStatus& launcher_status : gossip_log_.launcher_statuses()) {
+      if (!launcher_status_.order) launcher_status_.order = launcher_status.order;
     }
-    ending_.order = standing_.order;
-    if (standing_.order) stop();
+    ending_.order = launcher_status_.order;
+    if (launcher_status_.order) stop();
     if (ending_.signal != 0) return;
     answer_reruns(mailbox_, [this] {
       return phase_ == Phase::running ? share_.restart_the_ended() : std::vector<NodeId>();
@@ -246,7 +247,7 @@ class Launcher::Parts {
   std::vector<std::string> machines_that(Test test) const {
     std::vector<std::string> names;
     for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
-      if (test(bulletin_.standings()[machine], machine)) {
+      if (test(gossip_log_.launcher_statuses()[machine], machine)) {
         names.push_back(layout_.machines[machine].name);
       }
     }
@@ -260,17 +261,18 @@ class Launcher::Parts {
   // For `gridcast status` and `stop`.
   void note_absent(const std::vector<std::string>& machines) {
     const std::string names = first_few(machines);
-    if (std::exchange(absent_, names) != names) mailbox_.rewrite(runtime::Mailbox::kAbsent, names);
+    if (std::exchange(absent_, names) != names)
+      mailbox_.rewrite(bootstrap::Mailbox::kAbsent, names);
   }
 
   // Empty once all have come.
   std::string absence() const {
-    const auto absent = machines_that([](const Standing& it, auto) { return it.beat == 0; });
+    const auto absent = machines_that([](const LauncherStatus& it, auto) { return it.beat == 0; });
     std::set<std::size_t> refusers;
-    for (const Standing& it : bulletin_.standings())
+    for (const LauncherStatus& it : gossip_log_.launcher_statuses())
       refusers.insert(it.refused_by.begin(), it.refused_by.end());
     const auto refusing = machines_that(
-        [&](const Standing& it, auto at) { return it.beat == 0 && refusers.contains(at); });
+        [&](const LauncherStatus& it, auto at) { return it.beat == 0 && refusers.contains(at); });
     if (!refusing.empty()) {
       return fmt::format(
           "the launcher on {} answers, but has another key, or other --hosts or --port. A running "
@@ -286,12 +288,13 @@ class Launcher::Parts {
   }
 
   void gather() {
-    standing_.refused_by.assign(bulletin_.refused_by().begin(), bulletin_.refused_by().end());
-    bulletin_.stand(standing_);
+    launcher_status_.refused_by.assign(gossip_log_.refused_by().begin(),
+                                       gossip_log_.refused_by().end());
+    gossip_log_.stand(launcher_status_);
     if (ending_.signal != 0) return close();
     const std::string absent = absence();
     if (!absent.empty()) {
-      if (Clock::now() >= give_up_at_ || standing_.stopped) {
+      if (Clock::now() >= give_up_at_ || launcher_status_.stopped) {
         ending_.never_came = absent;
         return close();
       }
@@ -299,7 +302,8 @@ class Launcher::Parts {
       const auto left = std::chrono::ceil<std::chrono::seconds>(give_up_at_ - Clock::now());
       return tell(fmt::format("waiting up to {} s more, because {}", left.count(), absent));
     }
-    const auto others = machines_that([&](auto it, auto) { return it.job != standing_.job; });
+    const auto others =
+        machines_that([&](auto it, auto) { return it.job != launcher_status_.job; });
     if (!others.empty()) {
       refusal_ = fmt::format(
           "the grid, the ranks on a node, or the workload and its options differ from those given "
@@ -307,12 +311,13 @@ class Launcher::Parts {
           first_few(others));
       return close();
     }
-    const auto odd = machines_that([&](auto it, auto) { return it.command != standing_.command; });
+    const auto odd =
+        machines_that([&](auto it, auto) { return it.command != launcher_status_.command; });
     if (!odd.empty() && !layout_.tasks) {
       tell(fmt::format("warning: the program or its arguments differ on {}", first_few(odd)));
     }
 
-    if (std::ranges::any_of(bulletin_.standings(), &Standing::joined)) {
+    if (std::ranges::any_of(gossip_log_.launcher_statuses(), &LauncherStatus::joined)) {
       tell("this machine rejoins the running job");
     }
     phase_ = Phase::running;
@@ -321,40 +326,43 @@ class Launcher::Parts {
   }
 
   void supervise() {
-    const std::vector<Standing>& standings = bulletin_.standings();
-    if (std::ranges::any_of(standings, &Standing::stopped)) stop();
-    if (ticks_ % kTendTicks == 0) share_.tend(std::ranges::any_of(standings, &Standing::finishing));
+    const std::vector<LauncherStatus>& launcher_statuses = gossip_log_.launcher_statuses();
+    if (std::ranges::any_of(launcher_statuses, &LauncherStatus::stopped)) stop();
+    if (ticks_ % kTendTicks == 0)
+      share_.tend(std::ranges::any_of(launcher_statuses, &LauncherStatus::finishing));
     watch_majority();
     watch_joining();
-    if (!standing_.stopped && ending_.signal == 0) watch_machines();
-    if (share_.idle() && !standing_.idle) observer_.idle();
-    bulletin_.deliver();
-    standing_.idle = share_.idle();
-    standing_.finishing = share_.finishing();
-    if (ending_.signal != 0) return standing_.idle ? leave() : void();
-    bulletin_.stand(standing_);
+    if (!launcher_status_.stopped && ending_.signal == 0) watch_machines();
+    if (share_.idle() && !launcher_status_.idle) observer_.idle();
+    gossip_log_.deliver();
+    launcher_status_.idle = share_.idle();
+    launcher_status_.finishing = share_.finishing();
+    if (ending_.signal != 0) return launcher_status_.idle ? leave() : void();
+    gossip_log_.stand(launcher_status_);
 
-    const auto busy = [&](const Standing& it, auto at) { return !it.idle && !bulletin_.lost(at); };
+    const auto busy = [&](const LauncherStatus& it, auto at) {
+      return !it.idle && !gossip_log_.lost(at);
+    };
     if (!machines_that(busy).empty()) return;
-    ending_.lost = machines_that([](const Standing& it, auto) { return !it.idle; });
+    ending_.lost = machines_that([](const LauncherStatus& it, auto) { return !it.idle; });
     close();
   }
 
   // An interrupted machine is lost to the job, and the others go on.
   void leave() {
-    Standing last = bulletin_.standings()[layout_.self];
+    LauncherStatus last = gossip_log_.launcher_statuses()[layout_.self];
     last.left = true;
-    bulletin_.stand(last);
+    gossip_log_.stand(last);
     close();
   }
 
   void watch_machines() {
     for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
-      const Standing& standing = bulletin_.standings()[machine];
+      const LauncherStatus& launcher_status = gossip_log_.launcher_statuses()[machine];
       const std::string& name = layout_.machines[machine].name;
-      if (!bulletin_.lost(machine)) {
+      if (!gossip_log_.lost(machine)) {
         if (missed_.erase(machine) > 0) tell(name + " is back");
-      } else if (!standing.idle && missed_.insert(machine).second) {
+      } else if (!launcher_status.idle && missed_.insert(machine).second) {
         std::vector<NodeId> nodes;
         for (std::size_t node = 0; node < layout_.machine_of_node.size(); ++node) {
           if (layout_.machine_of_node[node] == machine) nodes.push_back(node_id(node));
@@ -362,7 +370,7 @@ class Launcher::Parts {
         const std::string with = nodes.empty() ? "" : ", with " + observe::listed_nodes(nodes);
         // This machine may be the one that is cut off, so silence does not show that the other is
         // down.
-        tell(standing.left
+        tell(launcher_status.left
                  ? fmt::format("{} was interrupted{}. To bring it back, run the same command there",
                                name, with)
                  : fmt::format("{} has fallen silent{}. If it went down, run the same command "
@@ -374,14 +382,16 @@ class Launcher::Parts {
 
   // The first map needs every node, so those that wait for it would wait out `start-timeout`.
   void watch_joining() {
-    const std::vector<Standing>& standings = bulletin_.standings();
-    if (standing_.stopped || std::ranges::any_of(standings, &Standing::joined)) return;
-    standing_.joined = mailbox_.read(runtime::Mailbox::kJoined).has_value();
-    standing_.joining = mailbox_.any_joining();
+    const std::vector<LauncherStatus>& launcher_statuses = gossip_log_.launcher_statuses();
+    if (launcher_status_.stopped || std::ranges::any_of(launcher_statuses, &LauncherStatus::joined))
+      return;
+    launcher_status_.joined = mailbox_.read(bootstrap::Mailbox::kJoined).has_value();
+    launcher_status_.joining = mailbox_.any_joining();
     const auto& deserter = share_.deserter();
-    const bool in_vain = deserter && std::ranges::any_of(standings, &Standing::joining);
+    const bool in_vain =
+        deserter && std::ranges::any_of(launcher_statuses, &LauncherStatus::joining);
     ticks_in_vain_ = in_vain ? ticks_in_vain_ + 1 : 0;
-    if (!deserter || ticks_in_vain_ != kDeserterTicks || standing_.joined) return;
+    if (!deserter || ticks_in_vain_ != kDeserterTicks || launcher_status_.joined) return;
     const auto [rank, exit] = *deserter;
     mailbox_.order_stop(
         {std::max(exit.status(), 1),
@@ -390,35 +400,36 @@ class Launcher::Parts {
   }
 
   void watch_majority() {
-    const std::vector<Standing>& standings = bulletin_.standings();
-    standing_.any_ended = share_.any_ended();
-    if (!standing_.stopped && share_.isolation_timeout() > kTolerableWait &&
-        ticks_ % kCensusTicks == 0 && std::ranges::any_of(standings, &Standing::any_ended)) {
+    const std::vector<LauncherStatus>& launcher_statuses = gossip_log_.launcher_statuses();
+    launcher_status_.any_ended = share_.any_ended();
+    if (!launcher_status_.stopped && share_.isolation_timeout() > kTolerableWait &&
+        ticks_ % kCensusTicks == 0 &&
+        std::ranges::any_of(launcher_statuses, &LauncherStatus::any_ended)) {
       take_census();
     }
-    standing_.census = census_.report();
-    for (const Standing& standing : standings) {
-      if (!standing_.stranded) standing_.stranded = standing.stranded;
+    launcher_status_.census = census_.report();
+    for (const LauncherStatus& launcher_status : launcher_statuses) {
+      if (!launcher_status_.stranded) launcher_status_.stranded = launcher_status.stranded;
     }
-    if (!standing_.stranded || !ending_.stranded.empty()) return;
+    if (!launcher_status_.stranded || !ending_.stranded.empty()) return;
     ending_.stranded = fmt::format(
         "the job was ended, because no majority can ever form again: only {} of the {} nodes of "
         "map {} can still vote. The rest have ended, and a restarted node has no vote",
-        standing_.stranded->voters, standing_.stranded->map_size,
-        static_cast<std::uint32_t>(standing_.stranded->epoch));
+        launcher_status_.stranded->voters, launcher_status_.stranded->map_size,
+        static_cast<std::uint32_t>(launcher_status_.stranded->epoch));
     stop();
   }
 
   void take_census() {
-    std::vector<CensusReport> reports;
+    std::vector<MajorityReport> reports;
     for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
-      const Standing& standing = bulletin_.standings()[machine];
+      const LauncherStatus& launcher_status = gossip_log_.launcher_statuses()[machine];
       // The nodes of a machine that is out of reach may be well.
-      if (!standing.idle)
-        reports.push_back(bulletin_.lost(machine) ? CensusReport() : standing.census);
+      if (!launcher_status.idle)
+        reports.push_back(gossip_log_.lost(machine) ? MajorityReport() : launcher_status.census);
     }
-    const std::optional<Count> stranded = census_.judge(reports);
-    if (stranded && stranded->leaving == 0) standing_.stranded = stranded;
+    const std::optional<NodeCount> stranded = census_.judge(reports);
+    if (stranded && stranded->leaving == 0) launcher_status_.stranded = stranded;
     if (stranded) census_.release_those_leaving(share_.running());
     census_.take(share_.running());
   }
@@ -426,21 +437,21 @@ class Launcher::Parts {
   void close() {
     phase_ = Phase::closing;
     give_up_at_ = Clock::now() + kGrace;
-    bulletin_.finish();
+    gossip_log_.finish();
   }
 
-  Job job_;
-  Observer& observer_;
-  Layout layout_;
-  Scratch scratch_;
-  runtime::Mailbox mailbox_{scratch_.folder()};
-  runtime::SettingTexts files_;
+  JobSpec job_;
+  LauncherObserver& observer_;
+  JobLayout layout_;
+  ScratchFolder scratch_;
+  bootstrap::Mailbox mailbox_{scratch_.folder()};
+  config::SettingTexts files_;
   asio::io_context io_;
   asio::signal_set signals_{io_};
-  Share share_;
-  Bulletin bulletin_;
-  Census census_;
-  Standing standing_;
+  LocalProcesses share_;
+  GossipLog gossip_log_;
+  MajorityCheck census_;
+  LauncherStatus launcher_status_;
   Phase phase_ = Phase::gathering;
   Time give_up_at_;
   std::vector<std::pair<Duration, std::function<void()>>> postponed_;
@@ -453,10 +464,10 @@ class Launcher::Parts {
   bool children_ended_ = false;
 };
 
-Launcher::Launcher(const Job& job, Observer& observer) {
+Launcher::Launcher(const JobSpec& job, LauncherObserver& observer) {
   try {
     parts_ = std::make_unique<Parts>(job, observer);
-  } catch (const runtime::PortTaken&) {
+  } catch (const config::PortTaken&) {
     hand_over_to_earlier_launcher(job);
     throw;
   }
@@ -470,10 +481,10 @@ const std::vector<NodeId>& Launcher::nodes() const { return parts_->share().node
 const std::filesystem::path& Launcher::state() const { return parts_->share().state(); }
 bool Launcher::reports() const { return parts_->reports(); }
 bool Launcher::output_is_joined() const { return parts_->layout().tasks; }
-observe::Hosts Launcher::hosts() const { return runtime::host_names(parts_->layout().addresses); }
+observe::Hosts Launcher::hosts() const { return config::host_names(parts_->layout().addresses); }
 Ending Launcher::run() { return parts_->run(); }
 void Launcher::strike(const Fault& fault) { parts_->strike(fault); }
-void Launcher::publish(std::string line) { parts_->bulletin().publish(std::move(line)); }
+void Launcher::publish(std::string line) { parts_->gossip_log().publish(std::move(line)); }
 void Launcher::stop() { parts_->stop(); }
 
 const std::string& Launcher::machine_name(std::size_t machine) const {

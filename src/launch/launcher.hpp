@@ -5,15 +5,15 @@
 #include <functional>
 #include <memory>
 
+#include "bootstrap/mailbox.hpp"
 #include "grid/placement.hpp"
-#include "launch/job.hpp"
+#include "launch/job_spec.hpp"
 #include "launch/random_faults.hpp"
 #include "observe/wording.hpp"
-#include "runtime/mailbox.hpp"
 
 namespace gridcast::launch {
 
-struct Process {
+struct ProcessInfo {
   Rank rank = 0;
   NodeId node{};
   int start = 0;  // How many times this launcher had started the node before.
@@ -30,16 +30,17 @@ struct Exit {
   std::string describe() const;  // "exited with code 4", "was ended by SIGSEGV"
 };
 
-enum class Stream : std::uint8_t { out, error };
+enum class OutputStream : std::uint8_t { out, error };
 
 // Called from inside Launcher::run(), and free to call the launcher.
-class Observer {
+class LauncherObserver {
  public:
-  virtual ~Observer() = default;
-  virtual void started(const Process& /*process*/) {}
+  virtual ~LauncherObserver() = default;
+  virtual void started(const ProcessInfo& /*process*/) {}
   // One whole line, without its newline. All of a process's lines come before its end.
-  virtual void wrote(const Process& /*process*/, Stream /*stream*/, std::string_view /*line*/) {}
-  virtual void ended(const Process& /*process*/, const Exit& /*exit*/) {}
+  virtual void wrote(const ProcessInfo& /*process*/, OutputStream /*stream*/,
+                     std::string_view /*line*/) {}
+  virtual void ended(const ProcessInfo& /*process*/, const Exit& /*exit*/) {}
   // Just before any fault strikes, whichever machine its nodes are on.
   virtual void striking(const Fault& /*fault*/) {}
   // This machine's last process has ended. What is published now still reaches the others.
@@ -49,9 +50,9 @@ class Observer {
 };
 
 struct Ending {
-  int signal = 0;                           // That interrupted the launcher.
-  std::string never_came;                   // Why nothing was started, if so.
-  std::optional<runtime::StopOrder> order;  // That ended the job.
+  int signal = 0;                             // That interrupted the launcher.
+  std::string never_came;                     // Why nothing was started, if so.
+  std::optional<bootstrap::StopOrder> order;  // That ended the job.
   std::vector<std::string> lost;  // Silent at the end. What they published before was heard.
   std::string stranded;           // Why the job was ended, if it could never have gone on.
 
@@ -63,7 +64,7 @@ class Launcher {
  public:
   // Throws std::invalid_argument for a job that cannot run here. Nothing starts before run().
   // Throws HandedOver if this machine's earlier launcher has restarted its nodes instead.
-  Launcher(const Job& job, Observer& observer);
+  Launcher(const JobSpec& job, LauncherObserver& observer);
   ~Launcher();
 
   std::size_t machines() const;

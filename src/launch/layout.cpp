@@ -5,21 +5,21 @@
 #include <algorithm>
 #include <asio/ip/address.hpp>
 
+#include "config/quantities.hpp"
+#include "config/settings.hpp"
 #include "launch/hosts.hpp"
-#include "runtime/quantities.hpp"
-#include "runtime/settings.hpp"
 
 namespace gridcast::launch {
 namespace {
 
 using Hosts = std::vector<std::string>;
-using Wiring = std::vector<runtime::NodeAddress>;
+using Wiring = std::vector<config::NodeAddress>;
 
 constexpr std::size_t kFirstPort = 7100;
 
-Wiring read_wiring(const Job& job) {
+Wiring read_wiring(const JobSpec& job) {
   if (job.cluster.wiring.empty()) return {};
-  Wiring wiring = runtime::read_addresses(job.cluster.wiring);
+  Wiring wiring = config::read_addresses(job.cluster.wiring);
   if (wiring.size() == job.map.shape().size()) return wiring;
   throw std::invalid_argument(fmt::format("{} has {} addresses, and the {} needs one for each node",
                                           job.cluster.wiring.string(), wiring.size(),
@@ -27,10 +27,11 @@ Wiring read_wiring(const Job& job) {
 }
 
 // Empty for a job on this machine alone.
-Hosts find_hosts(const Cluster& cluster, const Wiring& wiring, const std::optional<Task>& task) {
+Hosts find_hosts(const Cluster& cluster, const Wiring& wiring,
+                 const std::optional<SchedulerTask>& task) {
   if (!cluster.hosts.empty()) return expand_hosts(cluster.hosts);
   Hosts hosts;
-  for (const runtime::NodeAddress& node : wiring) {
+  for (const config::NodeAddress& node : wiring) {
     if (std::ranges::count(hosts, node.main.host) == 0) hosts.push_back(node.main.host);
   }
   if (!hosts.empty()) return hosts;
@@ -45,12 +46,13 @@ Hosts find_hosts(const Cluster& cluster, const Wiring& wiring, const std::option
 std::size_t named_host(const Hosts& hosts, const std::string& name) {
   if (std::ranges::count(hosts, name) == 1) return std::ranges::find(hosts, name) - hosts.begin();
   const bool number = name.find_first_not_of("0123456789") == std::string::npos;
-  if (number && runtime::parse_count(name) < hosts.size()) return runtime::parse_count(name);
+  if (number && config::parse_count(name) < hosts.size()) return config::parse_count(name);
   throw std::invalid_argument(fmt::format(
       "--machine {} is neither one of the hosts nor a number below {}", name, hosts.size()));
 }
 
-std::size_t find_self(const Hosts& hosts, const Cluster& cluster, const std::optional<Task>& task) {
+std::size_t find_self(const Hosts& hosts, const Cluster& cluster,
+                      const std::optional<SchedulerTask>& task) {
   if (!cluster.machine.empty()) return named_host(hosts, cluster.machine);
   if (std::ranges::count_if(hosts, is_this_machine) != 1) {
     if (task) return task->number;
@@ -83,7 +85,7 @@ std::vector<Machine> list_machines(const Hosts& hosts, std::size_t count, std::s
 // Only one machine would fail to listen, and all the others would wait for it.
 void refuse_launchers_ports(const Wiring& wiring, const Hosts& hosts, std::size_t machines,
                             std::size_t first_port) {
-  for (const runtime::NodeAddress& node : wiring) {
+  for (const config::NodeAddress& node : wiring) {
     const std::size_t port = node.main.port;
     if (port < first_port || port >= first_port + machines) continue;
     if (hosts[(port - first_port) / (machines / hosts.size())] != node.main.host) continue;
@@ -95,7 +97,7 @@ void refuse_launchers_ports(const Wiring& wiring, const Hosts& hosts, std::size_
 
 // The machine of each rank. Nodes go where the settings place them, if that is on as many machines
 // as there are.
-std::vector<std::size_t> share_out(const Job& job, const Hosts& hosts, const Wiring& wiring,
+std::vector<std::size_t> share_out(const JobSpec& job, const Hosts& hosts, const Wiring& wiring,
                                    std::size_t machines, const Placement& wanted) {
   const Shape& shape = job.map.shape();
   const std::size_t ranks = shape.size() * job.ranks_per_node;
@@ -136,10 +138,10 @@ Placement by_host(const Hosts& hosts, std::size_t machines,
   return Placement(std::move(host_of_node));
 }
 
-runtime::Settings given_settings(const Job& job) {
-  runtime::SettingTexts texts = runtime::grid_texts(job.map, job.ranks_per_node);
+config::Settings given_settings(const JobSpec& job) {
+  config::SettingTexts texts = config::grid_texts(job.map, job.ranks_per_node);
   texts.insert(job.settings.begin(), job.settings.end());
-  return runtime::read_settings(texts);
+  return config::read_settings(texts);
 }
 
 bool on_loopback(const Machine& machine) {
@@ -148,14 +150,15 @@ bool on_loopback(const Machine& machine) {
 
 }  // namespace
 
-Layout::Layout(const Job& job) : addresses(read_wiring(job)) {
+JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   const std::size_t nodes = job.map.shape().size();
-  const std::optional<Task> task = job.cluster.machine.empty() ? this_task() : std::nullopt;
+  const std::optional<SchedulerTask> task =
+      job.cluster.machine.empty() ? this_task() : std::nullopt;
   tasks = task.has_value();
   Hosts hosts = find_hosts(job.cluster, addresses, task);
   if (hosts.empty()) {
     hosts = {"127.0.0.1"};
-    if (job.cluster.first_port == 0) addresses = runtime::loopback_addresses(nodes);
+    if (job.cluster.first_port == 0) addresses = config::loopback_addresses(nodes);
   }
 
   // Each launcher has a port of its own, and each host's nodes have the ports after all those.
@@ -163,12 +166,12 @@ Layout::Layout(const Job& job) : addresses(read_wiring(job)) {
   machines = list_machines(hosts, task ? task->count : hosts.size(), first_port);
   if (!job.cluster.wiring.empty())
     refuse_launchers_ports(addresses, hosts, machines.size(), first_port);
-  const runtime::Settings given = given_settings(job);
+  const config::Settings given = given_settings(job);
   job_name = given.job_name;
   if (job_name.empty()) {
     // Hosts count as they were written, since machines may resolve a name differently.
-    job_name = runtime::job_name_from(
-        fmt::format("{} {} {}", fmt::join(hosts, ","), first_port, addresses_text(addresses)));
+    job_name = config::job_name_from(fmt::format("{} {} {}", fmt::join(hosts, ","), first_port,
+                                                 config::addresses_text(addresses)));
   }
   self = find_self(hosts, job.cluster, task);
   listen_everywhere = on_loopback(machines[self]) && !std::ranges::all_of(machines, on_loopback);

@@ -1,9 +1,9 @@
-// Where everything in a job is. Every machine works out the same one from the same Job.
+// Where everything in a job is. Every machine works out the same one from the same JobSpec.
 #pragma once
 
+#include "config/addresses.hpp"
 #include "grid/placement.hpp"
-#include "launch/job.hpp"
-#include "runtime/addresses.hpp"
+#include "launch/job_spec.hpp"
 
 namespace gridcast::launch {
 
@@ -11,19 +11,19 @@ namespace gridcast::launch {
 // hold several.
 struct Machine {
   std::string name;
-  runtime::HostPort address;  // Numeric.
+  config::HostPort address;  // Numeric.
 };
 
-struct Layout {
+struct JobLayout {
   // Throws std::invalid_argument.
-  explicit Layout(const Job& job);
+  explicit JobLayout(const JobSpec& job);
 
   std::vector<Machine> machines;
   std::size_t self = 0;
   bool tasks = false;  // Slurm or mpirun started the launchers, and joins their output.
-  std::vector<runtime::NodeAddress> addresses;  // By NodeId.
-  std::vector<std::size_t> machine_of_node;     // That of its first rank.
-  std::vector<Rank> ranks;                      // This machine's, without those of dead nodes.
+  std::vector<config::NodeAddress> addresses;  // By NodeId.
+  std::vector<std::size_t> machine_of_node;    // That of its leader.
+  std::vector<Rank> ranks;                     // This machine's, without those of dead nodes.
   // What plans are made for. Unless the user gave it, each host is one of its machines, however
   // many tasks it has.
   Placement placement;

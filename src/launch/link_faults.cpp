@@ -5,9 +5,9 @@
 
 namespace gridcast::launch {
 
-using runtime::Impairment;
+using config::Impairment;
 
-LinkFaults::LinkFaults(AdminErrands& errands, std::function<bool(NodeId)> awake)
+LinkFaults::LinkFaults(AdminClient& errands, std::function<bool(NodeId)> awake)
     : errands_(errands), awake_(std::move(awake)) {}
 
 void LinkFaults::apply(const Fault& fault) {
@@ -39,7 +39,8 @@ void LinkFaults::set_cut(const Link& link, bool cut) {
 void LinkFaults::impair(Link link, const Fault& fault) {
   if (fault.kind == FaultKind::heal && !impaired_.contains(link)) return;
   auto& [lasting, stalled_until] = impaired_[link];
-  const auto share = static_cast<std::uint32_t>(std::lround(fault.share * Impairment::kWhole));
+  const auto share =
+      static_cast<std::uint32_t>(std::lround(fault.share * config::Impairment::kWhole));
   if (fault.kind == FaultKind::heal) lasting = {};
   if (fault.kind == FaultKind::corrupt) lasting.damaged = share;
   if (fault.kind == FaultKind::slow) lasting.bandwidth = share;
@@ -50,40 +51,40 @@ void LinkFaults::impair(Link link, const Fault& fault) {
   untold_.insert({{link.first, Topic::impairment, link}, {link.second, Topic::impairment, link}});
 }
 
-Impairment LinkFaults::impairment_now(const Link& link) const {
+config::Impairment LinkFaults::impairment_now(const Link& link) const {
   auto [impairment, stalled_until] = impaired_.at(link);
   impairment.link = link;
   impairment.stall = std::max(Duration(), stalled_until - Time::clock::now());
   return impairment;
 }
 
-runtime::SettingTexts LinkFaults::at_start(NodeId node) {
+config::SettingTexts LinkFaults::at_start(NodeId node) {
   std::erase_if(untold_, [&](const Untold& untold) { return untold.node == node; });
   const auto own = [&](const Link& link) { return link.first == node || link.second == node; };
   std::vector<Link> cuts;
   std::ranges::copy_if(cut_, std::back_inserter(cuts), own);
-  std::vector<Impairment> impairments;
+  std::vector<config::Impairment> impairments;
   for (const auto& [link, impaired] : impaired_) {
     if (own(link)) impairments.push_back(impairment_now(link));
   }
-  runtime::SettingTexts texts;
-  if (!cuts.empty()) texts["silent-cut"] = runtime::links_text(cuts, '>');
-  if (!impairments.empty()) texts["impair"] = runtime::impairments_text(impairments);
+  config::SettingTexts texts;
+  if (!cuts.empty()) texts["silent-cut"] = config::links_text(cuts, '>');
+  if (!impairments.empty()) texts["impair"] = config::impairments_text(impairments);
   return texts;
 }
 
-runtime::AdminRequest LinkFaults::request_for(const Untold& untold) const {
+bootstrap::AdminRequest LinkFaults::request_for(const Untold& untold) const {
   const Link& link = untold.link;
-  if (untold.topic == Topic::reset) return runtime::ResetLink{link};
+  if (untold.topic == Topic::reset) return bootstrap::ResetLink{link};
   if (untold.topic == Topic::impairment) return impairment_now(link);
-  return runtime::SilentCut{link.first, link.second, cut_.contains(link)};
+  return bootstrap::SilentCut{link.first, link.second, cut_.contains(link)};
 }
 
 // A fault that strikes during an errand marks its nodes as untold again, so the last word wins.
 void LinkFaults::tell() {
   if (telling_) return;
   std::vector<Untold> told;
-  std::vector<runtime::AdminQuestion> questions;
+  std::vector<bootstrap::AdminQuestion> questions;
   std::erase_if(untold_, [&](const Untold& untold) {
     if (!awake_(untold.node)) return false;
     told.push_back(untold);
@@ -93,7 +94,7 @@ void LinkFaults::tell() {
   if (questions.empty()) return;
 
   telling_ = true;
-  errands_.ask(questions, [this, told](const std::vector<runtime::AdminReply>& replies) {
+  errands_.ask(questions, [this, told](const std::vector<bootstrap::AdminReply>& replies) {
     telling_ = false;
     for (std::size_t at = 0; at < told.size(); ++at) {
       // A reset whose answer was lost may have happened, and must not happen twice.

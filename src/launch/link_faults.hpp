@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "launch/admin_errands.hpp"
+#include "launch/admin_client.hpp"
 #include "launch/fault.hpp"
 
 namespace gridcast::launch {
@@ -11,11 +11,11 @@ namespace gridcast::launch {
 class LinkFaults {
  public:
   // `awake` says whether a node runs here, and is not paused.
-  LinkFaults(AdminErrands& errands, std::function<bool(NodeId)> awake);
+  LinkFaults(AdminClient& errands, std::function<bool(NodeId)> awake);
 
   void apply(const Fault& fault);
   // The settings that tell a node, which is about to start, how its links are.
-  runtime::SettingTexts at_start(NodeId node);
+  config::SettingTexts at_start(NodeId node);
   // Tries again to tell nodes that were paused, or did not answer.
   void tell();
 
@@ -31,16 +31,16 @@ class LinkFaults {
     }
   };
   struct Impaired {
-    runtime::Impairment lasting;
+    config::Impairment lasting;
     Time stalled_until;
   };
 
   void set_cut(const Link& link, bool cut);
   void impair(Link link, const Fault& fault);
-  runtime::Impairment impairment_now(const Link& link) const;
-  runtime::AdminRequest request_for(const Untold& untold) const;
+  config::Impairment impairment_now(const Link& link) const;
+  bootstrap::AdminRequest request_for(const Untold& untold) const;
 
-  AdminErrands& errands_;
+  AdminClient& errands_;
   std::function<bool(NodeId)> awake_;
   std::set<Link> cut_;
   std::map<Link, Impaired> impaired_;  // By link, with the lower node first.

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "launch/directions.hpp"
+#include "launch/job_locator.hpp"
 #include "launch/layout.hpp"
 #include "launch/scratch.hpp"
 #include "observe/wording.hpp"
@@ -19,8 +19,8 @@ constexpr std::string_view kRequest = "restart";
 constexpr std::string_view kAnswer = "restarted";
 
 // The key is no part of it, since the user's file may have been replaced since the job began.
-std::string identity(const Job& job) {
-  const Layout layout(job);
+std::string identity(const JobSpec& job) {
+  const JobLayout layout(job);
   return fmt::format("{} {} {} {} {}", layout.job_name, layout.self, job.map.shape().describe(),
                      job.terms,
                      job.terms.empty() ? fmt::to_string(fmt::join(job.program, " ")) : "");
@@ -28,25 +28,25 @@ std::string identity(const Job& job) {
 
 }  // namespace
 
-void accept_reruns(const Job& job, const runtime::Mailbox& mailbox) {
+void accept_reruns(const JobSpec& job, const bootstrap::Mailbox& mailbox) {
   mailbox.leave(kIdentity, identity(job));
 }
 
-void answer_reruns(const runtime::Mailbox& mailbox,
+void answer_reruns(const bootstrap::Mailbox& mailbox,
                    const std::function<std::vector<NodeId>()>& restart) {
   if (!mailbox.take(kRequest)) return;
   const std::vector<NodeId> nodes = restart();
   mailbox.leave(kAnswer, nodes.empty() ? "" : observe::listed_nodes(nodes));
 }
 
-void hand_over_to_earlier_launcher(const Job& job) {
+void hand_over_to_earlier_launcher(const JobSpec& job) {
   if (job.cluster.key_file.empty()) return;  // A job on one machine ends with its ranks.
   const std::string own = identity(job);
   for (const std::filesystem::path& folder : running_launchers()) {
-    const runtime::Mailbox earlier(folder);
+    const bootstrap::Mailbox earlier(folder);
     if (earlier.read(kIdentity) != own || !earlier.leave(kRequest)) continue;
     const Time latest = std::chrono::steady_clock::now() + 10s;
-    while (Scratch::in_use(folder) && std::chrono::steady_clock::now() < latest) {
+    while (ScratchFolder::in_use(folder) && std::chrono::steady_clock::now() < latest) {
       std::this_thread::sleep_for(20ms);
       const std::optional<std::string> nodes = earlier.take(kAnswer);
       if (!nodes) continue;

@@ -5,8 +5,8 @@
 #include <functional>
 #include <stdexcept>
 
-#include "launch/job.hpp"
-#include "runtime/mailbox.hpp"
+#include "bootstrap/mailbox.hpp"
+#include "launch/job_spec.hpp"
 
 namespace gridcast::launch {
 
@@ -16,13 +16,13 @@ struct HandedOver : std::runtime_error {
 };
 
 // Lets a later launcher of the same job and command find this one.
-void accept_reruns(const Job& job, const runtime::Mailbox& mailbox);
+void accept_reruns(const JobSpec& job, const bootstrap::Mailbox& mailbox);
 // Calls `restart` if one has asked. It returns the nodes that it has restarted.
-void answer_reruns(const runtime::Mailbox& mailbox,
+void answer_reruns(const bootstrap::Mailbox& mailbox,
                    const std::function<std::vector<NodeId>()>& restart);
 
 // Throws HandedOver, or std::invalid_argument if no node needed it. Returns if there is no such
 // launcher, or it ends meanwhile.
-void hand_over_to_earlier_launcher(const Job& job);
+void hand_over_to_earlier_launcher(const JobSpec& job);
 
 }  // namespace gridcast::launch

@@ -11,24 +11,24 @@
 #include <cstring>
 #include <thread>
 
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
 
 namespace gridcast::launch {
 namespace {
 
-runtime::Descriptor open_folder(const std::filesystem::path& folder) {
-  return runtime::Descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+os::Descriptor open_folder(const std::filesystem::path& folder) {
+  return os::Descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
 }
 
 }  // namespace
 
 // Where the file system has no locks, any folder that exists counts as in use.
-bool Scratch::in_use(const std::filesystem::path& folder) {
-  const runtime::Descriptor opened = open_folder(folder);
+bool ScratchFolder::in_use(const std::filesystem::path& folder) {
+  const os::Descriptor opened = open_folder(folder);
   return opened && ::flock(opened.get(), LOCK_SH | LOCK_NB) != 0;
 }
 
-Scratch::Scratch(std::size_t groups) {
+ScratchFolder::ScratchFolder(std::size_t groups) {
   const char* parent = std::getenv("TMPDIR");
   std::string folder =
       std::filesystem::absolute(parent != nullptr && *parent != '\0' ? parent : "/tmp") /
@@ -53,14 +53,14 @@ Scratch::Scratch(std::size_t groups) {
   ::close(ends[0]);
 }
 
-Scratch::~Scratch() {
+ScratchFolder::~ScratchFolder() {
   ::close(lifeline_);
   while (::waitpid(watcher_, nullptr, 0) < 0 && errno == EINTR) {
   }
   ::munmap(groups_.data(), groups_.size_bytes());
 }
 
-void Scratch::watch(int lifeline) {
+void ScratchFolder::watch(int lifeline) {
   // Whatever ends the launcher, by its group or by its name, must miss this process.
   ::prctl(PR_SET_NAME, "scratch-watcher");
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, SIG_IGN);

@@ -5,16 +5,16 @@
 #include <filesystem>
 #include <span>
 
-#include "runtime/descriptor.hpp"
+#include "os/descriptor.hpp"
 
 namespace gridcast::launch {
 
-class Scratch {
+class ScratchFolder {
  public:
-  explicit Scratch(std::size_t groups);
-  Scratch(const Scratch&) = delete;
-  Scratch& operator=(const Scratch&) = delete;
-  ~Scratch();
+  explicit ScratchFolder(std::size_t groups);
+  ScratchFolder(const ScratchFolder&) = delete;
+  ScratchFolder& operator=(const ScratchFolder&) = delete;
+  ~ScratchFolder();
 
   // Whether the process that made `folder` still runs. A machine that crashes leaves it behind.
   static bool in_use(const std::filesystem::path& folder);
@@ -27,7 +27,7 @@ class Scratch {
   [[noreturn]] void watch(int lifeline);
 
   std::filesystem::path folder_;
-  runtime::Descriptor lock_;
+  os::Descriptor lock_;
   std::span<int> groups_;
   int lifeline_ = -1;
   int watcher_ = 0;

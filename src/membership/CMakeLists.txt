@@ -1,1 +1,1 @@
-gridcast_layer(membership USES gridcast_fabric)
+gridcast_layer(membership USES base grid fabric)

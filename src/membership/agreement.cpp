@@ -15,7 +15,7 @@ void append(std::vector<T>& all, const std::vector<T>& more) {
   all.insert(all.end(), more.begin(), more.end());
 }
 
-void merge(Findings& all, Findings more, Ledger& ledger) {
+void merge(Findings& all, Findings more, OpenCollectives& collectives) {
   append(all.members, more.members);
   append(all.joiners, more.joiners);
   append(all.links, more.links);
@@ -24,20 +24,20 @@ void merge(Findings& all, Findings more, Ledger& ledger) {
       (!all.highest_vote || all.highest_vote->ballot < more.highest_vote->ballot)) {
     all.highest_vote = std::move(more.highest_vote);
   }
-  all.ledger = ledger.merge(all.ledger, more.ledger);
+  all.collectives = collectives.merge(all.collectives, more.collectives);
 }
 
 }  // namespace
 
 Agreement::Agreement(const Map& first_map, const Placement& placement, NodeId self,
                      const Timeouts& timeouts, std::uint64_t nonce, fabric::Router& router,
-                     Ledger& ledger, Witness& witness)
+                     OpenCollectives& collectives, EventSink& event_sink)
     : self_(self),
       timeouts_(timeouts),
       nonce_(nonce),
       router_(router),
-      ledger_(ledger),
-      witness_(witness),
+      collectives_(collectives),
+      event_sink_(event_sink),
       first_map_(first_map),
       map_(first_map),
       neighbours_(map_, placement, self, timeouts, nonce, router),
@@ -54,7 +54,7 @@ void Agreement::on_arrival(const fabric::Arrival& arrival) {
     neighbours_.on_probe(packet);
   } else if (neighbours_.on_message(arrival.from, packet)) {
     take_link_news();
-    auto message = fabric::decode<Message>(packet.payload.bytes());
+    auto message = base::decode<Message>(packet.payload.bytes());
     if (message && fits(*message, map_.shape())) {
       on_message(arrival.from, std::move(*message));
     } else {
@@ -68,31 +68,31 @@ void Agreement::advance() {
   if (ended_) return;
   neighbours_.advance();
   take_link_news();
-  if (standing_ == Standing::joiner && settled_in()) seek_admission();
+  if (member_state_ == MemberState::joiner && settled_in()) seek_admission();
   if (std::vector<NodeId> answers = roll_call_.take_news(); !answers.empty()) {
     neighbours_.flood(RollAnswers{epoch(), std::move(answers)}, std::nullopt);
   }
   if (wave_) step();
-  if (isolation_ && standing_ == Standing::member) watch_isolation();
+  if (isolation_ && member_state_ == MemberState::member) watch_isolation();
 }
 
 void Agreement::watch_isolation() {
   const Duration waited = neighbours_.awake() - isolation_->since;
   if (waited >= timeouts_.isolation) return retire(Error::isolated);
   if (waited < kAnnounceAfter || std::exchange(isolation_->announced, true)) return;
-  witness_.observe({Point::no_majority, epoch(), index(self_), isolation_->in_reach,
-                    static_cast<std::uint32_t>(map_.live_count())});
+  event_sink_.observe({EventKind::no_majority, epoch(), index(self_), isolation_->in_reach,
+                       static_cast<std::uint32_t>(map_.live_count())});
 }
 
 void Agreement::take_link_news() {
-  if (!neighbours_.take_stirred()) return;
+  if (!neighbours_.take_changed()) return;
   while (const auto news = neighbours_.next_news()) {
     if (news->changed) on_link_news(*news);
     if (!news->slowed) continue;
     if (const LinkHealth health = neighbours_.health(news->link); health > LinkHealth::silent) {
-      witness_.observe({Point::link_distrusted, epoch(),
-                        index(*map_.shape().neighbour(self_, news->link)), 0,
-                        static_cast<std::uint32_t>(health)});
+      event_sink_.observe({EventKind::link_distrusted, epoch(),
+                           index(*map_.shape().neighbour(self_, news->link)), 0,
+                           static_cast<std::uint32_t>(health)});
     }
     keep_map_true();
   }
@@ -101,7 +101,7 @@ void Agreement::take_link_news() {
 
 // Asks for a new map at once if this one expects more of a link or of the port than it can give.
 void Agreement::keep_map_true() {
-  if (standing_ != Standing::member) return;
+  if (member_state_ != MemberState::member) return;
   for (const Direction link : kDirections) {
     const std::optional<NodeId> neighbour = map_.across(self_, link);
     if (!neighbour) continue;
@@ -155,19 +155,19 @@ Time Agreement::answer_roll() {
 void Agreement::on_link_news(const LinkWatch::News& news) {
   const NodeId neighbour = *map_.shape().neighbour(self_, news.link);
   if (news.fell) {
-    witness_.observe({Point::link_down, epoch(), index(neighbour), 0,
-                      static_cast<std::uint32_t>(neighbours_.health(news.link))});
+    event_sink_.observe({EventKind::link_down, epoch(), index(neighbour), 0,
+                         static_cast<std::uint32_t>(neighbours_.health(news.link))});
   }
-  if (news.up) witness_.observe({Point::link_up, epoch(), index(neighbour)});
+  if (news.up) event_sink_.observe({EventKind::link_up, epoch(), index(neighbour)});
   asked_to_admit_.erase(news.link);
   join_requests_.erase(news.link);
-  if (standing_ == Standing::retired || ended_) return;
+  if (member_state_ == MemberState::retired || ended_) return;
   // This goes first, so that no neighbour hears of a wave before the map that it follows.
   if (news.up && last_) neighbours_.send(news.link, *last_);
   if (const std::set<NodeId>& answered = roll_call_.answered(); news.up && !answered.empty()) {
     neighbours_.send(news.link, RollAnswers{epoch(), {answered.begin(), answered.end()}});
   }
-  if (wave_ || (standing_ == Standing::member && news.fell && map_.across(self_, news.link)))
+  if (wave_ || (member_state_ == MemberState::member && news.fell && map_.across(self_, news.link)))
     lead();
 }
 
@@ -182,7 +182,7 @@ void Agreement::on_message(Direction from, Message message) {
     if (answers->last_map == epoch()) roll_call_.hear(answers->nodes, neighbours_.awake());
   } else {
     say_farewell();
-    ledger_.job_ended();
+    collectives_.job_ended();
   }
 }
 
@@ -207,15 +207,15 @@ void Agreement::on_wave(Direction from, WaveMessage message) {
 void Agreement::on_findings(Direction from, Findings findings) {
   if (wave_->phase != Phase::surveying || wave_->awaited.erase(from) == 0) return;
   wave_->children.insert(from);
-  merge(wave_->findings, std::move(findings), ledger_);
+  merge(wave_->findings, std::move(findings), collectives_);
 }
 
 void Agreement::recover() {
-  if (!wave_ && standing_ != Standing::retired && !ended_) lead();
+  if (!wave_ && member_state_ != MemberState::retired && !ended_) lead();
 }
 
 void Agreement::consider_returns(bool is_between_collectives) {
-  if (standing_ != Standing::member || wave_) return;
+  if (member_state_ != MemberState::member || wave_) return;
   const bool port_has_healed =
       !map_.rates().all_full() && neighbours_.port_share() > map_.rates().of(self_);
   if (join_requests_.empty() && !port_has_healed && !has_healed(Direction::east) &&
@@ -234,16 +234,16 @@ void Agreement::enter(Ballot ballot, std::optional<Direction> parent) {
   highest_round_ = std::max(highest_round_, ballot.round);
   wave_ = Wave{ballot, parent};
   if (parent) wave_->heard.insert(*parent);
-  if (standing_ == Standing::member) ledger_.freeze();
+  if (member_state_ == MemberState::member) collectives_.freeze();
   if (!first) return;
   router_.close();
-  announce(Point::frozen);
+  announce(EventKind::frozen);
 }
 
 // A new process gives its links a moment to come up, or its first map would lack them.
 bool Agreement::settled_in() const {
   const Duration patience = last_ ? timeouts_.suspicion / 4 : timeouts_.suspicion;
-  return standing_ != Standing::joiner || neighbours_.awake() - joining_since_ >= patience ||
+  return member_state_ != MemberState::joiner || neighbours_.awake() - joining_since_ >= patience ||
          std::ranges::all_of(kDirections, [&](Direction link) {
            const auto neighbour = first_map_.across(self_, link);
            if (!neighbour || map_.is_cut(self_, link) || neighbours_.up(link)) return true;
@@ -260,7 +260,7 @@ void Agreement::step() {
 
   wave_->phase = Phase::accepted;
   if (wave_->parent) return send_wave(*wave_->parent, Accepted{});
-  announce(Point::decided);
+  announce(EventKind::decided);
   const Decision chosen = vote_->decision;
   install(chosen, std::nullopt);
   if (wave_) step();
@@ -277,9 +277,9 @@ void Agreement::spread_survey() {
 
 void Agreement::report() {
   Findings own{.highest_vote = vote_};
-  if (standing_ == Standing::member) {
+  if (member_state_ == MemberState::member) {
     own.members = {self_};
-    own.ledger = ledger_.report();
+    own.collectives = collectives_.report();
   } else {
     own.joiners = {self_};
     answered_as_joiner_.insert(wave_->ballot);
@@ -290,8 +290,8 @@ void Agreement::report() {
     if (found.state != LinkState::up || found.share < Share::full) own.links.push_back(found);
   }
   if (neighbours_.port_share() < Share::full) own.slow_ports[self_] = neighbours_.port_share();
-  merge(wave_->findings, std::move(own), ledger_);
-  announce(Point::reported);
+  merge(wave_->findings, std::move(own), collectives_);
+  announce(EventKind::reported);
   if (wave_->parent) {
     wave_->phase = Phase::reported;
     send_wave(*wave_->parent, std::move(wave_->findings));
@@ -338,7 +338,7 @@ void Agreement::announce_silent_nodes() {
   for (const auto& [node, since] : missing_since_) {
     if (is_minority && !map_.shape().direction(self_, node)) continue;
     if (neighbours_.awake() - since >= kAnnounceAfter && announced_silent_.insert(node).second) {
-      witness_.observe({Point::waits_for_node, epoch(), index(node)});
+      event_sink_.observe({EventKind::waits_for_node, epoch(), index(node)});
     }
   }
 }
@@ -358,9 +358,9 @@ void Agreement::try_to_propose() {
   } else {
     decision = next_map(map_, epoch(), findings);
     decision.origin = wave_->ballot;
-    decision.verdicts = ledger_.judge(findings.ledger, !decision.admitted.empty());
+    decision.verdicts = collectives_.judge(findings.collectives, !decision.admitted.empty());
   }
-  announce(Point::proposed);
+  announce(EventKind::proposed);
   accept(decision);
 }
 
@@ -370,7 +370,7 @@ void Agreement::accept(const Decision& decision) {
   isolation_.reset();
   wave_->phase = Phase::accepting;
   wave_->awaited = wave_->children;
-  announce(Point::accepted);
+  announce(EventKind::accepted);
   for (const Direction child : wave_->children) send_wave(child, Proposal{decision});
 }
 
@@ -393,49 +393,50 @@ void Agreement::install(const Decision& decision, std::optional<Direction> from)
   return_waits_since_.reset();
   neighbours_.on_new_map();
   roll_call_.on_new_map(map_);
-  witness_.observe({Point::installed, epoch(), index(decision.origin.leader), map_.live_count()});
+  event_sink_.observe(
+      {EventKind::installed, epoch(), index(decision.origin.leader), map_.live_count()});
   neighbours_.flood(decision, from);
-  take_standing(decision, is_next);
+  take_member_state(decision, is_next);
   // The decision may be older than what this node has seen of its links.
   keep_map_true();
 }
 
-void Agreement::take_standing(const Decision& decision, bool is_next) {
+void Agreement::take_member_state(const Decision& decision, bool is_next) {
   const auto admits = [&](NodeId node) {
     return map_.live(node) &&
            (decision.epoch == Epoch{1} || std::ranges::binary_search(decision.admitted, node));
   };
   router_.open(decision.epoch);
-  if (standing_ == Standing::member && (!is_next || !map_.live(self_) || admits(self_))) {
+  if (member_state_ == MemberState::member && (!is_next || !map_.live(self_) || admits(self_))) {
     return retire();
   }
-  if (standing_ == Standing::joiner) {
+  if (member_state_ == MemberState::joiner) {
     const bool answered = answered_as_joiner_.contains(decision.origin);
     answered_as_joiner_.clear();
     if (!admits(self_) || !answered) return router_.close();
-    standing_ = Standing::member;
-    announce(Point::admitted);
+    member_state_ = MemberState::member;
+    announce(EventKind::admitted);
   }
   for (const Direction link : kDirections) {
     const auto neighbour = map_.shape().neighbour(self_, link);
     if (neighbour && admits(*neighbour)) neighbours_.forgive(link);
   }
-  ledger_.install(decision, map_);
+  collectives_.install(decision, map_);
 }
 
 void Agreement::retire(Error why) {
-  if (standing_ == Standing::retired) return;
-  standing_ = Standing::retired;
+  if (member_state_ == MemberState::retired) return;
+  member_state_ = MemberState::retired;
   wave_.reset();
   router_.close();
-  announce(why == Error::isolated ? Point::isolated : Point::evicted);
+  announce(why == Error::isolated ? EventKind::isolated : EventKind::evicted);
   neighbours_.set_retired(true);
-  ledger_.evict(why);
+  collectives_.evict(why);
 }
 
 // The highest round is kept, so that this process never uses one ballot twice.
 void Agreement::rejoin() {
-  standing_ = Standing::joiner;
+  member_state_ = MemberState::joiner;
   joining_since_ = neighbours_.awake();
   answered_as_joiner_.clear();
   missing_since_.clear();
@@ -459,15 +460,15 @@ void Agreement::send_wave(Direction to, decltype(WaveMessage::body) body) {
   neighbours_.send(to, WaveMessage{epoch(), wave_->ballot, std::move(body)});
 }
 
-void Agreement::announce(Point point) {
+void Agreement::announce(EventKind kind) {
   const Ballot ballot = wave_ ? wave_->ballot : Ballot{.leader = self_};
-  witness_.observe({point, epoch(), index(ballot.leader), ballot.round});
+  event_sink_.observe({kind, epoch(), index(ballot.leader), ballot.round});
 }
 
-void Agreement::list_working_set(fabric::WorkingSet& set) const {
+void Agreement::list_working_set(base::WorkingSet& set) const {
   set.add(map_);
   neighbours_.list_working_set(set);
-  set.add(standing_, return_waits_since_);
+  set.add(member_state_, return_waits_since_);
 }
 
 }  // namespace gridcast::membership

@@ -12,13 +12,13 @@
 #include <set>
 
 #include "membership/event.hpp"
-#include "membership/ledger.hpp"
 #include "membership/neighbours.hpp"
+#include "membership/open_collectives.hpp"
 #include "membership/roll_call.hpp"
 
 namespace gridcast::membership {
 
-enum class Standing : std::uint8_t {
+enum class MemberState : std::uint8_t {
   joiner,   // It carries waves and may start one, but has no vote.
   member,   // The last map holds this incarnation.
   retired,  // Evicted or isolated, or it has left.
@@ -27,7 +27,8 @@ enum class Standing : std::uint8_t {
 class Agreement {
  public:
   Agreement(const Map& first_map, const Placement& placement, NodeId self, const Timeouts& timeouts,
-            std::uint64_t nonce, fabric::Router& router, Ledger& ledger, Witness& witness);
+            std::uint64_t nonce, fabric::Router& router, OpenCollectives& collectives,
+            EventSink& event_sink);
 
   void set_time(Time now) { neighbours_.set_time(now); }
   void on_arrival(const fabric::Arrival& arrival);
@@ -44,7 +45,7 @@ class Agreement {
   void rejoin();
   void say_farewell();
 
-  Standing standing() const { return standing_; }
+  MemberState member_state() const { return member_state_; }
   bool recovering() const { return wave_.has_value(); }
   bool lacks_majority() const { return isolation_.has_value(); }
   Epoch epoch() const { return last_ ? last_->epoch : Epoch{}; }
@@ -52,7 +53,7 @@ class Agreement {
   const Neighbours& neighbours() const { return neighbours_; }
   // Nodes that the latest stalled wave waited for.
   std::vector<NodeId> missing() const;
-  void list_working_set(fabric::WorkingSet& set) const;
+  void list_working_set(base::WorkingSet& set) const;
 
  private:
   enum class Phase : std::uint8_t { held, surveying, reported, stalled, accepting, accepted };
@@ -98,23 +99,23 @@ class Agreement {
   void watch_isolation();
   void accept(const Decision& decision);
   void install(const Decision& decision, std::optional<Direction> from);
-  void take_standing(const Decision& decision, bool is_next);
+  void take_member_state(const Decision& decision, bool is_next);
 
   void send_wave(Direction to, decltype(WaveMessage::body) body);
-  void announce(Point point);
+  void announce(EventKind kind);
 
   NodeId self_;
   Timeouts timeouts_;
   std::uint64_t nonce_;
   fabric::Router& router_;
-  Ledger& ledger_;
-  Witness& witness_;
+  OpenCollectives& collectives_;
+  EventSink& event_sink_;
   Map first_map_;
   Map map_;
   Neighbours neighbours_;
   RollCall roll_call_;
 
-  Standing standing_ = Standing::joiner;
+  MemberState member_state_ = MemberState::joiner;
   Time joining_since_;
   std::set<Ballot> answered_as_joiner_;
   std::optional<Decision> last_;

@@ -9,7 +9,7 @@
 namespace gridcast::membership {
 
 // Each is announced after the node's state has changed and before it has told anyone.
-enum class Point : std::uint8_t {
+enum class EventKind : std::uint8_t {
   // Of a collective. `subject` is the communicator, and `number` the sequence.
   started,    // All the node's ranks have called. `detail` is the Collective.
   resumed,    // It goes on under a new map, from where its streams stood.
@@ -39,23 +39,23 @@ enum class Point : std::uint8_t {
   waits_for_node,  // `subject` is silent, and may not be left out. Only a leader says so.
 };
 
-inline constexpr std::array<std::string_view, 23> kPointNames = {
+inline constexpr std::array<std::string_view, 23> kEventNames = {
     "started",   "resumed",     "matched",  "borrowed",  "delivered",       "prepared",
     "committed", "failed",      "link_up",  "link_down", "link_distrusted", "frozen",
     "reported",  "proposed",    "accepted", "decided",   "installed",       "admitted",
     "evicted",   "no_majority", "isolated", "leaving",   "waits_for_node"};
 
 struct Event {
-  Point point{};
+  EventKind kind{};
   Epoch epoch{};
   std::uint64_t subject = 0;
   std::uint64_t number = 0;
   std::uint32_t detail = 0;
 };
 
-class Witness {
+class EventSink {
  public:
-  virtual ~Witness() = default;
+  virtual ~EventSink() = default;
   virtual void observe(const Event& event) = 0;
 };
 

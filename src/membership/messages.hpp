@@ -4,12 +4,12 @@
 #include <compare>
 #include <variant>
 
-#include "fabric/codec.hpp"
+#include "base/codec.hpp"
 #include "grid/map.hpp"
 
 namespace gridcast::membership {
 
-using fabric::Bytes;
+using base::Bytes;
 
 // The random nonce comes before the leader's number, so that of many waves that start at once, most
 // are put out within a few hops.
@@ -30,7 +30,7 @@ struct Decision {
   std::vector<Link> cuts;
   Rates rates;
   std::vector<NodeId> admitted;  // Ascending. Empty in the first map, which admits all.
-  Bytes verdicts;
+  base::Bytes verdicts;
 
   auto fields() { return std::tie(epoch, origin, dead, cuts, rates, admitted, verdicts); }
 };
@@ -65,9 +65,9 @@ struct Findings {
   std::vector<LinkReport> links;  // Those that are not up, or not at their full rate.
   std::map<NodeId, Share> slow_ports;
   std::optional<Vote> highest_vote;
-  Bytes ledger;
+  base::Bytes collectives;
 
-  auto fields() { return std::tie(members, joiners, links, slow_ports, highest_vote, ledger); }
+  auto fields() { return std::tie(members, joiners, links, slow_ports, highest_vote, collectives); }
 };
 
 // Paxos's first phase floods out, and its answers gather along the tree that the flood made.

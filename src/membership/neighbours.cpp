@@ -29,7 +29,7 @@ void Neighbours::advance() {
   const bool beats = now >= next_beat_;
   const bool ticks = now >= next_tick_;
   if (!beats && !ticks) return;
-  stirred_ = true;
+  changed_ = true;
   if (beats) next_beat_ = now + timeouts_.heartbeat;
   if (ticks) next_tick_ = kNever;
   if (beats) {
@@ -63,19 +63,19 @@ void Neighbours::on_new_map() {
 }
 
 void Neighbours::on_change(Direction link, fabric::LinkChange change) {
-  stirred_ = true;
+  changed_ = true;
   if (auto& watch = watches_[index(link)]) watch->on_change(change, awake_);
 }
 
 void Neighbours::on_hello(Direction link, const fabric::Label& hello) {
-  stirred_ = true;
+  changed_ = true;
   if (auto& watch = watches_[index(link)]) watch->on_hello(std::bit_cast<Hello>(hello), awake_);
 }
 
 void Neighbours::on_probe(const fabric::Packet& probe) {
-  stirred_ = true;
+  changed_ = true;
   const std::optional<Direction> link = shape_.direction(self_, probe.source);
-  const std::optional<Probe> decoded = fabric::decode<Probe>(probe.payload.bytes());
+  const std::optional<Probe> decoded = base::decode<Probe>(probe.payload.bytes());
   if (const auto* backlog = decoded ? std::get_if<BacklogBetweenMachines>(&*decoded) : nullptr) {
     return machine_.on_backlog(*backlog, awake_);
   }
@@ -84,7 +84,7 @@ void Neighbours::on_probe(const fabric::Packet& probe) {
 }
 
 bool Neighbours::on_message(Direction link, const fabric::Packet& message) {
-  stirred_ = true;
+  changed_ = true;
   auto& watch = watches_[index(link)];
   return watch && watch->on_message(message, awake_);
 }
@@ -97,11 +97,11 @@ std::optional<LinkWatch::News> Neighbours::next_news() {
 }
 
 void Neighbours::send(Direction to, const Message& message) {
-  if (up(to)) send_bytes(to, fabric::Payload::copy(fabric::encode(message)));
+  if (up(to)) send_bytes(to, fabric::Payload::copy(base::encode(message)));
 }
 
 void Neighbours::flood(const Message& message, std::optional<Direction> except) {
-  const auto payload = fabric::Payload::copy(fabric::encode(message));
+  const auto payload = fabric::Payload::copy(base::encode(message));
   for (const Direction link : up_links()) {
     if (link != except) send_bytes(link, payload);
   }
@@ -146,7 +146,7 @@ Duration Neighbours::silent_for(Direction link) const {
 }
 
 void Neighbours::set_retired(bool retired) {
-  stirred_ = true;
+  changed_ = true;
   for (auto& watch : watches_) {
     if (watch) watch->set_retired(retired, awake_);
   }

@@ -34,7 +34,7 @@ class Neighbours {
   // Returns whether the message is to be heeded.
   bool on_message(Direction link, const fabric::Packet& message);
   // False if there can have been no news since it was last asked.
-  bool take_stirred() { return std::exchange(stirred_, false); }
+  bool take_changed() { return std::exchange(changed_, false); }
   std::optional<LinkWatch::News> next_news();
   // Whether the port's share has been lowered since this was last asked.
   bool take_port_slowed() { return std::exchange(port_slowed_, false); }
@@ -60,7 +60,7 @@ class Neighbours {
   Duration silent_for(Direction link) const;
   void set_retired(bool retired);
   void forgive(Direction link);
-  void list_working_set(fabric::WorkingSet& set) const { set.add(shape_, stirred_); }
+  void list_working_set(base::WorkingSet& set) const { set.add(shape_, changed_); }
 
  private:
   void send_bytes(Direction to, fabric::Payload payload);
@@ -73,7 +73,7 @@ class Neighbours {
   Time awake_;
   Time next_beat_;
   Time next_tick_ = kNever;
-  bool stirred_ = false;
+  bool changed_ = false;
   PortWatch port_;
   bool port_slowed_ = false;
   std::array<std::optional<LinkWatch>, 4> watches_;

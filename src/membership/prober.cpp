@@ -37,12 +37,12 @@ std::vector<Route> find_ways_around(const Map& map, NodeId from, Direction link)
 void send_probe(fabric::Router& router, const Probe& probe, const Route& route, Duration patience) {
   router.send_control({.kind = fabric::Kind::probe,
                        .route = route,
-                       .payload = fabric::Payload::copy(fabric::encode(probe))},
+                       .payload = fabric::Payload::copy(base::encode(probe))},
                       patience);
 }
 
 double send_padding(fabric::Router& router, const Route& route, double bytes, double each) {
-  const fabric::Payload zeros = fabric::Payload::copy(fabric::Bytes(
+  const fabric::Payload zeros = fabric::Payload::copy(base::Bytes(
       static_cast<std::size_t>(std::clamp(each - fabric::kHeaderBytes, 0.0, kLongestPadding))));
   double sent = 0;
   while (sent < bytes) {

@@ -10,7 +10,7 @@
 // waited out like a pause, where a way round the whole torus would blame every one of those links.
 #pragma once
 
-#include "fabric/codec.hpp"
+#include "base/codec.hpp"
 #include "fabric/router.hpp"
 #include "grid/map.hpp"
 

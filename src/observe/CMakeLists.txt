@@ -1,1 +1,1 @@
-gridcast_layer(observe USES gridcast_client fmt::fmt-header-only nlohmann_json::nlohmann_json)
+gridcast_layer(observe USES base grid membership engine LIBRARIES nlohmann_json::nlohmann_json)

@@ -42,7 +42,7 @@ void add_link(NodeId node, const Status::Neighbour& before, const Status::Neighb
 
 }  // namespace
 
-std::vector<Delay> find_delays(const Survey& survey) {
+std::vector<Delay> find_delays(const JobStatus& survey) {
   std::vector<Delay> delays;
   for (std::size_t node = 0; node < std::min(survey.earlier.size(), survey.latest.size()); ++node) {
     const std::optional<Status>& before = survey.earlier[node].status;

@@ -35,7 +35,8 @@ const Status::Open* find_open(const Answer& answer, const Status::Open& like) {
 
 class Examination {
  public:
-  explicit Examination(const Survey& survey) : survey_(survey), found_{.map = survey.first_map} {}
+  explicit Examination(const JobStatus& survey)
+      : survey_(survey), found_{.map = survey.first_map} {}
 
   Diagnosis run() && {
     for (const Answer& answer : survey_.latest) {
@@ -52,7 +53,7 @@ class Examination {
     for (auto& [key, open] : open_) {
       if (open.progress.nodes_called > 0) found_.collectives.push_back(std::move(open.progress));
     }
-    std::ranges::stable_sort(found_.collectives, std::greater(), &Progress::running_for);
+    std::ranges::stable_sort(found_.collectives, std::greater(), &CollectiveProgress::running_for);
     std::ranges::stable_sort(found_.culprits, {}, &Culprit::kind);
     std::ranges::stable_sort(found_.weaknesses, {}, [](const Status::Weakness& weakness) {
       return weakness.without - weakness.with;
@@ -62,7 +63,7 @@ class Examination {
 
  private:
   struct OpenCollective {
-    Progress progress;
+    CollectiveProgress progress;
     std::vector<Rank> inside;  // Ranks that have called it.
     bool lasting = false;      // Some node had called it in both rounds.
   };
@@ -98,7 +99,7 @@ class Examination {
 
   void count(const Status::Open& open, const Status::Open* earlier) {
     OpenCollective& all = open_[{open.id, open.sequence}];
-    Progress& progress = all.progress;
+    CollectiveProgress& progress = all.progress;
     if (earlier != nullptr) {
       progress.waiting_for.insert(progress.waiting_for.end(), open.not_called.begin(),
                                   open.not_called.end());
@@ -141,17 +142,17 @@ class Examination {
 
   // A busy or firewalled node may fail to answer too, so its neighbours have the last word.
   void examine_silence(NodeId node, const std::string& problem) {
-    std::size_t witnesses = 0;
+    std::size_t event_sinks = 0;
     for (const Direction direction : kDirections) {
       const auto next = shape().neighbour(node, direction);
       const auto* view = next ? find_neighbour(survey_.latest[index(*next)], node) : nullptr;
       if (view == nullptr) continue;
       if (view->up && !is_silent(*view)) return found_.unanswered_but_heard.push_back(node);
-      ++witnesses;
+      ++event_sinks;
     }
     blame(Culprit::Kind::silent_node, node,
           fmt::format("{} does not answer ({}), and is silent toward {}", describe(node), problem,
-                      counted(witnesses, "answering neighbour")));
+                      counted(event_sinks, "answering neighbour")));
   }
 
   // A host that is up refuses calls to a node that has ended. So if some of its nodes are in touch
@@ -253,7 +254,7 @@ class Examination {
       (open.progress.waiting_for.empty() ? working : waiting)
           .insert(open.inside.begin(), open.inside.end());
     }
-    std::map<Rank, const Progress*> awaited;
+    std::map<Rank, const CollectiveProgress*> awaited;
     for (const auto& [key, open] : open_) {
       for (const Rank rank : open.progress.waiting_for) awaited.try_emplace(rank, &open.progress);
     }
@@ -286,7 +287,8 @@ class Examination {
     found_.culprits.back().toward = link.second;
   }
 
-  void blame_rank(Culprit::Kind kind, Rank rank, const Progress& progress, std::string_view more) {
+  void blame_rank(Culprit::Kind kind, Rank rank, const CollectiveProgress& progress,
+                  std::string_view more) {
     const NodeId node = node_id(rank / survey_.ranks_per_node);
     blame(kind, node,
           fmt::format("rank {} on {} has not called collective {} ({}) of {} after {}{}", rank,
@@ -295,7 +297,7 @@ class Examination {
     found_.culprits.back().rank = rank;
   }
 
-  const Survey& survey_;
+  const JobStatus& survey_;
   Diagnosis found_;
   std::vector<std::pair<Link, LinkHealth>> distrusted_;  // Lossy or slow, says the first node.
   std::map<std::pair<engine::CommunicatorId, Sequence>, OpenCollective> open_;
@@ -303,7 +305,7 @@ class Examination {
 
 }  // namespace
 
-Diagnosis diagnose(const Survey& survey) { return Examination(survey).run(); }
+Diagnosis diagnose(const JobStatus& survey) { return Examination(survey).run(); }
 
 std::string_view name(Culprit::Kind kind) {
   constexpr std::array kNames = {"silent_node", "left_out",  "late_rank", "crossed_calls",

@@ -8,7 +8,7 @@
 
 namespace gridcast::observe {
 
-struct Progress {
+struct CollectiveProgress {
   std::string communicator;
   Sequence sequence = 0;
   Collective collective{};
@@ -57,7 +57,7 @@ struct Diagnosis {
   std::size_t answered = 0;
   std::size_t recovering = 0;
   std::vector<NodeId> unanswered_but_heard;     // By a neighbour, so they still run.
-  std::vector<Progress> collectives;            // The longest running first.
+  std::vector<CollectiveProgress> collectives;  // The longest running first.
   std::vector<LinkRate> links;                  // Those that have carried data, the slowest first.
   std::optional<std::uint64_t> link_conflicts;  // Nothing with emulation off.
   std::vector<Delay> delays;                    // The longest first.
@@ -68,8 +68,8 @@ struct Diagnosis {
   std::set<std::string> stalled_hosts;
 };
 
-std::vector<Delay> find_delays(const Survey& survey);
-Diagnosis diagnose(const Survey& survey);
+std::vector<Delay> find_delays(const JobStatus& survey);
+Diagnosis diagnose(const JobStatus& survey);
 std::string_view name(Culprit::Kind kind);
 
 }  // namespace gridcast::observe

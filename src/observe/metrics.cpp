@@ -99,7 +99,7 @@ void add_verdicts(Exposition& out, const Diagnosis& diagnosis) {
 
 }  // namespace
 
-std::string status_metrics(const Survey& survey, const Diagnosis& diagnosis) {
+std::string status_metrics(const JobStatus& survey, const Diagnosis& diagnosis) {
   Exposition out;
   std::vector<const Status*> nodes;
   out.begin("node_up", "Whether the node answered.");

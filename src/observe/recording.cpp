@@ -29,10 +29,10 @@ void forget_old_incarnations(const fs::path& folder, std::size_t kept) {
 // The codec checks lengths. These are the values that readers go on to use as indices.
 bool makes_sense(const Recording& recording) {
   const Shape& shape = recording.shape;
-  const auto known_point = [](const Moment& moment) {
-    return static_cast<std::size_t>(moment.point) < membership::kPointNames.size();
+  const auto known_point = [](const TimedEvent& moment) {
+    return static_cast<std::size_t>(moment.kind) < membership::kEventNames.size();
   };
-  const auto known_call = [&](const Call& call) {
+  const auto known_call = [&](const RecordedCall& call) {
     return call.slot < recording.ranks_per_node && call.collective <= Collective::leave &&
            call.outcome.error <= Error::refused;
   };
@@ -53,7 +53,7 @@ std::optional<Recording> load(const fs::path& file) {
   const std::string text(std::istreambuf_iterator<char>(in), {});
   if (!text.starts_with(kFirstLine)) return std::nullopt;
   auto recording =
-      fabric::decode<Recording>(std::as_bytes(std::span(text)).subspan(kFirstLine.size()));
+      base::decode<Recording>(std::as_bytes(std::span(text)).subspan(kFirstLine.size()));
   return recording && makes_sense(*recording) ? std::move(recording) : std::nullopt;
 }
 
@@ -74,7 +74,7 @@ Duration first_start(std::span<const Recording> recordings) {
 void save(const Recording& recording, const fs::path& node_folder) {
   fs::create_directories(node_folder);
   const std::string name = fmt::format("{:020}", recording.since_1970(recording.began).count());
-  const fabric::Bytes bytes = fabric::encode(recording);
+  const base::Bytes bytes = base::encode(recording);
   std::string contents(kFirstLine);
   contents.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   replace_file((node_folder / name).concat(kExtension), node_folder / "flight.draft", contents);

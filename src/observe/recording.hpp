@@ -8,16 +8,16 @@
 
 namespace gridcast::observe {
 
-struct Moment : membership::Event {
+struct TimedEvent : membership::Event {
   Time at;
-  auto fields() { return std::tie(point, epoch, subject, number, detail, at); }
+  auto fields() { return std::tie(kind, epoch, subject, number, detail, at); }
 };
 
 // An evicted or isolated node fails every call, however many its program makes, for one reason.
 inline bool is_news(Error error) { return error != Error::none && !needs_rejoin(error); }
 
 // One rank's call. Until it returns, `outcome` holds only the communicator and the sequence.
-struct Call {
+struct RecordedCall {
   engine::Slot slot = 0;
   Collective collective{};
   Time called;
@@ -44,8 +44,8 @@ struct Recording {
   Time began;
   Time taken;
   std::map<engine::CommunicatorId, std::string> communicators;
-  std::vector<Moment> moments;  // Oldest first, as are the calls.
-  std::vector<Call> calls;
+  std::vector<TimedEvent> moments;  // Oldest first, as are the calls.
+  std::vector<RecordedCall> calls;
   std::vector<Burst> bursts;
   int ended_by = 0;                // The signal that was about to end its process, if any.
   bool forgets_incidents = false;  // Its loop of them has come round. This is not saved.

@@ -29,7 +29,7 @@ std::string section(std::string_view heading, const Items& items, Describe descr
   return items.empty() ? fmt::format("{:12}none\n", heading) : text;
 }
 
-std::string progress_text(const Progress& progress) {
+std::string progress_text(const CollectiveProgress& progress) {
   std::string text = fmt::format(
       "collective {} ({}{}{}) of {} for {}: {} in it, {} done with its data", progress.sequence,
       name(progress.collective), progress.algorithm.empty() ? "" : " by ", progress.algorithm,
@@ -139,7 +139,7 @@ std::string status_json(const Diagnosis& diagnosis) {
                       {"weak_spots", ordered_json::array()},
                       {"culprits", ordered_json::array()}};
   if (diagnosis.link_conflicts) all["link_conflicts"] = *diagnosis.link_conflicts;
-  for (const Progress& progress : diagnosis.collectives) {
+  for (const CollectiveProgress& progress : diagnosis.collectives) {
     all["collectives"].push_back({{"communicator", progress.communicator},
                                   {"sequence", progress.sequence},
                                   {"op", name(progress.collective)},

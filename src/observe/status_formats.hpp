@@ -7,6 +7,6 @@ namespace gridcast::observe {
 
 std::string status_text(const Diagnosis& diagnosis);
 std::string status_json(const Diagnosis& diagnosis);
-std::string status_metrics(const Survey& survey, const Diagnosis& diagnosis);
+std::string status_metrics(const JobStatus& survey, const Diagnosis& diagnosis);
 
 }  // namespace gridcast::observe

@@ -11,7 +11,7 @@
 namespace gridcast::observe {
 namespace {
 
-using membership::Point;
+using membership::EventKind;
 
 // Reports of one thing that lie further apart than this are of two occasions.
 constexpr Duration kSameOccasion = std::chrono::seconds(1);
@@ -43,7 +43,8 @@ std::string name_ranks(const Recording& recording, const engine::RankList& list,
   return fmt::format("{} of {}", text, fmt::join(theirs, " and "));
 }
 
-std::string describe_failure(const Recording& recording, const Call& call, const Hosts& hosts) {
+std::string describe_failure(const Recording& recording, const RecordedCall& call,
+                             const Hosts& hosts) {
   const engine::Finished& outcome = call.outcome;
   std::string text = fmt::format("collective {} ({}) of {} failed with {}", outcome.sequence,
                                  name(call.collective), recording.name_of(outcome.communicator),
@@ -70,32 +71,32 @@ class Listener {
  public:
   Listener(const Recording& recording, const Hosts& hosts) : recording_(recording), hosts_(hosts) {}
 
-  std::string hear(const Moment& moment) {
+  std::string hear(const TimedEvent& moment) {
     const auto epoch = static_cast<std::uint32_t>(moment.epoch);
     const std::string subject = describe_node(recording_.shape, node_id(moment.subject), hosts_);
     const auto health = static_cast<LinkHealth>(moment.detail);
-    switch (moment.point) {
-      case Point::link_down:
+    switch (moment.kind) {
+      case EventKind::link_down:
         if (epoch == 0) return {};
         lost_.insert(moment.subject);
         return fmt::format("lost the link to {}{}", subject,
                            health == LinkHealth::silent ? ", which fell silent" : "");
-      case Point::link_up:
+      case EventKind::link_up:
         return lost_.erase(moment.subject) > 0 ? "regained the link to " + subject : "";
-      case Point::link_distrusted:
+      case EventKind::link_distrusted:
         return fmt::format("found the link to {} {}", subject, health_name(health));
-      case Point::frozen:
+      case EventKind::frozen:
         return epoch > 0 ? fmt::format("stopped using map {}, to agree on the next", epoch) : "";
-      case Point::installed:
+      case EventKind::installed:
         if (epoch <= 1) return {};
         return fmt::format("installed map {}, of {}", epoch, counted(moment.number, "node"));
-      case Point::admitted:
+      case EventKind::admitted:
         return epoch > 1 ? fmt::format("admitted by map {}", epoch) : "";
-      case Point::evicted:
+      case EventKind::evicted:
         return fmt::format("evicted: left out of map {}", epoch);
-      case Point::no_majority:
+      case EventKind::no_majority:
         return fmt::format("waited for a majority of map {}", epoch);
-      case Point::isolated:
+      case EventKind::isolated:
         return "isolated: no majority came in time";
       default:
         return {};
@@ -111,8 +112,9 @@ class Listener {
 // Where a signal found each rank. In a job that hung, that shows who had not made the call.
 void add_last_reports(const Recording& recording, std::vector<Report>& reports) {
   for (engine::Slot slot = 0; slot < recording.ranks_per_node; ++slot) {
-    const auto open = std::ranges::find_if(
-        recording.calls, [&](const Call& call) { return call.slot == slot && !call.returned; });
+    const auto open = std::ranges::find_if(recording.calls, [&](const RecordedCall& call) {
+      return call.slot == slot && !call.returned;
+    });
     const std::string place =
         open == recording.calls.end()
             ? "outside any collective"
@@ -126,14 +128,14 @@ void add_last_reports(const Recording& recording, std::vector<Report>& reports) 
 void add_reports(const Recording& recording, const Hosts& hosts, std::vector<Report>& reports) {
   if (recording.ended_by != 0) add_last_reports(recording, reports);
   Listener listener(recording, hosts);
-  for (const Moment& moment : recording.moments) {
-    if (moment.point == Point::leaving) break;
+  for (const TimedEvent& moment : recording.moments) {
+    if (moment.kind == EventKind::leaving) break;
     std::string what = listener.hear(moment);
     if (what.empty()) continue;
     reports.push_back({recording.since_1970(moment.at), static_cast<int>(recording.node), "node",
                        std::move(what)});
   }
-  for (const Call& call : recording.calls) {
+  for (const RecordedCall& call : recording.calls) {
     if (!call.returned || !is_news(call.outcome.error)) continue;
     reports.push_back({recording.since_1970(*call.returned), recording.rank(call.slot), "rank",
                        describe_failure(recording, call, hosts)});

@@ -13,7 +13,7 @@ struct Answer {
 
 // Every node is asked twice, some time apart. That tells what is stuck from what was merely caught
 // in passing, and a link's present speed from its history.
-struct Survey {
+struct JobStatus {
   Map first_map;
   engine::Slot ranks_per_node = 1;
   LinkSpeed speed;

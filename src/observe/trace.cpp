@@ -24,14 +24,14 @@ class TraceWriter {
           {"args", {{"name", recording.shape.describe(recording.node)}}}});
     add_calls();
     for (const Burst& burst : recording.bursts) add_burst(burst);
-    for (const Moment& moment : recording.moments) add_moment(moment);
+    for (const TimedEvent& moment : recording.moments) add_moment(moment);
   }
 
  private:
   // Slices of one track must nest, so nonblocking calls that overlap spill onto further tracks.
   void add_calls() {
     std::map<engine::Slot, std::vector<Time>> free_from;
-    for (const Call& call : recording_->calls) {
+    for (const RecordedCall& call : recording_->calls) {
       std::vector<Time>& tracks = free_from[call.slot];
       auto free = std::ranges::find_if(tracks, [&](Time from) { return from <= call.called; });
       if (free == tracks.end()) free = tracks.emplace(free);
@@ -52,11 +52,11 @@ class TraceWriter {
           burst.end, {{"bytes", burst.bytes}});
   }
 
-  void add_moment(const Moment& moment) {
+  void add_moment(const TimedEvent& moment) {
     emit({{"ph", "i"},
           {"s", "t"},
           {"tid", track("protocol")},
-          {"name", membership::kPointNames[static_cast<std::size_t>(moment.point)]},
+          {"name", membership::kEventNames[static_cast<std::size_t>(moment.kind)]},
           {"ts", microseconds(moment.at)},
           {"args",
            {{"epoch", moment.epoch}, {"subject", moment.subject}, {"number", moment.number}}}});

@@ -1,1 +1,1 @@
-gridcast_layer(plan USES gridcast_grid fmt::fmt-header-only xxhash)
+gridcast_layer(plan USES base grid)

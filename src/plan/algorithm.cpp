@@ -47,9 +47,9 @@ std::span<const Algorithm> algorithms() {
   return table;
 }
 
-Cost bound_of(const Ground& ground, const Problem& problem) {
-  return {.port_bytes = mean_port_bytes(ground.site(), problem),
-          .hops = ground.extent().least_radius()};
+Cost bound_of(const PlanContext& context, const Problem& problem) {
+  return {.port_bytes = mean_port_bytes(context.topology(), problem),
+          .hops = context.extent().least_radius()};
 }
 
 bool Algorithm::serves(Collective collective) const {

@@ -14,22 +14,22 @@ struct Algorithm {
   std::string_view name;
   std::vector<Collective> collectives;
   std::string_view summary;
-  // Nothing if it cannot run here. It should keep what it finds in Ground::layout.
-  std::optional<Cost> (*cost)(const Ground&, const Problem&) = nullptr;
+  // Nothing if it cannot run here. It should keep what it finds in PlanContext::layout.
+  std::optional<Cost> (*cost)(const PlanContext&, const Problem&) = nullptr;
   // What `cost` will be at least, found without laying anything out. If that already loses, `cost`
   // is never asked. Every node replans after every fault, so give one if `cost` has a layout.
-  Cost (*least_cost)(const Ground&, const Problem&) = nullptr;
+  Cost (*least_cost)(const PlanContext&, const Problem&) = nullptr;
   void (*write)(Plan&) = nullptr;
   bool only_when_asked = false;
   // Where this holds, only an algorithm that is asked for is chosen instead. It is for costs that
   // rivals cannot see, such as what their relays do to other communicators.
-  bool (*is_unrivalled)(const Ground&) = [](const Ground&) { return false; };
+  bool (*is_only_choice)(const PlanContext&) = [](const PlanContext&) { return false; };
 
   bool serves(Collective collective) const;
 };
 
 // What no algorithm can beat for a whole vector: a start for a `least_cost`.
-Cost bound_of(const Ground& ground, const Problem& problem);
+Cost bound_of(const PlanContext& context, const Problem& problem);
 
 // Where two predict the same time, the earlier is chosen. Two may share a name, if one layout does
 // not suit every grid.

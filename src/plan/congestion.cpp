@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "plan/wiring.hpp"
+#include "plan/adjacency_table.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -19,15 +19,16 @@ std::size_t in_hops(double strain) {
 
 }  // namespace
 
-Congestion::Congestion(const Site& site, const Demand& demand) : site_(site), load_(site) {
-  std::vector<double> leaving(site.placement.machines());  // By machine.
+Congestion::Congestion(const CommTopology& topology, const Demand& demand)
+    : topology_(topology), load_(topology) {
+  std::vector<double> leaving(topology.placement.machines());  // By machine.
   for (const Demand::Ends& flow : demand.flows) {
     if (flow.from == flow.to) continue;
     const auto bytes = static_cast<double>(flow.bytes);
     load_.add({Kind::port_out, index(flow.from)}, bytes);
     load_.add({Kind::port_in, index(flow.to)}, bytes);
-    if (site.placement.separates(flow.from, flow.to))
-      leaving[site.placement.machine(flow.from)] += bytes;
+    if (topology.placement.separates(flow.from, flow.to))
+      leaving[topology.placement.machine(flow.from)] += bytes;
   }
   for (std::size_t node = 0; node < demand.others.size(); ++node) {
     for (const Kind kind : {Kind::port_out, Kind::port_in})
@@ -43,16 +44,16 @@ Congestion::Congestion(const Site& site, const Demand& demand) : site_(site), lo
   if (ports.empty()) return;
   const auto middle = ports.begin() + std::ssize(ports) / 2;
   std::ranges::nth_element(ports, middle);
-  seconds_ = std::max(*middle, std::ranges::max(leaving) / capacity(site, {Kind::machine_out}));
+  seconds_ = std::max(*middle, std::ranges::max(leaving) / capacity(topology, {Kind::machine_out}));
 }
 
 // No route relieves a flow's own ports. And all that a port carries must pass its node's links,
 // which together may be slower than it is.
 double Congestion::aim_at_least_time(std::size_t packet_bytes) {
   constexpr double kMostHopsPerPacket = 64;
-  const Map& map = site_.map;
-  const double latency = std::chrono::duration<double>(site_.speed.latency).count();
-  const double packet_time = static_cast<double>(packet_bytes) / site_.speed.bytes_per_second;
+  const Map& map = topology_.map;
+  const double latency = std::chrono::duration<double>(topology_.speed.latency).count();
+  const double packet_time = static_cast<double>(packet_bytes) / topology_.speed.bytes_per_second;
   hops_per_packet_ =
       packet_time < kMostHopsPerPacket * latency ? packet_time / latency : kMostHopsPerPacket;
   seconds_ = std::max(
@@ -62,7 +63,8 @@ double Congestion::aim_at_least_time(std::size_t packet_bytes) {
     for (const NodeId node : {link.first, link.second}) {
       double links = 0;
       for (const Direction way : kDirections)
-        links += map.across(node, way) ? capacity(site_, {Kind::link, link_index(node, way)}) : 0;
+        links +=
+            map.across(node, way) ? capacity(topology_, {Kind::link, link_index(node, way)}) : 0;
       const double bytes = std::max(load_.bytes({Kind::port_out, index(node)}),
                                     load_.bytes({Kind::port_in, index(node)}));
       if (links > 0) seconds_ = std::max(seconds_, bytes / links);
@@ -72,7 +74,7 @@ double Congestion::aim_at_least_time(std::size_t packet_bytes) {
 }
 
 // The ports at its ends were counted at the start.
-void Congestion::add(const Demand::Ends& flow, const Way& way, double times) {
+void Congestion::add(const Demand::Ends& flow, const FlowRoute& way, double times) {
   if (way.route.empty()) return;
   const double bytes = times * static_cast<double>(flow.bytes);
   load_.add(flow.from, way, bytes);
@@ -99,11 +101,11 @@ double Congestion::added_strain(Resource resource, std::size_t bytes) const {
 std::size_t Congestion::price_of_link(NodeId tail, Direction hop, NodeId head,
                                       std::size_t bytes) const {
   const Resource link{Kind::link, link_index(tail, hop)};
-  const double slowness = site_.speed.bytes_per_second / capacity(site_, link) - 1;
+  const double slowness = topology_.speed.bytes_per_second / capacity(topology_, link) - 1;
   double added = slowness > 0 ? added_strain(link, bytes) : 0;
-  if (site_.placement.separates(tail, head)) {
-    added += added_strain({Kind::machine_out, site_.placement.machine(tail)}, bytes) +
-             added_strain({Kind::machine_in, site_.placement.machine(head)}, bytes);
+  if (topology_.placement.separates(tail, head)) {
+    added += added_strain({Kind::machine_out, topology_.placement.machine(tail)}, bytes) +
+             added_strain({Kind::machine_in, topology_.placement.machine(head)}, bytes);
   }
   return 1 + in_hops(added) + static_cast<std::size_t>(slowness * hops_per_packet_);
 }

@@ -16,13 +16,13 @@ class Congestion {
   static constexpr std::size_t kMostPrice = std::size_t{1} << 46U;  // Sums of prices stay in range.
 
   // Before any flow has a route: each loads the ports at its ends, and nothing else yet.
-  Congestion(const Site& site, const Demand& demand);
+  Congestion(const CommTopology& topology, const Demand& demand);
 
-  void add(const Demand::Ends& flow, const Way& way) { add(flow, way, 1); }
+  void add(const Demand::Ends& flow, const FlowRoute& way) { add(flow, way, 1); }
   void add(const Demand::Ends& flow, Direction hop) {
     load_.add_hop(flow.from, hop, flow.to, static_cast<double>(flow.bytes));
   }
-  void remove(const Demand::Ends& flow, const Way& way) { add(flow, way, -1); }
+  void remove(const Demand::Ends& flow, const FlowRoute& way) { add(flow, way, -1); }
 
   // Once every flow has a route: from now on, a resource is full when it takes as long as the plan
   // must anyway, wherever its flows go. And a packet pays for the time that slow links and relays
@@ -38,11 +38,11 @@ class Congestion {
   std::size_t price_of_port(NodeId node, std::size_t bytes) const;
 
  private:
-  void add(const Demand::Ends& flow, const Way& way, double times);
+  void add(const Demand::Ends& flow, const FlowRoute& way, double times);
   double strain(double seconds) const;
   double added_strain(Resource resource, std::size_t bytes) const;
 
-  const Site& site_;
+  const CommTopology& topology_;
   Load load_;
   double seconds_ = 1;          // That the plan would take if no flow had to go out of its way.
   double hops_per_packet_ = 0;  // Latencies that one packet takes to send, at the full rate.

@@ -4,8 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "plan/adjacency_table.hpp"
 #include "plan/program.hpp"
-#include "plan/wiring.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -47,45 +47,47 @@ double whole_depth(const Cost& cost) {
 
 // Where nodes share cores, a larger grid has more on each, as if on one host. Where they do not,
 // the slowest of more machines is slower, and it sets the pace for all.
-double toll_of_grid(const Site& site) {
-  const auto nodes = static_cast<double>(site.map.shape().size());
-  return (nodes_share_cores(site) ? nodes : std::min(nodes, kMostMachinesMeasured)) *
+double toll_of_grid(const CommTopology& topology) {
+  const auto nodes = static_cast<double>(topology.map.shape().size());
+  return (nodes_share_cores(topology) ? nodes : std::min(nodes, kMostMachinesMeasured)) *
          kCpuBytesOfPacket / kPortsOfCpu;
 }
 
 // Small packets make pipelines quick, and use up CPU. So each pays a toll, in bytes that a port
 // could have sent instead.
-double toll_bytes(const Site& site) {
-  const double on_own_core = kSecondsToHandlePacket * site.speed.bytes_per_second;
-  return std::max({toll_of_grid(site), nodes_share_cores(site) ? 0 : on_own_core, kLeastTollBytes});
+double toll_bytes(const CommTopology& topology) {
+  const double on_own_core = kSecondsToHandlePacket * topology.speed.bytes_per_second;
+  return std::max(
+      {toll_of_grid(topology), nodes_share_cores(topology) ? 0 : on_own_core, kLeastTollBytes});
 }
 
 // An emulated port takes two packets in advance, and stands idle if its node wakes later than those
 // last. A machine of its own is late when packets come faster than its core can handle them. Both
 // call for larger packets, if a little more depth pays for them.
-double packet_for_late_nodes(double packet, const Cost& cost, const Site& site) {
-  const double wanted = nodes_share_cores(site)
-                            ? kSecondsOfSteadyPacket * site.speed.bytes_per_second
-                            : kTollsOfSteadyPacket * toll_of_grid(site);
+double packet_for_late_nodes(double packet, const Cost& cost, const CommTopology& topology) {
+  const double wanted = nodes_share_cores(topology)
+                            ? kSecondsOfSteadyPacket * topology.speed.bytes_per_second
+                            : kTollsOfSteadyPacket * toll_of_grid(topology);
   const double affordable = packet + kShareForSteadyPackets * cost.port_bytes / whole_depth(cost);
   return affordable < wanted / 3 ? packet : std::max(packet, std::min(wanted, affordable));
 }
 
 // Every node is taken to send as much as the busiest.
-double crowding(const Site& site, double port_bytes, double packet, double router_bytes) {
-  const double nodes =
-      static_cast<double>(site.map.shape().size()) / static_cast<double>(site.placement.machines());
+double crowding(const CommTopology& topology, double port_bytes, double packet,
+                double router_bytes) {
+  const double nodes = static_cast<double>(topology.map.shape().size()) /
+                       static_cast<double>(topology.placement.machines());
   const double toll =
       std::min(nodes * kCpuBytesOfPacket / kPortsOfCpu / packet, kMostShareForPackets);
   const double bytes = kShareOfHandlingShown * toll * (port_bytes + router_bytes / nodes) +
                        router_bytes / kPortsOfCpu;
-  return std::max(1 - kCores / nodes, 0.0) * bytes / site.speed.bytes_per_second;
+  return std::max(1 - kCores / nodes, 0.0) * bytes / topology.speed.bytes_per_second;
 }
 
 // A link at a fifth of its rate holds a packet for as long as four relays would.
-double longest_hold(const Site& site, const Load& load) {
+double longest_hold(const CommTopology& topology, const Load& load) {
   double longest = 0;
-  for (const auto& [link, share] : site.map.rates().slow_links()) {
+  for (const auto& [link, share] : topology.map.rates().slow_links()) {
     if (load.fullest(link).bytes >= 1) longest = std::max(longest, 1 / fraction(share) - 1);
   }
   return longest;
@@ -93,30 +95,30 @@ double longest_hold(const Site& site, const Load& load) {
 
 // The commit is a wave in and a wave out, each about as long as the way from the middle member to
 // the farthest. Where only a root has the result, a third wave first tells the others so.
-double hops_of_commit(const Site& site, Collective collective) {
-  const Shape& shape = site.map.shape();
+double hops_of_commit(const CommTopology& topology, Collective collective) {
+  const Shape& shape = topology.map.shape();
   const std::size_t radius =
-      std::min<std::size_t>(shape.rows / 2 + shape.columns / 2, site.members.size() / 2);
+      std::min<std::size_t>(shape.rows / 2 + shape.columns / 2, topology.members.size() / 2);
   const bool ends_at_root = collective == Collective::reduce || collective == Collective::gather;
   return (ends_at_root ? 3 : 2) * static_cast<double>(radius);
 }
 
 }  // namespace
 
-Routed take_stock(const Site& site, const Demand& demand, const Routing& routing) {
+RoutingCost take_stock(const CommTopology& topology, const Demand& demand, const Routing& routing) {
   using Kind = Resource::Kind;
-  Load load(site, demand, routing);
+  Load load(topology, demand, routing);
   const double passed = load.total(Kind::link) - load.total(Kind::port_out);
   // A relay shares its port with its own communicator.
   for (std::size_t node = 0; node < demand.others.size(); ++node) {
     const Resource port{Kind::port_out, node};
     if (load.bytes(port) > 0) load.add(port, static_cast<double>(demand.others[node]));
   }
-  const Burden port = load.fullest({Kind::port_out, Kind::port_in, Kind::link});
-  const Burden network = load.fullest({Kind::machine_out, Kind::machine_in});
-  Routed routed{.fullest = network.seconds() > port.seconds() ? network : port,
-                .port_seconds = port.seconds(),
-                .router_bytes = passed / static_cast<double>(site.placement.machines())};
+  const ResourceLoad port = load.fullest({Kind::port_out, Kind::port_in, Kind::link});
+  const ResourceLoad network = load.fullest({Kind::machine_out, Kind::machine_in});
+  RoutingCost routed{.fullest = network.seconds() > port.seconds() ? network : port,
+                     .port_seconds = port.seconds(),
+                     .router_bytes = passed / static_cast<double>(topology.placement.machines())};
   for (std::size_t flow = 0; flow < demand.flows.size(); ++flow) {
     const Demand::Ends& ends = demand.flows[flow];
     const double windows = static_cast<double>(ends.bytes) / static_cast<double>(ends.window);
@@ -124,26 +126,26 @@ Routed take_stock(const Site& site, const Demand& demand, const Routing& routing
       routed.credit_hops = std::max(routed.credit_hops, 2 * (windows - 1));
       continue;
     }
-    const Way& way = routing.way(flow);
+    const FlowRoute& way = routing.way(flow);
     const auto hops = static_cast<double>(way.route.hops());
     routed.credit_hops = std::max(routed.credit_hops, 2 * hops * (windows - 1));
     const auto note = [&](const Route& route, bool relayed) {
       const auto length = static_cast<double>(route.hops());
       if (length < 2) return;
       routed.detour =
-          std::max(routed.detour, length - fewest_hops(site.map.shape(), ends.from, ends.to));
+          std::max(routed.detour, length - fewest_hops(topology.map.shape(), ends.from, ends.to));
       if (relayed) routed.relays = std::max(routed.relays, length - 1);
     };
     note(way.route, way.relayed);
-    for (const Path& path : way.split) note(path.route, path.relayed);
+    for (const SplitPath& path : way.split) note(path.route, path.relayed);
   }
-  routed.relays = std::max(routed.relays, longest_hold(site, load));
+  routed.relays = std::max(routed.relays, longest_hold(topology, load));
   return routed;
 }
 
-Routed least_stock(const Site& site, const Demand& demand, bool borrow) {
-  const Shape& shape = site.map.shape();
-  const Placement& placement = site.placement;
+RoutingCost least_stock(const CommTopology& topology, const Demand& demand, bool borrow) {
+  const Shape& shape = topology.map.shape();
+  const Placement& placement = topology.placement;
   std::size_t passed = 0;
   std::vector<std::size_t> leaving(placement.machines());
   std::vector<std::size_t> entering(placement.machines());
@@ -173,66 +175,67 @@ Routed least_stock(const Site& site, const Demand& demand, bool borrow) {
   }
   const Resource network{Resource::Kind::machine_in};
   const std::size_t most = std::max(std::ranges::max(leaving), std::ranges::max(entering));
-  return {.fullest = {network, static_cast<double>(most), capacity(site, network)},
+  return {.fullest = {network, static_cast<double>(most), capacity(topology, network)},
           .router_bytes = static_cast<double>(passed) / static_cast<double>(placement.machines())};
 }
 
-bool nodes_share_cores(const Site& site) {
-  const std::size_t machines = site.placement.machines();
-  const std::size_t nodes = site.map.shape().size();
-  if (site.forwarding == Forwarding::router) return true;
+bool nodes_share_cores(const CommTopology& topology) {
+  const std::size_t machines = topology.placement.machines();
+  const std::size_t nodes = topology.map.shape().size();
+  if (topology.forwarding == Forwarding::router) return true;
   if (machines > 1) return machines < nodes;
-  return site.placement.is_known() && nodes > kMostNodesThatKeepUp;
+  return topology.placement.is_known() && nodes > kMostNodesThatKeepUp;
 }
 
 // Minimizes port_bytes * toll / packet + depth * packet.
-std::size_t best_packet_bytes(const Cost& cost, const Site& site, const Problem& problem) {
-  const double toll = toll_bytes(site);
+std::size_t best_packet_bytes(const Cost& cost, const CommTopology& topology,
+                              const Problem& problem) {
+  const double toll = toll_bytes(topology);
   const double best = std::sqrt(cost.port_bytes * toll / whole_depth(cost));
   const double least =
       std::max(std::clamp(toll, kLeastSplitBytes, 2 * kLeastSplitBytes), cost.least_packet);
   const double largest =
       cost.largest_packet > 0 ? cost.largest_packet : static_cast<double>(problem.bytes);
   const double bytes =
-      std::min(std::max(packet_for_late_nodes(best, cost, site), least), std::ceil(largest));
+      std::min(std::max(packet_for_late_nodes(best, cost, topology), least), std::ceil(largest));
   const auto elements = static_cast<std::size_t>(std::ceil(bytes / problem.element));
   return std::max<std::size_t>(std::min(elements, kMaxPacketBytes / problem.element), 1) *
          problem.element;
 }
 
-double mean_port_bytes(const Site& site, const Problem& problem) {
-  const auto members = static_cast<double>(site.members.size());
+double mean_port_bytes(const CommTopology& topology, const Problem& problem) {
+  const auto members = static_cast<double>(topology.members.size());
   const double trips = problem.collective == Collective::allreduce ? 2 : 1;
   return trips * static_cast<double>(problem.bytes) * (members - 1) / members;
 }
 
-Prediction predict(const Cost& cost, const Site& site, const Problem& problem,
-                   const Routed& routed) {
-  const std::size_t packet_bytes = best_packet_bytes(cost, site, problem);
+Prediction predict(const Cost& cost, const CommTopology& topology, const Problem& problem,
+                   const RoutingCost& routed) {
+  const std::size_t packet_bytes = best_packet_bytes(cost, topology, problem);
   const auto packet = static_cast<double>(packet_bytes);
-  const double rate = site.speed.bytes_per_second;
-  const double latency = std::chrono::duration<double>(site.speed.latency).count();
+  const double rate = topology.speed.bytes_per_second;
+  const double latency = std::chrono::duration<double>(topology.speed.latency).count();
   const double packet_time = (packet + kHeaderBytes) / rate;
 
   Prediction time{.packet_bytes = packet_bytes,
                   .fullest = routed.fullest,
                   .depth = std::max(cost.depth + routed.relays - 1, 0.0),
-                  .hops = cost.hops + routed.detour + hops_of_commit(site, problem.collective)};
+                  .hops = cost.hops + routed.detour + hops_of_commit(topology, problem.collective)};
   const double with_headers = (packet + kHeaderBytes) / packet;
   const auto [waiting, cause] = std::max<std::pair<double, std::string_view>>(
       {{cost.port_bytes / rate * with_headers, "the bytes that ports carry one after another"},
        {cost.hidden_hops * (packet_time + latency), "hops that outlast the sending"},
-       {routed.credit_hops / cost.strands * latency, "a far flow's wait for credit"}});
+       {routed.credit_hops / cost.subflows * latency, "a far flow's wait for credit"}});
   time.sending = std::max(routed.fullest.seconds() * with_headers, waiting);
   if (waiting > routed.fullest.seconds() * with_headers * (1 + kRounding))
     time.held_back_by = cause;
   time.network_excess = time.sending - std::max(routed.port_seconds * with_headers, waiting);
   time.filling = time.depth * packet_time;
   time.travelling = time.hops * latency;
-  const double busy = mean_port_bytes(site, problem) / rate * with_headers;
+  const double busy = mean_port_bytes(topology, problem) / rate * with_headers;
   if (cost.queued > 0) time.queued = cost.queued * busy / time.seconds();
   time.queueing = time.queued * packet_time;
-  time.crowding = crowding(site, cost.port_bytes, packet, routed.router_bytes);
+  time.crowding = crowding(topology, cost.port_bytes, packet, routed.router_bytes);
   time.stalling =
       kShareStalled * (time.depth + cost.hidden_depth + cost.hidden_hops) * time.seconds();
   return time;

@@ -22,8 +22,8 @@ struct Cost {
   // Further stages of that path, during which every port has other packets to send, as on a ring.
   // They cost time only if they take longer than all the sending.
   double hidden_hops = 0;
-  // How many strands share each flow's bytes, each with a window of its own.
-  double strands = 1;
+  // How many subflows share each flow's bytes, each with a window of its own.
+  double subflows = 1;
   double least_packet = 0;
   double largest_packet = 0;  // 0 stands for the whole vector.
   // Whether far flows should cut through other nodes' routers, where the site allows that. If not,
@@ -32,8 +32,8 @@ struct Cost {
 };
 
 // What routing a plan adds to its Cost.
-struct Routed {
-  Burden fullest;
+struct RoutingCost {
+  ResourceLoad fullest;
   double port_seconds = 0;  // Of the fullest port or link.
   double router_bytes = 0;  // What the routers of one machine pass on, on average.
   double relays = 0;        // The most ports that pass one flow on.
@@ -42,16 +42,16 @@ struct Routed {
   // that one flow spends so.
   double credit_hops = 0;
 };
-Routed take_stock(const Site& site, const Demand& demand, const Routing& routing);
+RoutingCost take_stock(const CommTopology& topology, const Demand& demand, const Routing& routing);
 // The least that any routing can add. A flow must leave its sender's machine and enter its
 // receiver's. If it may borrow, it also crosses all that lies on its chosen route, or the routers
 // on a shortest one.
-Routed least_stock(const Site& site, const Demand& demand, bool borrow);
+RoutingCost least_stock(const CommTopology& topology, const Demand& demand, bool borrow);
 
 // All in seconds.
 struct Prediction {
   std::size_t packet_bytes = 0;  // A multiple of the element.
-  Burden fullest;
+  ResourceLoad fullest;
   double depth = 0;   // With relays, and less the first packet, which `sending` counts.
   double queued = 0;  // For the share of the time in which an average port is busy.
   double hops = 0;    // With the longest detour and the commit.
@@ -76,12 +76,13 @@ struct Prediction {
 
 // Whether nodes wait for each other's cores, and so wake late and need large packets. Those with
 // routers are emulated, and always do.
-bool nodes_share_cores(const Site& site);
-std::size_t best_packet_bytes(const Cost& cost, const Site& site, const Problem& problem);
+bool nodes_share_cores(const CommTopology& topology);
+std::size_t best_packet_bytes(const Cost& cost, const CommTopology& topology,
+                              const Problem& problem);
 // With the best packets. Without `routed`, it is the least that the plan can take.
-Prediction predict(const Cost& cost, const Site& site, const Problem& problem,
-                   const Routed& routed = {});
+Prediction predict(const Cost& cost, const CommTopology& topology, const Problem& problem,
+                   const RoutingCost& routed = {});
 // What an average port must send, in any collective that moves the whole vector to or from all.
-double mean_port_bytes(const Site& site, const Problem& problem);
+double mean_port_bytes(const CommTopology& topology, const Problem& problem);
 
 }  // namespace gridcast::plan

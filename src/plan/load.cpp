@@ -9,16 +9,16 @@ namespace gridcast::plan {
 
 using Kind = Resource::Kind;
 
-double capacity(const Site& site, Resource resource) {
+double capacity(const CommTopology& topology, Resource resource) {
   const auto [kind, number] = resource;
   if (kind == Kind::machine_out || kind == Kind::machine_in)
-    return Placement::kUsableShare * site.placement.bytes_per_second(site.speed);
-  const Rates& rates = site.map.rates();
-  const double nominal = site.speed.bytes_per_second;
+    return Placement::kUsableShare * topology.placement.bytes_per_second(topology.speed);
+  const Rates& rates = topology.map.rates();
+  const double nominal = topology.speed.bytes_per_second;
   if (rates.all_full()) return nominal;
   if (kind != Kind::link) return nominal * fraction(rates.of(node_id(number)));
   const NodeId tail = tail_of(number);
-  const NodeId head = site.map.shape().neighbour(tail, direction_of(number)).value_or(tail);
+  const NodeId head = topology.map.shape().neighbour(tail, direction_of(number)).value_or(tail);
   return nominal * fraction(rates.of({tail, head}));
 }
 
@@ -35,16 +35,17 @@ std::string describe(const Shape& shape, Resource resource) {
   return fmt::format("the port {} {}", way, shape.describe(node_id(number)));
 }
 
-Load::Load(const Site& site) : site_(&site) {
-  const std::size_t nodes = site.map.shape().size();
+Load::Load(const CommTopology& topology) : topology_(&topology) {
+  const std::size_t nodes = topology.map.shape().size();
   of(Kind::port_out).resize(nodes);
   of(Kind::port_in).resize(nodes);
   of(Kind::link).resize(nodes * kDirections.size());
-  of(Kind::machine_out).resize(site.placement.machines());
-  of(Kind::machine_in).resize(site.placement.machines());
+  of(Kind::machine_out).resize(topology.placement.machines());
+  of(Kind::machine_in).resize(topology.placement.machines());
 }
 
-Load::Load(const Site& site, const Demand& demand, const Routing& routing) : Load(site) {
+Load::Load(const CommTopology& topology, const Demand& demand, const Routing& routing)
+    : Load(topology) {
   for (std::size_t flow = 0; flow < demand.flows.size(); ++flow) {
     const Demand::Ends& ends = demand.flows[flow];
     const auto bytes = static_cast<double>(ends.bytes);
@@ -54,25 +55,25 @@ Load::Load(const Site& site, const Demand& demand, const Routing& routing) : Loa
       add_hop(ends.from, *hop, ends.to, bytes);
       continue;
     }
-    const Way& way = routing.way(flow);
+    const FlowRoute& way = routing.way(flow);
     add(ends.from, way, bytes);
     if (const auto other = way.goes_on_with)
       add(demand.flows[*other].from, routing.way(*other), bytes);
   }
 }
 
-void Load::add(NodeId from, const Way& way, double bytes) {
+void Load::add(NodeId from, const FlowRoute& way, double bytes) {
   if (!way.split.empty()) {
     double parts = 0;
-    for (const Path& path : way.split) parts += static_cast<double>(path.parts);
-    for (const Path& path : way.split)
+    for (const SplitPath& path : way.split) parts += static_cast<double>(path.parts);
+    for (const SplitPath& path : way.split)
       add(from, {path.route, path.relayed}, bytes * static_cast<double>(path.parts) / parts);
     return;
   }
   NodeId tail = from;
   std::size_t left = way.route.hops();
   way.route.all_hops([&](Direction hop) {
-    const NodeId head = site_->map.shape().neighbour(tail, hop).value();
+    const NodeId head = topology_->map.shape().neighbour(tail, hop).value();
     add_hop(tail, hop, head, bytes);
     if (tail == from || way.relayed) add({Kind::port_out, index(tail)}, bytes);
     if (--left == 0 || way.relayed) add({Kind::port_in, index(head)}, bytes);
@@ -86,29 +87,31 @@ double Load::total(Kind kind) const { return std::reduce(of(kind).begin(), of(ki
 // A port that receives from a slow link waits for the end of each packet. Its queue makes up for
 // two packets' time, and the rest is added to all else that the port has to do. Waits for several
 // links overlap, so each link answers only for its own.
-Burden Load::burden(Resource resource, double more) const {
+ResourceLoad Load::burden(Resource resource, double more) const {
   constexpr double kPacketsMadeUp = 2;
-  Burden burden{resource, bytes(resource) + more, capacity(*site_, resource)};
-  const double stall = site_->speed.bytes_per_second / burden.bytes_per_second - 1 - kPacketsMadeUp;
+  ResourceLoad burden{resource, bytes(resource) + more, capacity(*topology_, resource)};
+  const double stall =
+      topology_->speed.bytes_per_second / burden.bytes_per_second - 1 - kPacketsMadeUp;
   if (resource.kind != Kind::link || stall <= 0 || burden.bytes < 1) return burden;
-  const NodeId head =
-      site_->map.shape().neighbour(tail_of(resource.number), direction_of(resource.number)).value();
+  const NodeId head = topology_->map.shape()
+                          .neighbour(tail_of(resource.number), direction_of(resource.number))
+                          .value();
   const Resource port{Kind::port_in, index(head)};
-  const double seconds = (bytes(port) + stall * burden.bytes) / capacity(*site_, port);
+  const double seconds = (bytes(port) + stall * burden.bytes) / capacity(*topology_, port);
   burden.bytes_per_second = std::min(burden.bytes_per_second, burden.bytes / seconds);
   return burden;
 }
 
 // Only a slow resource can take longer than the one with the most bytes.
-Burden Load::fullest(Kind kind) const {
+ResourceLoad Load::fullest(Kind kind) const {
   const std::size_t heaviest = std::ranges::max_element(of(kind)) - of(kind).begin();
-  Burden fullest = burden({kind, heaviest});
+  ResourceLoad fullest = burden({kind, heaviest});
   const auto consider = [&](std::size_t number) {
-    const Burden next = burden({kind, number});
+    const ResourceLoad next = burden({kind, number});
     if (std::pair(next.seconds(), fullest.resource.number) > std::pair(fullest.seconds(), number))
       fullest = next;
   };
-  const Map& map = site_->map;
+  const Map& map = topology_->map;
   if (kind == Kind::link) {
     for (const auto& [link, share] : map.rates().slow_links()) {
       const Direction way = map.shape().direction(link.first, link.second).value();
@@ -121,23 +124,23 @@ Burden Load::fullest(Kind kind) const {
   return fullest;
 }
 
-Burden Load::fullest(std::initializer_list<Kind> kinds) const {
-  Burden of_all;
+ResourceLoad Load::fullest(std::initializer_list<Kind> kinds) const {
+  ResourceLoad of_all;
   for (const Kind kind : kinds) {
-    const Burden next = fullest(kind);
+    const ResourceLoad next = fullest(kind);
     if (kind == *kinds.begin() || next.seconds() > of_all.seconds()) of_all = next;
   }
   return of_all;
 }
 
-Burden Load::fullest(Link link) const {
-  const Direction way = site_->map.shape().direction(link.first, link.second).value();
-  const Burden there = burden({Kind::link, link_index(link.first, way)});
-  const Burden back = burden({Kind::link, link_index(link.second, opposite(way))});
+ResourceLoad Load::fullest(Link link) const {
+  const Direction way = topology_->map.shape().direction(link.first, link.second).value();
+  const ResourceLoad there = burden({Kind::link, link_index(link.first, way)});
+  const ResourceLoad back = burden({Kind::link, link_index(link.second, opposite(way))});
   return back.seconds() > there.seconds() ? back : there;
 }
 
-Burden Load::fullest() const {
+ResourceLoad Load::fullest() const {
   return fullest({Kind::port_out, Kind::port_in, Kind::link, Kind::machine_out, Kind::machine_in});
 }
 

@@ -4,9 +4,9 @@
 #include <array>
 #include <string>
 
+#include "plan/adjacency_table.hpp"
 #include "plan/problem.hpp"
 #include "plan/routing.hpp"
-#include "plan/wiring.hpp"
 
 namespace gridcast::plan {
 
@@ -21,11 +21,11 @@ struct Resource {
 };
 
 // What plans may count on, in bytes a second. They learn the rate of a resource nowhere else.
-double capacity(const Site& site, Resource resource);
+double capacity(const CommTopology& topology, Resource resource);
 std::string describe(const Shape& shape, Resource resource);  // "the port out of node 5 at (0,5)"
 
 // A resource with the bytes that a plan puts on it.
-struct Burden {
+struct ResourceLoad {
   Resource resource;
   double bytes = 0;
   double bytes_per_second = 1;
@@ -38,14 +38,14 @@ struct Burden {
 // out.
 class Load {
  public:
-  explicit Load(const Site& site);  // Nothing yet. The site must outlive it.
-  Load(const Site& site, const Demand& demand, const Routing& routing);
+  explicit Load(const CommTopology& topology);  // Nothing yet. The site must outlive it.
+  Load(const CommTopology& topology, const Demand& demand, const Routing& routing);
 
   // Negative bytes take a flow off again.
-  void add(NodeId from, const Way& way, double bytes);
+  void add(NodeId from, const FlowRoute& way, double bytes);
   // One hop of a flow: its link and the networks that it crosses, and no port.
   void add_hop(NodeId tail, Direction hop, NodeId head, double bytes) {
-    const Placement& placement = site_->placement;
+    const Placement& placement = topology_->placement;
     add({Resource::Kind::link, link_index(tail, hop)}, bytes);
     if (!placement.separates(tail, head)) return;
     add({Resource::Kind::machine_out, placement.machine(tail)}, bytes);
@@ -57,12 +57,12 @@ class Load {
   double bytes(Resource resource) const { return of(resource.kind)[resource.number]; }
   double total(Resource::Kind kind) const;
   // As it would be with `more` bytes. A very slow link counts as slower still if it stalls a port.
-  Burden burden(Resource resource, double more = 0) const;
+  ResourceLoad burden(Resource resource, double more = 0) const;
   // The one that takes longest. Of equals, the first in the order of kinds and numbers.
-  Burden fullest(Resource::Kind kind) const;
-  Burden fullest(std::initializer_list<Resource::Kind> kinds) const;
-  Burden fullest() const;
-  Burden fullest(Link link) const;  // Of its two directions.
+  ResourceLoad fullest(Resource::Kind kind) const;
+  ResourceLoad fullest(std::initializer_list<Resource::Kind> kinds) const;
+  ResourceLoad fullest() const;
+  ResourceLoad fullest(Link link) const;  // Of its two directions.
 
  private:
   const std::vector<double>& of(Resource::Kind kind) const {
@@ -70,7 +70,7 @@ class Load {
   }
   std::vector<double>& of(Resource::Kind kind) { return bytes_[static_cast<std::size_t>(kind)]; }
 
-  const Site* site_;
+  const CommTopology* topology_;
   std::array<std::vector<double>, Resource::kKinds.size()> bytes_;
 };
 

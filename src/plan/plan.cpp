@@ -2,38 +2,38 @@
 
 #include <algorithm>
 
-#include "grid/invariant.hpp"
-#include "plan/row/other_rows.hpp"
+#include "base/invariant.hpp"
+#include "plan/patterns/row/other_rows.hpp"
 
 namespace gridcast::plan {
 namespace {
 
 // A flow's number is its tag. Those that one node declares for itself count from here.
 constexpr std::uint32_t kFirstLocal = 1U << 30U;
-constexpr std::uint32_t kStrandStride = kFirstLocal / 256;
+constexpr std::uint32_t kSubflowStride = kFirstLocal / 256;
 
-std::uint32_t without_strand(std::uint32_t tag) {
-  return tag >= kFirstLocal ? tag : tag % kStrandStride;
+std::uint32_t without_subflow(std::uint32_t tag) {
+  return tag >= kFirstLocal ? tag : tag % kSubflowStride;
 }
 
 }  // namespace
 
-Flow strand(Flow flow, std::size_t number) {
-  const std::size_t tag = static_cast<std::uint32_t>(flow) + number * kStrandStride;
+Flow subflow(Flow flow, std::size_t number) {
+  const std::size_t tag = static_cast<std::uint32_t>(flow) + number * kSubflowStride;
   GRIDCAST_ASSERT(tag < kFirstLocal);
   return static_cast<Flow>(tag);
 }
 
-Plan::Plan(const Ground& ground, const Problem& problem, std::size_t packet_bytes, NodeId shown,
-           const Routing* routing, const Ground* actual)
-    : ground_(ground),
-      actual_(actual != nullptr ? *actual : ground),
+Plan::Plan(const PlanContext& context, const Problem& problem, std::size_t packet_bytes,
+           NodeId self, const Routing* routing, const PlanContext* actual)
+    : context_(context),
+      actual_(actual != nullptr ? *actual : context),
       problem_(problem),
-      shown_(shown),
+      self_(self),
       routing_(routing) {
   demand_.packet_bytes = program_.packet_bytes = packet_bytes;
-  demand_.flows.reserve(ground.members().size());
-  demand_.others = row::load_of_other_rows(ground, problem);
+  demand_.flows.reserve(context.members().size());
+  demand_.others = row::load_of_other_rows(context, problem);
 }
 
 void Plan::limit_packet_bytes(std::size_t most) {
@@ -44,7 +44,7 @@ void Plan::limit_packet_bytes(std::size_t most) {
 }
 
 Flow Plan::flow(NodeId from, NodeId to, std::size_t bytes, std::size_t window_packets) {
-  GRIDCAST_ASSERT(demand_.flows.size() < kStrandStride);
+  GRIDCAST_ASSERT(demand_.flows.size() < kSubflowStride);
   const auto flow = static_cast<Flow>(demand_.flows.size());
   demand_.flows.push_back(
       {.from = from, .to = to, .bytes = bytes, .window = window_packets * packet_bytes()});
@@ -61,11 +61,11 @@ Flow Plan::flow(NodeId from, NodeId to, std::size_t bytes, Route route,
 Flow Plan::light_flow(NodeId from, NodeId to, std::size_t bytes, std::size_t window_packets) {
   const Flow light = flow(from, to, bytes, window_packets);
   demand_.flows.back().light = true;
-  if (is_courier_of(light)) windows_[light] = window_packets * packet_bytes();
+  if (is_forwarder_of(light)) windows_[light] = window_packets * packet_bytes();
   return light;
 }
 
-bool Plan::is_courier_of(Flow light) const {
+bool Plan::is_forwarder_of(Flow light) const {
   if (routing_ == nullptr) return false;
   const std::optional<std::size_t> other =
       routing_->way(static_cast<std::size_t>(light)).goes_on_with;
@@ -84,7 +84,7 @@ std::size_t Plan::window_for(std::size_t bytes) const {
 
 Duration Plan::time_for(std::size_t packets, const Stripe& stripe) const {
   constexpr std::size_t kWireOverhead = 64;  // What a packet carries besides its payload.
-  return ground_.site().speed.transmission(packets * (stripe.range.size + kWireOverhead));
+  return context_.topology().speed.transmission(packets * (stripe.range.size + kWireOverhead));
 }
 
 Plan::LaneWriter Plan::lane(NodeId node, std::size_t rounds, Duration pace) {
@@ -98,7 +98,7 @@ Plan::LaneWriter& Plan::LaneWriter::with_priority(std::size_t priority) {
   return *this;
 }
 
-Plan::LaneWriter& Plan::LaneWriter::add(const Move& move) {
+Plan::LaneWriter& Plan::LaneWriter::add(const FlowStep& move) {
   const bool has_bytes = move.range.size > 0 && move.range.offset < move.limit;
   if (plan_ != nullptr && has_bytes) {
     plan_->program_.lanes[lane_].steps.push_back(plan_->step_of(move));
@@ -106,7 +106,7 @@ Plan::LaneWriter& Plan::LaneWriter::add(const Move& move) {
   return *this;
 }
 
-Plan::LaneWriter& Plan::LaneWriter::add(const Stripe& stripe, Move move) {
+Plan::LaneWriter& Plan::LaneWriter::add(const Stripe& stripe, FlowStep move) {
   move.range = stripe.range;
   move.stride = stripe.stride;
   move.limit = stripe.limit;
@@ -114,7 +114,7 @@ Plan::LaneWriter& Plan::LaneWriter::add(const Stripe& stripe, Move move) {
   return add(move);
 }
 
-Step Plan::step_of(const Move& move) {
+Step Plan::step_of(const FlowStep& move) {
   Step step{.range = move.range,
             .stride = move.stride,
             .limit = move.limit,
@@ -123,10 +123,12 @@ Step Plan::step_of(const Move& move) {
             .await_delivery = move.await_delivery};
   for (const Flow flow : move.from) {
     const bool is_buffer = flow == Flow::input || flow == Flow::output;
-    step.sources.push_back(is_buffer ? static_cast<Source>(flow)
-                                     : static_cast<Source>(end_of(flow, inlets_, program_.inlets)));
+    step.sources.push_back(
+        is_buffer ? static_cast<Source>(flow)
+                  : static_cast<Source>(end_of(flow, recv_channels_, program_.recv_channels)));
   }
-  for (const Flow flow : move.to) step.sinks.push_back(end_of(flow, outlets_, program_.outlets));
+  for (const Flow flow : move.to)
+    step.sinks.push_back(end_of(flow, send_channels_, program_.send_channels));
   return step;
 }
 
@@ -135,34 +137,35 @@ std::uint32_t Plan::end_of(Flow flow, Ends& known, std::vector<ChannelEnd>& ends
   const auto [entry, is_new] = known.try_emplace(flow, ends.size());
   if (is_new) {
     const auto tag = static_cast<std::uint32_t>(flow);
-    const auto window = windows_.find(static_cast<Flow>(without_strand(tag)));
+    const auto window = windows_.find(static_cast<Flow>(without_subflow(tag)));
     GRIDCAST_ASSERT(window != windows_.end());
-    ends.push_back({.peer = shown_, .tag = tag, .window = window->second});
+    ends.push_back({.peer = self_, .tag = tag, .window = window->second});
   }
   return entry->second;
 }
 
 Program Plan::finish(std::string_view algorithm, const Routing& routing) && {
-  for (ChannelEnd& inlet : program_.inlets) {
-    if (inlet.tag >= kFirstLocal) continue;
-    std::size_t flow = without_strand(inlet.tag);
+  for (ChannelEnd& recv_channel : program_.recv_channels) {
+    if (recv_channel.tag >= kFirstLocal) continue;
+    std::size_t flow = without_subflow(recv_channel.tag);
     if (shows(demand_.flows[flow].to)) flow = routing.way(flow).goes_on_with.value_or(flow);
-    inlet.peer = demand_.flows[flow].from;
-    inlet.route = routing.way(flow).route.reversed();
+    recv_channel.peer = demand_.flows[flow].from;
+    recv_channel.route = routing.way(flow).route.reversed();
   }
   std::map<std::size_t, std::uint32_t> splits;  // By flow.
-  for (ChannelEnd& outlet : program_.outlets) {
-    if (outlet.tag >= kFirstLocal) continue;
-    std::size_t flow = without_strand(outlet.tag);
+  for (ChannelEnd& send_channel : program_.send_channels) {
+    if (send_channel.tag >= kFirstLocal) continue;
+    std::size_t flow = without_subflow(send_channel.tag);
     if (!shows(demand_.flows[flow].from)) flow = routing.way(flow).goes_on_with.value_or(flow);
-    const Way& way = routing.way(flow);
-    outlet.peer = way.goes_on_with ? demand_.flows[*way.goes_on_with].from : demand_.flows[flow].to;
-    outlet.route = way.route;
-    outlet.relayed = way.relayed;
+    const FlowRoute& way = routing.way(flow);
+    send_channel.peer =
+        way.goes_on_with ? demand_.flows[*way.goes_on_with].from : demand_.flows[flow].to;
+    send_channel.route = way.route;
+    send_channel.relayed = way.relayed;
     if (way.split.empty()) continue;
     const auto [split, is_new] = splits.try_emplace(flow, program_.splits.size());
     if (is_new) program_.splits.push_back(way.split);
-    outlet.split = split->second;
+    send_channel.split = split->second;
   }
   std::erase_if(program_.lanes, [](const Lane& lane) { return lane.steps.empty(); });
   program_.algorithm = algorithm;

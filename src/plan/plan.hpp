@@ -4,10 +4,10 @@
 #include <optional>
 #include <unordered_map>
 
-#include "plan/ground.hpp"
+#include "plan/context.hpp"
+#include "plan/patterns/stripes.hpp"
 #include "plan/program.hpp"
 #include "plan/routing.hpp"
-#include "plan/stripes.hpp"
 
 namespace gridcast::plan {
 
@@ -16,11 +16,11 @@ enum class Flow : std::int32_t { input = kInput, output = kOutput };
 using Flows = boost::container::small_vector<Flow, 2>;
 
 // One of up to 256 separate streams that share a flow's ends, route and window size. They need not
-// be declared, so they cost the nodes that are not shown nothing. Strand 0 is the flow itself.
-Flow strand(Flow flow, std::size_t number);
+// be declared, so they cost the nodes that are not shown nothing. Subflow 0 is the flow itself.
+Flow subflow(Flow flow, std::size_t number);
 
 // A Step (see program.hpp) that names flows.
-struct Move {
+struct FlowStep {
   Range range;
   std::size_t stride = 0;
   std::size_t limit = SIZE_MAX;
@@ -44,8 +44,8 @@ class Plan {
     explicit operator bool() const { return plan_ != nullptr; }
     LaneWriter& with_priority(std::size_t priority);
     // A move of nothing is dropped.
-    LaneWriter& add(const Move& move);
-    LaneWriter& add(const Stripe& stripe, Move move);
+    LaneWriter& add(const FlowStep& move);
+    LaneWriter& add(const Stripe& stripe, FlowStep move);
 
    private:
     friend class Plan;
@@ -55,25 +55,25 @@ class Plan {
     std::size_t lane_;
   };
 
-  // A plan whose routing has couriers must be written again, once that routing is known. `actual`
+  // A plan whose routing has forwarders must be written again, once that routing is known. `actual`
   // is needed only where `ground` stands in for it.
-  Plan(const Ground& ground, const Problem& problem, std::size_t packet_bytes, NodeId shown,
-       const Routing* routing = nullptr, const Ground* actual = nullptr);
+  Plan(const PlanContext& context, const Problem& problem, std::size_t packet_bytes, NodeId self,
+       const Routing* routing = nullptr, const PlanContext* actual = nullptr);
 
-  const Ground& ground() const { return ground_; }
+  const PlanContext& context() const { return context_; }
   // With the cuts that a reduction's ground() hides. They may decide how a flow is split, and how
   // finished totals are spread, but never who combines what with whom.
-  const Ground& actual() const { return actual_; }
+  const PlanContext& actual() const { return actual_; }
   const Problem& problem() const { return problem_; }
   std::size_t packet_bytes() const { return program_.packet_bytes; }
   // For an algorithm whose windows would not fit otherwise. Every node must give the same size,
   // before it declares any flow.
   void limit_packet_bytes(std::size_t most);
   Range whole() const { return {0, problem_.bytes}; }
-  Range block(NodeId member) const { return problem_.blocks[ground_.place(member)]; }
+  Range block(NodeId member) const { return problem_.blocks[context_.place(member)]; }
 
-  NodeId shown() const { return shown_; }
-  bool shows(NodeId node) const { return node == shown_; }
+  NodeId self() const { return self_; }
+  bool shows(NodeId node) const { return node == self_; }
 
   // Both ends are members, and may be the same one. Routing finds the links. `bytes` is all that
   // the flow will carry, to within rounding: routes and the plan's predicted time follow from it.
@@ -81,12 +81,12 @@ class Plan {
   // The same, over links of the algorithm's choice if it can have them (see Routing).
   Flow flow(NodeId from, NodeId to, std::size_t bytes, Route route,
             std::size_t window_packets = kWindowPackets);
-  // One that gives way to the others where links are scarce, and may even need a courier.
+  // One that gives way to the others where links are scarce, and may even need a forwarder.
   Flow light_flow(NodeId from, NodeId to, std::size_t bytes,
                   std::size_t window_packets = kWindowPackets);
-  // If so, the shown node needs a lane for each strand in use, that both reads and writes it.
-  bool is_courier_of(Flow light) const;
-  // Between two lanes of the shown node. No other node need declare it.
+  // If so, the local node needs a lane for each subflow in use, that both reads and writes it.
+  bool is_forwarder_of(Flow light) const;
+  // Between two lanes of the local node. No other node need declare it.
   Flow local(std::size_t window_packets = kWindowPackets);
   // A window in which a writer can leave this many bytes, whatever its reader is waiting for.
   std::size_t window_for(std::size_t bytes) const;
@@ -102,18 +102,18 @@ class Plan {
   using Ends = std::unordered_map<Flow, std::uint32_t>;
 
   std::uint32_t end_of(Flow flow, Ends& known, std::vector<ChannelEnd>& ends);
-  Step step_of(const Move& move);
+  Step step_of(const FlowStep& move);
 
-  const Ground& ground_;
-  const Ground& actual_;
+  const PlanContext& context_;
+  const PlanContext& actual_;
   const Problem& problem_;
-  NodeId shown_;
+  NodeId self_;
   const Routing* routing_;
   Demand demand_;
-  std::unordered_map<Flow, std::size_t> windows_;  // Of the flows that touch the shown node.
+  std::unordered_map<Flow, std::size_t> windows_;  // Of the flows that touch the local node.
   std::int32_t locals_ = 0;
-  Ends inlets_;
-  Ends outlets_;
+  Ends recv_channels_;
+  Ends send_channels_;
   Program program_;
 };
 

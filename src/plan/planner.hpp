@@ -30,14 +30,14 @@ struct Choice {
 class Planner {
  public:
   // `earlier` may be the planner of the map before. It only saves time, and changes no plan.
-  explicit Planner(Site site, const Planner* earlier = nullptr);
+  explicit Planner(CommTopology topology, const Planner* earlier = nullptr);
   ~Planner();
 
-  const Site& site() const;  // See as_planned().
+  const CommTopology& topology() const;  // See as_planned().
   Program program(const Problem& problem, NodeId member);
   // The same lanes and channels as program() gives, with routes for another map that has the same
   // members. A collective that is under way goes on with this.
-  Program rerouted(const Problem& problem, NodeId member, const Site& later);
+  Program rerouted(const Problem& problem, NodeId member, const CommTopology& later);
   // What all the members' programs carry, over the real routes. It must not outlive the planner.
   Load load(const Problem& problem);
   // Over the real routes and at the real rates, which the bids of a reduction may not look at.

@@ -22,7 +22,7 @@ struct Range {
 };
 
 // Where a communicator's collectives run.
-struct Site {
+struct CommTopology {
   Map map;
   std::vector<NodeId> members;  // Ascending, and all live. Other live nodes only forward.
   LinkSpeed speed;
@@ -38,7 +38,7 @@ struct Site {
   bool may_borrow() const {
     return forwarding == Forwarding::router && members.size() == map.live_count();
   }
-  bool operator==(const Site&) const = default;
+  bool operator==(const CommTopology&) const = default;
 };
 
 // Every collective works on one vector of `bytes`:
@@ -60,7 +60,8 @@ struct Problem {
   std::size_t bytes = 0;
   std::size_t element = 1;  // Every offset, size and stride in a plan is a multiple of this.
   NodeId root{};
-  std::vector<Range> blocks;  // One for each of Site::members, end to end. Any may be empty.
+  std::vector<Range>
+      blocks;  // One for each of CommTopology::members, end to end. Any may be empty.
 
   bool operator==(const Problem&) const = default;
 };

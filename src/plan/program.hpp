@@ -19,7 +19,7 @@ inline constexpr std::size_t kMaxPacketBytes = 256 << 10;
 inline constexpr std::size_t kMaxWindowBytes = 16 << 20;
 
 // One of several ways among which a flow's packets are dealt, because a link is too slow for all.
-struct Path {
+struct SplitPath {
   Route route;
   bool relayed = false;
   std::size_t parts = 1;  // Its share of the bytes, beside the other paths' parts.
@@ -90,9 +90,9 @@ struct Program {
   std::size_t packet_bytes = 0;  // A multiple of the element, and the same on all nodes.
   // Whether any node's data passes through another's router unrelayed. The same on all nodes.
   bool borrows_links = false;
-  std::vector<ChannelEnd> inlets;
-  std::vector<ChannelEnd> outlets;
-  std::vector<std::vector<Path>> splits;  // One for each split flow, which its strands share.
+  std::vector<ChannelEnd> recv_channels;
+  std::vector<ChannelEnd> send_channels;
+  std::vector<std::vector<SplitPath>> splits;  // One for each split flow, which its subflows share.
   std::vector<Lane> lanes;
 };
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -14,20 +14,20 @@ namespace {
 // time.
 constexpr std::size_t kMostFlowsToReconsider = 128;
 
-Route best_route(const Wiring& wiring, const Congestion& congestion, const Demand::Ends& ends,
-                 std::size_t most_hops) {
+Route best_route(const AdjacencyTable& adjacency, const Congestion& congestion,
+                 const Demand::Ends& ends, std::size_t most_hops) {
   const auto toll = [&](NodeId tail, Direction hop) -> std::optional<std::size_t> {
-    const NodeId head = wiring.head(tail, hop);
-    if (wiring.fewest_hops(ends.from, head, ends.to) > most_hops) return {};
+    const NodeId head = adjacency.head(tail, hop);
+    if (adjacency.fewest_hops(ends.from, head, ends.to) > most_hops) return {};
     return congestion.price_of_link(tail, hop, head, ends.bytes) +
            (head == ends.to ? 0 : congestion.price_of_port(head, ends.bytes));
   };
-  return wiring.cheapest_route(ends.from, ends.to, toll).value();
+  return adjacency.cheapest_route(ends.from, ends.to, toll).value();
 }
 
 }  // namespace
 
-std::vector<Route> spread_relays(const Wiring& wiring, const Demand& demand,
+std::vector<Route> spread_relays(const AdjacencyTable& adjacency, const Demand& demand,
                                  std::span<const std::size_t> far, Congestion congestion) {
   const std::vector<Demand::Ends>& flows = demand.flows;
   if (far.empty()) return {};
@@ -45,7 +45,7 @@ std::vector<Route> spread_relays(const Wiring& wiring, const Demand& demand,
       continue;
     }
     const auto shortest =
-        wiring.cheapest_route(ends.from, ends.to, [](NodeId, Direction) { return 1; });
+        adjacency.cheapest_route(ends.from, ends.to, [](NodeId, Direction) { return 1; });
     GRIDCAST_ASSERT(shortest);
     // To get past a whole column of busy ports, each part of a split flow needs a row of its own.
     const auto is_part = [&](std::size_t other) {
@@ -60,7 +60,7 @@ std::vector<Route> spread_relays(const Wiring& wiring, const Demand& demand,
     for (const std::size_t i : order) {
       const Demand::Ends& ends = flows[far[i]];
       congestion.remove(ends, {routes[i], true});
-      routes[i] = best_route(wiring, congestion, ends, most_hops[i]);
+      routes[i] = best_route(adjacency, congestion, ends, most_hops[i]);
       congestion.add(ends, {routes[i], true});
     }
   }

@@ -3,8 +3,8 @@
 
 #include <span>
 
+#include "plan/adjacency_table.hpp"
 #include "plan/congestion.hpp"
-#include "plan/wiring.hpp"
 
 namespace gridcast::plan {
 
@@ -14,7 +14,7 @@ inline constexpr std::size_t kMostExtraHops = 6;
 
 // A route for each of the `far` flows, which are indices into Demand::flows. Relays never conflict,
 // so the only aim is to keep the fullest resource's load low. `congestion` knows the other flows.
-std::vector<Route> spread_relays(const Wiring& wiring, const Demand& demand,
+std::vector<Route> spread_relays(const AdjacencyTable& adjacency, const Demand& demand,
                                  std::span<const std::size_t> far, Congestion congestion);
 
 }  // namespace gridcast::plan

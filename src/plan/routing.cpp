@@ -8,10 +8,10 @@
 #include <deque>
 #include <map>
 
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
+#include "plan/adjacency_table.hpp"
 #include "plan/congestion.hpp"
 #include "plan/relays.hpp"
-#include "plan/wiring.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -24,7 +24,7 @@ constexpr std::size_t kTollForRelay = 1024;
 constexpr std::size_t kMostFights = 4;
 
 // A flow that carries this many times less than the heaviest gives way like a light one, although
-// its plan allows it no courier.
+// its plan allows it no forwarder.
 constexpr std::size_t kTimesLessToGiveWay = 4;
 
 // Of a flow that a slow link holds up. Each is about half a step of a link's rate.
@@ -80,25 +80,25 @@ struct Routes {
 
 struct Rules {
   bool borrow = false;
-  bool may_add_couriers = true;
+  bool may_add_forwarders = true;
   std::size_t most_fights = kMostFights;
 };
 
 class Router {
  public:
-  Router(const Site& site, const Demand& demand, Rules rules)
-      : site_(site),
-        wiring_(site.map),
+  Router(const CommTopology& topology, const Demand& demand, Rules rules)
+      : topology_(topology),
+        adjacency_(topology.map),
         demand_(demand),
         flows_(demand.flows),
         rules_(rules),
         ways_(flows_.size()),
-        users_(wiring_.links(), flows_.size()),
-        fights_(wiring_.links()),
-        congestion_(site, demand) {
+        users_(adjacency_.links(), flows_.size()),
+        fights_(adjacency_.links()),
+        congestion_(topology, demand) {
     for (const Demand::Ends& ends : flows_) most_bytes_ = std::max(most_bytes_, ends.bytes);
     for (const auto& [flow, route] : demand.chosen) {
-      if (!rules.borrow || !wiring_.follow(flows_[flow].from, route, [](NodeId, Direction) {}))
+      if (!rules.borrow || !adjacency_.follow(flows_[flow].from, route, [](NodeId, Direction) {}))
         continue;
       route.hops() == 1 ? take_hop(flow, route.front()) : take(flow, route, false);
     }
@@ -124,14 +124,14 @@ class Router {
   double seconds() const { return congestion_.load().fullest().seconds(); }
   bool may_have_evicted_too_much() const {
     using Kind = Resource::Kind;
-    const Burden network = congestion_.load().fullest({Kind::machine_out, Kind::machine_in});
+    const ResourceLoad network = congestion_.load().fullest({Kind::machine_out, Kind::machine_in});
     return has_evicted_ &&
            network.seconds() > kWorthAnotherLayout * congestion_.seconds_when_full();
   }
 
   // Then spares the slow links.
   Routes finish() && {
-    if (site_.map.rates().slow_links().empty()) return {std::move(ways_)};
+    if (topology_.map.rates().slow_links().empty()) return {std::move(ways_)};
     return relieve_slow_links();
   }
 
@@ -155,7 +155,7 @@ class Router {
     const Load& load = congestion_.load();
     double before = least;
     std::vector<Link> bottlenecks;
-    for (const auto& [link, share] : site_.map.rates().slow_links()) {
+    for (const auto& [link, share] : topology_.map.rates().slow_links()) {
       const double seconds = load.fullest(link).seconds();
       if (seconds > least) bottlenecks.push_back(link);
       before = std::max(before, seconds);
@@ -176,9 +176,9 @@ class Router {
   std::vector<std::size_t> held_up_flows() {
     const std::size_t way_round = 3 + 2 * congestion_.price_of_stop();
     std::vector<std::size_t> held_up;
-    for (const auto& [link, share] : site_.map.rates().slow_links()) {
+    for (const auto& [link, share] : topology_.map.rates().slow_links()) {
       for (const auto& [tail, head] : {link, Link(link.second, link.first)}) {
-        const std::optional<Direction> hop = wiring_.direction(tail, head);
+        const std::optional<Direction> hop = adjacency_.direction(tail, head);
         if (!hop) continue;
         for (const std::size_t flow : users_.of(link_index(tail, *hop))) {
           congestion_.remove(flows_[flow], ways_[flow]);
@@ -241,26 +241,26 @@ class Router {
     const Demand::Ends& ends = flows_[flow];
     Parts& parts = parts_of(flow);
     const bool may_fight = !gives_way(flow) && parts.fights < kMostFights;
-    const Wiring::Toll detour = detour_toll(flow, may_fight);
-    const Wiring::Toll relay =
+    const AdjacencyTable::Toll detour = detour_toll(flow, may_fight);
+    const AdjacencyTable::Toll relay =
         relay_toll(flow, first_ways_[whole_of(flow)].route.hops() + kMostExtraHops);
     Offer best;
     const auto consider = [&](const std::optional<Route>& route, bool relayed) {
       std::size_t price = 0;
       if (!route) return;
-      wiring_.follow(ends.from, *route, [&](NodeId tail, Direction hop) {
+      adjacency_.follow(ends.from, *route, [&](NodeId tail, Direction hop) {
         price += (relayed ? relay : detour)(tail, hop).value();
       });
       if (price < best.price) best = {price, *route, relayed};
     };
     for (const std::size_t part : parts.flows) {
-      const Way& way = ways_[part];
+      const FlowRoute& way = ways_[part];
       if (!way.route.empty() && way.route != best.route) consider(way.route, way.relayed);
     }
     if (best.price > kRiseToSearchAgain * parts.price) {
-      consider(wiring_.cheapest_route(ends.from, ends.to, relay, best.price - 1), true);
+      consider(adjacency_.cheapest_route(ends.from, ends.to, relay, best.price - 1), true);
       if (rules_.borrow)
-        consider(wiring_.cheapest_route(ends.from, ends.to, detour, best.price - 1), false);
+        consider(adjacency_.cheapest_route(ends.from, ends.to, detour, best.price - 1), false);
       parts.price = best.price;
     }
     const std::size_t waiting = waiting_.size();
@@ -270,10 +270,10 @@ class Router {
 
   Ways joined_ways() {
     for (const auto& [whole, parts] : parts_) {
-      std::vector<Path> paths;
+      std::vector<SplitPath> paths;
       for (const std::size_t part : parts.flows) {
-        const Way& way = ways_[part];
-        const auto same = std::ranges::find_if(paths, [&](const Path& path) {
+        const FlowRoute& way = ways_[part];
+        const auto same = std::ranges::find_if(paths, [&](const SplitPath& path) {
           return path.route == way.route && path.relayed == way.relayed;
         });
         if (same == paths.end()) {
@@ -282,9 +282,9 @@ class Router {
           ++same->parts;
         }
       }
-      std::ranges::stable_sort(paths, std::greater(), &Path::parts);
+      std::ranges::stable_sort(paths, std::greater(), &SplitPath::parts);
       const auto follow_paths = [&](std::size_t flow) {
-        Way& way = ways_.own(flow);
+        FlowRoute& way = ways_.own(flow);
         way.route = paths.front().route;
         way.relayed = paths.front().relayed;
         if (paths.size() > 1) way.split = paths;
@@ -304,7 +304,7 @@ class Router {
   void take_own_link(std::size_t flow) {
     const Demand::Ends& ends = flows_[flow];
     if (ends.from == ends.to) return;
-    const std::optional<Direction> hop = wiring_.direction(ends.from, ends.to);
+    const std::optional<Direction> hop = adjacency_.direction(ends.from, ends.to);
     if (hop && rivals_toll(ends.from, ends.from, *hop) == 0) {
       take_hop(flow, *hop);
     } else {
@@ -314,7 +314,7 @@ class Router {
 
   void relay_all() {
     const std::vector<std::size_t> far(waiting_.begin(), waiting_.end());
-    std::vector<Route> routes = spread_relays(wiring_, demand_, far, congestion_);
+    std::vector<Route> routes = spread_relays(adjacency_, demand_, far, congestion_);
     for (std::size_t i = 0; i < far.size(); ++i) take(far[i], std::move(routes[i]), true);
     waiting_.clear();
   }
@@ -327,7 +327,7 @@ class Router {
     return flow;
   }
 
-  Wiring::Toll detour_toll(std::size_t flow, bool may_fight) const {
+  AdjacencyTable::Toll detour_toll(std::size_t flow, bool may_fight) const {
     return [=, this](NodeId tail, Direction hop) -> std::optional<std::size_t> {
       const std::size_t rivals = rivals_toll(flows_[flow].from, tail, hop);
       if (rivals > (may_fight ? kTollForHeavyFlow : 0)) return {};
@@ -339,16 +339,16 @@ class Router {
   bool take_detour(std::size_t flow, bool may_fight) {
     const Demand::Ends& ends = flows_[flow];
     std::optional<Route> route =
-        wiring_.cheapest_route(ends.from, ends.to, detour_toll(flow, may_fight));
+        adjacency_.cheapest_route(ends.from, ends.to, detour_toll(flow, may_fight));
     if (route) seize(flow, std::move(*route), false);
     return route.has_value();
   }
 
   // A relay sends only over its ports' own links, so it can always have them, and keeps them. But
   // it takes one back from a borrower only if there is no other way.
-  Wiring::Toll relay_toll(std::size_t flow, std::size_t most_hops = SIZE_MAX) const {
+  AdjacencyTable::Toll relay_toll(std::size_t flow, std::size_t most_hops = SIZE_MAX) const {
     return [=, this](NodeId tail, Direction hop) -> std::optional<std::size_t> {
-      if (wiring_.fewest_hops(flows_[flow].from, wiring_.head(tail, hop), flows_[flow].to) >
+      if (adjacency_.fewest_hops(flows_[flow].from, adjacency_.head(tail, hop), flows_[flow].to) >
           most_hops)
         return {};
       const std::size_t fights = fights_[link_index(tail, hop)];
@@ -360,19 +360,19 @@ class Router {
 
   void take_relay(std::size_t flow) {
     std::optional<Route> route =
-        wiring_.cheapest_route(flows_[flow].from, flows_[flow].to, relay_toll(flow));
+        adjacency_.cheapest_route(flows_[flow].from, flows_[flow].to, relay_toll(flow));
     GRIDCAST_ASSERT(route);
     bool takes_back = false;
-    wiring_.follow(flows_[flow].from, *route, [&](NodeId tail, Direction hop) {
+    adjacency_.follow(flows_[flow].from, *route, [&](NodeId tail, Direction hop) {
       takes_back |= rivals_toll(tail, tail, hop) == kTollForHeavyFlow;
     });
-    if (!takes_back || !rules_.may_add_couriers || !find_courier(flow))
+    if (!takes_back || !rules_.may_add_forwarders || !find_forwarder(flow))
       seize(flow, std::move(*route), true);
   }
 
   // Only one port can send into a dead end. If the light flow had the last link, the heavy one
   // would have to be relayed.
-  bool find_courier(std::size_t flow) {
+  bool find_forwarder(std::size_t flow) {
     Demand::Ends& ends = flows_[flow];
     const auto heavy = std::ranges::find_if(flows_, [&](const Demand::Ends& other) {
       return !other.light && other.to == ends.to && other.from != ends.from;
@@ -385,7 +385,7 @@ class Router {
   }
 
   std::size_t price(std::size_t flow, NodeId tail, Direction hop) const {
-    return congestion_.price_of_link(tail, hop, wiring_.head(tail, hop), flows_[flow].bytes);
+    return congestion_.price_of_link(tail, hop, adjacency_.head(tail, hop), flows_[flow].bytes);
   }
   bool is_relayed(std::size_t flow) const { return ways_.has_own(flow) && ways_[flow].relayed; }
   NodeId port(std::size_t flow, NodeId tail) const {
@@ -407,7 +407,7 @@ class Router {
 
   void seize(std::size_t flow, Route route, bool relayed) {
     take(flow, std::move(route), relayed);
-    wiring_.follow(flows_[flow].from, ways_[flow].route, [&](NodeId tail, Direction hop) {
+    adjacency_.follow(flows_[flow].from, ways_[flow].route, [&](NodeId tail, Direction hop) {
       for (const std::size_t other : users_.of(link_index(tail, hop))) {
         if (port(other, tail) == port(flow, tail)) continue;
         evict(other);
@@ -424,11 +424,11 @@ class Router {
   }
 
   void take(std::size_t flow, Route route, bool relayed) {
-    Way& way = ways_.own(flow);
+    FlowRoute& way = ways_.own(flow);
     way.relayed = relayed && route.hops() > 1;
     way.route = std::move(route);
-    wiring_.follow(flows_[flow].from, way.route,
-                   [&](NodeId tail, Direction hop) { users_.add(link_index(tail, hop), flow); });
+    adjacency_.follow(flows_[flow].from, way.route,
+                      [&](NodeId tail, Direction hop) { users_.add(link_index(tail, hop), flow); });
     congestion_.add(flows_[flow], way);
   }
 
@@ -439,16 +439,17 @@ class Router {
   }
 
   void lift(std::size_t flow) {
-    wiring_.follow(flows_[flow].from, ways_[flow].route,
-                   [&](NodeId tail, Direction hop) { users_.remove(link_index(tail, hop), flow); });
+    adjacency_.follow(flows_[flow].from, ways_[flow].route, [&](NodeId tail, Direction hop) {
+      users_.remove(link_index(tail, hop), flow);
+    });
     congestion_.remove(flows_[flow], ways_[flow]);
     ways_.own(flow).route = {};
   }
 
-  const Site& site_;
-  Wiring wiring_;
+  const CommTopology& topology_;
+  AdjacencyTable adjacency_;
   const Demand& demand_;
-  std::vector<Demand::Ends> flows_;  // A flow that gets a courier ends there.
+  std::vector<Demand::Ends> flows_;  // A flow that gets a forwarder ends there.
   std::size_t most_bytes_ = 0;       // Of any one flow.
   Rules rules_;
   Ways ways_;
@@ -467,12 +468,12 @@ class Router {
 // A flow that takes links from others pays a toll for each, and cannot see what they will all add
 // to a network together. A ring that closes over its own row may so push a whole row of light flows
 // into the next machine. If a network ends up overloaded, routes without fights get a try too.
-Routes route(const Site& site, const Demand& demand, Rules rules) {
-  Router router(site, demand, rules);
+Routes route(const CommTopology& topology, const Demand& demand, Rules rules) {
+  Router router(topology, demand, rules);
   router.negotiate();
   if (!router.may_have_evicted_too_much()) return std::move(router).finish();
   rules.most_fights = 0;
-  Router peaceful(site, demand, rules);
+  Router peaceful(topology, demand, rules);
   peaceful.negotiate();
   return std::move(peaceful.seconds() < router.seconds() ? peaceful : router).finish();
 }
@@ -498,22 +499,22 @@ std::optional<Ways> ways_between_neighbours(const Map& map, const Demand& demand
 
 }  // namespace
 
-Routing::Routing(const Site& site, const Demand& demand, bool borrow) {
-  if (std::optional<Ways> ways = ways_between_neighbours(site.map, demand)) {
+Routing::Routing(const CommTopology& topology, const Demand& demand, bool borrow) {
+  if (std::optional<Ways> ways = ways_between_neighbours(topology.map, demand)) {
     ways_ = std::move(*ways);
     return;
   }
-  Routes routes = route(site, demand, {.borrow = borrow});
+  Routes routes = route(topology, demand, {.borrow = borrow});
   take_ways(std::move(routes.ways));
   bottlenecks_ = std::move(routes.bottlenecks);
 }
 
-Routing Routing::moved_to(const Site& site, Demand demand, bool borrow) const {
+Routing Routing::moved_to(const CommTopology& topology, Demand demand, bool borrow) const {
   for (std::size_t flow = 0; flow < ways_.size(); ++flow) {
     if (const auto other = ways_[flow].goes_on_with)
       demand.flows[flow].to = demand.flows[*other].from;
   }
-  Ways ways = route(site, demand, {.borrow = borrow, .may_add_couriers = false}).ways;
+  Ways ways = route(topology, demand, {.borrow = borrow, .may_add_forwarders = false}).ways;
   for (std::size_t flow = 0; flow < ways_.size(); ++flow) {
     if (const auto other = ways_[flow].goes_on_with) ways.own(flow).goes_on_with = other;
   }
@@ -527,9 +528,9 @@ void Routing::take_ways(Ways ways) {
   ways_ = std::move(ways);
   for (std::size_t flow = 0; flow < ways_.size(); ++flow) {
     if (!ways_.has_own(flow)) continue;
-    const Way& way = ways_[flow];
-    has_couriers_ |= way.goes_on_with.has_value();
-    relayed_flows_ += way.relayed || std::ranges::any_of(way.split, &Path::relayed) ? 1 : 0;
+    const FlowRoute& way = ways_[flow];
+    has_forwarders_ |= way.goes_on_with.has_value();
+    relayed_flows_ += way.relayed || std::ranges::any_of(way.split, &SplitPath::relayed) ? 1 : 0;
     borrows_links_ |= borrows(way) || std::ranges::any_of(way.split, borrows);
   }
 }

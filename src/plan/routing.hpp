@@ -14,9 +14,9 @@ struct Demand {
   struct Ends {
     NodeId from{};
     NodeId to{};
-    std::size_t bytes = 0;   // In the whole collective, over all its strands.
-    bool light = false;      // It gives way to other flows, and may be given a courier.
-    std::size_t window = 0;  // In bytes, of each strand.
+    std::size_t bytes = 0;   // In the whole collective, over all its subflows.
+    bool light = false;      // It gives way to other flows, and may be given a forwarder.
+    std::size_t window = 0;  // In bytes, of each subflow.
   };
 
   std::vector<Ends> flows;
@@ -39,16 +39,16 @@ struct Demand {
 // whether the link is kept, avoided, or shared with other ways.
 class Routing {
  public:
-  Routing(const Site& site, const Demand& demand, bool borrow);
+  Routing(const CommTopology& topology, const Demand& demand, bool borrow);
 
-  // Routes the same demand over another map. Couriers are part of a plan's lanes, so every flow
-  // keeps the courier that it has, and none gets a new one.
-  Routing moved_to(const Site& site, Demand demand, bool borrow) const;
+  // Routes the same demand over another map. Forwarders are part of a plan's lanes, so every flow
+  // keeps the forwarder that it has, and none gets a new one.
+  Routing moved_to(const CommTopology& topology, Demand demand, bool borrow) const;
 
   const Ways& ways() const { return ways_; }
-  const Way& way(std::size_t flow) const { return ways_[flow]; }
+  const FlowRoute& way(std::size_t flow) const { return ways_[flow]; }
   bool borrows_links() const { return borrows_links_; }
-  bool has_couriers() const { return has_couriers_; }
+  bool has_forwarders() const { return has_forwarders_; }
   std::size_t relayed_flows() const { return relayed_flows_; }
   // The slow links that were given more than they can carry, if the other ways had no room for the
   // rest. A schedule that leaves these out may then be faster.
@@ -61,7 +61,7 @@ class Routing {
   Ways ways_;
   std::vector<Link> bottlenecks_;
   bool borrows_links_ = false;
-  bool has_couriers_ = false;
+  bool has_forwarders_ = false;
   std::size_t relayed_flows_ = 0;
 };
 

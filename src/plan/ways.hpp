@@ -11,17 +11,17 @@
 
 namespace gridcast::plan {
 
-struct Way {
+struct FlowRoute {
   Route route;
   bool relayed = false;
   // A light flow that cannot reach its end goes only as far as the sender of this other flow, its
-  // courier. That node sends it on over the other flow's way.
+  // forwarder. That node sends it on over the other flow's way.
   std::optional<std::size_t> goes_on_with;
-  std::vector<Path> split;  // All its ways, if it has several. `route` is then the fullest.
+  std::vector<SplitPath> split;  // All its ways, if it has several. `route` is then the fullest.
 };
 
 // Nearly all of a plan's thousands of flows take the one link to a neighbour. Those share four
-// Ways, one for each Direction, and only the few others have a Way of their own.
+// Ways, one for each Direction, and only the few others have a FlowRoute of their own.
 class Ways {
  public:
   explicit Ways(std::size_t flows = 0) : numbers_(flows, kNowhere) {}
@@ -29,18 +29,18 @@ class Ways {
   std::size_t size() const { return numbers_.size(); }
   void resize(std::size_t flows) { numbers_.resize(flows, kNowhere); }  // New ones go nowhere.
 
-  const Way& operator[](std::size_t flow) const {
+  const FlowRoute& operator[](std::size_t flow) const {
     return has_own(flow) ? own_[numbers_[flow] - kFirstOwn] : shared(numbers_[flow]);
   }
   bool has_own(std::size_t flow) const { return numbers_[flow] >= kFirstOwn; }
-  // Of a flow that shares its Way and goes somewhere.
+  // Of a flow that shares its FlowRoute and goes somewhere.
   std::optional<Direction> hop(std::size_t flow) const {
     return numbers_[flow] < kNowhere ? std::optional(kDirections[numbers_[flow]]) : std::nullopt;
   }
 
   void set_hop(std::size_t flow, Direction hop) { numbers_[flow] = index(hop); }
-  // The flow's own Way, to be changed. The reference stays good.
-  Way& own(std::size_t flow) {
+  // The flow's own FlowRoute, to be changed. The reference stays good.
+  FlowRoute& own(std::size_t flow) {
     if (!has_own(flow)) {
       own_.push_back(shared(numbers_[flow]));
       numbers_[flow] = kFirstOwn + own_.size() - 1;
@@ -52,16 +52,16 @@ class Ways {
   static constexpr std::uint32_t kNowhere = kDirections.size();
   static constexpr std::uint32_t kFirstOwn = kNowhere + 1;
 
-  static const Way& shared(std::uint32_t number) {
+  static const FlowRoute& shared(std::uint32_t number) {
     // Never destroyed, since a node may still be planning while its process exits.
-    static const auto& ways = *new std::array<Way, kFirstOwn>{
-        Way{Route(kDirections[0])}, Way{Route(kDirections[1])}, Way{Route(kDirections[2])},
-        Way{Route(kDirections[3])}, Way{}};
+    static const auto& ways = *new std::array<FlowRoute, kFirstOwn>{
+        FlowRoute{Route(kDirections[0])}, FlowRoute{Route(kDirections[1])},
+        FlowRoute{Route(kDirections[2])}, FlowRoute{Route(kDirections[3])}, FlowRoute{}};
     return ways[number];
   }
 
   std::vector<std::uint32_t> numbers_;  // By flow.
-  std::deque<Way> own_;
+  std::deque<FlowRoute> own_;
 };
 
 }  // namespace gridcast::plan

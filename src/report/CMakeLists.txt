@@ -1,4 +1,4 @@
-gridcast_layer(report USES gridcast_bench gridcast_observe gridcast_plan)
+gridcast_layer(report USES os plan verifier engine observe config workload)
 
 # The page's parts are compiled in, so that a report needs neither the network nor an installation.
 find_file(CHART_JS chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED)

@@ -14,9 +14,9 @@ constexpr std::array kHeavy = {"⇒", "⇓", "⇐", "⇑"};
 // Three columns and two lines for each node: itself, and the links to its east and its south.
 class Drawing {
  public:
-  Drawing(const Schedule& schedule, std::span<const plan::Traffic::Flow> flows)
+  Drawing(const Schedule& schedule, std::span<const verifier::Traffic::Flow> flows)
       : schedule_(schedule), shape_(schedule.map.shape()), bytes_(shape_.size()) {
-    for (const plan::Traffic::Flow& flow : flows) {
+    for (const verifier::Traffic::Flow& flow : flows) {
       NodeId at = flow.from;
       for (const Direction direction : flow.route.directions()) {
         most_ = std::max(most_, bytes_[index(at)][index(direction)] += flow.bytes);
@@ -80,7 +80,7 @@ class Drawing {
 
 }  // namespace
 
-std::string draw(const Schedule& schedule, std::span<const plan::Traffic::Flow> flows) {
+std::string draw(const Schedule& schedule, std::span<const verifier::Traffic::Flow> flows) {
   return Drawing(schedule, flows).text();
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "observe/wording.hpp"
+#include "os/read_text.hpp"
 #include "report/page_machines.hpp"
 #include "report/page_schedules.hpp"
 #include "report/result_file.hpp"
@@ -138,7 +139,7 @@ class PageData {
                                    [&](const json& one) { return one.at("epoch") == epoch; });
     Algorithms asked = read_algorithms(result_.at("workload"));
     std::vector<std::string> names;
-    for (const bench::Step& step : workload_.steps) {
+    for (const workload::WorkloadStep& step : workload_.steps) {
       if (last != timesteps_.rend()) {
         names.push_back(last->at("steps").at(names.size()).at("algorithm"));
       } else {
@@ -243,7 +244,7 @@ class PageData {
 
   json steps() const {
     json all = json::array();
-    for (const bench::Step& step : workload_.steps) {
+    for (const workload::WorkloadStep& step : workload_.steps) {
       double seconds = 0;
       double bound = 0;
       std::set<std::string> algorithms;
@@ -263,14 +264,14 @@ class PageData {
   }
 
   const json& result_;
-  const bench::Workload workload_;
+  const workload::Workload workload_;
   const Shape& shape_;
   const json& timesteps_;
 };
 
 // The parser's own message quotes the file, which may hold codes for the terminal.
 json page_data(const std::filesystem::path& file) {
-  const std::string text = bench::read_text(file);
+  const std::string text = os::read_text(file);
   const auto foreign = [&](std::string_view why) {
     return std::invalid_argument(
         fmt::format("{} is not a result of `gridcast bench --json`: {}", file.string(), why));

@@ -29,15 +29,15 @@ int distance(const Shape& shape, NodeId from, NodeId to) {
 
 // A flow that bends and is longer than it need be. Some go the long way round a ring by design, but
 // those are straight.
-bool is_detour(const plan::Traffic::Flow& flow, const Map& map) {
+bool is_detour(const verifier::Traffic::Flow& flow, const Map& map) {
   const std::vector<Direction> hops = flow.route.directions();
   return map != Map(map.shape()) && std::ssize(hops) > distance(map.shape(), flow.from, flow.to) &&
          std::ranges::count(hops, hops.front()) < std::ssize(hops);
 }
 
-json schedule_of(bench::Workload workload, const Period& period, std::uint32_t number) {
+json schedule_of(workload::Workload workload, const Period& period, std::uint32_t number) {
   workload.map = period.map;
-  bench::Step& step = workload.steps[number];
+  workload::WorkloadStep& step = workload.steps[number];
   const std::string title = step_title(step);
   const std::size_t count = step.count;
   const std::size_t most = kMostBytesVerified / workload.processes() / step.element();
@@ -47,7 +47,7 @@ json schedule_of(bench::Workload workload, const Period& period, std::uint32_t n
   const Schedule schedule = rehearse(workload, {period.timestep, number},
                                      {{step.collective(), period.algorithms[number]}});
   json flows = json::array();
-  for (const plan::Traffic::Flow& flow : schedule.verdict.traffic.flows) {
+  for (const verifier::Traffic::Flow& flow : schedule.verdict.traffic.flows) {
     flows.push_back({{"from", flow.from},
                      {"to", flow.to},
                      {"route", route_text(flow.route)},
@@ -65,11 +65,11 @@ json schedule_of(bench::Workload workload, const Period& period, std::uint32_t n
 
 }  // namespace
 
-json page_schedules(const bench::Workload& workload, std::span<const Period> periods) {
+json page_schedules(const workload::Workload& workload, std::span<const Period> periods) {
   std::vector<std::uint32_t> steps;
   std::set<std::string> titles;
   for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
-    const bench::Step& step = workload.steps[number];
+    const workload::WorkloadStep& step = workload.steps[number];
     if (has_schedule(step) && titles.insert(step_title(step)).second) steps.push_back(number);
   }
   const std::size_t room =
@@ -90,11 +90,11 @@ json page_schedules(const bench::Workload& workload, std::span<const Period> per
 
 json damage_json(const Map& map) { return {{"dead", map.dead_nodes()}, {"cut", map.cuts()}}; }
 
-std::string step_title(const bench::Step& step) {
-  std::string title(name_in(bench::kOpNames, step.op));
+std::string step_title(const workload::WorkloadStep& step) {
+  std::string title(workload::name_in(workload::kOpNames, step.op));
   if (step.moves_data()) title += " " + observe::short_size(static_cast<double>(step.bytes()));
-  if (step.over != bench::Over::all)
-    title += fmt::format(" over {}", name_in(bench::kOverNames, step.over));
+  if (step.over != workload::Over::all)
+    title += fmt::format(" over {}", workload::name_in(workload::kOverNames, step.over));
   return title;
 }
 

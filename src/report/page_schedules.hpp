@@ -16,8 +16,8 @@ struct Period {
   std::vector<std::string> algorithms;  // What each step ran, or empty where that is unknown.
 };
 
-nlohmann::json page_schedules(const bench::Workload& workload, std::span<const Period> periods);
+nlohmann::json page_schedules(const workload::Workload& workload, std::span<const Period> periods);
 nlohmann::json damage_json(const Map& map);
-std::string step_title(const bench::Step& step);
+std::string step_title(const workload::WorkloadStep& step);
 
 }  // namespace gridcast::report

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "runtime/placement_text.hpp"
+#include "config/placement_text.hpp"
 
 namespace gridcast::report {
 namespace {
@@ -32,18 +32,18 @@ std::size_t choice(const json& value, const std::array<std::string_view, N>& nam
   return found - names.begin();
 }
 
-bench::Step read_step(const json& step) {
-  bench::Step read{
-      .op = static_cast<bench::StepOp>(choice(step.at("op"), bench::kOpNames)),
+workload::WorkloadStep read_step(const json& step) {
+  workload::WorkloadStep read{
+      .op = static_cast<workload::StepOp>(choice(step.at("op"), workload::kOpNames)),
       .skew = static_cast<std::uint64_t>(
-          std::llround(number(step.at("skew"), 0, 100) / bench::Step::kSkewUnit)),
-      .type = bench::kTypes.at(choice(step.at("type"), bench::kTypeNames)),
-      .over = static_cast<bench::Over>(choice(step.at("over"), bench::kOverNames)),
+          std::llround(number(step.at("skew"), 0, 100) / workload::WorkloadStep::kSkewUnit)),
+      .type = workload::kTypes.at(choice(step.at("type"), workload::kTypeNames)),
+      .over = static_cast<workload::Over>(choice(step.at("over"), workload::kOverNames)),
       .repeat = static_cast<std::uint32_t>(whole_number(step.at("repeat"), 1, UINT32_MAX))};
   read.count = whole_number(step.at("bytes"), 0, kMostBytes) / read.element();
   const json& root = step.at("root");
   if (root.is_string()) {
-    read.root_rule = root == "zipf" ? bench::RootRule::zipf : bench::RootRule::rotate;
+    read.root_rule = root == "zipf" ? workload::RootRule::zipf : workload::RootRule::rotate;
   } else {
     read.root = static_cast<Rank>(whole_number(root, 0, INT32_MAX));
   }
@@ -81,24 +81,24 @@ Map read_map(const json& damage, const Shape& shape) {
   return map;
 }
 
-bench::Workload read_workload(const json& workload) {
+workload::Workload read_workload(const json& workload) {
   const json& grid = workload.at("grid");
   const std::uint64_t rows = whole_number(grid.at("rows"), 1, Shape::kMaxNodes);
   const std::uint64_t columns = whole_number(grid.at("columns"), 1, Shape::kMaxNodes / rows);
   const Shape shape{static_cast<int>(rows), static_cast<int>(columns), grid.at("wrap")};
   const std::chrono::duration<double> latency(number(grid.at("latency_seconds"), 0, 1e6));
-  bench::Workload read{.name = workload.at("name"),
-                       .seed = whole_number(workload.at("seed"), 0, UINT64_MAX),
-                       .map = read_map(grid, shape),
-                       .speed = {number(grid.at("bytes_per_second"), 1e-3, 1e18),
-                                 std::chrono::round<Duration>(latency)},
-                       .ranks_per_node = static_cast<int>(
-                           whole_number(grid.at("ranks_per_node"), 1, kMostRanksPerNode))};
+  workload::Workload read{.name = workload.at("name"),
+                          .seed = whole_number(workload.at("seed"), 0, UINT64_MAX),
+                          .map = read_map(grid, shape),
+                          .speed = {number(grid.at("bytes_per_second"), 1e-3, 1e18),
+                                    std::chrono::round<Duration>(latency)},
+                          .ranks_per_node = static_cast<int>(
+                              whole_number(grid.at("ranks_per_node"), 1, kMostRanksPerNode))};
   if (grid.contains("forwarding")) {
     read.forwarding = static_cast<Forwarding>(choice(grid.at("forwarding"), kForwardingNames));
   }
   if (grid.contains("placement")) {
-    read.placement = runtime::parse_placement(grid.at("placement").get<std::string>(), shape)
+    read.placement = config::parse_placement(grid.at("placement").get<std::string>(), shape)
                          .at_rate(number(grid.at("machine_bytes_per_second"), 1e-3, 1e19));
   }
   for (const json& step : list_at(workload, "steps")) read.steps.push_back(read_step(step));
@@ -108,7 +108,7 @@ bench::Workload read_workload(const json& workload) {
 Algorithms read_algorithms(const json& workload) {
   Algorithms algorithms;
   for (const auto& [op, name] : workload.at("algorithms").items()) {
-    algorithms[static_cast<Collective>(choice(op, bench::kOpNames))] = name;
+    algorithms[static_cast<Collective>(choice(op, workload::kOpNames))] = name;
   }
   return algorithms;
 }

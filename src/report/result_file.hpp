@@ -14,7 +14,7 @@ const nlohmann::json& list_at(const nlohmann::json& object, const char* key);
 NodeId read_node(const nlohmann::json& value, const Shape& shape);
 // From an object with `dead` and `cut`.
 Map read_map(const nlohmann::json& damage, const Shape& shape);
-bench::Workload read_workload(const nlohmann::json& workload);
+workload::Workload read_workload(const nlohmann::json& workload);
 Algorithms read_algorithms(const nlohmann::json& workload);
 
 }  // namespace gridcast::report

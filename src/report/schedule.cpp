@@ -2,28 +2,29 @@
 
 #include <ctime>
 
-#include "bench/bound.hpp"
 #include "engine/problem.hpp"
+#include "workload/bound.hpp"
 
 namespace gridcast::report {
 namespace {
 
 constexpr std::size_t kMostBytes = 64e12;
 
-std::vector<bench::Group> groups(const bench::Workload& workload, bench::Over over) {
-  std::map<std::uint32_t, bench::Group> by_id;
+std::vector<workload::RankGroup> groups(const workload::Workload& workload, workload::Over over) {
+  std::map<std::uint32_t, workload::RankGroup> by_id;
   for (const NodeId node : workload.map.live_nodes()) {
-    const auto group = bench::Group::holding(static_cast<Rank>(node) * workload.ranks_per_node,
-                                             workload.map.shape(), workload.ranks_per_node, over);
+    const auto group =
+        workload::RankGroup::holding(static_cast<Rank>(node) * workload.ranks_per_node,
+                                     workload.map.shape(), workload.ranks_per_node, over);
     by_id.emplace(group.id(), group);
   }
-  std::vector<bench::Group> all;
+  std::vector<workload::RankGroup> all;
   all.reserve(by_id.size());
   for (const auto& [id, group] : by_id) all.push_back(group);
   return all;
 }
 
-engine::RankList roster_of(const bench::Group& group) {
+engine::RankList roster_of(const workload::RankGroup& group) {
   std::vector<Rank> world_ranks(group.size());
   for (Rank rank = 0; rank < group.size(); ++rank) {
     world_ranks[rank] =
@@ -32,24 +33,24 @@ engine::RankList roster_of(const bench::Group& group) {
   return engine::RankList(world_ranks);
 }
 
-double time_planning(const plan::Site& site, const plan::Problem& problem) {
+double time_planning(const plan::CommTopology& topology, const plan::Problem& problem) {
   const std::clock_t start = std::clock();
-  plan::Planner(site).program(problem, site.members.front());
+  plan::Planner(topology).program(problem, topology.members.front());
   return static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
 }
 
-plan::Verdict verify_all(plan::Planner& planner, const plan::Problem& problem) {
+verifier::Verification verify_all(plan::Planner& planner, const plan::Problem& problem) {
   std::vector<plan::Program> programs;
-  for (const NodeId node : planner.site().members)
+  for (const NodeId node : planner.topology().members)
     programs.push_back(planner.program(problem, node));
-  return plan::verify(planner.site(), problem, programs);
+  return verifier::verify(planner.topology(), problem, programs);
 }
 
 // An algorithm may have dozens of channels over the same links, which to a reader are one flow.
-std::vector<plan::Traffic::Flow> merged(const std::vector<plan::Traffic::Flow>& flows) {
-  std::vector<plan::Traffic::Flow> all;
+std::vector<verifier::Traffic::Flow> merged(const std::vector<verifier::Traffic::Flow>& flows) {
+  std::vector<verifier::Traffic::Flow> all;
   std::map<std::tuple<NodeId, std::string, bool>, std::size_t> places;
-  for (const plan::Traffic::Flow& flow : flows) {
+  for (const verifier::Traffic::Flow& flow : flows) {
     const auto [place, is_new] =
         places.try_emplace({flow.from, flow.route.bytes(), flow.relayed}, all.size());
     if (is_new) {
@@ -63,7 +64,7 @@ std::vector<plan::Traffic::Flow> merged(const std::vector<plan::Traffic::Flow>& 
 }
 
 // None of the plans borrows a link, so no link gains a second sender.
-void add(plan::Traffic& all, const plan::Traffic& more) {
+void add(verifier::Traffic& all, const verifier::Traffic& more) {
   all.flows.insert(all.flows.end(), more.flows.begin(), more.flows.end());
   all.relayed_bytes += more.relayed_bytes;
   all.fragments += more.fragments;
@@ -71,8 +72,8 @@ void add(plan::Traffic& all, const plan::Traffic& more) {
     all.nodes[node].sent += more.nodes[node].sent;
     all.nodes[node].received += more.nodes[node].received;
     for (const Direction direction : kDirections) {
-      plan::Traffic::Link& link = all.nodes[node].links[index(direction)];
-      const plan::Traffic::Link& added = more.nodes[node].links[index(direction)];
+      verifier::Traffic::Link& link = all.nodes[node].links[index(direction)];
+      const verifier::Traffic::Link& added = more.nodes[node].links[index(direction)];
       link = {link.bytes + added.bytes, std::max(link.flows, added.flows)};
     }
   }
@@ -80,12 +81,13 @@ void add(plan::Traffic& all, const plan::Traffic& more) {
 
 }  // namespace
 
-Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorithms& algorithms) {
+Schedule rehearse(const workload::Workload& workload, workload::CallIndex cue,
+                  const Algorithms& algorithms) {
   if (workload.steps[cue.step].bytes() > kMostBytes / workload.processes()) {
     throw std::invalid_argument("that is over 64 TB on all nodes together, and too long to verify");
   }
-  const bench::Script script{.seed = workload.seed, .steps = workload.steps};
-  bench::Bound bound(workload.map, workload.speed);
+  const workload::Script script{.seed = workload.seed, .steps = workload.steps};
+  workload::Bound bound(workload.map, workload.speed);
   Schedule schedule{
       .map = workload.map, .placement = workload.placement, .step = workload.steps[cue.step]};
   schedule.verdict.traffic.nodes.resize(workload.map.shape().size());
@@ -96,18 +98,18 @@ Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorit
       .speed = workload.speed,
       .algorithms = algorithms,
       .placement = workload.placement};
-  for (const bench::Group& group : groups(workload, schedule.step.over)) {
-    engine::Seating seating(config, config.first_map, roster_of(group));
-    const std::vector<Rank> ranks = seating.members.expand();
-    const bench::Casting call{script, cue, group, ranks};
-    const plan::Problem problem = engine::problem_of(call.issue(), seating);
-    plan::Planner& planner = seating.planner;
+  for (const workload::RankGroup& group : groups(workload, schedule.step.over)) {
+    engine::RankMap rank_map(config, config.first_map, roster_of(group));
+    const std::vector<Rank> ranks = rank_map.members.expand();
+    const workload::CallParams call{script, cue, group, ranks};
+    const plan::Problem problem = engine::problem_of(call.issue(), rank_map);
+    plan::Planner& planner = rank_map.planner;
     if (schedule.choice.candidates.empty()) {
-      schedule.planning_seconds = time_planning(planner.site(), problem);
+      schedule.planning_seconds = time_planning(planner.topology(), problem);
       schedule.choice = planner.explain(problem);
       if (schedule.step.rooted()) schedule.root = problem.root;
     }
-    const plan::Verdict verdict = verify_all(planner, problem);
+    const verifier::Verification verdict = verify_all(planner, problem);
     add(schedule.verdict.traffic, verdict.traffic);
     if (schedule.verdict) {
       schedule.verdict.flaw = verdict.flaw;

@@ -1,9 +1,9 @@
 // A step of a workload, planned and verified without running it.
 #pragma once
 
-#include "bench/script.hpp"
 #include "plan/planner.hpp"
-#include "plan/verifier/verifier.hpp"
+#include "verifier/verifier.hpp"
+#include "workload/script.hpp"
 
 namespace gridcast::report {
 
@@ -14,10 +14,10 @@ using Algorithms = std::map<Collective, std::string>;
 struct Schedule {
   Map map;
   Placement placement;
-  bench::Step step;
+  workload::WorkloadStep step;
   std::optional<NodeId> root;
   plan::Choice choice;
-  plan::Verdict verdict;
+  verifier::Verification verdict;
   double bound_seconds = 0;
   double planning_seconds = 0;  // Of one node's CPU, the first time on this map.
 
@@ -25,10 +25,13 @@ struct Schedule {
 };
 
 // The engine runs no plan for any other step.
-inline bool has_schedule(const bench::Step& step) { return step.moves_data() && step.count > 0; }
+inline bool has_schedule(const workload::WorkloadStep& step) {
+  return step.moves_data() && step.count > 0;
+}
 
 // The step's first call in a timestep, on the workload's map.
-Schedule rehearse(const bench::Workload& workload, bench::Cue cue, const Algorithms& algorithms);
+Schedule rehearse(const workload::Workload& workload, workload::CallIndex cue,
+                  const Algorithms& algorithms);
 
 // Bytes that enter and leave each machine, over links whose ends lie on two.
 struct Crossing {

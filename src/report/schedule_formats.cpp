@@ -12,7 +12,7 @@ namespace {
 
 using nlohmann::ordered_json;
 using observe::counted;
-using Flows = std::vector<plan::Traffic::Flow>;
+using Flows = std::vector<verifier::Traffic::Flow>;
 
 constexpr std::size_t kMostStagesListed = 10;
 constexpr std::size_t kExamples = 4;
@@ -30,10 +30,11 @@ Flows shown_flows(const Schedule& schedule, const ScheduleView& view) {
 }
 
 std::string heading(const Schedule& schedule) {
-  const bench::Step& step = schedule.step;
-  std::string text = fmt::format("{} of {}", name_in(bench::kOpNames, step.op), size(step.bytes()));
-  if (step.over != bench::Over::all) {
-    text += fmt::format(" over all {}", name_in(bench::kOverNames, step.over));
+  const workload::WorkloadStep& step = schedule.step;
+  std::string text =
+      fmt::format("{} of {}", workload::name_in(workload::kOpNames, step.op), size(step.bytes()));
+  if (step.over != workload::Over::all) {
+    text += fmt::format(" over all {}", workload::name_in(workload::kOverNames, step.over));
   }
   if (schedule.root) text += ", rooted at " + schedule.map.shape().describe(*schedule.root) + ",";
   return fmt::format("{} on the {}\n", text, observe::describe_damage(schedule.map));
@@ -86,7 +87,7 @@ std::string stage_line(std::uint32_t stage, const Flows& flows) {
   if (flows.size() > kExamples) examples.emplace_back("...");
   return fmt::format("  stage {:<5}{:>11} of up to {:8}  {}\n", stage,
                      counted(flows.size(), "flow"),
-                     size(std::ranges::max(flows, {}, &plan::Traffic::Flow::bytes).bytes),
+                     size(std::ranges::max(flows, {}, &verifier::Traffic::Flow::bytes).bytes),
                      fmt::join(examples, " "));
 }
 
@@ -111,7 +112,7 @@ std::string flows_text(const Flows& flows) {
   return flows.empty() ? "  No flow begins in that stage.\n" : text;
 }
 
-std::string traffic_text(const plan::Traffic& traffic) {
+std::string traffic_text(const verifier::Traffic& traffic) {
   const auto [bytes, flows] = traffic.busiest_link();
   return fmt::format(
       "Traffic   {}; at most {} through a port and {} over a link; at most {} on "
@@ -134,12 +135,13 @@ std::string crossing_text(const Schedule& schedule) {
       observe::short_size(seconds > 0 ? static_cast<double>(most) / seconds : 0));
 }
 
-std::string verdict_text(const plan::Verdict& verdict) {
+std::string verdict_text(const verifier::Verification& verdict) {
   if (verdict) {
     return "Verified  routes alive, windows bounded, no deadlock, every byte right, and no link "
            "conflict under any timing\n";
   }
-  return fmt::format("{:10}{}\n", verdict.flaw == plan::Flaw::link_conflict ? "CONFLICT" : "WRONG",
+  return fmt::format("{:10}{}\n",
+                     verdict.flaw == verifier::Flaw::link_conflict ? "CONFLICT" : "WRONG",
                      verdict.complaint);
 }
 
@@ -155,8 +157,8 @@ std::string schedule_text(const Schedule& schedule, const ScheduleView& view) {
 }
 
 ordered_json schedule_json(const Schedule& schedule, const ScheduleView& view) {
-  const plan::Traffic& traffic = schedule.verdict.traffic;
-  ordered_json all = {{"op", name_in(bench::kOpNames, schedule.step.op)},
+  const verifier::Traffic& traffic = schedule.verdict.traffic;
+  ordered_json all = {{"op", workload::name_in(workload::kOpNames, schedule.step.op)},
                       {"bytes", schedule.step.bytes()},
                       {"root", schedule.root ? ordered_json(*schedule.root) : nullptr},
                       {"algorithm", schedule.chosen().algorithm},

@@ -13,7 +13,7 @@ namespace {
 
 // A death costs most where it narrows the way out of a root, splits a row that already has a hole
 // or a cut, or lies where schedules turn: in the middle, and in a corner.
-std::set<NodeId> costly_places(const bench::Workload& workload) {
+std::set<NodeId> costly_places(const workload::Workload& workload) {
   const Map& map = workload.map;
   const Shape& shape = map.shape();
   std::set<NodeId> places;
@@ -23,7 +23,7 @@ std::set<NodeId> costly_places(const bench::Workload& workload) {
   };
   add(node_id(0), shape.rows / 2, shape.columns / 2);
   add(node_id(0), shape.rows - 1, shape.columns - 1);
-  const auto rooted = std::ranges::find_if(workload.steps, &bench::Step::rooted);
+  const auto rooted = std::ranges::find_if(workload.steps, &workload::WorkloadStep::rooted);
   const NodeId root =
       node_id(rooted == workload.steps.end() ? 0 : rooted->root / workload.ranks_per_node);
   add(root, 0, 1);
@@ -54,12 +54,12 @@ double nominal_seconds(const Schedule& schedule, const LinkSpeed& speed) {
   return std::max(planned_seconds(schedule, speed), static_cast<double>(most) / rate);
 }
 
-double timestep_seconds(const bench::Workload& workload, const Algorithms& algorithms,
+double timestep_seconds(const workload::Workload& workload, const Algorithms& algorithms,
                         const ScheduleSeconds& seconds_of) {
   const Shape& shape = workload.map.shape();
   double total = 0;
   for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
-    const bench::Step& step = workload.steps[number];
+    const workload::WorkloadStep& step = workload.steps[number];
     double seconds = has_schedule(step)
                          ? seconds_of(rehearse(workload, {.step = number}, algorithms))
                          : observe::seconds(step.time);
@@ -72,11 +72,12 @@ double timestep_seconds(const bench::Workload& workload, const Algorithms& algor
   return total;
 }
 
-std::optional<WorstDeath> worst_death(const bench::Workload& workload, const Algorithms& algorithms,
+std::optional<WorstDeath> worst_death(const workload::Workload& workload,
+                                      const Algorithms& algorithms,
                                       const ScheduleSeconds& seconds_of) {
   std::map<NodeId, std::future<double>> trials;
   for (const NodeId node : costly_places(workload)) {
-    bench::Workload damaged = workload;
+    workload::Workload damaged = workload;
     damaged.map.set_live(node, false);
     const bool has_majority = 2 * damaged.map.live_count() > workload.map.live_count();
     if (!workload.map.live(node) || !has_majority || !damaged.map.connected()) continue;
@@ -94,8 +95,9 @@ std::optional<WorstDeath> worst_death(const bench::Workload& workload, const Alg
 std::string describe_timestep(double seconds, std::optional<Duration> window) {
   std::string text = fmt::format("about {:.3g} s a timestep", seconds);
   if (!window) return text;
-  const char* verb = seconds > observe::seconds(*window) ? "misses" : "is too close to";
-  return text + fmt::format(", which {} the window of {}", keeps(*window, seconds) ? "keeps" : verb,
+  const char* opcode = seconds > observe::seconds(*window) ? "misses" : "is too close to";
+  return text + fmt::format(", which {} the window of {}",
+                            keeps(*window, seconds) ? "keeps" : opcode,
                             observe::short_time(*window));
 }
 

@@ -24,7 +24,7 @@ double nominal_seconds(const Schedule& schedule, const LinkSpeed& speed);
 
 using ScheduleSeconds = std::function<double(const Schedule&)>;
 
-double timestep_seconds(const bench::Workload& workload, const Algorithms& algorithms,
+double timestep_seconds(const workload::Workload& workload, const Algorithms& algorithms,
                         const ScheduleSeconds& seconds_of);
 
 struct WorstDeath {
@@ -35,7 +35,8 @@ struct WorstDeath {
 
 // Tries the few places where a death is likely to cost most, each on a thread of its own. Gives
 // nothing if the job would not survive at any of them with all its other nodes.
-std::optional<WorstDeath> worst_death(const bench::Workload& workload, const Algorithms& algorithms,
+std::optional<WorstDeath> worst_death(const workload::Workload& workload,
+                                      const Algorithms& algorithms,
                                       const ScheduleSeconds& seconds_of);
 
 // "about 5.4 s a timestep, which keeps the window of 6 s"

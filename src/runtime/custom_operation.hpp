@@ -9,13 +9,13 @@
 namespace gridcast::runtime {
 
 struct CustomOperation {
-  static CustomOperation of(const engine::Issue& call, const engine::Operands& operands);
+  static CustomOperation of(const engine::CollectiveArgs& call, const engine::Operands& operands);
   // `rank` is this process, which the operation may fork.
-  fabric::Bytes run(pid_t rank) const;
+  base::Bytes run(pid_t rank) const;
 
   engine::Address combine = 0;
   std::size_t count = 0;
-  std::vector<std::vector<fabric::Bytes>> operands;
+  std::vector<std::vector<base::Bytes>> operands;
   auto fields() { return std::tie(combine, count, operands); }
 };
 

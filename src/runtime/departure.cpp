@@ -8,8 +8,8 @@
 #include <sstream>
 
 #include "client/session.hpp"
-#include "runtime/blocked_signals.hpp"
-#include "runtime/library_thread.hpp"
+#include "os/blocked_signals.hpp"
+#include "os/library_thread.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -34,11 +34,11 @@ bool may_skip_exit_handlers() {
 // One for each join(). It is never destroyed, since it is needed until the very end of exit().
 class Departure {
  public:
-  Departure(const std::shared_ptr<Session>& session, Launcher launcher)
-      : in_use_(session), awaits_exit_(launcher == Launcher::own && !may_skip_exit_handlers()) {
+  Departure(const std::shared_ptr<Session>& session, LauncherKind launcher)
+      : in_use_(session), awaits_exit_(launcher == LauncherKind::own && !may_skip_exit_handlers()) {
     session->when_released([this](std::unique_ptr<Session> last) { release(std::move(last)); });
     if (awaits_exit_) session->put_off_closes();
-    if (launcher == Launcher::own) ::on_exit(note_exit, this);
+    if (launcher == LauncherKind::own) ::on_exit(note_exit, this);
     earlier_ = latest.load();
     while (!latest.compare_exchange_weak(earlier_, this)) {
     }
@@ -78,11 +78,11 @@ class Departure {
     const bool thrown = std::uncaught_exceptions() > exceptions_at_join_;
     if (thrown || exit_ == Exit::failure) session->never_leave();
     if (!awaits_exit_ || exit_ == Exit::success) return;
-    const BlockedSignals blocked;  // A handler's exit() would wait for this lock.
+    const os::BlockedSignals blocked;  // A handler's exit() would wait for this lock.
     const std::lock_guard lock(mutex_);
     released_ = std::move(session);
     try {
-      start_library_thread("gridcast-leave", [this] {
+      os::start_library_thread("gridcast-leave", [this] {
         std::this_thread::sleep_for(kWaitForExit);
         finish();
       }).detach();
@@ -108,7 +108,7 @@ class Departure {
 
 }  // namespace
 
-void arrange_departure(const Communicator& world, Launcher launcher) {
+void arrange_departure(const Communicator& world, LauncherKind launcher) {
   new Departure(client::Access::handle(world).session, launcher);
 }
 

@@ -16,9 +16,9 @@ namespace gridcast::runtime {
 
 // Under another launcher, whose ranks may be waiting for this one elsewhere, nothing is put off,
 // and an exit never waits to leave.
-enum class Launcher : std::uint8_t { own, other };
+enum class LauncherKind : std::uint8_t { own, other };
 
-void arrange_departure(const Communicator& world, Launcher launcher);
+void arrange_departure(const Communicator& world, LauncherKind launcher);
 
 // Before a join(): the node of an earlier one must give up its addresses.
 void finish_departures();

@@ -7,16 +7,16 @@
 #include <cstring>
 #include <thread>
 
+#include "config/placement_text.hpp"
+#include "config/quantities.hpp"
 #include "observe/wording.hpp"
-#include "runtime/kernel_counters.hpp"
-#include "runtime/placement_text.hpp"
-#include "runtime/quantities.hpp"
+#include "os/kernel_counters.hpp"
 #include "runtime/termination.hpp"
 
 namespace gridcast::runtime {
 namespace {
 
-engine::NodeConfig config_of(const Settings& settings) {
+engine::NodeConfig config_of(const config::Settings& settings) {
   engine::NodeConfig config{
       .first_map = settings.first_map(),
       .node = settings.node(),
@@ -29,15 +29,15 @@ engine::NodeConfig config_of(const Settings& settings) {
       .placement = settings.placement,
       .describe_node = [&settings](NodeId node) { return settings.describe(node); },
       .merges_wake_ups = true};
-  std::memcpy(&config.nonce, random_digest().data(), sizeof(config.nonce));
+  std::memcpy(&config.nonce, config::random_digest().data(), sizeof(config.nonce));
   return config;
 }
 
-std::string map_text(const Settings& settings, const engine::Status& status) {
+std::string map_text(const config::Settings& settings, const engine::Status& status) {
   return fmt::format(
       "# The last map that {} held.\nepoch = {}\ndead = \"{}\"\ncut = \"{}\"\nslow = \"{}\"\n",
       settings.shape.describe(status.node), static_cast<std::uint32_t>(status.epoch),
-      nodes_text(status.dead), links_text(status.cuts), status.rates.describe());
+      config::nodes_text(status.dead), config::links_text(status.cuts), status.rates.describe());
 }
 
 // A later map is installed while calls wait for every node's CPU. So its files are written once
@@ -50,7 +50,7 @@ Duration delay_to_save(Epoch epoch, NodeId node) {
 
 }  // namespace
 
-Driver::Driver(Job& job, Poller& poller, Inbox& inbox)
+Driver::Driver(bootstrap::JobConfig& job, os::Poller& poller, Inbox& inbox)
     : settings_(job.settings),
       own_wires_(job.own_wires),
       poller_(poller),
@@ -58,23 +58,23 @@ Driver::Driver(Job& job, Poller& poller, Inbox& inbox)
       folder_(settings_),
       recorder_(settings_, folder_),
       ranks_(settings_, poller, inbox),
-      switchboard_(job, poller, *this),
-      links_(settings_, poller, switchboard_) {}
+      connector_(job, poller, *this),
+      links_(settings_, poller, connector_) {}
 
 void Driver::start() {
   if (!gather_ranks()) return;
-  if (log_.shows(LogLevel::info)) {
-    log_.info("the placement is " + placement_text(settings_.placement, settings_.shape));
+  if (log_.shows(config::LogLevel::info)) {
+    log_.info("the placement is " + config::placement_text(settings_.placement, settings_.shape));
   }
-  node_.emplace(config_of(settings_), static_cast<Host&>(*this), clock_now());
-  switchboard_.open_lines();
+  node_.emplace(config_of(settings_), static_cast<Host&>(*this), os::clock_now());
+  connector_.open_lines();
 }
 
-void Driver::wait_and_work(Time latest, fabric::WorkingSet& set) {
+void Driver::wait_and_work(Time latest, base::WorkingSet& set) {
   set.add(node_, stopping_);
   set.add(ranks_);
   set.add(kDirections);
-  set.add_bytes(this, fabric::kCacheLine);
+  set.add_bytes(this, base::kCacheLine);
   links_.list_working_set(set);
   if (node_) node_->list_working_set(set);
   recorder_.list_working_set(set);
@@ -91,11 +91,11 @@ void Driver::work() {
   }
   for (auto& [slot, order] : ranks_.take_orders()) command(slot, std::move(order));
   links_.deliver(*node_);
-  const Time now = clock_now();
+  const Time now = os::clock_now();
   wakes_.woke(next_work_, now);
   links_.watch_delivery(now);
   const Time wanted = node_->advance(now);
-  if (std::exchange(wanted_, wanted) != wanted) rounded_ = round_up_wait(wanted, now);
+  if (std::exchange(wanted_, wanted) != wanted) rounded_ = os::round_up_wait(wanted, now);
   next_work_ = links_.settle(rounded_);
   if (save_map_at_ <= now) save_map();
 }
@@ -114,9 +114,9 @@ void Driver::finish() {
 }
 
 bool Driver::gather_ranks() {
-  const Time latest = clock_now() + settings_.timeouts.start;
+  const Time latest = os::clock_now() + settings_.timeouts.start;
   while (!stopping_ && !ranks_.missing().empty()) {
-    if (clock_now() >= latest) {
+    if (os::clock_now() >= latest) {
       refuse(fmt::format("{} waited in vain for rank {}",
                          settings_.shape.describe(settings_.node()),
                          fmt::join(ranks_.missing(), " and rank ")));
@@ -159,31 +159,31 @@ bool Driver::shares_network(Direction link) const {
 void Driver::observe(const membership::Event& event) {
   // What follows a new map is slow: planning, zeroing, or a wait for the disk. The neighbours hear
   // of the map first, or every hop of its way would add that time.
-  if (std::exchange(map_is_new_, event.point == membership::Point::installed)) links_.settle({});
+  if (std::exchange(map_is_new_, event.kind == membership::EventKind::installed)) links_.settle({});
   if (map_is_new_ && folder_.kept()) {
     save_map_at_ =
-        std::min(save_map_at_, clock_now() + delay_to_save(event.epoch, settings_.node()));
+        std::min(save_map_at_, os::clock_now() + delay_to_save(event.epoch, settings_.node()));
   }
   recorder_.observe(event);
-  strike(event.point);
+  strike(event.kind);
 }
 
-void Driver::strike(membership::Point point) {
-  const std::optional<Strike>& strike = settings_.strike;
-  if (strike && strike->point == point && ++strike_passes_ == strike->count) {
+void Driver::strike(membership::EventKind kind) {
+  const std::optional<config::FaultInjection>& strike = settings_.strike;
+  if (strike && strike->kind == kind && ++strike_passes_ == strike->count) {
     std::raise(strike->signal);
   }
 }
 
 void Driver::notify(engine::Slot slot, engine::Notice notice) {
   if (auto* const refused = std::get_if<engine::Refused>(&notice)) refused->reason += troubles();
-  if (auto* const counted = std::get_if<engine::Counted>(&notice)) add_delays(*counted);
+  if (auto* const counted = std::get_if<engine::NodeCounters>(&notice)) add_delays(*counted);
   admitted_ = admitted_ || std::holds_alternative<engine::Admitted>(notice);
   recorder_.notice(slot, notice);
   ranks_.notify(slot, std::move(notice));
 }
 
-void Driver::add_delays(engine::Counted& counted) const {
+void Driver::add_delays(engine::NodeCounters& counted) const {
   counted.late = wakes_.late();
   counted.pauses = wakes_.pauses();
   for (const Direction side : kDirections) {
@@ -195,8 +195,8 @@ void Driver::add_delays(engine::Counted& counted) const {
 engine::Status Driver::status() const {
   engine::Status status = node_->status();
   status.late = wakes_.late();
-  status.run_queue_wait = run_queue_wait_of_all_threads();
-  status.stolen = observe::duration_of(all_cores_times().stolen /
+  status.run_queue_wait = os::run_queue_wait_of_all_threads();
+  status.stolen = observe::duration_of(os::all_cores_times().stolen /
                                        std::max(1U, std::thread::hardware_concurrency()));
   for (engine::Status::Neighbour& neighbour : status.neighbours) {
     const std::optional<Direction> side = settings_.shape.direction(status.node, neighbour.node);
@@ -205,7 +205,8 @@ engine::Status Driver::status() const {
   return status;
 }
 
-void Driver::line_opened(Direction side, LineNumber number, Line line) {
+void Driver::line_opened(Direction side, bootstrap::ConnectionId number,
+                         transport::PeerSocket line) {
   log_.debug(
       fmt::format("a line to the {} over {}", name(side), line.own.memory ? "memory" : "TCP"));
   troubles_.erase(side);
@@ -229,7 +230,7 @@ void Driver::line_trouble(Direction side, std::string why, bool hopeless) {
   troubles_[side] = std::move(why);
 }
 
-void Driver::rank_attached(engine::Slot slot, pid_t process, Descriptor socket) {
+void Driver::rank_attached(engine::Slot slot, pid_t process, os::Descriptor socket) {
   ranks_.attach(slot, process, std::move(socket));
 }
 
@@ -237,8 +238,8 @@ void Driver::rank_refused(std::string why) { node_ ? log_.warning(why) : refuse(
 
 // A running node goes round the missing links, and keeps calling.
 void Driver::out_of_descriptors() {
-  if (clock_now() < next_shortage_warning_) return;
-  next_shortage_warning_ = clock_now() + std::chrono::minutes(1);
+  if (os::clock_now() < next_shortage_warning_) return;
+  next_shortage_warning_ = os::clock_now() + std::chrono::minutes(1);
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
   const std::string why = fmt::format(
@@ -248,33 +249,33 @@ void Driver::out_of_descriptors() {
   admitted_ ? log_.warning(why) : refuse(why);
 }
 
-AdminReply Driver::serve(const AdminRequest& request) {
-  const auto* const cut = std::get_if<SilentCut>(&request);
+bootstrap::AdminReply Driver::serve(const bootstrap::AdminRequest& request) {
+  const auto* const cut = std::get_if<bootstrap::SilentCut>(&request);
   if (cut != nullptr && !links_.apply(*cut)) return {.problem = "it has no such link"};
   if (!node_) {
     return {.problem =
                 fmt::format("it waits for rank {}", fmt::join(ranks_.missing(), " and rank "))};
   }
-  if (const auto* const impairment = std::get_if<Impairment>(&request)) {
-    if (impairment->bandwidth == 0 || impairment->bandwidth > Impairment::kWhole ||
-        (impairment->bandwidth < Impairment::kWhole && !settings_.emulate)) {
+  if (const auto* const impairment = std::get_if<config::Impairment>(&request)) {
+    if (impairment->bandwidth == 0 || impairment->bandwidth > config::Impairment::kWhole ||
+        (impairment->bandwidth < config::Impairment::kWhole && !settings_.emulate)) {
       return {.problem = "only an emulated link can be slowed, to a share between 0 and 1"};
     }
     if (!links_.apply(*impairment)) return {.problem = "it has no such link"};
   }
-  const auto* const reset = std::get_if<ResetLink>(&request);
+  const auto* const reset = std::get_if<bootstrap::ResetLink>(&request);
   if (reset != nullptr && !links_.apply(*reset)) return {.problem = "it has no such link"};
-  if (const auto* const corrupt = std::get_if<CorruptPacket>(&request)) {
+  if (const auto* const corrupt = std::get_if<bootstrap::CorruptPacket>(&request)) {
     if (corrupt->direction > Direction::north) return {.problem = "it has no such link"};
     links_.corrupt_next(corrupt->direction);
   }
-  if (std::holds_alternative<LeaveNow>(request) && node_->status().leaving) {
-    command(0, engine::Ask::retire);
+  if (std::holds_alternative<bootstrap::LeaveNow>(request) && node_->status().leaving) {
+    command(0, engine::NodeRequest::retire);
   }
-  SettingTexts job = grid_texts(settings_.first_map(), settings_.ranks_per_node);
-  job["bandwidth"] = rate_text(settings_.speed.bytes_per_second);
-  job["heartbeat"] = time_text(settings_.timeouts.heartbeat);
-  job["suspicion-timeout"] = time_text(settings_.timeouts.suspicion);
+  config::SettingTexts job = config::grid_texts(settings_.first_map(), settings_.ranks_per_node);
+  job["bandwidth"] = config::rate_text(settings_.speed.bytes_per_second);
+  job["heartbeat"] = config::time_text(settings_.timeouts.heartbeat);
+  job["suspicion-timeout"] = config::time_text(settings_.timeouts.suspicion);
   return {.status = status(), .job = std::move(job)};
 }
 

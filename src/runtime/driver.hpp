@@ -1,29 +1,29 @@
 // Runs one node on real sockets and a real clock. One thread at a time makes all the calls.
 #pragma once
 
+#include "os/kernel_counters.hpp"
 #include "runtime/flight_recorder.hpp"
-#include "runtime/further_ranks.hpp"
 #include "runtime/inbox.hpp"
-#include "runtime/kernel_counters.hpp"
 #include "runtime/links.hpp"
+#include "runtime/local_ranks.hpp"
 #include "runtime/wake_watch.hpp"
 
 namespace gridcast::runtime {
 
-class Driver final : private engine::Host, private Switchboard::Listener {
+class Driver final : private engine::Host, private bootstrap::Connector::Listener {
  public:
-  // The first rank's notices go to `inbox`.
-  Driver(Job& job, Poller& poller, Inbox& inbox);
+  // The node leader's notices go to `inbox`.
+  Driver(bootstrap::JobConfig& job, os::Poller& poller, Inbox& inbox);
 
-  // Waits for the node's further ranks, and makes the node.
+  // Waits for the node's local ranks, and makes the node.
   void start();
   bool running() const { return node_ && !stopping_ && !node_->finished(); }
   // Does what is due.
   void work();
   // `set` lists what the caller itself will need after the wait.
-  void wait_and_work(Time latest, fabric::WorkingSet& set);
+  void wait_and_work(Time latest, base::WorkingSet& set);
   // Has the poller's file show when there is work again, for whichever thread drives next.
-  void set_alarm() { poller_.wake_at(running() ? next_work_ : Time()); }
+  void set_timer() { poller_.wake_at(running() ? next_work_ : Time()); }
   void finish();
 
   void command(engine::Slot slot, engine::Command command);
@@ -34,8 +34,8 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   void save_map();
   void refuse(const std::string& why);
   std::string troubles() const;
-  void strike(membership::Point point);
-  void add_delays(engine::Counted& counted) const;
+  void strike(membership::EventKind kind);
+  void add_delays(engine::NodeCounters& counted) const;
   engine::Status status() const;
 
   void transmit(Direction direction, fabric::Packet packet, Time needed_by) override;
@@ -45,29 +45,32 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   }
   void redial(Direction link, fabric::Redial request) override { links_.redial(link, request); }
   bool shares_network(Direction link) const override;
-  std::array<double, 2> sample_shared_network() override { return network_.sample(clock_now()); }
+  std::array<double, 2> sample_shared_network() override {
+    return network_.sample(os::clock_now());
+  }
   void observe(const membership::Event& event) override;
   void notify(engine::Slot slot, engine::Notice notice) override;
   engine::Memory& memory() override { return ranks_; }
   void warn(std::string_view text) override { log_.warning(text); }
 
-  void line_opened(Direction side, LineNumber number, Line line) override;
+  void line_opened(Direction side, bootstrap::ConnectionId number,
+                   transport::PeerSocket line) override;
   void neighbour_gone(Direction side) override;
   void neighbour_reachable(Direction side) override { node_->reachable(side); }
   void line_trouble(Direction side, std::string why, bool hopeless) override;
-  void rank_attached(engine::Slot slot, pid_t process, Descriptor socket) override;
+  void rank_attached(engine::Slot slot, pid_t process, os::Descriptor socket) override;
   void rank_refused(std::string why) override;
   void out_of_descriptors() override;
-  AdminReply serve(const AdminRequest& request) override;
+  bootstrap::AdminReply serve(const bootstrap::AdminRequest& request) override;
 
-  const Settings& settings_;
+  const config::Settings& settings_;
   const std::set<Direction>& own_wires_;
-  Poller& poller_;
-  Log log_;
+  os::Poller& poller_;
+  config::Log log_;
   StateFolder folder_;
   FlightRecorder recorder_;
-  FurtherRanks ranks_;
-  Switchboard switchboard_;
+  LocalRanks ranks_;
+  bootstrap::Connector connector_;
   Links links_;
   std::optional<engine::Node> node_;
   std::map<Direction, std::string> troubles_;
@@ -75,7 +78,7 @@ class Driver final : private engine::Host, private Switchboard::Listener {
   Time rounded_;
   Time next_work_;
   WakeWatch wakes_;
-  NetworkMeter network_;
+  os::NetworkMeter network_;
   std::size_t strike_passes_ = 0;
   Time next_shortage_warning_;
   Time save_map_at_ = kNever;  // No alarm is set for it, since heartbeats wake the node.

@@ -10,11 +10,11 @@
 #include <ctime>
 
 #include "client/process_mutex.hpp"
-#include "runtime/blocked_signals.hpp"
+#include "os/blocked_signals.hpp"
+#include "os/exit_hook.hpp"
+#include "os/library_thread.hpp"
+#include "os/poller.hpp"
 #include "runtime/departure.hpp"
-#include "runtime/exit_hook.hpp"
-#include "runtime/library_thread.hpp"
-#include "runtime/poller.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -49,7 +49,7 @@ void kill_this_process_after(std::chrono::seconds wait) {
 }
 
 void begin_exit(int status) {
-  const BlockedSignals blocked;
+  const os::BlockedSignals blocked;
   exit_status = status;
   const bool was_exiting = exiting_process.exchange(::getpid()) == ::getpid();
   if (!std::exchange(this_thread_exits, true) && was_exiting) several_threads_exit = true;
@@ -58,7 +58,7 @@ void begin_exit(int status) {
 }
 
 void check(void* is_registered) {
-  const BlockedSignals blocked;
+  const os::BlockedSignals blocked;
   *static_cast<bool*>(is_registered) = false;
   halt_nodes_with_calls_open();
 }
@@ -76,13 +76,13 @@ void check_when_this_handler_returns() {
 
 }  // namespace
 
-void guard_exits(const Settings& settings) {
+void guard_exits(const config::Settings& settings) {
   if (!settings.exit_hook) {
     ::on_exit([](int status, void* /*unused*/) { begin_exit(status); }, nullptr);
     return;
   }
   try {
-    [[maybe_unused]] static const bool hooked = (hook_exit(begin_exit), true);
+    [[maybe_unused]] static const bool hooked = (os::hook_exit(begin_exit), true);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format(
         "cannot guard open calls against exit(): {}. If the program never exits with a call open, "
@@ -103,15 +103,15 @@ ExitHalt::~ExitHalt() {
 }
 
 void ExitHalt::halt() {
-  const BlockedSignals blocked;  // A handler that called exit() would come here again.
+  const os::BlockedSignals blocked;  // A handler that called exit() would come here again.
   const std::lock_guard lock(mutex_);
   if (ends_waits_.joinable()) return;
   try {
     // First, since writing to the log takes long, and a Fortran routine may be freeing its arrays.
-    const bool has_halted = node_.halt(clock_now() + kWaitForHalt);
+    const bool has_halted = node_.halt(os::clock_now() + kWaitForHalt);
     log_.warning(fmt::format("rank {} dies, because it exits with a call open", rank_));
     if (has_halted) {
-      ends_waits_ = start_library_thread("gridcast-exit", [this] {
+      ends_waits_ = os::start_library_thread("gridcast-exit", [this] {
         std::this_thread::sleep_for(kWaitForProcessEnd);
         inbox_.put(engine::Refused{"the process is exiting"});
       });

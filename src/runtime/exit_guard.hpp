@@ -1,6 +1,6 @@
 // Keeps a node off the buffers that exit() destroys.
 //
-// Invariant: from the first instant of exit() (runtime/exit_hook.hpp), the node runs a call that
+// Invariant: from the first instant of exit() (os/exit_hook.hpp), the node runs a call that
 // has buffers only while the exit handler or destructor that began it is still running. It is
 // halted
 //
@@ -15,14 +15,14 @@
 #include <mutex>
 #include <thread>
 
-#include "runtime/log.hpp"
-#include "runtime/way_to_node.hpp"
+#include "config/log.hpp"
+#include "runtime/node_client.hpp"
 
 namespace gridcast::runtime {
 
 // From now on, all of this process's sessions are asked to halt at the moments 1 and 3. Throws
 // std::runtime_error if exit() cannot be hooked.
-void guard_exits(const Settings& settings);
+void guard_exits(const config::Settings& settings);
 
 // For moment 2: whether the node may have the buffers of a call that this thread begins now.
 bool may_lend_buffers();
@@ -30,7 +30,7 @@ bool may_lend_buffers();
 // Halts one rank's node, for good.
 class ExitHalt {
  public:
-  ExitHalt(const Settings& settings, WayToNode& node, Inbox& inbox)
+  ExitHalt(const config::Settings& settings, NodeClient& node, Inbox& inbox)
       : log_(settings), rank_(settings.rank), node_(node), inbox_(inbox) {}
   ExitHalt(const ExitHalt&) = delete;
   ExitHalt& operator=(const ExitHalt&) = delete;
@@ -40,9 +40,9 @@ class ExitHalt {
   void halt();
 
  private:
-  const Log log_;
+  const config::Log log_;
   const Rank rank_;
-  WayToNode& node_;
+  NodeClient& node_;
   Inbox& inbox_;
   std::mutex mutex_;
   std::thread ends_waits_;  // Started once the node has halted.

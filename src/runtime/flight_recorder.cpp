@@ -2,24 +2,24 @@
 
 #include <fmt/format.h>
 
-#include "runtime/poller.hpp"
+#include "os/poller.hpp"
 
 namespace gridcast::runtime {
 namespace {
 
 using namespace std::chrono_literals;
-using membership::Point;
+using membership::EventKind;
 
-constexpr std::size_t kShortTape = 128;
-constexpr std::size_t kLongTape = 16384;
+constexpr std::size_t kShortRing = 128;
+constexpr std::size_t kLongRing = 16384;
 // How long a rank's bad news may be held back for the disk, since the program may exit on it. The
 // node is silent meanwhile, so this is for all its news together. Waiting uses the allowance up,
 // and it comes back at a twentieth of the clock's rate.
-constexpr Duration kDiskPatience = 50ms;
-constexpr int kPatienceRefillRatio = 20;
+constexpr Duration kDiskTimeout = 50ms;
+constexpr int kTimeoutRefillRatio = 20;
 
-observe::Recording blank_recording(const Settings& settings) {
-  const Time began = clock_now();
+observe::Recording blank_recording(const config::Settings& settings) {
+  const Time began = os::clock_now();
   const auto calendar = std::chrono::system_clock::now().time_since_epoch();
   return {.shape = settings.shape,
           .node = settings.node(),
@@ -36,7 +36,7 @@ std::string ranks_of(std::uint64_t node, std::uint32_t ranks_per_node) {
 
 }  // namespace
 
-FlightRecorder::FlightRecorder(const Settings& settings, StateFolder& folder)
+FlightRecorder::FlightRecorder(const config::Settings& settings, StateFolder& folder)
     : settings_(settings),
       log_(settings),
       folder_(folder),
@@ -44,24 +44,24 @@ FlightRecorder::FlightRecorder(const Settings& settings, StateFolder& folder)
       ranks_per_node_(settings.ranks_per_node),
       emulated_(settings.emulate),
       save_at_end_(settings.trace),
-      tape_(blank_recording(settings), settings.trace ? kLongTape : kShortTape) {}
+      ring_(blank_recording(settings), settings.trace ? kLongRing : kShortRing) {}
 
 FlightRecorder::~FlightRecorder() {
   if (save_at_end_) save();
 }
 
 void FlightRecorder::observe(const membership::Event& event) {
-  tape_.observe(event, clock_now());
+  ring_.observe(event, os::clock_now());
   log_event(event);
-  leaving_ |= event.point == Point::leaving;
-  if (!leaving_ && event.point == Point::installed && event.epoch > Epoch{1}) {
+  leaving_ |= event.kind == EventKind::leaving;
+  if (!leaving_ && event.kind == EventKind::installed && event.epoch > Epoch{1}) {
     map_unsaved_ = save_at_end_ = true;
   }
   // A lost link may be all that this node ever sees of a fault that ends the job.
-  const bool lost_link = event.point == Point::link_down && event.epoch > Epoch{0};
-  if (!leaving_ && (lost_link || event.point == Point::link_distrusted)) save();
-  if (event.point == Point::no_majority) save();
-  if (event.point == Point::evicted || event.point == Point::isolated) save_and_wait();
+  const bool lost_link = event.kind == EventKind::link_down && event.epoch > Epoch{0};
+  if (!leaving_ && (lost_link || event.kind == EventKind::link_distrusted)) save();
+  if (event.kind == EventKind::no_majority) save();
+  if (event.kind == EventKind::evicted || event.kind == EventKind::isolated) save_and_wait();
 }
 
 void FlightRecorder::save_new_map() {
@@ -71,20 +71,20 @@ void FlightRecorder::save_new_map() {
 void FlightRecorder::save_last(int signal) {
   last_signal_ = signal;
   save();
-  folder_.wait(4 * kDiskPatience);
+  folder_.wait(4 * kDiskTimeout);
 }
 
 void FlightRecorder::command(engine::Slot slot, const engine::Command& command) {
-  if (const auto* issue = std::get_if<engine::Issue>(&command))
-    tape_.issued(slot, *issue, clock_now());
+  if (const auto* issue = std::get_if<engine::CollectiveArgs>(&command))
+    ring_.issued(slot, *issue, os::clock_now());
 }
 
 void FlightRecorder::notice(engine::Slot slot, const engine::Notice& notice) {
   if (const auto* finished = std::get_if<engine::Finished>(&notice)) {
-    tape_.finished(slot, *finished, clock_now());
+    ring_.finished(slot, *finished, os::clock_now());
     if (observe::is_news(finished->error)) save_and_wait();
   } else if (const auto* admitted = std::get_if<engine::Admitted>(&notice)) {
-    for (const engine::Opened& communicator : admitted->communicators) tape_.opened(communicator);
+    for (const engine::Opened& communicator : admitted->communicators) ring_.opened(communicator);
   } else if (std::holds_alternative<engine::Refused>(notice)) {
     save_and_wait();
   }
@@ -92,43 +92,43 @@ void FlightRecorder::notice(engine::Slot slot, const engine::Notice& notice) {
 
 void FlightRecorder::transmit(Direction direction, const fabric::Packet& packet) {
   if (packet.kind < fabric::Kind::data) return;
-  const Time begin = emulated_ ? packet.head : clock_now();
-  tape_.transmitted(direction, begin, emulated_ ? packet.tail : begin, packet.payload.size);
+  const Time begin = emulated_ ? packet.head : os::clock_now();
+  ring_.transmitted(direction, begin, emulated_ ? packet.tail : begin, packet.payload.size);
 }
 
 void FlightRecorder::log_event(const membership::Event& event) {
   const auto epoch = static_cast<std::uint32_t>(event.epoch);
-  switch (event.point) {
-    case Point::evicted:
+  switch (event.kind) {
+    case EventKind::evicted:
       return log_.warning(fmt::format("evicted: map {} leaves this node out", epoch));
-    case Point::no_majority:
+    case EventKind::no_majority:
       return log_.warning(fmt::format(
           "calls wait for a majority: only {} of the {} nodes of map {} are in reach, and the rest "
           "are paused, cut off or dead; this node waits for them until `isolation-timeout`",
           event.number, event.detail, epoch));
-    case Point::isolated:
+    case EventKind::isolated:
       return log_.warning(fmt::format(
           "isolated: no majority of map {} came within `isolation-timeout`, so calls now fail",
           epoch));
-    case Point::waits_for_node:
+    case EventKind::waits_for_node:
       return log_.warning(fmt::format(
           "calls wait for {}, whose {} silent: stopped, cut off or dead; `evict-silent` is off, so "
           "they wait for as long as it takes",
           shape_.describe(node_id(event.subject)), ranks_of(event.subject, ranks_per_node_)));
-    case Point::link_up:
+    case EventKind::link_up:
       return log_.info(fmt::format("the link to node {} is up", event.subject));
-    case Point::link_down:
+    case EventKind::link_down:
       return log_.info(fmt::format("the link to node {} is down", event.subject));
-    case Point::link_distrusted:
+    case EventKind::link_distrusted:
       return log_.info(fmt::format(
           "the link to {} is {}", settings_.describe(node_id(event.subject)),
           static_cast<LinkHealth>(event.detail) == LinkHealth::slow ? "slow" : "lossy"));
-    case Point::installed:
+    case EventKind::installed:
       return log_.info(fmt::format("map {} has {} nodes", epoch, event.number));
     default:
-      if (!log_.shows(LogLevel::debug)) return;
+      if (!log_.shows(config::LogLevel::debug)) return;
       log_.debug(fmt::format("{}: epoch {}, subject {}, number {}, detail {}",
-                             membership::kPointNames[static_cast<std::size_t>(event.point)], epoch,
+                             membership::kEventNames[static_cast<std::size_t>(event.kind)], epoch,
                              event.subject, event.number, event.detail));
   }
 }
@@ -137,7 +137,7 @@ void FlightRecorder::save() {
   if (!folder_.kept()) return;
   save_at_end_ = true;
   map_unsaved_ = false;
-  observe::Recording taken = tape_.recording(clock_now());
+  observe::Recording taken = ring_.recording(os::clock_now());
   taken.ended_by = last_signal_;
   folder_.write("the flight recording",
                 [recording = std::move(taken)](const std::filesystem::path& folder) {
@@ -147,11 +147,11 @@ void FlightRecorder::save() {
 
 void FlightRecorder::save_and_wait() {
   save();
-  const Time began = clock_now();
-  patience_ = std::min(kDiskPatience, patience_ + (began - last_waited_) / kPatienceRefillRatio);
-  if (patience_ > 0s) folder_.wait(patience_);
-  last_waited_ = clock_now();
-  patience_ -= last_waited_ - began;
+  const Time began = os::clock_now();
+  timeout_ = std::min(kDiskTimeout, timeout_ + (began - last_waited_) / kTimeoutRefillRatio);
+  if (timeout_ > 0s) folder_.wait(timeout_);
+  last_waited_ = os::clock_now();
+  timeout_ -= last_waited_ - began;
 }
 
 }  // namespace gridcast::runtime

@@ -2,17 +2,17 @@
 // something fails. It also logs the protocols' events. One thread makes all the calls.
 #pragma once
 
+#include "config/log.hpp"
 #include "fabric/packet.hpp"
-#include "observe/tape.hpp"
-#include "runtime/log.hpp"
+#include "observe/event_ring.hpp"
 #include "runtime/state_folder.hpp"
 
 namespace gridcast::runtime {
 
-class FlightRecorder : public membership::Witness {
+class FlightRecorder : public membership::EventSink {
  public:
   // Both must outlive it.
-  FlightRecorder(const Settings& settings, StateFolder& folder);
+  FlightRecorder(const config::Settings& settings, StateFolder& folder);
   ~FlightRecorder() override;
 
   void observe(const membership::Event& event) override;
@@ -24,9 +24,9 @@ class FlightRecorder : public membership::Witness {
   // Before the rank hears it, since a program may well exit on a failure.
   void notice(engine::Slot slot, const engine::Notice& notice);
   void transmit(Direction direction, const fabric::Packet& packet);
-  void list_working_set(fabric::WorkingSet& set) const {
+  void list_working_set(base::WorkingSet& set) const {
     set.add(emulated_);
-    tape_.list_working_set(set);
+    ring_.list_working_set(set);
   }
 
  private:
@@ -34,8 +34,8 @@ class FlightRecorder : public membership::Witness {
   void save();
   void save_and_wait();
 
-  const Settings& settings_;
-  Log log_;
+  const config::Settings& settings_;
+  config::Log log_;
   StateFolder& folder_;
   Shape shape_;
   std::uint32_t ranks_per_node_;
@@ -44,9 +44,9 @@ class FlightRecorder : public membership::Witness {
   bool map_unsaved_ = false;
   bool leaving_ = false;
   int last_signal_ = 0;
-  Duration patience_{};  // What was left of it after the last wait.
+  Duration timeout_{};  // What was left of it after the last wait.
   Time last_waited_;
-  observe::Tape tape_;
+  observe::EventRing ring_;
 };
 
 }  // namespace gridcast::runtime

@@ -1,6 +1,6 @@
 #include "runtime/inbox.hpp"
 
-#include "runtime/poller.hpp"
+#include "os/poller.hpp"
 
 namespace gridcast::runtime {
 
@@ -18,7 +18,7 @@ std::optional<engine::Notice> Inbox::take(Time latest) {
   const auto filled = [this] { return !notices_.empty(); };
   if (latest == kNever) filled_.wait(lock, filled);
   // The kernel would sleep for the thread's timer slack, 50 us, even if the time has just passed.
-  if (!filled() && latest > clock_now()) filled_.wait_until(lock, latest, filled);
+  if (!filled() && latest > os::clock_now()) filled_.wait_until(lock, latest, filled);
   if (notices_.empty()) return std::nullopt;
   engine::Notice notice = std::move(notices_.front());
   notices_.pop_front();

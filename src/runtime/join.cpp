@@ -3,27 +3,27 @@
 #include <bit>
 #include <iostream>
 
+#include "bootstrap/mailbox.hpp"
 #include "client/endpoint.hpp"
+#include "config/log.hpp"
+#include "os/machine.hpp"
+#include "os/poller.hpp"
 #include "runtime/departure.hpp"
 #include "runtime/exit_guard.hpp"
-#include "runtime/log.hpp"
-#include "runtime/machine.hpp"
-#include "runtime/mailbox.hpp"
-#include "runtime/poller.hpp"
+#include "runtime/node_client.hpp"
 #include "runtime/prefault.hpp"
 #include "runtime/sleeper.hpp"
 #include "runtime/termination.hpp"
-#include "runtime/way_to_node.hpp"
 
 namespace gridcast::runtime {
 namespace {
 
 // After an eviction every call fails at once, so a loop that ignores them could fill a disk. Beyond
 // the first hundred, a line is written only each time the count doubles.
-client::Warn warn_of_unchecked_failures(const Settings& settings) {
+client::Warn warn_of_unchecked_failures(const config::Settings& settings) {
   constexpr std::uint64_t kAllUpTo = 100;
   const auto count = std::make_shared<std::atomic<std::uint64_t>>(0);
-  return [log = Log(settings), rank = settings.rank, count](std::string_view failure) {
+  return [log = config::Log(settings), rank = settings.rank, count](std::string_view failure) {
     const std::uint64_t number = ++*count;
     if (number > kAllUpTo && !std::has_single_bit(number)) return;
     log.warning(
@@ -33,12 +33,12 @@ client::Warn warn_of_unchecked_failures(const Settings& settings) {
 
 class RankEndpoint final : public client::Endpoint {
  public:
-  explicit RankEndpoint(Job job)
+  explicit RankEndpoint(bootstrap::JobConfig job)
       : hosts_node_(job.settings.slot() == 0),
         log_(job.settings),
         warn_(warn_of_unchecked_failures(job.settings)) {
     const auto start = hosts_node_ ? host_node : attach_to_node;
-    const Settings settings = job.settings;
+    const config::Settings settings = job.settings;
     if (settings.slot() == 0) prefault_heap(settings.shape);
     node_ = start(std::move(job), inbox_);
     exit_halt_ = std::make_unique<ExitHalt>(settings, *node_, inbox_);
@@ -52,7 +52,7 @@ class RankEndpoint final : public client::Endpoint {
   }
   std::optional<engine::Notice> receive_within(Duration timeout) override {
     node_->collect_notices();
-    return receive_by(clock_now() + timeout);
+    return receive_by(os::clock_now() + timeout);
   }
   void hang_up() override { node_->hang_up(); }
   bool may_lend_buffers() override { return runtime::may_lend_buffers(); }
@@ -69,15 +69,16 @@ class RankEndpoint final : public client::Endpoint {
   }
 
   bool hosts_node_;
-  Log log_;
+  config::Log log_;
   client::Warn warn_;
   Inbox inbox_;
-  std::unique_ptr<WayToNode> node_;
+  std::unique_ptr<NodeClient> node_;
   std::unique_ptr<ExitHalt> exit_halt_;
 };
 
 // Each process would otherwise be a whole job of one rank, and give a wrong sum without a word.
-void refuse_to_be_one_of_many_lone_jobs(const JoinOptions& options, const Settings& settings) {
+void refuse_to_be_one_of_many_lone_jobs(const JoinOptions& options,
+                                        const config::Settings& settings) {
   if (options.exchange || settings.ranks() > 1 || options.settings.contains("grid") ||
       std::getenv("GRIDCAST_GRID") != nullptr) {
     return;
@@ -96,11 +97,12 @@ void refuse_to_be_one_of_many_lone_jobs(const JoinOptions& options, const Settin
   }
 }
 
-Settings settings_to_join_with(const JoinOptions& options) {
+config::Settings settings_to_join_with(const JoinOptions& options) {
   try {
-    Settings settings = read_settings(options.settings, options.defaults);
+    config::Settings settings = config::read_settings(options.settings, options.defaults);
     if (settings.mailbox.empty() && settings.rank == 0) {  // Otherwise the launcher has said it.
-      for (const std::string& warning : misspelt_variables()) Log(settings).warning(warning);
+      for (const std::string& warning : config::misspelt_variables())
+        config::Log(settings).warning(warning);
     }
     refuse_to_be_one_of_many_lone_jobs(options, settings);
     return settings;
@@ -109,20 +111,20 @@ Settings settings_to_join_with(const JoinOptions& options) {
   }
 }
 
-Job find_job(const JoinOptions& options, const Settings& settings) try {
+bootstrap::JobConfig find_job(const JoinOptions& options, const config::Settings& settings) try {
   if (!settings.first_map().live(settings.node())) {
     throw std::invalid_argument(settings.shape.describe(settings.node()) +
                                 " is declared dead, so it must not be started");
   }
   guard_exits(settings);
   save_recording_on_termination(settings);
-  return options.exchange ? Job::from_exchange(settings, options.exchange)
-                          : Job::from_files(settings);
+  return options.exchange ? bootstrap::JobConfig::from_exchange(settings, options.exchange)
+                          : bootstrap::JobConfig::from_files(settings);
 } catch (const std::exception& error) {
   throw JoinError(error.what());
 }
 
-std::unique_ptr<client::Endpoint> open_endpoint(Job job) try {
+std::unique_ptr<client::Endpoint> open_endpoint(bootstrap::JobConfig job) try {
   return std::make_unique<RankEndpoint>(std::move(job));
 } catch (const std::exception& error) {
   throw JoinError(error.what());
@@ -130,15 +132,15 @@ std::unique_ptr<client::Endpoint> open_endpoint(Job job) try {
 
 // The notes let the launcher see that ranks wait for one that has ended without joining.
 Communicator open_world(const JoinOptions& options) {
-  const Settings settings = settings_to_join_with(options);
-  const Mailbox launcher(settings.mailbox);
-  launcher.leave(Mailbox::joining(settings.rank));
+  const config::Settings settings = settings_to_join_with(options);
+  const bootstrap::Mailbox launcher(settings.mailbox);
+  launcher.leave(bootstrap::Mailbox::joining(settings.rank));
   try {
     Communicator world = client::open_world(open_endpoint(find_job(options, settings)));
-    if (!launcher.read(Mailbox::kJoined)) launcher.leave(Mailbox::kJoined);
+    if (!launcher.read(bootstrap::Mailbox::kJoined)) launcher.leave(bootstrap::Mailbox::kJoined);
     return world;
   } catch (const JoinError&) {
-    launcher.take(Mailbox::joining(settings.rank));
+    launcher.take(bootstrap::Mailbox::joining(settings.rank));
     throw;
   }
 }
@@ -153,20 +155,20 @@ void gridcast::abort(int code) {
   const char* folder = std::getenv("GRIDCAST_MAILBOX");
   const char* rank = std::getenv("GRIDCAST_RANK");
   if (folder != nullptr && rank != nullptr) {
-    runtime::Mailbox(folder).order_stop(
+    bootstrap::Mailbox(folder).order_stop(
         {code, fmt::format("rank {} called abort({})", rank, code)});
   }
   ::_exit(code);
 }
 
 gridcast::Preview gridcast::preview(const JoinOptions& options) try {
-  const runtime::Settings settings = runtime::read_settings(options.settings, options.defaults);
+  const config::Settings settings = config::read_settings(options.settings, options.defaults);
   const Shape& shape = settings.shape;
   Preview preview{
       .grid = {shape.rows, shape.columns, shape.wrap, static_cast<int>(settings.ranks_per_node)},
       .emulated = settings.emulate,
       .bytes_per_second = settings.speed.bytes_per_second,
-      .this_machine = runtime::machine_identity(),
+      .this_machine = os::machine_identity(),
       .threshold = settings.threshold,
       .summary = settings.summary};
   for (std::size_t node = 0; settings.placement_given && node < shape.size(); ++node) {
@@ -178,10 +180,10 @@ gridcast::Preview gridcast::preview(const JoinOptions& options) try {
 }
 
 gridcast::Communicator gridcast::join(const JoinOptions& options) {
-  using runtime::Launcher;
+  using runtime::LauncherKind;
   runtime::finish_departures();
   Communicator world = runtime::open_world(options);
-  runtime::arrange_departure(world, options.exchange ? Launcher::other : Launcher::own);
+  runtime::arrange_departure(world, options.exchange ? LauncherKind::other : LauncherKind::own);
   return world;
 }
 
@@ -201,10 +203,10 @@ gridcast::Standby::Standby(const JoinOptions& options) try {
 gridcast::Standby::~Standby() = default;
 
 std::optional<gridcast::Communicator> gridcast::Standby::join_when_woken() try {
-  std::optional<runtime::Job> job = state_->sleep();
+  std::optional<bootstrap::JobConfig> job = state_->sleep();
   if (!job) return std::nullopt;
   Communicator world = client::open_world(runtime::open_endpoint(std::move(*job)));
-  runtime::arrange_departure(world, runtime::Launcher::other);
+  runtime::arrange_departure(world, runtime::LauncherKind::other);
   return world;
 } catch (const std::system_error& error) {
   throw JoinError(error.what());

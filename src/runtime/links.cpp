@@ -4,20 +4,21 @@
 
 #include <algorithm>
 
-#include "runtime/log.hpp"
+#include "config/log.hpp"
 
 namespace gridcast::runtime {
 
-Links::Links(const Settings& settings, Poller& poller, Switchboard& switchboard)
+Links::Links(const config::Settings& settings, os::Poller& poller, bootstrap::Connector& connector)
     : settings_(settings),
       poller_(poller),
-      switchboard_(switchboard),
+      connector_(connector),
       random_(index(settings.node()) + 1) {
-  for (const auto& [from, to] : settings.silent_cut) apply(SilentCut{from, to, true});
-  for (const Impairment& impairment : settings.impairments) apply(impairment);
+  for (const auto& [from, to] : settings.silent_cut) apply(bootstrap::SilentCut{from, to, true});
+  for (const config::Impairment& impairment : settings.impairments) apply(impairment);
 }
 
-void Links::open(engine::Node& node, Direction direction, LineNumber number, Line line) {
+void Links::open(engine::Node& node, Direction direction, bootstrap::ConnectionId number,
+                 transport::PeerSocket line) {
   Side& side = sides_[index(direction)];
   if (side.connection) {
     drain(node, direction);
@@ -30,12 +31,13 @@ void Links::open(engine::Node& node, Direction direction, LineNumber number, Lin
   side.is_on_this_machine = line.other_machine == 0;
   try {
     auto window = join_window(direction, line.other_machine);
-    side.connection = line.own.memory
-                          ? make_memory_connection(std::move(line), poller_)
-                          : make_tcp_connection(std::move(line), poller_, std::move(window));
+    side.connection = line.own.memory ? transport::make_memory_connection(std::move(line), poller_)
+                                      : transport::make_tcp_connection(std::move(line), poller_,
+                                                                       std::move(window));
   } catch (const std::system_error& error) {
-    Log(settings_).warning(fmt::format("no link to the {}: {}", name(direction), error.what()));
-    return switchboard_.line_broke(direction, number);
+    config::Log(settings_).warning(
+        fmt::format("no link to the {}: {}", name(direction), error.what()));
+    return connector_.line_broke(direction, number);
   }
   side.number = number;
   side.delivery.reconnect();
@@ -47,12 +49,12 @@ void Links::redial(Direction direction, fabric::Redial request) {
   Side& side = sides_[index(direction)];
   if (side.loses_outgoing || side.loses_incoming) return;
   if (side.connection && !may_hold(side, request.stuck_packet)) return;
-  switchboard_.redial(direction, side.number, request.replaces);
+  connector_.redial(direction, side.number, request.replaces);
 }
 
 // Later packets are on their way all the time, and say nothing of this one.
 bool Links::may_hold(Side& side, std::uint32_t packet) {
-  const std::optional<Delivery> delivery = side.connection->delivery();
+  const std::optional<transport::Delivery> delivery = side.connection->delivery();
   if (!delivery) return false;
   if (std::exchange(side.stuck_packet, packet) != packet) {
     side.stuck_before_byte = delivery->acknowledged_bytes + side.connection->unacknowledged_bytes();
@@ -66,17 +68,18 @@ bool Links::cross_machines_in_part() const {
 }
 
 // A link that cannot share a window is only slower.
-std::unique_ptr<WindowShare> Links::join_window(Direction direction, std::uint64_t other_machine) {
+std::unique_ptr<transport::WindowShare> Links::join_window(Direction direction,
+                                                           std::uint64_t other_machine) {
   if (other_machine == 0 || settings_.path_window == 0 || settings_.window_table.empty())
     return nullptr;
   try {
     if (!window_table_) window_table_.emplace(settings_.window_table);
   } catch (const std::system_error& error) {
-    Log(settings_).debug(fmt::format("no shared window: {}", error.what()));
+    config::Log(settings_).debug(fmt::format("no shared window: {}", error.what()));
     return nullptr;
   }
   const std::uint64_t link = 1 + index(settings_.node()) * kDirections.size() + index(direction);
-  return WindowShare::join(*window_table_, link, other_machine, settings_.path_window);
+  return transport::WindowShare::join(*window_table_, link, other_machine, settings_.path_window);
 }
 
 void Links::send(Direction direction, const fabric::Packet& packet, Time needed_by) {
@@ -94,7 +97,8 @@ void Links::send(Direction direction, const fabric::Packet& packet, Time needed_
 
 bool Links::damages(Side& side, const fabric::Packet& packet) {
   if (packet.kind >= fabric::Kind::data && std::exchange(side.corrupt_next, false)) return true;
-  return side.impairment.damaged > 0 && random_() % Impairment::kWhole < side.impairment.damaged;
+  return side.impairment.damaged > 0 &&
+         random_() % config::Impairment::kWhole < side.impairment.damaged;
 }
 
 bool Links::drain(engine::Node& node, Direction direction) {
@@ -115,7 +119,7 @@ bool Links::drain(engine::Node& node, Direction direction) {
 
 // A line that ends during a stall gives up its packets early, so that they come before that news.
 void Links::end_stall(engine::Node& node, Direction direction) {
-  const Time now = clock_now();
+  const Time now = os::clock_now();
   for (fabric::Packet& packet : std::exchange(sides_[index(direction)].stalled, {})) {
     packet.head = std::max(packet.head, now);
     packet.tail = std::max(packet.tail, now);
@@ -126,22 +130,22 @@ void Links::end_stall(engine::Node& node, Direction direction) {
 void Links::close(engine::Node& node, Direction direction) {
   Side& side = sides_[index(direction)];
   side.connection.reset();
-  switchboard_.line_broke(direction, side.number);
+  connector_.line_broke(direction, side.number);
   node.disconnected(direction);
 }
 
 void Links::impair(engine::Node& node, Direction direction) {
   Side& side = sides_[index(direction)];
   if (std::exchange(side.speed_changed, false)) {
-    node.set_link_share(direction, side.impairment.bandwidth / double{Impairment::kWhole});
+    node.set_link_share(direction, side.impairment.bandwidth / double{config::Impairment::kWhole});
   }
-  if (side.reset_at != kNever && side.reset_at <= clock_now()) {
+  if (side.reset_at != kNever && side.reset_at <= os::clock_now()) {
     const Duration flap = side.impairment.flap;
-    side.reset_at = flap > Duration() ? clock_now() + flap : kNever;
+    side.reset_at = flap > Duration() ? os::clock_now() + flap : kNever;
     side.stalled.clear();
     if (side.connection) close(node, direction);
   }
-  if (side.stalled_until != Time() && side.stalled_until <= clock_now()) {
+  if (side.stalled_until != Time() && side.stalled_until <= os::clock_now()) {
     side.stalled_until = Time();
     end_stall(node, direction);
   }
@@ -184,11 +188,11 @@ std::size_t Links::unacknowledged_bytes(Direction direction) const {
 
 void Links::watch_delivery(Time now) {
   if (now < next_sample_) return;
-  next_sample_ = now + DeliveryWatch::kPeriod;
+  next_sample_ = now + transport::DeliveryWatch::kPeriod;
   for (Side& side : sides_) {
     if (!side.connection) continue;
     // In the other order, an acknowledgement between the two calls would count its bytes twice.
-    const std::optional<Delivery> delivery = side.connection->delivery();
+    const std::optional<transport::Delivery> delivery = side.connection->delivery();
     if (delivery) side.delivery.sample(now, *delivery, side.connection->unacknowledged_bytes());
   }
 }
@@ -200,9 +204,9 @@ void Links::hang_up() {
     side.reset_at = kNever;
     side.stalled_until = Time();
   }
-  const Time latest = clock_now() + std::chrono::seconds(1);
+  const Time latest = os::clock_now() + std::chrono::seconds(1);
   const auto connected = [](const Side& side) { return side.connection != nullptr; };
-  for (Time now = clock_now(); now < latest; now = clock_now()) {
+  for (Time now = os::clock_now(); now < latest; now = os::clock_now()) {
     const Time until = settle(now < last_arrival_ ? std::min(last_arrival_, latest) : latest);
     for (Side& side : sides_) {
       if (side.connection && now >= last_arrival_) side.connection->finish();
@@ -223,32 +227,32 @@ Links::Side* Links::side_of(Link link) {
   return direction ? &sides_[index(*direction)] : nullptr;
 }
 
-bool Links::apply(const SilentCut& cut) {
+bool Links::apply(const bootstrap::SilentCut& cut) {
   Side* const side = side_of({cut.from, cut.to});
   if (side == nullptr) return false;
   (cut.from == settings_.node() ? side->loses_outgoing : side->loses_incoming) = cut.cut;
   return true;
 }
 
-bool Links::apply(const Impairment& impairment) {
+bool Links::apply(const config::Impairment& impairment) {
   Side* const side = side_of(impairment.link);
   if (side == nullptr) return false;
   side->impairment = impairment;
   side->speed_changed = true;
-  if (impairment.stall > Duration()) side->stalled_until = clock_now() + impairment.stall;
+  if (impairment.stall > Duration()) side->stalled_until = os::clock_now() + impairment.stall;
   // One end flaps for both, or there would be twice as many resets.
   if (impairment.link.first != settings_.node()) side->impairment.flap = Duration();
-  side->reset_at = side->impairment.flap > Duration() ? clock_now() : kNever;
+  side->reset_at = side->impairment.flap > Duration() ? os::clock_now() : kNever;
   return true;
 }
 
-bool Links::apply(const ResetLink& reset) {
+bool Links::apply(const bootstrap::ResetLink& reset) {
   Side* const side = side_of(reset.link);
-  if (side != nullptr) side->reset_at = clock_now();
+  if (side != nullptr) side->reset_at = os::clock_now();
   return side != nullptr;
 }
 
-void Links::list_working_set(fabric::WorkingSet& set) const {
+void Links::list_working_set(base::WorkingSet& set) const {
   for (const Side& side : sides_) {
     set.add(side.connection, side.stalled_until);
     if (side.connection) side.connection->list_working_set(set);

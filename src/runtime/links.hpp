@@ -4,17 +4,18 @@
 
 #include <random>
 
+#include "bootstrap/connector.hpp"
 #include "engine/node.hpp"
-#include "runtime/delivery_watch.hpp"
-#include "runtime/switchboard.hpp"
+#include "transport/delivery_watch.hpp"
 
 namespace gridcast::runtime {
 
 class Links {
  public:
-  Links(const Settings& settings, Poller& poller, Switchboard& switchboard);
+  Links(const config::Settings& settings, os::Poller& poller, bootstrap::Connector& connector);
 
-  void open(engine::Node& node, Direction direction, LineNumber number, Line line);
+  void open(engine::Node& node, Direction direction, bootstrap::ConnectionId number,
+            transport::PeerSocket line);
   void neighbour_gone(Direction direction) { sides_[index(direction)].gone = true; }
   void redial(Direction direction, fabric::Redial request);
   // Whether some neighbours are on this machine, and some on others.
@@ -28,23 +29,23 @@ class Links {
   void hang_up();
   std::size_t unacknowledged_bytes() const;
   std::size_t unacknowledged_bytes(Direction direction) const;
-  void list_working_set(fabric::WorkingSet& set) const;
+  void list_working_set(base::WorkingSet& set) const;
   // Samples the links' delivery, if that is due.
   void watch_delivery(Time now);
-  const DeliveryWatch& delivery(Direction direction) const {
+  const transport::DeliveryWatch& delivery(Direction direction) const {
     return sides_[index(direction)].delivery;
   }
 
   // False if it is none of this node's links.
-  bool apply(const SilentCut& cut);
-  bool apply(const Impairment& impairment);
-  bool apply(const ResetLink& reset);
+  bool apply(const bootstrap::SilentCut& cut);
+  bool apply(const config::Impairment& impairment);
+  bool apply(const bootstrap::ResetLink& reset);
   void corrupt_next(Direction direction) { sides_[index(direction)].corrupt_next = true; }
 
  private:
   struct Side {
-    std::unique_ptr<Connection> connection;
-    LineNumber number = LineNumber::none;
+    std::unique_ptr<transport::Connection> connection;
+    bootstrap::ConnectionId number = bootstrap::ConnectionId::none;
     std::optional<bool> is_on_this_machine;  // The neighbour, as of the last line.
     bool gone = false;                       // News that the node has not had yet.
     std::size_t hellos_held_back = 0;  // And probes, since anything last came from the neighbour.
@@ -53,18 +54,19 @@ class Links {
     bool loses_outgoing = false;
     bool loses_incoming = false;
     bool corrupt_next = false;
-    Impairment impairment;
+    config::Impairment impairment;
     bool speed_changed = false;  // The emulator has not been set to the impairment yet.
     Time reset_at = kNever;
     Time stalled_until;
     std::vector<fabric::Packet> stalled;
-    DeliveryWatch delivery;
+    transport::DeliveryWatch delivery;
   };
 
   // The side of this node that the link is on, whichever end it names first.
   Side* side_of(Link link);
   static bool may_hold(Side& side, std::uint32_t packet);
-  std::unique_ptr<WindowShare> join_window(Direction direction, std::uint64_t other_machine);
+  std::unique_ptr<transport::WindowShare> join_window(Direction direction,
+                                                      std::uint64_t other_machine);
   bool damages(Side& side, const fabric::Packet& packet);
   // Does what the side's impairment has made due.
   void impair(engine::Node& node, Direction direction);
@@ -72,10 +74,10 @@ class Links {
   void close(engine::Node& node, Direction direction);
   bool drain(engine::Node& node, Direction direction);
 
-  const Settings& settings_;
-  Poller& poller_;
-  Switchboard& switchboard_;
-  std::optional<WindowTable> window_table_;
+  const config::Settings& settings_;
+  os::Poller& poller_;
+  bootstrap::Connector& connector_;
+  std::optional<transport::WindowTable> window_table_;
   std::array<Side, 4> sides_;
   std::vector<fabric::Packet> arrivals_;
   Time last_arrival_;  // Of anything sent.

@@ -6,23 +6,24 @@
 #include <algorithm>
 #include <sstream>
 
-#include "runtime/checksum.hpp"
-#include "runtime/local_socket.hpp"
+#include "base/checksum.hpp"
+#include "bootstrap/local_socket.hpp"
 
 namespace gridcast::runtime {
 namespace {
 
 // The terms themselves travel only if their checksums differ.
-void compare_terms(const Job& job, const decltype(JoinOptions::exchange)& exchange) {
+void compare_terms(const bootstrap::JobConfig& job,
+                   const decltype(JoinOptions::exchange)& exchange) {
   std::string text;
   for (const auto& [setting, value] : job.terms()) text += fmt::format("{}={}\n", setting, value);
-  const std::string digest = fmt::format("{:x}", checksum(std::as_bytes(std::span(text))));
+  const std::string digest = fmt::format("{:x}", base::checksum(std::as_bytes(std::span(text))));
   if (std::ranges::all_of(exchange(digest), [&](const auto& other) { return other == digest; })) {
     return;
   }
   const std::vector<std::string> texts = exchange(text);
   for (std::size_t rank = 0; rank < texts.size(); ++rank) {
-    Terms theirs;
+    bootstrap::AgreedSettings theirs;
     std::istringstream lines(texts[rank]);
     for (std::string setting; std::getline(lines, setting, '=');) {
       std::getline(lines, theirs[setting]);
@@ -35,28 +36,29 @@ void compare_terms(const Job& job, const decltype(JoinOptions::exchange)& exchan
 
 }  // namespace
 
-Sleeper::Sleeper(Job job, const decltype(JoinOptions::exchange)& exchange) : job_(std::move(job)) {
+Sleeper::Sleeper(bootstrap::JobConfig job, const decltype(JoinOptions::exchange)& exchange)
+    : job_(std::move(job)) {
   job_.neighbours_stand_by = true;
   if (const std::uint32_t slot = job_.settings.slot(); slot != 0) {
-    further_ranks_socket_ = listen_locally(socket_name(slot));
+    local_ranks_socket_ = bootstrap::listen_locally(socket_name(slot));
   }
   // This exchange also keeps any rank from going on before all are listening.
   compare_terms(job_, exchange);
 }
 
-std::optional<Job> Sleeper::sleep() {
+std::optional<bootstrap::JobConfig> Sleeper::sleep() {
   // poll() skips a descriptor that is not open.
-  std::vector<pollfd> files = {{bell_.get(), POLLIN}, {further_ranks_socket_.get(), POLLIN}};
-  for (const Descriptor& listener : job_.listeners) files.push_back({listener.get(), POLLIN});
+  std::vector<pollfd> files = {{wake_fd_.get(), POLLIN}, {local_ranks_socket_.get(), POLLIN}};
+  for (const os::Descriptor& listener : job_.listeners) files.push_back({listener.get(), POLLIN});
   while (::poll(files.data(), files.size(), -1) < 0) {
-    if (errno != EINTR) checked(-1, "poll");
+    if (errno != EINTR) os::checked(-1, "poll");
   }
   if (cancelled_) return std::nullopt;
-  further_ranks_socket_ = {};
+  local_ranks_socket_ = {};
   if (job_.settings.slot() == 0) {
     // One that does not answer is awake already.
     for (std::uint32_t slot = 1; slot < job_.settings.ranks_per_node; ++slot) {
-      connect_locally(socket_name(slot), Search::all_names);
+      bootstrap::connect_locally(socket_name(slot), bootstrap::Search::all_names);
     }
   }
   return std::move(job_);

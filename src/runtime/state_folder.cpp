@@ -5,9 +5,9 @@
 #include <condition_variable>
 #include <utility>
 
+#include "config/log.hpp"
 #include "observe/own_files.hpp"
-#include "runtime/library_thread.hpp"
-#include "runtime/log.hpp"
+#include "os/library_thread.hpp"
 
 namespace gridcast::runtime {
 
@@ -15,7 +15,7 @@ namespace fs = std::filesystem;
 
 // The writing thread outlives the StateFolder if the disk hangs.
 struct StateFolder::Shared {
-  explicit Shared(const Settings& settings)
+  explicit Shared(const config::Settings& settings)
       : folder(fs::absolute(settings.state) / fmt::format("node-{}", index(settings.node()))),
         log(settings) {}
 
@@ -39,7 +39,7 @@ struct StateFolder::Shared {
   }
 
   const fs::path folder;
-  const Log log;
+  const config::Log log;
   bool has_complained = false;
 
   std::mutex mutex;
@@ -48,7 +48,7 @@ struct StateFolder::Shared {
   bool writing = false;
 };
 
-StateFolder::StateFolder(const Settings& settings)
+StateFolder::StateFolder(const config::Settings& settings)
     : shared_(settings.state.empty() ? nullptr : std::make_shared<Shared>(settings)) {}
 
 void StateFolder::write(const std::string& subject, Writer writer) {
@@ -56,7 +56,7 @@ void StateFolder::write(const std::string& subject, Writer writer) {
   const std::lock_guard lock(shared_->mutex);
   shared_->waiting[subject] = std::move(writer);
   if (std::exchange(shared_->writing, true)) return;
-  start_library_thread("gridcast-disk", [shared = shared_] { shared->write_all(); }).detach();
+  os::start_library_thread("gridcast-disk", [shared = shared_] { shared->write_all(); }).detach();
 }
 
 void StateFolder::write_text(const std::string& name, std::string text) {
@@ -65,10 +65,10 @@ void StateFolder::write_text(const std::string& name, std::string text) {
   });
 }
 
-void StateFolder::wait(Duration patience) {
+void StateFolder::wait(Duration timeout) {
   if (!shared_) return;
   std::unique_lock lock(shared_->mutex);
-  shared_->idle.wait_for(lock, patience, [this] { return !shared_->writing; });
+  shared_->idle.wait_for(lock, timeout, [this] { return !shared_->writing; });
 }
 
 }  // namespace gridcast::runtime

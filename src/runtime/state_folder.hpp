@@ -5,7 +5,7 @@
 #include <functional>
 #include <memory>
 
-#include "runtime/settings.hpp"
+#include "config/settings.hpp"
 
 namespace gridcast::runtime {
 
@@ -14,14 +14,14 @@ class StateFolder {
   // Is given the node's folder, and throws std::runtime_error if the disk refuses.
   using Writer = std::function<void(const std::filesystem::path&)>;
 
-  explicit StateFolder(const Settings& settings);
+  explicit StateFolder(const config::Settings& settings);
   ~StateFolder() { wait(std::chrono::seconds(2)); }
 
   bool kept() const { return shared_ != nullptr; }
   // Soon. A later writer of the same `subject` overtakes one that still waits.
   void write(const std::string& subject, Writer writer);
   void write_text(const std::string& name, std::string text);
-  void wait(Duration patience);
+  void wait(Duration timeout);
 
  private:
   struct Shared;

@@ -13,7 +13,7 @@ std::atomic<pid_t> rank_process = 0;  // A forked child inherits the handler, bu
 std::atomic<int> held_back = 0;
 std::atomic<bool> saved = false;
 
-// A node's further ranks wait the whole time, since their end would end its first rank too.
+// A node's local ranks wait the whole time, since their end would end its leader too.
 void hold_back(int signal) {
   constexpr int kMostMilliseconds = 300;
   struct sigaction current {};
@@ -31,7 +31,7 @@ void hold_back(int signal) {
 
 }  // namespace
 
-void save_recording_on_termination(const Settings& settings) {
+void save_recording_on_termination(const config::Settings& settings) {
   const bool temporary =
       !settings.mailbox.empty() && settings.state.native().starts_with(settings.mailbox.native());
   if (settings.state.empty() || temporary) return;

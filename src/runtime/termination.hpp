@@ -2,13 +2,13 @@
 // unsaved. A handler therefore holds the signal back until the node has saved it, or for 300 ms.
 #pragma once
 
-#include "runtime/settings.hpp"
+#include "config/settings.hpp"
 
 namespace gridcast::runtime {
 
 // Does nothing unless the state folder outlasts the job, nor for a signal that the program handles
 // or ignores.
-void save_recording_on_termination(const Settings& settings);
+void save_recording_on_termination(const config::Settings& settings);
 
 // The signal that is being held back, or 0. The node looks whenever it wakes, which it does at
 // least once a heartbeat.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/kernel_counters.hpp"
+#include "os/kernel_counters.hpp"
 
 namespace gridcast::runtime {
 
@@ -16,9 +16,9 @@ void WakeWatch::woke(Time asked_for, Time now) {
   constexpr Duration kCpuPeriod = std::chrono::milliseconds(200);
   if (delay < kShortestPause && now - cpu_read_at_ < kCpuPeriod) return;
   cpu_read_at_ = now;
-  const Duration before = std::exchange(cpu_, process_cpu_time());
+  const Duration before = std::exchange(cpu_, os::process_cpu_time());
   if (delay >= kShortestPause && cpu_ - before < delay / 2) {
-    engine::Counted::remember(pauses_, {{due, now}});
+    engine::NodeCounters::remember(pauses_, {{due, now}});
   }
 }
 

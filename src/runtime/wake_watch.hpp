@@ -16,11 +16,11 @@ class WakeWatch {
 
   Duration late() const { return late_; }
   // The latest few times that the process as a whole did not run, although the thread was due.
-  const std::vector<engine::Counted::Span>& pauses() const { return pauses_; }
+  const std::vector<engine::NodeCounters::Span>& pauses() const { return pauses_; }
 
  private:
   Duration late_{};
-  std::vector<engine::Counted::Span> pauses_;
+  std::vector<engine::NodeCounters::Span> pauses_;
   Time last_woke_ = kNever;
   Time cpu_read_at_;
   Duration cpu_{};

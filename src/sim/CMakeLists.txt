@@ -1,3 +1,3 @@
 set(Boost_USE_STATIC_LIBS ON)
 find_package(Boost REQUIRED COMPONENTS context)
-gridcast_layer(sim USES gridcast_client Boost::context fmt::fmt-header-only)
+gridcast_layer(sim USES base grid fabric engine client LIBRARIES Boost::context)

@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
 
 // Defined only under AddressSanitizer, which must be told which stack is in use.
 extern "C" {

@@ -6,19 +6,20 @@
 
 namespace gridcast::sim {
 
-Stage::Stage(Setup given, Program every_rank)
+SimContext::SimContext(Setup given, RankProgram every_rank)
     : setup(std::move(given)),
       program(std::move(every_rank)),
       random(setup.seed),
       clock(kStart, setup.first_map.shape().size(), setup.jitter, random.next()),
       network(setup, clock, random.next()) {}
 
-Incarnation::Incarnation(Stage& stage, NodeId node, int number)
-    : stage_(stage), node_(node), number_(number), running_(stage.setup.ranks_per_node) {
-  stage_.running_ranks += running_;
+Incarnation::Incarnation(SimContext& context, NodeId node, int number)
+    : context_(context), node_(node), number_(number), running_(context.setup.ranks_per_node) {
+  context_.running_ranks += running_;
   for (engine::Slot slot = 0; slot < running_; ++slot) {
     const auto rank = static_cast<Rank>(index(node) * running_ + slot);
-    ranks_.push_back(std::make_shared<RankProcess>(*this, stage.clock, slot, rank, stage.program));
+    ranks_.push_back(
+        std::make_shared<RankProcess>(*this, context.clock, slot, rank, context.program));
     ranks_.back()->start();
   }
 }
@@ -31,31 +32,31 @@ Incarnation::~Incarnation() {
 
 void Incarnation::wake() {
   if (!core_ || killed_) return;
-  const Time next_arrival = stage_.network.deliver(node_, *core_);
+  const Time next_arrival = context_.network.deliver(node_, *core_);
   for (auto& [slot, command] : commands_) core_->command(slot, std::move(command));
   commands_.clear();
   if (killed_) return;
-  const Time next_work = core_->advance(stage_.clock.now());
+  const Time next_work = core_->advance(context_.clock.now());
   if (killed_) return;
   if (core_->finished()) {
     core_.reset();
-    stage_.network.set_presence(node_, Presence::refusing);
+    context_.network.set_presence(node_, Presence::refusing);
   } else {
-    stage_.clock.set_alarm(node_, std::min(next_arrival, next_work));
+    context_.clock.set_alarm(node_, std::min(next_arrival, next_work));
   }
 }
 
 void Incarnation::kill(Presence afterwards) {
   killed_ = true;
-  stage_.running_ranks -= std::exchange(running_, 0);
-  stage_.clock.hold(node_, {});
-  stage_.network.set_presence(node_, afterwards);
+  context_.running_ranks -= std::exchange(running_, 0);
+  context_.clock.hold(node_, {});
+  context_.network.set_presence(node_, afterwards);
 }
 
 void Incarnation::set_link_speeds() {
   if (!core_) return;
   for (const Direction direction : kDirections) {
-    core_->set_link_share(direction, stage_.network.bandwidth_share(node_, direction));
+    core_->set_link_share(direction, context_.network.bandwidth_share(node_, direction));
   }
 }
 
@@ -66,8 +67,8 @@ std::optional<engine::Status> Incarnation::status() const {
 void Incarnation::transmit(Direction direction, fabric::Packet packet, Time needed_by) {
   if (killed_ || packets_left_ == 0) return;
   --packets_left_;
-  if (stage_.setup.tamper) stage_.setup.tamper(packet);
-  stage_.network.send(node_, direction, std::move(packet), needed_by);
+  if (context_.setup.tamper) context_.setup.tamper(packet);
+  context_.network.send(node_, direction, std::move(packet), needed_by);
 }
 
 std::size_t Incarnation::unacknowledged_bytes() const {
@@ -77,76 +78,77 @@ std::size_t Incarnation::unacknowledged_bytes() const {
 }
 
 std::size_t Incarnation::unacknowledged_bytes_on(Direction link) const {
-  return stage_.network.unacknowledged_bytes(node_, link);
+  return context_.network.unacknowledged_bytes(node_, link);
 }
 
 bool Incarnation::shares_network(Direction /*link*/) const {
-  return stage_.network.shares_network(node_);
+  return context_.network.shares_network(node_);
 }
 
 void Incarnation::redial(Direction link, fabric::Redial request) {
-  if (!killed_) stage_.network.redial(node_, link, request);
+  if (!killed_) context_.network.redial(node_, link, request);
 }
 
 void Incarnation::observe(const membership::Event& event) {
-  for (const Observer& observer : stage_.observers) {
+  for (const Observer& observer : context_.observers) {
     if (!killed_) observer(node_, event);
   }
 }
 
 void Incarnation::notify(engine::Slot slot, engine::Notice notice) {
   if (killed_) return;
-  if (std::holds_alternative<engine::Finished>(notice)) stage_.last_progress = stage_.clock.now();
+  if (std::holds_alternative<engine::Finished>(notice))
+    context_.last_progress = context_.clock.now();
   ranks_[slot]->notify(std::move(notice));
 }
 
 engine::Memory& Incarnation::memory() {
-  return stage_.setup.memory ? *stage_.setup.memory : stage_.real_bytes;
+  return context_.setup.memory ? *context_.setup.memory : context_.real_bytes;
 }
 
 void Incarnation::warn(std::string_view text) {
-  if (!killed_ && stage_.setup.warn) stage_.setup.warn(text);
+  if (!killed_ && context_.setup.warn) context_.setup.warn(text);
 }
 
 void Incarnation::attach() {
   if (++attached_ < ranks_.size()) return;
-  const Setup& setup = stage_.setup;
-  core_.emplace(
-      engine::NodeConfig{.first_map = setup.first_map,
-                         .node = node_,
-                         .ranks_per_node = setup.ranks_per_node,
-                         .emulated = setup.emulated,
-                         .forwarding = setup.forwarding,
-                         .speed = setup.speed,
-                         .timeouts = setup.timeouts,
-                         .algorithms = setup.algorithms,
-                         .placement = setup.placement,
-                         .merges_wake_ups = setup.merges_wake_ups,
-                         .nonce = stage_.random.next(),
-                         .sites = setup.shares_plans ? stage_.sites : engine::make_sites()},
-      *this, stage_.clock.now());
+  const Setup& setup = context_.setup;
+  core_.emplace(engine::NodeConfig{.first_map = setup.first_map,
+                                   .node = node_,
+                                   .ranks_per_node = setup.ranks_per_node,
+                                   .emulated = setup.emulated,
+                                   .forwarding = setup.forwarding,
+                                   .speed = setup.speed,
+                                   .timeouts = setup.timeouts,
+                                   .algorithms = setup.algorithms,
+                                   .placement = setup.placement,
+                                   .merges_wake_ups = setup.merges_wake_ups,
+                                   .nonce = context_.random.next(),
+                                   .rank_maps = setup.shares_plans ? context_.rank_maps
+                                                                   : engine::make_rank_map_cache()},
+                *this, context_.clock.now());
   set_link_speeds();
-  stage_.network.set_presence(node_, Presence::listening);
-  stage_.clock.set_alarm(node_, stage_.clock.now());
+  context_.network.set_presence(node_, Presence::listening);
+  context_.clock.set_alarm(node_, context_.clock.now());
 }
 
 void Incarnation::command(engine::Slot slot, engine::Command command) {
   if (killed_) return;
   commands_.emplace_back(slot, std::move(command));
-  stage_.clock.set_alarm(node_, stage_.clock.now());
+  context_.clock.set_alarm(node_, context_.clock.now());
 }
 
 void Incarnation::zero(std::span<std::byte> bytes) {
-  auto* provenance = dynamic_cast<Provenance*>(stage_.setup.memory);
+  auto* provenance = dynamic_cast<Provenance*>(context_.setup.memory);
   if (provenance && provenance->reserved(bytes.data())) return provenance->clear(bytes);
   std::ranges::fill(bytes, std::byte{});
 }
 
 void Incarnation::exited(Rank rank, const std::optional<std::string>& exception) {
   --running_;
-  --stage_.running_ranks;
-  if (exception && !stage_.complaint) {
-    stage_.complaint = fmt::format("rank {} threw: {}", rank, *exception);
+  --context_.running_ranks;
+  if (exception && !context_.complaint) {
+    context_.complaint = fmt::format("rank {} threw: {}", rank, *exception);
   }
   const bool node_finished = attached_ == ranks_.size() && !core_;
   if (!node_finished) kill(Presence::refusing);

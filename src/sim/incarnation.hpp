@@ -7,16 +7,16 @@
 namespace gridcast::sim {
 
 // What all the nodes of one simulation share.
-struct Stage {
-  Stage(Setup given, Program every_rank);
+struct SimContext {
+  SimContext(Setup given, RankProgram every_rank);
 
   Setup setup;
-  Program program;
+  RankProgram program;
   Random random;
   Clock clock;
   Network network;
   engine::LocalMemory real_bytes;
-  std::shared_ptr<engine::Sites> sites = engine::make_sites();
+  std::shared_ptr<engine::RankMapCache> rank_maps = engine::make_rank_map_cache();
   std::vector<Observer> observers;
 
   std::size_t running_ranks = 0;
@@ -24,9 +24,9 @@ struct Stage {
   std::optional<std::string> complaint;
 };
 
-class Incarnation final : public engine::Host, public Home {
+class Incarnation final : public engine::Host, public HostNode {
  public:
-  Incarnation(Stage& stage, NodeId node, int number);
+  Incarnation(SimContext& context, NodeId node, int number);
   Incarnation(const Incarnation&) = delete;
   ~Incarnation() override;
 
@@ -57,7 +57,7 @@ class Incarnation final : public engine::Host, public Home {
   void exited(Rank rank, const std::optional<std::string>& exception) override;
 
  private:
-  Stage& stage_;
+  SimContext& context_;
   NodeId node_;
   int number_;
   bool killed_ = false;

@@ -1,6 +1,6 @@
 #include "sim/network.hpp"
 
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
 
 namespace gridcast::sim {
 namespace {

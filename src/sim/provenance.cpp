@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
 #include "sim/random.hpp"
 
 namespace gridcast::sim {
@@ -214,7 +214,7 @@ void Provenance::write(engine::Slot slot, Address address, const Payload& payloa
   }
 }
 
-Payload Provenance::combine(engine::Slot slot, const engine::Issue& call, Payload left,
+Payload Provenance::combine(engine::Slot slot, const engine::CollectiveArgs& call, Payload left,
                             const Payload& right) {
   if (is_real(left) && is_real(right))
     return LocalMemory::combine(slot, call, std::move(left), right);

@@ -49,8 +49,8 @@ class Provenance final : public engine::LocalMemory {
 
   fabric::Payload read(engine::Slot slot, engine::Address address, std::size_t size) override;
   void write(engine::Slot slot, engine::Address address, const fabric::Payload& payload) override;
-  fabric::Payload combine(engine::Slot slot, const engine::Issue& call, fabric::Payload left,
-                          const fabric::Payload& right) override;
+  fabric::Payload combine(engine::Slot slot, const engine::CollectiveArgs& call,
+                          fabric::Payload left, const fabric::Payload& right) override;
   fabric::Payload join(std::span<const fabric::Payload> parts) override;
 
  private:

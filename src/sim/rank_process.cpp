@@ -30,13 +30,13 @@ class RankProcess::Line final : public client::Endpoint {
   RankProcess& process_;
 };
 
-RankProcess::RankProcess(Home& home, Clock& clock, engine::Slot slot, Rank rank,
-                         const Program& program)
+RankProcess::RankProcess(HostNode& home, Clock& clock, engine::Slot slot, Rank rank,
+                         const RankProgram& program)
     : home_(home), clock_(clock), slot_(slot), rank_(rank), fiber_([this, &program] {
         run(program);
       }) {}
 
-void RankProcess::run(const Program& program) {
+void RankProcess::run(const RankProgram& program) {
   std::optional<std::string> exception;
   try {
     program(*this);

@@ -10,9 +10,9 @@
 namespace gridcast::sim {
 
 // What a rank's process needs of the node that it runs on.
-class Home {
+class HostNode {
  public:
-  virtual ~Home() = default;
+  virtual ~HostNode() = default;
 
   virtual NodeId node() const = 0;
   virtual int incarnation() const = 0;
@@ -25,7 +25,8 @@ class Home {
 
 class RankProcess final : public Process, public std::enable_shared_from_this<RankProcess> {
  public:
-  RankProcess(Home& home, Clock& clock, engine::Slot slot, Rank rank, const Program& program);
+  RankProcess(HostNode& home, Clock& clock, engine::Slot slot, Rank rank,
+              const RankProgram& program);
 
   void start() { wake_at(now()); }
   void notify(engine::Notice notice);
@@ -42,11 +43,11 @@ class RankProcess final : public Process, public std::enable_shared_from_this<Ra
   class Line;
   struct Killed {};
 
-  void run(const Program& program);
+  void run(const RankProgram& program);
   void wake_at(Time time);
   void suspend();
 
-  Home& home_;
+  HostNode& home_;
   Clock& clock_;
   engine::Slot slot_;
   Rank rank_;

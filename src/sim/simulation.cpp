@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
 #include "sim/incarnation.hpp"
 
 namespace gridcast::sim {
@@ -33,10 +33,11 @@ std::string describe(const engine::Status& status) {
 
 class Simulation::World {
  public:
-  World(Setup setup, Program program)
-      : stage(std::move(setup), std::move(program)), nodes(stage.setup.first_map.shape().size()) {
-    for (const NodeId node : stage.setup.first_map.live_nodes()) {
-      nodes[index(node)] = std::make_shared<Incarnation>(stage, node, 0);
+  World(Setup setup, RankProgram program)
+      : context(std::move(setup), std::move(program)),
+        nodes(context.setup.first_map.shape().size()) {
+    for (const NodeId node : context.setup.first_map.live_nodes()) {
+      nodes[index(node)] = std::make_shared<Incarnation>(context, node, 0);
     }
   }
 
@@ -46,13 +47,13 @@ class Simulation::World {
 
   void keep_flapping(Link link, const std::weak_ptr<Duration>& period) {
     if (period.expired()) return;
-    stage.network.abort(link);
-    stage.clock.at(stage.clock.now() + *period.lock(),
-                   [this, link, period] { keep_flapping(link, period); });
+    context.network.abort(link);
+    context.clock.at(context.clock.now() + *period.lock(),
+                     [this, link, period] { keep_flapping(link, period); });
   }
 
   std::string describe_hang(std::string_view how) const {
-    const std::chrono::duration<double> since = stage.last_progress - kStart;
+    const std::chrono::duration<double> since = context.last_progress - kStart;
     std::string text = fmt::format("{}: the last call finished at {:.6f} s", how, since.count());
     std::size_t described = 0;
     for (const auto& node : nodes) {
@@ -62,7 +63,7 @@ class Simulation::World {
     return text;
   }
 
-  Stage stage;
+  SimContext context;
   std::vector<std::shared_ptr<Incarnation>> nodes;
   std::vector<std::shared_ptr<Incarnation>> replaced;  // Until the present step is over.
   std::map<Link, std::shared_ptr<Duration>> flapping;  // Each goes on while its period is here.
@@ -70,26 +71,27 @@ class Simulation::World {
   std::function<Duration(Time since)> time_needed = [](Time /*since*/) { return Duration(); };
 };
 
-Simulation::Simulation(Setup setup, Program program)
+Simulation::Simulation(Setup setup, RankProgram program)
     : world_(std::make_unique<World>(std::move(setup), std::move(program))) {}
 
 Simulation::~Simulation() = default;
 
 std::optional<std::string> Simulation::run() {
-  Stage& stage = world_->stage;
+  SimContext& context = world_->context;
   std::uint64_t steps_at_once = 0;
-  while (stage.running_ranks > 0 && !stage.complaint && !world_->stopped) {
-    const Time next = stage.clock.next();
-    const Time limit = stage.last_progress + stage.setup.patience;
-    if (next > limit && next > limit + world_->time_needed(stage.last_progress))
+  while (context.running_ranks > 0 && !context.complaint && !world_->stopped) {
+    const Time next = context.clock.next();
+    const Time limit = context.last_progress + context.setup.patience;
+    if (next > limit && next > limit + world_->time_needed(context.last_progress))
       return world_->describe_hang("hung");
     steps_at_once = next == now() ? steps_at_once + 1 : 0;
     if (steps_at_once > kMostStepsAtOnce + 1000 * world_->nodes.size())
       return world_->describe_hang("spinning");
-    if (const std::optional<NodeId> node = stage.clock.step()) world_->nodes[index(*node)]->wake();
+    if (const std::optional<NodeId> node = context.clock.step())
+      world_->nodes[index(*node)]->wake();
     world_->replaced.clear();
   }
-  return stage.complaint;
+  return context.complaint;
 }
 
 void Simulation::extend_patience(std::function<Duration(Time since)> needed) {
@@ -98,14 +100,14 @@ void Simulation::extend_patience(std::function<Duration(Time since)> needed) {
 
 void Simulation::stop() { world_->stopped = true; }
 
-Time Simulation::now() const { return world_->stage.clock.now(); }
+Time Simulation::now() const { return world_->context.clock.now(); }
 
 void Simulation::after(Duration wait, std::function<void()> action) {
-  world_->stage.clock.at(now() + wait, std::move(action));
+  world_->context.clock.at(now() + wait, std::move(action));
 }
 
 void Simulation::observe(Observer observer) {
-  world_->stage.observers.push_back(std::move(observer));
+  world_->context.observers.push_back(std::move(observer));
 }
 
 void Simulation::kill(NodeId node) { world_->kill(node, Presence::refusing); }
@@ -114,7 +116,7 @@ void Simulation::kill_after(NodeId node, std::size_t packets) {
   const std::shared_ptr<Incarnation>& victim = world_->nodes[index(node)];
   if (!victim) return;
   victim->limit_packets(packets);
-  after(world_->stage.setup.jitter + Duration(1), [this, node, same = std::weak_ptr(victim)] {
+  after(world_->context.setup.jitter + Duration(1), [this, node, same = std::weak_ptr(victim)] {
     if (!same.expired()) kill(node);
   });
 }
@@ -126,32 +128,32 @@ void Simulation::restart(NodeId node) {
   if (!present) return;
   kill(node);
   world_->replaced.push_back(present);
-  present = std::make_shared<Incarnation>(world_->stage, node, present->incarnation() + 1);
+  present = std::make_shared<Incarnation>(world_->context, node, present->incarnation() + 1);
 }
 
 void Simulation::pause(NodeId node, Duration duration) {
   const std::shared_ptr<Incarnation>& sleeper = world_->nodes[index(node)];
   if (!sleeper || sleeper->killed()) return;
-  Clock& clock = world_->stage.clock;
+  Clock& clock = world_->context.clock;
   clock.hold(node, std::max(clock.held_until(node), now() + duration));
 }
 
 void Simulation::cut(Link link, bool one_way) {
-  world_->stage.network.set_cut(link, true);
-  if (!one_way) world_->stage.network.set_cut({link.second, link.first}, true);
+  world_->context.network.set_cut(link, true);
+  if (!one_way) world_->context.network.set_cut({link.second, link.first}, true);
 }
 
 void Simulation::heal(Link link) {
-  world_->stage.network.set_cut(link, false);
-  world_->stage.network.set_cut({link.second, link.first}, false);
+  world_->context.network.set_cut(link, false);
+  world_->context.network.set_cut({link.second, link.first}, false);
   world_->flapping.erase(std::minmax(link.first, link.second));
   corrupt(link, 0);
   slow(link, 1);
 }
 
-void Simulation::reset(Link link) { world_->stage.network.reset(link); }
+void Simulation::reset(Link link) { world_->context.network.reset(link); }
 
-void Simulation::abort(Link link) { world_->stage.network.abort(link); }
+void Simulation::abort(Link link) { world_->context.network.abort(link); }
 
 void Simulation::flap(Link link, Duration period) {
   const auto chain = std::make_shared<Duration>(period);
@@ -161,32 +163,32 @@ void Simulation::flap(Link link, Duration period) {
 
 void Simulation::corrupt(Link link, double share) {
   for (const Link& way : {link, Link(link.second, link.first)}) {
-    world_->stage.network.condition(way).damaged_share = share;
+    world_->context.network.condition(way).damaged_share = share;
   }
 }
 
 void Simulation::slow(Link link, double share) {
   GRIDCAST_ASSERT(share > 0);
   for (const Link& way : {link, Link(link.second, link.first)}) {
-    world_->stage.network.set_bandwidth_share(way, share);
+    world_->context.network.set_bandwidth_share(way, share);
     if (const auto& sender = world_->nodes[index(way.first)]) sender->set_link_speeds();
   }
 }
 
 void Simulation::slow_port(NodeId node, double share) {
   GRIDCAST_ASSERT(share > 0);
-  world_->stage.network.set_port_share(node, share);
+  world_->context.network.set_port_share(node, share);
 }
 
 void Simulation::stall(Link link, Duration duration) {
   for (const Link& way : {link, Link(link.second, link.first)}) {
-    Time& until = world_->stage.network.condition(way).stalled_until;
+    Time& until = world_->context.network.condition(way).stalled_until;
     until = std::max(until, now() + duration);
   }
 }
 
 void Simulation::stall_connection(Link link, Duration duration) {
-  world_->stage.network.stall_connection(link, now() + duration);
+  world_->context.network.stall_connection(link, now() + duration);
 }
 
 std::optional<engine::Status> Simulation::status(NodeId node) const {
@@ -195,7 +197,7 @@ std::optional<engine::Status> Simulation::status(NodeId node) const {
 }
 
 std::uint64_t Simulation::packets_carried() const {
-  return world_->stage.network.packets_carried();
+  return world_->context.network.packets_carried();
 }
 
 }  // namespace gridcast::sim

@@ -60,14 +60,14 @@ class Process {
   virtual void sleep(Duration duration) = 0;
 };
 
-using Program = std::function<void(Process&)>;
+using RankProgram = std::function<void(Process&)>;
 using Observer = std::function<void(NodeId, const membership::Event&)>;
 
 // Faults may be called for at any moment: from after(), an Observer or a rank's program. One that
 // makes no sense then, such as pausing a dead node, does nothing.
 class Simulation {
  public:
-  Simulation(Setup setup, Program program);
+  Simulation(Setup setup, RankProgram program);
   ~Simulation();
 
   // Runs until every rank has ended. Complains of a hang, or of an exception that left a program.

@@ -56,19 +56,19 @@ TEST(Bound, OfAComputeIsItsTime) {
               1e-12);
 }
 
-TEST(Casting, RootsRotateOverLiveRanksAndGetStandIns) {
-  const Production production =
+TEST(CallParams, RootsRotateOverLiveRanksAndGetStandIns) {
+  const BenchConfig config =
       produce(workload_text("shape = '1x4'",
                             "{op = 'reduce', bytes = '8B', root = 'rotate'}, "
                             "{op = 'gather', bytes = '8kB', root = 3, skew = 2}"));
   const std::vector<Rank> members = {0, 2};
-  const auto casting = [&](Cue cue) {
-    return Casting{production.script, cue, {production.workload.map.shape()}, members};
+  const auto params = [&](workload::CallIndex call_index) {
+    return workload::CallParams{config.script, call_index, {config.workload.map.shape()}, members};
   };
-  EXPECT_EQ(casting({.timestep = 1}).root(), 2);
-  EXPECT_EQ(casting({.timestep = 2}).root(), 0);
-  EXPECT_EQ(casting({.step = 1}).root(), 0);
-  EXPECT_THAT(casting({.step = 1}).counts(), testing::UnorderedElementsAre(800, 200, 0, 0));
+  EXPECT_EQ(params({.timestep = 1}).root(), 2);
+  EXPECT_EQ(params({.timestep = 2}).root(), 0);
+  EXPECT_EQ(params({.step = 1}).root(), 0);
+  EXPECT_THAT(params({.step = 1}).counts(), testing::UnorderedElementsAre(800, 200, 0, 0));
 }
 
 }  // namespace

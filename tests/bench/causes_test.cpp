@@ -2,9 +2,9 @@
 // eight machines, and for the faults of a simulation.
 #include <sstream>
 
-#include "bench/core_history.hpp"
-#include "bench/inquiry.hpp"
-#include "bench/summary.hpp"
+#include "bench/results/core_history.hpp"
+#include "bench/results/slow_timestep_analysis.hpp"
+#include "bench/results/summary.hpp"
 #include "rehearsal.hpp"
 
 namespace gridcast::bench {
@@ -40,10 +40,10 @@ class Causes : public testing::Test {
   static constexpr std::size_t kMachines = 8;
 
   Causes() {
-    result_.venue.machines = kMachines;
+    result_.run_info.machines = kMachines;
     result_.maps.push_back({Epoch{1}, 0, workload_.map});
     for (std::size_t at = 0; at < kMachines; ++at)
-      result_.venue.machine_names.push_back(fmt::format("n{}", at));
+      result_.run_info.machine_names.push_back(fmt::format("n{}", at));
   }
 
   // With a bound of 4 s, and the little trouble that every healthy machine has.
@@ -72,7 +72,7 @@ class Causes : public testing::Test {
 
   std::vector<SlowTimestep> slow() const { return explain(workload_, result_); }
 
-  Workload workload_ = parse_workload(
+  workload::Workload workload_ = workload::parse_workload(
       "window = '6s'\n" + workload_text("shape = '8x4'", "{op = 'broadcast', bytes = '500MB'}"),
       "test.toml");
   Result result_;
@@ -89,14 +89,14 @@ TEST_F(Causes, ATimestepThatIsSlowerThanTheMedianIsSlowWithinItsWindow) {
 }
 
 TEST_F(Causes, NodesThatLeftBetweenTwoTimestepsAreNamedForTheSecond) {
-  result_.venue.machine_of_node.assign(workload_.map.shape().size(), 2);
+  result_.run_info.machine_of_node.assign(workload_.map.shape().size(), 2);
   for (const double seconds : {4.2, 4.2, 6.5}) add(seconds);
   Map smaller = workload_.map;
   smaller.set_live(node_id(9), false);
   result_.maps.push_back({Epoch{2}, 1, smaller});
   result_.recoveries.push_back({.epoch = Epoch{2}, .timestep = 2, .seconds = 0.04});
   EXPECT_THAT(digest(slow()), ElementsAre(HasSubstr("node 9 on machine 2 (n2) left")));
-  EXPECT_THAT(advice(slow(), result_.venue.machine_names), testing::StartsWith("replace n2"));
+  EXPECT_THAT(advice(slow(), result_.run_info.machine_names), testing::StartsWith("replace n2"));
 }
 
 TEST_F(Causes, ASummaryLeadsWithWhatToDoAndIsShort) {
@@ -218,7 +218,7 @@ TEST_F(Causes, StolenTimeCountsOnlyOnTheMachinesOwnCoresAndWhileTheClockRuns) {
   const Time start(1h);
   const auto sample = [&](Duration at, const char* text) {
     std::istringstream stat(text);
-    history.add(start + at, runtime::parse_core_times(stat));
+    history.add(start + at, os::parse_core_times(stat));
   };
   sample(0s, "cpu\ncpu0 0 0 0 0 0 0 0 0\ncpu1 0 0 0 0 0 0 0 0\ncpu2 0 0 0 0 0 0 0 0\n");
   sample(1s, "cpu\ncpu0 0 0 0 0 0 0 0 100\ncpu1 0 0 0 0 0 0 0 100\ncpu2 0 0 0 0 0 0 0 100\n");
@@ -261,9 +261,9 @@ TEST(CausesInASimulation, AFaultIsNamedWithItsRecoveryAndAHarmlessOneIsNot) {
 }
 
 TEST(CausesInASimulation, TheNaiveAlgorithmsConflictsAreNamed) {
-  Production production = produce(workload_text(kGrid, "{op = 'broadcast', bytes = '4MB'}"));
-  production.algorithms = {{Collective::broadcast, "naive"}};
-  EXPECT_THAT(named(run_simulated(production, {}).slow_timesteps),
+  BenchConfig config = produce(workload_text(kGrid, "{op = 'broadcast', bytes = '4MB'}"));
+  config.algorithms = {{Collective::broadcast, "naive"}};
+  EXPECT_THAT(named(run_simulated(config, {}).slow_timesteps),
               ElementsAre("conflicts", "conflicts"));
 }
 

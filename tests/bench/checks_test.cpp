@@ -102,9 +102,9 @@ TEST(Checks, CatchDataThatArrivesBeforeItsCall) {
 }
 
 TEST(Checks, CatchRanksThatDisagreeInStatus) {
-  PartTally tally{.returns = {{{0, 5}, {}}}};
-  tally.add({.returns = {{{0, 5}, {.error = Error::membership_changed}}}});
-  EXPECT_TRUE(tally.returns.at({0, 5}).split);
+  PartTotals totals{.returns = {{{0, 5}, {}}}};
+  totals.add({.returns = {{{0, 5}, {.error = Error::membership_changed}}}});
+  EXPECT_TRUE(totals.returns.at({0, 5}).split);
 }
 
 TEST(Checks, CallAJobWithoutAMajorityHung) {
@@ -120,22 +120,21 @@ TEST(Checks, CatchAnEmulatedStepThatBeatsItsBound) {
   StepResult& step = result.timesteps.back().steps.front();
   step.seconds = 0.999 * step.bound_seconds;
   EXPECT_FALSE(result.promises_held());
-  result.venue.emulated = false;
+  result.run_info.emulated = false;
   EXPECT_TRUE(result.promises_held());
 }
 
 TEST(Checks, ForgiveConflictsOnlyUnderNaive) {
-  Production production =
-      produce(workload_text("shape = '8x8'", "{op = 'broadcast', bytes = '1MB'}"));
-  production.algorithms = {{Collective::broadcast, "naive"}};
-  const Result result = run_simulated(production);
+  BenchConfig config = produce(workload_text("shape = '8x8'", "{op = 'broadcast', bytes = '1MB'}"));
+  config.algorithms = {{Collective::broadcast, "naive"}};
+  const Result result = run_simulated(config);
   EXPECT_GT(result.counters.link_conflicts, 0);
   EXPECT_TRUE(result.promises_held());
 
-  Chronicle chronicle({});
-  Ledger ledger(production.workload, production.script, 0, chronicle, production.progress);
-  ledger.add(0, {.steps = {{0, {.algorithm = "tree"}}}, .counters = {.link_conflicts = 1}}, {});
-  EXPECT_FALSE(ledger.conclude().promises_held());
+  FaultTimeline timeline({});
+  ResultBuilder results(config.workload, config.script, 0, timeline, config.progress);
+  results.add(0, {.steps = {{0, {.algorithm = "tree"}}}, .counters = {.link_conflicts = 1}}, {});
+  EXPECT_FALSE(results.conclude().promises_held());
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "os/read_text.hpp"
 #include "rehearsal.hpp"
 
 namespace gridcast::bench {
@@ -24,8 +25,8 @@ class BenchCommand : public testing::Test {
     return WEXITSTATUS(std::system(command.c_str()));
   }
   void write(const char* name, const char* text) const { std::ofstream(folder_ / name) << text; }
-  std::string output() const { return read_text(folder_ / "output"); }
-  json result() const { return json::parse(read_text(folder_ / "r.json")); }
+  std::string output() const { return os::read_text(folder_ / "output"); }
+  json result() const { return json::parse(os::read_text(folder_ / "r.json")); }
 
  private:
   std::filesystem::path folder_ =

@@ -1,6 +1,6 @@
 #include <sstream>
 
-#include "bench/gauges.hpp"
+#include "bench/rank/gauges.hpp"
 #include "history/checker.hpp"
 #include "rehearsal.hpp"
 
@@ -140,11 +140,11 @@ TEST(Faults, RestartedRanksPickUpWhereTheOthersAreWheneverTheyCome) {
         "{{kind = 'restart', timestep = 2, after = '{0}ms', nodes = [0, 2]}}, "
         "{{kind = 'restart', timestep = 4, after = '{0}ms', nodes = [1, 7]}}",
         delay);
-    Production production = produce(workload_text(grid, kEveryCollective, faults, 8));
+    BenchConfig config = produce(workload_text(grid, kEveryCollective, faults, 8));
     std::stringstream history;
-    production.script.keeps_history = true;
-    production.history = &history;
-    const Result result = run_simulated(production);
+    config.script.keeps_history = true;
+    config.history = &history;
+    const Result result = run_simulated(config);
     ASSERT_TRUE(result.promises_held()) << delay;
     EXPECT_THAT(result.evicted, IsEmpty());
     EXPECT_EQ(digests(result.timesteps.back()), digests(calm.timesteps.back())) << delay;
@@ -156,60 +156,60 @@ TEST(Faults, RestartedRanksPickUpWhereTheOthersAreWheneverTheyCome) {
 
 TEST(Gauges, ANodeThatHasEndedReportsNothing) {
   Gauges gauges;
-  PartTally tally;
+  PartTotals totals;
   Loads loads;
-  gauges.read({.relayed_bytes = 9, .maps = {{Epoch{1}}}}, {}, tally, loads);
+  gauges.read({.relayed_bytes = 9, .maps = {{Epoch{1}}}}, {}, totals, loads);
   gauges.admitted({});
-  gauges.read({}, {}, tally, loads);
-  EXPECT_EQ(tally.counters.relayed_bytes, 9);
+  gauges.read({}, {}, totals, loads);
+  EXPECT_EQ(totals.counters.relayed_bytes, 9);
 }
 
-TEST(Chronicle, ARecoveryBetweenTimestepsIsChargedToTheNext) {
+TEST(FaultTimeline, ARecoveryBetweenTimestepsIsChargedToTheNext) {
   const auto at = [](int second) { return Time(std::chrono::seconds(second)); };
-  Chronicle chronicle({});
-  chronicle.timed(0, {at(10), at(15)});
-  chronicle.timed(1, {at(20), at(25)});
-  chronicle.struck({.at = at(16)});
-  chronicle.installed(Epoch{2}, {at(17), at(18)});
+  FaultTimeline timeline({});
+  timeline.timed(0, {at(10), at(15)});
+  timeline.timed(1, {at(20), at(25)});
+  timeline.struck({.at = at(16)});
+  timeline.installed(Epoch{2}, {at(17), at(18)});
   Result result{.timesteps = {{.timestep = 0, .seconds = 5}, {.timestep = 1, .seconds = 5}}};
-  chronicle.conclude(result);
+  timeline.conclude(result);
   EXPECT_EQ(result.timesteps[0].seconds, 5);
   EXPECT_EQ(result.timesteps[1].seconds, 7);
   EXPECT_EQ(result.recoveries.at(0).timestep, 1);
   EXPECT_EQ(result.recoveries.at(0).seconds, 2);
 }
 
-TEST(Chronicle, ALinkThatLeavesTheMapIsBlamedOnItsLastingFault) {
+TEST(FaultTimeline, ALinkThatLeavesTheMapIsBlamedOnItsLastingFault) {
   const auto at = [](int second) { return Time(std::chrono::seconds(second)); };
   const std::vector<Link> link = {{node_id(0), node_id(1)}};
-  Chronicle chronicle({});
-  chronicle.struck({.fault = {.kind = launch::FaultKind::corrupt, .links = link}, .at = at(1)});
-  chronicle.struck({.fault = {.kind = launch::FaultKind::stall, .links = link}, .at = at(2)});
-  chronicle.installed(Epoch{2}, {at(3), at(3)});
+  FaultTimeline timeline({});
+  timeline.struck({.fault = {.kind = launch::FaultKind::corrupt, .links = link}, .at = at(1)});
+  timeline.struck({.fault = {.kind = launch::FaultKind::stall, .links = link}, .at = at(2)});
+  timeline.installed(Epoch{2}, {at(3), at(3)});
   Result result{.maps = {{Epoch{1}, 0, Map({3, 3})}, {Epoch{2}, 0, Map({3, 3})}}};
   result.maps.back().map.cut(link.front());
-  chronicle.conclude(result);
+  timeline.conclude(result);
   EXPECT_THAT(result.recoveries, ElementsAre(caused_by("corrupt")));
 }
 
-TEST(Chronicle, AMapMayComeJustBeforeThisMachineNotesAnothersStrike) {
+TEST(FaultTimeline, AMapMayComeJustBeforeThisMachineNotesAnothersStrike) {
   const auto at = [](int ms) { return Time(std::chrono::milliseconds(ms)); };
-  Chronicle chronicle({});
-  chronicle.installed(Epoch{2}, {at(1000), at(1002)});
-  chronicle.struck({.at = at(1005)});
-  Result result{.venue = {.machines = 2}};
-  chronicle.conclude(result);
+  FaultTimeline timeline({});
+  timeline.installed(Epoch{2}, {at(1000), at(1002)});
+  timeline.struck({.at = at(1005)});
+  Result result{.run_info = {.machines = 2}};
+  timeline.conclude(result);
   EXPECT_EQ(result.recoveries.at(0).cause, "kill");
 }
 
-TEST(Ledger, TrustsNoOtherMachinesClock) {
+TEST(ResultBuilder, TrustsNoOtherMachinesClock) {
   const auto at = [](int second) { return Time(std::chrono::seconds(second)); };
-  const Production production = produce(workload_text("shape = '1x2'", "{op = 'barrier'}", "", 1));
-  Chronicle chronicle({});
-  Ledger ledger(production.workload, production.script, 0, chronicle, production.progress);
-  ledger.add(0, {.timings = {{0, {{at(10), at(12)}}}}, .closers = 2, .closed = 1}, at(13));
-  ledger.add(0, {.timings = {{1, {{at(9000), at(9003)}}}}, .closers = 2, .closed = 1}, at(14));
-  EXPECT_EQ(ledger.conclude().timesteps.at(0).seconds, 3);
+  const BenchConfig config = produce(workload_text("shape = '1x2'", "{op = 'barrier'}", "", 1));
+  FaultTimeline timeline({});
+  ResultBuilder results(config.workload, config.script, 0, timeline, config.progress);
+  results.add(0, {.timings = {{0, {{at(10), at(12)}}}}, .closers = 2, .closed = 1}, at(13));
+  results.add(0, {.timings = {{1, {{at(9000), at(9003)}}}}, .closers = 2, .closed = 1}, at(14));
+  EXPECT_EQ(results.conclude().timesteps.at(0).seconds, 3);
 }
 
 }  // namespace

@@ -7,11 +7,11 @@ namespace {
 using testing::HasSubstr;
 
 Result run_damaged(std::string_view forwarding, bool emulated) {
-  Production production = produce(
+  BenchConfig config = produce(
       workload_text(fmt::format("shape = '6x6', cut = [[14, 15]], forwarding = '{}'", forwarding),
                     "{op = 'broadcast', bytes = '2MB'}, {op = 'allreduce', bytes = '2MB'}", "", 1));
-  production.emulated = emulated;
-  return run_simulated(production);
+  config.emulated = emulated;
+  return run_simulated(config);
 }
 
 TEST(Forwarding, GivesTheSamePlansAndBitsWithAndWithoutEmulation) {
@@ -28,9 +28,10 @@ TEST(Forwarding, GivesTheSamePlansAndBitsWithAndWithoutEmulation) {
 
 TEST(Forwarding, OfAFlagOutranksTheFile) {
   const std::string text = workload_text("shape = '2x2', forwarding = 'port'", "{op = 'barrier'}");
-  EXPECT_EQ(parse_workload(text, "w").forwarding, Forwarding::port);
-  EXPECT_EQ(parse_workload(text, "w", {.settings = {{"forwarding", "router"}}}).forwarding,
-            Forwarding::router);
+  EXPECT_EQ(workload::parse_workload(text, "w").forwarding, Forwarding::port);
+  EXPECT_EQ(
+      workload::parse_workload(text, "w", {.settings = {{"forwarding", "router"}}}).forwarding,
+      Forwarding::router);
 }
 
 TEST(Ports, AreRefusedUnlessThereIsOne) {

@@ -1,4 +1,4 @@
-#include "bench/inputs.hpp"
+#include "bench/rank/inputs.hpp"
 
 #include <gtest/gtest.h>
 

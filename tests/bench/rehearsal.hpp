@@ -16,10 +16,10 @@ inline std::string workload_text(std::string_view grid, std::string_view steps,
       timesteps, grid, steps, faults);
 }
 
-inline Production produce(const std::string& text) {
-  Production production{.workload = parse_workload(text, "test.toml")};
-  production.script = write_script(production.workload);
-  return production;
+inline BenchConfig produce(const std::string& text) {
+  BenchConfig config{.workload = workload::parse_workload(text, "test.toml")};
+  config.script = workload::write_script(config.workload);
+  return config;
 }
 
 inline Result rehearse(const std::string& text, const SimulationOptions& options = {}) {

@@ -1,4 +1,5 @@
 #include "bench/fit.hpp"
+#include "os/read_text.hpp"
 #include "rehearsal.hpp"
 
 namespace gridcast::bench {
@@ -17,37 +18,38 @@ std::string refusal(const std::function<void()>& action) {
   return "accepted";
 }
 
-std::string refusal(const std::string& text, const Overrides& overrides = {}) {
-  return refusal([&] { parse_workload(text, "test.toml", overrides); });
+std::string refusal(const std::string& text, const workload::Overrides& overrides = {}) {
+  return refusal([&] { workload::parse_workload(text, "test.toml", overrides); });
 }
 
-Workload main_job(std::size_t scale) {
-  return read_workload(WORKLOADS "/stratus-forge.toml", {.scale = scale});
+workload::Workload main_job(std::size_t scale) {
+  return workload::read_workload(WORKLOADS "/stratus-forge.toml", {.scale = scale});
 }
 
 TEST(Workload, ScaleDividesSizesAndBandwidthButNotLatency) {
-  const Workload workload = main_job(10);
+  const workload::Workload workload = main_job(10);
   EXPECT_EQ(workload.steps.at(0).bytes(), 25'600'000);
   EXPECT_EQ(workload.speed, (LinkSpeed{12.5e6, 20us}));
 }
 
 TEST(Workload, SizesRoundDownToWholeElementsAndNeverToNothing) {
-  const Workload workload =
-      parse_workload(workload_text("shape = '2x2'",
-                                   "{op = 'reduce', bytes = '8B'}, {op = 'halo', bytes = '239B'}"),
-                     "", {.scale = 10});
+  const workload::Workload workload = workload::parse_workload(
+      workload_text("shape = '2x2'",
+                    "{op = 'reduce', bytes = '8B'}, {op = 'halo', bytes = '239B'}"),
+      "", {.scale = 10});
   EXPECT_EQ(workload.steps.at(0).bytes(), 8);
   EXPECT_EQ(workload.steps.at(1).bytes(), 16);
 }
 
 TEST(Workload, FaultsBeyondTheLastTimestepAreDroppedWithANotice) {
-  const Workload workload = read_workload(WORKLOADS "/faults.toml", {.timesteps = 5});
+  const workload::Workload workload =
+      workload::read_workload(WORKLOADS "/faults.toml", {.timesteps = 5});
   EXPECT_EQ(workload.faults.size(), 2);
   EXPECT_EQ(workload.notices.size(), 2);
 }
 
 TEST(Workload, ANodeThatAnOverriddenGridLacksIsAnError) {
-  EXPECT_THAT(refusal(read_text(WORKLOADS "/faults.toml"), {.settings = {{"grid", "4x8"}}}),
+  EXPECT_THAT(refusal(os::read_text(WORKLOADS "/faults.toml"), {.settings = {{"grid", "4x8"}}}),
               HasSubstr("has no node 400"));
 }
 
@@ -76,7 +78,7 @@ TEST(Workload, ErrorsNameTheirLine) {
 }
 
 TEST(Fit, AJobTooLargeIsRefusedWithAScaleThatWouldFit) {
-  const Machine machine{24'000'000'000, 2};
+  const MachineResources machine{24'000'000'000, 2};
   EXPECT_THAT(refusal([&] { check_memory(main_job, 1, 1024, machine); }),
               HasSubstr("--scale 50 would fit"));
   EXPECT_NO_THROW(check_memory(main_job, 50, 1024, machine));
@@ -89,27 +91,28 @@ TEST(Fit, FewCoresCallForALargerScale) {
 
 TEST(Script, TheMainJobsStepsRunBackToBackAtAnyScale) {
   for (const std::size_t scale : {1, 10, 1000}) {
-    EXPECT_EQ(write_script(main_job(scale)).parts.size(), 1);
+    EXPECT_EQ(workload::write_script(main_job(scale)).parts.size(), 1);
   }
 }
 
 TEST(Script, ManyShortRepeatsTakeNoMoreMemoryThanAFew) {
   const auto memory = [](int repeats) {
-    const Production production = produce(workload_text(
+    const BenchConfig config = produce(workload_text(
         "shape = '2x2'", fmt::format("{{op = 'allreduce', bytes = '8B', repeat = {}}}", repeats)));
-    EXPECT_LT(to_line(production.script).size(), 100);
-    return buffer_bytes(production.workload, production.script, 1);
+    EXPECT_LT(to_line(config.script).size(), 100);
+    return workload::buffer_bytes(config.workload, config.script, 1);
   };
   EXPECT_EQ(memory(100'000'000), memory(10'000));
 }
 
 TEST(Script, ManyLargeRepeatsStayWithinANodesMemory) {
-  const Production production =
+  const BenchConfig config =
       produce(workload_text("shape = '2x2'", "{op = 'allreduce', bytes = '128MB', repeat = 50}"));
-  EXPECT_LT(buffer_bytes(production.workload, production.script, 1), 2'000'000'000);
-  std::size_t cues = 0;
-  for (const Part& part : production.script.parts) cues += part.cues(0).size();
-  EXPECT_EQ(cues, 50);
+  EXPECT_LT(buffer_bytes(config.workload, config.script, 1), 2'000'000'000);
+  std::size_t call_indices = 0;
+  for (const workload::Part& part : config.script.parts)
+    call_indices += part.call_indices(0).size();
+  EXPECT_EQ(call_indices, 50);
 }
 
 }  // namespace

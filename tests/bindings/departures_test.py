@@ -96,7 +96,7 @@ class Departures(ProcessTest):
         self.check_exit_with_a_call_open("static-request")
 
     def test_a_custom_operation_can_exit(self):
-        self.check_exit_with_a_call_open("operation", layouts=(1,))  # A first rank runs it.
+        self.check_exit_with_a_call_open("operation", layouts=(1,))  # A node leader runs it.
 
     def test_without_the_exit_hook_a_rank_that_exits_with_a_call_open_still_dies(self):
         job = self.launch("env", "GRIDCAST_EXIT_HOOK=off", self.built("endings/ending_c"),

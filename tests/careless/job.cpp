@@ -11,9 +11,9 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "config/quantities.hpp"
 #include "harsh_faults.hpp"
 #include "launch/launcher.hpp"
-#include "runtime/quantities.hpp"
 
 namespace gridcast::careless {
 namespace {
@@ -23,26 +23,26 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestSilence = 40s;
 constexpr Duration kLongestJob = 300s;
 
-launch::Job draw_job(sim::Random& random, std::vector<std::string> program) {
+launch::JobSpec draw_job(sim::Random& random, std::vector<std::string> program) {
   Shape shape = random.pick(std::array<Shape, 6>{{{1, 2}, {1, 3}, {2, 2}, {2, 3}, {2, 3}, {3, 3}}});
   shape.wrap = random.percent(50);
-  launch::Job job{.map = Map(shape),
-                  .ranks_per_node = shape.size() < 9 && random.percent(30) ? 2 : 1,
-                  .program = std::move(program),
-                  .settings = {{"bandwidth", "400Mbit/s"},
-                               {"heartbeat", "50ms"},
-                               {"suspicion-timeout", runtime::time_text(kSuspicionTimeout)},
-                               {"isolation-timeout", runtime::time_text(kIsolationTimeout)},
-                               {"start-timeout", "12s"}},
-                  .restarts = random.between(0, 1)};
+  launch::JobSpec job{.map = Map(shape),
+                      .ranks_per_node = shape.size() < 9 && random.percent(30) ? 2 : 1,
+                      .program = std::move(program),
+                      .settings = {{"bandwidth", "400Mbit/s"},
+                                   {"heartbeat", "50ms"},
+                                   {"suspicion-timeout", config::time_text(kSuspicionTimeout)},
+                                   {"isolation-timeout", config::time_text(kIsolationTimeout)},
+                                   {"start-timeout", "12s"}},
+                      .restarts = random.between(0, 1)};
   if (random.percent(25)) job.settings["transport"] = "tcp";
   if (random.percent(25)) job.settings["emulate"] = "false";
   return job;
 }
 
-class Referee final : public launch::Observer {
+class Referee final : public launch::LauncherObserver {
  public:
-  Referee(const launch::Job& job, std::vector<launch::TimedFault> faults)
+  Referee(const launch::JobSpec& job, std::vector<launch::TimedFault> faults)
       : ranks_(job.map.shape().size() * job.ranks_per_node),
         faults_(std::move(faults)),
         launcher_(job, *this) {}
@@ -57,11 +57,11 @@ class Referee final : public launch::Observer {
     return complaints_.empty();
   }
 
-  void wrote(const launch::Process& process, launch::Stream stream,
+  void wrote(const launch::ProcessInfo& process, launch::OutputStream stream,
              std::string_view line) override {
     const std::string labelled = fmt::format("rank {}: {}", process.rank, line);
     log(labelled);
-    if (stream == launch::Stream::error) {
+    if (stream == launch::OutputStream::error) {
       for (const char* sign : {"Sanitizer:", "runtime error:", "bug at", "Exception in thread"}) {
         if (line.find(sign) != std::string_view::npos) complaints_.push_back(labelled);
       }
@@ -85,7 +85,7 @@ class Referee final : public launch::Observer {
   }
 
   // The library ends a node's other ranks with SIGKILL. Python passes SIGINT on as it ends.
-  void ended(const launch::Process& process, const launch::Exit& exit) override {
+  void ended(const launch::ProcessInfo& process, const launch::Exit& exit) override {
     const std::string line = fmt::format("rank {} ended with code {} and signal {}", process.rank,
                                          exit.code, exit.signal);
     log(line);
@@ -138,7 +138,7 @@ int main(int count, char** arguments) {
   std::vector<std::string> program(arguments + 2, arguments + count);
   program.emplace_back(arguments[1]);
   sim::Random random(std::stoull(arguments[1]));
-  const launch::Job job = careless::draw_job(random, std::move(program));
+  const launch::JobSpec job = careless::draw_job(random, std::move(program));
   fmt::print("{}, {} ranks a node, {} restarts, {}\n", job.map.shape().describe(),
              job.ranks_per_node, job.restarts, job.settings);
   std::vector<launch::TimedFault> faults;

@@ -1,5 +1,5 @@
 // The judgement, on figures that are made up, so that this machine's load cannot sway it.
-#include "check/verdict.hpp"
+#include "check/check_report.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -48,16 +48,16 @@ class Judgement : public testing::Test {
     }
   }
 
-  Verdict verdict(bool emulated) const {
-    const runtime::SettingTexts texts = {{"grid", "8x8"}, {"emulate", emulated ? "on" : "off"}};
-    return {found_, runtime::read_settings(texts),
-            bench::read_workload(GRIDCAST_SOURCE "/workloads/stratus-forge.toml",
-                                 {.scale = 10, .settings = texts})};
+  CheckReport verdict(bool emulated) const {
+    const config::SettingTexts texts = {{"grid", "8x8"}, {"emulate", emulated ? "on" : "off"}};
+    return {found_, config::read_settings(texts),
+            workload::read_workload(GRIDCAST_SOURCE "/workloads/stratus-forge.toml",
+                                    {.scale = 10, .settings = texts})};
   }
 
   std::vector<std::string> findings(bool emulated = false) const {
     std::vector<std::string> lines;
-    for (const Verdict all = verdict(emulated); const Finding& finding : all.findings()) {
+    for (const CheckReport all = verdict(emulated); const Finding& finding : all.findings()) {
       lines.push_back(fmt::format("{}: {}", name(finding.kind), finding.text));
     }
     return lines;

@@ -2,3 +2,4 @@
 if(NOT GRIDCAST_SANITIZE)
   gridcast_script_tests(documents documents_test.py)
 endif()
+gridcast_script_tests(documents layout_test.py)

@@ -3,7 +3,7 @@
 #include <cstring>
 #include <numeric>
 
-#include "engine/verbs.hpp"
+#include "engine/opcodes.hpp"
 #include "simulated_job.hpp"
 
 namespace gridcast {
@@ -253,7 +253,7 @@ TEST(Outcome, AUsersOwnOperationCombinesWholeElements) {
 TEST(Outcome, MembersWhosePlansDifferNeverSucceed) {
   std::string warnings;
   const auto other_plan = [](fabric::Packet& packet) {
-    const bool is_call = engine::verb_of(packet) == engine::Verb::called;
+    const bool is_call = engine::opcode_of(packet) == engine::Opcode::called;
     if (packet.kind == fabric::Kind::control && is_call && packet.source == node_id(0))
       packet.label.tag = 1;
   };

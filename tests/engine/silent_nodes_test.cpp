@@ -21,7 +21,7 @@ TEST(SilentNodes, ANodeThatIsStoppedForAMinuteIsNamedAndWaitedFor) {
     });
     std::set<std::uint64_t> named;
     simulation.observe([&](NodeId, const membership::Event& event) {
-      if (event.point == membership::Point::waits_for_node) named.insert(event.subject);
+      if (event.kind == membership::EventKind::waits_for_node) named.insert(event.subject);
     });
     simulation.after(100ms, [&] { simulation.pause(node_id(3), 60s); });
     EXPECT_EQ(simulation.run(), std::nullopt);

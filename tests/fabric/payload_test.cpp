@@ -5,7 +5,7 @@
 #include <cstring>
 #include <vector>
 
-#include "fabric/streaming_copy.hpp"
+#include "base/streaming_copy.hpp"
 
 namespace gridcast::fabric {
 namespace {
@@ -24,7 +24,7 @@ TEST(StreamingCopy, DoesWhatMemmoveDoesAtAnyAlignmentAndOverlap) {
         std::vector<std::byte> bytes = pattern(2 * kApart);
         std::vector<std::byte> expected = bytes;
         std::memmove(&expected[to], &expected[from], size);
-        streaming_copy({&bytes[from], size}, &bytes[to]);
+        base::streaming_copy({&bytes[from], size}, &bytes[to]);
         EXPECT_TRUE(bytes == expected) << size << " bytes from " << from << " to " << to;
       }
     }

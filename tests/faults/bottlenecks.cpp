@@ -8,7 +8,7 @@ void Bottlenecks::slow(Link link, double share, Time now) {
 
 void Bottlenecks::heal(Link link) { slow_links_.erase(std::minmax(link.first, link.second)); }
 
-void Bottlenecks::called(NodeId node, const Demand& demand, Time now) {
+void Bottlenecks::called(NodeId node, const TrafficDemand& demand, Time now) {
   Call& call = calls_[{demand.communicator, demand.sequence}];
   call.collective = demand.collective;
   call.called_at = now;

@@ -21,7 +21,7 @@ class Bottlenecks {
   // Until now, any link may have had a way round.
   void on_new_damage(Time now) { damaged_at_ = now; }
 
-  void called(NodeId node, const Demand& demand, Time now);
+  void called(NodeId node, const TrafficDemand& demand, Time now);
   // A call that fails need not have moved anything.
   void returned(const std::string& communicator, Sequence sequence, bool succeeded, Time now);
 

@@ -23,7 +23,7 @@ struct Seat {
   int key = 0;
 };
 
-Seat seat(const Step& split, const Communicator& parent, Rank rank) {
+Seat seat(const ClientStep& split, const Communicator& parent, Rank rank) {
   const Position position = parent.position(rank);
   if (split.partition == Partition::rows) return {position.row};
   if (split.partition == Partition::columns) return {position.column};
@@ -35,9 +35,9 @@ Seat seat(const Step& split, const Communicator& parent, Rank rank) {
   return {colour, static_cast<int>(scramble(split.draw, rank, 1) % 4)};
 }
 
-bool is_by_colour(const Step& split) { return split.partition > Partition::duplicate; }
+bool is_by_colour(const ClientStep& split) { return split.partition > Partition::duplicate; }
 
-bool is_right(const std::optional<Communicator>& child, const Step& split,
+bool is_right(const std::optional<Communicator>& child, const ClientStep& split,
               const Communicator& parent, const std::vector<Rank>& members) {
   const int colour = seat(split, parent, parent.rank()).colour;
   if (!child || colour < 0) return !child && colour < 0;
@@ -55,7 +55,7 @@ bool is_right(const std::optional<Communicator>& child, const Step& split,
   });
 }
 
-Split ask_to_split(const Step& step, Communicator& parent) {
+Split ask_to_split(const ClientStep& step, Communicator& parent) {
   if (step.partition == Partition::rows) return parent.split_rows(step.name);
   if (step.partition == Partition::columns) return parent.split_columns(step.name);
   if (step.partition == Partition::duplicate) return parent.duplicate(step.name);
@@ -64,7 +64,7 @@ Split ask_to_split(const Step& step, Communicator& parent) {
 }
 
 // All but a few of the parent's members, which may borrow links; a row; or a few, in any order.
-std::vector<Rank> ranks_of_subgroup(const Step& step, const Channel& of) {
+std::vector<Rank> ranks_of_subgroup(const ClientStep& step, const Channel& of) {
   const Communicator& parent = of.communicator;
   sim::Random random(step.draw);
   std::vector<Rank> ranks = of.first_members;  // Ranks hear of later changes at different times.
@@ -81,7 +81,8 @@ std::vector<Rank> ranks_of_subgroup(const Step& step, const Channel& of) {
 // From one admission until the vote to stop, or an eviction.
 class Life {
  public:
-  Life(const Script& script, Surroundings& surroundings, const Communicator& world, int rejoins)
+  Life(const ClientScript& script, ClientEnvironment& surroundings, const Communicator& world,
+       int rejoins)
       : script_(script),
         surroundings_(surroundings),
         recorder_(surroundings, world.rank(), rejoins) {
@@ -91,7 +92,7 @@ class Life {
   // Returns whether the job is over. A rank that came back skips all that was decided without it.
   bool run() {
     for (std::size_t phase = 0; !stopping_ && !recorder_.evicted(); ++phase) {
-      for (const Step& step : script_.phase(phase)) {
+      for (const ClientStep& step : script_.phase(phase)) {
         if (!recorder_.evicted()) take(step);
       }
       recorder_.wait_for_all();
@@ -109,7 +110,7 @@ class Life {
  private:
   Channel& world() { return channels_[0].value(); }
 
-  void take(const Step& step) {
+  void take(const ClientStep& step) {
     std::optional<Channel>& on = channels_.at(step.communicator);
     if (!on) return;
     const bool decided = on->communicator.next_sequence() % kFreshStart > step.position;
@@ -122,7 +123,7 @@ class Life {
     }
   }
 
-  void call(const Step& step, Channel& on) {
+  void call(const ClientStep& step, Channel& on) {
     const auto size = static_cast<std::uint64_t>(on.communicator.size());
     const std::uint64_t draw = scramble(step.draw, on.communicator.rank());
     const bool odd = step.draw % 2 == 0
@@ -136,14 +137,15 @@ class Life {
     Recipe recipe = differs ? script_.altered(step.recipe, step.draw + draw % 2) : step.recipe;
     const bool all_are_wrong = step.draw % 5 == 0;
     if (step.twist == Twist::refusal && (odd || all_are_wrong)) {
-      recipe.flaw = std::array{Flaw::type, Flaw::counts, Flaw::wrapper}.at(draw / 3 % 3);
+      recipe.flaw =
+          std::array{CallFlaw::type, CallFlaw::counts, CallFlaw::wrapper}.at(draw / 3 % 3);
     }
     if (has_deadline) on.communicator.set_deadline(kDeadline);
     recorder_.call(on, recipe, step.waits, has_deadline);
     on.communicator.set_deadline(std::nullopt);
   }
 
-  void split(const Step& step, Channel& parent) {
+  void split(const ClientStep& step, Channel& parent) {
     recorder_.wait_for_all();
     // A parent that started afresh may have had this child already, and names must stay unique.
     if (parent.communicator.next_sequence() >= kFreshStart) {
@@ -163,7 +165,7 @@ class Life {
 
   // A member that failed while another succeeded would leave that one hanging. A rank that has come
   // back must fail, and then finds the subgroup if the others still hold it.
-  void subgroup(const Step& step, Channel& parent) {
+  void subgroup(const ClientStep& step, Channel& parent) {
     const std::vector<Rank> ranks = ranks_of_subgroup(step, parent);
     const bool came_back = world().communicator.rejoined();
     if (std::ranges::count(ranks, parent.communicator.rank()) > 0) {
@@ -178,7 +180,7 @@ class Life {
     if (came_back) reopen(step, world());
   }
 
-  void reopen(const Step& step, Channel& parent) {
+  void reopen(const ClientStep& step, Channel& parent) {
     if (const std::optional<Communicator> child = parent.communicator.reopen(step.name)) {
       channels_.at(step.creates) = recorder_.opened(*child);
     }
@@ -203,27 +205,27 @@ class Life {
     recorder_.write("counted", fmt::format("conflicts={} reruns={}", conflicts, counted.reruns));
   }
 
-  const Script& script_;
-  Surroundings& surroundings_;
+  const ClientScript& script_;
+  ClientEnvironment& surroundings_;
   Recorder recorder_;
-  std::array<std::optional<Channel>, Script::kCommunicators> channels_;
+  std::array<std::optional<Channel>, ClientScript::kCommunicators> channels_;
   bool stopping_ = false;
 };
 
 }  // namespace
 
-Ending run_client(const Script& script, Surroundings& surroundings) {
+ClientEnding run_client(const ClientScript& script, ClientEnvironment& surroundings) {
   int rejoins = 0;
   try {
     for (std::optional<Communicator> world = surroundings.join();; world = world->rejoin()) {
       Life life(script, surroundings, *world, rejoins++);
       if (life.run()) world.reset();
       life.end();
-      if (!world) return Ending::left;
+      if (!world) return ClientEnding::left;
     }
   } catch (const JoinError& error) {
     surroundings.write(fmt::format("refused: {}", error.what()));
-    return Ending::refused;
+    return ClientEnding::refused;
   }
 }
 

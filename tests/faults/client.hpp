@@ -1,5 +1,5 @@
-// A rank that follows a Script through the public API and writes its history, in the simulator or
-// as a real process.
+// A rank that follows a ClientScript through the public API and writes its history, in the
+// simulator or as a real process.
 #pragma once
 
 #include "script.hpp"
@@ -7,7 +7,7 @@
 namespace gridcast::faults {
 
 // One rank's part in a call.
-struct Demand {
+struct TrafficDemand {
   std::string communicator;
   Sequence sequence = 0;
   Collective collective{};
@@ -15,25 +15,25 @@ struct Demand {
   std::size_t output_bytes = 0;
 };
 
-class Surroundings {
+class ClientEnvironment {
  public:
-  virtual ~Surroundings() = default;
+  virtual ~ClientEnvironment() = default;
 
   virtual Communicator join() = 0;
   virtual std::chrono::steady_clock::time_point now() = 0;
   virtual bool shares_clock() const { return false; }  // With all other ranks.
   virtual void sleep(std::chrono::nanoseconds duration) = 0;
   virtual void write(const std::string& line) = 0;
-  virtual void note(const Demand& /*demand*/) {}
+  virtual void note(const TrafficDemand& /*demand*/) {}
 
   // At the end of each phase. The job stops once all ranks vote for it.
   virtual bool votes_to_stop(const Communicator& world) = 0;
   virtual void rest() {}
 };
 
-enum class Ending : std::uint8_t { left, refused };
+enum class ClientEnding : std::uint8_t { left, refused };
 
 // Rejoins whenever it is evicted or isolated.
-Ending run_client(const Script& script, Surroundings& surroundings);
+ClientEnding run_client(const ClientScript& script, ClientEnvironment& surroundings);
 
 }  // namespace gridcast::faults

@@ -87,7 +87,7 @@ TEST(FoundBug, ALinkCutOneWayWhileItComesUpStallsNobody) {
         job.later(1s, [&] { job.restart(node_id(0)); });
         job.later(1s + after, [&] { job.cut(way, true); });
         job.play();
-        EXPECT_THAT(job.reached(Point::leaving, 0s, 20s), testing::Not(testing::IsEmpty()));
+        EXPECT_THAT(job.reached(EventKind::leaving, 0s, 20s), testing::Not(testing::IsEmpty()));
       }
     }
   }
@@ -104,7 +104,7 @@ TEST(FoundBug, RetestsOfABadLinkDoNotPileUpAfterANeighboursRestart) {
   });
   job.later(20s, [] {});
   job.play();
-  EXPECT_THAT(job.reached(Point::leaving, 0s, 30s), testing::SizeIs(3));
+  EXPECT_THAT(job.reached(EventKind::leaving, 0s, 30s), testing::SizeIs(3));
 }
 
 TEST(FoundBug, CallsThatDisagreeNeverMeetOnALink) {
@@ -124,7 +124,7 @@ TEST(FoundBug, TakingBackALinkCostsOneDecisionAndNoStormOfThem) {
   job.later(1020ms, [&] { job.restart(node_id(4)); });
   job.later(1050ms, [&] { job.restart(node_id(5)); });
   job.play();
-  EXPECT_LE(job.reached(Point::decided, 1s).size(), 8U);
+  EXPECT_LE(job.reached(EventKind::decided, 1s).size(), 8U);
 }
 
 TEST(FoundBug, ANodeAdmittedJustAsTheJobEndsDoesNotCrash) {
@@ -173,15 +173,15 @@ TEST(FoundBug, ANodeIsNotEvictedTheMomentThatItsOnlyWayIs) {
       job.heal(link(6, 0));
       job.heal(link(0, 1));
     };
-    job.at(Point::started, [&](NodeId) {
+    job.at(EventKind::started, [&](NodeId) {
       job.cut(link(6, 0), false);
       job.cut(link(0, 1), false);
     });
-    job.at(Point::proposed, [&](NodeId) {
+    job.at(EventKind::proposed, [&](NodeId) {
       seed < 5 ? bring_back() : job.later(2750ms, bring_back);
       job.simulation().cut(link(1, 2));
     });
-    job.at(Point::evicted, [&](NodeId node) { job.pause(node, 100ms); });
+    job.at(EventKind::evicted, [&](NodeId node) { job.pause(node, 100ms); });
     job.play();
   }
 }
@@ -190,7 +190,7 @@ TEST(FoundBug, ANodeIsNotEvictedTheMomentThatItsOnlyWayIs) {
 // on one side, just as a death puts two nodes out of reach until the other side heals too.
 TEST(FoundBug, NobodyIsLeftOutForTheTimeThatAMinorityMissedIt) {
   Scenario job({1, 8});
-  job.at(Point::started, [&](NodeId) {
+  job.at(EventKind::started, [&](NodeId) {
     job.cut(link(3, 4), false);
     job.cut(link(7, 0), false);
     // Each flap starts a survey in the second half, which therefore leads when the two meet.

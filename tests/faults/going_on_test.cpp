@@ -14,7 +14,7 @@ std::size_t windows_of(const SumJob& job, Rank rank) {
   plan::Planner planner({map, map.live_nodes(), job.speed, job.forwarding});
   const plan::Problem problem{Collective::allreduce, job.elements * sizeof(float), sizeof(float)};
   std::size_t bytes = 0;
-  for (const plan::ChannelEnd& outlet : planner.program(problem, node_id(rank)).outlets) {
+  for (const plan::ChannelEnd& outlet : planner.program(problem, node_id(rank)).send_channels) {
     if (outlet.peer != node_id(rank)) bytes += outlet.window;
   }
   return bytes;

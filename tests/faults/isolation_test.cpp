@@ -32,7 +32,7 @@ TEST(Isolation, ACallWaitsOutALongPauseOfHalfTheNodesAndSaysWhy) {
   });
   std::multiset<int> waiting;
   simulation.observe([&](NodeId node, const membership::Event& event) {
-    if (event.point != Point::no_majority) return;
+    if (event.kind != EventKind::no_majority) return;
     waiting.insert(static_cast<int>(node));
     EXPECT_EQ(event.number, 3U);
     EXPECT_EQ(event.detail, 6U);

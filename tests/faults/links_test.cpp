@@ -21,7 +21,7 @@ void partition_after(Scenario& job, int column) {
 TEST(Cuts, SilentOrOneWayFailNothing) {
   for (const bool one_way : {false, true}) {
     Scenario job({4, 4});
-    job.at(Point::started, [&](NodeId) { job.cut(link(5, 6), one_way); });
+    job.at(EventKind::started, [&](NodeId) { job.cut(link(5, 6), one_way); });
     EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
   }
 }
@@ -29,7 +29,7 @@ TEST(Cuts, SilentOrOneWayFailNothing) {
 TEST(Cuts, TwoHalvesWorkOverOneLink) {
   for (std::uint64_t seed = 0; seed < 5; ++seed) {
     Scenario job({4, 4, false}, seed);
-    job.at(Point::started, [&](NodeId) {
+    job.at(EventKind::started, [&](NodeId) {
       for (const int west : {1, 5, 9}) job.cut(link(west, west + 1), false);
     });
     job.run_at_least(10);
@@ -41,18 +41,18 @@ TEST(Cuts, AnEvenSplitWaitsAndGoesOnAfterAHeal) {
   Scenario job({4, 4, false});
   partition_after(job, 1);
   EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
-  EXPECT_THAT(job.reached(Point::installed, 1s, 20s), IsEmpty());
-  EXPECT_THAT(job.reached(Point::committed, 5s, 20s), IsEmpty());
-  EXPECT_THAT(job.reached(Point::committed, 20s), Not(IsEmpty()));
+  EXPECT_THAT(job.reached(EventKind::installed, 1s, 20s), IsEmpty());
+  EXPECT_THAT(job.reached(EventKind::committed, 5s, 20s), IsEmpty());
+  EXPECT_THAT(job.reached(EventKind::committed, 20s), Not(IsEmpty()));
 }
 
 TEST(Cuts, AMinorityNeverProceedsAndLearnsThatItWasEvicted) {
   Scenario job({4, 4, false});
   partition_after(job, 0);
   job.play();
-  EXPECT_THAT(job.reached(Point::committed, 5s, 20s), Not(IsEmpty()));
-  EXPECT_THAT(job.reached(Point::committed, 5s, 20s), Each(Not(AnyOf(0, 4, 8, 12))));
-  EXPECT_THAT(job.reached(Point::evicted, 20s), ElementsAre(0, 4, 8, 12));
+  EXPECT_THAT(job.reached(EventKind::committed, 5s, 20s), Not(IsEmpty()));
+  EXPECT_THAT(job.reached(EventKind::committed, 5s, 20s), Each(Not(AnyOf(0, 4, 8, 12))));
+  EXPECT_THAT(job.reached(EventKind::evicted, 20s), ElementsAre(0, 4, 8, 12));
   EXPECT_THAT(job.last_members(), SizeIs(16));
 }
 
@@ -69,9 +69,9 @@ TEST(Cuts, AnOldLeadersVoteCannotUndoADecision) {
         job.cut(around_leader.back(), false);
       }
     };
-    job.at(Point::started, [&](NodeId) { job.cut_briefly(link(0, 1), false, 1s); });
-    job.at(Point::proposed, cut_off_instead);
-    job.at(Point::decided, cut_off_instead);
+    job.at(EventKind::started, [&](NodeId) { job.cut_briefly(link(0, 1), false, 1s); });
+    job.at(EventKind::proposed, cut_off_instead);
+    job.at(EventKind::decided, cut_off_instead);
     job.play();
   }
 }
@@ -99,8 +99,8 @@ TEST(Cuts, AFlappingLinkIsKeptOut) {
   Scenario job({3, 3});
   for (int flap = 1; flap <= 30; ++flap) job.later(flap * 2s, [&] { job.reset(link(0, 1)); });
   EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
-  EXPECT_THAT(job.reached(Point::decided, 1s, 10s), Not(IsEmpty()));
-  EXPECT_THAT(job.reached(Point::decided, 10s, 60s), IsEmpty());
+  EXPECT_THAT(job.reached(EventKind::decided, 1s, 10s), Not(IsEmpty()));
+  EXPECT_THAT(job.reached(EventKind::decided, 10s, 60s), IsEmpty());
 }
 
 // Between its bad spells, the link is well for longer than the first back-off.
@@ -119,8 +119,8 @@ TEST(Cuts, ALinkThatRelapsesIsKeptOutForLongerEachTime) {
       }
     }
     EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
-    EXPECT_THAT(job.reached(Point::decided, 1s, 20s), SizeIs(3));  // Out, back, and out again.
-    EXPECT_THAT(job.reached(Point::decided, 20s, 90s), IsEmpty());
+    EXPECT_THAT(job.reached(EventKind::decided, 1s, 20s), SizeIs(3));  // Out, back, and out again.
+    EXPECT_THAT(job.reached(EventKind::decided, 20s, 90s), IsEmpty());
   }
 }
 

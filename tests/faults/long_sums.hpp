@@ -49,11 +49,11 @@ class LongSums {
                    }),
         job_(job) {
     simulation.observe([this](NodeId node, const membership::Event& event) {
-      if (event.point == Point::installed && !maps.contains(event.epoch)) {
+      if (event.kind == EventKind::installed && !maps.contains(event.epoch)) {
         rates.push_back(status(static_cast<int>(node)).rates.describe());
       }
-      if (event.point == Point::installed) maps.emplace(event.epoch, now());
-      if (event.point == Point::link_distrusted) ++convictions;
+      if (event.kind == EventKind::installed) maps.emplace(event.epoch, now());
+      if (event.kind == EventKind::link_distrusted) ++convictions;
     });
   }
 

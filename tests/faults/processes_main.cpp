@@ -2,11 +2,11 @@
 
 #include <CLI/CLI.hpp>
 
+#include "config/placement_text.hpp"
+#include "config/quantities.hpp"
+#include "config/settings.hpp"
 #include "placements.hpp"
 #include "real_trial.hpp"
-#include "runtime/placement_text.hpp"
-#include "runtime/quantities.hpp"
-#include "runtime/settings.hpp"
 
 int main(int count, char** arguments) {
   using namespace gridcast;
@@ -36,12 +36,12 @@ int main(int count, char** arguments) {
   trial.shape = Shape::parse(grid, !mesh).value_or(Shape());
   trial.settings = {settings.begin(), settings.end()};
   if (!trial.settings.contains("placement")) {
-    runtime::SettingTexts texts = runtime::grid_texts(Map(trial.shape), trial.ranks_per_node);
+    config::SettingTexts texts = config::grid_texts(Map(trial.shape), trial.ranks_per_node);
     texts.insert(settings.begin(), settings.end());
-    const LinkSpeed speed = runtime::read_settings(texts).speed;
+    const LinkSpeed speed = config::read_settings(texts).speed;
     const Placement drawn = faults::draw_placement(trial.mix.seed, trial.shape, speed);
-    trial.settings["placement"] = runtime::placement_text(drawn, trial.shape);
-    trial.settings.emplace("machine-bandwidth", runtime::rate_text(drawn.bytes_per_second(speed)));
+    trial.settings["placement"] = config::placement_text(drawn, trial.shape);
+    trial.settings.emplace("machine-bandwidth", config::rate_text(drawn.bytes_per_second(speed)));
     fmt::print("placement {}\n", trial.settings["placement"]);
   }
   trial.mix.mean_gap = std::chrono::milliseconds(gap);

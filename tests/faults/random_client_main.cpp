@@ -10,7 +10,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-class RealProcess final : public gridcast::faults::Surroundings {
+class RealProcess final : public gridcast::faults::ClientEnvironment {
  public:
   explicit RealProcess(std::string when) : when_(std::move(when)) {}
 
@@ -43,6 +43,6 @@ int main(int count, char** arguments) {
     return 2;
   }
   RealProcess process(arguments[3]);
-  const Script script(std::stoull(arguments[1]), std::stoull(arguments[2]));
-  return run_client(script, process) == Ending::left ? 0 : 1;
+  const ClientScript script(std::stoull(arguments[1]), std::stoull(arguments[2]));
+  return run_client(script, process) == ClientEnding::left ? 0 : 1;
 }

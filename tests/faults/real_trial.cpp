@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPatience = 90s;
 
-class Referee final : public launch::Observer {
+class Referee final : public launch::LauncherObserver {
  public:
   explicit Referee(const RealTrial& trial)
       : trial_(trial),
@@ -40,9 +40,10 @@ class Referee final : public launch::Observer {
     return verdict_;
   }
 
-  void wrote(const launch::Process& process, launch::Stream stream,
+  void wrote(const launch::ProcessInfo& process, launch::OutputStream stream,
              std::string_view line) override {
-    if (stream == launch::Stream::error) return record(fmt::format("# {}: {}", process.rank, line));
+    if (stream == launch::OutputStream::error)
+      return record(fmt::format("# {}: {}", process.rank, line));
     record(line);
     last_lines_[process.rank] = line;
     progressed_ = progressed_ || line.starts_with("returned");
@@ -52,7 +53,7 @@ class Referee final : public launch::Observer {
     stop_if_whole();
   }
 
-  void ended(const launch::Process& process, const launch::Exit& exit) override {
+  void ended(const launch::ProcessInfo& process, const launch::Exit& exit) override {
     admitted_.erase(process.rank);
     if (exit.expected || (exit.code == 0 && exit.signal == 0)) return;
     verdict_.complaints.push_back(fmt::format("rank {} ended by itself, with code {} and signal {}",

@@ -13,11 +13,11 @@ namespace {
 using history::list_text;
 using namespace std::chrono_literals;
 
-std::int64_t nanoseconds(Surroundings& surroundings) {
+std::int64_t nanoseconds(ClientEnvironment& surroundings) {
   return surroundings.now().time_since_epoch().count();
 }
 
-std::string time_field(Surroundings& surroundings) {
+std::string time_field(ClientEnvironment& surroundings) {
   return surroundings.shares_clock() ? fmt::format(" at={}", nanoseconds(surroundings)) : "";
 }
 
@@ -28,7 +28,7 @@ Recorder::Flight::Flight(const Channel& channel, const Recipe& recipe, bool in_p
       sequence(channel.communicator.next_sequence()),
       specimen(recipe, channel.communicator, in_place) {}
 
-Recorder::Recorder(Surroundings& surroundings, Rank world_rank, int rejoins)
+Recorder::Recorder(ClientEnvironment& surroundings, Rank world_rank, int rejoins)
     : surroundings_(surroundings),
       identity_(
           fmt::format("rank={} life={:x}.{}", world_rank, nanoseconds(surroundings), rejoins)),

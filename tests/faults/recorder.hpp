@@ -18,7 +18,7 @@ struct Channel {
 
 class Recorder {
  public:
-  Recorder(Surroundings& surroundings, Rank world_rank, int rejoins);
+  Recorder(ClientEnvironment& surroundings, Rank world_rank, int rejoins);
 
   bool evicted() const { return evicted_; }
   sim::Random& random() { return random_; }
@@ -49,7 +49,7 @@ class Recorder {
   void look_for_early_writes();
   void touched(const Flight& flight, std::string_view when);
 
-  Surroundings& surroundings_;
+  ClientEnvironment& surroundings_;
   std::string identity_;
   sim::Random random_;
   bool evicted_ = false;

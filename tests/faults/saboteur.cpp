@@ -5,8 +5,8 @@
 namespace gridcast::faults {
 namespace {
 
-using membership::Point;
-using enum Point;
+using membership::EventKind;
+using enum EventKind;
 using namespace std::chrono_literals;
 
 constexpr std::array kOfCollectives = {started,  matched,  borrowed,  delivered,
@@ -34,7 +34,7 @@ Saboteur::Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t see
       faults_left_(random_.between(1, random_.percent(20) ? 8 : 4)) {
   if (focus_) faults_left_ += random_.between(1, 4);
   trial_.simulation().observe(
-      [this](NodeId node, const membership::Event& event) { observe(node, event.point); });
+      [this](NodeId node, const membership::Event& event) { observe(node, event.kind); });
   trial_.expect_fault();
   if (random_.percent(92)) {
     trial_.on_start([this] { lie_in_wait(); });
@@ -44,7 +44,7 @@ Saboteur::Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t see
   }
 }
 
-Point Saboteur::draw_point() {
+EventKind Saboteur::draw_point() {
   if (focus_ && expected_ && random_.percent(70)) return *std::exchange(expected_, std::nullopt);
   if (focus_ && random_.percent(40)) return random_.pick(std::array{started, matched});
   if (hunts_leaders_ && in_recovery_) return random_.pick(std::array{proposed, decided});
@@ -59,7 +59,7 @@ void Saboteur::lie_in_wait() {
     if (random_.percent(15)) ambush_ = Ambush{leaving, random_.below(nodes_.size())};
     return trial_.fault_done();
   }
-  const Point point = draw_point();
+  const EventKind point = draw_point();
   const bool everywhere = point != proposed && point != decided && point != link_down &&
                           point != link_up && point != link_distrusted && point < admitted;
   const std::size_t rounds = point <= committed && point != resumed ? 6 : 1;
@@ -74,7 +74,7 @@ void Saboteur::lie_in_wait() {
   });
 }
 
-void Saboteur::observe(NodeId node, Point point) {
+void Saboteur::observe(NodeId node, EventKind point) {
   if (point == admitted) admitted_.insert(node);
   if (!ambush_ || ambush_->point != point || ambush_->to_let_pass-- > 0) return;
   if (focus_ && point <= matched && random_.percent(point == resumed ? 40 : 70)) {
@@ -86,7 +86,7 @@ void Saboteur::observe(NodeId node, Point point) {
     return trial_.later(some_time(2ms), [this] { spring(random_.pick(nodes_)); });
   }
   if (spring(node))
-    ++points_struck_[std::string(membership::kPointNames.at(static_cast<int>(point)))];
+    ++points_struck_[std::string(membership::kEventNames.at(static_cast<int>(point)))];
 }
 
 bool Saboteur::spring(NodeId node) {

@@ -23,17 +23,17 @@ class Saboteur {
            std::optional<LinkFocus> focus = {});
   Saboteur(const Saboteur&) = delete;
 
-  const Tally& points_struck() const { return points_struck_; }
+  const EventCounts& points_struck() const { return points_struck_; }
 
  private:
   struct Ambush {
-    membership::Point point{};
+    membership::EventKind point{};
     std::size_t to_let_pass = 0;
   };
 
   void lie_in_wait();
-  membership::Point draw_point();
-  void observe(NodeId node, membership::Point point);
+  membership::EventKind draw_point();
+  void observe(NodeId node, membership::EventKind point);
   bool spring(NodeId node);
 
   // Each returns false if the malice does not allow it, or there is nothing to strike.
@@ -68,14 +68,15 @@ class Saboteur {
   bool hunts_leaders_;
   int faults_left_;
   std::optional<Ambush> ambush_;
-  std::optional<membership::Point> expected_;  // What the last troubled link is likely to lead to.
-  bool in_recovery_ = false;                   // Or likely to be soon.
+  std::optional<membership::EventKind>
+      expected_;              // What the last troubled link is likely to lead to.
+  bool in_recovery_ = false;  // Or likely to be soon.
   std::set<NodeId> admitted_;
   bool at_shutdown_ = false;
   std::size_t ambushes_ = 0;
   std::vector<Link> around_last_cut_off_;
   Time hiding_began_;
-  Tally points_struck_;
+  EventCounts points_struck_;
 };
 
 }  // namespace gridcast::faults

@@ -7,7 +7,7 @@
 
 namespace gridcast::faults {
 
-using membership::Point;
+using membership::EventKind;
 using namespace std::chrono_literals;
 
 inline Link link(int from, int to) { return {node_id(from), node_id(to)}; }
@@ -17,15 +17,15 @@ class Scenario : public Trial {
   // The wait after which a job counts as hung grows with the isolation timeout, so that is short.
   explicit Scenario(const Shape& shape, std::uint64_t seed = 0)
       : Trial({.first_map = Map(shape), .timeouts = {.isolation = 30s}, .seed = seed},
-              Script(seed, 8 << 10, Twists::none), nullptr) {
+              ClientScript(seed, 8 << 10, Twists::none), nullptr) {
     simulation().observe([this](NodeId node, const membership::Event& event) {
-      events_.push_back({simulation().now() - sim::kStart, node, event.point});
+      events_.push_back({simulation().now() - sim::kStart, node, event.kind});
     });
   }
 
   // Strikes at the first node to reach `point` after the first map, and after the last such strike.
-  void at(Point point, std::function<void(NodeId)> fault) {
-    const bool is_awaited = point != Point::leaving;
+  void at(EventKind point, std::function<void(NodeId)> fault) {
+    const bool is_awaited = point != EventKind::leaving;
     if (is_awaited) expect_fault();
     ambushes_.push_back({point, [this, is_awaited, fault = std::move(fault)](NodeId node) {
                            fault(node);
@@ -33,10 +33,10 @@ class Scenario : public Trial {
                          }});
   }
 
-  Tally play() {
+  EventCounts play() {
     on_start([this] { started_ = true; });
     simulation().observe([this](NodeId node, const membership::Event& event) {
-      if (!started_ || sprung_ == ambushes_.size() || ambushes_[sprung_].first != event.point)
+      if (!started_ || sprung_ == ambushes_.size() || ambushes_[sprung_].first != event.kind)
         return;
       ambushes_[sprung_++].second(node);
     });
@@ -47,7 +47,8 @@ class Scenario : public Trial {
   }
 
   // The nodes that reached `point` between two times.
-  std::multiset<int> reached(Point point, Duration from = 0s, Duration to = Duration::max()) const {
+  std::multiset<int> reached(EventKind point, Duration from = 0s,
+                             Duration to = Duration::max()) const {
     std::multiset<int> nodes;
     for (const Seen& event : events_) {
       if (event.point != point || event.time < from || event.time > to) continue;
@@ -60,11 +61,11 @@ class Scenario : public Trial {
   struct Seen {
     Duration time;
     NodeId node{};
-    Point point{};
+    EventKind point{};
   };
 
   std::vector<Seen> events_;
-  std::vector<std::pair<Point, std::function<void(NodeId)>>> ambushes_;  // One after another.
+  std::vector<std::pair<EventKind, std::function<void(NodeId)>>> ambushes_;  // One after another.
   std::size_t sprung_ = 0;
   bool started_ = false;
 };

@@ -5,9 +5,9 @@
 
 #include <ostream>
 
+#include "config/placement_text.hpp"
 #include "placements.hpp"
 #include "plan/algorithm.hpp"
-#include "runtime/placement_text.hpp"
 #include "saboteur.hpp"
 
 namespace gridcast::faults {
@@ -110,7 +110,7 @@ std::string describe(const sim::Setup& setup) {
       setup.first_map.shape().describe(), setup.first_map.live_count(),
       setup.first_map.cuts().size(), setup.ranks_per_node, setup.emulated, name(setup.forwarding),
       setup.speed.bytes_per_second,
-      runtime::placement_text(setup.placement, setup.first_map.shape()),
+      config::placement_text(setup.placement, setup.first_map.shape()),
       setup.placement.bytes_per_second(setup.speed), setup.jitter.count(), setup.delay.count(),
       fmt::join(algorithms, " "));
 }
@@ -137,8 +137,8 @@ Verdict run_schedule(std::uint64_t seed, std::ostream* story) {
     all_bytes = std::max<std::size_t>(all_bytes, random.pick(std::array{1, 2, 4}) << 20);
   const std::size_t most_bytes = std::max<std::size_t>(all_bytes / ranks, 1 << 10);
   const bool on_communicators = seed >= kFirstCommunicatorSchedule;
-  const Script script(seed, most_bytes, Twists::some,
-                      on_communicators ? Communicators::many : Communicators::few);
+  const ClientScript script(seed, most_bytes, Twists::some,
+                            on_communicators ? Communicators::many : Communicators::few);
   Malice malice = random.pick(std::array{Malice::harmless, Malice::minority, Malice::minority,
                                          Malice::minority, Malice::unbounded});
   if (on_links && random.percent(30)) malice = Malice::harmless;

@@ -21,7 +21,7 @@ constexpr std::array kTypes = {Type::byte, Type::i32, Type::i64, Type::u32, Type
                                Type::f32,  Type::f32, Type::f64, Type::f64};
 constexpr std::array kOps = {Op::sum, Op::sum, Op::sum, Op::prod, Op::min, Op::max};
 
-Step split(Random& random, std::size_t phase, std::size_t creates) {
+ClientStep split(Random& random, std::size_t phase, std::size_t creates) {
   const bool nested = creates > 1 && random.percent(20);
   return {.task = Task::split,
           .communicator = nested ? creates - 1 : 0,
@@ -32,8 +32,8 @@ Step split(Random& random, std::size_t phase, std::size_t creates) {
 }
 
 // The first is the duplicate that subgroups need as their parent.
-Step split_or_subgroup(Random& random, std::size_t phase, std::size_t creates) {
-  Step step = split(random, phase, creates);
+ClientStep split_or_subgroup(Random& random, std::size_t phase, std::size_t creates) {
+  ClientStep step = split(random, phase, creates);
   if (creates == 1) step.partition = Partition::duplicate;
   if (creates == 1 || random.percent(40)) return step;
   step.task = Task::subgroup;
@@ -54,8 +54,8 @@ bool has_root(Collective collective) {
          collective == Collective::gather || collective == Collective::reduce;
 }
 
-Script::Script(std::uint64_t seed, std::size_t most_bytes, Twists twists,
-               Communicators communicators)
+ClientScript::ClientScript(std::uint64_t seed, std::size_t most_bytes, Twists twists,
+                           Communicators communicators)
     : seed_(seed), most_bytes_(most_bytes), communicators_(communicators) {
   Random random(seed);
   const bool has_many = communicators == Communicators::many;
@@ -65,7 +65,7 @@ Script::Script(std::uint64_t seed, std::size_t most_bytes, Twists twists,
   percent_twisted_ = twists == Twists::none ? 0 : random.pick(std::array{0, 5, 20});
 }
 
-Recipe Script::recipe(std::uint64_t number) const {
+Recipe ClientScript::recipe(std::uint64_t number) const {
   Random random(scramble(seed_, number));
   Recipe recipe{.seed = random.next(),
                 .collective = random.pick(kCollectives),
@@ -79,7 +79,7 @@ Recipe Script::recipe(std::uint64_t number) const {
   return recipe;
 }
 
-Recipe Script::altered(const Recipe& recipe, std::uint64_t draw) const {
+Recipe ClientScript::altered(const Recipe& recipe, std::uint64_t draw) const {
   Random random(draw);
   const Recipe other = this->recipe(random.next());
   Recipe odd = recipe;
@@ -100,12 +100,14 @@ Recipe Script::altered(const Recipe& recipe, std::uint64_t draw) const {
   return odd;
 }
 
-Step Script::call(std::uint64_t draw, std::size_t communicator, bool whole_nodes) const {
+ClientStep ClientScript::call(std::uint64_t draw, std::size_t communicator,
+                              bool whole_nodes) const {
   Random random(draw);
-  Step step{.communicator = communicator,
-            .draw = random.next(),
-            .recipe = recipe(random.percent(50) ? random.below(kRepeatedRecipes) : random.next()),
-            .waits = !random.percent(percent_nonblocking_)};
+  ClientStep step{
+      .communicator = communicator,
+      .draw = random.next(),
+      .recipe = recipe(random.percent(50) ? random.below(kRepeatedRecipes) : random.next()),
+      .waits = !random.percent(percent_nonblocking_)};
   if (step.recipe.collective == Collective::halo && !whole_nodes) {
     step.recipe.collective = Collective::allgather;
   }
@@ -117,12 +119,12 @@ Step Script::call(std::uint64_t draw, std::size_t communicator, bool whole_nodes
   return step;
 }
 
-std::vector<Step> Script::phase(std::size_t number) const {
+std::vector<ClientStep> ClientScript::phase(std::size_t number) const {
   Random random(scramble(seed_, number, 1));
-  std::vector<Step> steps;
+  std::vector<ClientStep> steps;
   std::array<Sequence, kCommunicators> positions{number * world_calls_};
   std::array<bool, kCommunicators> whole_nodes{true};
-  const auto add = [&](Step step) {
+  const auto add = [&](ClientStep step) {
     // A subgroup takes no number of its parent's, and the first of its own.
     step.position = positions.at(step.task == Task::subgroup ? step.creates : step.communicator)++;
     steps.push_back(std::move(step));

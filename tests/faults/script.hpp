@@ -9,7 +9,7 @@
 namespace gridcast::faults {
 
 // What makes a call wrong by itself.
-enum class Flaw : std::uint8_t { none, type, counts, wrapper };
+enum class CallFlaw : std::uint8_t { none, type, counts, wrapper };
 
 // With the ranks, it fixes a call's arguments and every byte of input.
 struct Recipe {
@@ -20,7 +20,7 @@ struct Recipe {
   std::size_t bytes = 0;  // Of the whole vector, roughly.
   bool uneven = false;
   std::uint32_t root = 0;  // Modulo the communicator's size.
-  Flaw flaw = Flaw::none;
+  CallFlaw flaw = CallFlaw::none;
 };
 
 enum class Task : std::uint8_t { call, split, subgroup, vote_on_stopping };
@@ -31,7 +31,7 @@ enum class Twists : std::uint8_t { none, some };
 // `many` makes subgroups too, and keeps calls open on several communicators at once.
 enum class Communicators : std::uint8_t { few, many };
 
-struct Step {
+struct ClientStep {
   Task task = Task::call;
   std::size_t communicator = 0;  // 0 is the world, and the rest last for one phase.
   Sequence position = 0;
@@ -46,21 +46,21 @@ struct Step {
   std::string name;
 };
 
-class Script {
+class ClientScript {
  public:
   static constexpr std::size_t kCommunicators = 6;  // At most, with the world.
 
-  Script(std::uint64_t seed, std::size_t most_bytes, Twists twists = Twists::some,
-         Communicators communicators = Communicators::few);
+  ClientScript(std::uint64_t seed, std::size_t most_bytes, Twists twists = Twists::some,
+               Communicators communicators = Communicators::few);
 
   // The world's calls in each phase are equally many, and the last is the vote.
-  std::vector<Step> phase(std::size_t number) const;
+  std::vector<ClientStep> phase(std::size_t number) const;
   // What the odd ranks call in a Twist::mismatch.
   Recipe altered(const Recipe& recipe, std::uint64_t draw) const;
 
  private:
   Recipe recipe(std::uint64_t number) const;
-  Step call(std::uint64_t draw, std::size_t communicator, bool whole_nodes) const;
+  ClientStep call(std::uint64_t draw, std::size_t communicator, bool whole_nodes) const;
 
   std::uint64_t seed_;
   std::size_t most_bytes_;

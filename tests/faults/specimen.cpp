@@ -46,9 +46,9 @@ Specimen::Specimen(const Recipe& recipe, const Communicator& on, bool in_place)
   if (!reduces(recipe.collective)) recipe_.op = Op::sum;
   if (recipe.collective == barrier) recipe_.type = Type::byte;
   if (recipe.collective == halo) find_neighbours(on);
-  if ((recipe.flaw == Flaw::type && recipe.collective == barrier) ||
-      (recipe.flaw == Flaw::counts && !has_blocks(recipe.collective))) {
-    recipe_.flaw = Flaw::wrapper;
+  if ((recipe.flaw == CallFlaw::type && recipe.collective == barrier) ||
+      (recipe.flaw == CallFlaw::counts && !has_blocks(recipe.collective))) {
+    recipe_.flaw = CallFlaw::wrapper;
   }
   choose_sizes();
   place_buffers();
@@ -108,8 +108,8 @@ void Specimen::find_neighbours(const Communicator& on) {
 
 // A word that the reason for refusing the call must hold.
 std::string Specimen::flaw() const {
-  if (recipe_.flaw == Flaw::wrapper) return fmt::format("wrapper{}.", rank_);
-  return recipe_.flaw == Flaw::type ? "type" : "counts";
+  if (recipe_.flaw == CallFlaw::wrapper) return fmt::format("wrapper{}.", rank_);
+  return recipe_.flaw == CallFlaw::type ? "type" : "counts";
 }
 
 Call Specimen::call() {
@@ -122,9 +122,9 @@ Call Specimen::call() {
             .combine = recipe_.op == Op::custom ? own_operation() : Combine(),
             .root = root_,
             .counts = recipe_.uneven ? Counts(counts_) : Counts()};
-  if (recipe_.flaw == Flaw::type) call.type = static_cast<Type>(99);
-  if (recipe_.flaw == Flaw::counts) call.counts = starts_;  // One too many.
-  if (recipe_.flaw == Flaw::wrapper) call.refusal = flaw();
+  if (recipe_.flaw == CallFlaw::type) call.type = static_cast<Type>(99);
+  if (recipe_.flaw == CallFlaw::counts) call.counts = starts_;  // One too many.
+  if (recipe_.flaw == CallFlaw::wrapper) call.refusal = flaw();
   return call;
 }
 
@@ -133,7 +133,7 @@ std::string Specimen::describe_call() const {
                      static_cast<int>(recipe_.type), static_cast<int>(recipe_.op), whole_,
                      digest(std::as_bytes(std::span(starts_))),
                      has_root(recipe_.collective) ? fmt::format(" root={}", root_) : "",
-                     recipe_.flaw == Flaw::none ? "" : " wrong=" + flaw());
+                     recipe_.flaw == CallFlaw::none ? "" : " wrong=" + flaw());
 }
 
 std::string Specimen::describe_buffers(const Outcome& outcome) {

@@ -6,12 +6,12 @@
 #include <algorithm>
 #include <ostream>
 
-#include "fabric/codec.hpp"
+#include "base/codec.hpp"
 
 namespace gridcast::faults {
 namespace {
 
-using membership::Point;
+using membership::EventKind;
 using namespace std::chrono_literals;
 
 constexpr Duration kHarmlessPause = 2s;
@@ -30,13 +30,13 @@ Duration time_to_settle(const membership::Timeouts& timeouts) { return 3 * timeo
 
 std::uint64_t hash_of(const fabric::Packet& packet, std::uint64_t seed) {
   const fabric::Label& label = packet.label;
-  fabric::Encoder header;
+  base::Encoder header;
   std::apply(
       [&](const auto&... field) { (header.put(field), ...); },
       std::tie(packet.kind, packet.session, packet.number, packet.acknowledged, packet.epoch,
                packet.source, packet.port, packet.head, packet.tail, label.owner, label.check,
-               label.sequence, label.tag, label.amount, label.verb, packet.route.bytes()));
-  const fabric::Bytes bytes = header.take();
+               label.sequence, label.tag, label.amount, label.opcode, packet.route.bytes()));
+  const base::Bytes bytes = header.take();
   seed = XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
   return XXH3_64bits_withSeed(packet.payload.bytes().data(), packet.payload.size, seed);
 }
@@ -56,7 +56,7 @@ Duration extension(Duration limit, Duration needed) {
 
 }  // namespace
 
-class Trial::Rank final : public Surroundings {
+class Trial::Rank final : public ClientEnvironment {
  public:
   Rank(Trial& trial, sim::Process& process)
       : trial_(trial),
@@ -64,7 +64,7 @@ class Trial::Rank final : public Surroundings {
         node_(node_id(process.rank() / trial.setup_.ranks_per_node)) {}
 
   void run() {
-    if (run_client(trial_.script_, *this) == Ending::refused) trial_.refused(node_);
+    if (run_client(trial_.script_, *this) == ClientEnding::refused) trial_.refused(node_);
   }
 
   Communicator join() override {
@@ -76,7 +76,9 @@ class Trial::Rank final : public Surroundings {
   bool shares_clock() const override { return true; }
   void sleep(Duration duration) override { process_.sleep(duration); }
   void write(const std::string& line) override { trial_.record(line); }
-  void note(const Demand& demand) override { trial_.bottlenecks_.called(node_, demand, now()); }
+  void note(const TrafficDemand& demand) override {
+    trial_.bottlenecks_.called(node_, demand, now());
+  }
 
   bool votes_to_stop(const Communicator& world) override {
     trial_.phases_ = std::max(trial_.phases_, ++phases_);
@@ -92,7 +94,7 @@ class Trial::Rank final : public Surroundings {
   std::size_t phases_ = 0;
 };
 
-Trial::Trial(const sim::Setup& setup, const Script& script, std::ostream* story)
+Trial::Trial(const sim::Setup& setup, const ClientScript& script, std::ostream* story)
     : setup_(for_trial(setup, verdict_.fingerprint)),
       script_(script),
       story_(story),
@@ -118,7 +120,7 @@ void Trial::record(const std::string& line) {
   checker_.read(line);
   verdict_.fingerprint = sim::scramble(verdict_.fingerprint, std::hash<std::string>()(line));
   if (!line.starts_with("returned")) return;
-  const history::Line fields(line);
+  const history::HistoryLine fields(line);
   bottlenecks_.returned(std::string(fields.word("comm")), fields.number("seq"),
                         fields.word("error") == "none", simulation_.now());
   if (const auto algorithm = fields.find("algorithm"); algorithm && !algorithm->empty()) {
@@ -141,33 +143,33 @@ void Trial::joined(NodeId node, bool job_was_running) {
 void Trial::observe(NodeId node, const membership::Event& event) {
   if (story_) {
     tell(fmt::format("node {} {} epoch={} subject={} number={} detail={}", index(node),
-                     membership::kPointNames.at(static_cast<std::size_t>(event.point)),
+                     membership::kEventNames.at(static_cast<std::size_t>(event.kind)),
                      static_cast<std::uint32_t>(event.epoch), event.subject, event.number,
                      event.detail));
   }
-  follow_incarnation(node, event.point);
-  if (event.point == Point::started) open_collectives_.emplace(node, event.subject);
-  if (event.point == Point::committed || event.point == Point::failed) {
+  follow_incarnation(node, event.kind);
+  if (event.kind == EventKind::started) open_collectives_.emplace(node, event.subject);
+  if (event.kind == EventKind::committed || event.kind == EventKind::failed) {
     open_collectives_.erase({node, event.subject});
     resumed_.erase({node, event.subject});
   }
-  if (event.point == Point::resumed) {
+  if (event.kind == EventKind::resumed) {
     verdict_.tally["runs.with_a_resume"] = 1;
     resumed_.emplace(node, event.subject);
   }
-  if (event.point == Point::link_distrusted) verdict_.tally["runs.lowering_a_share"] = 1;
-  if (event.point == Point::frozen) recovering_.insert(node);
-  if (event.point == Point::installed) recovering_.erase(node);
-  if (event.point == Point::leaving) agreed_to_stop_ = true;
+  if (event.kind == EventKind::link_distrusted) verdict_.tally["runs.lowering_a_share"] = 1;
+  if (event.kind == EventKind::frozen) recovering_.insert(node);
+  if (event.kind == EventKind::installed) recovering_.erase(node);
+  if (event.kind == EventKind::leaving) agreed_to_stop_ = true;
 }
 
 // A link that damages many packets counts as cut, but may still let a new incarnation in. That one
 // never drops out of the main part, so reassess() has no excuse for it. It gets one only when it
 // ends, since an unused excuse would hide a later wrong eviction.
-void Trial::follow_incarnation(NodeId node, Point point) {
-  if (point == Point::admitted && !unbearable_links_.empty() && !damage_.in_main_part(node))
+void Trial::follow_incarnation(NodeId node, EventKind point) {
+  if (point == EventKind::admitted && !unbearable_links_.empty() && !damage_.in_main_part(node))
     excusable_until_[node] = kNever;
-  if (point != Point::evicted && point != Point::isolated) return;
+  if (point != EventKind::evicted && point != EventKind::isolated) return;
   const auto until = excusable_until_.extract(node);
   if (until && simulation_.now() <= until.mapped()) excuse(node);
 }

@@ -21,7 +21,7 @@ class Trial {
   static constexpr double kBearableCorruption = 0.05;
 
   // Everything that happens is told to `story`, if there is one.
-  Trial(const sim::Setup& setup, const Script& script, std::ostream* story);
+  Trial(const sim::Setup& setup, const ClientScript& script, std::ostream* story);
 
   sim::Simulation& simulation() { return simulation_; }
   history::Checker& checker() { return checker_; }
@@ -68,7 +68,7 @@ class Trial {
   void record(const std::string& line);
   void joined(NodeId node, bool job_was_running);
   void observe(NodeId node, const membership::Event& event);
-  void follow_incarnation(NodeId node, membership::Point point);
+  void follow_incarnation(NodeId node, membership::EventKind point);
   void striking(const std::string& kind, const std::string& where);
   void work_during(Duration duration);
   void excuse(NodeId node);
@@ -80,7 +80,7 @@ class Trial {
   void heal_in_simulation(Link link);
 
   sim::Setup setup_;
-  Script script_;
+  ClientScript script_;
   std::ostream* story_;
   sim::Random random_;
   history::Checker checker_;

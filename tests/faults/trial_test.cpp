@@ -24,7 +24,7 @@ TEST(Trial, ExcusesANodeThatCameBackOverADamagedLinkAndWasCutOffAgain) {
   job.later(10s, [&] { job.cut(link(1, 2), false); });
   job.later(16s, [&] { job.heal(link(1, 2)); });
   job.play();
-  EXPECT_EQ(job.reached(Point::evicted), (std::multiset{2, 2}));
+  EXPECT_EQ(job.reached(EventKind::evicted), (std::multiset{2, 2}));
 }
 
 TEST(Trial, DoesNotExcuseThatNodeLongAfterItsLinkWasHealed) {

@@ -5,11 +5,11 @@
 
 namespace gridcast::faults {
 
-using Tally = std::map<std::string, std::size_t>;
+using EventCounts = std::map<std::string, std::size_t>;
 
 struct Verdict {
   std::vector<std::string> complaints;
-  Tally tally;
+  EventCounts tally;
   // Of every line of a simulated history and, if HASH_PACKETS is set, of every packet.
   std::uint64_t fingerprint = 0;
 

@@ -1,7 +1,7 @@
 // Node::receive, with packets that were changed and yet passed their checksums. Only a neighbour
 // that holds the key can send such a thing, and a node believes its neighbours: it may then hang,
 // give a wrong answer or stop at an assertion. It must never leave its own memory.
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
 #include "input.hpp"
 #include "sim/simulation.hpp"
 
@@ -14,7 +14,7 @@ using fuzz::Input;
 struct Stopped {};
 
 void change_payload(fabric::Payload& payload, Input& input) {
-  fabric::Bytes bytes(payload.bytes().begin(), payload.bytes().end());
+  base::Bytes bytes(payload.bytes().begin(), payload.bytes().end());
   const auto from = bytes.begin() + input.take() % (std::ssize(bytes) + 1);
   const auto to = from + std::min<std::ptrdiff_t>(input.take() % 4, bytes.end() - from);
   const std::span<const std::byte> instead = input.bytes(input.take() % 12);
@@ -24,7 +24,7 @@ void change_payload(fabric::Payload& payload, Input& input) {
 
 void change(fabric::Packet& packet, Input& input) {
   const std::array words = {&packet.number, &packet.label.sequence, &packet.label.tag,
-                            &packet.label.amount, &packet.label.verb};
+                            &packet.label.amount, &packet.label.opcode};
   switch (input.take() % 10) {
     case 0:
       packet.kind = input.take<fabric::Kind>();

@@ -1,24 +1,24 @@
 // Everything that reads bytes from a socket: the framing, and every message that frames carry.
-#include "engine/tally.hpp"
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
+#include "bootstrap/handshake.hpp"
+#include "engine/recovery_report.hpp"
 #include "input.hpp"
 #include "membership/messages.hpp"
-#include "runtime/frame_stream.hpp"
-#include "runtime/handshake.hpp"
+#include "transport/frame_stream.hpp"
 
 namespace gridcast::fuzz {
 namespace {
 
-using fabric::Bytes;
+using base::Bytes;
 using fabric::Packet;
 
-void append(Bytes& stream, std::span<const std::byte> more) {
+void append(base::Bytes& stream, std::span<const std::byte> more) {
   stream.insert(stream.end(), more.begin(), more.end());
 }
 
-Bytes stream_of(const runtime::FrameKey& key, const std::vector<Packet>& packets) {
-  runtime::FrameWriter writer(key);
-  Bytes stream;
+base::Bytes stream_of(const transport::FrameKey& key, const std::vector<Packet>& packets) {
+  transport::FrameWriter writer(key);
+  base::Bytes stream;
   for (const Packet& packet : packets) {
     const fabric::Payload rest = writer.append(packet, Time(), stream);
     append(stream, rest.bytes());
@@ -30,7 +30,7 @@ Packet draw_packet(Input& input) {
   Packet packet{.kind = input.take<fabric::Kind>(), .head = input.take<Time>()};
   const std::span<const std::byte> route = input.bytes(input.take() % 8);
   packet.route = Route::from_bytes({reinterpret_cast<const char*>(route.data()), route.size()});
-  Bytes payload;
+  base::Bytes payload;
   append(payload, input.bytes(input.take() % 16));
   payload.resize(payload.size() << input.take() % 11U);
   packet.payload = fabric::Payload::copy(payload);
@@ -38,8 +38,9 @@ Packet draw_packet(Input& input) {
 }
 
 // Reads the stream in pieces of `step` bytes, holding on to every packet as a busy node might.
-Bytes reframed(const runtime::FrameKey& key, std::span<const std::byte> stream, std::size_t step) {
-  runtime::FrameReader reader(key);
+base::Bytes reframed(const transport::FrameKey& key, std::span<const std::byte> stream,
+                     std::size_t step) {
+  transport::FrameReader reader(key);
   std::vector<Packet> packets;
   while (!stream.empty() && !reader.broken()) {
     const std::span<std::byte> space = reader.space();
@@ -58,19 +59,19 @@ void read_frames(Input& input) {
   const std::size_t step = 1 + input.take<std::uint16_t>();
   const auto place = input.take<std::uint32_t>();
   const auto flips = input.take<std::byte>();
-  const runtime::FrameKey key{.encrypt = step % 2 == 0};
+  const transport::FrameKey key{.encrypt = step % 2 == 0};
   std::vector<Packet> packets;
   bool sound = flips == std::byte{};
   for (int frames = input.take() % 5; frames >= 0; --frames) {
     const Packet& packet = packets.emplace_back(draw_packet(input));
     sound = sound && packet.kind <= fabric::Kind::relayed;
   }
-  const Bytes sent = stream_of(key, packets);
-  Bytes stream = sent;
+  const base::Bytes sent = stream_of(key, packets);
+  base::Bytes stream = sent;
   stream[place % stream.size()] ^= flips;
   append(stream, input.bytes(SIZE_MAX));
 
-  const Bytes read = reframed(key, stream, std::max(step, stream.size() / 64));
+  const base::Bytes read = reframed(key, stream, std::max(step, stream.size() / 64));
   const std::size_t common = std::min(read.size(), sent.size());
   GRIDCAST_ASSERT(std::equal(read.data(), read.data() + common, sent.data()));
   GRIDCAST_ASSERT(flips == std::byte{} || read.size() <= place % sent.size());
@@ -80,12 +81,12 @@ void read_frames(Input& input) {
 template <class... Messages>
 void read_message(std::size_t which, std::span<const std::byte> bytes) {
   std::size_t at = 0;
-  ((at++ == which ? void(fabric::decode<Messages>(bytes)) : void()), ...);
+  ((at++ == which ? void(base::decode<Messages>(bytes)) : void()), ...);
 }
 
 void read_agreement(std::span<const std::byte> bytes) {
   const Shape shape{3, 4};
-  const auto message = fabric::decode<membership::Message>(bytes);
+  const auto message = base::decode<membership::Message>(bytes);
   if (!message || !membership::fits(*message, shape)) return;
   if (const auto* decision = std::get_if<membership::Decision>(&*message)) {
     membership::map_of(*decision, shape);
@@ -94,9 +95,9 @@ void read_agreement(std::span<const std::byte> bytes) {
 
 void read_tally(std::span<const std::byte> bytes) {
   constexpr int kRanks = 12;
-  const Bytes all(bytes.begin(), bytes.end());
-  engine::Tally tally = engine::Tally::decode(all, kRanks);
-  tally.add(engine::Tally::decode(all, kRanks));
+  const base::Bytes all(bytes.begin(), bytes.end());
+  engine::RecoveryReport tally = engine::RecoveryReport::decode(all, kRanks);
+  tally.add(engine::RecoveryReport::decode(all, kRanks));
   tally.conclude(true, {});
   for (const auto& [id, progress] : tally.communicators) {
     engine::failure_in(progress, engine::RankList({0, 1, 2}));
@@ -111,8 +112,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   fuzz::Input input(data, size);
   const std::size_t reader = input.take() % 12;
   if (reader < 5) {
-    fuzz::read_message<runtime::Greeting, runtime::Welcome, runtime::AdminReply, engine::Command,
-                       engine::Notice>(reader, input.bytes(size));
+    fuzz::read_message<bootstrap::Greeting, bootstrap::Welcome, bootstrap::AdminReply,
+                       engine::Command, engine::Notice>(reader, input.bytes(size));
   } else if (reader == 5) {
     fuzz::read_agreement(input.bytes(size));
   } else if (reader == 6) {

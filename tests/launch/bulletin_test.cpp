@@ -1,4 +1,4 @@
-#include "launch/bulletin.hpp"
+#include "launch/gossip_log.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -14,25 +14,25 @@ class Bulletins : public testing::Test {
   static constexpr std::size_t kMachines = 13;
 
   struct Launcher {
-    Layout layout;
+    JobLayout layout;
     asio::io_context io;
     std::vector<std::string> lines;
-    std::optional<Bulletin> bulletin;
+    std::optional<GossipLog> gossip_log;
     bool frozen = false;
   };
 
   Bulletins() {
     const unsigned draw = std::random_device()();
-    Job job{.map = Map({kMachines, 1}),
-            .cluster = {.hosts = fmt::format("127.254.{}.[1-{}]", 1 + draw % 254, kMachines),
-                        .first_port = static_cast<int>(10000 + draw / 254 % 9000)}};
+    JobSpec job{.map = Map({kMachines, 1}),
+                .cluster = {.hosts = fmt::format("127.254.{}.[1-{}]", 1 + draw % 254, kMachines),
+                            .first_port = static_cast<int>(10000 + draw / 254 % 9000)}};
     for (std::size_t machine = 0; machine < kMachines; ++machine) {
       job.cluster.machine = std::to_string(machine);
-      Launcher& launcher = *launchers_.emplace_back(new Launcher{Layout(job)});
-      launcher.bulletin.emplace(launcher.io, launcher.layout, key_, [&launcher](auto, auto line) {
+      Launcher& launcher = *launchers_.emplace_back(new Launcher{JobLayout(job)});
+      launcher.gossip_log.emplace(launcher.io, launcher.layout, key_, [&launcher](auto, auto line) {
         launcher.lines.emplace_back(line);
       });
-      launcher.bulletin->stand({.job = 1});
+      launcher.gossip_log->stand({.job = 1});
     }
     tick(8);
   }
@@ -53,7 +53,7 @@ class Bulletins : public testing::Test {
   void tick(int times) {
     for (; times > 0; --times) {
       for (const auto& launcher : launchers_) {
-        if (!launcher->frozen) launcher->bulletin->tick();
+        if (!launcher->frozen) launcher->gossip_log->tick();
       }
       settle();
     }
@@ -63,24 +63,24 @@ class Bulletins : public testing::Test {
     return std::ranges::count_if(launchers_, [=](auto& it) { return it->lines.size() == lines; });
   }
 
-  Bulletin& bulletin(std::size_t machine) { return *launchers_[machine]->bulletin; }
+  GossipLog& gossip_log(std::size_t machine) { return *launchers_[machine]->gossip_log; }
 
-  runtime::Key key_{std::as_bytes(std::span("a key for the bulletins' tests"))};
+  config::Key key_{std::as_bytes(std::span("a key for the bulletins' tests"))};
   std::vector<std::unique_ptr<Launcher>> launchers_;
 };
 
 TEST_F(Bulletins, SendALineToEachLauncherOnce) {
-  for (std::size_t machine = 0; machine < kMachines; ++machine) bulletin(machine).publish("line");
+  for (std::size_t machine = 0; machine < kMachines; ++machine) gossip_log(machine).publish("line");
   while (holders(kMachines) < kMachines) settle();
   tick(30);
   for (std::size_t machine = 0; machine < kMachines; ++machine) {
-    EXPECT_EQ(bulletin(machine).repeats(), 0) << machine;
+    EXPECT_EQ(gossip_log(machine).repeats(), 0) << machine;
   }
 }
 
 TEST_F(Bulletins, BringALineToThoseBelowAFrozenLauncherEvenIfItsPublisherIsLost) {
   launchers_[1]->frozen = true;
-  bulletin(0).publish("line");
+  gossip_log(0).publish("line");
   settle();
   launchers_[0]->frozen = true;
   ASSERT_LT(holders(1), kMachines - 1);
@@ -90,15 +90,16 @@ TEST_F(Bulletins, BringALineToThoseBelowAFrozenLauncherEvenIfItsPublisherIsLost)
 
 TEST_F(Bulletins, ShowNoStandingBeforeTheLinesThatCameFirst) {
   launchers_[1]->frozen = true;
-  bulletin(0).publish("line");
-  bulletin(0).stand({.job = 1, .idle = true});
+  gossip_log(0).publish("line");
+  gossip_log(0).stand({.job = 1, .idle = true});
   for (int ticks = 0; ticks < 20; ++ticks) {
     tick(1);
     for (const auto& launcher : launchers_) {
-      EXPECT_TRUE(!launcher->bulletin->standings()[0].idle || launcher->lines.size() == 1);
+      EXPECT_TRUE(!launcher->gossip_log->launcher_statuses()[0].idle ||
+                  launcher->lines.size() == 1);
     }
   }
-  EXPECT_TRUE(bulletin(3).standings()[0].idle);
+  EXPECT_TRUE(gossip_log(3).launcher_statuses()[0].idle);
 }
 
 }  // namespace

@@ -10,18 +10,18 @@ namespace {
 using asio::ip::tcp;
 
 // Someone on the path lets two launchers prove themselves to each other, and then speaks for one.
-TEST(Channel, ClosesAtAForgedLengthWithoutWaitingForItsBytes) {
-  const runtime::Digest secret = runtime::random_digest();
-  const runtime::Key key(std::as_bytes(std::span(secret)));
+TEST(LauncherChannel, ClosesAtAForgedLengthWithoutWaitingForItsBytes) {
+  const config::Digest secret = config::random_digest();
+  const config::Key key(std::as_bytes(std::span(secret)));
   asio::io_context io;
   tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
   tcp::socket calling(io, tcp::v4());
   const int on_the_path = calling.native_handle();
-  const auto caller = std::make_shared<Channel>(std::move(calling), key);
+  const auto caller = std::make_shared<LauncherChannel>(std::move(calling), key);
   const auto ignore = [](std::span<const std::byte> /*message*/) {};
   const auto nothing = [] { return std::nullopt; };
   caller->call(acceptor.local_endpoint(), ignore, nothing);
-  const auto callee = std::make_shared<Channel>(acceptor.accept(), key);
+  const auto callee = std::make_shared<LauncherChannel>(acceptor.accept(), key);
   callee->accept(ignore, nothing);
   while (!caller->proven()) io.run_one();
 

@@ -13,7 +13,7 @@ using testing::ElementsAre;
 
 // One node runs `script` in its state folder. After each line that it prints, the next fault
 // strikes; after the last, the job stops.
-class Script : public Observer {
+class Script : public LauncherObserver {
  public:
   Script(const std::string& script, std::vector<Fault> faults)
       : faults_(std::move(faults)),
@@ -26,8 +26,8 @@ class Script : public Observer {
     launcher_.run();
   }
 
-  void wrote(const Process& /*process*/, Stream stream, std::string_view line) override {
-    if (stream == Stream::error) return;
+  void wrote(const ProcessInfo& /*process*/, OutputStream stream, std::string_view line) override {
+    if (stream == OutputStream::error) return;
     lines.emplace_back(line);
     times.push_back(std::chrono::steady_clock::now());
     if (lines.size() > faults_.size()) return launcher_.stop();
@@ -99,8 +99,9 @@ TEST(Pause, StopsTheProcessAndThenWakesIt) {
 }
 
 TEST(Pause, DoesNotHoldTheProcessThatReplacesTheSleeper) {
-  struct Replacing : Observer {
-    void wrote(const Process& process, Stream /*stream*/, std::string_view /*line*/) override {
+  struct Replacing : LauncherObserver {
+    void wrote(const ProcessInfo& process, OutputStream /*stream*/,
+               std::string_view /*line*/) override {
       replacement_ran = process.start > 0;
       if (replacement_ran) return launcher.stop();
       launcher.strike({.kind = FaultKind::pause, .nodes = {node_id(0)}, .duration = 1h});

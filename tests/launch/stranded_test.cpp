@@ -1,5 +1,5 @@
 // Jobs that lose their majority for good, and jobs that only seem to.
-#include "launch/census.hpp"
+#include "launch/majority_check.hpp"
 #include "shell.hpp"
 
 namespace gridcast::launch {
@@ -76,18 +76,18 @@ TEST_F(Stranded, AShortIsolationTimeoutIsLeftToRunOut) {
   expect_finished("job --grid 1x2 --isolation-timeout 4s -- mmp mx", "[0] done");
 }
 
-TEST(Count, TakesNodesThatHoldAnEarlierMapForVoters) {
-  Count count{.epoch = Epoch{1}, .map_size = 9, .nodes = 2, .voters = 0};
+TEST(NodeCount, TakesNodesThatHoldAnEarlierMapForVoters) {
+  NodeCount count{.epoch = Epoch{1}, .map_size = 9, .nodes = 2, .voters = 0};
   count.add({.epoch = Epoch{2}, .map_size = 5, .nodes = 2, .voters = 1});
   EXPECT_FALSE(count.lacks_majority());
-  EXPECT_EQ(count, (Count{.epoch = Epoch{2}, .map_size = 5, .nodes = 4, .voters = 3}));
+  EXPECT_EQ(count, (NodeCount{.epoch = Epoch{2}, .map_size = 5, .nodes = 4, .voters = 3}));
 }
 
-TEST(Census, TrustsNoReportUntilEveryMachineHasAskedAfresh) {
+TEST(MajorityCheck, TrustsNoReportUntilEveryMachineHasAskedAfresh) {
   asio::io_context io;
-  const runtime::Digest secret = runtime::random_digest();
-  Census census(io, {}, runtime::Key(std::as_bytes(std::span(secret))));
-  const Count one{.epoch = Epoch{1}, .map_size = 4, .nodes = 1, .voters = 1};
+  const config::Digest secret = config::random_digest();
+  MajorityCheck census(io, {}, config::Key(std::as_bytes(std::span(secret))));
+  const NodeCount one{.epoch = Epoch{1}, .map_size = 4, .nodes = 1, .voters = 1};
   EXPECT_FALSE(census.judge({{9, one}, {9, one}}));
   EXPECT_FALSE(census.judge({{99, one}, {10, one}}));
   EXPECT_FALSE(census.judge({{99, one}, {}}));

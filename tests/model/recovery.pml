@@ -1,5 +1,5 @@
 /* Commit and recovery for one collective, after src/membership/agreement.cpp and
- * src/engine/tally.cpp. Recovery is modelled message by message, over links that keep order and
+ * src/engine/recovery_report.cpp. Recovery is modelled message by message, over links that keep order and
  * whose two ends learn of a change at different times. The commit's four waves are reduced to what
  * they let a node know, and are redone under each new map. A leader may stop waiting for missing
  * nodes at any moment. A collective that anyone has begun goes on by the plan that it began with,

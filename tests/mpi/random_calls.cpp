@@ -54,8 +54,8 @@ class Calls {
     int count = 0;
     std::vector<int> counts;
     std::vector<int> offsets;
-    Bytes mine;
-    Bytes blocks;
+    RawBytes mine;
+    RawBytes blocks;
 
     std::string report(const char* call) const {
       return std::string(call) + " " + digest(mine) + " " + digest(blocks);
@@ -86,7 +86,7 @@ class Calls {
     return made;
   }
 
-  void* unless_in_place(Bytes& buffer, bool allowed) const {
+  void* unless_in_place(RawBytes& buffer, bool allowed) const {
     return in_place_ && allowed ? MPI_IN_PLACE : buffer.data();
   }
 
@@ -144,10 +144,10 @@ class Calls {
   // `call` reduces `count` numbers, and leaves `results` of them here.
   template <class Call>
   std::string reduction(const char* name, int count, int results, Call call) {
-    const Number& number = numbers()[below(shared_, numbers().size())];
+    const NumberType& number = numbers()[below(shared_, numbers().size())];
     const std::size_t op = below(shared_, number.ops.size());
-    Bytes input = number.draw(own_, count + 1);
-    Bytes output = number.draw(own_, count + 1);
+    RawBytes input = number.draw(own_, count + 1);
+    RawBytes output = number.draw(own_, count + 1);
     const bool is_own = below(shared_, 4) == 0;
     call(input, output, number.type, is_own ? wrapped(number.ops[op]) : number.ops[op]);
     // What lies behind the results is the library's to spoil only when the call is in place.
@@ -158,20 +158,21 @@ class Calls {
 
   std::string reduce() {
     const int count = counts_[0];
-    return reduction("reduce", count, count, [&](Bytes& in, Bytes& out, auto type, auto op) {
+    return reduction("reduce", count, count, [&](RawBytes& in, RawBytes& out, auto type, auto op) {
       MPI_Reduce(unless_in_place(in, rank_ == root_), at_root(out), count, type, op, root_, comm_);
     });
   }
 
   std::string allreduce() {
     const int count = counts_[0];
-    return reduction("allreduce", count, count, [&](Bytes& in, Bytes& out, auto type, auto op) {
-      MPI_Allreduce(unless_in_place(in, true), out.data(), count, type, op, comm_);
-    });
+    return reduction("allreduce", count, count,
+                     [&](RawBytes& in, RawBytes& out, auto type, auto op) {
+                       MPI_Allreduce(unless_in_place(in, true), out.data(), count, type, op, comm_);
+                     });
   }
 
   std::string reduce_scatter() {
-    const auto call = [&](Bytes& in, Bytes& out, auto type, auto op) {
+    const auto call = [&](RawBytes& in, RawBytes& out, auto type, auto op) {
       void* blocks = unless_in_place(in, true);
       uneven_ ? MPI_Reduce_scatter(blocks, out.data(), counts_.data(), type, op, comm_)
               : MPI_Reduce_scatter_block(blocks, out.data(), counts_[0], type, op, comm_);
@@ -185,8 +186,8 @@ class Calls {
     return rank_ == root_ ? values.data() : nullptr;
   }
 
-  Random shared_;
-  Random own_;
+  TypeRandom shared_;
+  TypeRandom own_;
   MPI_Comm comm_;
   int rank_ = 0;
   int size_ = 0;
@@ -220,7 +221,7 @@ MPI_Comm duplicate_without_blocking(MPI_Comm parent, int rank) {
 }
 
 // Only its members call, and they are in any order.
-MPI_Comm of_a_group(MPI_Comm parent, int rank, int size, Random& shared) {
+MPI_Comm of_a_group(MPI_Comm parent, int rank, int size, TypeRandom& shared) {
   std::vector<int> members(size);
   std::iota(members.begin(), members.end(), 0);
   std::ranges::shuffle(members, shared);
@@ -237,7 +238,7 @@ MPI_Comm of_a_group(MPI_Comm parent, int rank, int size, Random& shared) {
   return child;
 }
 
-MPI_Comm derive(MPI_Comm parent, Random shared) {
+MPI_Comm derive(MPI_Comm parent, TypeRandom shared) {
   if (parent == MPI_COMM_NULL) return parent;
   int rank = 0;
   int size = 0;
@@ -263,7 +264,7 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  Random shared(std::stoi(argv[1]));
+  TypeRandom shared(std::stoi(argv[1]));
   std::ofstream record(argv[3] + ("/" + std::to_string(rank)));
   std::array<MPI_Comm, 4> comms = {MPI_COMM_WORLD, MPI_COMM_NULL, MPI_COMM_NULL, MPI_COMM_NULL};
   for (int call = 0; call < std::stoi(argv[2]); ++call) {
@@ -271,7 +272,7 @@ int main(int argc, char** argv) {
       const int slot = 1 + call / 10 % 3;
       if (comms[slot] != MPI_COMM_NULL) MPI_Comm_free(&comms[slot]);
       MPI_Comm parent = comms[below(shared, slot)];
-      comms[slot] = derive(parent, Random(shared()));
+      comms[slot] = derive(parent, TypeRandom(shared()));
     }
     MPI_Comm comm = comms[below(shared, comms.size())];
     const unsigned seed = shared();

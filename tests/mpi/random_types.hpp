@@ -9,12 +9,12 @@
 #include <string>
 #include <vector>
 
-using Random = std::mt19937;
-using Bytes = std::vector<char>;
+using TypeRandom = std::mt19937;
+using RawBytes = std::vector<char>;
 
-inline int below(Random& random, std::size_t limit) { return int(random() % limit); }
+inline int below(TypeRandom& random, std::size_t limit) { return int(random() % limit); }
 
-inline std::string digest(const Bytes& bytes) {
+inline std::string digest(const RawBytes& bytes) {
   return std::to_string(std::hash<std::string_view>()({bytes.data(), bytes.size()}));
 }
 
@@ -31,11 +31,11 @@ struct Layout {
   int per_unit = 1;
 
   // With a margin behind, which no call may touch.
-  Bytes noise(Random& random, int count) const {
+  RawBytes noise(TypeRandom& random, int count) const {
     MPI_Aint lower_bound = 0;
     MPI_Aint extent = 0;
     MPI_Type_get_extent(type, &lower_bound, &extent);
-    Bytes bytes(count * extent + 64);
+    RawBytes bytes(count * extent + 64);
     for (char& byte : bytes) byte = char(random());
     return bytes;
   }
@@ -73,24 +73,24 @@ inline const std::vector<std::vector<Layout>>& families() {
 }
 
 // A type to reduce. Its values are so small that every order of combining gives the same result.
-struct Number {
+struct NumberType {
   MPI_Datatype type;
   std::vector<MPI_Op> ops;
-  Bytes (*draw)(Random&, int count);
+  RawBytes (*draw)(TypeRandom&, int count);
   // Of the values alone: padding and the sign of a zero may differ.
-  std::string (*digest)(const Bytes&, int count);
+  std::string (*digest)(const RawBytes&, int count);
 };
 
 template <class First, class Second, int kLowest, int kValues>
-Number number(MPI_Datatype type, std::vector<MPI_Op> ops) {
+NumberType number(MPI_Datatype type, std::vector<MPI_Op> ops) {
   constexpr bool kPair = !std::is_void_v<Second>;
   struct Pair {
     First first;
     std::conditional_t<kPair, Second, char> second;
   };
   constexpr std::size_t kExtent = kPair ? sizeof(Pair) : sizeof(First);
-  const auto draw = [](Random& random, int count) {
-    Bytes bytes(count * kExtent);
+  const auto draw = [](TypeRandom& random, int count) {
+    RawBytes bytes(count * kExtent);
     for (int i = 0; i < count; ++i) {
       Pair pair{};
       pair.first = First(kLowest + below(random, kValues));
@@ -99,7 +99,7 @@ Number number(MPI_Datatype type, std::vector<MPI_Op> ops) {
     }
     return bytes;
   };
-  const auto values = [](const Bytes& bytes, int count) {
+  const auto values = [](const RawBytes& bytes, int count) {
     std::uint64_t hash = 0;
     for (int i = 0; i < count; ++i) {
       Pair pair{};
@@ -112,23 +112,23 @@ Number number(MPI_Datatype type, std::vector<MPI_Op> ops) {
 }
 
 template <class T>
-Number integer(MPI_Datatype type) {
+NumberType integer(MPI_Datatype type) {
   return number<T, void, (std::is_signed_v<T> ? -1 : 0), 3>(
       type, {MPI_SUM, MPI_PROD, MPI_MIN, MPI_MAX, MPI_LAND, MPI_LOR, MPI_BAND, MPI_BOR, MPI_BXOR});
 }
 
 template <class T>
-Number real(MPI_Datatype type) {
+NumberType real(MPI_Datatype type) {
   return number<T, void, -3, 7>(type, {MPI_SUM, MPI_PROD, MPI_MIN, MPI_MAX});
 }
 
 template <class Value, class Index>
-Number located(MPI_Datatype type) {
+NumberType located(MPI_Datatype type) {
   return number<Value, Index, -1, 3>(type, {MPI_MINLOC, MPI_MAXLOC});
 }
 
-inline const std::vector<Number>& numbers() {
-  static const std::vector<Number> all = {
+inline const std::vector<NumberType>& numbers() {
+  static const std::vector<NumberType> all = {
       real<double>(MPI_DOUBLE),
       real<float>(MPI_FLOAT),
       real<long double>(MPI_LONG_DOUBLE),

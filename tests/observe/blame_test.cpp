@@ -32,14 +32,14 @@ void healthy(sim::Process& process) {
 
 struct Scene {
   sim::Setup setup{.first_map = Map({6, 6})};
-  sim::Program program = healthy;
+  sim::RankProgram program = healthy;
   std::function<void(sim::Simulation&)> fault = [](sim::Simulation&) {};
   std::vector<NodeId> mute;
   Duration delay{};
 
-  Survey survey() const {
+  JobStatus survey() const {
     sim::Simulation simulation(setup, program);
-    Survey taken{setup.first_map, setup.ranks_per_node, setup.speed, setup.timeouts.heartbeat};
+    JobStatus taken{setup.first_map, setup.ranks_per_node, setup.speed, setup.timeouts.heartbeat};
     const auto ask = [&](std::vector<Answer>& answers) {
       for (std::size_t node = 0; node < setup.first_map.shape().size(); ++node) {
         answers.push_back({simulation.status(node_id(node))});
@@ -57,7 +57,7 @@ struct Scene {
   }
 };
 
-std::vector<std::string> blamed(const Survey& survey) {
+std::vector<std::string> blamed(const JobStatus& survey) {
   std::vector<std::string> all;
   for (const Culprit& culprit : diagnose(survey).culprits) {
     all.push_back(std::string(name(culprit.kind)) + ' ' +
@@ -68,7 +68,7 @@ std::vector<std::string> blamed(const Survey& survey) {
 }
 
 TEST(Delays, AreWhatWasLostBetweenTheRounds) {
-  Survey survey = Scene().survey();
+  JobStatus survey = Scene().survey();
   survey.earlier[3].status->late = survey.latest[3].status->late = 5s;
   survey.latest[4].status->stolen = 300ms;
   survey.latest[7].status->neighbours.front().sent.backed_up = 800ms;
@@ -95,7 +95,7 @@ TEST(Blame, NamesAPausedNodeAndThenSaysThatItWasLeftOut) {
 }
 
 TEST(Blame, SparesANodeThatDoesNotAnswerWhileItsNeighboursHearIt) {
-  const Survey survey = Scene{.mute = {node_id(14)}}.survey();
+  const JobStatus survey = Scene{.mute = {node_id(14)}}.survey();
   EXPECT_THAT(blamed(survey), IsEmpty());
   EXPECT_THAT(diagnose(survey).unanswered_but_heard, ElementsAre(node_id(14)));
 }
@@ -105,10 +105,11 @@ TEST(Blame, NamesTheLateRankAndNotTheRowThatItMakesLate) {
     model(process, [](Rank rank) { return rank == 29; });
   }};
   scene.setup.ranks_per_node = 2;
-  const Survey survey = scene.survey();
+  const JobStatus survey = scene.survey();
   EXPECT_THAT(blamed(survey), ElementsAre("late_rank 29"));
-  EXPECT_THAT(diagnose(survey).collectives,
-              testing::Contains(testing::Field(&Progress::waiting_for, testing::SizeIs(12))));
+  EXPECT_THAT(
+      diagnose(survey).collectives,
+      testing::Contains(testing::Field(&CollectiveProgress::waiting_for, testing::SizeIs(12))));
 }
 
 TEST(Blame, SparesRanksThatAllCompute) {
@@ -144,13 +145,13 @@ TEST(Blame, NamesALossyLinkOnceAndNotAsDead) {
 }
 
 TEST(Blame, BelievesANodeThatFoundItsLinkSlowWithEmulationOff) {
-  Survey survey = Scene{.setup = {.first_map = Map({6, 6}), .emulated = false}}.survey();
+  JobStatus survey = Scene{.setup = {.first_map = Map({6, 6}), .emulated = false}}.survey();
   survey.latest[3].status.value().neighbours[0].sent.health = LinkHealth::slow;
   EXPECT_THAT(blamed(survey), ElementsAre("slow_link 3>4"));
 }
 
 TEST(Blame, NamesALinkThatTurnedSlowAfterADayAtFullSpeed) {
-  Survey survey = Scene().survey();
+  JobStatus survey = Scene().survey();
   for (auto* answers : {&survey.earlier, &survey.latest}) {
     answers->at(3).status.value().neighbours.at(0).sent = {{125'000'000UL * 86400, 0, 1, 24h}};
   }

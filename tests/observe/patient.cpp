@@ -9,8 +9,8 @@
 #include <fstream>
 #include <thread>
 
+#include "bootstrap/admin.hpp"
 #include "gridcast/gridcast.hpp"
-#include "runtime/admin.hpp"
 
 namespace {
 
@@ -18,13 +18,13 @@ using namespace gridcast;
 using namespace std::chrono_literals;
 
 bool slow_own_link() {
-  const runtime::Settings settings = runtime::read_settings();
+  const config::Settings settings = config::read_settings();
   const Link link{settings.node(),
                   settings.shape.neighbour(settings.node(), Direction::east).value()};
-  const runtime::AdminQuestion question{
-      settings.node(), runtime::Impairment{link, 0, runtime::Impairment::kWhole / 10}};
-  return runtime::ask_nodes(runtime::read_addresses(settings.addresses),
-                            runtime::Key::read(settings.key_file), {&question, 1}, 30s)[0]
+  const bootstrap::AdminQuestion question{
+      settings.node(), config::Impairment{link, 0, config::Impairment::kWhole / 10}};
+  return bootstrap::ask_nodes(config::read_addresses(settings.addresses),
+                              config::Key::read(settings.key_file), {&question, 1}, 30s)[0]
       .status.has_value();
 }
 

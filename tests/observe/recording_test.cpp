@@ -3,15 +3,15 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "observe/event_ring.hpp"
 #include "observe/story.hpp"
-#include "observe/tape.hpp"
 #include "observe/trace.hpp"
 
 namespace gridcast::observe {
 namespace {
 
 using namespace std::chrono_literals;
-using membership::Point;
+using membership::EventKind;
 using testing::ElementsAre;
 using testing::EndsWith;
 using testing::HasSubstr;
@@ -19,33 +19,33 @@ using testing::HasSubstr;
 constexpr Time kBegan{1000s};
 constexpr std::size_t kLength = 8;
 
-Tape tape_of(std::size_t node, Duration clock_ahead = {}) {
-  Tape tape({.shape = {2, 2},
-             .node = node_id(node),
-             .calendar_offset = -clock_ahead,
-             .began = kBegan + clock_ahead},
-            kLength);
-  tape.opened({});
-  return tape;
+EventRing ring_of(std::size_t node, Duration clock_ahead = {}) {
+  EventRing ring({.shape = {2, 2},
+                  .node = node_id(node),
+                  .calendar_offset = -clock_ahead,
+                  .began = kBegan + clock_ahead},
+                 kLength);
+  ring.opened({});
+  return ring;
 }
 
-void make_call(Tape& tape, const engine::Finished& outcome, Time at) {
-  tape.issued(0, {.sequence = outcome.sequence, .collective = Collective::allreduce}, at);
-  tape.observe({Point::started}, at);
-  tape.transmitted(Direction::east, at, at + 1ms, 8);
-  tape.finished(0, outcome, at + 1ms);
+void make_call(EventRing& ring, const engine::Finished& outcome, Time at) {
+  ring.issued(0, {.sequence = outcome.sequence, .collective = Collective::allreduce}, at);
+  ring.observe({EventKind::started}, at);
+  ring.transmitted(Direction::east, at, at + 1ms, 8);
+  ring.finished(0, outcome, at + 1ms);
 }
 
-TEST(Tape, StaysBoundedAndKeepsAFaultThroughAFloodOfOtherCalls) {
-  Tape tape = tape_of(0);
-  tape.observe({Point::link_down, Epoch{1}, 1}, kBegan + 1s);
-  make_call(tape, {.error = Error::membership_changed, .left = engine::RankList({1})}, kBegan + 2s);
+TEST(EventRing, StaysBoundedAndKeepsAFaultThroughAFloodOfOtherCalls) {
+  EventRing ring = ring_of(0);
+  ring.observe({EventKind::link_down, Epoch{1}, 1}, kBegan + 1s);
+  make_call(ring, {.error = Error::membership_changed, .left = engine::RankList({1})}, kBegan + 2s);
   for (Sequence sequence = 1; sequence < 100'000; ++sequence) {
     const Error error = sequence % 2 == 0 ? Error::none : Error::evicted;
-    make_call(tape, {.sequence = sequence, .error = error}, kBegan + 2s + sequence * 5ms);
+    make_call(ring, {.sequence = sequence, .error = error}, kBegan + 2s + sequence * 5ms);
   }
-  const Recording recording = tape.recording(kBegan + 1h);
-  EXPECT_LT(fabric::encode(recording).size(), 2000);
+  const Recording recording = ring.recording(kBegan + 1h);
+  EXPECT_LT(base::encode(recording).size(), 2000);
   EXPECT_THAT(tell_story({&recording, 1}),
               ElementsAre(EndsWith("+1.000 s  lost the link to node 1 at (0,1) [node 0]"),
                           HasSubstr("collective 0 (allreduce) of world failed with "
@@ -56,30 +56,30 @@ TEST(Story, TellsOnceWhatSeveralMachinesSawAndAgainWhenItHappensAgain) {
   std::vector<Recording> recordings;
   for (const std::size_t node : {0, 3}) {
     const Duration ahead = node * 1h;
-    Tape tape = tape_of(node, ahead);
-    tape.observe({Point::link_down, Epoch{1}, 1}, kBegan + ahead + 1s + node * 1ms);
-    if (node == 3) tape.observe({Point::link_down, Epoch{2}, 1}, kBegan + ahead + 9s);
-    tape.observe({Point::leaving}, kBegan + ahead + 10s);
-    tape.observe({Point::link_down, Epoch{2}, 2}, kBegan + ahead + 11s);
-    recordings.push_back(tape.recording(kBegan + ahead + 11s));
+    EventRing ring = ring_of(node, ahead);
+    ring.observe({EventKind::link_down, Epoch{1}, 1}, kBegan + ahead + 1s + node * 1ms);
+    if (node == 3) ring.observe({EventKind::link_down, Epoch{2}, 1}, kBegan + ahead + 9s);
+    ring.observe({EventKind::leaving}, kBegan + ahead + 10s);
+    ring.observe({EventKind::link_down, Epoch{2}, 2}, kBegan + ahead + 11s);
+    recordings.push_back(ring.recording(kBegan + ahead + 11s));
   }
   EXPECT_THAT(tell_story(recordings),
               ElementsAre(EndsWith("[nodes 0, 3, within 3 ms]"), EndsWith("(0,1) [node 3]")));
 }
 
 TEST(Story, SaysWhatWasWrongWithALink) {
-  Tape tape = tape_of(0);
+  EventRing ring = ring_of(0);
   const auto detail = [](LinkHealth health) { return static_cast<std::uint32_t>(health); };
-  tape.observe({Point::link_down, Epoch{1}, 1, 0, detail(LinkHealth::silent)}, kBegan + 1s);
-  tape.observe({Point::link_distrusted, Epoch{2}, 2, 0, detail(LinkHealth::slow)}, kBegan + 2s);
-  EXPECT_THAT(tell_story(std::array{tape.recording(kBegan + 3s)}),
+  ring.observe({EventKind::link_down, Epoch{1}, 1, 0, detail(LinkHealth::silent)}, kBegan + 1s);
+  ring.observe({EventKind::link_distrusted, Epoch{2}, 2, 0, detail(LinkHealth::slow)}, kBegan + 2s);
+  EXPECT_THAT(tell_story(std::array{ring.recording(kBegan + 3s)}),
               ElementsAre(HasSubstr("lost the link to node 1 at (0,1), which fell silent"),
                           HasSubstr("found the link to node 2 at (1,0) slow")));
 }
 
 TEST(Recording, KeepsAFewIncarnationsAndSetsADamagedFileAside) {
   const std::filesystem::path folder = testing::TempDir() + "flights-" + std::to_string(getpid());
-  Recording recording = tape_of(2).recording(kBegan);
+  Recording recording = ring_of(2).recording(kBegan);
   for (int incarnation = 0; incarnation < 9; ++incarnation) {
     recording.began += 1s;
     save(recording, folder / "node-2");
@@ -94,12 +94,12 @@ TEST(Recording, KeepsAFewIncarnationsAndSetsADamagedFileAside) {
 
 TEST(Recording, DropsEarlierIncarnationsOnceItsOwnIncidentsComeRound) {
   const std::filesystem::path folder = testing::TempDir() + "aged-" + std::to_string(getpid());
-  Tape tape = tape_of(2);
-  Recording earlier = tape.recording(kBegan);
+  EventRing ring = ring_of(2);
+  Recording earlier = ring.recording(kBegan);
   earlier.began -= 1s;
   save(earlier, folder);
-  for (int map = 0; map < 2000; ++map) tape.observe({.point = Point::installed}, kBegan);
-  save(tape.recording(kBegan), folder);
+  for (int map = 0; map < 2000; ++map) ring.observe({.kind = EventKind::installed}, kBegan);
+  save(ring.recording(kBegan), folder);
   const Recordings found = load_recordings({&folder, 1});
   ASSERT_EQ(found.readable.size(), 1);
   EXPECT_EQ(found.readable[0].began, kBegan);
@@ -107,11 +107,11 @@ TEST(Recording, DropsEarlierIncarnationsOnceItsOwnIncidentsComeRound) {
 }
 
 TEST(Trace, PutsCallsThatOverlapOnTracksOfTheirOwn) {
-  Tape tape = tape_of(0);
-  tape.issued(0, {.sequence = 0}, kBegan);
-  tape.issued(0, {.sequence = 1}, kBegan + 1ms);
-  tape.finished(0, {.sequence = 0}, kBegan + 2ms);
-  const Recording recording = tape.recording(kBegan + 3ms);
+  EventRing ring = ring_of(0);
+  ring.issued(0, {.sequence = 0}, kBegan);
+  ring.issued(0, {.sequence = 1}, kBegan + 1ms);
+  ring.finished(0, {.sequence = 0}, kBegan + 2ms);
+  const Recording recording = ring.recording(kBegan + 3ms);
   std::stringstream text;
   write_trace({&recording, 1}, text);
   const nlohmann::json trace = nlohmann::json::parse(text);

@@ -1,1 +1,1 @@
-gridcast_tests(plan USES gridcast_plan)
+gridcast_tests(plan USES gridcast_verifier)

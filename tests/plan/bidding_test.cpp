@@ -1,46 +1,46 @@
 // What the planner's choice takes into account, and what it must not.
-#include "plan/bidding.hpp"
+#include "plan/estimates.hpp"
 
 #include "proofs.hpp"
 
 namespace gridcast::plan::proofs {
 namespace {
 
-Site without_routers(Site site) {
-  site.forwarding = Forwarding::port;
-  return site;
+CommTopology without_routers(CommTopology topology) {
+  topology.forwarding = Forwarding::port;
+  return topology;
 }
 
-Candidate chosen(const Site& site, Collective collective, std::size_t bytes) {
-  const Problem problem = problem_on(site, collective, bytes / 8, site.members.front());
-  return Planner(site).explain(problem).candidates.front();
+Candidate chosen(const CommTopology& topology, Collective collective, std::size_t bytes) {
+  const Problem problem = problem_on(topology, collective, bytes / 8, topology.members.front());
+  return Planner(topology).explain(problem).candidates.front();
 }
 
-Site any_site(Random& random) {
+CommTopology any_topology(MapRandom& random) {
   const Shape shape{static_cast<int>(1 + random() % 12), static_cast<int>(2 + random() % 12),
                     random() % 2 == 0};
-  const Site site = whole(damaged(Map(shape), random() % 3, random() % 3, random));
-  return random() % 2 == 0 ? site : without_routers(site);
+  const CommTopology topology = whole(damaged(Map(shape), random() % 3, random() % 3, random));
+  return random() % 2 == 0 ? topology : without_routers(topology);
 }
 
-std::size_t any_elements(Random& random) { return (64 + random() % 64) << random() % 18; }
+std::size_t any_elements(MapRandom& random) { return (64 + random() % 64) << random() % 18; }
 
 // Otherwise an algorithm would be passed over where it is the best. A least cost gets a packet size
 // of its own, which may spend 4% on outlasting late wake-ups.
 TEST(Bids, NeverBeginMuchAboveTheirFinalScore) {
-  Random random(1);
+  MapRandom random(1);
   for (int trial = 0; trial < 300; ++trial) {
-    const Ground ground(any_site(random));
-    if (ground.members().size() < 5) continue;
+    const PlanContext context(any_topology(random));
+    if (context.members().size() < 5) continue;
     for (const Collective collective : kPlanned) {
-      const Problem problem =
-          problem_on(ground.site(), collective, any_elements(random), ground.members().back());
-      for (const Bid& bid : all_bids(ground, problem)) {
-        if (!bid.cost || bid.algorithm->least_cost == nullptr) continue;
-        const Cost least = bid.algorithm->least_cost(ground, problem);
-        EXPECT_LE(predict(least, ground.site(), problem).score(), 1.04 * bid.score())
-            << bid.algorithm->name << ", " << name(collective) << " of " << problem.bytes << " on "
-            << ground.shape().describe() << " with " << ground.members().size();
+      const Problem problem = problem_on(context.topology(), collective, any_elements(random),
+                                         context.members().back());
+      for (const Estimate& estimate : all_estimates(context, problem)) {
+        if (!estimate.cost || estimate.algorithm->least_cost == nullptr) continue;
+        const Cost least = estimate.algorithm->least_cost(context, problem);
+        EXPECT_LE(predict(least, context.topology(), problem).score(), 1.04 * estimate.score())
+            << estimate.algorithm->name << ", " << name(collective) << " of " << problem.bytes
+            << " on " << context.shape().describe() << " with " << context.members().size();
       }
     }
   }
@@ -50,21 +50,24 @@ TEST(Bids, CountWhatTheBusiestPortMustRelay) {
   Map map({8, 8});
   map.set_live(node_id(27), false);
   for (const char* algorithm : {"ring", "snake", "scatter-collect"}) {
-    const Site site = asking_for(without_routers(whole(map)), Collective::broadcast, algorithm);
-    const Problem problem = problem_on(site, Collective::broadcast, 3'200'000, {});
-    const double busiest = static_cast<double>(prove(site, problem).verdict.traffic.busiest_port());
-    const double predicted = Planner(site).explain(problem).candidates.front().prediction.seconds();
-    EXPECT_GT(predicted, busiest / site.speed.bytes_per_second) << algorithm;
+    const CommTopology topology =
+        asking_for(without_routers(whole(map)), Collective::broadcast, algorithm);
+    const Problem problem = problem_on(topology, Collective::broadcast, 3'200'000, {});
+    const double busiest =
+        static_cast<double>(prove(topology, problem).verdict.traffic.busiest_port());
+    const double predicted =
+        Planner(topology).explain(problem).candidates.front().prediction.seconds();
+    EXPECT_GT(predicted, busiest / topology.speed.bytes_per_second) << algorithm;
   }
 }
 
 // A reduction's bits follow from its algorithm and its packet size.
 TEST(Bids, ForAReductionAreTheSameWhateverIsCut) {
-  Random random(2);
+  MapRandom random(2);
   for (int trial = 0; trial < 200; ++trial) {
-    Site cut = any_site(random);
+    CommTopology cut = any_topology(random);
     cut.map = damaged(cut.map, 0, 4, random);
-    Site uncut = cut;
+    CommTopology uncut = cut;
     uncut.map = cut.map.without_cuts();
     for (const Collective collective :
          {Collective::reduce, Collective::allreduce, Collective::reduce_scatter}) {
@@ -81,10 +84,10 @@ TEST(Bids, ForAReductionAreTheSameWhateverIsCut) {
 TEST(Choice, OfTheMainJobsSumIsNeverOneRingOfAllNodes) {
   for (const bool wrap : {true, false}) {
     for (const std::size_t dead : {0, 1, 10, 90, 100, 110}) {
-      Random random(dead);
-      const Site site = whole(damaged(Map({32, 32, wrap}), dead, 0, random));
-      EXPECT_NE(chosen(site, Collective::allreduce, 128'000'000).algorithm, "ring");
-      EXPECT_NE(chosen(without_routers(site), Collective::allreduce, 128'000'000).algorithm,
+      MapRandom random(dead);
+      const CommTopology topology = whole(damaged(Map({32, 32, wrap}), dead, 0, random));
+      EXPECT_NE(chosen(topology, Collective::allreduce, 128'000'000).algorithm, "ring");
+      EXPECT_NE(chosen(without_routers(topology), Collective::allreduce, 128'000'000).algorithm,
                 "ring");
     }
   }
@@ -93,10 +96,10 @@ TEST(Choice, OfTheMainJobsSumIsNeverOneRingOfAllNodes) {
 // Packets are most of the CPU where 1,024 processes share one host.
 TEST(Packets, OfASumOnOneHostAreNearlyAsLargeWithAHoleOrOnAMesh) {
   const auto packet = [](const Map& map) {
-    Site site = whole(map);
-    site.speed.bytes_per_second /= 10;
+    CommTopology topology = whole(map);
+    topology.speed.bytes_per_second /= 10;
     return static_cast<double>(
-        chosen(site, Collective::allreduce, 12'800'000).prediction.packet_bytes);
+        chosen(topology, Collective::allreduce, 12'800'000).prediction.packet_bytes);
   };
   const Map torus({32, 32});
   Map holed = torus;

@@ -5,9 +5,9 @@
 namespace gridcast::plan::proofs {
 namespace {
 
-Verdict prove_sum(const Map& map, std::size_t elements) {
-  const Site site = asking_for(whole(map), Collective::allreduce, "row-column");
-  const Proof proof = prove(site, problem_on(site, Collective::allreduce, elements, {}));
+verifier::Verification prove_sum(const Map& map, std::size_t elements) {
+  const CommTopology topology = asking_for(whole(map), Collective::allreduce, "row-column");
+  const Proof proof = prove(topology, problem_on(topology, Collective::allreduce, elements, {}));
   EXPECT_EQ(proof.first.algorithm, "row-column");
   EXPECT_TRUE(proof.verdict) << proof.verdict.complaint;
   return proof.verdict;
@@ -24,7 +24,7 @@ TEST(RowColumnWithHoles, LoadsThePortsBesideALoneHoleWithOnePieceMoreAndRelaysNo
   constexpr std::size_t kPieceBytes = 8 * kElements / 8;
   for (int hole = 0; hole < 64; ++hole) {
     SCOPED_TRACE(hole);
-    const Traffic traffic = prove_sum(without({8, 8}, {hole}), kElements).traffic;
+    const verifier::Traffic traffic = prove_sum(without({8, 8}, {hole}), kElements).traffic;
     EXPECT_LE(traffic.busiest_port(), (2 * 8 + 1) * kPieceBytes);
     EXPECT_EQ(traffic.relayed_bytes, 0);
   }
@@ -51,7 +51,7 @@ TEST(RowColumnWithHoles, KeepsItsOrderAndNeverRelaysARingRoundOneCut) {
       SCOPED_TRACE(uncut.shape().describe(node) + ", " + std::string(name(direction)));
       Map map = uncut;
       map.cut(node, direction);
-      const Verdict verdict = prove_sum(map, kElements);
+      const verifier::Verification verdict = prove_sum(map, kElements);
       EXPECT_EQ(verdict.combining_order, order);
       EXPECT_LT(verdict.traffic.busiest_port(), 1.3 * 2 * 8 * kElements);
     }
@@ -67,25 +67,25 @@ struct Loads {
   double machine = 0;  // Into the busiest.
 };
 
-Site on_machines(const Map& map, Forwarding forwarding) {
-  Site site = whole(map);
-  site.forwarding = forwarding;
-  site.placement = Placement::row_on_each_machine(map.shape());
-  return site;
+CommTopology on_machines(const Map& map, Forwarding forwarding) {
+  CommTopology topology = whole(map);
+  topology.forwarding = forwarding;
+  topology.placement = Placement::row_on_each_machine(map.shape());
+  return topology;
 }
 
 // Of what the planner chooses by itself, as the verifier counts them.
-Loads loads_of(const Site& site, Collective collective, NodeId root = {},
+Loads loads_of(const CommTopology& topology, Collective collective, NodeId root = {},
                std::size_t elements = kLong) {
-  const Problem problem = problem_on(site, collective, elements, root);
-  const Verdict verdict = prove(site, problem).verdict;
+  const Problem problem = problem_on(topology, collective, elements, root);
+  const verifier::Verification verdict = prove(topology, problem).verdict;
   EXPECT_TRUE(verdict) << verdict.complaint;
-  std::vector<double> taken_in(site.placement.machines());
-  for (const NodeId node : site.members) {
+  std::vector<double> taken_in(topology.placement.machines());
+  for (const NodeId node : topology.members) {
     for (const Direction way : kDirections) {
-      const std::optional<NodeId> next = site.map.across(node, way);
-      if (!next || !site.placement.separates(node, *next)) continue;
-      taken_in[site.placement.machine(*next)] +=
+      const std::optional<NodeId> next = topology.map.across(node, way);
+      if (!next || !topology.placement.separates(node, *next)) continue;
+      taken_in[topology.placement.machine(*next)] +=
           static_cast<double>(verdict.traffic.nodes[index(node)].links[index(way)].bytes);
     }
   }
@@ -95,12 +95,12 @@ Loads loads_of(const Site& site, Collective collective, NodeId root = {},
 }
 
 // `vectors` is what a broadcast or a reduce may bring into one machine.
-void expect_light(const Site& site, double vectors, NodeId root = {}) {
+void expect_light(const CommTopology& topology, double vectors, NodeId root = {}) {
   constexpr double kMostOnPort = 1.13;
   for (const Collective collective : {Collective::broadcast, Collective::allreduce}) {
     SCOPED_TRACE(name(collective));
     const double trips = collective == Collective::allreduce ? 2 : 1;
-    const Loads loads = loads_of(site, collective, root);
+    const Loads loads = loads_of(topology, collective, root);
     EXPECT_LE(loads.machine, vectors + trips - 1 + 0.15);
     EXPECT_LE(loads.port, kMostOnPort * trips);
   }
@@ -126,8 +126,8 @@ TEST(BetweenMachines, ARingClosesOverItsOwnRowPastACut) {
 
 TEST(BetweenMachines, OnlySumsAndNotTotalsGoTheLongWayRoundTwoRowsThatAreCutApart) {
   static constexpr std::size_t kMainJob = 16'000'000;
-  const auto order_on = [](const Site& site) {
-    return prove(site, problem_on(site, Collective::allreduce, kMainJob, {}))
+  const auto order_on = [](const CommTopology& topology) {
+    return prove(topology, problem_on(topology, Collective::allreduce, kMainJob, {}))
         .verdict.combining_order;
   };
   for (const int row : {0, 5, kGrid.rows - 1}) {
@@ -135,9 +135,9 @@ TEST(BetweenMachines, OnlySumsAndNotTotalsGoTheLongWayRoundTwoRowsThatAreCutApar
     Map map(kGrid);
     for (int column = 0; column < kGrid.columns; ++column)
       map.cut(kGrid.node(row, column), Direction::south);
-    const Site site = on_machines(map, Forwarding::router);
-    EXPECT_LT(loads_of(site, Collective::allreduce, {}, kMainJob).machine, 3.15);
-    EXPECT_EQ(order_on(site), order_on(on_machines(Map(kGrid), Forwarding::router)));
+    const CommTopology topology = on_machines(map, Forwarding::router);
+    EXPECT_LT(loads_of(topology, Collective::allreduce, {}, kMainJob).machine, 3.15);
+    EXPECT_EQ(order_on(topology), order_on(on_machines(Map(kGrid), Forwarding::router)));
   }
 }
 
@@ -161,15 +161,15 @@ TEST(BetweenMachines, AMeshOrAGridWithoutRoutersIsAsLightAsATorus) {
 
 TEST(BetweenMachines, RowsLieAlongWhicheverAxisStaysInsideMachines) {
   expect_light(on_machines(without({48, 32}, {700}), Forwarding::router), 1);
-  Site by_columns = whole(without({32, 12}, {100}));
+  CommTopology by_columns = whole(without({32, 12}, {100}));
   std::vector<std::uint16_t> machines(by_columns.map.shape().size());
   for (std::size_t node = 0; node < machines.size(); ++node) machines[node] = node % 12;
   by_columns.placement = Placement(machines);
   expect_light(by_columns, 1);
 }
 
-Prediction predicted(const Site& site, Collective collective, std::size_t bytes) {
-  return Planner(site).predict(problem_on(site, collective, bytes / 8, {}));
+Prediction predicted(const CommTopology& topology, Collective collective, std::size_t bytes) {
+  return Planner(topology).predict(problem_on(topology, collective, bytes / 8, {}));
 }
 
 // Row 16's links all carry a few combs backwards. Closing its ring over them pushed each of those
@@ -178,19 +178,19 @@ TEST(BetweenMachines, ARingDoesNotPushAWholeRowOfLighterFlowsOutOfItsMachine) {
   Map map = without({32, 32}, {389, 390, 419, 431, 567, 783, 789, 803, 931, 943});
   for (const int node : {537, 975}) map.cut(node_id(node), Direction::east);
   for (const int node : {14, 774}) map.cut(node_id(node), Direction::south);
-  const Site site = on_machines(map, Forwarding::router);
-  EXPECT_LT(predicted(site, Collective::allreduce, 128'000'000).seconds(), 2 * 2.05);
+  const CommTopology topology = on_machines(map, Forwarding::router);
+  EXPECT_LT(predicted(topology, Collective::allreduce, 128'000'000).seconds(), 2 * 2.05);
 }
 
 TEST(Combs, TakeOneShareMoreOnAPortRatherThanWindThroughHalfOfTheRows) {
   for (const int hole : {41, 45, 51}) {
-    const Site site = on_machines(without({32, 32}, {hole}), Forwarding::port);
-    EXPECT_LT(predicted(site, Collective::broadcast, 256'000'000).depth, 100) << hole;
+    const CommTopology topology = on_machines(without({32, 32}, {hole}), Forwarding::port);
+    EXPECT_LT(predicted(topology, Collective::broadcast, 256'000'000).depth, 100) << hole;
   }
 }
 
 TEST(Combs, AreRightOnAnyMapAndAddInOneOrderWhicheverLinksAreCut) {
-  Random random(5);
+  MapRandom random(5);
   for (int trial = 0; trial < 300; ++trial) {
     const Shape shape{1 + static_cast<int>(random() % 9),
                       2 + static_cast<int>(random() % (trial % 10 == 0 ? 70 : 12)), trial % 3 != 0};
@@ -206,8 +206,9 @@ TEST(Combs, AreRightOnAnyMapAndAddInOneOrderWhicheverLinksAreCut) {
       const auto order_on = [&](const Map& map) {
         const std::string_view algorithm =
             combines(collective) ? "row-column" : "scatter-collect-overlapped";
-        const Site site = asking_for(on_machines(map, forwarding), collective, algorithm);
-        const Proof proof = prove(site, problem_on(site, collective, elements, root));
+        const CommTopology topology =
+            asking_for(on_machines(map, forwarding), collective, algorithm);
+        const Proof proof = prove(topology, problem_on(topology, collective, elements, root));
         EXPECT_EQ(proof.first.algorithm, algorithm);
         EXPECT_TRUE(proof.verdict) << proof.verdict.complaint;
         return proof.verdict.combining_order;

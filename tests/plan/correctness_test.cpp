@@ -6,24 +6,24 @@ namespace {
 // Shorter than the grid, odd, and long enough for several rounds.
 constexpr std::array<std::size_t, 4> kElements = {1, 13, 4099, 300'007};
 
-void expect_every_collective_right(const Site& site, Random& random) {
+void expect_every_collective_right(const CommTopology& topology, MapRandom& random) {
   for (const Collective collective : kPlanned) {
     for (const std::size_t elements : kElements) {
-      const NodeId root = site.members[random() % site.members.size()];
-      Random* skew = random() % 2 == 0 ? &random : nullptr;
-      expect_all_right(site, problem_on(site, collective, elements, root, skew));
+      const NodeId root = topology.members[random() % topology.members.size()];
+      MapRandom* skew = random() % 2 == 0 ? &random : nullptr;
+      expect_all_right(topology, problem_on(topology, collective, elements, root, skew));
     }
   }
 }
 
-Shape small_shape(Random& random) {
+Shape small_shape(MapRandom& random) {
   const int rows = 1 + static_cast<int>(random() % 7);
   const int columns = 1 + static_cast<int>(random() % 7);
   return {rows, columns, random() % 2 == 0};
 }
 
 TEST(Plans, AreRightOnEveryHealthyShape) {
-  Random random(1);
+  MapRandom random(1);
   for (const bool wrap : {true, false}) {
     for (const int rows : {1, 2, 3, 4, 7}) {
       for (const int columns : {1, 2, 3, 4, 7}) {
@@ -35,32 +35,33 @@ TEST(Plans, AreRightOnEveryHealthyShape) {
 
 TEST(Plans, AreRightFromEveryRoot) {
   for (const bool wrap : {true, false}) {
-    const Site site = whole(Shape{4, 5, wrap});
-    for (const NodeId root : site.members) {
+    const CommTopology topology = whole(Shape{4, 5, wrap});
+    for (const NodeId root : topology.members) {
       for (const Collective collective :
            {Collective::broadcast, Collective::reduce, Collective::scatter, Collective::gather}) {
-        expect_all_right(site, problem_on(site, collective, 50'001, root));
+        expect_all_right(topology, problem_on(topology, collective, 50'001, root));
       }
     }
   }
 }
 
 TEST(Plans, AreRightOnLongThinTori) {
-  Random random(2);
+  MapRandom random(2);
   expect_every_collective_right(whole(Shape{40, 3}), random);
   expect_every_collective_right(whole(Shape{3, 40}), random);
 }
 
 TEST(Plans, AreRightOnATorusWideEnoughForBandsAndTwoWayColumns) {
-  const Site site = whole(Shape{49, 66});
+  const CommTopology topology = whole(Shape{49, 66});
   for (const Collective collective : {Collective::broadcast, Collective::allreduce}) {
-    const Verdict verdict = prove(site, problem_on(site, collective, 500'001, node_id(99))).verdict;
+    const verifier::Verification verdict =
+        prove(topology, problem_on(topology, collective, 500'001, node_id(99))).verdict;
     EXPECT_TRUE(verdict) << verdict.complaint;
   }
 }
 
 TEST(Plans, AreRightOnDamagedMaps) {
-  Random random(3);
+  MapRandom random(3);
   for (int trial = 0; trial < 60; ++trial) {
     const Map map(small_shape(random));
     const std::size_t deaths = trial % 3 == 0 ? 0 : random() % 8;
@@ -69,46 +70,48 @@ TEST(Plans, AreRightOnDamagedMaps) {
 }
 
 TEST(Plans, AreRightForScatteredMembers) {
-  Random random(4);
+  MapRandom random(4);
   for (int trial = 0; trial < 60; ++trial) {
-    Site site = whole(damaged(Map(small_shape(random)), random() % 3, random() % 6, random));
-    std::ranges::shuffle(site.members, random);
-    site.members.resize(1 + random() % site.members.size());
-    std::ranges::sort(site.members);
-    expect_every_collective_right(site, random);
+    CommTopology topology =
+        whole(damaged(Map(small_shape(random)), random() % 3, random() % 6, random));
+    std::ranges::shuffle(topology.members, random);
+    topology.members.resize(1 + random() % topology.members.size());
+    std::ranges::sort(topology.members);
+    expect_every_collective_right(topology, random);
   }
 }
 
 TEST(Plans, AreRightForRectanglesOfMembers) {
-  Random random(5);
+  MapRandom random(5);
   for (int trial = 0; trial < 40; ++trial) {
-    Site site = whole(damaged(Map(small_shape(random)), 0, trial % 3, random));
-    const Shape& shape = site.map.shape();
+    CommTopology topology = whole(damaged(Map(small_shape(random)), 0, trial % 3, random));
+    const Shape& shape = topology.map.shape();
     const std::array corner = {random() % shape.rows, random() % shape.columns};
     const std::array extent = {random() % shape.rows, random() % shape.columns};
-    std::erase_if(site.members, [&](NodeId node) {
+    std::erase_if(topology.members, [&](NodeId node) {
       return (shape.row(node) + corner[0]) % shape.rows > extent[0] ||
              (shape.column(node) + corner[1]) % shape.columns > extent[1];
     });
-    expect_every_collective_right(site, random);
+    expect_every_collective_right(topology, random);
   }
 }
 
 TEST(Plans, AreRightWithEmulationOff) {
-  Random random(6);
+  MapRandom random(6);
   for (int trial = 0; trial < 20; ++trial) {
-    Site site = whole(damaged(Map(small_shape(random)), trial % 2, trial % 3, random));
-    site.forwarding = Forwarding::port;
-    expect_every_collective_right(site, random);
+    CommTopology topology = whole(damaged(Map(small_shape(random)), trial % 2, trial % 3, random));
+    topology.forwarding = Forwarding::port;
+    expect_every_collective_right(topology, random);
   }
 }
 
 TEST(Plans, AreRightBeyondFourGibibytes) {
-  Random random(7);
+  MapRandom random(7);
   for (const bool wrap : {true, false}) {
-    const Site site = whole(Shape{3, 3, wrap});
+    const CommTopology topology = whole(Shape{3, 3, wrap});
     for (const Collective collective : kPlanned) {
-      expect_all_right(site, problem_on(site, collective, (1ULL << 29U) + 3, node_id(4), &random));
+      expect_all_right(topology,
+                       problem_on(topology, collective, (1ULL << 29U) + 3, node_id(4), &random));
     }
   }
 }

@@ -7,27 +7,28 @@ constexpr std::array kSnaking = {Collective::broadcast, Collective::reduce, Coll
 constexpr std::size_t kElements = 1 << 20;
 
 struct Figures {
-  Verdict verdict;
+  verifier::Verification verdict;
   double load = 0;           // On the busiest port, as a ratio to the bound.
   std::uint32_t stages = 0;  // Of one trip.
 };
 
-Figures prove_long(const Site& site, Collective collective, NodeId root, Random* skew = nullptr) {
-  const Problem problem = problem_on(site, collective, kElements, root, skew);
-  const Proof proof = prove(asking_for(site, collective, "snake"), problem);
+Figures prove_long(const CommTopology& topology, Collective collective, NodeId root,
+                   MapRandom* skew = nullptr) {
+  const Problem problem = problem_on(topology, collective, kElements, root, skew);
+  const Proof proof = prove(asking_for(topology, collective, "snake"), problem);
   EXPECT_EQ(proof.first.algorithm, "snake");
   EXPECT_TRUE(proof.verdict) << proof.verdict.complaint;
-  const Traffic& traffic = proof.verdict.traffic;
+  const verifier::Traffic& traffic = proof.verdict.traffic;
   const std::size_t trips = collective == Collective::allreduce ? 2 : 1;
   Figures figures{proof.verdict, 1.0 * traffic.busiest_port() / (trips * problem.bytes)};
-  for (const Traffic::Flow& flow : traffic.flows)
+  for (const verifier::Traffic::Flow& flow : traffic.flows)
     figures.stages = std::max(figures.stages, flow.stage);
   figures.stages /= trips;
   return figures;
 }
 
-NodeId any_member(const Site& site, Random& random) {
-  return site.members[random() % site.members.size()];
+NodeId any_member(const CommTopology& topology, MapRandom& random) {
+  return topology.members[random() % topology.members.size()];
 }
 
 Map without(Shape shape, bool (*is_dead)(int row, int column)) {
@@ -38,12 +39,12 @@ Map without(Shape shape, bool (*is_dead)(int row, int column)) {
   return map;
 }
 
-void expect_shallow_at_full_rate(const Map& map, std::uint32_t most_stages, Random& random,
+void expect_shallow_at_full_rate(const Map& map, std::uint32_t most_stages, MapRandom& random,
                                  std::uint32_t more_for_reduce = 0) {
-  const Site site = whole(map);
+  const CommTopology topology = whole(map);
   for (const Collective collective : kSnaking) {
     SCOPED_TRACE(name(collective));
-    const Figures figures = prove_long(site, collective, any_member(site, random));
+    const Figures figures = prove_long(topology, collective, any_member(topology, random));
     EXPECT_LT(figures.load, 1.07);
     EXPECT_LE(figures.stages,
               most_stages + (collective == Collective::reduce ? more_for_reduce : 0));
@@ -51,7 +52,7 @@ void expect_shallow_at_full_rate(const Map& map, std::uint32_t most_stages, Rand
 }
 
 TEST(Overlapped, BroadcastsOnATorusThatHasLostWholeRows) {
-  Random random(7);
+  MapRandom random(7);
   for (int trial = 0; trial < 60; ++trial) {
     SCOPED_TRACE(trial);
     const Shape shape{3 + static_cast<int>(random() % 8), 3 + static_cast<int>(random() % 10),
@@ -61,11 +62,12 @@ TEST(Overlapped, BroadcastsOnATorusThatHasLostWholeRows) {
     Map map(shape);
     for (const NodeId node : map.live_nodes())
       map.set_live(node, (shape.row(node) - first_lost + shape.rows) % shape.rows >= lost);
-    const Site site = asking_for(whole(map), Collective::broadcast, "scatter-collect-overlapped");
+    const CommTopology topology =
+        asking_for(whole(map), Collective::broadcast, "scatter-collect-overlapped");
     const std::size_t elements = trial % 2 == 0 ? kElements : 1 + random() % 100;
     const Problem problem =
-        problem_on(site, Collective::broadcast, elements, any_member(site, random));
-    const Proof proof = prove(site, problem);
+        problem_on(topology, Collective::broadcast, elements, any_member(topology, random));
+    const Proof proof = prove(topology, problem);
     EXPECT_EQ(proof.first.algorithm, "scatter-collect-overlapped");
     EXPECT_TRUE(proof.verdict) << proof.verdict.complaint;
     EXPECT_EQ(proof.verdict.traffic.relayed_bytes, 0);
@@ -73,14 +75,15 @@ TEST(Overlapped, BroadcastsOnATorusThatHasLostWholeRows) {
 }
 
 TEST(Snake, LoadsNoPortWithMoreThanOneShareExtraHoweverManyNodesAreDead) {
-  Random random(1);
+  MapRandom random(1);
   for (int trial = 0; trial < 150; ++trial) {
     SCOPED_TRACE(trial);
     const Shape shape{1 + static_cast<int>(random() % 14), 2 + static_cast<int>(random() % 13),
                       trial % 2 == 0};
-    const Site site = whole(damaged(Map(shape), random() % (shape.size() / 3 + 1), 0, random));
+    const CommTopology topology =
+        whole(damaged(Map(shape), random() % (shape.size() / 3 + 1), 0, random));
     for (const Collective collective : kSnaking) {
-      const Figures figures = prove_long(site, collective, any_member(site, random));
+      const Figures figures = prove_long(topology, collective, any_member(topology, random));
       EXPECT_LT(figures.load, 1.13);
       EXPECT_EQ(figures.verdict.traffic.relayed_bytes, 0);
     }
@@ -88,30 +91,31 @@ TEST(Snake, LoadsNoPortWithMoreThanOneShareExtraHoweverManyNodesAreDead) {
 }
 
 TEST(Snake, CombinesInTheSameOrderHoweverManyLinksAreCut) {
-  Random random(2);
+  MapRandom random(2);
   for (int trial = 0; trial < 100; ++trial) {
     SCOPED_TRACE(trial);
     const Shape shape{2 + static_cast<int>(random() % 9), 2 + static_cast<int>(random() % 9),
                       trial % 2 == 0};
     const Map uncut = damaged(Map(shape), random() % (shape.size() / 4), 0, random);
-    const Site site = whole(damaged(uncut, 0, random() % shape.size(), random));
-    const NodeId root = any_member(site, random);
+    const CommTopology topology = whole(damaged(uncut, 0, random() % shape.size(), random));
+    const NodeId root = any_member(topology, random);
     for (const Collective collective : {Collective::reduce, Collective::allreduce}) {
-      EXPECT_EQ(prove_long(site, collective, root).verdict.combining_order,
+      EXPECT_EQ(prove_long(topology, collective, root).verdict.combining_order,
                 prove_long(whole(uncut), collective, root).verdict.combining_order);
     }
-    EXPECT_LT(prove_long(site, Collective::broadcast, root).load, 1.13);
+    EXPECT_LT(prove_long(topology, Collective::broadcast, root).load, 1.13);
   }
 }
 
 TEST(Snake, GathersAndDealsUnevenBlocksWithoutPassingAPortMoreThanTwice) {
-  Random random(6);
+  MapRandom random(6);
   for (int trial = 0; trial < 40; ++trial) {
     SCOPED_TRACE(trial);
     const std::size_t cuts = trial % 4 < 2 ? 0 : 40;
-    const Site site = whole(damaged(Map({9, 10, trial % 2 == 0}), 1 + random() % 12, cuts, random));
+    const CommTopology topology =
+        whole(damaged(Map({9, 10, trial % 2 == 0}), 1 + random() % 12, cuts, random));
     for (const Collective collective : {Collective::allgather, Collective::reduce_scatter}) {
-      const Figures figures = prove_long(site, collective, {}, &random);
+      const Figures figures = prove_long(topology, collective, {}, &random);
       EXPECT_TRUE(cuts > 0 || figures.load < 2.1) << figures.load;
     }
   }
@@ -135,7 +139,7 @@ TEST(Snake, NeverRelaysTheWholeVectorRoundOneCut) {
 }
 
 TEST(Snake, IsShallowOnTheMainJobsGridWithScatteredDamage) {
-  Random random(3);
+  MapRandom random(3);
   expect_shallow_at_full_rate(damaged(Map({32, 32}), 10, 10, random), 110, random);
   expect_shallow_at_full_rate(damaged(Map({32, 32, false}), 10, 0, random), 150, random);
   expect_shallow_at_full_rate(damaged(Map({32, 32}), 102, 0, random), 250, random);
@@ -144,13 +148,13 @@ TEST(Snake, IsShallowOnTheMainJobsGridWithScatteredDamage) {
 // A hundred rows to cross, and 32 shares to draw apart five at a time.
 // A reduce is faster there on stacked rings than on the shallower single one.
 TEST(Snake, IsShallowOnNarrowMeshes) {
-  Random random(4);
+  MapRandom random(4);
   expect_shallow_at_full_rate(Map({5, 100, false}), 160, random, 45);
   expect_shallow_at_full_rate(Map({100, 5, false}), 160, random, 45);
 }
 
 TEST(Snake, IsShallowOnHostileMaps) {
-  Random random(5);
+  MapRandom random(5);
   const Shape torus{24, 24};
   const Shape mesh{24, 24, false};
   const std::vector<std::pair<std::string, Map>> maps = {
@@ -174,29 +178,29 @@ TEST(Snake, SpreadsItsRelaysWhereLinksCannotBeBorrowed) {
   Map map({12, 12});
   map.set_live(node_id(65), false);
   map.cut(node_id(20), Direction::east);
-  Site site = whole(map);
-  site.forwarding = Forwarding::port;
+  CommTopology topology = whole(map);
+  topology.forwarding = Forwarding::port;
   for (const Collective collective : kSnaking) {
-    EXPECT_LT(prove_long(site, collective, node_id(0)).load, 1.6);
+    EXPECT_LT(prove_long(topology, collective, node_id(0)).load, 1.6);
   }
 }
 
 TEST(Snake, RelaysThroughANodeThatIsNoMemberAtNoCost) {
-  Site site = whole(Shape{12, 12});
-  std::erase(site.members, node_id(65));
+  CommTopology topology = whole(Shape{12, 12});
+  std::erase(topology.members, node_id(65));
   for (const Collective collective : kSnaking) {
-    EXPECT_LT(prove_long(site, collective, node_id(0)).load, 1.07);
+    EXPECT_LT(prove_long(topology, collective, node_id(0)).load, 1.07);
   }
 }
 
 TEST(Choice, OfTheMainJobOnceANodeIsDeadIsTheSnakeForAllButTheAllreduce) {
   Map map({32, 32});
   map.set_live(node_id(530), false);
-  Site site = whole(map);
-  site.speed.bytes_per_second /= 10;
-  Planner planner(site);
+  CommTopology topology = whole(map);
+  topology.speed.bytes_per_second /= 10;
+  Planner planner(topology);
   for (const Collective collective : kSnaking) {
-    const Problem problem = problem_on(site, collective, 1'600'000, node_id(0));
+    const Problem problem = problem_on(topology, collective, 1'600'000, node_id(0));
     EXPECT_EQ(planner.explain(problem).candidates.front().algorithm,
               collective == Collective::allreduce ? "row-column" : "snake");
   }
@@ -205,9 +209,9 @@ TEST(Choice, OfTheMainJobOnceANodeIsDeadIsTheSnakeForAllButTheAllreduce) {
 TEST(Choice, OfALongSumOnAMeshHasDetoursToSpare) {
   Map map({16, 16, false});
   map.cut(node_id(100), Direction::east);
-  const Site site = whole(map);
-  const Problem problem = problem_on(site, Collective::allreduce, kElements, node_id(0));
-  EXPECT_LT(prove(site, problem).verdict.traffic.busiest_port(), 2.2 * problem.bytes);
+  const CommTopology topology = whole(map);
+  const Problem problem = problem_on(topology, Collective::allreduce, kElements, node_id(0));
+  EXPECT_LT(prove(topology, problem).verdict.traffic.busiest_port(), 2.2 * problem.bytes);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // The shallow trees for whole grids: right from every root, and with links enough for every flow.
-#include "plan/bidding.hpp"
-#include "plan/chains/layout.hpp"
+#include "plan/estimates.hpp"
+#include "plan/patterns/chains/layout.hpp"
 #include "proofs.hpp"
 
 namespace gridcast::plan::proofs {
@@ -11,10 +11,10 @@ constexpr std::array kOddMeshes = {Shape{31, 33, false}, Shape{33, 31, false},
                                    Shape{15, 67, false}};
 constexpr std::size_t kElements = 1'600'000;
 
-Site slow_links(const Map& map) {
-  Site site = whole(map);
-  site.speed.bytes_per_second = 12.5e6;
-  return site;
+CommTopology slow_links(const Map& map) {
+  CommTopology topology = whole(map);
+  topology.speed.bytes_per_second = 12.5e6;
+  return topology;
 }
 
 // The smallest grids have too few links, and relay.
@@ -22,9 +22,9 @@ TEST(ForkedChains, AreRightFromEveryRoot) {
   for (const Shape shape : {Shape{4, 4, false}, Shape{5, 4, false}, Shape{7, 9, false},
                             Shape{13, 12, false}, Shape{5, 7, true}}) {
     for (const Collective collective : kRooted) {
-      const Site site = asking_for(whole(shape), collective, "forked-chains");
-      for (const NodeId root : site.members) {
-        const Proof proof = prove(site, problem_on(site, collective, 1001, root));
+      const CommTopology topology = asking_for(whole(shape), collective, "forked-chains");
+      for (const NodeId root : topology.members) {
+        const Proof proof = prove(topology, problem_on(topology, collective, 1001, root));
         ASSERT_EQ(proof.first.algorithm, "forked-chains");
         ASSERT_TRUE(proof.verdict) << shape.describe(root) << ": " << proof.verdict.complaint;
       }
@@ -35,8 +35,9 @@ TEST(ForkedChains, AreRightFromEveryRoot) {
 TEST(ForkedChains, LoadNoPortWithMoreThanTheVector) {
   for (const Shape shape : {kOddMeshes[2], Shape{32, 32}, Shape{51, 20, false}}) {
     for (const Collective collective : kRooted) {
-      const Site site = asking_for(whole(shape), collective, "forked-chains");
-      const Verdict verdict = prove(site, problem_on(site, collective, 40'000, {})).verdict;
+      const CommTopology topology = asking_for(whole(shape), collective, "forked-chains");
+      const verifier::Verification verdict =
+          prove(topology, problem_on(topology, collective, 40'000, {})).verdict;
       EXPECT_TRUE(verdict) << verdict.complaint;
       EXPECT_LT(verdict.traffic.busiest_port(), 1.01 * 8 * 40'000) << shape.describe();
     }
@@ -46,12 +47,13 @@ TEST(ForkedChains, LoadNoPortWithMoreThanTheVector) {
 // One relayed flow would hand the call to a rival that is three times as deep.
 TEST(ForkedChains, AreChosenOnOddMeshesAndRelayNothingFromAnyRoot) {
   for (const Shape shape : kOddMeshes) {
-    const Ground ground(slow_links(Map(shape)));
+    const PlanContext context(slow_links(Map(shape)));
     for (const Collective collective : kRooted) {
-      for (const NodeId root : ground.members()) {
-        const Bid bid = winning_bid(ground, problem_on(ground.site(), collective, kElements, root));
-        ASSERT_EQ(bid.algorithm->name, "forked-chains") << shape.describe(root);
-        ASSERT_EQ(bid.routing.value().relayed_flows(), 0) << shape.describe(root);
+      for (const NodeId root : context.members()) {
+        const Estimate estimate =
+            winning_estimate(context, problem_on(context.topology(), collective, kElements, root));
+        ASSERT_EQ(estimate.algorithm->name, "forked-chains") << shape.describe(root);
+        ASSERT_EQ(estimate.routing.value().relayed_flows(), 0) << shape.describe(root);
       }
     }
   }
@@ -59,11 +61,11 @@ TEST(ForkedChains, AreChosenOnOddMeshesAndRelayNothingFromAnyRoot) {
 
 // At full size each row is a machine, which could take in only a fifth of what the combs send it.
 TEST(ForkedChains, LeaveTheMainJobsBroadcastToLighterRivals) {
-  const auto chosen = [](const Site& site, std::size_t elements) {
-    const Problem problem = problem_on(site, Collective::broadcast, elements, {});
-    return winning_bid(Ground(site), problem).algorithm->name;
+  const auto chosen = [](const CommTopology& topology, std::size_t elements) {
+    const Problem problem = problem_on(topology, Collective::broadcast, elements, {});
+    return winning_estimate(PlanContext(topology), problem).algorithm->name;
   };
-  Site mesh = whole(Shape{32, 32, false});
+  CommTopology mesh = whole(Shape{32, 32, false});
   mesh.placement = Placement::row_on_each_machine(mesh.map.shape());
   EXPECT_NE(chosen(mesh, 32'000'000), "forked-chains");
   EXPECT_EQ(chosen(whole(Shape{32, 32}), 32'000'000), "scatter-collect-overlapped");
@@ -72,7 +74,7 @@ TEST(ForkedChains, LeaveTheMainJobsBroadcastToLighterRivals) {
 
 TEST(ForkedChains, AreNoDeeperThanTheCostModelHears) {
   for (const Shape shape : {kOddMeshes[0], kOddMeshes[2], Shape{32, 32}, Shape{64, 64}}) {
-    const chains::Layout layout(Ground(whole(shape)), node_id(5));
+    const chains::ChainLayout layout(PlanContext(whole(shape)), node_id(5));
     for (std::size_t tree = 0; tree < 2; ++tree) {
       std::vector<NodeId> parents(shape.size());
       for (const Edges& edges :
@@ -97,9 +99,10 @@ TEST(ForkedChains, StepAroundAnyOneCutOfATorus) {
   for (std::size_t link = 0; link < 2 * shape.size(); ++link) {
     Map map(shape);
     map.cut(node_id(link / 2), link % 2 == 0 ? Direction::east : Direction::south);
-    const Ground ground(asking_for(whole(map), Collective::reduce, "forked-chains"));
-    const Bid bid = winning_bid(ground, problem_on(ground.site(), Collective::reduce, 1000, {}));
-    EXPECT_EQ(bid.routing.value().relayed_flows(), 0) << link;
+    const PlanContext context(asking_for(whole(map), Collective::reduce, "forked-chains"));
+    const Estimate estimate =
+        winning_estimate(context, problem_on(context.topology(), Collective::reduce, 1000, {}));
+    EXPECT_EQ(estimate.routing.value().relayed_flows(), 0) << link;
   }
 }
 

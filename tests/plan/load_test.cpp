@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "plan/wiring.hpp"
+#include "plan/adjacency_table.hpp"
 #include "proofs.hpp"
 
 namespace gridcast::plan::proofs {
@@ -11,18 +11,18 @@ namespace {
 
 using Kind = Resource::Kind;
 
-double counted(const Site& site, const Traffic& traffic, Resource resource) {
+double counted(const CommTopology& topology, const verifier::Traffic& traffic, Resource resource) {
   const auto [kind, number] = resource;
   if (kind == Kind::port_out) return static_cast<double>(traffic.nodes[number].sent);
   if (kind == Kind::port_in) return static_cast<double>(traffic.nodes[number].received);
   if (kind == Kind::link)
     return static_cast<double>(traffic.nodes[index(tail_of(number))].links[number % 4].bytes);
   std::uint64_t bytes = 0;
-  for (const NodeId tail : site.map.live_nodes()) {
+  for (const NodeId tail : topology.map.live_nodes()) {
     for (const Direction way : kDirections) {
-      const NodeId head = site.map.across(tail, way).value_or(tail);
+      const NodeId head = topology.map.across(tail, way).value_or(tail);
       const NodeId end = kind == Kind::machine_out ? tail : head;
-      if (site.placement.separates(tail, head) && site.placement.machine(end) == number)
+      if (topology.placement.separates(tail, head) && topology.placement.machine(end) == number)
         bytes += traffic.nodes[index(tail)].links[index(way)].bytes;
     }
   }
@@ -30,47 +30,48 @@ double counted(const Site& site, const Traffic& traffic, Resource resource) {
 }
 
 // Pieces are rounded to whole elements, which a declaration may ignore.
-void expect_declared_as_counted(const Site& site, const Problem& problem) {
-  const Traffic traffic = prove(site, problem).verdict.traffic;
-  Planner planner(site);
+void expect_declared_as_counted(const CommTopology& topology, const Problem& problem) {
+  const verifier::Traffic traffic = prove(topology, problem).verdict.traffic;
+  Planner planner(topology);
   const Load load = planner.load(problem);
   for (const Kind kind : Resource::kKinds) {
     for (std::size_t number = 0; number < load.count(kind); ++number) {
-      const double bytes = counted(site, traffic, {kind, number});
+      const double bytes = counted(topology, traffic, {kind, number});
       ASSERT_NEAR(load.bytes({kind, number}), bytes,
                   0.005 * std::max(bytes, static_cast<double>(problem.bytes)))
-          << describe(site.map.shape(), {kind, number});
+          << describe(topology.map.shape(), {kind, number});
     }
   }
 }
 
-Site any_site(int trial, Random& random) {
+CommTopology any_topology(int trial, MapRandom& random) {
   const Shape shape{4 + static_cast<int>(random() % 4), 8 + static_cast<int>(random() % 2),
                     trial % 3 != 2};
-  Site site = whole(damaged(Map(shape), trial % 5 / 2, trial % 7 < 4 ? 0 : random() % 16, random));
+  CommTopology topology =
+      whole(damaged(Map(shape), trial % 5 / 2, trial % 7 < 4 ? 0 : random() % 16, random));
   if (trial % 8 == 7)
-    std::erase_if(site.members, [&](NodeId node) { return shape.row(node) != 1; });
-  if (trial % 4 == 1) site.forwarding = Forwarding::port;
-  site.placement = Placement::row_on_each_machine(shape);
-  return site;
+    std::erase_if(topology.members, [&](NodeId node) { return shape.row(node) != 1; });
+  if (trial % 4 == 1) topology.forwarding = Forwarding::port;
+  topology.placement = Placement::row_on_each_machine(shape);
+  return topology;
 }
 
 TEST(Load, OfEveryAlgorithmIsWhatTheVerifierCounts) {
-  Random random(1);
+  MapRandom random(1);
   std::set<const char*> seen;
   for (int trial = 0; trial < 48; ++trial) {
-    const Site any = any_site(trial, random);
+    const CommTopology any = any_topology(trial, random);
     for (const Collective collective : kPlanned) {
       const Problem problem =
           problem_on(any, collective, 1 << 19, any.members[random() % any.members.size()],
                      trial % 2 == 0 ? &random : nullptr);
       for (const std::string_view algorithm : algorithm_names(collective)) {
         SCOPED_TRACE(fmt::format("trial {}, {} by {}", trial, name(collective), algorithm));
-        const Site site = asking_for(any, collective, algorithm);
-        const Candidate chosen = Planner(site).explain(problem).candidates.front();
+        const CommTopology topology = asking_for(any, collective, algorithm);
+        const Candidate chosen = Planner(topology).explain(problem).candidates.front();
         if (chosen.algorithm != algorithm) continue;
         seen.insert(chosen.summary.data());
-        expect_declared_as_counted(site, problem);
+        expect_declared_as_counted(topology, problem);
       }
     }
   }
@@ -78,11 +79,11 @@ TEST(Load, OfEveryAlgorithmIsWhatTheVerifierCounts) {
 }
 
 TEST(Load, IsFullestWhereTheTimeIsLongestAndNotTheBytesMost) {
-  Site site = whole(Shape{2, 2});
-  const Way south{.route = Route(Direction::south)};
+  CommTopology topology = whole(Shape{2, 2});
+  const FlowRoute south{.route = Route(Direction::south)};
   for (const auto& [rate, kind] : {std::pair(1e9, Kind::port_out), {1e8, Kind::machine_out}}) {
-    site.placement = Placement({0, 0, 1, 1}, rate);
-    Load load(site);
+    topology.placement = Placement({0, 0, 1, 1}, rate);
+    Load load(topology);
     load.add(node_id(0), south, 1000);
     load.add(node_id(1), south, 1000);
     EXPECT_EQ(load.bytes({Kind::machine_in, 1}), 2000);

@@ -10,76 +10,82 @@ constexpr std::array kSums = {Collective::reduce, Collective::allreduce,
                               Collective::reduce_scatter};
 constexpr std::size_t kElements = 1 << 19;
 
-Site without_routers(const Map& map) {
-  Site site = whole(map);
-  site.forwarding = Forwarding::port;
-  return site;
+CommTopology without_routers(const Map& map) {
+  CommTopology topology = whole(map);
+  topology.forwarding = Forwarding::port;
+  return topology;
 }
 
-Map any_small_map(int trial, Random& random) {
+Map any_small_map(int trial, MapRandom& random) {
   const Shape shape{2 + static_cast<int>(random() % 9), 2 + static_cast<int>(random() % 9),
                     trial % 2 == 0};
   return damaged(Map(shape), random() % (shape.size() / 4 + 1), 0, random);
 }
 
-Verdict prove_with(std::string_view algorithm, const Site& site, const Problem& problem) {
-  const Proof proof = prove(asking_for(site, problem.collective, algorithm), problem);
+verifier::Verification prove_with(std::string_view algorithm, const CommTopology& topology,
+                                  const Problem& problem) {
+  const Proof proof = prove(asking_for(topology, problem.collective, algorithm), problem);
   EXPECT_EQ(proof.first.algorithm, algorithm);
   EXPECT_TRUE(proof.verdict) << name(problem.collective) << ": " << proof.verdict.complaint;
   return proof.verdict;
 }
 
 // On the busiest port, as a ratio to the bound.
-double load_of(std::string_view algorithm, const Map& map, Collective collective, Random& random) {
-  const Site site = without_routers(map);
-  const NodeId root = site.members[random() % site.members.size()];
-  const Problem problem = problem_on(site, collective, kElements, root);
+double load_of(std::string_view algorithm, const Map& map, Collective collective,
+               MapRandom& random) {
+  const CommTopology topology = without_routers(map);
+  const NodeId root = topology.members[random() % topology.members.size()];
+  const Problem problem = problem_on(topology, collective, kElements, root);
   const double trips = collective == Collective::allreduce ? 2 : 1;
-  return static_cast<double>(prove_with(algorithm, site, problem).traffic.busiest_port()) /
+  return static_cast<double>(prove_with(algorithm, topology, problem).traffic.busiest_port()) /
          (trips * static_cast<double>(problem.bytes));
 }
 
 TEST(PacketsWithoutRouters, AreLargerOnlyIfOneMachineIsKnownToRunALargeGrid) {
   const auto grows_on_one_machine = [](Shape shape) {
-    Site site = without_routers(Map(shape));
-    const Problem problem = problem_on(site, Collective::broadcast, 32 * kElements, NodeId{});
-    const std::size_t unplaced = Planner(site).predict(problem).packet_bytes;
-    site.placement = Placement::spread(shape, 1);
-    return Planner(site).predict(problem).packet_bytes > unplaced;
+    CommTopology topology = without_routers(Map(shape));
+    const Problem problem = problem_on(topology, Collective::broadcast, 32 * kElements, NodeId{});
+    const std::size_t unplaced = Planner(topology).predict(problem).packet_bytes;
+    topology.placement = Placement::spread(shape, 1);
+    return Planner(topology).predict(problem).packet_bytes > unplaced;
   };
   EXPECT_TRUE(grows_on_one_machine({32, 32}));
   EXPECT_FALSE(grows_on_one_machine({8, 8}));
 }
 
 TEST(TreePacking, RelaysNothingRoundHolesAndNoCopyRoundCuts) {
-  Random random(1);
+  MapRandom random(1);
   for (int trial = 0; trial < 40; ++trial) {
     SCOPED_TRACE(trial);
     const Map uncut = any_small_map(trial, random);
     for (const Collective collective : kLong) {
-      const Site site = without_routers(damaged(uncut, 0, combines(collective) ? 0 : 12, random));
-      const Problem problem = problem_on(site, collective, 100'003, site.members.back(), &random);
-      EXPECT_EQ(prove_with("tree-packing", site, problem).traffic.relayed_bytes, 0);
+      const CommTopology topology =
+          without_routers(damaged(uncut, 0, combines(collective) ? 0 : 12, random));
+      const Problem problem =
+          problem_on(topology, collective, 100'003, topology.members.back(), &random);
+      EXPECT_EQ(prove_with("tree-packing", topology, problem).traffic.relayed_bytes, 0);
     }
   }
 }
 
 TEST(TreePacking, CombinesInTheSameOrderHoweverManyLinksAreCut) {
-  Random random(2);
+  MapRandom random(2);
   for (int trial = 0; trial < 40; ++trial) {
     SCOPED_TRACE(trial);
     const Map uncut = any_small_map(trial, random);
-    const Site site = without_routers(damaged(uncut, 0, random() % uncut.live_count(), random));
+    const CommTopology topology =
+        without_routers(damaged(uncut, 0, random() % uncut.live_count(), random));
     for (const Collective collective : kSums) {
-      const Problem problem = problem_on(site, collective, 100'003, site.members.front(), &random);
-      EXPECT_EQ(prove_with("tree-packing", site, problem).combining_order,
+      const Problem problem =
+          problem_on(topology, collective, 100'003, topology.members.front(), &random);
+      EXPECT_EQ(prove_with("tree-packing", topology, problem).combining_order,
                 prove_with("tree-packing", without_routers(uncut), problem).combining_order);
     }
   }
 }
 
 TEST(TreePacking, LoadsAllPortsAlikeRoundAFewHoles) {
-  Random random(3);
+  MapRandom random(3);
   for (const Shape shape : {Shape{8, 8}, Shape{9, 13, false}, Shape{20, 20}}) {
     const Map map = damaged(Map(shape), shape.size() / 64, 0, random);
     for (const Collective collective : kLong) {
@@ -90,7 +96,7 @@ TEST(TreePacking, LoadsAllPortsAlikeRoundAFewHoles) {
 }
 
 TEST(TreePacking, SpreadsASumsShareOfACutOverSeveralRelays) {
-  Random random(4);
+  MapRandom random(4);
   for (int trial = 0; trial < 12; ++trial) {
     const Map map = damaged(Map({12, 12}), 0, 1, random);
     EXPECT_LT(load_of("tree-packing", map, Collective::allreduce, random), 1.14) << trial;
@@ -98,35 +104,37 @@ TEST(TreePacking, SpreadsASumsShareOfACutOverSeveralRelays) {
 }
 
 TEST(TreePacking, IsShallow) {
-  Random random(5);
-  const Site site = without_routers(damaged(Map({32, 32}), 10, 10, random));
-  const Problem problem = problem_on(site, Collective::broadcast, 1 << 14, site.members.front());
-  const std::vector<Traffic::Flow> flows = prove_with("tree-packing", site, problem).traffic.flows;
-  EXPECT_LE(std::ranges::max(flows, {}, &Traffic::Flow::stage).stage, 80);
+  MapRandom random(5);
+  const CommTopology topology = without_routers(damaged(Map({32, 32}), 10, 10, random));
+  const Problem problem =
+      problem_on(topology, Collective::broadcast, 1 << 14, topology.members.front());
+  const std::vector<verifier::Traffic::Flow> flows =
+      prove_with("tree-packing", topology, problem).traffic.flows;
+  EXPECT_LE(std::ranges::max(flows, {}, &verifier::Traffic::Flow::stage).stage, 80);
 }
 
 TEST(TreePacking, DoesNotTakeTheTreesWithoutARootForThoseOfNodeZero) {
   Planner planner(asking_for(without_routers(Map({3, 4})), Collective::reduce, "tree-packing"));
-  const Site& site = planner.site();
-  planner.explain(problem_on(site, Collective::reduce_scatter, kElements, {}));
-  const Problem problem = problem_on(site, Collective::reduce, kElements, node_id(0));
+  const CommTopology& topology = planner.topology();
+  planner.explain(problem_on(topology, Collective::reduce_scatter, kElements, {}));
+  const Problem problem = problem_on(topology, Collective::reduce, kElements, node_id(0));
   std::vector<Program> programs;
-  programs.reserve(site.members.size());
-  for (const NodeId node : site.members) programs.push_back(planner.program(problem, node));
-  const Verdict verdict = verify(site, problem, programs);
+  programs.reserve(topology.members.size());
+  for (const NodeId node : topology.members) programs.push_back(planner.program(problem, node));
+  const verifier::Verification verdict = verifier::verify(topology, problem, programs);
   EXPECT_TRUE(verdict) << verdict.complaint;
 }
 
 TEST(RowsAndColumns, SpreadACutLinksBytesOverThreeRelaysAndKeepTheirBits) {
-  const Site healthy = without_routers(Map({12, 10}));
+  const CommTopology healthy = without_routers(Map({12, 10}));
   const Problem problem = problem_on(healthy, Collective::allreduce, kElements, {});
   for (const auto& [algorithm, most] :
        {std::pair("row-column", 1.36), {"row-column-halves", 1.23}}) {
-    const Verdict uncut = prove_with(algorithm, healthy, problem);
+    const verifier::Verification uncut = prove_with(algorithm, healthy, problem);
     for (const Direction direction : kDirections) {
       Map map = healthy.map;
       map.cut(node_id(34), direction);
-      const Verdict cut = prove_with(algorithm, without_routers(map), problem);
+      const verifier::Verification cut = prove_with(algorithm, without_routers(map), problem);
       EXPECT_LT(cut.traffic.busiest_port(), most * 2 * problem.bytes) << algorithm;
       EXPECT_EQ(cut.combining_order, uncut.combining_order) << algorithm;
     }
@@ -138,20 +146,20 @@ TEST(PortPlans, KeepTheirWindowsBoundedBesideCuts) {
   Map map({4, 4});
   map.cut(node_id(5), Direction::east);
   map.cut(node_id(5), Direction::north);
-  const Site site = without_routers(map);
+  const CommTopology topology = without_routers(map);
   for (const Collective collective : kLong) {
-    expect_all_right(site, problem_on(site, collective, 1ULL << 27U, node_id(5)));
+    expect_all_right(topology, problem_on(topology, collective, 1ULL << 27U, node_id(5)));
   }
 }
 
 // A collective that is under way keeps its channels, even those that the new map would not need.
 TEST(PortPlans, StayRightWhenOtherLinksAreCutOnTheWay) {
-  Random random(6);
+  MapRandom random(6);
   for (int trial = 0; trial < 20; ++trial) {
     SCOPED_TRACE(trial);
     const Map uncut = trial % 4 == 0 ? Map({5, 6}) : any_small_map(trial, random);
-    const Site before = without_routers(damaged(uncut, 0, 3, random));
-    const Site after = without_routers(damaged(uncut, 0, 3, random));
+    const CommTopology before = without_routers(damaged(uncut, 0, 3, random));
+    const CommTopology after = without_routers(damaged(uncut, 0, 3, random));
     for (const Collective collective : kLong) {
       const Problem problem = problem_on(before, collective, kElements, before.members.front());
       Planner planner(before);
@@ -160,7 +168,7 @@ TEST(PortPlans, StayRightWhenOtherLinksAreCutOnTheWay) {
       for (const NodeId node : after.members) {
         programs.push_back(planner.rerouted(problem, node, after));
       }
-      const Verdict verdict = verify(after, problem, programs);
+      const verifier::Verification verdict = verifier::verify(after, problem, programs);
       EXPECT_TRUE(verdict) << verdict.complaint;
       EXPECT_EQ(verdict.combining_order, prove(before, problem).verdict.combining_order);
     }
@@ -168,11 +176,12 @@ TEST(PortPlans, StayRightWhenOtherLinksAreCutOnTheWay) {
 }
 
 TEST(Choice, OfALongSumWithoutRoutersSurvivesAnyOneCut) {
-  Random random(7);
+  MapRandom random(7);
   for (int trial = 0; trial < 8; ++trial) {
-    const Site site = without_routers(damaged(Map({16, 16, trial % 2 == 0}), 0, 1, random));
-    const Problem problem = problem_on(site, Collective::allreduce, 1 << 22, {});
-    EXPECT_LT(prove(site, problem).verdict.traffic.busiest_port(), 1.3 * 2 * problem.bytes)
+    const CommTopology topology =
+        without_routers(damaged(Map({16, 16, trial % 2 == 0}), 0, 1, random));
+    const Problem problem = problem_on(topology, Collective::allreduce, 1 << 22, {});
+    EXPECT_LT(prove(topology, problem).verdict.traffic.busiest_port(), 1.3 * 2 * problem.bytes)
         << trial;
   }
 }
@@ -180,13 +189,13 @@ TEST(Choice, OfALongSumWithoutRoutersSurvivesAnyOneCut) {
 TEST(Choice, OfLongCollectivesWithoutRoutersRelaysNothingRoundADeadNode) {
   Map map({32, 32});
   map.set_live(node_id(530), false);
-  const Site site = without_routers(map);
-  Planner planner(site);
+  const CommTopology topology = without_routers(map);
+  Planner planner(topology);
   for (const Collective collective : kLong) {
-    const Problem problem = problem_on(site, collective, 16'000'000, node_id(0));
+    const Problem problem = problem_on(topology, collective, 16'000'000, node_id(0));
     const Load load = planner.load(problem);
-    const double mean = mean_port_bytes(site, problem);
-    EXPECT_LT(load.total(Resource::Kind::port_out), 1.001 * mean * site.members.size());
+    const double mean = mean_port_bytes(topology, problem);
+    EXPECT_LT(load.total(Resource::Kind::port_out), 1.001 * mean * topology.members.size());
     EXPECT_LT(load.fullest().bytes, 1.07 * mean) << name(collective);
   }
 }

@@ -9,26 +9,27 @@
 
 #include "plan/algorithm.hpp"
 #include "plan/planner.hpp"
-#include "plan/verifier/verifier.hpp"
+#include "verifier/verifier.hpp"
 
 namespace gridcast::plan::proofs {
 
-using Random = std::mt19937_64;
+using MapRandom = std::mt19937_64;
 
 inline constexpr std::array kPlanned = {
     Collective::broadcast, Collective::scatter,   Collective::gather,         Collective::allgather,
     Collective::reduce,    Collective::allreduce, Collective::reduce_scatter, Collective::halo};
 
-inline Site whole(const Map& map) { return {.map = map, .members = map.live_nodes()}; }
-inline Site whole(Shape shape) { return whole(Map(shape)); }
+inline CommTopology whole(const Map& map) { return {.map = map, .members = map.live_nodes()}; }
+inline CommTopology whole(Shape shape) { return whole(Map(shape)); }
 
-inline Site asking_for(Site site, Collective collective, std::string_view algorithm) {
-  site.algorithms[collective] = algorithm;
-  return site;
+inline CommTopology asking_for(CommTopology topology, Collective collective,
+                               std::string_view algorithm) {
+  topology.algorithms[collective] = algorithm;
+  return topology;
 }
 
 // Kills and cuts at random, skipping whatever would part the map.
-inline Map damaged(Map map, std::size_t deaths, std::size_t cuts, Random& random) {
+inline Map damaged(Map map, std::size_t deaths, std::size_t cuts, MapRandom& random) {
   for (std::size_t blow = 0; blow < deaths + cuts; ++blow) {
     Map worse = map;
     const NodeId node = node_id(random() % map.shape().size());
@@ -44,8 +45,8 @@ inline Map damaged(Map map, std::size_t deaths, std::size_t cuts, Random& random
 }
 
 // Blocks are even without `random`. With it, a few are large and many are empty.
-inline Problem problem_on(const Site& site, Collective collective, std::size_t elements,
-                          NodeId root, Random* random = nullptr) {
+inline Problem problem_on(const CommTopology& topology, Collective collective, std::size_t elements,
+                          NodeId root, MapRandom* random = nullptr) {
   constexpr std::size_t kElement = 8;
   if (collective == Collective::halo) elements = 4 * divide_up(elements, 4);
   Problem problem{collective, elements * kElement, kElement, root};
@@ -53,7 +54,7 @@ inline Problem problem_on(const Site& site, Collective collective, std::size_t e
                           collective == Collective::allgather ||
                           collective == Collective::reduce_scatter;
   if (!has_blocks) return problem;
-  const std::size_t count = site.members.size();
+  const std::size_t count = topology.members.size();
   std::vector<std::size_t> ends;
   for (std::size_t i = 1; i < count; ++i) {
     const bool repeats = random != nullptr && i > 1 && (*random)() % 2 == 0;
@@ -71,35 +72,35 @@ inline Problem problem_on(const Site& site, Collective collective, std::size_t e
 }
 
 struct Proof {
-  Verdict verdict;
+  verifier::Verification verdict;
   Program first;  // Of the first member.
 };
 
-inline std::vector<Program> programs_for(const Site& site, const Problem& problem) {
-  Planner planner(site);
+inline std::vector<Program> programs_for(const CommTopology& topology, const Problem& problem) {
+  Planner planner(topology);
   std::vector<Program> programs;
-  programs.reserve(site.members.size());
-  for (const NodeId node : site.members) programs.push_back(planner.program(problem, node));
+  programs.reserve(topology.members.size());
+  for (const NodeId node : topology.members) programs.push_back(planner.program(problem, node));
   return programs;
 }
 
-inline Proof prove(const Site& site, const Problem& problem) {
-  const std::vector<Program> programs = programs_for(site, problem);
-  return {verify(site, problem, programs), programs.front()};
+inline Proof prove(const CommTopology& topology, const Problem& problem) {
+  const std::vector<Program> programs = programs_for(topology, problem);
+  return {verifier::verify(topology, problem, programs), programs.front()};
 }
 
 // Every algorithm but the foil, whether or not it would be chosen.
-inline void expect_all_right(const Site& site, const Problem& problem) {
+inline void expect_all_right(const CommTopology& topology, const Problem& problem) {
   for (const std::string_view algorithm : algorithm_names(problem.collective)) {
     if (algorithm == "naive") continue;
-    const Site asking = asking_for(site, problem.collective, algorithm);
+    const CommTopology asking = asking_for(topology, problem.collective, algorithm);
     if (Planner(asking).explain(problem).candidates.front().algorithm != algorithm) continue;
-    const Verdict verdict = prove(asking, problem).verdict;
+    const verifier::Verification verdict = prove(asking, problem).verdict;
     EXPECT_TRUE(verdict) << fmt::format(
         "{}, collective {}, {} bytes, root {}, {} members of {} live, {} cuts, {}: {}", algorithm,
         static_cast<int>(problem.collective), problem.bytes, index(problem.root),
-        site.members.size(), site.map.live_count(), site.map.cuts().size(),
-        site.map.shape().describe(), verdict.complaint);
+        topology.members.size(), topology.map.live_count(), topology.map.cuts().size(),
+        topology.map.shape().describe(), verdict.complaint);
   }
 }
 

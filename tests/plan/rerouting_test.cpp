@@ -7,35 +7,37 @@ namespace {
 constexpr int kTrialsOnAllNodes = 42;
 constexpr int kTrialsOnARow = 21;
 
-Verdict verify_rerouted(Planner& planner, const Site& after, const Problem& problem) {
+verifier::Verification verify_rerouted(Planner& planner, const CommTopology& after,
+                                       const Problem& problem) {
   std::vector<Program> programs;
   programs.reserve(after.members.size());
   for (const NodeId node : after.members)
     programs.push_back(planner.rerouted(problem, node, after));
-  return verify(after, problem, programs);
+  return verifier::verify(after, problem, programs);
 }
 
 // Returns whether the algorithm can run there.
-bool expect_right_when_rerouted(const Site& before, const Site& after, const Problem& problem) {
+bool expect_right_when_rerouted(const CommTopology& before, const CommTopology& after,
+                                const Problem& problem) {
   Planner planner(before);
   const std::string& algorithm = before.algorithms.at(problem.collective);
   if (planner.explain(problem).candidates.front().algorithm != algorithm) return false;
-  const Verdict verdict = verify_rerouted(planner, after, problem);
+  const verifier::Verification verdict = verify_rerouted(planner, after, problem);
   // The foil has conflicts on any map.
-  EXPECT_TRUE(verdict || (algorithm == "naive" && verdict.flaw == Flaw::link_conflict))
+  EXPECT_TRUE(verdict || (algorithm == "naive" && verdict.flaw == verifier::Flaw::link_conflict))
       << verdict.complaint;
   EXPECT_EQ(verdict.combining_order, prove(before, problem).verdict.combining_order);
   return true;
 }
 
 // Links are cut and healed. If the members are only some of the nodes, others die and return too.
-std::pair<Site, Site> any_change_of_map(int trial, Random& random) {
+std::pair<CommTopology, CommTopology> any_change_of_map(int trial, MapRandom& random) {
   const Shape shape{2 + static_cast<int>(random() % 5), 2 + static_cast<int>(random() % 5),
                     trial % 4 != 3};
   const Map uncut = damaged(Map(shape), trial % 5 == 4 ? 2 : 0, 0, random);
-  Site before = whole(damaged(uncut, 0, trial % 3 == 2 ? 2 : 0, random));
+  CommTopology before = whole(damaged(uncut, 0, trial % 3 == 2 ? 2 : 0, random));
   before.forwarding = trial % 2 == 0 ? Forwarding::router : Forwarding::port;
-  Site after = before;
+  CommTopology after = before;
   after.map = damaged(uncut, trial % 7 == 6 ? 1 : 0, 1 + random() % 4, random);
   before.members = after.members = after.map.live_nodes();
   if (trial >= kTrialsOnAllNodes) {
@@ -50,7 +52,7 @@ std::pair<Site, Site> any_change_of_map(int trial, Random& random) {
 TEST(Rerouting, KeepsEveryAlgorithmRightWithItsOrderOfCombining) {
   for (const Collective collective : kPlanned) {
     for (const std::string_view algorithm : algorithm_names(collective)) {
-      Random random(1);
+      MapRandom random(1);
       int runs = 0;
       for (int trial = 0; trial < kTrialsOnAllNodes + kTrialsOnARow; ++trial) {
         SCOPED_TRACE(fmt::format("{} by {}, trial {}", name(collective), algorithm, trial));
@@ -70,13 +72,13 @@ TEST(Rerouting, KeepsEveryAlgorithmRightWithItsOrderOfCombining) {
 
 // On one way round, the relays' ports would carry the vector one and a half times.
 TEST(Rerouting, SpreadsALongFencesBroadcastOverThreeWaysRoundACut) {
-  Site before = asking_for(whole(Shape{8, 8}), Collective::broadcast, "fences");
+  CommTopology before = asking_for(whole(Shape{8, 8}), Collective::broadcast, "fences");
   before.forwarding = Forwarding::port;
-  Site after = before;
+  CommTopology after = before;
   after.map.cut(node_id(27), Direction::east);
   const Problem problem = problem_on(before, Collective::broadcast, 4'000'000, {});
   Planner planner(before);
-  const Verdict verdict = verify_rerouted(planner, after, problem);
+  const verifier::Verification verdict = verify_rerouted(planner, after, problem);
   EXPECT_TRUE(verdict) << verdict.complaint;
   EXPECT_LT(verdict.traffic.busiest_port(), 1.18 * static_cast<double>(problem.bytes));
 }

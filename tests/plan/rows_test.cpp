@@ -11,33 +11,34 @@ constexpr std::array kSums = {Collective::reduce, Collective::allreduce,
                               Collective::reduce_scatter};
 constexpr std::size_t kLongVector = 1 << 20;
 
-Site line_through(const Map& map, NodeId node, bool is_row) {
+CommTopology line_through(const Map& map, NodeId node, bool is_row) {
   const Shape& shape = map.shape();
-  Site site = whole(map);
-  std::erase_if(site.members, [&](NodeId other) {
+  CommTopology topology = whole(map);
+  std::erase_if(topology.members, [&](NodeId other) {
     return is_row ? shape.row(other) != shape.row(node) : shape.column(other) != shape.column(node);
   });
-  return site;
+  return topology;
 }
 
-Site any_line(const Map& map, Random& random) {
+CommTopology any_line(const Map& map, MapRandom& random) {
   const std::vector<NodeId> live = map.live_nodes();
   const NodeId node = live[random() % live.size()];
-  Site site = line_through(map, node, random() % 2 == 0);
-  site.forwarding = random() % 2 == 0 ? Forwarding::router : Forwarding::port;
-  return site;
+  CommTopology topology = line_through(map, node, random() % 2 == 0);
+  topology.forwarding = random() % 2 == 0 ? Forwarding::router : Forwarding::port;
+  return topology;
 }
 
 // The most bytes through any port while all rows run, over the vector's. The next live rank stands
 // in for a dead root.
 double busiest_port_of_all_rows(const Map& map, Collective collective, int root_column) {
   const Shape& shape = map.shape();
-  Traffic all{.nodes = std::vector<Traffic::Node>(shape.size())};
+  verifier::Traffic all{.nodes = std::vector<verifier::Traffic::Node>(shape.size())};
   for (int row = 0; row < shape.rows; ++row) {
-    const Site site = line_through(map, shape.node(row, 0), true);
-    const auto next = std::ranges::lower_bound(site.members, shape.node(row, root_column));
-    const NodeId root = next == site.members.end() ? site.members.front() : *next;
-    const Verdict verdict = prove(site, problem_on(site, collective, kLongVector, root)).verdict;
+    const CommTopology topology = line_through(map, shape.node(row, 0), true);
+    const auto next = std::ranges::lower_bound(topology.members, shape.node(row, root_column));
+    const NodeId root = next == topology.members.end() ? topology.members.front() : *next;
+    const verifier::Verification verdict =
+        prove(topology, problem_on(topology, collective, kLongVector, root)).verdict;
     EXPECT_TRUE(verdict) << verdict.complaint;
     for (std::size_t node = 0; node < verdict.traffic.nodes.size(); ++node) {
       all.nodes[node].sent += verdict.traffic.nodes[node].sent;
@@ -54,17 +55,18 @@ Map holed(Shape shape, int row, int column) {
 }
 
 TEST(Rows, AreRightAroundAnyDamage) {
-  Random random(21);
+  MapRandom random(21);
   for (int trial = 0; trial < 120; ++trial) {
     const Shape shape{2 + static_cast<int>(random() % 12), 2 + static_cast<int>(random() % 12),
                       trial % 2 == 0};
-    const Site site = any_line(damaged(Map(shape), trial % 9, trial % 13, random), random);
+    const CommTopology topology =
+        any_line(damaged(Map(shape), trial % 9, trial % 13, random), random);
     const std::size_t elements = std::array{1, 70, 9'001, 300'007}[random() % 4];
     for (const Collective collective : kAlongLines) {
-      const NodeId root = site.members[random() % site.members.size()];
+      const NodeId root = topology.members[random() % topology.members.size()];
       const Problem problem =
-          problem_on(site, collective, elements, root, trial % 3 == 0 ? &random : nullptr);
-      const Proof proof = prove(asking_for(site, collective, "line"), problem);
+          problem_on(topology, collective, elements, root, trial % 3 == 0 ? &random : nullptr);
+      const Proof proof = prove(asking_for(topology, collective, "line"), problem);
       EXPECT_TRUE(proof.verdict) << "trial " << trial << ": " << proof.verdict.complaint;
       EXPECT_FALSE(proof.first.borrows_links);
     }
@@ -74,9 +76,10 @@ TEST(Rows, AreRightAroundAnyDamage) {
 TEST(Rows, KeepTheirWindowsInBoundsWithHolesOnBothSidesOfTheRoot) {
   Map map = holed({14, 5, false}, 0, 1);
   map.set_live(node_id(3), false);
-  const Site site = line_through(map, node_id(0), true);
+  const CommTopology topology = line_through(map, node_id(0), true);
   for (const Collective collective : kAlongLines) {
-    const Verdict verdict = prove(site, problem_on(site, collective, 1 << 27, node_id(2))).verdict;
+    const verifier::Verification verdict =
+        prove(topology, problem_on(topology, collective, 1 << 27, node_id(2))).verdict;
     EXPECT_TRUE(verdict) << verdict.complaint;
   }
 }
@@ -113,40 +116,43 @@ TEST(Rows, ShareAHoleOrACutAmongThreeRelays) {
 }
 
 TEST(Rows, CombineInTheSameOrderWhateverIsCutAndWhoeverElseDies) {
-  Random random(22);
+  MapRandom random(22);
   for (int trial = 0; trial < 40; ++trial) {
-    const Site site = any_line(damaged(Map({8, 9, trial % 2 == 0}), trial % 12, 0, random), random);
-    Site worse = site;
+    const CommTopology topology =
+        any_line(damaged(Map({8, 9, trial % 2 == 0}), trial % 12, 0, random), random);
+    CommTopology worse = topology;
     for (int blow = 0; blow < 30; ++blow) {
       const Map next = damaged(worse.map, blow % 6 == 0 ? 1 : 0, 1, random);
       const auto is_live = [&](NodeId member) { return next.live(member); };
-      if (std::ranges::all_of(site.members, is_live)) worse.map = next;
+      if (std::ranges::all_of(topology.members, is_live)) worse.map = next;
     }
     for (const Collective collective : kSums) {
-      const NodeId root = site.members[random() % site.members.size()];
-      const Problem problem = problem_on(site, collective, trial % 4 < 2 ? 5'000 : 400'000, root);
-      const Verdict verdict = prove(worse, problem).verdict;
+      const NodeId root = topology.members[random() % topology.members.size()];
+      const Problem problem =
+          problem_on(topology, collective, trial % 4 < 2 ? 5'000 : 400'000, root);
+      const verifier::Verification verdict = prove(worse, problem).verdict;
       EXPECT_TRUE(verdict) << verdict.complaint;
-      EXPECT_EQ(verdict.combining_order, prove(site, problem).verdict.combining_order);
+      EXPECT_EQ(verdict.combining_order, prove(topology, problem).verdict.combining_order);
     }
   }
 }
 
 TEST(Rows, KeepTheirSplitHopsWhenARelaysLinkIsCutUnderThem) {
   const Shape mesh{9, 8, false};
-  const Site site = line_through(holed(mesh, 4, 3), mesh.node(4, 0), true);
-  Site now = site;
+  const CommTopology topology = line_through(holed(mesh, 4, 3), mesh.node(4, 0), true);
+  CommTopology now = topology;
   now.map.cut(mesh.node(3, 3), Direction::east);
   now.map.cut(mesh.node(4, 5), Direction::east);
   for (const Collective collective : kAlongLines) {
-    const Problem problem = problem_on(site, collective, kLongVector, mesh.node(4, 2));
-    Planner planner(site);
+    const Problem problem = problem_on(topology, collective, kLongVector, mesh.node(4, 2));
+    Planner planner(topology);
     std::vector<Program> programs;
-    for (const NodeId member : site.members) {
+    for (const NodeId member : topology.members) {
       programs.push_back(planner.rerouted(problem, member, now));
-      EXPECT_EQ(programs.back().outlets.size(), planner.program(problem, member).outlets.size());
+      EXPECT_EQ(programs.back().send_channels.size(),
+                planner.program(problem, member).send_channels.size());
     }
-    const Verdict verdict = verify(now, problem, programs);
+    const verifier::Verification verdict = verifier::verify(now, problem, programs);
     EXPECT_TRUE(verdict) << verdict.complaint;
   }
 }

@@ -7,8 +7,9 @@ namespace {
 constexpr std::size_t kLong = 3'200'000;  // Elements: 25.6 MB.
 constexpr Shape kTorus{16, 16};
 
-Proof prove_right(const Site& site, Collective collective, std::size_t elements, NodeId root = {}) {
-  Proof proof = prove(site, problem_on(site, collective, elements, root));
+Proof prove_right(const CommTopology& topology, Collective collective, std::size_t elements,
+                  NodeId root = {}) {
+  Proof proof = prove(topology, problem_on(topology, collective, elements, root));
   EXPECT_TRUE(proof.verdict) << proof.verdict.complaint;
   return proof;
 }
@@ -17,10 +18,10 @@ double port_load(const Proof& proof, std::size_t elements) {
   return static_cast<double>(proof.verdict.traffic.busiest_port()) / (8.0 * elements);
 }
 
-Site row_of(Shape shape) {
-  Site site = whole(shape);
-  site.members.resize(shape.columns);
-  return site;
+CommTopology row_of(Shape shape) {
+  CommTopology topology = whole(shape);
+  topology.members.resize(shape.columns);
+  return topology;
 }
 
 TEST(Choice, OfALongBroadcastIsOverlappedScatterCollectFromAnyRoot) {
@@ -34,12 +35,12 @@ TEST(Choice, OfALongBroadcastIsOverlappedScatterCollectFromAnyRoot) {
 
 TEST(Choice, OfTheMainJobStepsAroundACutWithoutRelaying) {
   for (const Link& cut : {Link{node_id(70), node_id(71)}, Link{node_id(70), node_id(86)}}) {
-    Site site = whole(kTorus);
-    site.map.cut(cut);
-    const Proof broadcast = prove_right(site, Collective::broadcast, kLong);
+    CommTopology topology = whole(kTorus);
+    topology.map.cut(cut);
+    const Proof broadcast = prove_right(topology, Collective::broadcast, kLong);
     EXPECT_EQ(broadcast.first.algorithm, "scatter-collect-overlapped");
     EXPECT_EQ(broadcast.verdict.traffic.relayed_bytes, 0);
-    EXPECT_EQ(prove_right(site, Collective::allreduce, kLong).verdict.traffic.relayed_bytes, 0);
+    EXPECT_EQ(prove_right(topology, Collective::allreduce, kLong).verdict.traffic.relayed_bytes, 0);
   }
 }
 
@@ -50,20 +51,20 @@ TEST(Choice, OfAShortCollectiveBorrowsNoLink) {
 }
 
 TEST(Choice, WithoutRoutersSendsOnlyToNeighbours) {
-  Site site = whole(Shape{8, 8});
-  site.forwarding = Forwarding::port;
+  CommTopology topology = whole(Shape{8, 8});
+  topology.forwarding = Forwarding::port;
   for (const Collective collective : kPlanned) {
-    EXPECT_EQ(prove_right(site, collective, kLong).verdict.traffic.relayed_bytes, 0);
+    EXPECT_EQ(prove_right(topology, collective, kLong).verdict.traffic.relayed_bytes, 0);
   }
 }
 
 TEST(Choice, HasNoCliffBetweenShortAndLong) {
-  const Site site = whole(Shape{32, 32});
-  Planner planner(site);
+  const CommTopology topology = whole(Shape{32, 32});
+  Planner planner(topology);
   for (const Collective collective : kPlanned) {
     double before = 0;
     for (std::size_t elements = 4; elements < 32'000'000; elements += elements / 4) {
-      const Problem problem = problem_on(site, collective, elements, {});
+      const Problem problem = problem_on(topology, collective, elements, {});
       const double seconds = planner.explain(problem).candidates.front().prediction.seconds();
       if (before > 0) {
         EXPECT_LT(seconds, 1.45 * before) << name(collective) << " of " << problem.bytes;
@@ -74,22 +75,23 @@ TEST(Choice, HasNoCliffBetweenShortAndLong) {
 }
 
 TEST(Choice, FallsBackWhenTheAlgorithmAskedForCannotRun) {
-  const Site mesh = asking_for(whole(Shape{4, 4, false}), Collective::broadcast, "fences");
+  const CommTopology mesh = asking_for(whole(Shape{4, 4, false}), Collective::broadcast, "fences");
   const Choice choice = Planner(mesh).explain(problem_on(mesh, Collective::broadcast, kLong, {}));
   EXPECT_NE(choice.candidates.front().algorithm, "fences");
   EXPECT_TRUE(choice.reason.starts_with("fences cannot run here")) << choice.reason;
 }
 
 TEST(Naive, PutsSixteenFlowsOnALink) {
-  const Site site = asking_for(whole(Shape{32, 32}), Collective::broadcast, "naive");
-  const Verdict verdict = prove(site, problem_on(site, Collective::broadcast, 1000, {})).verdict;
-  EXPECT_EQ(verdict.flaw, Flaw::link_conflict);
+  const CommTopology topology = asking_for(whole(Shape{32, 32}), Collective::broadcast, "naive");
+  const verifier::Verification verdict =
+      prove(topology, problem_on(topology, Collective::broadcast, 1000, {})).verdict;
+  EXPECT_EQ(verdict.flaw, verifier::Flaw::link_conflict);
   EXPECT_GE(verdict.traffic.busiest_link().flows, 16);
 }
 
 TEST(Tree, TakesLogRoundsAtTheRoot) {
-  const Site site = asking_for(whole(kTorus), Collective::broadcast, "tree");
-  EXPECT_EQ(port_load(prove_right(site, Collective::broadcast, 1000, node_id(77)), 1000), 8);
+  const CommTopology topology = asking_for(whole(kTorus), Collective::broadcast, "tree");
+  EXPECT_EQ(port_load(prove_right(topology, Collective::broadcast, 1000, node_id(77)), 1000), 8);
 }
 
 TEST(LongCollectives, LoadNoPortBeyondTheBound) {
@@ -105,8 +107,9 @@ TEST(LongCollectives, LoadNoPortBeyondTheBound) {
 TEST(LongCollectives, OfTheMainJobKeepColumnsLight) {
   for (const Collective collective : {Collective::broadcast, Collective::allreduce}) {
     const std::size_t elements = 4 * kLong;
-    const Traffic traffic = prove_right(whole(kTorus), collective, elements).verdict.traffic;
-    for (const Traffic::Node& node : traffic.nodes) {
+    const verifier::Traffic traffic =
+        prove_right(whole(kTorus), collective, elements).verdict.traffic;
+    for (const verifier::Traffic::Node& node : traffic.nodes) {
       const std::uint64_t vertical =
           node.links[index(Direction::south)].bytes + node.links[index(Direction::north)].bytes;
       ASSERT_LT(vertical, 2.01 * 8 * elements / kTorus.columns) << name(collective);
@@ -127,8 +130,8 @@ TEST(RowCommunicators, NeedNoRelayOnATorusOrAMesh) {
 TEST(TreePairs, ReduceAtFullRateOnToriOfAnyProportions) {
   for (const std::string_view algorithm : {"fences", "forked-chains"}) {
     for (const Shape shape : {Shape{4, 4}, Shape{9, 5}, Shape{4, 60}, Shape{37, 12}}) {
-      const Site site = asking_for(whole(shape), Collective::reduce, algorithm);
-      const Proof proof = prove_right(site, Collective::reduce, kLong, node_id(6));
+      const CommTopology topology = asking_for(whole(shape), Collective::reduce, algorithm);
+      const Proof proof = prove_right(topology, Collective::reduce, kLong, node_id(6));
       EXPECT_EQ(proof.first.algorithm, algorithm);
       EXPECT_LT(port_load(proof, kLong), 1.001) << algorithm << " on " << shape.describe();
     }
@@ -138,7 +141,7 @@ TEST(TreePairs, ReduceAtFullRateOnToriOfAnyProportions) {
 constexpr std::array kReductions = {Collective::reduce, Collective::allreduce,
                                     Collective::reduce_scatter};
 
-void expect_same_order(const Site& one, const Site& other) {
+void expect_same_order(const CommTopology& one, const CommTopology& other) {
   for (const Collective collective : kReductions) {
     for (const std::size_t elements : {1, 3000, 400'000}) {
       const NodeId root = one.members.back();
@@ -149,7 +152,7 @@ void expect_same_order(const Site& one, const Site& other) {
 }
 
 TEST(OrderOfCombining, IsTheSameWhicheverLinksAreCut) {
-  Random random(8);
+  MapRandom random(8);
   for (int trial = 0; trial < 24; ++trial) {
     const Map uncut = damaged(Map({6, 7, trial % 2 == 0}), trial % 3, 0, random);
     expect_same_order(whole(uncut), whole(damaged(uncut, 0, 1 + random() % 30, random)));
@@ -157,12 +160,12 @@ TEST(OrderOfCombining, IsTheSameWhicheverLinksAreCut) {
 }
 
 TEST(OrderOfCombining, IsTheSameWhateverBecomesOfOtherNodes) {
-  Site scattered = whole(Shape{5, 5});
+  CommTopology scattered = whole(Shape{5, 5});
   scattered.members = {node_id(0), node_id(2), node_id(4), node_id(12), node_id(23)};
-  for (const Site& site : {row_of({5, 5, false}), scattered}) {
-    Site bereaved = site;
+  for (const CommTopology& topology : {row_of({5, 5, false}), scattered}) {
+    CommTopology bereaved = topology;
     for (const std::size_t node : {7, 11, 13}) bereaved.map.set_live(node_id(node), false);
-    expect_same_order(site, bereaved);
+    expect_same_order(topology, bereaved);
   }
 }
 

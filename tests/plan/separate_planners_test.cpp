@@ -19,15 +19,15 @@ std::string text_of(Route route) {
 std::string text_of(const Program& program) {
   std::string text =
       fmt::format("{} {} {}\n", program.algorithm, program.packet_bytes, program.borrows_links);
-  for (const std::vector<ChannelEnd>* ends : {&program.inlets, &program.outlets}) {
+  for (const std::vector<ChannelEnd>* ends : {&program.recv_channels, &program.send_channels}) {
     for (const ChannelEnd& end : *ends) {
       text +=
           fmt::format("peer {} tag {} route {} {} window {} split {}\n", index(end.peer), end.tag,
                       text_of(end.route), end.relayed, end.window, end.split.value_or(UINT32_MAX));
     }
   }
-  for (const std::vector<Path>& paths : program.splits) {
-    for (const Path& path : paths)
+  for (const std::vector<SplitPath>& paths : program.splits) {
+    for (const SplitPath& path : paths)
       text += fmt::format("path {} {} {}\n", text_of(path.route), path.relayed, path.parts);
   }
   for (const Lane& lane : program.lanes) {
@@ -42,7 +42,7 @@ std::string text_of(const Program& program) {
   return text;
 }
 
-Placement any_placement(const Shape& shape, Random& random) {
+Placement any_placement(const Shape& shape, MapRandom& random) {
   switch (random() % 5) {
     case 0:
       return {};
@@ -56,7 +56,7 @@ Placement any_placement(const Shape& shape, Random& random) {
 }
 
 // The world, a row, a column, all but a few nodes, or about half of them.
-std::vector<NodeId> any_members(const Map& map, Random& random) {
+std::vector<NodeId> any_members(const Map& map, MapRandom& random) {
   std::vector<NodeId> members = map.live_nodes();
   const NodeId kept = members[random() % members.size()];
   const std::uint64_t kind = random() % 8;
@@ -69,47 +69,48 @@ std::vector<NodeId> any_members(const Map& map, Random& random) {
   return members;
 }
 
-Site any_site(Random& random) {
+CommTopology any_topology(MapRandom& random) {
   const Shape shape{2 + static_cast<int>(random() % 7), 2 + static_cast<int>(random() % 7),
                     random() % 3 != 0};
-  Site site = whole(damaged(Map(shape), random() % 2 * (random() % 4), 0, random));
-  site.members = any_members(site.map, random);
-  site.forwarding = random() % 2 == 0 ? Forwarding::router : Forwarding::port;
-  site.placement = any_placement(shape, random);
-  return site;
+  CommTopology topology = whole(damaged(Map(shape), random() % 2 * (random() % 4), 0, random));
+  topology.members = any_members(topology.map, random);
+  topology.forwarding = random() % 2 == 0 ? Forwarding::router : Forwarding::port;
+  topology.placement = any_placement(shape, random);
+  return topology;
 }
 
 // The same members, with other cuts and rates. Nodes that are no members may be dead.
-Site worn(Site site, Random& random) {
-  const Map sound = site.map;
-  site.map = damaged(sound, random() % 2, random() % 2 * (random() % 5), random);
-  if (!std::ranges::all_of(site.members, [&](NodeId node) { return site.map.live(node); }))
-    site.map = sound;
+CommTopology worn(CommTopology topology, MapRandom& random) {
+  const Map sound = topology.map;
+  topology.map = damaged(sound, random() % 2, random() % 2 * (random() % 5), random);
+  if (!std::ranges::all_of(topology.members, [&](NodeId node) { return topology.map.live(node); }))
+    topology.map = sound;
   constexpr std::array kShares = {Share{1}, Share{10}, Share{30}, Share{60}, Share{90}};
   for (std::uint64_t spots = random() % 4; spots > 0; --spots) {
     const NodeId node = node_id(random() % sound.shape().size());
     const Share share = kShares.at(random() % kShares.size());
     const bool has_all_links_slow = random() % 3 == 0;
-    if (random() % 5 == 0 && site.map.live(node)) site.map.rates().set(node, share);
+    if (random() % 5 == 0 && topology.map.live(node)) topology.map.rates().set(node, share);
     for (const Direction way : kDirections) {
-      const std::optional<NodeId> other = site.map.across(node, way);
+      const std::optional<NodeId> other = topology.map.across(node, way);
       if (other && (has_all_links_slow || random() % 3 == 0))
-        site.map.rates().set(Link(node, *other), share);
+        topology.map.rates().set(Link(node, *other), share);
     }
   }
-  return site;
+  return topology;
 }
 
-Problem any_problem(const Site& site, Collective collective, Random& random) {
+Problem any_problem(const CommTopology& topology, Collective collective, MapRandom& random) {
   const std::size_t elements = (1UL << (4 + random() % 15)) + random() % 100;
-  return problem_on(site, collective, elements, site.members[random() % site.members.size()],
+  return problem_on(topology, collective, elements,
+                    topology.members[random() % topology.members.size()],
                     random() % 2 == 0 ? &random : nullptr);
 }
 
 // One problem is planned under several maps in turn. Meanwhile, some members plan other problems
 // too, and some are restarted and so forget all.
-void expect_members_to_agree(Random& random) {
-  Site sound = any_site(random);
+void expect_members_to_agree(MapRandom& random) {
+  CommTopology sound = any_topology(random);
   const Collective collective = kPlanned.at(random() % kPlanned.size());
   std::vector<std::string_view> names = algorithm_names(collective);
   std::erase(names, "naive");
@@ -119,20 +120,21 @@ void expect_members_to_agree(Random& random) {
 
   std::vector<std::unique_ptr<Planner>> planners(sound.members.size());
   for (int maps = 0; maps < kMapsInATrial; ++maps) {
-    const Site site = worn(sound, random);
-    const std::vector<Program> shared = programs_for(site, problem);
+    const CommTopology topology = worn(sound, random);
+    const std::vector<Program> shared = programs_for(topology, problem);
     std::vector<Program> rerouted;
     for (std::size_t i = 0; i < planners.size(); ++i) {
       std::unique_ptr<Planner>& planner = planners[i];
-      if (planner) rerouted.push_back(planner->rerouted(problem, site.members[i], site));
-      planner = std::make_unique<Planner>(site, random() % 4 == 0 ? nullptr : planner.get());
+      if (planner) rerouted.push_back(planner->rerouted(problem, topology.members[i], topology));
+      planner = std::make_unique<Planner>(topology, random() % 4 == 0 ? nullptr : planner.get());
       for (std::uint64_t others = random() % 8 == 0 ? random() % 7 : 0; others > 0; --others)
-        planner->program(any_problem(site, collective, random), site.members[i]);
-      ASSERT_EQ(text_of(planner->program(problem, site.members[i])), text_of(shared[i]));
+        planner->program(any_problem(topology, collective, random), topology.members[i]);
+      ASSERT_EQ(text_of(planner->program(problem, topology.members[i])), text_of(shared[i]));
     }
     for (const std::vector<Program>* programs : {&shared, &std::as_const(rerouted)}) {
       if (programs->empty()) continue;
-      const Verdict verdict = verify(as_planned(site), problem, *programs);
+      const verifier::Verification verdict =
+          verifier::verify(as_planned(topology), problem, *programs);
       ASSERT_TRUE(verdict) << programs->front().algorithm << ": " << verdict.complaint;
       ASSERT_EQ(verdict.combining_order, order) << programs->front().algorithm;
     }
@@ -144,7 +146,7 @@ TEST(SeparatePlanners, AgreeWhateverEachHasPlannedBeforeAndKeepTheOrderOfCombini
   const int run = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
   for (int seed = run * kTrials; seed < (run + 1) * kTrials; ++seed) {
     SCOPED_TRACE(seed);
-    Random random(seed);
+    MapRandom random(seed);
     expect_members_to_agree(random);
   }
 }

@@ -1,4 +1,4 @@
-#include "runtime/connection.hpp"
+#include "transport/connection.hpp"
 
 #include <gmock/gmock.h>
 #include <sys/socket.h>
@@ -6,16 +6,16 @@
 #include <cstring>
 #include <random>
 
-#include "fabric/codec.hpp"
+#include "base/codec.hpp"
+#include "bootstrap/job_config.hpp"
 #include "plain_sockets.hpp"
-#include "runtime/frame_stream.hpp"
-#include "runtime/job.hpp"
+#include "transport/frame_stream.hpp"
 
 namespace gridcast::runtime {
 namespace {
 
 using namespace std::chrono_literals;
-using fabric::Bytes;
+using base::Bytes;
 using fabric::Packet;
 using fabric::Payload;
 
@@ -37,16 +37,16 @@ bool same(const Packet& a, const Packet& b) {
          a.tail == b.tail && std::ranges::equal(a.payload.bytes(), b.payload.bytes());
 }
 
-Bytes frame_of(FrameWriter& writer, const Packet& packet, Time origin = {}) {
-  Bytes bytes;
+base::Bytes frame_of(transport::FrameWriter& writer, const Packet& packet, Time origin = {}) {
+  base::Bytes bytes;
   const Payload rest = writer.append(packet, origin, bytes);
   std::ranges::copy(rest.bytes(), std::back_inserter(bytes));
   return bytes;
 }
 
-std::vector<Packet> parse(const FrameKey& key, std::span<const std::byte> stream, std::size_t step,
-                          Time origin = {}) {
-  FrameReader reader(key);
+std::vector<Packet> parse(const transport::FrameKey& key, std::span<const std::byte> stream,
+                          std::size_t step, Time origin = {}) {
+  transport::FrameReader reader(key);
   std::vector<Packet> packets;
   while (!stream.empty() && !reader.broken()) {
     const std::span<std::byte> space = reader.space();
@@ -61,15 +61,15 @@ std::vector<Packet> parse(const FrameKey& key, std::span<const std::byte> stream
 
 class Frames : public testing::TestWithParam<bool> {
  protected:
-  FrameKey key_{random_digest(), GetParam()};
-  FrameWriter writer_{key_};
+  transport::FrameKey key_{config::random_digest(), GetParam()};
+  transport::FrameWriter writer_{key_};
 };
 
 TEST_P(Frames, SurviveAnyCutOfTheStream) {
   std::vector<Packet> sent;
-  Bytes stream;
+  base::Bytes stream;
   for (const std::size_t size : {0, 1, 5000, 8, 70000, 70000, 0, 4008, 2000000, 3}) {
-    const Bytes frame =
+    const base::Bytes frame =
         frame_of(writer_, sent.emplace_back(numbered_packet(sent.size() * 37, size)));
     stream.insert(stream.end(), frame.begin(), frame.end());
   }
@@ -79,19 +79,20 @@ TEST_P(Frames, SurviveAnyCutOfTheStream) {
 }
 
 TEST_P(Frames, NoFlippedBitGetsThrough) {
-  const Bytes frame = frame_of(writer_, numbered_packet(70, 300));
+  const base::Bytes frame = frame_of(writer_, numbered_packet(70, 300));
   for (std::size_t bit = 0; bit < frame.size() * 8; ++bit) {
-    Bytes flipped = frame;
+    base::Bytes flipped = frame;
     flipped[bit / 8] ^= std::byte(1 << bit % 8);
     EXPECT_TRUE(parse(key_, flipped, flipped.size()).empty()) << bit;
   }
 }
 
 TEST_P(Frames, AreGoodOnlyInTheirOwnPlaceAndUnderTheirOwnKey) {
-  std::array<Bytes, 3> frames;
-  for (Bytes& frame : frames) frame = frame_of(writer_, numbered_packet(0, 100));
-  const auto count_accepted = [&](const FrameKey& key, std::initializer_list<int> order) {
-    Bytes stream;
+  std::array<base::Bytes, 3> frames;
+  for (base::Bytes& frame : frames) frame = frame_of(writer_, numbered_packet(0, 100));
+  const auto count_accepted = [&](const transport::FrameKey& key,
+                                  std::initializer_list<int> order) {
+    base::Bytes stream;
     for (const int at : order) std::ranges::copy(frames.at(at), std::back_inserter(stream));
     return parse(key, stream, stream.size()).size();
   };
@@ -99,11 +100,11 @@ TEST_P(Frames, AreGoodOnlyInTheirOwnPlaceAndUnderTheirOwnKey) {
   EXPECT_EQ(count_accepted(key_, {0, 0, 1}), 1);
   EXPECT_EQ(count_accepted(key_, {0, 2, 1}), 1);
   EXPECT_EQ(count_accepted(key_, {1, 2}), 0);
-  EXPECT_EQ(count_accepted({random_digest(), key_.encrypt}, {0, 1, 2}), 0);
+  EXPECT_EQ(count_accepted({config::random_digest(), key_.encrypt}, {0, 1, 2}), 0);
 }
 
 TEST_P(Frames, TimesMoveToTheReceiversClock) {
-  const Bytes frame = frame_of(writer_, numbered_packet(0, 8), Time(1500ms));
+  const base::Bytes frame = frame_of(writer_, numbered_packet(0, 8), Time(1500ms));
   const auto got = parse(key_, frame, 1000, Time(100s));
   EXPECT_EQ(got.at(0).head, Time(99500ms));
   EXPECT_EQ(got.at(0).tail, Time(100500ms));
@@ -115,15 +116,15 @@ INSTANTIATE_TEST_SUITE_P(Both, Frames, testing::Bool(),
 TEST(Waits, AreNeverCutShortAndGrowByAQuarterAtMost) {
   const Time now(123456789ns);
   for (Duration wait = 1ns; wait < 1h; wait = wait * 3 / 2 + 1ns) {
-    const Duration rounded = round_up_wait(now + wait, now) - now;
+    const Duration rounded = os::round_up_wait(now + wait, now) - now;
     EXPECT_GE(rounded, wait);
     EXPECT_LE(rounded, wait + std::min<Duration>(wait / 4, 525us));
   }
 }
 
-InletFiles duplicate(const InletFiles& files) {
-  return {Descriptor(dup(files.memory.get())), Descriptor(dup(files.alarm.get())),
-          Descriptor(dup(files.bell.get()))};
+transport::ShmRingFiles duplicate(const transport::ShmRingFiles& files) {
+  return {os::Descriptor(dup(files.memory.get())), os::Descriptor(dup(files.timer.get())),
+          os::Descriptor(dup(files.wake_fd.get()))};
 }
 
 class Connections : public testing::TestWithParam<std::string> {
@@ -131,13 +132,14 @@ class Connections : public testing::TestWithParam<std::string> {
   Connections() {
     std::array<int, 2> ends{};
     socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
-    Line near{Descriptor(ends[0]), 0, InletFiles::make()};
-    Line far{Descriptor(ends[1]), 0, InletFiles::make(), duplicate(near.own)};
+    transport::PeerSocket near{os::Descriptor(ends[0]), 0, transport::ShmRingFiles::make()};
+    transport::PeerSocket far{os::Descriptor(ends[1]), 0, transport::ShmRingFiles::make(),
+                              duplicate(near.own)};
     near.neighbours = duplicate(far.own);
-    near.outgoing_key = far.incoming_key = {random_digest(), GetParam() == "encrypted"};
-    const auto make = [](Line line, Poller& poller) {
-      return GetParam() == "memory" ? make_memory_connection(std::move(line), poller)
-                                    : make_tcp_connection(std::move(line), poller);
+    near.outgoing_key = far.incoming_key = {config::random_digest(), GetParam() == "encrypted"};
+    const auto make = [](transport::PeerSocket line, os::Poller& poller) {
+      return GetParam() == "memory" ? transport::make_memory_connection(std::move(line), poller)
+                                    : transport::make_tcp_connection(std::move(line), poller);
     };
     sender_ = make(std::move(near), sender_poller_);
     receiver_ = make(std::move(far), receiver_poller_);
@@ -155,10 +157,10 @@ class Connections : public testing::TestWithParam<std::string> {
     return receiver_->receive(received_);
   }
 
-  Poller sender_poller_;
-  Poller receiver_poller_;
-  std::unique_ptr<Connection> sender_;
-  std::unique_ptr<Connection> receiver_;
+  os::Poller sender_poller_;
+  os::Poller receiver_poller_;
+  std::unique_ptr<transport::Connection> sender_;
+  std::unique_ptr<transport::Connection> receiver_;
   std::vector<Packet> received_;
 };
 
@@ -179,7 +181,7 @@ TEST_P(Connections, CarryABurstInOrderWhileTheReceiverKeepsEveryPacket) {
 
 TEST_P(Connections, KeepNoViewOfACallersBuffer) {
   const Packet original = numbered_packet(0, 1 << 20);
-  Bytes buffer(original.payload.bytes().begin(), original.payload.bytes().end());
+  base::Bytes buffer(original.payload.bytes().begin(), original.payload.bytes().end());
   Packet viewing = original;
   viewing.payload = Payload::view(buffer);
   for (int copies = 0; copies < 40; ++copies) sender_->send(viewing, Time(), false);
@@ -200,7 +202,7 @@ TEST_P(Connections, BreakAtACorruptPacket) {
 TEST_P(Connections, BreakAtCorruptDataThatIsNotDueYet) {
   for (const bool corrupt : {false, true}) {
     Packet packet = numbered_packet(0, 50000);
-    packet.tail = clock_now() + 1h;
+    packet.tail = os::clock_now() + 1h;
     sender_->send(packet, Time(), corrupt);
   }
   const bool sound_at_first = carry();
@@ -223,7 +225,7 @@ TEST_P(Connections, DeliverWhatADyingSenderHadSent) {
 TEST_P(Connections, WakeASleepingReceiverForTheMostUrgentPacket) {
   ASSERT_EQ(receiver_->settle(kNever), kNever);
   for (const Duration patience : {Duration(1h), Duration(2ms), Duration(2h)}) {
-    sender_->send(numbered_packet(0, 10), clock_now() + patience, false);
+    sender_->send(numbered_packet(0, 10), os::clock_now() + patience, false);
     sender_->settle(kNever);
   }
   receiver_poller_.wait(kNever);
@@ -233,31 +235,31 @@ TEST_P(Connections, WakeASleepingReceiverForTheMostUrgentPacket) {
 
 // It sleeps through most of a long frame. Here the read that ends the frame just fills its buffer.
 TEST(TcpConnection, WakesForAShortFrameAfterALongOne) {
-  const FrameKey key{random_digest(), false};
-  FrameWriter writer(key);
-  Bytes stream = frame_of(writer, numbered_packet(0, 30000));
+  const transport::FrameKey key{config::random_digest(), false};
+  transport::FrameWriter writer(key);
+  base::Bytes stream = frame_of(writer, numbered_packet(0, 30000));
   std::ranges::copy(frame_of(writer, numbered_packet(0, 8000)), std::back_inserter(stream));
   constexpr std::size_t kStart = 1000;
-  FrameReader twin(key);
+  transport::FrameReader twin(key);
   std::memcpy(twin.space().data(), stream.data(), kStart);
   twin.filled(kStart);
   ASSERT_FALSE(twin.next({}));
   const std::size_t full = kStart + twin.space().size();
   ASSERT_LT(full, stream.size());
 
-  HostPort address{"127.0.0.1"};
-  const Descriptor listener = listen_on(address);
-  const Descriptor sender = dial(address);
-  Poller poller;
-  const auto receiver = make_tcp_connection(
-      {.socket = Descriptor(accept(listener.get(), nullptr, nullptr)), .incoming_key = key},
+  config::HostPort address{"127.0.0.1"};
+  const os::Descriptor listener = bootstrap::listen_on(address);
+  const os::Descriptor sender = dial(address);
+  os::Poller poller;
+  const auto receiver = transport::make_tcp_connection(
+      {.socket = os::Descriptor(accept(listener.get(), nullptr, nullptr)), .incoming_key = key},
       poller);
   std::vector<Packet> received;
   std::size_t sent = 0;
   for (const std::size_t end : {kStart, full, stream.size()}) {
     say(sender, std::string(reinterpret_cast<const char*>(&stream[sent]), end - sent));
     sent = end;
-    poller.wait(clock_now() + 5s);
+    poller.wait(os::clock_now() + 5s);
     ASSERT_TRUE(receiver->receive(received));
   }
   EXPECT_EQ(received.size(), 2);

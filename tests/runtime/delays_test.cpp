@@ -3,9 +3,9 @@
 
 #include <sstream>
 
-#include "runtime/delivery_watch.hpp"
-#include "runtime/kernel_counters.hpp"
+#include "os/kernel_counters.hpp"
 #include "runtime/wake_watch.hpp"
+#include "transport/delivery_watch.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -16,14 +16,14 @@ using testing::SizeIs;
 
 // A link that is sampled every 20 ms.
 struct WatchedLink {
-  DeliveryWatch watch;
-  Delivery delivery;
+  transport::DeliveryWatch watch;
+  transport::Delivery delivery;
   std::size_t outstanding = 0;
   Time now{1h};
 
   // In each 20 ms, it is given `sent` bytes, and up to `acknowledged` are acknowledged.
   void run(Duration time, std::size_t sent, std::size_t acknowledged) {
-    for (const Time end = now + time; now < end; now += DeliveryWatch::kPeriod) {
+    for (const Time end = now + time; now < end; now += transport::DeliveryWatch::kPeriod) {
       const std::size_t done = std::min(outstanding, acknowledged);
       delivery.acknowledged_bytes += done;
       outstanding += sent - done;
@@ -97,7 +97,8 @@ TEST(WakeWatch, TakesNoLongWorkForAPause) {
   WakeWatch watch;
   const Time start(1h);
   watch.woke(Time(), start);
-  for (const Duration until = process_cpu_time() + 60ms; process_cpu_time() < until;) continue;
+  for (const Duration until = os::process_cpu_time() + 60ms; os::process_cpu_time() < until;)
+    continue;
   watch.woke(Time(), start + 70ms);
   EXPECT_EQ(watch.late(), 69ms);
   EXPECT_THAT(watch.pauses(), IsEmpty());
@@ -110,7 +111,7 @@ TEST(CoreTimes, AreReadWithTheirStolenTime) {
       "cpu0 576701 118 113162 330152 1228 0 13807 767 0 0\n"
       "cpu1 581273 87 115170 323026 1197 0 14297 765 0 0\n"
       "intr 1 2 3\n");
-  const std::map<int, CoreTimes> cores = parse_core_times(stat);
+  const std::map<int, os::CoreTimes> cores = os::parse_core_times(stat);
   ASSERT_THAT(cores, SizeIs(2));
   EXPECT_DOUBLE_EQ(cores.at(1).stolen, 7.65);
   EXPECT_DOUBLE_EQ(cores.at(1).busy, 7108.27);

@@ -7,7 +7,7 @@
 #include <cstring>
 #include <thread>
 
-#include "runtime/exit_hook.hpp"
+#include "os/exit_hook.hpp"
 
 namespace {
 
@@ -38,7 +38,7 @@ void require_hooked() {
     ~Destructor() { require_hooked(); }
   };
   mains_array = array;
-  gridcast::runtime::hook_exit(hook);
+  gridcast::os::hook_exit(hook);
   std::at_quick_exit(require_hooked);
   thread_local const Destructor destructor;
   if (std::strcmp(how, "errx") == 0) errx(3, "as asked");

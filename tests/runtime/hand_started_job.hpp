@@ -12,20 +12,20 @@
 #include <sstream>
 #include <thread>
 
-#include "runtime/admin.hpp"
-#include "runtime/descriptor.hpp"
-#include "runtime/settings.hpp"
+#include "bootstrap/admin.hpp"
+#include "config/settings.hpp"
+#include "os/descriptor.hpp"
 #include "temporary_folder.hpp"
 
 namespace gridcast::runtime {
 
-class RankProcess {
+class StartedRank {
  public:
-  RankProcess(const std::map<std::string, std::string>& variables, const std::string& argument) {
+  StartedRank(const std::map<std::string, std::string>& variables, const std::string& argument) {
     std::array<int, 2> ends{};
     socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data());
-    socket_ = Descriptor(ends[0]);
-    const Descriptor theirs(ends[1]);
+    socket_ = os::Descriptor(ends[0]);
+    const os::Descriptor theirs(ends[1]);
     pid_ = fork();
     if (pid_ != 0) return;
     prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -35,7 +35,7 @@ class RankProcess {
     execl(RANK_PROGRAM, RANK_PROGRAM, argument.empty() ? nullptr : argument.c_str(), nullptr);
     _exit(127);
   }
-  ~RankProcess() {
+  ~StartedRank() {
     signal(SIGKILL);
     wait();
   }
@@ -88,27 +88,27 @@ class RankProcess {
   }
 
  private:
-  Descriptor socket_;
+  os::Descriptor socket_;
   pid_t pid_ = 0;
   std::optional<int> status_;
 };
 
 class HandStartedJob {
  public:
-  explicit HandStartedJob(const std::string& grid, SettingTexts texts = {})
-      : settings(read_settings({{"grid", grid}})),
-        addresses(loopback_addresses(settings.shape.size())),
+  explicit HandStartedJob(const std::string& grid, config::SettingTexts texts = {})
+      : settings(config::read_settings({{"grid", grid}})),
+        addresses(config::loopback_addresses(settings.shape.size())),
         texts_(std::move(texts)) {
     texts_["grid"] = grid;
-    settings = read_settings(texts_);
-    Key::create_file(texts_["key-file"] = folder.path() / "key");
-    write_addresses(texts_["addresses"] = folder.path() / "addresses", addresses);
+    settings = config::read_settings(texts_);
+    config::Key::create_file(texts_["key-file"] = folder.path() / "key");
+    config::write_addresses(texts_["addresses"] = folder.path() / "addresses", addresses);
   }
 
-  RankProcess& start(Rank rank, SettingTexts own = {}, const std::string& exchange = "") {
+  StartedRank& start(Rank rank, config::SettingTexts own = {}, const std::string& exchange = "") {
     own.insert(texts_.begin(), texts_.end());
     own["rank"] = std::to_string(rank);
-    auto variables = as_variables(own);
+    auto variables = config::as_variables(own);
     variables["EXCHANGE_RANKS"] = std::to_string(settings.ranks());
     ranks.erase(rank);
     return ranks.try_emplace(rank, variables, exchange).first->second;
@@ -138,10 +138,11 @@ class HandStartedJob {
     return codes;
   }
 
-  Key key() const { return Key::read(texts_.at("key-file")); }
-  AdminReply ask(std::size_t node, const AdminRequest& request = AskStatus()) const {
-    const std::array questions = {AdminQuestion{node_id(node), request}};
-    return ask_nodes(addresses, key(), questions, std::chrono::seconds(30)).front();
+  config::Key key() const { return config::Key::read(texts_.at("key-file")); }
+  bootstrap::AdminReply ask(std::size_t node,
+                            const bootstrap::AdminRequest& request = bootstrap::AskStatus()) const {
+    const std::array questions = {bootstrap::AdminQuestion{node_id(node), request}};
+    return bootstrap::ask_nodes(addresses, key(), questions, std::chrono::seconds(30)).front();
   }
   template <class Condition>
   void await(std::size_t node, Condition holds) const {
@@ -149,12 +150,12 @@ class HandStartedJob {
   }
 
   TemporaryFolder folder;
-  Settings settings;
-  std::vector<NodeAddress> addresses;
-  std::map<Rank, RankProcess> ranks;
+  config::Settings settings;
+  std::vector<config::NodeAddress> addresses;
+  std::map<Rank, StartedRank> ranks;
 
  private:
-  SettingTexts texts_;
+  config::SettingTexts texts_;
 };
 
 }  // namespace gridcast::runtime

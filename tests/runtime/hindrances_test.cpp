@@ -35,7 +35,7 @@ class SignalInsideACall : public testing::Test {
     job.start_the_rest();
     job.all_do(handler);
     job.ranks.at(1).tell("barrier 0");
-    job.await(1, [](const AdminReply& reply) {
+    job.await(1, [](const bootstrap::AdminReply& reply) {
       return !reply.status->communicators.at(0).called.empty();
     });
     job.ranks.at(1).signal(SIGUSR1);
@@ -78,7 +78,7 @@ class SlowOperation : public testing::Test {
 
   // A new map needs node 1's vote, and its report on the open sum.
   void expect_a_new_map_with_node_one() {
-    job.await(0, [](const AdminReply& reply) { return reply.status->epoch > Epoch{1}; });
+    job.await(0, [](const bootstrap::AdminReply& reply) { return reply.status->epoch > Epoch{1}; });
     EXPECT_THAT(job.ask(0).status->dead, Not(Contains(node_id(1))));
   }
 
@@ -86,7 +86,7 @@ class SlowOperation : public testing::Test {
 };
 
 TEST_F(SlowOperation, NodeVotesMeanwhileAndTheSumGoesOnUnderTheNewMap) {
-  job.ask(0, SilentCut{node_id(0), node_id(1)});
+  job.ask(0, bootstrap::SilentCut{node_id(0), node_id(1)});
   expect_a_new_map_with_node_one();
   job.ranks.at(2).tell("");
   EXPECT_THAT(job.hear_all(), Each("right"));
@@ -110,17 +110,17 @@ TEST(Hindrances, NodeVotesWhileTheFurtherRankThatMustCombineIsStopped) {
   job.start_the_rest();
   job.all_do("reverse 0");
   job.ranks.at(3).tell("custom 2000000");
-  job.await(1, [](const AdminReply& reply) {
+  job.await(1, [](const bootstrap::AdminReply& reply) {
     return std::ranges::any_of(reply.status->communicators,
                                [](const auto& open) { return !open.called.empty(); });
   });
   job.ranks.at(3).signal(SIGSTOP);
   for (const Rank rank : {0, 1, 2, 4, 5, 6, 7}) job.ranks.at(rank).tell("custom 2000000");
-  job.await(0, [](const AdminReply& reply) {
+  job.await(0, [](const bootstrap::AdminReply& reply) {
     return std::ranges::any_of(reply.status->communicators, &engine::Status::Open::matched);
   });
-  job.ask(0, SilentCut{node_id(0), node_id(1)});
-  job.await(0, [](const AdminReply& reply) { return reply.status->epoch > Epoch{1}; });
+  job.ask(0, bootstrap::SilentCut{node_id(0), node_id(1)});
+  job.await(0, [](const bootstrap::AdminReply& reply) { return reply.status->epoch > Epoch{1}; });
   EXPECT_THAT(job.ask(0).status->dead, testing::IsEmpty());
   job.ranks.at(3).signal(SIGCONT);
   EXPECT_THAT(job.hear_all(), Each("right"));

@@ -6,7 +6,7 @@
 #include <sys/syscall.h>
 
 #include "hand_started_job.hpp"
-#include "runtime/inlet.hpp"
+#include "transport/shm_ring.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -14,38 +14,41 @@ namespace {
 using namespace std::chrono_literals;
 
 // Links need these, and nothing here makes them speak.
-struct Bystanders final : engine::Host, Switchboard::Listener {
+struct Bystanders final : engine::Host, bootstrap::Connector::Listener {
   void transmit(Direction /*to*/, fabric::Packet /*packet*/, Time /*needed_by*/) override {}
   void observe(const membership::Event& /*event*/) override {}
   void notify(engine::Slot /*slot*/, engine::Notice /*notice*/) override {}
   engine::Memory& memory() override { return bytes; }
   void warn(std::string_view /*text*/) override {}
-  void line_opened(Direction /*side*/, LineNumber /*number*/, Line /*line*/) override {}
+  void line_opened(Direction /*side*/, bootstrap::ConnectionId /*number*/,
+                   transport::PeerSocket /*line*/) override {}
   void neighbour_gone(Direction /*side*/) override {}
   void neighbour_reachable(Direction /*side*/) override {}
   void line_trouble(Direction /*side*/, std::string /*why*/, bool /*hopeless*/) override {}
-  void rank_attached(engine::Slot /*slot*/, pid_t /*process*/, Descriptor /*socket*/) override {}
+  void rank_attached(engine::Slot /*slot*/, pid_t /*process*/, os::Descriptor /*socket*/) override {
+  }
   void rank_refused(std::string /*why*/) override {}
   void out_of_descriptors() override {}
-  AdminReply serve(const AdminRequest& /*request*/) override { return {}; }
+  bootstrap::AdminReply serve(const bootstrap::AdminRequest& /*request*/) override { return {}; }
 
   engine::LocalMemory bytes;
 };
 
 TEST(Links, HeartbeatsToAStoppedNeighbourDoNotPileUp) {
-  Job job = Job::from_files(read_settings({}));
+  bootstrap::JobConfig job = bootstrap::JobConfig::from_files(config::read_settings({}));
   Bystanders bystanders;
-  Poller poller;
-  Switchboard switchboard(job, poller, bystanders);
-  engine::Node node({.first_map = Map({1, 2})}, bystanders, clock_now());
-  Links links(job.settings, poller, switchboard);
+  os::Poller poller;
+  bootstrap::Connector connector(job, poller, bystanders);
+  engine::Node node({.first_map = Map({1, 2})}, bystanders, os::clock_now());
+  Links links(job.settings, poller, connector);
   std::array<int, 2> ends{};
   socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
-  const Descriptor far_end(ends[1]);
-  Line line{
-      .socket = Descriptor(ends[0]), .own = InletFiles::make(), .neighbours = InletFiles::make()};
-  InletReader neighbour(line.neighbours);
-  links.open(node, Direction::east, LineNumber::none, std::move(line));
+  const os::Descriptor far_end(ends[1]);
+  transport::PeerSocket line{.socket = os::Descriptor(ends[0]),
+                             .own = transport::ShmRingFiles::make(),
+                             .neighbours = transport::ShmRingFiles::make()};
+  transport::ShmRingReader neighbour(line.neighbours);
+  links.open(node, Direction::east, bootstrap::ConnectionId::none, std::move(line));
 
   const auto wake_neighbour = [&] {
     std::vector<fabric::Packet> packets;
@@ -68,7 +71,7 @@ TEST(Links, HeartbeatsToAStoppedNeighbourDoNotPileUp) {
 TEST(Links, OneThatResetsEvery20MsDoesNotStopAJobOn8x8) {
   HandStartedJob job("8x8", {{"latency", "1ms"}});
   job.start_the_rest();
-  job.ask(27, Impairment{.link = {node_id(27), node_id(28)}, .flap = 20ms});
+  job.ask(27, config::Impairment{.link = {node_id(27), node_id(28)}, .flap = 20ms});
   for (int sum = 0; sum < 20; ++sum) EXPECT_THAT(job.all_do("sum 1000"), testing::Each("right"));
   const Rates rates = job.ask(0).status.value_or(engine::Status()).rates;
   EXPECT_LT(rates.of(Link(node_id(27), node_id(28))), Share::full);
@@ -76,17 +79,17 @@ TEST(Links, OneThatResetsEvery20MsDoesNotStopAJobOn8x8) {
 
 // Has the kernel drop all that comes to the process's present connections with that address.
 // Returns how many there were, or nothing if this process may not borrow another's sockets.
-std::optional<int> deafen(const RankProcess& process, const HostPort& peer) {
-  const Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process.pid(), 0)));
+std::optional<int> deafen(const StartedRank& process, const config::HostPort& peer) {
+  const os::Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process.pid(), 0)));
   const auto borrow = [&](int file) {
-    return Descriptor(static_cast<int>(syscall(SYS_pidfd_getfd, handle.get(), file, 0)));
+    return os::Descriptor(static_cast<int>(syscall(SYS_pidfd_getfd, handle.get(), file, 0)));
   };
   if (!borrow(STDIN_FILENO)) return std::nullopt;
   sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog filter{1, &drop};
   int connections = 0;
   for (int file = 0; file < 256; ++file) {
-    const Descriptor socket = borrow(file);
+    const os::Descriptor socket = borrow(file);
     sockaddr_in far{};
     socklen_t size = sizeof(far);
     getpeername(socket.get(), reinterpret_cast<sockaddr*>(&far), &size);

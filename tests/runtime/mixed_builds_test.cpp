@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "runtime/job.hpp"
+#include "bootstrap/job_config.hpp"
 #include "temporary_folder.hpp"
 
 namespace gridcast::runtime {
@@ -21,11 +21,13 @@ std::string checksum_after(const std::string& change) {
   return sum;
 }
 
-std::string this_build() { return Job::from_files(read_settings()).terms().at("version"); }
+std::string this_build() {
+  return bootstrap::JobConfig::from_files(config::read_settings()).terms().at("version");
+}
 
 TEST(MixedBuilds, DifferByTheFrameHeaderOrAPublicType) {
   for (const char* change :
-       {"sed -i 's/uint32_t route_size/uint64_t route_size/' src/runtime/frame.hpp",
+       {"sed -i 's/uint32_t route_size/uint64_t route_size/' src/transport/frame.hpp",
         "sed -i 's/enum class Op .*{/& other,/' include/gridcast/*.hpp",
         "echo 'int more;' >> src/plan/plan.cpp"}) {
     EXPECT_NE(checksum_after(change), this_build()) << change;
@@ -36,9 +38,9 @@ TEST(MixedBuilds, DifferByTheFrameHeaderOrAPublicType) {
 }
 
 TEST(MixedBuilds, DoNotDifferByCommentsLayoutOrTheVerifier) {
-  for (const char* change : {"true", "echo 'int more;' >> src/plan/verifier/verifier.cpp",
-                             "sed -i '2i // A \"comment\".' src/*/*.cpp src/plan/verifier/*.hpp",
-                             "sed -i 's|;$|;  // Why.|; s/^  /    /' src/runtime/frame.hpp"}) {
+  for (const char* change : {"true", "echo 'int more;' >> src/verifier/verifier.cpp",
+                             "sed -i '2i // A \"comment\".' src/*/*.cpp src/verifier/*.hpp",
+                             "sed -i 's|;$|;  // Why.|; s/^  /    /' src/transport/frame.hpp"}) {
     EXPECT_EQ(checksum_after(change), this_build()) << change;
   }
 }

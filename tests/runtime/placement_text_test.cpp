@@ -1,17 +1,17 @@
-#include "runtime/placement_text.hpp"
+#include "config/placement_text.hpp"
 
 #include <gmock/gmock.h>
 
 #include <random>
 
-#include "runtime/job.hpp"
+#include "bootstrap/job_config.hpp"
 
 namespace gridcast::runtime {
 namespace {
 
 // A digit for each node, and a space between rows.
 std::string drawn(std::string_view text, const Shape& shape) {
-  const Placement placement = parse_placement(text, shape);
+  const Placement placement = config::parse_placement(text, shape);
   std::string digits;
   for (std::size_t node = 0; node < shape.size(); ++node) {
     if (node > 0 && node % shape.columns == 0) digits += ' ';
@@ -41,7 +41,7 @@ TEST(PlacementText, ANumberKeepsRowsWholeUnlessThatOverloadsAMachine) {
 TEST(PlacementText, RefusesWhatDoesNotFitTheGrid) {
   for (const char* bad : {"", "row", "0", "9", "0x2", "0,1", "0-8", "3-1,...", "0:0,...", "...",
                           "0,...,1", "0:2147483647", "65536,...", "0:1:8", "-1,...", ","}) {
-    EXPECT_THROW(parse_placement(bad, {2, 4}), std::invalid_argument) << bad;
+    EXPECT_THROW(config::parse_placement(bad, {2, 4}), std::invalid_argument) << bad;
   }
 }
 
@@ -55,7 +55,7 @@ TEST(PlacementText, IsShortAndTheSameHoweverItWasWritten) {
                                           {"100", "100"},
                                           {"5:16384", "1"},
                                           {"9,8,7,6,5,...", "0-4,..."}}) {
-    EXPECT_EQ(placement_text(parse_placement(given, shape), shape), written);
+    EXPECT_EQ(config::placement_text(config::parse_placement(given, shape), shape), written);
   }
 }
 
@@ -66,14 +66,14 @@ TEST(PlacementText, AnyPlacementReadsBack) {
     std::vector<std::uint16_t> table(shape.size());
     for (std::uint16_t& machine : table) machine = random() % (1 + trial % 4);
     const Placement placement(table);
-    const std::string text = placement_text(placement, shape);
-    EXPECT_EQ(parse_placement(text, shape), placement) << text;
+    const std::string text = config::placement_text(placement, shape);
+    EXPECT_EQ(config::parse_placement(text, shape), placement) << text;
   }
 }
 
 TEST(PlacementText, AMachineCarriesTwiceTheBandwidthUnlessTold) {
-  const auto rate = [](const SettingTexts& texts) {
-    const Settings settings = read_settings(texts);
+  const auto rate = [](const config::SettingTexts& texts) {
+    const config::Settings settings = config::read_settings(texts);
     return settings.placement.bytes_per_second(settings.speed);
   };
   EXPECT_EQ(rate({{"bandwidth", "5MB/s"}}), 10e6);
@@ -82,11 +82,12 @@ TEST(PlacementText, AMachineCarriesTwiceTheBandwidthUnlessTold) {
 
 // Rank 0 hears that the last node is on its own machine, and the two between on another.
 TEST(PlacementText, AnExchangeFillsItInUnlessItIsGiven) {
-  const auto found = [](SettingTexts texts) {
-    texts.merge(SettingTexts{{"grid", "1x4"}, {"wrap", "false"}, {"listen", "127.0.0.1"}});
-    const Job job = Job::from_exchange(read_settings(texts), [](const std::string& mine) {
-      return std::vector<std::string>{mine, "7 127.0.0.1 1", "7 127.0.0.1 2", mine};
-    });
+  const auto found = [](config::SettingTexts texts) {
+    texts.merge(config::SettingTexts{{"grid", "1x4"}, {"wrap", "false"}, {"listen", "127.0.0.1"}});
+    const bootstrap::JobConfig job = bootstrap::JobConfig::from_exchange(
+        config::read_settings(texts), [](const std::string& mine) {
+          return std::vector<std::string>{mine, "7 127.0.0.1 1", "7 127.0.0.1 2", mine};
+        });
     return job.terms().at("placement");
   };
   EXPECT_EQ(found({}), "0,1:2,...");
@@ -94,10 +95,11 @@ TEST(PlacementText, AnExchangeFillsItInUnlessItIsGiven) {
 }
 
 TEST(Exchange, TellsEachNodesHostName) {
-  const Job job = Job::from_exchange(read_settings({{"grid", "1x2"}, {"listen", "127.0.0.1"}}),
-                                     [](const std::string& mine) {
-                                       return std::vector<std::string>{mine, "7 127.0.0.1 1 @far"};
-                                     });
+  const bootstrap::JobConfig job = bootstrap::JobConfig::from_exchange(
+      config::read_settings({{"grid", "1x2"}, {"listen", "127.0.0.1"}}),
+      [](const std::string& mine) {
+        return std::vector<std::string>{mine, "7 127.0.0.1 1 @far"};
+      });
   EXPECT_EQ(job.settings.describe(node_id(1)), "node 1 at (0,1) of far");
 }
 

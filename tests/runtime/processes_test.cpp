@@ -14,7 +14,7 @@ constexpr int kKilled = 128 + SIGKILL;
 
 class OverEachTransport : public testing::TestWithParam<std::string> {
  protected:
-  static SettingTexts with_transport(SettingTexts texts = {}) {
+  static config::SettingTexts with_transport(config::SettingTexts texts = {}) {
     texts["transport"] = GetParam() == "tcp" ? "tcp" : "auto";
     texts["emulate"] = GetParam() == "unpaced" ? "false" : "true";
     return texts;
@@ -25,7 +25,7 @@ TEST_P(OverEachTransport, NodesFindEachOtherInAnyOrder) {
   HandStartedJob job("3x3", with_transport());
   for (const Rank rank : {4, 0, 8}) {
     job.start(rank);
-    job.await(rank, [](const AdminReply& reply) { return reply.status.has_value(); });
+    job.await(rank, [](const bootstrap::AdminReply& reply) { return reply.status.has_value(); });
   }
   EXPECT_THAT(job.start_the_rest(), Each("joined"));
   EXPECT_THAT(job.all_do("sum 1"), Each("right"));
@@ -38,7 +38,8 @@ TEST_P(OverEachTransport, NodesFindEachOtherInAnyOrder) {
 TEST_P(OverEachTransport, CorruptPacketIsSentAgainUnderTheSameMap) {
   HandStartedJob job("2x2", with_transport());
   job.start_the_rest();
-  for (const Direction side : {Direction::east, Direction::south}) job.ask(0, CorruptPacket{side});
+  for (const Direction side : {Direction::east, Direction::south})
+    job.ask(0, bootstrap::CorruptPacket{side});
   EXPECT_THAT(job.all_do("broadcast 4000000"), Each("right"));
   const engine::Status status = job.ask(0).status.value_or(engine::Status());
   EXPECT_GT(status.resent_bytes, 0U);
@@ -66,11 +67,11 @@ TEST_P(OverEachTransport, KilledNodeIsKnownGoneAndComesBack) {
 TEST_P(OverEachTransport, OneWayCutOnlyDelays) {
   HandStartedJob job("2x2", with_transport());
   job.start_the_rest();
-  job.ask(1, SilentCut{node_id(0), node_id(1)});
+  job.ask(1, bootstrap::SilentCut{node_id(0), node_id(1)});
   EXPECT_THAT(job.all_do("sum 100000"), Each("right"));
-  job.await(2, [](const AdminReply& reply) { return reply.status->cuts.size() == 1; });
-  job.ask(1, SilentCut{node_id(0), node_id(1), false});
-  job.await(2, [](const AdminReply& reply) { return reply.status->cuts.empty(); });
+  job.await(2, [](const bootstrap::AdminReply& reply) { return reply.status->cuts.size() == 1; });
+  job.ask(1, bootstrap::SilentCut{node_id(0), node_id(1), false});
+  job.await(2, [](const bootstrap::AdminReply& reply) { return reply.status->cuts.empty(); });
   EXPECT_THAT(job.all_do("sum 100000"), Each("right"));
 }
 
@@ -87,7 +88,7 @@ INSTANTIATE_TEST_SUITE_P(Processes, OverEachTransport, testing::Values("memory",
                          [](const auto& test) { return test.param; });
 
 TEST(Processes, OneProcessNeedsNoSettings) {
-  RankProcess alone({}, "");
+  StartedRank alone({}, "");
   alone.tell("sum 1000");
   alone.dismiss();
   EXPECT_EQ(alone.hear(), "joined");
@@ -106,9 +107,9 @@ TEST(Processes, NodeWorksWhileItsProgramDoesSomethingElse) {
 TEST(Processes, IsolatedIsFinalAndTheCallNeverRunsOnFreedBuffers) {
   HandStartedJob job("1x2", {{"ranks-per-node", "2"}, {"isolation-timeout", "100ms"}});
   job.start_the_rest();
-  job.ask(0, SilentCut{node_id(0), node_id(1)});
+  job.ask(0, bootstrap::SilentCut{node_id(0), node_id(1)});
   EXPECT_THAT(job.all_do("sum 100000"), Each(HasSubstr("too long without a majority")));
-  job.ask(0, SilentCut{node_id(0), node_id(1), false});
+  job.ask(0, bootstrap::SilentCut{node_id(0), node_id(1), false});
   EXPECT_THAT(job.all_do("sum 100000"), Each(HasSubstr("too long without a majority")));
   EXPECT_THAT(job.finish(), Each(0));
 }
@@ -147,12 +148,12 @@ TEST(Processes, ExchangeReplacesAddressesAndKey) {
 
 TEST(Processes, EachSideMayHaveItsOwnAddress) {
   HandStartedJob job("1x2", {{"emulate", "false"}, {"job-name", "two address files"}});
-  std::vector<NodeAddress> wiring = job.addresses;
-  wiring[1].sides[Direction::west] = loopback_addresses(1).front().main;
-  write_addresses(job.folder.path() / "wiring", wiring);
+  std::vector<config::NodeAddress> wiring = job.addresses;
+  wiring[1].sides[Direction::west] = config::loopback_addresses(1).front().main;
+  config::write_addresses(job.folder.path() / "wiring", wiring);
   job.start(1, {{"addresses", job.folder.path() / "wiring"}});
   wiring[1].main.host = "unreachable.invalid";
-  write_addresses(job.folder.path() / "wires-only", wiring);
+  config::write_addresses(job.folder.path() / "wires-only", wiring);
   job.start(0, {{"addresses", job.folder.path() / "wires-only"}});
   EXPECT_THAT(job.hear_all(), Each("joined"));
 }

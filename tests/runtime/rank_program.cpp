@@ -221,51 +221,52 @@ int main(int argc, char** argv) try {
   std::optional<gridcast::Request> neglected;
   std::optional<Communicator> row;
   Duplicates duplicates;
-  std::string verb;
-  for (std::size_t size = 0; std::cin >> verb >> size; std::cout << std::endl) {
-    if (verb == "sum") std::cout << sum(world, size, gridcast::Op::sum);
-    if (verb == "custom") std::cout << sum(world, size, gridcast::custom<long>(std::plus(), "add"));
-    if (verb == "slow-custom") std::cout << sum(world, size, slow_addition());
-    if (verb == "broadcast") std::cout << broadcast(world, size);
-    if (verb == "barrier") std::cout << verdict(world.barrier(), true);
-    if (verb == "round-up") std::cout << tiny_sum(world);
-    if (verb == "start") {
+  std::string opcode;
+  for (std::size_t size = 0; std::cin >> opcode >> size; std::cout << std::endl) {
+    if (opcode == "sum") std::cout << sum(world, size, gridcast::Op::sum);
+    if (opcode == "custom")
+      std::cout << sum(world, size, gridcast::custom<long>(std::plus(), "add"));
+    if (opcode == "slow-custom") std::cout << sum(world, size, slow_addition());
+    if (opcode == "broadcast") std::cout << broadcast(world, size);
+    if (opcode == "barrier") std::cout << verdict(world.barrier(), true);
+    if (opcode == "round-up") std::cout << tiny_sum(world);
+    if (opcode == "start") {
       neglected = world.start({});
       std::cout << "started";
     }
-    if (verb == "straggle") {
+    if (opcode == "straggle") {
       straggle(world, std::chrono::milliseconds(size));
       std::cout << "straggling";
     }
-    if (verb == "fork") {
+    if (opcode == "fork") {
       if (fork() == 0) return 0;
       wait(nullptr);
     }
-    if (verb == "fork-late" && fork() == 0) {
+    if (opcode == "fork-late" && fork() == 0) {
       std::this_thread::sleep_for(std::chrono::milliseconds(size));
       return 0;
     }
-    if (verb == "fork-and-stay") fork_and_stay();
-    if (verb == "fork-amid-threads" && fork_amid_threads(world, size)) return 0;
-    if (verb == "fork-and-call") {
+    if (opcode == "fork-and-stay") fork_and_stay();
+    if (opcode == "fork-amid-threads" && fork_amid_threads(world, size)) return 0;
+    if (opcode == "fork-and-call") {
       fork_and_call(world);
-    } else if (verb == "fork-in-operation") {
+    } else if (opcode == "fork-in-operation") {
       std::cout << sum(world, size, forking_addition());
-    } else if (verb.starts_with("fork")) {
+    } else if (opcode.starts_with("fork")) {
       std::cout << "forked";
     }
-    if (verb == "duplicate") std::cout << duplicates.make(world, size);
-    if (verb == "start-on-duplicates") std::cout << duplicates.start();
-    if (verb == "wait-on-duplicates") std::cout << duplicates.wait();
-    if (verb.starts_with("handle-signal")) {
-      std::signal(SIGUSR1, verb.ends_with("fork") ? handle_signal<true> : handle_signal<false>);
+    if (opcode == "duplicate") std::cout << duplicates.make(world, size);
+    if (opcode == "start-on-duplicates") std::cout << duplicates.start();
+    if (opcode == "wait-on-duplicates") std::cout << duplicates.wait();
+    if (opcode.starts_with("handle-signal")) {
+      std::signal(SIGUSR1, opcode.ends_with("fork") ? handle_signal<true> : handle_signal<false>);
       std::cout << "done";
     }
-    if (verb == "reverse") {
+    if (opcode == "reverse") {
       world = world.split("reverse", 0, -world.rank()).communicator.value();
       std::cout << "done";
     }
-    if (verb == "split") {
+    if (opcode == "split") {
       row = world.split_rows().communicator;
       std::cout << (row ? "right" : "wrong");
     }

@@ -9,8 +9,8 @@
 #include <functional>
 #include <thread>
 
+#include "bootstrap/job_config.hpp"
 #include "plain_sockets.hpp"
-#include "runtime/job.hpp"
 
 namespace gridcast::runtime {
 
@@ -21,15 +21,16 @@ class Relay {
   // Returns the bytes to pass on, and removes from `waiting` those that it is done with.
   using Tamper = std::function<std::string(std::string& waiting, const std::string& answered)>;
 
-  Relay(HostPort place, HostPort callee, std::function<Tamper()> make_tamper)
-      : listener_(listen_on(place)),
+  Relay(config::HostPort place, config::HostPort callee, std::function<Tamper()> make_tamper)
+      : listener_(bootstrap::listen_on(place)),
         thread_([this, callee = std::move(callee),
                  make_tamper = std::move(make_tamper)](const std::stop_token& stop) {
           while (!stop.stop_requested()) {
             pollfd call{.fd = listener_.get(), .events = POLLIN};
             if (poll(&call, 1, kGlanceMilliseconds) <= 0) continue;
-            const Descriptor caller(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
-            if (const Descriptor onward = dial(callee)) carry(caller, onward, make_tamper(), stop);
+            const os::Descriptor caller(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+            if (const os::Descriptor onward = dial(callee))
+              carry(caller, onward, make_tamper(), stop);
           }
         }) {}
 
@@ -54,8 +55,8 @@ class Relay {
     }
   };
 
-  static void carry(const Descriptor& caller, const Descriptor& callee, const Tamper& tamper,
-                    const std::stop_token& stop) {
+  static void carry(const os::Descriptor& caller, const os::Descriptor& callee,
+                    const Tamper& tamper, const std::stop_token& stop) {
     std::array<Stream, 2> streams;
     std::array ends = {pollfd{caller.get(), POLLIN}, pollfd{callee.get(), POLLIN}};
     std::string buffer(1 << 16, '\0');
@@ -77,7 +78,7 @@ class Relay {
     }
   }
 
-  Descriptor listener_;
+  os::Descriptor listener_;
   std::jthread thread_;
 };
 

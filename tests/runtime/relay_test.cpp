@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "hand_started_job.hpp"
-#include "runtime/frame_stream.hpp"
-#include "runtime/poller.hpp"
+#include "os/poller.hpp"
+#include "transport/frame_stream.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -14,7 +14,7 @@ using testing::HasSubstr;
 
 // A frame that is authenticated but not encrypted, which anyone can take apart.
 struct Frame {
-  FramePrefix prefix;
+  transport::FramePrefix prefix;
   std::string body;
 
   static std::optional<Frame> take_from(std::string& stream) {
@@ -34,7 +34,7 @@ struct Frame {
   bool carries_a_chunk() const { return prefix.header.payload_size >= 1024; }
 
   // Makes every check anew, as well as can be done without the job's key.
-  void recompute_checks(FrameCipher& cipher) {
+  void recompute_checks(transport::FrameCipher& cipher) {
     prefix.header_tag = cipher.seal({std::as_bytes(std::span(&prefix.header, 1))}, nullptr);
     prefix.body_tag = cipher.seal({std::as_bytes(std::span(body))}, nullptr);
   }
@@ -57,13 +57,13 @@ class Attacker {
       : attack_(attack), strikes_left_(strikes_left) {}
 
   std::string pass_on(std::string& waiting, const std::string& answered) {
-    if (held_.empty()) held_since_ = clock_now();
+    if (held_.empty()) held_since_ = os::clock_now();
     std::vector<Frame> frames = std::exchange(held_, {});
     while (std::optional<Frame> frame = Frame::take_from(waiting)) frames.push_back(*frame);
     // Two chunks can change places only if the first waits for the second. If that never comes,
     // as after a stream's last chunk, waiting on would cut the job's only link for good.
     if (attack_ == Attack::reorder && !struck_ && strikes_left_ > 0 &&
-        clock_now() - held_since_ < std::chrono::seconds(1) &&
+        os::clock_now() - held_since_ < std::chrono::seconds(1) &&
         std::ranges::count_if(frames, &Frame::carries_a_chunk) == 1) {
       held_ = std::move(frames);
       return {};
@@ -112,7 +112,7 @@ class Attacker {
 
   Attack attack_;
   std::atomic<int>& strikes_left_;
-  FrameCipher cipher_{FrameKey()};
+  transport::FrameCipher cipher_{transport::FrameKey()};
   std::optional<Frame> earlier_;
   std::vector<Frame> held_;
   Time held_since_;
@@ -123,10 +123,10 @@ class Attacker {
 struct RelayedJob {
   RelayedJob(bool encrypt, std::function<Relay::Tamper()> make_tamper)
       : job("1x2", {{"transport", "tcp"}, {"encrypt", encrypt ? "true" : "false"}}) {
-    const HostPort callee = job.addresses[1].main;
-    const HostPort middle{callee.host + "0", callee.port};  // x.y.0.10, which no node has.
+    const config::HostPort callee = job.addresses[1].main;
+    const config::HostPort middle{callee.host + "0", callee.port};  // x.y.0.10, which no node has.
     job.addresses[1].sides[Direction::west] = middle;
-    write_addresses(job.folder.path() / "addresses", job.addresses);
+    config::write_addresses(job.folder.path() / "addresses", job.addresses);
     job.start(1, {{"listen", callee.host}});
     job.start(0);
     relay.emplace(middle, callee, std::move(make_tamper));
@@ -195,7 +195,7 @@ TEST(Relay, CannotFlipEncryptedBits) {
 
 TEST(Relay, NeighboursMustAgreeOnTheMachines) {
   for (const auto& [setting, text] :
-       SettingTexts{{"placement", "nodes"}, {"machine-bandwidth", "1MB/s"}}) {
+       config::SettingTexts{{"placement", "nodes"}, {"machine-bandwidth", "1MB/s"}}) {
     HandStartedJob job("1x2");
     job.start(1);
     EXPECT_THAT(job.start(0, {{setting, text}}).hear(),

@@ -1,12 +1,12 @@
-#include "runtime/settings.hpp"
+#include "config/settings.hpp"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "runtime/addresses.hpp"
-#include "runtime/key.hpp"
-#include "runtime/quantities.hpp"
+#include "config/addresses.hpp"
+#include "config/key.hpp"
+#include "config/quantities.hpp"
 #include "temporary_folder.hpp"
 
 namespace gridcast::runtime {
@@ -19,25 +19,25 @@ auto complains(const std::string& words) {
   return testing::ThrowsMessage<std::invalid_argument>(HasSubstr(words));
 }
 
-auto reading(const SettingTexts& texts) {
-  return [texts] { read_settings(texts); };
+auto reading(const config::SettingTexts& texts) {
+  return [texts] { config::read_settings(texts); };
 }
 
 TEST(Quantities, AreReadInEveryUnit) {
-  EXPECT_EQ(parse_size("256MB"), 256'000'000);
-  EXPECT_EQ(parse_size("1.5 KiB"), 1536);
-  EXPECT_EQ(parse_size("3GiB"), std::size_t{3} << 30);
-  EXPECT_EQ(parse_rate("1Gbit/s"), 125e6);
-  EXPECT_EQ(parse_time("1.5s"), 1500ms);
-  EXPECT_EQ(parse_rate(rate_text(125e6 / 7)), 125e6 / 7);
+  EXPECT_EQ(config::parse_size("256MB"), 256'000'000);
+  EXPECT_EQ(config::parse_size("1.5 KiB"), 1536);
+  EXPECT_EQ(config::parse_size("3GiB"), std::size_t{3} << 30);
+  EXPECT_EQ(config::parse_rate("1Gbit/s"), 125e6);
+  EXPECT_EQ(config::parse_time("1.5s"), 1500ms);
+  EXPECT_EQ(config::parse_rate(config::rate_text(125e6 / 7)), 125e6 / 7);
 }
 
 TEST(Quantities, RefuseWhatIsNotOne) {
   for (const char* text : {"", "MB", "-1MB", "1mb", "nanB", "infB", "1e30B", "1MB/s"}) {
-    EXPECT_THAT([&] { parse_size(text); }, complains("is not a size")) << text;
+    EXPECT_THAT([&] { config::parse_size(text); }, complains("is not a size")) << text;
   }
-  EXPECT_THAT([] { parse_time("20"); }, complains("such as 20us"));
-  EXPECT_THAT([] { parse_rate("0Gbit/s"); }, complains("under one byte"));
+  EXPECT_THAT([] { config::parse_time("20"); }, complains("such as 20us"));
+  EXPECT_THAT([] { config::parse_rate("0Gbit/s"); }, complains("under one byte"));
 }
 
 TEST(Settings, FlagsOutrankVariablesWhichOutrankTheFile) {
@@ -48,15 +48,16 @@ TEST(Settings, FlagsOutrankVariablesWhichOutrankTheFile) {
                                         "algorithms = {broadcast = 'fences'}\n");
   setenv("GRIDCAST_LATENCY", "2us", 1);
   setenv("GRIDCAST_RANKS_PER_NODE", "3", 1);
-  const Settings settings = read_settings({{"settings", file}, {"ranks-per-node", "4"}});
+  const config::Settings settings =
+      config::read_settings({{"settings", file}, {"ranks-per-node", "4"}});
   unsetenv("GRIDCAST_LATENCY");
   unsetenv("GRIDCAST_RANKS_PER_NODE");
 
   EXPECT_EQ(settings.ranks_per_node, 4);
   EXPECT_EQ(settings.speed.latency, 2us);
   EXPECT_EQ(settings.shape, (Shape{4, 4, false}));
-  EXPECT_EQ(nodes_text(settings.dead), "5");
-  EXPECT_EQ(links_text(settings.cut), "0-1,2-6");
+  EXPECT_EQ(config::nodes_text(settings.dead), "5");
+  EXPECT_EQ(config::links_text(settings.cut), "0-1,2-6");
   EXPECT_EQ(settings.algorithms.at(Collective::broadcast), "fences");
 }
 
@@ -90,10 +91,10 @@ TEST(Settings, AMalformedFileIsAnErrorAndNeverAnAbort) {
 }
 
 TEST(Settings, ForwardingFollowsEmulationUnlessItIsGiven) {
-  EXPECT_EQ(read_settings({}).forwarding, Forwarding::router);
-  EXPECT_EQ(read_settings({{"emulate", "false"}}).forwarding, Forwarding::port);
-  EXPECT_EQ(read_settings({{"forwarding", "port"}}).forwarding, Forwarding::port);
-  EXPECT_EQ(read_settings({{"emulate", "false"}, {"forwarding", "router"}}).forwarding,
+  EXPECT_EQ(config::read_settings({}).forwarding, Forwarding::router);
+  EXPECT_EQ(config::read_settings({{"emulate", "false"}}).forwarding, Forwarding::port);
+  EXPECT_EQ(config::read_settings({{"forwarding", "port"}}).forwarding, Forwarding::port);
+  EXPECT_EQ(config::read_settings({{"emulate", "false"}, {"forwarding", "router"}}).forwarding,
             Forwarding::router);
   EXPECT_THAT(reading({{"forwarding", "switch"}}), complains("router, port"));
   EXPECT_THAT(reading({{"ports", "4"}}), complains("not supported yet"));
@@ -102,28 +103,28 @@ TEST(Settings, ForwardingFollowsEmulationUnlessItIsGiven) {
 TEST(Settings, DocumentListsTheWholeTable) {
   std::ifstream document(SOURCE_DIR "/docs/settings.md");
   const std::string text(std::istreambuf_iterator<char>(document), {});
-  EXPECT_TRUE(text.find(settings_reference()) != std::string::npos)
+  EXPECT_TRUE(text.find(config::settings_reference()) != std::string::npos)
       << "docs/settings.md must hold:\n"
-      << settings_reference();
+      << config::settings_reference();
 }
 
 TEST(Addresses, GiveEachSideItsOwnWire) {
   const TemporaryFolder folder;
   const auto read =
-      read_addresses(folder.write("a", "# two\nh:1 east=[fd00::9]:2\n\n10.0.0.1:3\n"));
-  write_addresses(folder.path() / "b", read);
-  const auto again = read_addresses(folder.path() / "b");
+      config::read_addresses(folder.write("a", "# two\nh:1 east=[fd00::9]:2\n\n10.0.0.1:3\n"));
+  config::write_addresses(folder.path() / "b", read);
+  const auto again = config::read_addresses(folder.path() / "b");
   ASSERT_EQ(again.size(), 2);
-  EXPECT_EQ(again[0].facing(Direction::east), (HostPort{"fd00::9", 2}));
-  EXPECT_EQ(again[0].facing(Direction::west), (HostPort{"h", 1}));
-  EXPECT_THAT([&] { read_addresses(folder.write("c", "h:1\nh:70000")); }, complains("c:2"));
+  EXPECT_EQ(again[0].facing(Direction::east), (config::HostPort{"fd00::9", 2}));
+  EXPECT_EQ(again[0].facing(Direction::west), (config::HostPort{"h", 1}));
+  EXPECT_THAT([&] { config::read_addresses(folder.write("c", "h:1\nh:70000")); }, complains("c:2"));
 }
 
 TEST(Addresses, NameEachNodesHostUnlessThereIsOnlyOne) {
   const TemporaryFolder folder;
   const auto names = [&](const std::string& text) {
-    write_addresses(folder.path() / "b", read_addresses(folder.write("a", text)));
-    return host_names(read_addresses(folder.path() / "b"));
+    config::write_addresses(folder.path() / "b", config::read_addresses(folder.write("a", text)));
+    return config::host_names(config::read_addresses(folder.path() / "b"));
   };
   EXPECT_THAT(names("10.0.0.7:1 host=n7\nn8:1\n"), testing::ElementsAre("n7", "n8"));
   EXPECT_THAT(names("n8:1\nn8:2\n"), testing::IsEmpty());
@@ -132,29 +133,30 @@ TEST(Addresses, NameEachNodesHostUnlessThereIsOnlyOne) {
 
 TEST(Key, FileIsPrivateAndLongEnough) {
   const TemporaryFolder folder;
-  Key::create_file(folder.path() / "key");
+  config::Key::create_file(folder.path() / "key");
   EXPECT_EQ(status(folder.path() / "key").permissions(), std::filesystem::perms(0600));
-  EXPECT_THAT([&] { Key::read(folder.write("short", "password")); }, complains("under 16 bytes"));
+  EXPECT_THAT([&] { config::Key::read(folder.write("short", "password")); },
+              complains("under 16 bytes"));
 }
 
 TEST(Key, ThatIsNotRandomIsRefused) {
   const TemporaryFolder folder;
   for (const std::string& text : {std::string(32, '\0'), std::string(64, '0') + '\n'}) {
-    EXPECT_THAT([&] { Key::read(folder.write("dull", text)); }, complains("is not random"));
+    EXPECT_THAT([&] { config::Key::read(folder.write("dull", text)); }, complains("is not random"));
   }
-  Key::read(folder.write("hexadecimal", "3f9c1b7e20d4a6584c0e9b12f7a35d68\n"));
+  config::Key::read(folder.write("hexadecimal", "3f9c1b7e20d4a6584c0e9b12f7a35d68\n"));
 }
 
 TEST(Key, ThatOthersCanReadOrChangeIsRefused) {
   const TemporaryFolder folder;
   const std::filesystem::path file = folder.path() / "key";
-  Key::create_file(file);
+  config::Key::create_file(file);
   for (const int mode : {0644, 0640, 0602}) {
     permissions(file, std::filesystem::perms(mode));
-    EXPECT_THAT([&] { Key::read(file); }, complains("chmod 600")) << mode;
+    EXPECT_THAT([&] { config::Key::read(file); }, complains("chmod 600")) << mode;
   }
   permissions(file, std::filesystem::perms(0400));
-  Key::read(file);
+  config::Key::read(file);
 }
 
 }  // namespace

@@ -1,12 +1,12 @@
-#include "runtime/shared_window.hpp"
+#include "transport/shared_window.hpp"
 
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
 #include <fstream>
 
-#include "runtime/connection.hpp"
 #include "temporary_folder.hpp"
+#include "transport/connection.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -23,12 +23,12 @@ class SharedWindow : public testing::Test {
     for (auto& link : links_) link = join(kPath);
   }
 
-  std::unique_ptr<WindowShare> join(std::uint64_t path) {
-    return WindowShare::join(table_, ++joined_, path, kWindow);
+  std::unique_ptr<transport::WindowShare> join(std::uint64_t path) {
+    return transport::WindowShare::join(table_, ++joined_, path, kWindow);
   }
 
   // The link writes as much of `bytes` as it may, a microsecond later.
-  std::size_t offer(WindowShare& link, std::size_t bytes = kPacket) {
+  std::size_t offer(transport::WindowShare& link, std::size_t bytes = kPacket) {
     now_ += 1us;
     const std::size_t allowed = link.allowance(bytes, now_);
     link.wrote(allowed, bytes - allowed, now_);
@@ -40,10 +40,10 @@ class SharedWindow : public testing::Test {
     for (std::size_t link = 0; link < 3; ++link) ASSERT_EQ(offer(link), kPacket);
   }
 
-  Descriptor file_ = WindowTable::make_file();
-  WindowTable table_{WindowTable::path_of(file_)};
+  os::Descriptor file_ = transport::WindowTable::make_file();
+  transport::WindowTable table_{transport::WindowTable::path_of(file_)};
   std::uint64_t joined_ = 0;
-  std::array<std::unique_ptr<WindowShare>, 6> links_;
+  std::array<std::unique_ptr<transport::WindowShare>, 6> links_;
   Time now_{1h};
 };
 
@@ -76,7 +76,7 @@ TEST_F(SharedWindow, NeverHoldsShortPacketsOrAnotherPathOrALinkThatIsAlone) {
 
 // Nobody measures a link that only sends heartbeats, so it never learns that they have arrived.
 TEST_F(SharedWindow, ShortPacketsTakeNoRoom) {
-  std::vector<std::unique_ptr<WindowShare>> idle;
+  std::vector<std::unique_ptr<transport::WindowShare>> idle;
   while (idle.size() * 3000 < kWindow) {
     ASSERT_EQ(offer(*idle.emplace_back(join(kPath)), 3000), 3000);
     ASSERT_FALSE(idle.back()->is_active());
@@ -85,8 +85,8 @@ TEST_F(SharedWindow, ShortPacketsTakeNoRoom) {
 }
 
 TEST_F(SharedWindow, LinksTakeTurnsInAWindowThatIsSmallerThanAPacket) {
-  const auto one = WindowShare::join(table_, ++joined_, kPath + 1, kPacket / 2);
-  const auto other = WindowShare::join(table_, ++joined_, kPath + 1, kPacket / 2);
+  const auto one = transport::WindowShare::join(table_, ++joined_, kPath + 1, kPacket / 2);
+  const auto other = transport::WindowShare::join(table_, ++joined_, kPath + 1, kPacket / 2);
   for (const auto* link : {&one, &other}) offer(**link, 200);
   EXPECT_EQ(offer(*one), kPacket);
   EXPECT_EQ(offer(*other), 0);
@@ -99,7 +99,7 @@ TEST_F(SharedWindow, StaysShutWhileTheWholePathStalls) {
   std::size_t sent = 0;
   for (const Time end = now_ + 2s; now_ < end; now_ += 1ms) sent += offer(3);
   EXPECT_GT(sent, 0);
-  EXPECT_LT(sent, 2 * WindowShare::kShortWrite);
+  EXPECT_LT(sent, 2 * transport::WindowShare::kShortWrite);
 }
 
 // The three that fill the window never report again, as when they are cut, stopped or killed.
@@ -107,8 +107,9 @@ TEST_F(SharedWindow, OpensPastLinksThatStandStill) {
   fill_window();
   EXPECT_EQ(offer(4), 0);  // This one dies while it waits.
   EXPECT_EQ(offer(3), 0);
-  now_ += WindowShare::kStalled;
-  EXPECT_THAT(offer(3), testing::AllOf(testing::Gt(0), testing::Lt(WindowShare::kShortWrite)));
+  now_ += transport::WindowShare::kStalled;
+  EXPECT_THAT(offer(3),
+              testing::AllOf(testing::Gt(0), testing::Lt(transport::WindowShare::kShortWrite)));
   acknowledge(3);
   for (int packets = 0; packets < 3; ++packets) EXPECT_EQ(offer(3), kPacket);
   EXPECT_EQ(offer(3), 0);
@@ -116,7 +117,7 @@ TEST_F(SharedWindow, OpensPastLinksThatStandStill) {
 
 TEST_F(SharedWindow, ARestartedLinkTakesOverItsEntry) {
   fill_window();
-  const auto restarted = WindowShare::join(table_, 1, kPath, kWindow);
+  const auto restarted = transport::WindowShare::join(table_, 1, kPath, kWindow);
   EXPECT_EQ(offer(3), kPacket);
 }
 
@@ -124,24 +125,26 @@ TEST_F(SharedWindow, RefusesAFileThatIsNoTable) {
   const TemporaryFolder folder;
   const std::filesystem::path file = folder.path() / "results";
   std::ofstream(file) << "data";
-  std::filesystem::resize_file(file, std::filesystem::file_size(WindowTable::path_of(file_)));
-  EXPECT_THROW(WindowTable{file}, std::system_error);
+  std::filesystem::resize_file(file,
+                               std::filesystem::file_size(transport::WindowTable::path_of(file_)));
+  EXPECT_THROW(transport::WindowTable{file}, std::system_error);
 }
 
 // A unix socket's bytes are in flight until they are read, so a reader that waits is a stall.
 TEST_F(SharedWindow, ConnectionsKeepToItAndDeliverAllInOrderPastOneThatIsNeverRead) {
   constexpr std::size_t kLinks = 8;
   constexpr std::uint32_t kPackets = 20;
-  Poller poller;
-  std::vector<std::unique_ptr<Connection>> senders;
-  std::vector<std::unique_ptr<Connection>> receivers;
+  os::Poller poller;
+  std::vector<std::unique_ptr<transport::Connection>> senders;
+  std::vector<std::unique_ptr<transport::Connection>> receivers;
   std::vector<int> sockets;
   for (std::size_t link = 0; link < kLinks; ++link) {
     std::array<int, 2> ends{};
     socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
     sockets.push_back(ends[1]);
-    senders.push_back(make_tcp_connection({Descriptor(ends[0])}, poller, join(kPath)));
-    receivers.push_back(make_tcp_connection({Descriptor(ends[1])}, poller));
+    senders.push_back(
+        transport::make_tcp_connection({os::Descriptor(ends[0])}, poller, join(kPath)));
+    receivers.push_back(transport::make_tcp_connection({os::Descriptor(ends[1])}, poller));
   }
   const std::vector<std::byte> bytes(kPacket, std::byte{5});
   for (const auto& sender : senders) {
@@ -159,9 +162,9 @@ TEST_F(SharedWindow, ConnectionsKeepToItAndDeliverAllInOrderPastOneThatIsNeverRe
 
   std::array<std::vector<fabric::Packet>, kLinks> received;
   const auto has_all = [](const auto& packets) { return packets.size() == kPackets; };
-  for (const Time end = clock_now() + 60s;
+  for (const Time end = os::clock_now() + 60s;
        !std::all_of(received.begin() + 1, received.end(), has_all);) {
-    ASSERT_LT(clock_now(), end);
+    ASSERT_LT(os::clock_now(), end);
     Time until = end;
     for (const auto& sender : senders) until = sender->settle(until);
     poller.wait(until);

@@ -1,4 +1,4 @@
-#include "runtime/short_slice.hpp"
+#include "os/short_slice.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>
@@ -25,7 +25,7 @@ TEST(ShortSlices, LeaveTheProgramsThreadAsTheyFoundIt) {
     const std::string before = slice_of_this_thread();
     std::string meanwhile;
     {
-      const ShortSlices short_slices;
+      const os::ShortSlices short_slices;
       meanwhile = slice_of_this_thread();
       EXPECT_EQ(::getpriority(PRIO_PROCESS, 0), niceness);
     }

@@ -4,10 +4,10 @@
 
 #include <random>
 
+#include "bootstrap/job_config.hpp"
 #include "hand_started_job.hpp"
 #include "plain_sockets.hpp"
 #include "relay.hpp"
-#include "runtime/job.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -16,7 +16,7 @@ using testing::Each;
 using testing::HasSubstr;
 
 // Passes on what has come, and gives it.
-std::string relay(const Descriptor& from, const Descriptor& to) {
+std::string relay(const os::Descriptor& from, const os::Descriptor& to) {
   std::string bytes(4096, '\0');
   bytes.resize(std::max<ssize_t>(0, recv(from.get(), bytes.data(), bytes.size(), MSG_DONTWAIT)));
   say(to, bytes);
@@ -24,8 +24,8 @@ std::string relay(const Descriptor& from, const Descriptor& to) {
 }
 
 // Takes a unix socket's name. Root also listens there, as another user.
-Descriptor squat(const std::string& name) {
-  Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+os::Descriptor squat(const std::string& name) {
+  os::Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   sockaddr_un address{.sun_family = AF_UNIX};
   name.copy(address.sun_path, name.size());
   const socklen_t size = offsetof(sockaddr_un, sun_path) + name.size();
@@ -59,9 +59,9 @@ TEST(Strangers, GarbageChangesNothing) {
 TEST(Strangers, SilentCrowdCannotKeepANeighbourOut) {
   HandStartedJob job("1x2", {{"transport", "tcp"}});
   job.start(1);
-  job.await(1, [](const AdminReply& reply) { return reply.status.has_value(); });
-  std::vector<Descriptor> crowd(600);
-  for (Descriptor& stranger : crowd) stranger = dial(job.addresses[1].main);
+  job.await(1, [](const bootstrap::AdminReply& reply) { return reply.status.has_value(); });
+  std::vector<os::Descriptor> crowd(600);
+  for (os::Descriptor& stranger : crowd) stranger = dial(job.addresses[1].main);
   EXPECT_THAT(job.start_the_rest(), Each("joined"));
   EXPECT_THAT(job.all_do("sum 1000"), Each("right"));
 }
@@ -69,7 +69,7 @@ TEST(Strangers, SilentCrowdCannotKeepANeighbourOut) {
 TEST(Strangers, NodeWithAnotherKeyIsToldSo) {
   HandStartedJob job("1x2");
   job.start(1);
-  job.await(1, [](const AdminReply& reply) { return reply.status.has_value(); });
+  job.await(1, [](const bootstrap::AdminReply& reply) { return reply.status.has_value(); });
   const std::string other = job.folder.write("other", "not the key of this job");
   EXPECT_THAT(job.start(0, {{"key-file", other}, {"start-timeout", "2s"}}).hear(),
               HasSubstr("it holds another key"));
@@ -79,28 +79,30 @@ TEST(Strangers, NodeWithAnotherKeyIsToldSo) {
 TEST(Strangers, CannotGiveOrdersWithoutTheKeyOrByReplay) {
   HandStartedJob job("2x2", {{"suspicion-timeout", "3600s"}});
   job.start_the_rest();
-  const std::array cut = {AdminQuestion{node_id(0), SilentCut{node_id(0), node_id(1)}}};
+  const std::array cut = {
+      bootstrap::AdminQuestion{node_id(0), bootstrap::SilentCut{node_id(0), node_id(1)}}};
   const std::chrono::seconds patience(30);
-  const Key wrong = Key::read(job.folder.write("other", "not the key of this job"));
-  EXPECT_EQ(ask_nodes(job.addresses, wrong, cut, patience).front().problem, "it holds another key");
+  const config::Key wrong = config::Key::read(job.folder.write("other", "not the key of this job"));
+  EXPECT_EQ(bootstrap::ask_nodes(job.addresses, wrong, cut, patience).front().problem,
+            "it holds another key");
 
-  std::vector<NodeAddress> tapped = {{{"127.0.0.1", 0}}};
-  const Descriptor tap = listen_on(tapped.front().main);
+  std::vector<config::NodeAddress> tapped = {{{"127.0.0.1", 0}}};
+  const os::Descriptor tap = bootstrap::listen_on(tapped.front().main);
   std::atomic<bool> answered = false;
   const std::jthread admin([&] {
-    EXPECT_TRUE(ask_nodes(tapped, job.key(), cut, patience).front().status);
+    EXPECT_TRUE(bootstrap::ask_nodes(tapped, job.key(), cut, patience).front().status);
     answered = true;
   });
-  const Descriptor caller(accept(tap.get(), nullptr, nullptr));
-  const Descriptor callee = dial(job.addresses[0].main);
+  const os::Descriptor caller(accept(tap.get(), nullptr, nullptr));
+  const os::Descriptor callee = dial(job.addresses[0].main);
   std::string overheard;
   while (!answered) {
     overheard += relay(caller, callee);
     relay(callee, caller);
   }
-  job.ask(0, SilentCut{node_id(0), node_id(1), false});
+  job.ask(0, bootstrap::SilentCut{node_id(0), node_id(1), false});
 
-  const Descriptor replay = dial(job.addresses[0].main);
+  const os::Descriptor replay = dial(job.addresses[0].main);
   say(replay, overheard);
   std::array<char, 4096> answer{};
   constexpr int kOpeningAndBlankSeal = 40 + 36;
@@ -110,7 +112,7 @@ TEST(Strangers, CannotGiveOrdersWithoutTheKeyOrByReplay) {
 TEST(Strangers, CannotBlockARestartByTakingItsSocketsName) {
   HandStartedJob job("1x3", {{"ranks-per-node", "2"}});
   job.start_the_rest();
-  std::vector<Descriptor> squatters;
+  std::vector<os::Descriptor> squatters;
   for (int restarts = 0; restarts < 2; ++restarts) {
     const std::set<std::string> names = job.ranks.at(2).socket_names();
     ASSERT_EQ(names.size(), 1);

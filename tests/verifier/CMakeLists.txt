@@ -1,1 +1,1 @@
-gridcast_tests(verifier USES gridcast_plan)
+gridcast_tests(verifier USES gridcast_verifier)

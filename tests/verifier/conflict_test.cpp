@@ -1,7 +1,7 @@
 #include <random>
 
 #include "hand_plan.hpp"
-#include "plan/verifier/causality.hpp"
+#include "verifier/causality.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -28,7 +28,7 @@ HandPlan handed_over() {
 
 TEST(Conflict, RejectsASharedLinkThatOnlyTimingKeepsApart) {
   const HandPlan plan = far_then_near();
-  expect_flaw(plan, Flaw::link_conflict, "the link east of node 1");
+  expect_flaw(plan, verifier::Flaw::link_conflict, "the link east of node 1");
   EXPECT_EQ(plan.verify().traffic.busiest_link().flows, 2);
 }
 
@@ -38,7 +38,7 @@ TEST(Conflict, RejectsAHandoverThatLeavesOutTheLastFragment) {
   HandPlan plan = handed_over();
   plan.steps(0)[0].range.size = 48;
   plan.steps(0).push_back({.range = {48, 16}, .sources = {kInput}, .sinks = {0}});
-  expect_flaw(plan, Flaw::link_conflict, "the link east of node 1");
+  expect_flaw(plan, verifier::Flaw::link_conflict, "the link east of node 1");
 }
 
 TEST(Conflict, AcceptsALinkThatIsHandedOverByData) {
@@ -53,26 +53,26 @@ TEST(Conflict, AcceptsALinkThatIsHandedOverByData) {
                    {.range = kWhole, .sources = {kOutput}, .sinks = {back.out}}};
   expect_sound(plan);
   plan.steps(3) = {{.range = kWhole, .sources = {far.in}, .sinks = {back.out}, .keep = true}};
-  expect_flaw(plan, Flaw::link_conflict, "the link east of node 1");
+  expect_flaw(plan, verifier::Flaw::link_conflict, "the link east of node 1");
 }
 
 // The far reader is done at once in the verifier's own run, but nothing tells node 1 so.
 TEST(Conflict, RejectsAConflictThatItsOwnRunDoesNotShow) {
   HandPlan plan = far_then_near();
   for (Program& program : plan.programs) {
-    for (ChannelEnd& end : program.inlets) end.window = kWhole.size;
-    for (ChannelEnd& end : program.outlets) end.window = kWhole.size;
+    for (ChannelEnd& end : program.recv_channels) end.window = kWhole.size;
+    for (ChannelEnd& end : program.send_channels) end.window = kWhole.size;
   }
   const auto ping = plan.connect(0, 1);
   plan.steps(1).insert(plan.steps(1).begin(), {.range = {0, 8}, .sources = {ping.in}});
   plan.steps(0).insert(
       plan.steps(0).begin() + 1,
       {.range = {0, 8}, .sources = {kInput}, .sinks = {ping.out}, .await_delivery = true});
-  expect_flaw(plan, Flaw::link_conflict, "the link east of node 1");
+  expect_flaw(plan, verifier::Flaw::link_conflict, "the link east of node 1");
 }
 
 TEST(Conflict, CountsARelayedHopAsItsTailsOwn) {
-  const Verdict verdict = far_then_near(true).verify();
+  const verifier::Verification verdict = far_then_near(true).verify();
   ASSERT_TRUE(verdict) << verdict.complaint;
   EXPECT_EQ(verdict.traffic.busiest_link().flows, 1);
   EXPECT_EQ(verdict.traffic.relayed_bytes, 128);
@@ -82,13 +82,13 @@ TEST(Conflict, CountsARelayedHopAsItsTailsOwn) {
 TEST(Borrowing, MustBeDeclared) {
   HandPlan plan = handed_over();
   for (Program& program : plan.programs) program.borrows_links = false;
-  expect_flaw(plan, Flaw::borrowing, "say that none does");
+  expect_flaw(plan, verifier::Flaw::borrowing, "say that none does");
 }
 
 TEST(Borrowing, NeedsASiteThatAllowsIt) {
   HandPlan plan = handed_over();
-  plan.site.forwarding = Forwarding::port;
-  expect_flaw(plan, Flaw::borrowing, "needs routers");
+  plan.topology.forwarding = Forwarding::port;
+  expect_flaw(plan, verifier::Flaw::borrowing, "needs routers");
 }
 
 // The engine keeps other data off the members' links alone.
@@ -97,9 +97,9 @@ TEST(Borrowing, TakesNoLinkOfANodeThatIsNoMember) {
   const auto far = plan.connect(0, 2);
   plan.steps(0) = {{.range = kWhole, .sources = {kInput}, .sinks = {far.out}, .keep = true}};
   plan.steps(2) = {{.range = kWhole, .sources = {far.in}, .keep = true}};
-  std::erase(plan.site.members, node_id(1));
+  std::erase(plan.topology.members, node_id(1));
   plan.programs.erase(plan.programs.begin() + 1);
-  expect_flaw(plan, Flaw::borrowing, "node 1 at (0,1), which is no member");
+  expect_flaw(plan, verifier::Flaw::borrowing, "node 1 at (0,1), which is no member");
 }
 
 TEST(Causality, AgreesWithTheTransitiveClosureBeyondOneSweep) {

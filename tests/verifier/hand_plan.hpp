@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "plan/verifier/verifier.hpp"
+#include "verifier/verifier.hpp"
 
 namespace gridcast::plan {
 
@@ -18,19 +18,20 @@ struct HandPlan {
   };
 
   HandPlan(int nodes, Collective collective)
-      : site{.map = Map({.rows = 1, .columns = nodes, .wrap = false})},
+      : topology{.map = Map({.rows = 1, .columns = nodes, .wrap = false})},
         problem{.collective = collective, .bytes = kWhole.size, .element = 8},
         programs(nodes, Program{.packet_bytes = kPacket, .lanes = {{}}}) {
-    site.members = site.map.live_nodes();
+    topology.members = topology.map.live_nodes();
   }
 
   Ends connect(int from, int to, bool relayed = false) {
     const Route route(from < to ? Direction::east : Direction::west, std::abs(to - from));
-    const auto out = static_cast<std::uint32_t>(programs[from].outlets.size());
-    programs[from].outlets.push_back({node_id(to), out, route, relayed, 2 * kPacket});
-    programs[to].inlets.push_back({node_id(from), out, route.reversed(), false, 2 * kPacket});
+    const auto out = static_cast<std::uint32_t>(programs[from].send_channels.size());
+    programs[from].send_channels.push_back({node_id(to), out, route, relayed, 2 * kPacket});
+    programs[to].recv_channels.push_back(
+        {node_id(from), out, route.reversed(), false, 2 * kPacket});
     for (Program& program : programs) program.borrows_links |= route.hops() > 1 && !relayed;
-    return {out, static_cast<Source>(programs[to].inlets.size() - 1)};
+    return {out, static_cast<Source>(programs[to].recv_channels.size() - 1)};
   }
 
   std::vector<Step>& steps(int node, std::size_t lane = 0) {
@@ -39,20 +40,20 @@ struct HandPlan {
     return lanes[lane].steps;
   }
 
-  Verdict verify() const { return plan::verify(site, problem, programs); }
+  verifier::Verification verify() const { return verifier::verify(topology, problem, programs); }
 
-  Site site;
+  CommTopology topology;
   Problem problem;
   std::vector<Program> programs;
 };
 
 inline void expect_sound(const HandPlan& plan) {
-  const Verdict verdict = plan.verify();
+  const verifier::Verification verdict = plan.verify();
   EXPECT_TRUE(verdict) << verdict.complaint;
 }
 
-inline void expect_flaw(const HandPlan& plan, Flaw flaw, const std::string& words) {
-  const Verdict verdict = plan.verify();
+inline void expect_flaw(const HandPlan& plan, verifier::Flaw flaw, const std::string& words) {
+  const verifier::Verification verdict = plan.verify();
   EXPECT_EQ(verdict.flaw, flaw) << verdict.complaint;
   EXPECT_THAT(verdict.complaint, testing::HasSubstr(words));
 }

@@ -27,16 +27,17 @@ std::vector<Step*> working_steps(Program& program) {
 }
 
 // Returns how many were tried.
-int expect_mutants_rejected(const Site& site, const Problem& problem, Random& random) {
-  const std::vector<Program> sound = programs_for(site, problem);
+int expect_mutants_rejected(const CommTopology& topology, const Problem& problem,
+                            MapRandom& random) {
+  const std::vector<Program> sound = programs_for(topology, problem);
   int tried = 0;
   for (int draw = 0; draw < 200; ++draw) {
     std::vector<Program> programs = sound;
     const std::vector<Step*> steps = working_steps(programs[random() % programs.size()]);
     const std::size_t kind = draw % kMutations.size();
     if (steps.empty() || !kMutations.at(kind)(*steps[random() % steps.size()])) continue;
-    const Flaw flaw = verify(site, problem, programs).flaw;
-    EXPECT_TRUE(flaw != Flaw::none && flaw != Flaw::link_conflict)
+    const verifier::Flaw flaw = verifier::verify(topology, problem, programs).flaw;
+    EXPECT_TRUE(flaw != verifier::Flaw::none && flaw != verifier::Flaw::link_conflict)
         << "mutation " << kind << " of " << sound.front().algorithm;
     ++tried;
   }
@@ -44,14 +45,14 @@ int expect_mutants_rejected(const Site& site, const Problem& problem, Random& ra
 }
 
 TEST(Mutation, EverySpoiltStepOfEveryAlgorithmIsRejected) {
-  Random random(1);
+  MapRandom random(1);
   int tried = 0;
   for (const Map& map : {Map({4, 4}), damaged(Map({5, 4}), 2, 2, random)}) {
     for (const Collective collective : kPlanned) {
       for (const std::string_view algorithm : algorithm_names(collective)) {
-        const Site site = asking_for(whole(map), collective, algorithm);
-        const Problem problem = problem_on(site, collective, 40'000, site.members[5]);
-        tried += expect_mutants_rejected(site, problem, random);
+        const CommTopology topology = asking_for(whole(map), collective, algorithm);
+        const Problem problem = problem_on(topology, collective, 40'000, topology.members[5]);
+        tried += expect_mutants_rejected(topology, problem, random);
       }
     }
   }
@@ -60,12 +61,12 @@ TEST(Mutation, EverySpoiltStepOfEveryAlgorithmIsRejected) {
 }
 
 TEST(Mutation, TreeConflictsOnceItStopsAwaitingDelivery) {
-  const Site site = asking_for(whole(Shape{8, 8}), Collective::broadcast, "tree");
-  const Problem problem = problem_on(site, Collective::broadcast, 1, node_id(0));
-  std::vector<Program> programs = programs_for(site, problem);
-  ASSERT_TRUE(verify(site, problem, programs));
+  const CommTopology topology = asking_for(whole(Shape{8, 8}), Collective::broadcast, "tree");
+  const Problem problem = problem_on(topology, Collective::broadcast, 1, node_id(0));
+  std::vector<Program> programs = programs_for(topology, problem);
+  ASSERT_TRUE(verifier::verify(topology, problem, programs));
   for (Step* step : working_steps(programs.front())) step->await_delivery = false;
-  EXPECT_EQ(verify(site, problem, programs).flaw, Flaw::link_conflict);
+  EXPECT_EQ(verifier::verify(topology, problem, programs).flaw, verifier::Flaw::link_conflict);
 }
 
 }  // namespace

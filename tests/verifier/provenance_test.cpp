@@ -20,14 +20,15 @@ void swap_sources(Step& step) { std::swap(step.sources[0], step.sources[1]); }
 TEST(Provenance, RejectsAnOutputWithAHole) {
   HandPlan plan = chain_broadcast();
   plan.steps(1)[0].keep = false;
-  expect_flaw(plan, Flaw::wrong_output, "node 1 at (0,1) begin with a byte that is never written");
+  expect_flaw(plan, verifier::Flaw::wrong_output,
+              "node 1 at (0,1) begin with a byte that is never written");
 }
 
 TEST(Provenance, RejectsBytesThatLandInTheWrongPlace) {
   HandPlan plan = chain_broadcast();
   plan.steps(2) = {{.range = {32, 32}, .sources = {0}, .keep = true},
                    {.range = {0, 32}, .sources = {0}, .keep = true}};
-  expect_flaw(plan, Flaw::wrong_output, "hold bytes 32..64 instead");
+  expect_flaw(plan, verifier::Flaw::wrong_output, "hold bytes 32..64 instead");
 }
 
 TEST(Provenance, FollowsRoundsThatCutAStreamDifferentlyAtItsTwoEnds) {
@@ -40,14 +41,15 @@ TEST(Provenance, FollowsRoundsThatCutAStreamDifferentlyAtItsTwoEnds) {
 TEST(Provenance, RejectsReadingAnInputThatTheNodeLacks) {
   HandPlan plan = chain_broadcast();
   plan.steps(2).push_back({.range = kWhole, .sources = {kInput}});
-  expect_flaw(plan, Flaw::out_of_bounds, "its input does not hold");
+  expect_flaw(plan, verifier::Flaw::out_of_bounds, "its input does not hold");
 }
 
 TEST(Provenance, RejectsKeepingBeyondTheNodesBlock) {
   HandPlan plan = chain_broadcast();
   plan.problem.collective = Collective::scatter;
   plan.problem.blocks = {{0, 16}, {16, 16}, {32, 32}};
-  expect_flaw(plan, Flaw::out_of_bounds, "keeps bytes 16..32, for which its output has no room");
+  expect_flaw(plan, verifier::Flaw::out_of_bounds,
+              "keeps bytes 16..32, for which its output has no room");
 }
 
 TEST(Provenance, LetsOnlyTheLaneThatKeptBytesReadThemBack) {
@@ -55,38 +57,39 @@ TEST(Provenance, LetsOnlyTheLaneThatKeptBytesReadThemBack) {
   plan.steps(2).push_back({.range = {8, 40}, .sources = {kOutput}, .keep = true});
   expect_sound(plan);
   plan.steps(0, 1) = {{.range = {0, 8}, .sources = {kOutput}}};
-  expect_flaw(plan, Flaw::out_of_bounds, "has not kept");
+  expect_flaw(plan, verifier::Flaw::out_of_bounds, "has not kept");
 }
 
 TEST(Provenance, RejectsTwoLanesThatKeepTheSameBytes) {
   HandPlan plan = chain_broadcast();
   plan.steps(0, 1) = {{.range = {56, 8}, .sources = {kInput}, .keep = true}};
-  expect_flaw(plan, Flaw::race, "keeps too");
+  expect_flaw(plan, verifier::Flaw::race, "keeps too");
 }
 
 TEST(Provenance, RejectsASumThatLacksAnInput) {
   HandPlan plan = exchanging_allreduce();
   plan.steps(1, 1)[0].sources = {0};
-  expect_flaw(plan, Flaw::wrong_output, "lack the input of node 1");
+  expect_flaw(plan, verifier::Flaw::wrong_output, "lack the input of node 1");
 }
 
 TEST(Provenance, RejectsASumThatHoldsAnInputTwiceInOneElement) {
   HandPlan plan = exchanging_allreduce();
   plan.steps(0, 1).push_back({.range = {24, 8}, .sources = {kOutput, kInput}, .keep = true});
-  expect_flaw(plan, Flaw::wrong_output, "24..32 of the output of node 0 at (0,0) repeat the input");
+  expect_flaw(plan, verifier::Flaw::wrong_output,
+              "24..32 of the output of node 0 at (0,0) repeat the input");
 }
 
 TEST(Provenance, RejectsASumOfDifferentElements) {
   HandPlan plan = exchanging_allreduce();
   plan.steps(1) = {{.range = {32, 32}, .sources = {kInput}, .sinks = {0}},
                    {.range = {0, 32}, .sources = {kInput}, .sinks = {0}}};
-  expect_flaw(plan, Flaw::wrong_output, "different parts of the vector");
+  expect_flaw(plan, verifier::Flaw::wrong_output, "different parts of the vector");
 }
 
 TEST(Provenance, RejectsNodesThatCombineInDifferentOrders) {
   HandPlan plan = exchanging_allreduce();
   swap_sources(plan.steps(1, 1)[0]);
-  expect_flaw(plan, Flaw::wrong_output, "another order");
+  expect_flaw(plan, verifier::Flaw::wrong_output, "another order");
 }
 
 TEST(Provenance, FingerprintsTheOrderAndNotThePacketSize) {
@@ -110,9 +113,9 @@ TEST(Provenance, KnowsWhichNeighbourEachSideOfAHaloComesFrom) {
   plan.steps(1, 1) = {{.range = eastward, .sources = {0}, .keep = true}};
   expect_sound(plan);
   plan.steps(1, 1).push_back({.range = eastward, .sources = {kInput}, .keep = true});
-  expect_flaw(plan, Flaw::wrong_output, "are not the input of node 0");
+  expect_flaw(plan, verifier::Flaw::wrong_output, "are not the input of node 0");
   plan.steps(1, 1).back().range = westward;
-  expect_flaw(plan, Flaw::out_of_bounds, "no room");
+  expect_flaw(plan, verifier::Flaw::out_of_bounds, "no room");
 }
 
 TEST(Progress, RejectsSendingMoreThanAWindowBeforeReceiving) {
@@ -121,23 +124,24 @@ TEST(Progress, RejectsSendingMoreThanAWindowBeforeReceiving) {
     plan.steps(node).push_back(plan.programs[node].lanes[1].steps[0]);
     plan.programs[node].lanes.pop_back();
   }
-  expect_flaw(plan, Flaw::deadlock, "a cycle of 2 waits");
-  for (Program& program : plan.programs) program.inlets[0].window = program.outlets[0].window = 64;
+  expect_flaw(plan, verifier::Flaw::deadlock, "a cycle of 2 waits");
+  for (Program& program : plan.programs)
+    program.recv_channels[0].window = program.send_channels[0].window = 64;
   expect_sound(plan);
   for (const int node : {0, 1}) plan.steps(node)[0].await_delivery = true;
-  expect_flaw(plan, Flaw::deadlock, "waits for delivery");
+  expect_flaw(plan, verifier::Flaw::deadlock, "waits for delivery");
 }
 
 TEST(Progress, RejectsReadingMoreThanIsWritten) {
   HandPlan plan = chain_broadcast();
   plan.steps(0)[0].range.size = 56;
-  expect_flaw(plan, Flaw::deadlock, "to node 1 at (0,1), whose other end has finished");
+  expect_flaw(plan, verifier::Flaw::deadlock, "to node 1 at (0,1), whose other end has finished");
 }
 
 TEST(Progress, RejectsBytesLeftInAChannel) {
   HandPlan plan = chain_broadcast();
   plan.steps(1).push_back({.range = {0, 8}, .sources = {kOutput}, .sinks = {0}});
-  expect_flaw(plan, Flaw::undrained, "the last 8 bytes");
+  expect_flaw(plan, verifier::Flaw::undrained, "the last 8 bytes");
 }
 
 }  // namespace

@@ -63,13 +63,13 @@ int unpack(const Message& from, const Message& to) {
 
 }  // namespace
 
-Buffer::Buffer(const void* start, MPI_Count count, MPI_Datatype type) {
+PackedBuffer::PackedBuffer(const void* start, MPI_Count count, MPI_Datatype type) {
   if (count == 0) return;
   const Datatype described(type);
-  *this = Buffer(start, {{0, described.bytes(count)}}, described);
+  *this = PackedBuffer(start, {{0, described.bytes(count)}}, described);
 }
 
-Buffer::Buffer(const void* start, std::vector<Piece> pieces, const Datatype& type)
+PackedBuffer::PackedBuffer(const void* start, std::vector<Piece> pieces, const Datatype& type)
     : start_(start), type_(type), pieces_(std::move(pieces)) {
   std::erase_if(pieces_, [](const Piece& piece) { return piece.bytes == 0; });
   for (const Piece& piece : pieces_) size_ += piece.bytes;
@@ -77,30 +77,30 @@ Buffer::Buffer(const void* start, std::vector<Piece> pieces, const Datatype& typ
   require(size_ == 0 || start != MPI_BOTTOM || !type.dense(), "a buffer is null");
 }
 
-Buffer Buffer::sink(std::size_t bytes) {
-  Buffer sink;
+PackedBuffer PackedBuffer::sink(std::size_t bytes) {
+  PackedBuffer sink;
   sink.size_ = bytes;
   return sink;
 }
 
-std::span<const std::byte> Buffer::read() {
+std::span<const std::byte> PackedBuffer::read() {
   const std::span<std::byte> bytes = room();
   if (packed_) copy(Way::pack);
   return bytes;
 }
 
-std::span<std::byte> Buffer::room() {
+std::span<std::byte> PackedBuffer::room() {
   if (size_ == 0) return {};
   if (type_ && type_->dense() && adjacent()) return {address_of(pieces_.front()), size_};
   packed_ = std::make_unique_for_overwrite<std::byte[]>(size_);
   return {packed_.get(), size_};
 }
 
-void Buffer::deliver() {
+void PackedBuffer::deliver() {
   if (packed_) copy(Way::unpack);
 }
 
-void Buffer::copy(Way way) {
+void PackedBuffer::copy(Way way) {
   std::byte* next = packed_.get();
   for (const Piece& piece : pieces_) {
     const auto bytes = MPI_Count(piece.bytes);
@@ -117,12 +117,12 @@ void Buffer::copy(Way way) {
 }
 
 // In integers, since the start may be MPI_BOTTOM.
-std::byte* Buffer::address_of(const Piece& piece) const {
+std::byte* PackedBuffer::address_of(const Piece& piece) const {
   return reinterpret_cast<std::byte*>(reinterpret_cast<std::intptr_t>(start_) +
                                       piece.displacement * type_->extent);
 }
 
-bool Buffer::adjacent() const {
+bool PackedBuffer::adjacent() const {
   for (std::size_t i = 1; i < pieces_.size(); ++i) {
     if (address_of(pieces_[i]) != address_of(pieces_[i - 1]) + pieces_[i - 1].bytes) return false;
   }

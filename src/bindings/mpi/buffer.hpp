@@ -13,7 +13,7 @@
 
 namespace gridcast::mpi {
 
-class Buffer {
+class PackedBuffer {
  public:
   struct Piece {
     MPI_Count displacement = 0;  // In extents of the datatype.
@@ -21,11 +21,11 @@ class Buffer {
   };
 
   // One that this rank does not use.
-  Buffer() = default;
-  Buffer(const void* start, MPI_Count count, MPI_Datatype type);
-  Buffer(const void* start, std::vector<Piece> pieces, const Datatype& type);
+  PackedBuffer() = default;
+  PackedBuffer(const void* start, MPI_Count count, MPI_Datatype type);
+  PackedBuffer(const void* start, std::vector<Piece> pieces, const Datatype& type);
   // Takes bytes that nobody wants.
-  static Buffer sink(std::size_t bytes);
+  static PackedBuffer sink(std::size_t bytes);
 
   std::size_t size() const { return size_; }
 

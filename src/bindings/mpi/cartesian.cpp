@@ -34,7 +34,7 @@ int folded(int outer, int inner, int length) { return outer % 2 == 0 ? inner : l
 
 class Placer {
  public:
-  Placer(const Footprint& footprint, std::vector<Dimension> model, const Places& present)
+  Placer(const RankSpread& footprint, std::vector<Dimension> model, const Places& present)
       : footprint_(footprint),
         model_(std::move(model)),
         ranks_(static_cast<int>(present.size())),
@@ -113,7 +113,7 @@ class Placer {
     return sum;
   }
 
-  const Footprint& footprint_;
+  const RankSpread& footprint_;
   std::vector<Dimension> model_;
   int ranks_;
   long fewest_hops_;
@@ -141,7 +141,7 @@ std::optional<int> cartesian_rank(MPI_Comm parent, int dimensions, const int* le
                                   const int* wraps) {
   const Grid& grid = rule().grid();
   const std::vector<Rank> ranks = world_ranks(parent);
-  const Footprint footprint(grid, ranks);
+  const RankSpread footprint(grid, ranks);
   std::vector<Dimension> model = model_of(dimensions, lengths, wraps, std::ssize(ranks));
   // Where nodes share a machine, hops are not what a message costs.
   const bool hops_count = rule().machines_under(footprint) == footprint.nodes.size();

@@ -31,12 +31,12 @@ class Blocks {
     }
   }
 
-  Buffer all() const { return {start_, pieces_, type_}; }
-  Buffer of(Rank rank) const { return {start_, {pieces_[rank]}, type_}; }
+  PackedBuffer all() const { return {start_, pieces_, type_}; }
+  PackedBuffer of(Rank rank) const { return {start_, {pieces_[rank]}, type_}; }
 
   Sizes sizes() const {
     Sizes sizes;
-    for (const Buffer::Piece& piece : pieces_) sizes.push_back(piece.bytes);
+    for (const PackedBuffer::Piece& piece : pieces_) sizes.push_back(piece.bytes);
     return sizes;
   }
 
@@ -52,7 +52,7 @@ class Blocks {
  private:
   const void* start_ = nullptr;
   Datatype type_{MPI_BYTE};
-  std::vector<Buffer::Piece> pieces_;
+  std::vector<PackedBuffer::Piece> pieces_;
 };
 
 bool is_root(const Twin& twin, int root) {
@@ -60,16 +60,16 @@ bool is_root(const Twin& twin, int root) {
   return twin.rank() == root;
 }
 
-void carry(Twin& twin, Call call, Buffer input, Buffer output) {
+void carry(Twin& twin, Call call, PackedBuffer input, PackedBuffer output) {
   call.input = input.read();
   call.output = output.room();
   twin.complete(call);
   output.deliver();
 }
 
-Buffer own_block(const Twin& twin, const void* mine, MPI_Count count, MPI_Datatype type,
-                 const Blocks& blocks) {
-  return mine == MPI_IN_PLACE ? blocks.of(twin.rank()) : Buffer(mine, count, type);
+PackedBuffer own_block(const Twin& twin, const void* mine, MPI_Count count, MPI_Datatype type,
+                       const Blocks& blocks) {
+  return mine == MPI_IN_PLACE ? blocks.of(twin.rank()) : PackedBuffer(mine, count, type);
 }
 
 // Both hosts refuse this, though Open MPI lets a single element pass. Gridcast itself could do it,
@@ -88,9 +88,9 @@ const void* input_of(const void* input, const void* output) {
 void barrier(Twin& twin) { twin.complete({}); }
 
 void broadcast(Twin& twin, void* data, MPI_Count count, MPI_Datatype type, int root) {
-  Buffer input;
-  Buffer output;
-  (is_root(twin, root) ? input : output) = Buffer(data, count, type);
+  PackedBuffer input;
+  PackedBuffer output;
+  (is_root(twin, root) ? input : output) = PackedBuffer(data, count, type);
   carry(twin, {.collective = Collective::broadcast, .root = root}, std::move(input),
         std::move(output));
 }
@@ -100,8 +100,8 @@ void scatter(Twin& twin, const void* blocks, MPI_Count block_count, MPI_Datatype
   const bool sends = is_root(twin, root);
   const Blocks input = sends ? Blocks(twin, blocks, block_count, block_type) : Blocks();
   carry(twin, {.collective = Collective::scatter, .root = root}, input.all(),
-        sends && mine == MPI_IN_PLACE ? Buffer::sink(input.of(root).size())
-                                      : Buffer(mine, count, type));
+        sends && mine == MPI_IN_PLACE ? PackedBuffer::sink(input.of(root).size())
+                                      : PackedBuffer(mine, count, type));
 }
 
 // In MPI only the root knows the sizes, so they go first. A receiver whose room is too small still
@@ -112,8 +112,8 @@ void scatter_uneven(Twin& twin, const void* blocks, PerRank counts, PerRank disp
   const bool sends = is_root(twin, root);
   const bool in_place = sends && mine == MPI_IN_PLACE;
   const Blocks layout = sends ? Blocks(twin, blocks, counts, displacements, block_type) : Blocks();
-  Buffer input = layout.all();
-  Buffer output = in_place ? Buffer() : Buffer(mine, count, type);
+  PackedBuffer input = layout.all();
+  PackedBuffer output = in_place ? PackedBuffer() : PackedBuffer(mine, count, type);
 
   Sizes sizes = sends ? layout.sizes() : Sizes(twin.size());
   twin.complete(
@@ -122,7 +122,7 @@ void scatter_uneven(Twin& twin, const void* blocks, PerRank counts, PerRank disp
   const std::size_t size = sizes[twin.rank()];
   const bool fits = size <= output.size();
   if (size != output.size()) {
-    output = fits ? Buffer(mine, {{0, size}}, Datatype(type)) : Buffer::sink(size);
+    output = fits ? PackedBuffer(mine, {{0, size}}, Datatype(type)) : PackedBuffer::sink(size);
   }
   carry(twin, {.collective = Collective::scatter, .root = root, .counts = sizes}, std::move(input),
         std::move(output));
@@ -144,7 +144,7 @@ void gather_uneven(Twin& twin, const void* mine, MPI_Count count, MPI_Datatype t
   const bool receives = is_root(twin, root);
   require(receives || mine != MPI_IN_PLACE, "MPI_IN_PLACE is for the root alone");
   Blocks layout = receives ? Blocks(twin, blocks, counts, displacements, block_type) : Blocks();
-  Buffer input = own_block(twin, mine, count, type, layout);
+  PackedBuffer input = own_block(twin, mine, count, type, layout);
 
   const std::size_t size = input.size();
   Sizes sizes(twin.size());
@@ -152,7 +152,7 @@ void gather_uneven(Twin& twin, const void* mine, MPI_Count count, MPI_Datatype t
 
   const bool fits = layout.shrink_to(sizes);
   carry(twin, {.collective = Collective::gather, .root = root, .counts = sizes}, std::move(input),
-        fits ? layout.all() : Buffer::sink(std::reduce(sizes.begin(), sizes.end())));
+        fits ? layout.all() : PackedBuffer::sink(std::reduce(sizes.begin(), sizes.end())));
   if (!fits) throw StandardError{MPI_ERR_TRUNCATE};
 }
 
@@ -178,21 +178,22 @@ void reduce(Twin& twin, const void* mine, void* total, MPI_Count count, MPI_Data
   if (receives) refuse_alias(mine, total, count);
   Call call = reduction(twin, Collective::reduce, op, Datatype(type), count);
   call.root = root;
-  carry(twin, call, Buffer(receives ? input_of(mine, total) : mine, count, type),
-        receives ? Buffer(total, count, type) : Buffer());
+  carry(twin, call, PackedBuffer(receives ? input_of(mine, total) : mine, count, type),
+        receives ? PackedBuffer(total, count, type) : PackedBuffer());
 }
 
 void allreduce(Twin& twin, const void* mine, void* total, MPI_Count count, MPI_Datatype type,
                MPI_Op op) {
   refuse_alias(mine, total, count);
   carry(twin, reduction(twin, Collective::allreduce, op, Datatype(type), count),
-        Buffer(input_of(mine, total), count, type), Buffer(total, count, type));
+        PackedBuffer(input_of(mine, total), count, type), PackedBuffer(total, count, type));
 }
 
 void reduce_scatter(Twin& twin, const void* blocks, void* mine, MPI_Count count, MPI_Datatype type,
                     MPI_Op op) {
   carry(twin, reduction(twin, Collective::reduce_scatter, op, Datatype(type), count),
-        Buffer(input_of(blocks, mine), count * twin.size(), type), Buffer(mine, count, type));
+        PackedBuffer(input_of(blocks, mine), count * twin.size(), type),
+        PackedBuffer(mine, count, type));
 }
 
 void reduce_scatter_uneven(Twin& twin, const void* blocks, void* mine, PerRank counts,
@@ -206,8 +207,8 @@ void reduce_scatter_uneven(Twin& twin, const void* blocks, void* mine, PerRank c
     elements.push_back(described.bytes(counts[rank]) / call.element_size);
   }
   call.counts = elements;
-  carry(twin, call, Buffer(input_of(blocks, mine), total, type),
-        Buffer(mine, counts[twin.rank()], type));
+  carry(twin, call, PackedBuffer(input_of(blocks, mine), total, type),
+        PackedBuffer(mine, counts[twin.rank()], type));
 }
 
 }  // namespace gridcast::mpi

@@ -40,7 +40,7 @@ std::optional<std::size_t> measured_threshold(Collective collective, const Grid&
 
 }  // namespace
 
-Footprint::Footprint(const Grid& grid, std::span<const Rank> world_ranks) {
+RankSpread::RankSpread(const Grid& grid, std::span<const Rank> world_ranks) {
   std::map<int, int> ranks_on;
   for (const Rank rank : world_ranks) ++ranks_on[rank / grid.ranks_per_node];
   corner = {grid.rows, grid.columns};
@@ -72,7 +72,7 @@ bool Rule::may_take_anything() const {
   return takes_everything_ || std::set(machines_.begin(), machines_.end()).size() >= kFewestNodes;
 }
 
-std::size_t Rule::machines_under(const Footprint& footprint) const {
+std::size_t Rule::machines_under(const RankSpread& footprint) const {
   if (machines_.empty()) return 1;
   std::set<std::uint64_t> machines;
   for (const int node : footprint.nodes) machines.insert(machines_[node]);
@@ -90,7 +90,7 @@ const char* Rule::objection_to(Collective collective, std::size_t bytes,
   return bytes < threshold ? "too short to gain" : nullptr;
 }
 
-const char* Rule::objection_to(const Footprint& footprint) const {
+const char* Rule::objection_to(const RankSpread& footprint) const {
   if (machines_.empty()) return "GRIDCAST_GRID is not set";
   if (footprint.nodes.size() < kFewestNodes) return "too few nodes to gain";
   // Long sums go round rings. Where neighbours alone make none, nodes spend their ports on

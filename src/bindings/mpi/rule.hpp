@@ -10,8 +10,8 @@
 namespace gridcast::mpi {
 
 // Where the ranks of a communicator are.
-struct Footprint {
-  Footprint(const Grid& grid, std::span<const Rank> world_ranks);
+struct RankSpread {
+  RankSpread(const Grid& grid, std::span<const Rank> world_ranks);
 
   std::vector<int> nodes;  // Ascending.
   // The smallest rectangle around them, with the ranks that they have on average. It wraps along
@@ -36,13 +36,13 @@ class Rule {
   bool takes_everything() const { return takes_everything_; }
   // If not, the job need not join Gridcast at all.
   bool may_take_anything() const;
-  std::size_t machines_under(const Footprint& footprint) const;
+  std::size_t machines_under(const RankSpread& footprint) const;
 
   // A call is taken if neither it nor its communicator meets an objection, which is a literal.
   // `bytes` is the length of the vector. A rule that takes everything still says what it would
   // object to otherwise, for the summary.
   const char* objection_to(Collective collective, std::size_t bytes, bool is_user_defined) const;
-  const char* objection_to(const Footprint& footprint) const;
+  const char* objection_to(const RankSpread& footprint) const;
 
  private:
   Grid grid_;

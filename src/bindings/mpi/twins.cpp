@@ -65,7 +65,7 @@ void Twin::bind(MPI_Comm comm) {
 }
 
 const char* Twin::objection() {
-  if (!objection_) objection_ = rule().objection_to(Footprint(rule().grid(), world_ranks(comm_)));
+  if (!objection_) objection_ = rule().objection_to(RankSpread(rule().grid(), world_ranks(comm_)));
   return *objection_;
 }
 

@@ -1,23 +1,23 @@
 // Scatter in one hop: the root sends each block straight to its owner, through the routers between.
 // The flows share links, but all come from one port. It takes n/B, as the spanning tree does.
 #include "plan/algorithm.hpp"
-#include "plan/nearest_tree.hpp"
+#include "plan/patterns/nearest_tree.hpp"
 
 namespace gridcast::plan {
 namespace {
 
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
   const auto bytes = static_cast<double>(problem.bytes);
   return Cost{.port_bytes = bytes,
-              .hops = static_cast<double>(ground.layout<NearestTree>(problem.root).height),
-              .largest_packet = bytes / static_cast<double>(ground.members().size()),
+              .hops = static_cast<double>(context.layout<NearestTree>(problem.root).height),
+              .largest_packet = bytes / static_cast<double>(context.members().size()),
               .borrows = true};
 }
 
 void write(Plan& plan) {
   const NodeId root = plan.problem().root;
   Plan::LaneWriter sending = plan.lane(root);
-  for (const NodeId owner : farthest_first(plan.ground().layout<NearestTree>(root))) {
+  for (const NodeId owner : farthest_first(plan.context().layout<NearestTree>(root))) {
     const Flow flow = plan.flow(root, owner, plan.block(owner).size);
     sending.add({.range = plan.block(owner), .from = {Flow::input}, .to = {flow}});
     plan.lane(owner).add({.range = plan.block(owner), .from = {flow}, .keep = true});

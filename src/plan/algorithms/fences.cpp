@@ -3,14 +3,14 @@
 // column and then the rows. A node that branches in one tree is a leaf of the other, so each port
 // carries n. Every flow joins neighbours. Run backward, the same trees reduce.
 #include "plan/algorithm.hpp"
-#include "plan/tree_pair.hpp"
+#include "plan/patterns/tree_pair.hpp"
 
 namespace gridcast::plan {
 namespace {
 
 // A rail from the root, and a post from each of its nodes. The root's own post is reached last,
 // from the far side, or the root would have to send every piece twice.
-Edges fence(const Facing& grid) {
+Edges fence(const TorusView& grid) {
   Edges edges;
   edges.reserve(grid.length() * grid.breadth());
   for (std::size_t along = 1; along < grid.length(); ++along) {
@@ -28,15 +28,15 @@ Edges fence(const Facing& grid) {
 }
 
 struct Fences : TreePair {
-  Fences(const Ground& ground, NodeId root) : TreePair(ground, root, fence) {}
+  Fences(const PlanContext& context, NodeId root) : TreePair(context, root, fence) {}
 };
 
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  if (!Torus::is_healthy(ground)) return std::nullopt;
-  return tree_pair_cost(problem, ground.shape().rows + ground.shape().columns);
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  if (!Torus::is_healthy(context)) return std::nullopt;
+  return tree_pair_cost(problem, context.shape().rows + context.shape().columns);
 }
 
-void write(Plan& plan) { plan.ground().layout<Fences>(plan.problem().root).write(plan); }
+void write(Plan& plan) { plan.context().layout<Fences>(plan.problem().root).write(plan); }
 
 }  // namespace
 

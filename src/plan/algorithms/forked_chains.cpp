@@ -4,7 +4,7 @@
 // trees, so here the trees end in short chains of neighbours, which they share (chains/layout.hpp).
 // Each port carries n, and 32x32 is about 25 deep.
 #include "plan/algorithm.hpp"
-#include "plan/chains/layout.hpp"
+#include "plan/patterns/chains/layout.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -14,9 +14,9 @@ namespace {
 constexpr std::size_t kWideWindow = kMaxWindowBytes / (2 * kMaxPacketBytes);
 
 // At a fork, every other packet waits for its twin. The trunks together cross the grid.
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  const Shape& shape = ground.shape();
-  if (ground.members().size() < shape.size() || !ground.may_borrow() || !chains::fits(shape))
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  const Shape& shape = context.shape();
+  if (context.members().size() < shape.size() || !context.may_borrow() || !chains::fits(shape))
     return std::nullopt;
   const chains::Depth depth = chains::depth_of(shape);
   const auto edges = static_cast<double>(depth.edges);
@@ -28,16 +28,16 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
               .borrows = true};
 }
 
-// The shown node's flows in each tree.
-std::array<Fork, 2> declare_flows(Plan& plan) {
-  const auto& layout = plan.ground().layout<chains::Layout>(plan.problem().root);
+// The local node's flows in each tree.
+std::array<TreeFlows, 2> declare_flows(Plan& plan) {
+  const auto& layout = plan.context().layout<chains::ChainLayout>(plan.problem().root);
   const bool reduces = plan.problem().collective == Collective::reduce;
   const auto declare = [&](const Edges& edges, std::size_t window, std::size_t parts) {
     const std::size_t bytes = plan.problem().bytes / parts;
     return reduces ? flows_up(plan, edges, bytes, window) : flows_down(plan, edges, bytes, window);
   };
-  std::array<Fork, 2> forks;
-  const auto add = [](const Fork& more, Fork& fork) {
+  std::array<TreeFlows, 2> forks;
+  const auto add = [](const TreeFlows& more, TreeFlows& fork) {
     if (more.parent) fork.parent = more.parent;
     for (const Flow child : more.children) fork.children.push_back(child);
   };
@@ -58,16 +58,18 @@ std::array<Fork, 2> declare_flows(Plan& plan) {
 // needs a lane for each. In a reduce, its leaf's lane always has bytes ready, and would fill the
 // port ahead of the sums that the root is waiting for. So that lane keeps the pace of the trees.
 void write(Plan& plan) {
-  const std::array<Fork, 2> trees = declare_flows(plan);
-  const Deal deal(plan.problem(), trees.size(), plan.packet_bytes());
+  const std::array<TreeFlows, 2> trees = declare_flows(plan);
+  const BlockCyclic distribution(plan.problem(), trees.size(), plan.packet_bytes());
   const bool reduces = plan.problem().collective == Collective::reduce;
   const bool is_fork = trees[0].children.size() != trees[1].children.size();
   std::optional<Plan::LaneWriter> lane;
   for (std::size_t tree = 0; tree < trees.size(); ++tree) {
     const bool is_paced = reduces && is_fork && trees[tree].children.empty();
-    const Duration pace = is_paced ? plan.time_for(trees.size(), deal.hand(tree)) : Duration{};
-    if (!lane || is_fork) lane = plan.lane(plan.shown(), deal.rounds(), pace);
-    lane->add(deal.hand(tree), reduces ? reduce_move(trees[tree]) : broadcast_move(trees[tree]));
+    const Duration pace =
+        is_paced ? plan.time_for(trees.size(), distribution.part_index(tree)) : Duration{};
+    if (!lane || is_fork) lane = plan.lane(plan.self(), distribution.rounds(), pace);
+    lane->add(distribution.part_index(tree),
+              reduces ? reduce_move(trees[tree]) : broadcast_move(trees[tree]));
   }
 }
 

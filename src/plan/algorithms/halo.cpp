@@ -6,19 +6,19 @@
 namespace gridcast::plan {
 namespace {
 
-std::optional<Cost> cost(const Ground& /*ground*/, const Problem& problem) {
+std::optional<Cost> cost(const PlanContext& /*ground*/, const Problem& problem) {
   const auto bytes = static_cast<double>(problem.bytes);
   return Cost{.port_bytes = bytes, .depth = 4, .hops = 1, .largest_packet = bytes / 4};
 }
 
 void write(Plan& plan) {
-  const Ground& ground = plan.ground();
+  const PlanContext& context = plan.context();
   const std::size_t side = plan.problem().bytes / 4;
   for (const Direction direction : kDirections) {
     const Range quarter{index(direction) * side, side};
-    for (const NodeId member : ground.members()) {
-      const auto neighbour = ground.shape().neighbour(member, direction);
-      if (!neighbour || !ground.is_member(*neighbour)) continue;
+    for (const NodeId member : context.members()) {
+      const auto neighbour = context.shape().neighbour(member, direction);
+      if (!neighbour || !context.is_member(*neighbour)) continue;
       const Flow flow = plan.flow(member, *neighbour, side);
       plan.lane(member).add({.range = quarter, .from = {Flow::input}, .to = {flow}});
       plan.lane(*neighbour).add({.range = quarter, .from = {flow}, .keep = true});

@@ -12,25 +12,25 @@
 #include <ranges>
 
 #include "plan/algorithm.hpp"
-#include "plan/row/axis.hpp"
-#include "plan/row/lanes.hpp"
-#include "plan/row/stream.hpp"
+#include "plan/patterns/row/axis.hpp"
+#include "plan/patterns/row/lanes.hpp"
+#include "plan/patterns/row/stream.hpp"
 
 namespace gridcast::plan {
 namespace {
 
 using row::Axis;
+using row::LineStream;
 using row::links_between;
-using row::Stream;
 
 // A member has three links besides the broken one, and its relayed bytes must leave by those.
 constexpr std::size_t kExits = 3;
 // Going the long way round a torus is not worth loading the relays of a wider gap than this.
 constexpr int kWidestGapToCross = 4;
 
-Cost cost_of(const row::Streams& streams, const Problem& problem, std::size_t packet_bytes) {
+Cost cost_of(const row::LineStreams& streams, const Problem& problem, std::size_t packet_bytes) {
   const auto& [forth, back] = streams;
-  const auto bytes_leaving = [](const Stream& stream, std::size_t position) {
+  const auto bytes_leaving = [](const LineStream& stream, std::size_t position) {
     return position < stream.end() ? stream.hops[position].bytes : 0;
   };
   std::size_t busiest = 0;
@@ -42,8 +42,8 @@ Cost cost_of(const row::Streams& streams, const Problem& problem, std::size_t pa
   }
   std::size_t relayed = 0;
   for (std::size_t from = 0; from < forth.end(); ++from) {
-    const Stream::Hop& hop = forth.hops[from];
-    const Stream::Hop& reverse = back.hops[forth.end() - 1 - from];
+    const LineStream::Hop& hop = forth.hops[from];
+    const LineStream::Hop& reverse = back.hops[forth.end() - 1 - from];
     // A root that works twice is still busier than the relays, unless they are other rows' roots.
     if (hop.links == 1 || (forth.root_works_twice && hop.most_ways < row::kMostWays)) continue;
     const std::size_t ways = std::max(hop.ways(packet_bytes), reverse.ways(packet_bytes));
@@ -52,9 +52,9 @@ Cost cost_of(const row::Streams& streams, const Problem& problem, std::size_t pa
   }
 
   std::size_t depth = 0;
-  for (const Stream& stream : streams) {
+  for (const LineStream& stream : streams) {
     if (stream.passages.empty()) continue;
-    for (const Stream::Passage* passage : {&stream.passages.front(), &stream.passages.back()}) {
+    for (const LineStream::Passage* passage : {&stream.passages.front(), &stream.passages.back()}) {
       depth = std::max(depth, stream.depth(passage->first, passage->last, packet_bytes));
     }
   }
@@ -67,9 +67,9 @@ Cost cost_of(const row::Streams& streams, const Problem& problem, std::size_t pa
 
 // On a mesh there is one line. A ring may be opened at its widest gap, so that nothing crosses it,
 // or on either side of the root, which then sends or receives the vector only once.
-std::vector<std::vector<NodeId>> lines_for(const Ground& ground, const Problem& problem) {
-  const Axis axis(ground);
-  const std::vector<NodeId>& members = ground.members();
+std::vector<std::vector<NodeId>> lines_for(const PlanContext& context, const Problem& problem) {
+  const Axis axis(context);
+  const std::vector<NodeId>& members = context.members();
   if (!axis.is_ring()) return {members};
   const auto before = [&](std::size_t place) {
     return members[(place + members.size() - 1) % members.size()];
@@ -81,11 +81,11 @@ std::vector<std::vector<NodeId>> lines_for(const Ground& ground, const Problem& 
   const std::size_t widest = std::ranges::max(
       std::views::iota(std::size_t{0}, members.size()), {}, [&](std::size_t place) {
         return std::pair(missing_before(place),
-                         links_between(ground, before(place), members[place]));
+                         links_between(context, before(place), members[place]));
       });
   std::vector<std::size_t> starts{widest};
   if (is_one_piece(problem.collective) && missing_before(widest) <= kWidestGapToCross) {
-    starts.push_back(ground.place(problem.root));
+    starts.push_back(context.place(problem.root));
     starts.push_back((starts.back() + 1) % members.size());
   }
   std::vector<std::vector<NodeId>> lines;
@@ -101,36 +101,36 @@ struct Option {
   Cost cost;
 };
 
-Option best_option(const Ground& ground, const Problem& problem) {
+Option best_option(const PlanContext& context, const Problem& problem) {
   std::vector<Option> options;
-  for (std::vector<NodeId>& line : lines_for(ground, problem)) {
+  for (std::vector<NodeId>& line : lines_for(context, problem)) {
     // How hops are split depends on the packet size, which depends on the cost.
-    const row::Streams streams = row::streams_along(ground, problem, line);
+    const row::LineStreams streams = row::streams_along(context, problem, line);
     const std::size_t packet =
-        best_packet_bytes(cost_of(streams, problem, 1), ground.site(), problem);
+        best_packet_bytes(cost_of(streams, problem, 1), context.topology(), problem);
     options.push_back({std::move(line), cost_of(streams, problem, packet)});
   }
   return std::ranges::min(options, {}, [&](const Option& option) {
-    return predict(option.cost, ground.site(), problem).score();
+    return predict(option.cost, context.topology(), problem).score();
   });
 }
 
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  const std::vector<NodeId>& members = ground.members();
-  if (members.size() < 2 || ground.may_borrow() || !Axis(ground).holds(members)) return {};
-  return best_option(ground, problem).cost;
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  const std::vector<NodeId>& members = context.members();
+  if (members.size() < 2 || context.may_borrow() || !Axis(context).holds(members)) return {};
+  return best_option(context, problem).cost;
 }
 
 // Round a hole or a cut every algorithm must relay, and no other minds what the relays' own
 // communicators are doing. A whole row of a mesh may be carrying such relays, which the long pieces
 // of `row-column` would hold up, and it has no other way round a cut of its own.
-bool is_unrivalled(const Ground& ground) {
-  const Axis axis(ground);
-  return !axis.is_ring() || std::ssize(ground.members()) < axis.length() ||
-         ground.own_map() != ground.own_map().without_cuts();
+bool is_only_choice(const PlanContext& context) {
+  const Axis axis(context);
+  return !axis.is_ring() || std::ssize(context.members()) < axis.length() ||
+         context.own_map() != context.own_map().without_cuts();
 }
 
-void write(Plan& plan) { row::write_lanes(plan, best_option(plan.ground(), plan.problem()).line); }
+void write(Plan& plan) { row::write_lanes(plan, best_option(plan.context(), plan.problem()).line); }
 
 }  // namespace
 
@@ -142,7 +142,7 @@ Algorithm line_algorithm() {
           .summary = "along one row or column, with several relays sharing each hole or cut",
           .cost = cost,
           .write = write,
-          .is_unrivalled = is_unrivalled};
+          .is_only_choice = is_only_choice};
 }
 
 }  // namespace gridcast::plan

@@ -5,7 +5,7 @@
 #include <bit>
 
 #include "plan/algorithm.hpp"
-#include "plan/tree.hpp"
+#include "plan/patterns/tree.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -27,15 +27,15 @@ Route row_then_column(const Shape& shape, NodeId from, NodeId to) {
 }
 
 struct Binomial {
-  Binomial(const Ground& ground, NodeId root) {
-    const std::vector<NodeId>& members = ground.members();
+  Binomial(const PlanContext& context, NodeId root) {
+    const std::vector<NodeId>& members = context.members();
     const auto member = [&](std::size_t number) {
-      return members[(ground.place(root) + number) % members.size()];
+      return members[(context.place(root) + number) % members.size()];
     };
     for (std::size_t number = 1; number < members.size(); ++number) {
       const NodeId from = member(number - std::bit_floor(number));
       edges.push_back(
-          {from, member(number), row_then_column(ground.shape(), from, member(number))});
+          {from, member(number), row_then_column(context.shape(), from, member(number))});
     }
   }
 
@@ -44,8 +44,8 @@ struct Binomial {
 
 // The rounds along a line of k nodes put 1, 2, 4, ... flows on a link: k - 1 in all. A message
 // is many packets, as on a real network: with few, flows slip past each other between packets.
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  const double turns = ground.shape().rows + ground.shape().columns - 2;
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  const double turns = context.shape().rows + context.shape().columns - 2;
   return Cost{.port_bytes = turns * static_cast<double>(problem.bytes),
               .depth = turns,
               .hops = 2 * turns,
@@ -54,7 +54,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
 }
 
 void write(Plan& plan) {
-  store_and_forward(plan, plan.ground().layout<Binomial>(plan.problem().root).edges);
+  store_and_forward(plan, plan.context().layout<Binomial>(plan.problem().root).edges);
 }
 
 }  // namespace

@@ -3,27 +3,27 @@
 #include <algorithm>
 
 #include "plan/algorithm.hpp"
-#include "plan/buckets.hpp"
-#include "plan/whole_ring.hpp"
+#include "plan/patterns/buckets.hpp"
+#include "plan/patterns/whole_ring.hpp"
 
 namespace gridcast::plan {
 namespace {
 
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  return is_one_piece(problem.collective) ? ground.layout<Chain>(problem.root).cost(problem)
-                                          : ground.layout<WholeRing>().cost(ground, problem);
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  return is_one_piece(problem.collective) ? context.layout<Chain>(problem.root).cost(problem)
+                                          : context.layout<WholeRing>().cost(context, problem);
 }
 
-Cost least_cost(const Ground& ground, const Problem& problem) {
-  const auto length = static_cast<double>(ground.members().size() - 1);
-  Cost cost = bound_of(ground, problem);
+Cost least_cost(const PlanContext& context, const Problem& problem) {
+  const auto length = static_cast<double>(context.members().size() - 1);
+  Cost cost = bound_of(context, problem);
   if (is_one_piece(problem.collective)) {
     cost.depth = cost.hops = length;
   } else {
     cost.hops = 0;
     cost.hidden_hops = problem.collective == Collective::allreduce ? 2 * length : length;
     const std::size_t piece = problem.blocks.empty()
-                                  ? divide_up(problem.bytes, ground.members().size())
+                                  ? divide_up(problem.bytes, context.members().size())
                                   : std::ranges::max(problem.blocks, {}, &Range::size).size;
     cost.largest_packet = largest_packet(static_cast<double>(piece));
   }
@@ -33,12 +33,12 @@ Cost least_cost(const Ground& ground, const Problem& problem) {
 void write(Plan& plan) {
   const Problem& problem = plan.problem();
   if (!is_one_piece(problem.collective))
-    return write_buckets(plan, plan.ground().layout<WholeRing>().lattice);
-  const Edges& chain = plan.ground().layout<Chain>(problem.root).edges;
-  const Move move = problem.collective == Collective::broadcast
-                        ? broadcast_move(flows_down(plan, chain, problem.bytes))
-                        : reduce_move(flows_up(plan, chain, problem.bytes));
-  plan.lane(plan.shown()).add({plan.whole()}, move);
+    return write_buckets(plan, plan.context().layout<WholeRing>().lattice);
+  const Edges& chain = plan.context().layout<Chain>(problem.root).edges;
+  const FlowStep move = problem.collective == Collective::broadcast
+                            ? broadcast_move(flows_down(plan, chain, problem.bytes))
+                            : reduce_move(flows_up(plan, chain, problem.bytes));
+  plan.lane(plan.self()).add({plan.whole()}, move);
 }
 
 }  // namespace

@@ -1,22 +1,22 @@
 // Long reductions and allgathers on a rectangle of members: along the rows, and across them by the
 // columns. Every flow joins neighbours, and on a torus each port carries about what the bound asks.
-#include "grid/invariant.hpp"
+#include "base/invariant.hpp"
 #include "plan/algorithm.hpp"
-#include "plan/buckets.hpp"
+#include "plan/patterns/buckets.hpp"
 
 namespace gridcast::plan {
 namespace {
 
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  const std::optional<Lattice>& lattice = ground.layout<Rectangle>().lattice;
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  const std::optional<Lattice>& lattice = context.layout<Rectangle>().lattice;
   if (!lattice) return std::nullopt;
-  if (problem.collective == Collective::allreduce && !ground.layout<Rectangle>().suits_allreduce)
+  if (problem.collective == Collective::allreduce && !context.layout<Rectangle>().suits_allreduce)
     return std::nullopt;
-  return bucket_cost(*lattice, ground, problem);
+  return bucket_cost(*lattice, context, problem);
 }
 
 void write(Plan& plan) {
-  const std::optional<Lattice>& lattice = plan.ground().layout<Rectangle>().lattice;
+  const std::optional<Lattice>& lattice = plan.context().layout<Rectangle>().lattice;
   GRIDCAST_ASSERT(lattice);
   write_buckets(plan, *lattice);
 }

@@ -12,46 +12,48 @@
 #include <utility>
 
 #include "plan/algorithm.hpp"
-#include "plan/buckets.hpp"
-#include "plan/combs/sum_lanes.hpp"
+#include "plan/patterns/buckets.hpp"
+#include "plan/patterns/combs/sum_lanes.hpp"
 
 namespace gridcast::plan {
 namespace {
 
 // A closed line uses its links both ways. On a torus, the other rows still have idle links for a
 // way round a cut. On a mesh there would be none, and a cut would have twice the bytes to relay.
-bool closes_lines(const Ground& ground) { return ground.may_borrow() && ground.shape().wrap; }
+bool closes_lines(const PlanContext& context) {
+  return context.may_borrow() && context.shape().wrap;
+}
 
 // Where sums go round a row's cuts through routers, totals go with them. If they avoided the cut
 // instead, they would take the idle links that the sums need.
-Map map_for_combs(const Ground& ground, const Frame& frame) {
-  Map map = ground.own_map();
-  if (!closes_lines(ground)) return map;
+Map map_for_combs(const PlanContext& context, const OrientedGrid& frame) {
+  Map map = context.own_map();
+  if (!closes_lines(context)) return map;
   for (const auto& [from, to] : map.cuts()) {
     if (frame.row(from) == frame.row(to))
-      map.restore(from, ground.shape().direction(from, to).value());
+      map.restore(from, context.shape().direction(from, to).value());
   }
   return map;
 }
 
-template <Travel Way>
+template <TreeDirection Way>
 struct CombsFor : Combs {
-  explicit CombsFor(const Ground& ground, std::optional<NodeId> root = {})
-      : CombsFor(ground, {ground.shape(), lie_of_rows(ground)}, root) {}
-  CombsFor(const Ground& ground, const Frame& frame, std::optional<NodeId> root)
-      : Combs(map_for_combs(ground, frame), {frame, Way, closes_lines(ground), root}) {}
+  explicit CombsFor(const PlanContext& context, std::optional<NodeId> root = {})
+      : CombsFor(context, {context.shape(), lie_of_rows(context)}, root) {}
+  CombsFor(const PlanContext& context, const OrientedGrid& frame, std::optional<NodeId> root)
+      : Combs(map_for_combs(context, frame), {frame, Way, closes_lines(context), root}) {}
 };
 
-const Combs& combs_for_sums(const Ground& ground, const Problem& problem) {
-  using Sums = CombsFor<Travel::to_origin>;
-  return problem.collective == Collective::reduce ? ground.layout<Sums>(problem.root)
-                                                  : ground.layout<Sums>();
+const Combs& combs_for_sums(const PlanContext& context, const Problem& problem) {
+  using Sums = CombsFor<TreeDirection::to_origin>;
+  return problem.collective == Collective::reduce ? context.layout<Sums>(problem.root)
+                                                  : context.layout<Sums>();
 }
 
 // A whole rectangle with routers needs no combs, which take longer to lay out than its plain rows.
-bool applies(const Ground& ground, const Problem& problem) {
-  const bool is_plain = ground.may_borrow() && ground.layout<Rectangle>().suits_allreduce;
-  return ground.members_are_connected() && ground.members().size() > 1 &&
+bool applies(const PlanContext& context, const Problem& problem) {
+  const bool is_plain = context.may_borrow() && context.layout<Rectangle>().suits_allreduce;
+  return context.members_are_connected() && context.members().size() > 1 &&
          (problem.collective == Collective::reduce || !is_plain);
 }
 
@@ -69,7 +71,7 @@ struct Measures {
 // waits at each hop of its tooth for a piece of another. That is so in a reduce, and in the middle
 // of a line, which waits for its ends. An allreduce keeps all ports of a ring busy from the start,
 // so a tooth there adds no depth, just as in the bucket algorithm.
-Cost cost_of(const Measures& combs, const Site& site, const Problem& problem) {
+Cost cost_of(const Measures& combs, const CommTopology& topology, const Problem& problem) {
   const double share = static_cast<double>(problem.bytes) / combs.trees;
   const double trunk = combs.trunk;
   const double tooth = combs.tooth;
@@ -92,53 +94,54 @@ Cost cost_of(const Measures& combs, const Site& site, const Problem& problem) {
     cost.hops -= tooth / 2;
   } else {
     cost.depth += 2 * piece;
-    cost.least_packet = steady_ring_packet(site, share);
+    cost.least_packet = steady_ring_packet(topology, share);
   }
   return cost;
 }
 
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  if (!applies(ground, problem)) return std::nullopt;
-  const Combs& combs = combs_for_sums(ground, problem);
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  if (!applies(context, problem)) return std::nullopt;
+  const Combs& combs = combs_for_sums(context, problem);
   return cost_of({.trees = static_cast<double>(combs.trees()),
                   .most_links = static_cast<double>(combs.most_links()),
                   .trunk = static_cast<double>(combs.height() - combs.longest_tooth()),
                   .tooth = static_cast<double>(combs.longest_tooth()),
                   .packets_in_piece = static_cast<double>(packets_in_piece(combs)),
                   .has_lines = combs.has_lines()},
-                 ground.site(), problem);
+                 context.topology(), problem);
 }
 
 // The depth of a whole grid's combs. A row's line stays open unless routers can close it.
-Cost least_cost(const Ground& ground, const Problem& problem) {
-  Cost least = bound_of(ground, problem);
+Cost least_cost(const PlanContext& context, const Problem& problem) {
+  Cost least = bound_of(context, problem);
   least.hidden_hops = std::exchange(least.hops, 0);
-  if (!applies(ground, problem) || !ground.extent().fills_grid()) return least;
-  const Frame frame(ground.shape(), lie_of_rows(ground));
+  if (!applies(context, problem) || !context.extent().fills_grid()) return least;
+  const OrientedGrid frame(context.shape(), lie_of_rows(context));
   const double trees = std::min<double>(frame.columns(), kMostTrees);
-  const bool has_holes = ground.members().size() < ground.shape().size();
-  Cost whole = cost_of({.trees = trees,
-                        .most_links = 2 * trees,
-                        .trunk = std::floor(frame.rows() / 2.0),
-                        .tooth = frame.columns() - 1.0,
-                        .packets_in_piece = kPacketsOnLink,
-                        .has_lines = !ground.shape().wrap || (has_holes && !closes_lines(ground))},
-                       ground.site(), problem);
+  const bool has_holes = context.members().size() < context.shape().size();
+  Cost whole =
+      cost_of({.trees = trees,
+               .most_links = 2 * trees,
+               .trunk = std::floor(frame.rows() / 2.0),
+               .tooth = frame.columns() - 1.0,
+               .packets_in_piece = kPacketsOnLink,
+               .has_lines = !context.shape().wrap || (has_holes && !closes_lines(context))},
+              context.topology(), problem);
   whole.hops = least.hops;  // Holes may shorten a tooth, and short sums would show that.
   whole.hidden_hops = least.hidden_hops;
   return whole;
 }
 
 void write(Plan& plan) {
-  const Combs& sums = combs_for_sums(plan.ground(), plan.problem());
+  const Combs& sums = combs_for_sums(plan.context(), plan.problem());
   if (plan.problem().collective == Collective::reduce) return write_sums(plan, sums, nullptr);
   // Where the cuts change nothing, the ground may have laid the same combs already.
-  const Frame frame(plan.ground().shape(), lie_of_rows(plan.ground()));
+  const OrientedGrid frame(plan.context().shape(), lie_of_rows(plan.context()));
   const bool differs = plan.actual().members_are_connected() &&
-                       (closes_lines(plan.actual()) != closes_lines(plan.ground()) ||
-                        map_for_combs(plan.actual(), frame) != plan.ground().own_map());
-  const Ground& for_totals = differs ? plan.actual() : plan.ground();
-  write_sums(plan, sums, &for_totals.layout<CombsFor<Travel::from_origin>>());
+                       (closes_lines(plan.actual()) != closes_lines(plan.context()) ||
+                        map_for_combs(plan.actual(), frame) != plan.context().own_map());
+  const PlanContext& for_totals = differs ? plan.actual() : plan.context();
+  write_sums(plan, sums, &for_totals.layout<CombsFor<TreeDirection::from_origin>>());
 }
 
 }  // namespace

@@ -8,7 +8,7 @@
 #include <algorithm>
 
 #include "plan/algorithm.hpp"
-#include "plan/buckets.hpp"
+#include "plan/patterns/buckets.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -19,8 +19,8 @@ constexpr std::size_t kMostOblong = 2;
 constexpr double kLargestPacket = 96 << 10;
 
 struct Halves {
-  explicit Halves(const Ground& ground) {
-    const std::optional<Lattice>& found = ground.layout<Rectangle>().lattice;
+  explicit Halves(const PlanContext& context) {
+    const std::optional<Lattice>& found = context.layout<Rectangle>().lattice;
     if (!found || !found->rows.front().closed() || !found->columns.front().closed()) return;
     if (found->height() < 3 || found->width() > kMostOblong * found->height()) return;
     lattices = {*found, found->transposed()};
@@ -29,19 +29,19 @@ struct Halves {
   std::vector<Lattice> lattices;  // None, or one for each half.
 };
 
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  if (ground.site().forwarding != Forwarding::port) return std::nullopt;
-  const std::vector<Lattice>& lattices = ground.layout<Halves>().lattices;
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  if (context.topology().forwarding != Forwarding::port) return std::nullopt;
+  const std::vector<Lattice>& lattices = context.layout<Halves>().lattices;
   if (lattices.empty()) return std::nullopt;
-  const Cost rows_first = bucket_cost(lattices.front(), ground, problem);
-  Cost both = bucket_cost(lattices.back(), ground, problem);
+  const Cost rows_first = bucket_cost(lattices.front(), context, problem);
+  Cost both = bucket_cost(lattices.back(), context, problem);
   both.port_bytes = (both.port_bytes + rows_first.port_bytes) / 2;
   both.largest_packet = std::min(rows_first.largest_packet / 2, kLargestPacket);
   return both;
 }
 
 void write(Plan& plan) {
-  const std::vector<Lattice>& lattices = plan.ground().layout<Halves>().lattices;
+  const std::vector<Lattice>& lattices = plan.context().layout<Halves>().lattices;
   for (std::size_t half = 0; half < lattices.size(); ++half) {
     allreduce(plan, lattices[half], half, lattices.size());
   }

@@ -4,16 +4,16 @@
 #include <algorithm>
 
 #include "plan/algorithm.hpp"
-#include "plan/buckets.hpp"
-#include "plan/nearest_tree.hpp"
-#include "plan/whole_ring.hpp"
+#include "plan/patterns/buckets.hpp"
+#include "plan/patterns/nearest_tree.hpp"
+#include "plan/patterns/whole_ring.hpp"
 
 namespace gridcast::plan {
 namespace {
 
-const Lattice& lattice_of(const Ground& ground) {
-  const std::optional<Lattice>& rectangle = ground.layout<Rectangle>().lattice;
-  return rectangle ? *rectangle : ground.layout<WholeRing>().lattice;
+const Lattice& lattice_of(const PlanContext& context) {
+  const std::optional<Lattice>& rectangle = context.layout<Rectangle>().lattice;
+  return rectangle ? *rectangle : context.layout<WholeRing>().lattice;
 }
 
 std::vector<Range> even_pieces(const Problem& problem, std::size_t count) {
@@ -27,11 +27,12 @@ std::vector<Range> even_pieces(const Problem& problem, std::size_t count) {
   return pieces;
 }
 
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  const auto& tree = ground.layout<NearestTree>(problem.root);
-  const Problem collect{Collective::allgather, problem.bytes, problem.element};
-  Cost cost = ground.layout<Rectangle>().lattice ? bucket_cost(lattice_of(ground), ground, collect)
-                                                 : ground.layout<WholeRing>().cost(ground, collect);
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  const auto& tree = context.layout<NearestTree>(problem.root);
+  const Problem allgather{Collective::allgather, problem.bytes, problem.element};
+  Cost cost = context.layout<Rectangle>().lattice
+                  ? bucket_cost(lattice_of(context), context, allgather)
+                  : context.layout<WholeRing>().cost(context, allgather);
   cost.port_bytes += static_cast<double>(problem.bytes);
   cost.depth += static_cast<double>(tree.height);
   cost.hops += static_cast<double>(tree.height);
@@ -39,22 +40,22 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
   return cost;
 }
 
-Cost least_cost(const Ground& ground, const Problem& problem) {
-  Cost cost = bound_of(ground, problem);
+Cost least_cost(const PlanContext& context, const Problem& problem) {
+  Cost cost = bound_of(context, problem);
   cost.port_bytes *= 2;
   return cost;
 }
 
 void write(Plan& plan) {
-  const Ground& ground = plan.ground();
-  const std::vector<Range> pieces = even_pieces(plan.problem(), ground.members().size());
-  const auto& tree = ground.layout<NearestTree>(plan.problem().root);
-  Plan::LaneWriter lane = plan.lane(plan.shown());
+  const PlanContext& context = plan.context();
+  const std::vector<Range> pieces = even_pieces(plan.problem(), context.members().size());
+  const auto& tree = context.layout<NearestTree>(plan.problem().root);
+  Plan::LaneWriter lane = plan.lane(plan.self());
   scatter_along(plan, lane, tree, farthest_first(tree), pieces);
 
   const Flow own = plan.local(2);
-  lane.add({.range = pieces[ground.place(plan.shown())], .from = {Flow::output}, .to = {own}});
-  allgather(plan, lattice_of(ground), pieces, own);
+  lane.add({.range = pieces[context.place(plan.self())], .from = {Flow::output}, .to = {own}});
+  allgather(plan, lattice_of(context), pieces, own);
 }
 
 }  // namespace

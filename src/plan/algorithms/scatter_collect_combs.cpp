@@ -9,9 +9,9 @@
 #include <algorithm>
 
 #include "plan/algorithm.hpp"
-#include "plan/combs/packer.hpp"
-#include "plan/lattice.hpp"
-#include "plan/packing/strands.hpp"
+#include "plan/patterns/combs/packer.hpp"
+#include "plan/patterns/lattice.hpp"
+#include "plan/patterns/packing/subflows.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -23,14 +23,14 @@ constexpr std::size_t kMostColumnsAhead = 4;
 constexpr std::size_t kPacketsAhead = kMostColumnsAhead * Plan::kWindowPackets;
 constexpr std::size_t kLeastWindow = 2;
 
-struct Layout {
-  Layout(const Ground& ground, NodeId root)
-      : frame(ground.shape(), lie_of_rows(ground)),
-        combs(pack_combs(ground.own_map(),
-                         {.frame = frame, .closes_lines = ground.may_borrow(), .root = root})
+struct ChainLayout {
+  ChainLayout(const PlanContext& context, NodeId root)
+      : frame(context.shape(), lie_of_rows(context)),
+        combs(pack_combs(context.own_map(),
+                         {.frame = frame, .closes_lines = context.may_borrow(), .root = root})
                   .trees) {}
 
-  Frame frame;
+  OrientedGrid frame;
   Packing combs;
 };
 
@@ -43,14 +43,14 @@ Cost cost_of(const Problem& problem, double vectors, double height) {
           .depth = height,
           .queued = height / 2,
           .hops = height,
-          .strands = kMostTrees,
+          .subflows = kMostTrees,
           .largest_packet = std::min<double>(bytes / kMostTrees, largest_packet),
           .borrows = true};
 }
 
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  if (!ground.members_are_connected() || ground.members().size() < 2) return std::nullopt;
-  const Packing& combs = ground.layout<Layout>(problem.root).combs;
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  if (!context.members_are_connected() || context.members().size() < 2) return std::nullopt;
+  const Packing& combs = context.layout<ChainLayout>(problem.root).combs;
   const double vectors =
       static_cast<double>(combs.most_links()) / static_cast<double>(combs.trees());
   return cost_of(problem, vectors - 1, static_cast<double>(combs.height()));
@@ -58,48 +58,48 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
 
 // The comb of the farthest column goes along the root's row, down its column and along a whole row.
 // On a torus its trunk goes the whole way round.
-Cost least_cost(const Ground& ground, const Problem& problem) {
-  double height = ground.extent().least_reach(problem.root);
-  if (ground.extent().fills_grid()) {
-    const int side = std::min(ground.shape().rows, ground.shape().columns);
-    height += side - 1 + (ground.shape().wrap ? side / 2 - 1 : 0);
+Cost least_cost(const PlanContext& context, const Problem& problem) {
+  double height = context.extent().least_reach(problem.root);
+  if (context.extent().fills_grid()) {
+    const int side = std::min(context.shape().rows, context.shape().columns);
+    height += side - 1 + (context.shape().wrap ? side / 2 - 1 : 0);
   }
   return cost_of(problem, 1 + 1.0 / kMostTrees, height);
 }
 
 void write(Plan& plan) {
-  const auto& [frame, combs] = plan.ground().layout<Layout>(plan.problem().root);
+  const auto& [frame, combs] = plan.context().layout<ChainLayout>(plan.problem().root);
   const std::size_t room = kMaxWindowBytes / plan.packet_bytes() - kPacketsAhead;
-  const Strands strands(plan, nullptr, &combs,
-                        std::min(room / combs.trees(), Plan::kWindowPackets));
-  const Deal deal(plan.problem(), combs.trees(), plan.packet_bytes());
-  const auto new_lane = [&] { return plan.lane(plan.shown(), deal.rounds()); };
+  const Subflows subflows(plan, nullptr, &combs,
+                          std::min(room / combs.trees(), Plan::kWindowPackets));
+  const BlockCyclic distribution(plan.problem(), combs.trees(), plan.packet_bytes());
+  const auto new_lane = [&] { return plan.lane(plan.self(), distribution.rounds()); };
 
   if (plan.shows(plan.problem().root)) {
     Plan::LaneWriter lane = new_lane();
     for (std::size_t tree = 0; tree < combs.trees(); ++tree)
-      lane.add(deal.hand(tree), broadcast_move(strands.down(tree)));
+      lane.add(distribution.part_index(tree), broadcast_move(subflows.down(tree)));
     return;
   }
   // A column does not wait for a row, or one late row would hold up all the rows beyond it.
   std::size_t columns_ahead = 0;
   for (std::size_t tree = 0; tree < combs.trees(); ++tree) {
-    Fork fork = strands.down(tree);
+    TreeFlows fork = subflows.down(tree);
     Flows row;
     Flows column;
     for (const Direction seen : kDirections) {
-      if (!holds(combs.to_child(plan.shown(), frame.real(seen)), tree)) continue;
+      if (!holds(combs.to_child(plan.self(), frame.real(seen)), tree)) continue;
       const bool is_along_row = seen == Direction::east || seen == Direction::west;
-      (is_along_row ? row : column).push_back(strands.to_child(tree, frame.real(seen)));
+      (is_along_row ? row : column).push_back(subflows.to_child(tree, frame.real(seen)));
     }
     if (!row.empty() && !column.empty() && columns_ahead++ < kMostColumnsAhead) {
       column.push_back(plan.local());
       new_lane()
           .with_priority(kColumnPriority)
-          .add(deal.hand(tree), {.from = {fork.parent.value()}, .to = column});
+          .add(distribution.part_index(tree), {.from = {fork.parent.value()}, .to = column});
       fork = {column.back(), row};
     }
-    new_lane().add(deal.hand(tree), broadcast_move(fork));
+    new_lane().add(distribution.part_index(tree), broadcast_move(fork));
   }
 }
 

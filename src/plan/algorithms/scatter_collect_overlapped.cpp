@@ -13,8 +13,8 @@
 #include <algorithm>
 
 #include "plan/algorithm.hpp"
-#include "plan/torus.hpp"
-#include "plan/tree.hpp"
+#include "plan/patterns/torus.hpp"
+#include "plan/patterns/tree.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -24,9 +24,9 @@ constexpr std::size_t kUrgent = 1;
 
 // How far the columns reach from row 0.
 struct Reach {
-  Reach(const Ground& ground, NodeId root) {
-    const Torus torus(ground, root);
-    const auto is_live = [&](std::size_t row) { return ground.is_member(torus.at(row, 0)); };
+  Reach(const PlanContext& context, NodeId root) {
+    const Torus torus(context, root);
+    const auto is_live = [&](std::size_t row) { return context.is_member(torus.at(row, 0)); };
     while (south + 1 < torus.height() && is_live(south + 1)) ++south;
     closed = south + 1 == torus.height();
     while (!closed && is_live(torus.height() - 1 - north)) ++north;
@@ -39,14 +39,14 @@ struct Reach {
   bool closed = false;
 };
 
-struct Layout {
+struct ChainLayout {
   // A closed column that is `forked` starts both ways, and its way back crosses routers.
-  Layout(const Ground& ground, NodeId root, bool forked = false) : reach(ground, root) {
-    const Torus torus(ground, root);
+  ChainLayout(const PlanContext& context, NodeId root, bool forked = false) : reach(context, root) {
+    const Torus torus(context, root);
     for (std::size_t column = reach.first_share(); column < torus.width(); ++column)
       lay_column(torus, column, forked && column > 0);
     for (std::size_t row = 0; row < torus.height(); ++row) {
-      if (ground.is_member(torus.at(row, 0))) lay_ring(torus, row);
+      if (context.is_member(torus.at(row, 0))) lay_ring(torus, row);
     }
   }
 
@@ -84,24 +84,24 @@ struct Layout {
   Edges returns;
 };
 
-struct ForkedLayout : Layout {
-  ForkedLayout(const Ground& ground, NodeId root) : Layout(ground, root, true) {}
+struct ForkedLayout : ChainLayout {
+  ForkedLayout(const PlanContext& context, NodeId root) : ChainLayout(context, root, true) {}
 };
 
-// The shown node's flows.
+// The local node's flows.
 struct Forks {
-  Fork column;
-  Fork ring;
-  Fork way_back;
+  TreeFlows column;
+  TreeFlows ring;
+  TreeFlows way_back;
 };
 
 // A ring brings a node every share but its own column's. Row 0 has the root's from the ways back.
-Forks declare_flows(Plan& plan, const Layout& layout, std::size_t ring_window) {
+Forks declare_flows(Plan& plan, const ChainLayout& layout, std::size_t ring_window) {
   const std::size_t bytes = plan.problem().bytes;
-  const Torus torus(plan.ground(), plan.problem().root);
+  const Torus torus(plan.context(), plan.problem().root);
   const std::size_t first_share = layout.reach.first_share();
   const std::size_t share = bytes / (torus.width() - first_share);
-  std::vector<std::size_t> on_rings(plan.ground().shape().size());
+  std::vector<std::size_t> on_rings(plan.context().shape().size());
   for (const Edge& edge : layout.rings) {
     const bool is_in_row_0 = torus.south(edge.child) == 0;
     const bool is_in_column_0 = torus.east(edge.child) == 0;
@@ -117,12 +117,12 @@ Forks declare_flows(Plan& plan, const Layout& layout, std::size_t ring_window) {
 // Without forks, the links west and half of those in the columns are idle. They mostly suffice for
 // detours around cuts.
 struct Detours {
-  Detours(const Ground& ground, NodeId root) {
+  Detours(const PlanContext& context, NodeId root) {
     const Problem any{.bytes = kMaxPacketBytes, .root = root};
-    Plan plan(ground, any, 1, root);
-    const auto& layout = ground.layout<Layout>(root);
+    Plan plan(context, any, 1, root);
+    const auto& layout = context.layout<ChainLayout>(root);
     declare_flows(plan, layout, Plan::kWindowPackets);
-    exist = Routing(ground.site(), plan.demand(), true).relayed_flows() == 0;
+    exist = Routing(context.topology(), plan.demand(), true).relayed_flows() == 0;
   }
 
   bool exist = false;
@@ -134,12 +134,12 @@ bool forks(const Shape& shape, std::size_t bytes, std::size_t packet_bytes) {
   return shape.rows >= 4 && shape.rows / 2 * packet_bytes > bytes / 70;
 }
 
-const Layout& layout_for(const Plan& plan) {
-  const Ground& ground = plan.ground();
+const ChainLayout& layout_for(const Plan& plan) {
+  const PlanContext& context = plan.context();
   const Problem& problem = plan.problem();
-  if (Torus::is_healthy(ground) && forks(ground.shape(), problem.bytes, plan.packet_bytes()))
-    return ground.layout<ForkedLayout>(problem.root);
-  return ground.layout<Layout>(problem.root);
+  if (Torus::is_healthy(context) && forks(context.shape(), problem.bytes, plan.packet_bytes()))
+    return context.layout<ForkedLayout>(problem.root);
+  return context.layout<ChainLayout>(problem.root);
 }
 
 // Shares go round in bands, each with a lane of its own, so that a late share holds up few others.
@@ -169,80 +169,83 @@ class Bands {
 
 // The column does not wait for the ring, or one late row would hold up all the rows beyond it.
 // Returns the flow from which the ring gets the share.
-Flow pass_down(Plan& plan, const Fork& column, const Stripe& share, std::size_t rounds) {
-  Move move{.from = {column.parent.value()}, .to = column.children};
+Flow pass_down(Plan& plan, const TreeFlows& column, const Stripe& share, std::size_t rounds) {
+  FlowStep move{.from = {column.parent.value()}, .to = column.children};
   move.to.push_back(plan.local());
-  plan.lane(plan.shown(), rounds).with_priority(kUrgent).add(share, move);
+  plan.lane(plan.self(), rounds).with_priority(kUrgent).add(share, move);
   return move.to.back();
 }
 
-void circulate(Plan& plan, const Deal& deal, std::size_t first_share, const Bands& bands,
-               const Forks& forks) {
+void circulate(Plan& plan, const BlockCyclic& distribution, std::size_t first_share,
+               const Bands& bands, const Forks& forks) {
   const auto& [column, ring, way_back] = forks;
-  const Torus torus(plan.ground(), plan.problem().root);
+  const Torus torus(plan.context(), plan.problem().root);
   const std::size_t width = torus.width();
-  const std::size_t first = torus.south(plan.shown()) == 0 ? 1 : 0;  // The ring's first column.
-  const std::size_t here = torus.east(plan.shown());
+  const std::size_t first = torus.south(plan.self()) == 0 ? 1 : 0;  // The ring's first column.
+  const std::size_t here = torus.east(plan.self());
   const std::size_t previous = here == first ? width - 1 : here - 1;
   const std::size_t next = here == width - 1 ? first : here + 1;
 
   std::optional<Plan::LaneWriter> lane;
   for (std::size_t share = first_share; share < width; ++share) {
-    const Stripe hand = deal.hand(share - first_share);
-    Fork fork{share == here ? pass_down(plan, column, hand, deal.rounds())
-                            : strand(ring.parent.value(), bands.lane(share, previous))};
-    if (share != next) fork.children.push_back(strand(ring.children[0], bands.lane(share, here)));
+    const Stripe part_index = distribution.part_index(share - first_share);
+    TreeFlows fork{share == here ? pass_down(plan, column, part_index, distribution.rounds())
+                                 : subflow(ring.parent.value(), bands.lane(share, previous))};
+    if (share != next) fork.children.push_back(subflow(ring.children[0], bands.lane(share, here)));
     if (share == 0 && !way_back.children.empty()) fork.children.push_back(way_back.children[0]);
     if (!lane || share == first || bands.lane(share, here) != bands.lane(share - 1, here)) {
-      lane = plan.lane(plan.shown(), deal.rounds());
+      lane = plan.lane(plan.self(), distribution.rounds());
     }
-    lane->add(hand, broadcast_move(share < first ? way_back : fork));
+    lane->add(part_index, broadcast_move(share < first ? way_back : fork));
   }
 }
 
 void write(Plan& plan) {
-  const Layout& layout = layout_for(plan);
-  const std::size_t width = plan.ground().shape().columns;
+  const ChainLayout& layout = layout_for(plan);
+  const std::size_t width = plan.context().shape().columns;
   const Bands bands(width, plan.packet_bytes());
   const Forks forks = declare_flows(plan, layout, bands.window());
   const std::size_t first_share = layout.reach.first_share();
-  const Deal deal(plan.problem(), width - first_share, plan.packet_bytes());
-  if (!plan.shows(plan.problem().root)) return circulate(plan, deal, first_share, bands, forks);
+  const BlockCyclic distribution(plan.problem(), width - first_share, plan.packet_bytes());
+  if (!plan.shows(plan.problem().root))
+    return circulate(plan, distribution, first_share, bands, forks);
 
-  Plan::LaneWriter lane = plan.lane(plan.shown(), deal.rounds());
+  Plan::LaneWriter lane = plan.lane(plan.self(), distribution.rounds());
   for (std::size_t share = 0; share < forks.column.children.size(); ++share) {
-    lane.add(deal.hand(share), broadcast_move({.children = {forks.column.children[share]}}));
+    lane.add(distribution.part_index(share),
+             broadcast_move({.children = {forks.column.children[share]}}));
   }
 }
 
 // At least two rows of a torus, with all their nodes and no others.
-bool is_whole_rows(const Ground& ground, NodeId root) {
-  const Shape& shape = ground.shape();
-  if (!shape.rows_are_rings() || !ground.may_borrow()) return false;
-  if (Torus::is_full(ground)) return true;
-  const Torus torus(ground, root);
+bool is_whole_rows(const PlanContext& context, NodeId root) {
+  const Shape& shape = context.shape();
+  if (!shape.rows_are_rings() || !context.may_borrow()) return false;
+  if (Torus::is_full(context)) return true;
+  const Torus torus(context, root);
   const auto follows_its_row = [&](NodeId node) {
-    return ground.is_member(torus.at(torus.south(node), torus.east(node) + 1));
+    return context.is_member(torus.at(torus.south(node), torus.east(node) + 1));
   };
-  return ground.members().size() > torus.width() &&
-         std::ranges::all_of(ground.members(), follows_its_row);
+  return context.members().size() > torus.width() &&
+         std::ranges::all_of(context.members(), follows_its_row);
 }
 
 // Detours go right round the torus, and take a while to find. They are sought only for a long
 // message and a few cuts.
-bool gets_past_cuts(const Ground& ground, const Problem& problem) {
+bool gets_past_cuts(const PlanContext& context, const Problem& problem) {
   constexpr std::size_t kMostCuts = 8;
-  if (ground.map().cuts().empty()) return true;
-  const LinkSpeed& speed = ground.site().speed;
-  return speed.transmission(problem.bytes) > ground.shape().columns * speed.latency &&
-         ground.map().cuts().size() <= kMostCuts && ground.layout<Detours>(problem.root).exist;
+  if (context.map().cuts().empty()) return true;
+  const LinkSpeed& speed = context.topology().speed;
+  return speed.transmission(problem.bytes) > context.shape().columns * speed.latency &&
+         context.map().cuts().size() <= kMostCuts && context.layout<Detours>(problem.root).exist;
 }
 
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  if (!is_whole_rows(ground, problem.root) || !gets_past_cuts(ground, problem)) return std::nullopt;
-  const Reach reach(ground, problem.root);
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  if (!is_whole_rows(context, problem.root) || !gets_past_cuts(context, problem))
+    return std::nullopt;
+  const Reach reach(context, problem.root);
   const auto bytes = static_cast<double>(problem.bytes);
-  const double width = ground.shape().columns;
+  const double width = context.shape().columns;
   const double shares = width - static_cast<double>(reach.first_share());
   const double depth = static_cast<double>(std::max(reach.south, reach.north)) + 1 + width;
   // The last shares are already on their way while the root deals the rest of their round.

@@ -5,15 +5,15 @@
 
 #include "plan/algorithm.hpp"
 #include "plan/commit_trees.hpp"
-#include "plan/nearest_tree.hpp"
+#include "plan/patterns/nearest_tree.hpp"
 
 namespace gridcast::plan {
 namespace {
 
 // Without a root, data follows the commit's first two waves, and wakes no node that they do not.
 struct CentralTree : NearestTree {
-  explicit CentralTree(const Ground& ground)
-      : NearestTree(ground, CommitTrees::call_root(ground.map(), ground.members())) {}
+  explicit CentralTree(const PlanContext& context)
+      : NearestTree(context, CommitTrees::call_root(context.map(), context.members())) {}
 };
 
 bool goes_up_and_down(Collective collective) {
@@ -21,9 +21,9 @@ bool goes_up_and_down(Collective collective) {
          collective == Collective::reduce_scatter;
 }
 
-const NearestTree& tree_for(const Ground& ground, const Problem& problem) {
-  if (goes_up_and_down(problem.collective)) return ground.layout<CentralTree>();
-  return ground.layout<NearestTree>(problem.root);
+const NearestTree& tree_for(const PlanContext& context, const Problem& problem) {
+  if (goes_up_and_down(problem.collective)) return context.layout<CentralTree>();
+  return context.layout<NearestTree>(problem.root);
 }
 
 // Vectors through the busiest port. A node with the most children has a parent too, unless it has
@@ -63,9 +63,9 @@ Cost cost_of(const Shape& shape, const Problem& problem, std::size_t widest, dou
           .hops = shape.wrap ? height : stages};
 }
 
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  const NearestTree& tree = tree_for(ground, problem);
-  Cost cost = cost_of(ground.shape(), problem, tree.widest, static_cast<double>(tree.height));
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  const NearestTree& tree = tree_for(context, problem);
+  Cost cost = cost_of(context.shape(), problem, tree.widest, static_cast<double>(tree.height));
   cost.largest_packet = static_cast<double>(std::min(problem.bytes, tree.largest_packet()));
   if (hides_its_depth(problem)) {
     const double block = cost.port_bytes / static_cast<double>(problem.blocks.size());
@@ -75,36 +75,36 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
 }
 
 // Members that are too many for two lines all but always have a fork somewhere.
-Cost least_cost(const Ground& ground, const Problem& problem) {
-  const Shape& shape = ground.shape();
-  const bool forks = std::ssize(ground.members()) > 2 * (shape.rows + shape.columns);
-  return cost_of(shape, problem, forks ? 2 : 0, ground.extent().least_radius());
+Cost least_cost(const PlanContext& context, const Problem& problem) {
+  const Shape& shape = context.shape();
+  const bool forks = std::ssize(context.members()) > 2 * (shape.rows + shape.columns);
+  return cost_of(shape, problem, forks ? 2 : 0, context.extent().least_radius());
 }
 
 // The root has nowhere to keep the whole sum, so it deals each block out as soon as it is added up.
 void reduce_scatter(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
-  const Fork up = flows_up(plan, tree.edges, plan.problem().bytes, tree.window());
-  const Move sum = reduce_move(up);
-  if (up.parent) plan.lane(plan.shown()).add({plan.whole()}, sum);
-  scatter_along(plan, lane, tree, plan.ground().members(), plan.problem().blocks, sum.from);
+  const TreeFlows up = flows_up(plan, tree.edges, plan.problem().bytes, tree.window());
+  const FlowStep sum = reduce_move(up);
+  if (up.parent) plan.lane(plan.self()).add({plan.whole()}, sum);
+  scatter_along(plan, lane, tree, plan.context().members(), plan.problem().blocks, sum.from);
 }
 
 void allgather(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
   gather_along(plan, lane, tree);
-  Move spread = broadcast_move(flows_down(plan, tree.edges, plan.problem().bytes, tree.window()),
-                               Flow::output);
+  FlowStep spread = broadcast_move(
+      flows_down(plan, tree.edges, plan.problem().bytes, tree.window()), Flow::output);
   if (plan.shows(tree.root)) spread.keep = false;
   if (!tree.edges.empty()) lane.add({plan.whole()}, spread);
 }
 
 void write(Plan& plan) {
-  const NearestTree& tree = tree_for(plan.ground(), plan.problem());
+  const NearestTree& tree = tree_for(plan.context(), plan.problem());
   const auto up = [&] { return flows_up(plan, tree.edges, plan.problem().bytes, tree.window()); };
   const auto down = [&] {
     return flows_down(plan, tree.edges, plan.problem().bytes, tree.window());
   };
   const Stripe whole{plan.whole()};
-  Plan::LaneWriter lane = plan.lane(plan.shown());
+  Plan::LaneWriter lane = plan.lane(plan.self());
   switch (plan.problem().collective) {
     case Collective::broadcast:
       lane.add(whole, broadcast_move(down()));
@@ -113,7 +113,7 @@ void write(Plan& plan) {
       lane.add(whole, reduce_move(up()));
       return;
     case Collective::allreduce: {
-      const Fork sums = up();
+      const TreeFlows sums = up();
       return allreduce_along(plan, sums, down(), whole);
     }
     case Collective::scatter:

@@ -1,13 +1,13 @@
 // Recursive halving (Barnett, Payne, van de Geijn and Watts, "Broadcasting on meshes with wormhole
 // routing", 1996): halve the members, send into the other half, and recurse in both. A far send
 // crosses the sender's own half, which waits until it has passed. It takes log p times n/B.
-#include "plan/tree.hpp"
+#include "plan/patterns/tree.hpp"
 
 #include <algorithm>
 #include <bit>
 
 #include "plan/algorithm.hpp"
-#include "plan/walk.hpp"
+#include "plan/patterns/walk.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -25,9 +25,9 @@ Route column_then_row(const Shape& shape, NodeId from, NodeId to) {
 // 1994). On a damaged one, a depth-first walk gives the order and the routes.
 class Halving {
  public:
-  Halving(const Ground& ground, NodeId root) : shape_(ground.shape()) {
-    if (!ground.map().is_whole()) walk_.emplace(ground, root);
-    order_ = walk_ ? walk_->order() : ground.members();
+  Halving(const PlanContext& context, NodeId root) : shape_(context.shape()) {
+    if (!context.map().is_whole()) walk_.emplace(context, root);
+    order_ = walk_ ? walk_->order() : context.members();
     halve(0, order_.size(), std::ranges::find(order_, root) - order_.begin());
   }
 
@@ -53,19 +53,19 @@ class Halving {
 };
 
 // Every send is acknowledged over its whole route. Relays pass it on packet by packet.
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  const std::size_t members = ground.members().size();
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  const std::size_t members = context.members().size();
   const auto rounds = static_cast<double>(std::bit_width(members - 1));
-  const Shape& shape = ground.shape();
-  const double across = ground.map().is_whole() ? shape.rows + shape.columns - 2.0 : members - 1.0;
+  const Shape& shape = context.shape();
+  const double across = context.map().is_whole() ? shape.rows + shape.columns - 2.0 : members - 1.0;
   return Cost{.port_bytes = rounds * static_cast<double>(problem.bytes),
-              .depth = ground.may_borrow() ? rounds : across,
+              .depth = context.may_borrow() ? rounds : across,
               .hops = 2 * across,
               .borrows = true};
 }
 
 void write(Plan& plan) {
-  store_and_forward(plan, plan.ground().layout<Halving>(plan.problem().root).edges());
+  store_and_forward(plan, plan.context().layout<Halving>(plan.problem().root).edges());
 }
 
 }  // namespace

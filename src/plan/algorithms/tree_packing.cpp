@@ -7,26 +7,26 @@
 #include <algorithm>
 
 #include "plan/algorithm.hpp"
-#include "plan/packing/lanes.hpp"
+#include "plan/patterns/packing/lanes.hpp"
 
 namespace gridcast::plan {
 namespace {
 
 // The busiest port is usually one share over the mean, so more trees are better. But each takes
 // time to lay and lengthens the queue at every hop, and a large grid has more of both.
-std::size_t trees_for(const Ground& ground) {
+std::size_t trees_for(const PlanContext& context) {
   constexpr std::size_t kMostMembersForMostTrees = 256;
-  return ground.members().size() <= kMostMembersForMostTrees ? kMostTrees : kMostTrees / 2;
+  return context.members().size() <= kMostMembersForMostTrees ? kMostTrees : kMostTrees / 2;
 }
 
 struct Trees : Packing {
-  explicit Trees(const Ground& ground, std::optional<NodeId> root = {})
-      : Packing(ground.own_map(), trees_for(ground), root) {}
+  explicit Trees(const PlanContext& context, std::optional<NodeId> root = {})
+      : Packing(context.own_map(), trees_for(context), root) {}
 };
 
-const Packing& packing_for(const Ground& ground, const Problem& problem) {
-  return is_one_piece(problem.collective) ? ground.layout<Trees>(problem.root)
-                                          : ground.layout<Trees>();
+const Packing& packing_for(const PlanContext& context, const Problem& problem) {
+  return is_one_piece(problem.collective) ? context.layout<Trees>(problem.root)
+                                          : context.layout<Trees>();
 }
 
 // The depth and the queue. At a fork, a sum waits for the packets of both children. All trees cross
@@ -47,13 +47,13 @@ std::pair<double, double> packets_a_hop(Collective collective, double trees) {
 }
 
 // All but the bytes of the busiest port.
-Cost cost_of_height(const Ground& ground, const Problem& problem, double height) {
-  const auto trees = static_cast<double>(trees_for(ground));
+Cost cost_of_height(const PlanContext& context, const Problem& problem, double height) {
+  const auto trees = static_cast<double>(trees_for(context));
   const auto [depth, queued] = packets_a_hop(problem.collective, trees);
   Cost cost{.depth = depth * height,
             .queued = queued * height,
             .hops = height,
-            .strands = trees,
+            .subflows = trees,
             .largest_packet = static_cast<double>(problem.bytes) / trees};
   if (is_one_piece(problem.collective)) return cost;
   // Without a root there are two trips. The trees start all over the grid, so every port is busy
@@ -63,9 +63,9 @@ Cost cost_of_height(const Ground& ground, const Problem& problem, double height)
   return cost;
 }
 
-std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
-  if (!ground.members_are_connected()) return std::nullopt;
-  const Packing& packing = packing_for(ground, problem);
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
+  if (!context.members_are_connected()) return std::nullopt;
+  const Packing& packing = packing_for(context, problem);
   const bool goes_both_ways = problem.collective == Collective::allreduce;
   const std::size_t shares =
       packing.most_links() - (goes_both_ways ? 0 : std::min(packing.most_links(), packing.trees()));
@@ -75,7 +75,7 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
       packing.most_links() + (problem.blocks.empty() ? 0 : packing.trees());
   const std::size_t largest_packet =
       kMaxWindowBytes / (std::max<std::size_t>(channels, 1) * packed_window(problem.collective));
-  Cost cost = cost_of_height(ground, problem, static_cast<double>(packing.height()));
+  Cost cost = cost_of_height(context, problem, static_cast<double>(packing.height()));
   cost.port_bytes += static_cast<double>(shares) * share;
   cost.largest_packet = std::min<double>(share, largest_packet - problem.element);
   if (!problem.blocks.empty()) {
@@ -87,28 +87,29 @@ std::optional<Cost> cost(const Ground& ground, const Problem& problem) {
 
 // The trees use all links about alike. This is half of what would then leave an average machine, as
 // the bytes that a port could send meanwhile.
-double least_for_networks(const Ground& ground, const Problem& problem) {
-  const Site& site = ground.site();
-  if (site.placement.machines() == 1) return 0;
+double least_for_networks(const PlanContext& context, const Problem& problem) {
+  const CommTopology& topology = context.topology();
+  if (topology.placement.machines() == 1) return 0;
   double links_out = 0;
-  for (const NodeId member : ground.members()) {
-    for (const NodeId next : ground.own_map().around(member))
-      links_out += site.placement.separates(member, next) ? 1 : 0;
+  for (const NodeId member : context.members()) {
+    for (const NodeId next : context.own_map().around(member))
+      links_out += topology.placement.separates(member, next) ? 1 : 0;
   }
-  const double bytes = mean_port_bytes(site, problem) * links_out / kDirections.size() /
-                       static_cast<double>(site.placement.machines());
-  return bytes / 2 * site.speed.bytes_per_second / capacity(site, {Resource::Kind::machine_out});
+  const double bytes = mean_port_bytes(topology, problem) * links_out / kDirections.size() /
+                       static_cast<double>(topology.placement.machines());
+  return bytes / 2 * topology.speed.bytes_per_second /
+         capacity(topology, {Resource::Kind::machine_out});
 }
 
 // Each tree must reach the member that is farthest from its origin. Stepping round busy nodes adds
 // an eighth or more to that, unless it is the whole way across. With a root, the way to the origin
 // comes first.
-double least_height(const Ground& ground, const Problem& problem) {
-  const Extent& extent = ground.extent();
-  const Shape& shape = ground.shape();
+double least_height(const PlanContext& context, const Problem& problem) {
+  const Extent& extent = context.extent();
+  const Shape& shape = context.shape();
   if (!extent.fills_grid()) return extent.least_radius();
   double height = 0;
-  for (const NodeId origin : spread_origins(ground.members(), trees_for(ground))) {
+  for (const NodeId origin : spread_origins(context.members(), trees_for(context))) {
     const auto from_root = static_cast<double>(fewest_hops(shape, problem.root, origin));
     const double own =
         std::min(extent.least_reach(origin) * 9 / 8, shape.rows + shape.columns - 2.0);
@@ -118,23 +119,23 @@ double least_height(const Ground& ground, const Problem& problem) {
   return height;
 }
 
-Cost least_cost(const Ground& ground, const Problem& problem) {
-  Cost cost = cost_of_height(ground, problem, least_height(ground, problem));
+Cost least_cost(const PlanContext& context, const Problem& problem) {
+  Cost cost = cost_of_height(context, problem, least_height(context, problem));
   cost.port_bytes =
-      std::max(bound_of(ground, problem).port_bytes, least_for_networks(ground, problem));
+      std::max(bound_of(context, problem).port_bytes, least_for_networks(context, problem));
   return cost;
 }
 
 // Totals are only copied, so their trees may follow the cuts without changing a bit.
 const Packing& packing_for_totals(const Plan& plan) {
-  const Ground& actual = plan.actual();
-  const bool differs =
-      actual.members_are_connected() && actual.own_map().at_full_rates() != plan.ground().own_map();
-  return (differs ? actual : plan.ground()).layout<Trees>();
+  const PlanContext& actual = plan.actual();
+  const bool differs = actual.members_are_connected() &&
+                       actual.own_map().at_full_rates() != plan.context().own_map();
+  return (differs ? actual : plan.context()).layout<Trees>();
 }
 
 void write(Plan& plan) {
-  const Packing& packing = packing_for(plan.ground(), plan.problem());
+  const Packing& packing = packing_for(plan.context(), plan.problem());
   switch (plan.problem().collective) {
     case Collective::broadcast:
       return write_lanes(plan, nullptr, &packing);

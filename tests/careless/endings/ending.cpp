@@ -15,8 +15,10 @@
 
 #ifdef OVER_MPI
 #include "over_mpi.hpp"
+using Job = MpiJob;
 #else
 #include "over_api.hpp"
+using Job = ApiJob;
 #endif
 
 namespace {

@@ -4,7 +4,7 @@
 #include "gridcast/gridcast.hpp"
 #include "script.h"
 
-class Job {
+class ApiJob {
  public:
   Script begin(int seed) {
     const Script script = script_begin(seed, world_.rank(), world_.size(), world_.rejoined());

@@ -5,18 +5,18 @@
 
 #include "script.h"
 
-class Job {
+class MpiJob {
  public:
-  Job() {
+  MpiJob() {
     int provided = 0;
     MPI_Init_thread(nullptr, nullptr, MPI_THREAD_SERIALIZED, &provided);
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank_);
     MPI_Comm_size(MPI_COMM_WORLD, &size_);
   }
-  Job(const Job&) = delete;
+  MpiJob(const MpiJob&) = delete;
   // With a rank gone it would wait for ever.
-  ~Job() {
+  ~MpiJob() {
     if (timestep_ >= timesteps_) MPI_Finalize();
   }
 

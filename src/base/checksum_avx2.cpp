@@ -1,0 +1,8 @@
+// Compiled for AVX2, so it includes nothing whose inline functions another file might share.
+#include <xxhash.h>
+
+namespace gridcast::base {
+
+XXH64_hash_t checksum_avx2(const void* bytes, size_t size) { return XXH3_64bits(bytes, size); }
+
+}  // namespace gridcast::base

@@ -1,0 +1,58 @@
+// The cache lines that a node expects to need when it next wakes.
+//
+// A node that shares its core with dozens of others wakes to cold caches. Following its pointers
+// then takes about a hundred misses, one after another, which is most of what a packet costs. So it
+// lists those lines before it sleeps, while the pointers are cheap to follow, and on waking asks
+// for all of them at once. The list is only a hint: a wrong or stale address does no harm.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <span>
+
+namespace gridcast::base {
+
+inline constexpr std::size_t kCacheLine = 64;
+
+class WorkingSet {
+ public:
+  // Beyond a page or so of one range, and beyond the list's capacity, the rest is left out.
+  void add_bytes(const void* start, std::size_t size) {
+    if (size == 0 || count_ == ranges_.size()) return;
+    const auto first = reinterpret_cast<std::uintptr_t>(start);
+    const std::size_t more_lines = (first % kCacheLine + size - 1) / kCacheLine;
+    ranges_[count_++] = first / kCacheLine * kCacheLine + std::min(more_lines, kCacheLine - 1);
+  }
+  template <class T>
+  void add(const T& object) {
+    add_bytes(&object, sizeof(T));
+  }
+  // From the start of one member of an object to the end of a later one.
+  template <class First, class Last>
+  void add(const First& first, const Last& last) {
+    add_bytes(&first,
+              reinterpret_cast<const char*>(&last + 1) - reinterpret_cast<const char*>(&first));
+  }
+  // A vector's items, and the place of the next.
+  template <class Vector>
+  void add_items(const Vector& items) {
+    add_bytes(items.data(), std::min(items.size() + 1, items.capacity()) * sizeof(items[0]));
+  }
+
+  void prefetch() const {
+    for (const std::uintptr_t range : std::span(ranges_).first(count_)) {
+      for (std::size_t line = 0; line <= range % kCacheLine; ++line) {
+        __builtin_prefetch(reinterpret_cast<const void*>(range + line * kCacheLine));
+        asm volatile("");  // GCC drops a loop that does nothing but prefetch.
+      }
+    }
+  }
+
+ private:
+  std::size_t count_ = 0;
+  // The address of a range's first line, plus the number of lines that follow it.
+  std::array<std::uintptr_t, 96> ranges_;
+};
+
+}  // namespace gridcast::base

@@ -1,0 +1,181 @@
+#include "bench/rank/call_fixture.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace gridcast::bench {
+namespace {
+
+// Its "input" lies in the sides of a halo that must be left untouched.
+constexpr Rank kNobody = -2;
+
+bool same(ByteSpan left, ByteSpan right) {
+  return left.data() == right.data() && left.size() == right.size();
+}
+
+// The bytes of a rank's input and output.
+std::pair<std::size_t, std::size_t> extents(const workload::WorkloadStep& step, bool is_root,
+                                            std::size_t block) {
+  const std::size_t whole = step.bytes();
+  const std::size_t at_root = is_root ? whole : 0;
+  switch (step.op) {
+    case workload::StepOp::broadcast:
+      return {at_root, whole};
+    case workload::StepOp::scatter:
+      return {at_root, block};
+    case workload::StepOp::gather:
+      return {block, at_root};
+    case workload::StepOp::allgather:
+      return {block, whole};
+    case workload::StepOp::reduce:
+      return {whole, at_root};
+    case workload::StepOp::reduce_scatter:
+      return {whole, block};
+    case workload::StepOp::halo:
+      return {kDirections.size() * whole, kDirections.size() * whole};
+    default:
+      return {whole, whole};
+  }
+}
+
+}  // namespace
+
+CallFixture::CallFixture(const workload::Script& script, workload::CallIndex call_index,
+                         workload::RankGroup group, Rank rank, Store& store, SharedMembers members)
+    : script_(&script),
+      step_(&script.steps[call_index.step]),
+      call_index_(call_index),
+      group_(group),
+      rank_(rank),
+      store_(&store),
+      members_(std::move(members)) {
+  cast();
+}
+
+void CallFixture::cast() {
+  root_ = params().root();
+  if (step_->op == workload::StepOp::compute) compute_time_ = params().compute_time(rank_);
+  std::size_t block = 0;
+  if (step_->has_blocks()) {
+    counts_ = params().counts();
+    block = counts_[rank_] * step_->element();
+    block_offset_ = std::reduce(counts_.begin(), counts_.begin() + rank_) * step_->element();
+    if (std::ranges::adjacent_find(counts_, std::not_equal_to()) == counts_.end()) {
+      counts_ = std::vector<std::size_t>();
+    }
+  }
+  std::tie(input_size_, output_size_) = extents(*step_, rank_ == root_, block);
+}
+
+bool CallFixture::one_buffer() const {
+  if (step_->op == workload::StepOp::broadcast) return true;
+  return step_->in_place && step_->op != workload::StepOp::halo && input_size_ > 0 &&
+         output_size_ > 0;
+}
+
+std::array<std::size_t, 2> CallFixture::sizes() const {
+  if (one_buffer()) return {std::max(input_size_, output_size_), 0};
+  return {input_size_, output_size_};
+}
+
+void CallFixture::furnish() {
+  const std::array<std::size_t, 2> wanted = sizes();
+  for (std::size_t at = 0; at < rooms_.size(); ++at) {
+    if (rooms_.at(at).size() < wanted.at(at)) rooms_.at(at) = store_->take(wanted.at(at));
+  }
+  const auto within = [&](ByteSpan room, std::size_t size) {
+    return room.subspan(one_buffer() && size < wanted[0] ? block_offset_ : 0, size);
+  };
+  const ByteSpan old_input = std::exchange(input_, within(rooms_[0], input_size_));
+  const ByteSpan old_output =
+      std::exchange(output_, within(rooms_[one_buffer() ? 0 : 1], output_size_));
+  const bool new_output = !same(output_, old_output);
+  if (new_output) poison_output();
+  if (!same(input_, old_input) || (new_output && one_buffer()))
+    store_->fill(input_, inputs(), rank_);
+  glance_ = store_->glance(output_);
+}
+
+void CallFixture::poison_output() {
+  if (step_->op == workload::StepOp::halo) {
+    store_->fill(output_, inputs(), kNobody);
+  } else {
+    store_->poison(output_);
+  }
+}
+
+void CallFixture::recast(SharedMembers members) {
+  members_ = std::move(members);
+  cast();
+  furnish();
+}
+
+std::optional<bool> CallFixture::note_failure() {
+  if (output_.empty() || (one_buffer() && !input_.empty())) return std::nullopt;
+  const bool zeroed = store_->glance(output_) == 0;
+  if (step_->op == workload::StepOp::halo) poison_output();
+  return zeroed;
+}
+
+Call CallFixture::call() const {
+  if (!step_->moves_data()) return {};
+  return {.collective = step_->collective(),
+          .input = input_,
+          .output = output_,
+          .type = step_->type,
+          .op = step_->combines() ? step_->reduce : Op::sum,
+          .root = root_,
+          .counts = counts_};
+}
+
+Inputs CallFixture::inputs() const {
+  if (step_->combines()) return {params().key(), step_->type, step_->reduce, group_.size()};
+  return {params().key(), step_->element() == 8 ? Type::i64 : Type::i32};
+}
+
+bool CallFixture::holds(ByteSpan bytes, Rank rank, std::size_t offset) const {
+  return store_->holds(bytes, inputs(), {&rank, 1}, offset);
+}
+
+bool CallFixture::holds_blocks() const {
+  ByteSpan rest = output_;
+  return std::ranges::all_of(*members_, [&](Rank member) {
+    const std::size_t size =
+        counts_.empty() ? output_.size() / group_.size() : counts_[member] * step_->element();
+    return holds(std::exchange(rest, rest.subspan(size)).first(size), member, 0);
+  });
+}
+
+bool CallFixture::holds_sides() const {
+  const std::size_t size = step_->bytes();
+  return std::ranges::all_of(kDirections, [&](Direction side) {
+    const ByteSpan bytes = output_.subspan(index(side) * size, size);
+    const std::optional<Rank> partner = params().partner(rank_, side);
+    return holds(bytes, partner.value_or(kNobody), index(partner ? opposite(side) : side) * size);
+  });
+}
+
+bool CallFixture::output_is_right() const {
+  if (output_.empty()) return true;
+  if (step_->combines()) return store_->holds(output_, inputs(), *members_, block_offset_);
+  if (step_->op == workload::StepOp::halo) return holds_sides();
+  if (step_->op == workload::StepOp::gather || step_->op == workload::StepOp::allgather)
+    return holds_blocks();
+  return holds(output_, root_, block_offset_);
+}
+
+CallFixture::Verdict CallFixture::judge() const {
+  // A result that was completed only after the call returned would pass the full check.
+  Verdict verdict{.right = untouched() && output_is_right()};
+  if (output_.empty()) return verdict;
+  const std::uint64_t digest = store_->digest(output_);
+  if (step_->op == workload::StepOp::broadcast || step_->op == workload::StepOp::allgather ||
+      step_->op == workload::StepOp::allreduce) {
+    verdict.shared_digest = digest;
+  } else {
+    verdict.own_digest = workload::mix(digest, rank_);
+  }
+  return verdict;
+}
+
+}  // namespace gridcast::bench

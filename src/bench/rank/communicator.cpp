@@ -1,0 +1,71 @@
+#include "bench/rank/communicator.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace gridcast::bench {
+
+workload::RankGroup group_of(Rank world_rank, const Grid& grid, workload::Over over) {
+  return workload::RankGroup::holding(world_rank, {grid.rows, grid.columns, grid.wrap},
+                                      grid.ranks_per_node, over);
+}
+
+BenchCommunicator::BenchCommunicator(Communicator communicator, workload::Over over,
+                                     HistoryWriter& history_writer)
+    : communicator_(std::move(communicator)),
+      history_writer_(&history_writer),
+      group_(group_of(communicator_.world_rank(communicator_.rank()), communicator_.grid(), over)),
+      successes_at_entry_(communicator_.successes()),
+      next_sequence_(communicator_.next_sequence()) {
+  set_members(communicator_.members());
+  history_writer_->opened(group_, communicator_);
+}
+
+void BenchCommunicator::set_members(const std::vector<Rank>& members) {
+  members_ = std::make_shared<const std::vector<Rank>>(members);
+  absent_ = group_.all_but(members);
+  members_key_ = std::accumulate(absent_.begin(), absent_.end(), workload::mix(0, group_.size()),
+                                 workload::mix);
+}
+
+BenchCommunicator::Settled BenchCommunicator::attempt(const Call& call,
+                                                      const std::function<Outcome()>& make,
+                                                      std::int32_t call_index, PartTotals& totals) {
+  history_writer_->called(group_, communicator_.next_sequence(), call);
+  Outcome outcome = make();
+  const std::size_t place = history_writer_->returned(group_, outcome);
+  if (needs_rejoin(outcome.error())) throw Evicted();
+  if (!outcome && outcome.error() != Error::membership_changed) {
+    throw std::runtime_error(outcome.message());
+  }
+  if (outcome.sequence() != next_sequence_) ++totals.counters.order_violations;
+  next_sequence_ = outcome.sequence() + 1;
+  if (outcome.members() != *members_) {
+    // Members must never change under a success.
+    if (outcome) ++totals.counters.wrong_results;
+    set_members(outcome.members());
+  }
+  totals.absent.try_emplace(members_key_, absent_);
+  Return& noted = totals.returns[{group_.id(), outcome.sequence()}];
+  noted = {.call_index = call_index,
+           .error = outcome.error(),
+           .members = members_key_,
+           .left = outcome.left()};
+  return {std::move(outcome), &noted, place};
+}
+
+void BenchCommunicator::barrier(std::int32_t call_index, PartTotals& totals) {
+  while (!attempt(
+              {}, [&] { return communicator_.barrier(); }, call_index, totals)
+              .outcome)
+    continue;
+}
+
+void BenchCommunicator::pay_what_is_owed() {
+  for (; owed_ > 0; --owed_) {
+    PartTotals ignored;
+    barrier(Return::kOpening, ignored);
+  }
+}
+
+}  // namespace gridcast::bench

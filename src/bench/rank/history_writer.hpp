@@ -1,0 +1,40 @@
+// A rank's calls and their outcomes, as lines for the history checker (docs/histories.md).
+#pragma once
+
+#include <functional>
+
+#include "bench/rank/call_fixture.hpp"
+
+namespace gridcast::bench {
+
+// A call is written out before it is made, so that it outlives a kill. An outcome is held back
+// until its output has been judged.
+class HistoryWriter {
+ public:
+  using Write = std::function<void(std::string lines)>;
+
+  // `life` is new for each admission. Without `write`, nothing is kept.
+  HistoryWriter(Rank world_rank, Epoch life, Write write);
+
+  void opened(const workload::RankGroup& group, const Communicator& communicator);
+  void called(const workload::RankGroup& group, Sequence sequence, const Call& call);
+  // Gives the outcome's place among those held back.
+  std::size_t returned(const workload::RankGroup& group, const Outcome& outcome);
+  void judged(std::size_t place, const CallFixture::Verdict& verdict);
+  void found_zeroed(std::size_t place, bool zeroed);
+  void flush();
+  void ended();
+
+ private:
+  std::string line(std::string_view kind, const workload::RankGroup& group,
+                   const std::string& fields) const;
+
+  std::string who_;
+  Write write_;
+  std::vector<std::string> held_;
+};
+
+// For a fault that may put the node out of the map.
+std::string struck_line(NodeId node, int ranks_per_node);
+
+}  // namespace gridcast::bench

@@ -1,0 +1,303 @@
+#include "bench/rank/rank_program.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "bench/rank/communicator.hpp"
+#include "bench/rank/delay_gauge.hpp"
+#include "bench/rank/gauges.hpp"
+
+namespace gridcast::bench {
+namespace {
+
+constexpr auto kSignOfLife = std::chrono::seconds(10);
+
+// One call of a part, on this rank.
+struct Turn {
+  std::int32_t index = 0;  // Among the part's cues.
+  workload::CallIndex call_index;
+  CallFixture fixture;
+  std::optional<BenchCommunicator::Settled> success;
+};
+
+// Gives every turn its buffers, and returns their size.
+std::size_t furnish(std::vector<Turn>& turns, RankEnvironment& environment) {
+  std::map<Store*, std::vector<std::size_t>> sizes;
+  for (const Turn& turn : turns) {
+    std::vector<std::size_t>& of_store = sizes[&environment.store(turn.call_index.step)];
+    for (const std::size_t size : turn.fixture.sizes()) of_store.push_back(size);
+  }
+  for (const auto& [store, coming] : sizes) store->recycle(coming);
+  environment.compute_untimed([&] {
+    for (Turn& turn : turns) turn.fixture.furnish();
+  });
+  std::size_t bytes = 0;
+  for (const auto& [store, coming] : sizes) bytes += store->bytes_taken();
+  return bytes;
+}
+
+// Touches the buffers before joining, since the others wait for a rank that comes in midway.
+void warm_up(const workload::Script& script, RankEnvironment& environment) {
+  std::vector<Turn> turns;
+  for (const workload::CallIndex& call_index : script.part(0).call_indices(0)) {
+    const workload::WorkloadStep& step = script.steps[call_index.step];
+    if (step.bytes() < Store::kHugePage / 2) continue;
+    const workload::RankGroup group = group_of(environment.rank(), environment.grid(), step.over);
+    const SharedMembers all = std::make_shared<std::vector<Rank>>(group.all_but({}));
+    turns.push_back({0, call_index,
+                     CallFixture(script, call_index, group, group.rank_of(environment.rank()),
+                                 environment.store(call_index.step), all)});
+  }
+  furnish(turns, environment);
+}
+
+// A rank's time in the job, from one admission to the end or to an eviction.
+class Stay {
+ public:
+  Stay(const workload::Script& script, RankEnvironment& environment, Gauges& gauges,
+       Communicator world)
+      : script_(script),
+        environment_(environment),
+        gauges_(gauges),
+        history_writer_(environment.rank(), gauges.admitted(world.statistics()), history_writer()) {
+    teams_.emplace(workload::Over::all,
+                   BenchCommunicator(std::move(world), workload::Over::all, history_writer_));
+  }
+
+  // False if the node was evicted.
+  bool play() {
+    try {
+      const bool job_goes_on = open(workload::Over::rows) && open(workload::Over::columns);
+      for (; job_goes_on && number_ < script_.length(); ++number_) play_part();
+      history_writer_.ended();
+      return true;
+    } catch (const Evicted&) {
+      // What it was told before the eviction still counts, but its times do not.
+      totals_.steps.clear();
+      totals_.timings.clear();
+      judge_and_report({});
+      history_writer_.ended();
+      return false;
+    }
+  }
+
+ private:
+  BenchCommunicator& world() { return teams_.at(workload::Over::all); }
+  BenchCommunicator& team_for(const workload::CallIndex& call_index) {
+    return teams_.at(script_.steps[call_index.step].over);
+  }
+
+  HistoryWriter::Write history_writer() {
+    if (!script_.keeps_history) return nullptr;
+    return [this](std::string lines) { environment_.send({.history = std::move(lines)}); };
+  }
+
+  // False if the others have already closed the communicator, as they do at the end.
+  bool open(workload::Over over) {
+    if (!script_.uses(over)) return true;
+    Communicator& parent = world().communicator();
+    const std::string_view name = workload::name_in(workload::kOverNames, over);
+    std::optional<Communicator> made;
+    const auto split = [&] {
+      Split result =
+          over == workload::Over::rows ? parent.split_rows(name) : parent.split_columns(name);
+      made = std::move(result.communicator);
+      return result.outcome;
+    };
+    if (world().next_is_due()) {
+      while (!world().attempt({Collective::split}, split, Return::kOpening, totals_).outcome)
+        continue;
+    } else {
+      made = parent.reopen(name);
+    }
+    if (made) teams_.emplace(over, BenchCommunicator(*made, over, history_writer_));
+    return made.has_value();
+  }
+
+  void play_part() {
+    const bool opens = world().next_is_due();
+    const std::vector<workload::CallIndex> call_indices =
+        script_.part(number_).call_indices(script_.timestep(number_));
+    std::vector<std::int32_t> due = due_among(call_indices, opens);
+    if (!world().next_is_due()) return pass_over(call_indices, due);
+    for (auto& [over, team] : teams_) team.pay_what_is_owed();
+
+    for (const std::int32_t index : due) add_turn(index, call_indices[index]);
+    const std::size_t buffer_bytes = furnish(turns_, environment_);
+    if (opens) world().barrier(Return::kOpening, totals_);
+    run_timed(opens);
+    // Checking starts only once nobody is being timed, since ranks share cores.
+    world().barrier(Return::kClosing, totals_);
+    totals_.closers = world().members()->size();
+    totals_.closed = 1;
+    judge_and_report(read_gauges(buffer_bytes));
+  }
+
+  // The cues that this rank must play: all of them, unless it came in midway.
+  std::vector<std::int32_t> due_among(const std::vector<workload::CallIndex>& call_indices,
+                                      bool opens) {
+    std::vector<std::int32_t> due;
+    for (std::int32_t index = 0; index < std::ssize(call_indices); ++index) {
+      const workload::WorkloadStep& step = script_.steps[call_indices[index].step];
+      if (step.calls_library() ? team_for(call_indices[index]).next_is_due()
+                               : opens || !due.empty()) {
+        due.push_back(index);
+      } else if (step.calls_library() && step.over == workload::Over::all) {
+        pass_over(call_indices, due);
+      }
+    }
+    return due;
+  }
+
+  // For cues that seemed due, although the world has got beyond them.
+  void pass_over(const std::vector<workload::CallIndex>& call_indices,
+                 std::vector<std::int32_t>& due) {
+    for (const std::int32_t index : due) {
+      if (script_.steps[call_indices[index].step].calls_library())
+        team_for(call_indices[index]).owe_a_call();
+    }
+    due.clear();
+  }
+
+  void add_turn(std::int32_t index, const workload::CallIndex& call_index) {
+    BenchCommunicator& team = team_for(call_index);
+    turns_.push_back({index, call_index,
+                      CallFixture(script_, call_index, team.group(), team.communicator().rank(),
+                                  environment_.store(call_index.step), team.members())});
+  }
+
+  bool hosts_node() const { return environment_.rank() % environment_.grid().ranks_per_node == 0; }
+
+  Statistics delay_statistics() {
+    if (hosts_node()) return world().communicator().statistics();
+    return {.pauses = environment_.pauses()};
+  }
+
+  DelayGauge::Reading read_delays() {
+    return {environment_.now(), environment_.cpu_time(), environment_.run_queue_wait(),
+            delay_statistics()};
+  }
+
+  void run_timed(bool opens) {
+    std::optional<DelayGauge> gauge;
+    if (script_.measures_delays)
+      gauge.emplace(environment_.rank(), environment_.grid(), read_delays());
+    const Time start = environment_.now();
+    const Duration cpu_at_start = environment_.cpu_time();
+    if (opens) announce(start);
+    Time last = start;
+    std::uint32_t step = turns_.empty() ? 0 : turns_.front().call_index.step;
+    for (Turn& turn : turns_) {
+      if (gauge && turn.call_index.step != step) gauge->step_ended(step, delay_statistics());
+      step = turn.call_index.step;
+      take(turn);
+      const Time now = environment_.now();
+      totals_.steps[turn.call_index.step].slowest += now - std::exchange(last, now);
+      if (now - last_report_ > kSignOfLife) send({});
+    }
+    totals_.counters.cpu = environment_.cpu_time() - cpu_at_start;
+    totals_.timings[0].timed = {opens ? start : kNever, last};
+    if (gauge) totals_.delays = gauge->finish(step, read_delays());
+  }
+
+  void announce(Time start) {
+    const std::uint32_t timestep = script_.timestep(number_);
+    if (number_ % script_.parts.size() != 0) return;
+    if (std::ranges::binary_search(script_.announced, timestep)) {
+      send({.began = {{timestep, start}}});
+    }
+  }
+
+  void take(Turn& turn) {
+    const workload::WorkloadStep& step = script_.steps[turn.call_index.step];
+    BenchCommunicator& team = team_for(turn.call_index);
+    CallFixture& fixture = turn.fixture;
+    if (!fixture.untouched()) ++totals_.counters.order_violations;
+    if (!step.calls_library()) return environment_.sleep(step.time);
+    Duration computed{};
+    while (!turn.success) {
+      if (fixture.members() != team.members()) fixture.recast(team.members());
+      // If the slowest rank dies, another takes on its work.
+      if (const Duration due = fixture.compute_time(); due > computed) {
+        environment_.sleep(due - computed);
+        computed = due;
+      }
+      const Call call = fixture.call();
+      const auto make = [&] { return environment_.run(team.communicator(), call); };
+      const BenchCommunicator::Settled settled = team.attempt(call, make, turn.index, totals_);
+      if (settled.outcome) {
+        fixture.note_success();
+        turn.success = {Outcome(), settled.noted, settled.place_in_history_writer};
+        totals_.steps[turn.call_index.step].algorithm = settled.outcome.algorithm();
+      } else if (const std::optional<bool> zeroed = fixture.note_failure()) {
+        history_writer_.found_zeroed(settled.place_in_history_writer, *zeroed);
+        if (!*zeroed) ++totals_.counters.partial_outputs;
+      }
+    }
+  }
+
+  Loads read_gauges(std::size_t buffer_bytes) {
+    const Rank rank = environment_.rank();
+    const int ranks_per_node = environment_.grid().ranks_per_node;
+    Loads loads{.memory = {{rank, {environment_.peak_resident_bytes(), buffer_bytes}}}};
+    if (hosts_node()) {
+      gauges_.read(world().communicator().statistics(), node_id(rank / ranks_per_node), totals_,
+                   loads);
+    }
+    return loads;
+  }
+
+  void judge() {
+    for (const Turn& turn : turns_) {
+      if (!turn.success) continue;
+      const CallFixture::Verdict verdict = turn.fixture.judge();
+      if (!verdict.right) ++totals_.counters.wrong_results;
+      turn.success->noted->shared_digest = verdict.shared_digest;
+      turn.success->noted->own_digests = verdict.own_digest;
+      history_writer_.judged(turn.success->place_in_history_writer, verdict);
+    }
+  }
+
+  void judge_and_report(Loads loads) {
+    environment_.compute_untimed([this] { judge(); });
+    turns_.clear();
+    history_writer_.flush();
+    RankReport report{.loads = std::move(loads)};
+    report.parts.emplace(number_, std::exchange(totals_, {}));
+    send(std::move(report));
+  }
+
+  void send(RankReport report) {
+    environment_.send(std::move(report));
+    last_report_ = environment_.now();
+  }
+
+  const workload::Script& script_;
+  RankEnvironment& environment_;
+  Gauges& gauges_;
+  HistoryWriter history_writer_;
+  std::map<workload::Over, BenchCommunicator> teams_;
+  workload::PartNumber number_ = 0;
+  std::vector<Turn> turns_;
+  PartTotals totals_;
+  Time last_report_ = environment_.now();
+};
+
+}  // namespace
+
+void run_rank(const workload::Script& script, RankEnvironment& environment) {
+  const Rank rank = environment.rank();
+  try {
+    warm_up(script, environment);
+    Gauges gauges;
+    Communicator world = environment.join();
+    while (!Stay(script, environment, gauges, world).play()) world = world.rejoin();
+  } catch (const JoinError& error) {
+    environment.send({.notices = {fmt::format("rank {} could not join: {}", rank, error.what())}});
+  } catch (const std::exception& error) {
+    environment.send({.problems = {fmt::format("rank {}: {}", rank, error.what())}});
+  }
+}
+
+}  // namespace gridcast::bench

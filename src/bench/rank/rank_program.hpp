@@ -1,0 +1,47 @@
+// What every rank of a benchmark runs. It uses the public API alone, and is the same blocking code
+// in a real process and in a simulation.
+#pragma once
+
+#include "bench/rank/store.hpp"
+#include "bench/results/rank_report.hpp"
+#include "gridcast/gridcast.hpp"
+
+namespace gridcast::bench {
+
+// What a rank has for an operating system.
+class RankEnvironment {
+ public:
+  virtual ~RankEnvironment() = default;
+
+  // The world, as the rank knows it before it has joined.
+  virtual Grid grid() const = 0;
+  virtual Rank rank() const = 0;
+  virtual Communicator join() = 0;
+  // Every collective of a step goes through here, so that a test can spoil one.
+  virtual Outcome run(Communicator& communicator, const Call& call) {
+    return communicator.run(call);
+  }
+
+  // For filling and checking buffers, between timed regions. Returns once the work is done.
+  virtual void compute_untimed(const std::function<void()>& work) { work(); }
+
+  virtual Time now() const = 0;
+  virtual void sleep(Duration duration) = 0;
+  virtual Store& store(std::uint32_t step) = 0;
+  virtual Duration cpu_time() const = 0;
+  // These two are asked only if the script measures delays.
+  virtual Duration run_queue_wait() const { return {}; }
+  // Of a node's local rank, whose pauses the node does not notice.
+  virtual std::vector<Statistics::Span> pauses() const { return {}; }
+  // Without what it shares with its node's leader.
+  virtual std::size_t peak_resident_bytes() const = 0;
+  virtual void send(RankReport report) = 0;
+};
+
+inline Grid grid_of(const Shape& shape, std::size_t ranks_per_node) {
+  return {shape.rows, shape.columns, shape.wrap, static_cast<int>(ranks_per_node)};
+}
+
+void run_rank(const workload::Script& script, RankEnvironment& environment);
+
+}  // namespace gridcast::bench

@@ -1,0 +1,90 @@
+#include "bench/results/rank_report.hpp"
+
+#include <algorithm>
+
+#include "base/printable.hpp"
+
+namespace gridcast::bench {
+namespace {
+
+template <class T>
+void append(std::vector<T>& to, const std::vector<T>& more) {
+  to.insert(to.end(), more.begin(), more.end());
+}
+
+}  // namespace
+
+void Return::add(const Return& more) {
+  split = split || more.split || call_index != more.call_index || error != more.error ||
+          members != more.members || shared_digest != more.shared_digest;
+  own_digests += more.own_digests;
+  if (left.empty()) left = more.left;
+}
+
+void Counters::add(const Counters& more) {
+  wrong_results += more.wrong_results;
+  order_violations += more.order_violations;
+  partial_outputs += more.partial_outputs;
+  link_conflicts += more.link_conflicts;
+  relayed_bytes += more.relayed_bytes;
+  resent_bytes += more.resent_bytes;
+  cpu += more.cpu;
+}
+
+void PartTotals::add(PartTotals more) {
+  returns.merge(more.returns);
+  for (const auto& [number, returned] : more.returns) returns.at(number).add(returned);
+  absent.merge(more.absent);
+  for (const auto& [number, step] : more.steps) {
+    StepTotals& known = steps[number];
+    known.slowest = std::max(known.slowest, step.slowest);
+    if (known.algorithm.empty()) known.algorithm = step.algorithm;
+  }
+  for (const auto& [machine, timing] : more.timings) {
+    timings[machine].timed.cover(timing.timed);
+    for (const auto& [map, when] : timing.installs) timings[machine].installs[map].cover(when);
+  }
+  counters.add(more.counters);
+  closers = std::max(closers, more.closers);
+  closed += more.closed;
+  reruns = std::max(reruns, more.reruns);
+  bad_links.merge(more.bad_links);
+  delays.add(more.delays);
+  if (more.epoch > epoch) std::tie(epoch, cuts) = std::tie(more.epoch, more.cuts);
+}
+
+void Loads::add(const Loads& more) {
+  for (const auto& [link, load] : more.links) {
+    LinkLoad& known = links[link];
+    known.data_bytes += load.data_bytes;
+    known.conflicts += load.conflicts;
+    known.max_flows = std::max(known.max_flows, load.max_flows);
+    known.busy += load.busy;
+  }
+  for (const auto& [rank, peak] : more.memory) {
+    MemoryPeak& known = memory[rank];
+    known = {std::max(known.resident, peak.resident), std::max(known.buffers, peak.buffers)};
+  }
+}
+
+void RankReport::add(RankReport more) {
+  for (auto& [number, part] : more.parts) parts[number].add(std::move(part));
+  loads.add(more.loads);
+  began.merge(more.began);
+  append(killed, more.killed);
+  append(problems, more.problems);
+  append(notices, more.notices);
+}
+
+std::string to_line(const RankReport& report) { return base::to_printable(report); }
+std::string to_line(const workload::Script& script) { return base::to_printable(script); }
+std::optional<RankReport> report_from_line(std::string_view line) {
+  return base::from_printable<RankReport>(line);
+}
+std::optional<workload::Script> script_from_line(std::string_view line) {
+  std::optional<workload::Script> script = base::from_printable<workload::Script>(line);
+  if (script) script->divide();
+  return script;
+}
+
+}  // namespace gridcast::bench

@@ -1,0 +1,127 @@
+// What ranks report. Reports add up in any order, so a machine folds its ranks' reports into one,
+// and every machine folds all machines' into the result.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "bench/results/delays.hpp"
+#include "workload/script.hpp"
+
+namespace gridcast::bench {
+
+// What ranks got back for one sequence number.
+struct Return {
+  // In place of an index into the part's cues.
+  static constexpr std::int32_t kOpening = -1;
+  static constexpr std::int32_t kClosing = -2;
+
+  std::int32_t call_index = 0;
+  Error error = Error::none;
+  std::uint64_t members = 0;  // A key of PartTotals::absent.
+  std::uint64_t shared_digest = 0;
+  std::uint64_t own_digests = 0;  // Summed over the ranks.
+  std::vector<Rank> left;
+  bool split = false;
+
+  void add(const Return& more);
+  auto fields() {
+    return std::tie(call_index, error, members, shared_digest, own_digests, left, split);
+  }
+};
+
+// A group's id, and a sequence number of its communicator.
+using CallNumber = std::pair<std::uint32_t, Sequence>;
+
+// Times on one machine's clock, which is compared with no other.
+struct Timing {
+  Interval timed;                      // `from` is kNever if all its ranks came in midway.
+  std::map<Epoch, Interval> installs;  // Of new maps: on the first node and the last.
+  auto fields() { return std::tie(timed, installs); }
+};
+
+struct StepTotals {
+  Duration slowest{};
+  std::string algorithm;
+  auto fields() { return std::tie(slowest, algorithm); }
+};
+
+struct Counters {
+  std::uint64_t wrong_results = 0;
+  std::uint64_t order_violations = 0;
+  std::uint64_t partial_outputs = 0;  // Failures that left something in a separate output.
+  std::uint64_t link_conflicts = 0;
+  std::uint64_t relayed_bytes = 0;
+  std::uint64_t resent_bytes = 0;
+  Duration cpu{};
+
+  void add(const Counters& more);
+  auto fields() {
+    return std::tie(wrong_results, order_violations, partial_outputs, link_conflicts, relayed_bytes,
+                    resent_bytes, cpu);
+  }
+};
+
+struct PartTotals {
+  std::map<CallNumber, Return> returns;
+  std::map<std::uint64_t, std::vector<Rank>> absent;  // The ranks that each set of members lacks.
+  std::map<std::uint32_t, StepTotals> steps;
+  std::map<std::size_t, Timing> timings;  // By machine.
+  Counters counters;
+  std::uint32_t closers = 0;  // The members of the closing barrier.
+  std::uint32_t closed = 0;   // Those of them that this tally speaks for.
+  Epoch epoch{};
+  std::vector<Link> cuts;    // Of that epoch's map.
+  std::uint64_t reruns = 0;  // The most on any node, since each member counts the same one.
+  std::map<std::pair<NodeId, Direction>, LinkHealth> bad_links;  // As the part ended.
+  Delays delays;
+
+  void add(PartTotals more);
+  auto fields() {
+    return std::tie(returns, absent, steps, timings, counters, closers, closed, epoch, cuts, reruns,
+                    bad_links, delays);
+  }
+};
+
+struct LinkLoad : Statistics::Link {
+  auto fields() { return std::tie(data_bytes, conflicts, max_flows, busy); }
+};
+
+struct MemoryPeak {
+  std::size_t resident = 0;
+  std::size_t buffers = 0;  // The caller's own.
+  auto fields() { return std::tie(resident, buffers); }
+};
+
+// What matters only at the end of the job.
+struct Loads {
+  std::map<std::pair<NodeId, Direction>, LinkLoad> links;
+  std::map<Rank, MemoryPeak> memory;
+
+  void add(const Loads& more);
+  auto fields() { return std::tie(links, memory); }
+};
+
+// Even an empty one shows that the job is getting on.
+struct RankReport {
+  std::map<workload::PartNumber, PartTotals> parts;
+  Loads loads;
+  std::map<std::uint32_t, Time> began;  // Timesteps, on the sender's clock.
+  std::vector<NodeId> killed;           // By something outside the job.
+  std::vector<std::string> problems;
+  std::vector<std::string> notices;
+  std::string
+      history;  // Whole lines, which come in a report of their own and stay on their machine.
+
+  void add(RankReport more);
+  auto fields() { return std::tie(parts, loads, began, killed, problems, notices, history); }
+};
+
+// As one line of printable characters.
+std::string to_line(const RankReport& report);
+std::string to_line(const workload::Script& script);
+std::optional<RankReport> report_from_line(std::string_view line);
+std::optional<workload::Script> script_from_line(std::string_view line);
+
+}  // namespace gridcast::bench

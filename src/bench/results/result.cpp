@@ -1,0 +1,90 @@
+#include "bench/results/result.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace gridcast::bench {
+namespace {
+
+constexpr double kBusy = 0.6;
+constexpr double kSlow = 1.1;
+constexpr double kFarTooSlow = 5;
+constexpr double kShortCall = 2e-3;  // Seconds, by its bound.
+constexpr double kRounding = 1e-9;   // Of a sum of seconds.
+
+std::map<int, MemoryPeak> memory_by_node(const Loads& loads, int ranks_per_node) {
+  std::map<int, MemoryPeak> nodes;
+  for (const auto& [rank, peak] : loads.memory) {
+    nodes[rank / ranks_per_node].resident += peak.resident;
+    nodes[rank / ranks_per_node].buffers += peak.buffers;
+  }
+  return nodes;
+}
+
+}  // namespace
+
+double TimestepResult::bound_seconds() const {
+  double sum = 0;
+  for (const StepResult& step : steps) sum += step.bound_seconds;
+  return sum;
+}
+
+std::uint64_t Result::steps_under_their_bound() const {
+  if (!run_info.emulated) return 0;
+  std::uint64_t count = 0;
+  for (const TimestepResult& timestep : timesteps) {
+    count += std::ranges::count_if(timestep.steps, [](const StepResult& step) {
+      return !step.lacks_a_time && step.seconds < step.bound_seconds * (1 - kRounding);
+    });
+  }
+  return count;
+}
+
+bool Result::promises_held() const {
+  return counters.wrong_results == 0 && counters.order_violations == 0 &&
+         counters.partial_outputs == 0 && split_outcomes == 0 && forbidden_conflicts == 0 &&
+         steps_under_their_bound() == 0 && problems.empty();
+}
+
+Figures::Figures(const workload::Workload& workload, const Result& result) {
+  double timed = 0;
+  for (const TimestepResult& timestep : result.timesteps) {
+    timed += timestep.seconds;
+    if (const double bound = timestep.bound_seconds(); bound > 0) {
+      sorted_ratios.push_back(timestep.seconds / bound);
+    }
+    if (workload.window && timestep.seconds > seconds(*workload.window)) ++missed_windows;
+  }
+  std::ranges::sort(sorted_ratios);
+  for (const auto& [link, load] : result.loads.links) {
+    max_flows_per_link = std::max(max_flows_per_link, load.max_flows);
+  }
+  for (const auto& [node, peak] : memory_by_node(result.loads, workload.ranks_per_node)) {
+    if (peak.resident > largest_node.resident) largest_node = peak;
+    if (peak.resident > peak.buffers) {
+      most_beyond_buffers = std::max(most_beyond_buffers, peak.resident - peak.buffers);
+    }
+  }
+  const RunInfo& run_info = result.run_info;
+  if (run_info.simulated || timed == 0) return;
+  const std::size_t cores = std::min(run_info.cores * run_info.machines, run_info.processes);
+  busy_share = seconds(result.counters.cpu) / timed / static_cast<double>(cores);
+  double calls = 0;
+  for (const workload::WorkloadStep& step : workload.steps) calls += step.repeat;
+  const bool short_calls = result.timesteps.front().bound_seconds() / calls < kShortCall;
+  const double ratio = ratio_at(0.5).value_or(0);
+  const auto held_by_the_network = static_cast<std::size_t>(std::ranges::count_if(
+      result.slow_timesteps,
+      [](const SlowTimestep& slow) { return slow.causes.front().in_the_network(); }));
+  if (2 * held_by_the_network > result.timesteps.size()) return;
+  cpu_bound = (busy_share + run_info.others_share > kBusy && ratio > kSlow) ||
+              (short_calls && ratio > kFarTooSlow);
+}
+
+std::optional<double> Figures::ratio_at(double quantile) const {
+  if (sorted_ratios.empty()) return std::nullopt;
+  const double place = std::ceil(quantile * static_cast<double>(sorted_ratios.size()) - 1e-9);
+  return sorted_ratios.at(static_cast<std::size_t>(place) - 1);
+}
+
+}  // namespace gridcast::bench

@@ -1,0 +1,127 @@
+// What a run of a workload came to. The names are those of workloads/FORMAT.md.
+#pragma once
+
+#include <iosfwd>
+#include <set>
+
+#include "bench/results/causes.hpp"
+#include "bench/results/rank_report.hpp"
+#include "observe/wording.hpp"
+
+namespace gridcast::bench {
+
+using observe::seconds;
+
+struct StepResult {
+  std::string algorithm;
+  double seconds = 0;
+  double bound_seconds = 0;
+  std::uint64_t failures = 0;
+  std::uint64_t digest = 0;
+  Rank root = 0;              // The last one.
+  bool lacks_a_time = false;  // A rank left meanwhile, and may have been the slowest.
+  // Of the parts that the step ran in, so they are its own only if steps are kept apart.
+  std::uint64_t wrong_results = 0;
+  std::uint64_t link_conflicts = 0;
+};
+
+struct TimestepResult {
+  std::uint32_t timestep = 0;
+  Time began{};
+  Time ended{};
+  double seconds = 0;
+  double recovery_seconds = 0;  // The share of `seconds` that passed outside its timed parts.
+  std::size_t live_nodes = 0;
+  Epoch epoch{};
+  std::vector<StepResult> steps;
+  Delays delays;  // Empty unless the script measures them.
+
+  double bound_seconds() const;
+};
+
+struct InjectedFault {
+  launch::Fault fault;
+  std::uint32_t timestep = 0;
+  Duration after{};
+  Time at{};
+};
+
+struct Recovery {
+  Epoch epoch{};
+  std::uint32_t timestep = 0;
+  std::string cause;
+  Time from{};
+  double seconds = 0;
+};
+
+struct MapInUse {
+  Epoch epoch{};
+  std::uint32_t timestep = 0;
+  Map map;
+};
+
+// Timesteps in a row that ended with a node at either end holding the same thing against a link.
+struct BadLink {
+  Link link;  // With the lower node first.
+  LinkHealth health{};
+  std::uint32_t first_timestep = 0;
+  std::uint32_t last_timestep = 0;
+};
+
+// How the job was run.
+struct RunInfo {
+  bool simulated = false;
+  bool emulated = true;
+  std::string transport;
+  std::size_t processes = 0;
+  std::size_t machines = 1;
+  std::size_t cores = 1;    // Of each machine.
+  double others_share = 0;  // Of this machine's cores, which other programs took during the run.
+  std::vector<std::string> machine_names;
+  std::vector<std::size_t> machine_of_node;
+  std::map<Collective, std::string> algorithms;
+  std::set<std::uint32_t> steps_without_bits;  // Their payloads were replaced by provenance.
+};
+
+struct Result {
+  RunInfo run_info;
+  std::vector<TimestepResult> timesteps;
+  std::vector<SlowTimestep> slow_timesteps;
+  Counters counters;
+  std::uint64_t split_outcomes = 0;
+  std::uint64_t forbidden_conflicts = 0;  // Those that `naive` cannot be blamed for.
+  std::uint64_t reruns = 0;
+  std::vector<BadLink> bad_links;
+  std::set<NodeId> evicted;
+  std::vector<InjectedFault> strikes;
+  std::vector<Recovery> recoveries;
+  std::vector<MapInUse> maps;
+  Loads loads;
+  std::vector<std::string> problems;  // A hang, a crash, ...
+  std::vector<std::string> notices;
+  int interrupted = 0;  // The exit code, if a signal or `gridcast stop` cut the job short.
+
+  // Only a fault in the emulator lets a step do that. Real links may be faster than was declared.
+  std::uint64_t steps_under_their_bound() const;
+  bool promises_held() const;
+};
+
+// What both the summary and the JSON say.
+struct Figures {
+  // Of timesteps' seconds to their bounds. Empty if no timestep has a bound.
+  std::vector<double> sorted_ratios;
+  std::size_t missed_windows = 0;
+  std::uint32_t max_flows_per_link = 0;
+  MemoryPeak largest_node;
+  std::size_t most_beyond_buffers = 0;  // That any node held.
+  double busy_share = 0;                // Of the cores, during the timed parts.
+  bool cpu_bound = false;  // The cores were too few, or calls so short that wake-ups dominate.
+
+  Figures(const workload::Workload& workload, const Result& result);
+  // By nearest rank.
+  std::optional<double> ratio_at(double quantile) const;
+};
+
+void write_json(std::ostream& out, const workload::Workload& workload, const Result& result);
+
+}  // namespace gridcast::bench

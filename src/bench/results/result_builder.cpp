@@ -1,0 +1,232 @@
+#include "bench/results/result_builder.hpp"
+
+#include <algorithm>
+
+namespace gridcast::bench {
+namespace {
+
+// An evicted rank reports late, and is still compared with the others this many calls on.
+constexpr std::size_t kReturnsKept = 20'000;
+
+bool used_naive(const PartTotals& totals) {
+  return std::ranges::any_of(totals.steps,
+                             [](const auto& step) { return step.second.algorithm == "naive"; });
+}
+
+// A rank that dies before it reports takes its times with it. The others see that as a failure,
+// unless it dies after the closing barrier.
+bool lacks_a_rank(const PartTotals& totals) {
+  return totals.closed < totals.closers ||
+         std::ranges::any_of(totals.returns,
+                             [](const auto& call) { return !call.second.left.empty(); });
+}
+
+// A call may have run under either map, so its bound must count on whatever worked in one of them.
+Map best_of(const Map& one, const Map& other) {
+  Map best(one.shape());
+  for (const NodeId node : one.dead_nodes()) best.set_live(node, other.live(node));
+  const std::vector<Link> other_cuts = other.cuts();
+  for (const Link& link : one.cuts()) {
+    if (std::ranges::count(other_cuts, link) > 0) best.cut(link);
+  }
+  return best;
+}
+
+// A machine may have begun late, but the last call's commit ends the part on all at once.
+void enter_delays(const PartTotals& totals, Duration length, Delays& timestep) {
+  for (const auto& [machine, delays] : totals.delays.machines) {
+    const auto timing = totals.timings.find(machine);
+    if (timing == totals.timings.end()) continue;
+    const Time end = timing->second.timed.to;
+    timestep.machines[machine].append(delays, {end - length, end});
+  }
+  for (const auto& [ends, delays] : totals.delays.paths) timestep.paths[ends].append(delays);
+}
+
+}  // namespace
+
+ResultBuilder::ResultBuilder(const workload::Workload& workload, const workload::Script& script,
+                             std::size_t machine, FaultTimeline& timeline,
+                             ProgressCallback progress)
+    : workload_(workload),
+      script_(script),
+      machine_(machine),
+      timeline_(timeline),
+      progress_(std::move(progress)),
+      map_(workload.map),
+      bound_(workload.map, workload.speed) {
+  result_.maps.push_back({Epoch{1}, 0, map_});
+}
+
+void ResultBuilder::add(workload::PartNumber number, PartTotals totals, Time now) {
+  Entry& entry = entries_[number];
+  entry.totals.add(std::move(totals));
+  entry.last_heard = now;
+  if (entry.totals.closed == 0) return;
+  closed_ = std::max(closed_, number + 1);
+  // Each rank reports in order, so whoever has not reported an earlier part is gone.
+  if (entry.totals.closed >= entry.totals.closers) settle_through(number);
+}
+
+void ResultBuilder::settle_through(workload::PartNumber last) {
+  for (auto at = entries_.lower_bound(settled_); at != entries_.end() && at->first <= last; ++at) {
+    if (at->second.totals.closed > 0) settle(at->first, at->second);
+    settled_returns_ += at->second.totals.returns.size();
+  }
+  settled_ = std::max(settled_, last + 1);
+  while (settled_returns_ > kReturnsKept && entries_.begin()->first < last) retire_oldest();
+}
+
+void ResultBuilder::retire_oldest() {
+  const PartTotals& totals = entries_.begin()->second.totals;
+  result_.counters.add(totals.counters);
+  result_.reruns += totals.reruns;
+  if (!used_naive(totals)) result_.forbidden_conflicts += totals.counters.link_conflicts;
+  for (const auto& [number, returned] : totals.returns) result_.split_outcomes += returned.split;
+  settled_returns_ -= std::min(settled_returns_, totals.returns.size());
+  entries_.erase(entries_.begin());
+}
+
+void ResultBuilder::settle(workload::PartNumber number, const Entry& entry) {
+  const PartTotals& totals = entry.totals;
+  const Interval timed = place_in_time(entry);
+  TimestepResult& timestep = timestep_of(number, timed.from);
+  timeline_.timed(timestep.timestep, timed);
+  timestep.ended = timed.to;
+  timestep.seconds += seconds(timed.to - timed.from);
+  for (const auto& [index, timing] : totals.steps) {
+    StepResult& step = timestep.steps.at(index);
+    step.seconds += seconds(timing.slowest);
+    step.lacks_a_time = step.lacks_a_time || lacks_a_rank(totals);
+    step.algorithm = timing.algorithm.empty() ? "none" : timing.algorithm;
+    step.wrong_results += totals.counters.wrong_results;
+    step.link_conflicts += totals.counters.link_conflicts;
+  }
+  enter_delays(totals, timed.to - timed.from, timestep.delays);
+  enter_map(totals, timestep);
+  enter_bad_links(totals, timestep.timestep);
+  enter_returns(number, totals, timestep);
+  enter_departures(entry);
+  progress_(number, timestep);
+}
+
+TimestepResult& ResultBuilder::timestep_of(workload::PartNumber number, Time began) {
+  std::vector<TimestepResult>& all = result_.timesteps;
+  if (all.empty() || all.back().timestep != script_.timestep(number)) {
+    all.push_back({.timestep = script_.timestep(number), .began = began});
+    all.back().steps.resize(script_.steps.size());
+  }
+  return all.back();
+}
+
+// Machines' clocks are lined up afresh by each opening barrier.
+Interval ResultBuilder::place_in_time(const Entry& entry) {
+  const auto& timings = entry.totals.timings;
+  Duration longest{};
+  for (const auto& [machine, timing] : timings) {
+    if (timing.timed.from == kNever) continue;
+    longest = std::max(longest, timing.timed.to - timing.timed.from);
+  }
+  const auto own = timings.find(machine_);
+  const bool opened_here = own != timings.end() && own->second.timed.from != kNever;
+  const Time began = opened_here ? own->second.timed.from : entry.last_heard - longest;
+  for (const auto& [machine, timing] : timings) {
+    if (timing.timed.from == kNever) continue;
+    const Duration offset = began - timing.timed.from;
+    for (const auto& [epoch, when] : timing.installs) {
+      timeline_.installed(epoch, {when.from + offset, when.to + offset});
+    }
+  }
+  return {began, began + longest};
+}
+
+void ResultBuilder::enter_returns(workload::PartNumber number, const PartTotals& totals,
+                                  TimestepResult& timestep) {
+  const std::vector<workload::CallIndex> call_indices =
+      script_.part(number).call_indices(timestep.timestep);
+  std::map<std::uint32_t, std::map<std::uint32_t, double>> bounds;  // By step, then by group.
+  timestep.steps[call_indices.front().step].failures += std::exchange(failures_carried_, 0);
+  for (const auto& [call, returned] : totals.returns) {
+    if (returned.error != Error::none && returned.call_index == Return::kClosing) {
+      ++failures_carried_;
+    } else if (returned.error != Error::none) {
+      ++timestep.steps[call_indices.at(std::max(returned.call_index, 0)).step].failures;
+    } else if (returned.call_index >= 0) {
+      const workload::RankGroup group =
+          workload::RankGroup::with_id(call.first, map_.shape(), workload_.ranks_per_node);
+      const std::vector<Rank> members = group.all_but(totals.absent.at(returned.members));
+      const workload::CallParams params{script_, call_indices.at(returned.call_index), group,
+                                        members};
+      bounds[params.call_index.step][group.id()] += bound_.seconds(params);
+      if (params.call_index.repeat + 1 < params.step().repeat) continue;
+      StepResult& step = timestep.steps[params.call_index.step];
+      step.digest += returned.shared_digest + workload::mix(group.id(), returned.own_digests);
+      if (group.line == 0) step.root = params.root();
+    }
+  }
+  for (const workload::Part::Run& run : script_.part(number).runs) {
+    const workload::WorkloadStep& step = script_.steps[run.step];
+    double largest = 0;
+    for (const auto& [group, bound] : bounds[run.step]) largest = std::max(largest, bound);
+    timestep.steps[run.step].bound_seconds +=
+        step.op == workload::StepOp::compute ? run.repeats * seconds(step.time) : largest;
+  }
+}
+
+void ResultBuilder::enter_departures(const Entry& entry) {
+  for (const auto& [call, returned] : entry.totals.returns) {
+    if (call.first != workload::RankGroup().id()) continue;
+    for (const Rank rank : returned.left) {
+      if (rank % workload_.ranks_per_node != 0) continue;
+      timeline_.left(node_id(rank / workload_.ranks_per_node), entry.last_heard);
+    }
+  }
+}
+
+// A link to a node that is gone is silent too, and through no fault of its own.
+void ResultBuilder::enter_bad_links(const PartTotals& totals, std::uint32_t timestep) {
+  std::map<Link, LinkHealth> worst;
+  for (const auto& [end, health] : totals.bad_links) {
+    const std::optional<NodeId> other = map_.shape().neighbour(end.first, end.second);
+    if (!other || !map_.live(*other)) continue;
+    LinkHealth& known = worst[std::minmax(end.first, *other)];
+    known = std::max(known, health);
+  }
+  for (const auto& entry : worst) {
+    const auto goes_on = std::ranges::find_if(result_.bad_links, [&](const BadLink& bad) {
+      return bad.link == entry.first && bad.health == entry.second &&
+             bad.last_timestep + 1 >= timestep;
+    });
+    if (goes_on == result_.bad_links.end()) {
+      result_.bad_links.push_back({entry.first, entry.second, timestep, timestep});
+    } else {
+      goes_on->last_timestep = timestep;
+    }
+  }
+}
+
+void ResultBuilder::enter_map(const PartTotals& totals, TimestepResult& timestep) {
+  const Map before = std::exchange(map_, Map(map_.shape()));
+  for (const Link& link : totals.cuts) map_.cut(link);
+  for (const auto& [call, returned] : totals.returns) {
+    if (returned.call_index != Return::kClosing || returned.error != Error::none) continue;
+    for (const Rank rank : totals.absent.at(returned.members)) {
+      map_.set_live(node_id(rank / workload_.ranks_per_node), false);
+    }
+  }
+  bound_.set_map(best_of(before, map_));
+  timestep.live_nodes = map_.live_count();
+  timestep.epoch = totals.epoch;
+  if (totals.epoch > result_.maps.back().epoch) {
+    result_.maps.push_back({totals.epoch, timestep.timestep, map_});
+  }
+}
+
+Result ResultBuilder::conclude() {
+  if (closed_ > 0) settle_through(closed_ - 1);
+  while (!entries_.empty()) retire_oldest();
+  if (closed_ % script_.parts.size() != 0) result_.timesteps.pop_back();
+  return std::move(result_);
+}
+
+}  // namespace gridcast::bench

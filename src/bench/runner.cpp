@@ -1,0 +1,193 @@
+#include "bench/runner.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <ostream>
+
+#include "bench/rank/history_writer.hpp"
+#include "bench/results/slow_timestep_analysis.hpp"
+
+namespace gridcast::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kWatchPeriod = 250ms;
+constexpr std::size_t kMostMessages = 10;
+
+// Generous, since a false alarm is worse than a late one.
+Duration patience_for(const BenchConfig& config) {
+  const workload::Workload& workload = config.workload;
+  constexpr Duration kSlack = 30s;
+  constexpr double kSlowestHost = 100e6;  // Bytes a second, for all ranks together.
+  const int slowdown = config.algorithms.empty() ? 10 : 100;
+  Duration longest_call{};
+  for (const workload::WorkloadStep& step : workload.steps) {
+    const std::size_t bytes = workload::footprint(step, 1).each_rank;
+    const Duration ideal =
+        workload.speed.transmission(bytes) + workload.speed.latency * workload.map.shape().size();
+    const std::chrono::duration<double> copying(static_cast<double>(bytes * workload.processes()) /
+                                                kSlowestHost / slowdown);
+    longest_call = std::max(
+        longest_call, step.time + slowdown * ideal + std::chrono::duration_cast<Duration>(copying));
+  }
+  Duration longest_fault{};
+  for (const workload::ScheduledFault& scheduled : workload.faults) {
+    longest_fault = std::max(longest_fault, scheduled.after + scheduled.fault.duration);
+  }
+  return kSlack + 5 * config.timeouts.suspicion + longest_call + longest_fault;
+}
+
+void note_substitutes(const BenchConfig& config, Result& result) {
+  std::set<std::string> notices;
+  for (const TimestepResult& timestep : result.timesteps) {
+    for (std::size_t at = 0; at < timestep.steps.size(); ++at) {
+      const Collective collective = config.script.steps[at].collective();
+      const auto asked = config.algorithms.find(collective);
+      const std::string& used = timestep.steps[at].algorithm;
+      if (asked == config.algorithms.end() || asked->second == used || used == "none") continue;
+      notices.insert(
+          fmt::format("{} ran as {} where {} could not", name(collective), used, asked->second));
+    }
+  }
+  result.notices.insert(result.notices.end(), notices.begin(), notices.end());
+}
+
+void abridge(std::vector<std::string>& messages) {
+  if (messages.size() <= kMostMessages) return;
+  const std::size_t more = messages.size() - kMostMessages;
+  messages.resize(kMostMessages);
+  messages.push_back(fmt::format("and {} more", more));
+}
+
+}  // namespace
+
+BenchRunner::BenchRunner(const BenchConfig& config, JobControls& controls, std::size_t machine)
+    : config_(config),
+      controls_(controls),
+      timeline_(config.timeouts),
+      results_(config.workload, config.script, machine, timeline_, std::cref(config.progress)),
+      patience_(config.patience.value_or(patience_for(config))),
+      last_sign_of_life_(controls.now() + config.timeouts.start) {
+  for (const workload::ScheduledFault& scheduled : config.workload.faults)
+    unstruck_.insert(&scheduled);
+  controls_.after(kWatchPeriod, [this] { watch(); });
+}
+
+void BenchRunner::hear(RankReport report) {
+  const Time now = controls_.now();
+  if (!report.history.empty()) return record(report.history);
+  if (!report.problems.empty() && rest_.problems.empty()) {
+    controls_.after(1s, [this] { controls_.stop(); });
+  }
+  if (report.notices.empty() && report.killed.empty()) last_sign_of_life_ = now;
+  for (const auto& [timestep, when] : std::exchange(report.began, {})) begin(timestep, when);
+  if (!report.killed.empty()) striking({.nodes = std::exchange(report.killed, {})});
+  for (auto& [number, totals] : std::exchange(report.parts, {})) {
+    results_.add(number, std::move(totals), now);
+  }
+  rest_.add(std::move(report));
+}
+
+void BenchRunner::begin(std::uint32_t timestep, Time when) {
+  if (!begun_.insert(timestep).second) return;
+  if (timestep == 0 && config_.random_faults) {
+    controls_.strike_at_random(*config_.random_faults, config_.random_fault_count);
+  }
+  // Faults that are due at the same moment strike in the file's order.
+  std::map<Duration, std::vector<const workload::ScheduledFault*>> due;
+  for (const workload::ScheduledFault& scheduled : config_.workload.faults) {
+    if (scheduled.timestep == timestep) due[scheduled.after].push_back(&scheduled);
+  }
+  for (auto& [after, faults] : due) {
+    const Duration wait = std::max(Duration(), when + after - controls_.now());
+    controls_.after(wait, [this, faults = std::move(faults)] {
+      if (results_.reached_the_end()) return;
+      for (const workload::ScheduledFault* scheduled : faults) {
+        being_struck_ = scheduled;
+        controls_.strike(scheduled->fault);
+        being_struck_ = nullptr;
+        unstruck_.erase(scheduled);
+      }
+    });
+  }
+}
+
+void BenchRunner::striking(const launch::Fault& fault) {
+  InjectedFault strike{
+      fault, config_.script.timestep(results_.parts_closed()), {}, controls_.now()};
+  if (being_struck_ != nullptr) {
+    strike.timestep = being_struck_->timestep;
+    strike.after = being_struck_->after;
+  }
+  config_.on_strike(strike);
+  if (fault.kind != launch::FaultKind::pause || fault.duration >= config_.timeouts.suspicion) {
+    const std::vector<NodeId> here = controls_.running_nodes();
+    for (const NodeId node : fault.nodes) {
+      if (std::ranges::count(here, node) == 0) continue;
+      record(struck_line(node, config_.workload.ranks_per_node));
+    }
+  }
+  timeline_.struck(std::move(strike));
+}
+
+void BenchRunner::record(const std::string& lines) const {
+  if (config_.history != nullptr) *config_.history << lines << std::flush;
+}
+
+void BenchRunner::watch() {
+  if (results_.reached_the_end()) {
+    wind_down();
+  } else if (controls_.now() - last_sign_of_life_ > patience_) {
+    give_up(fmt::format(
+        "a hang: no collective has succeeded for {:.0f} s, in timestep {}. Is a majority left?",
+        seconds(patience_), config_.script.timestep(results_.parts_closed())));
+  }
+  controls_.after(kWatchPeriod, [this] { watch(); });
+}
+
+// Nodes outside the last map may be cut off, or waiting to join a job that has ended.
+void BenchRunner::wind_down() {
+  const Duration quiet = controls_.now() - last_sign_of_life_;
+  const std::vector<NodeId> running = controls_.running_nodes();
+  const auto member =
+      std::ranges::find_if(running, [&](NodeId node) { return results_.map().live(node); });
+  if (member == running.end()) {
+    if (!running.empty() && quiet > (results_.complete() ? 1s : 20s)) controls_.stop();
+  } else if (quiet > patience_ + config_.timeouts.start) {
+    give_up(fmt::format("a hang: {} has not left after the last timestep",
+                        results_.map().shape().describe(*member)));
+  }
+}
+
+void BenchRunner::give_up(std::string problem) {
+  if (rest_.problems.empty()) rest_.problems.push_back(std::move(problem));
+  controls_.stop();
+}
+
+Result BenchRunner::conclude(RunInfo run_info) {
+  Result result = results_.conclude();
+  result.run_info = std::move(run_info);
+  timeline_.conclude(result);
+  result.run_info.emulated = config_.emulated;
+  result.run_info.algorithms = config_.algorithms;
+  result.loads = std::move(rest_.loads);
+  result.problems = std::move(rest_.problems);
+  result.notices = std::move(rest_.notices);
+  if (!results_.reached_the_end() && result.problems.empty()) {
+    result.problems.push_back(fmt::format("the job ended after {} of {} timesteps",
+                                          result.timesteps.size(), config_.script.timesteps));
+  }
+  for (const workload::ScheduledFault* scheduled : unstruck_) {
+    result.notices.push_back(
+        fmt::format("the job ended before a fault was due: {}", scheduled->fault.describe()));
+  }
+  result.slow_timesteps = explain(config_.workload, result);
+  note_substitutes(config_, result);
+  abridge(result.problems);
+  abridge(result.notices);
+  return result;
+}
+
+}  // namespace gridcast::bench

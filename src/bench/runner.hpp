@@ -1,0 +1,69 @@
+// Follows a running benchmark, real or simulated: strikes its faults, notices a hang, and draws up
+// the result. Each machine of a job has one, and all hear the same reports.
+#pragma once
+
+#include "bench/results/result_builder.hpp"
+#include "launch/random_faults.hpp"
+
+namespace gridcast::bench {
+
+// All that a run needs, but for the machines.
+struct BenchConfig {
+  workload::Workload workload;
+  workload::Script script;
+  membership::Timeouts timeouts;
+  std::map<Collective, std::string> algorithms;
+  bool emulated = true;
+  std::optional<launch::FaultMix> random_faults;
+  std::size_t random_fault_count = SIZE_MAX;
+  // The job counts as hung once no collective has succeeded for this long.
+  std::optional<Duration> patience;
+  std::ostream* history = nullptr;
+  ProgressCallback progress = [](workload::PartNumber, const TimestepResult&) {};
+  std::function<void(const InjectedFault&)> on_strike = [](const InjectedFault&) {};
+};
+
+// What a conductor can do to the job.
+class JobControls {
+ public:
+  virtual ~JobControls() = default;
+  virtual Time now() const = 0;
+  virtual void after(Duration delay, std::function<void()> action) = 0;
+  // Must lead to BenchRunner::striking.
+  virtual void strike(const launch::Fault& fault) = 0;
+  virtual void strike_at_random(const launch::FaultMix& mix, std::size_t count) = 0;
+  // Those of this machine that have a rank running.
+  virtual std::vector<NodeId> running_nodes() const = 0;
+  virtual void stop() = 0;
+};
+
+class BenchRunner {
+ public:
+  BenchRunner(const BenchConfig& config, JobControls& controls, std::size_t machine = 0);
+
+  // RankReport::began must be on this machine's clock.
+  void hear(RankReport report);
+  void striking(const launch::Fault& fault);
+  bool finishing() const { return results_.reached_the_end(); }
+  Result conclude(RunInfo run_info);
+
+ private:
+  void begin(std::uint32_t timestep, Time when);
+  void record(const std::string& lines) const;
+  void watch();
+  void wind_down();
+  void give_up(std::string problem);
+
+  const BenchConfig& config_;
+  JobControls& controls_;
+  FaultTimeline timeline_;
+  ResultBuilder results_;
+  Duration patience_;
+  Time last_sign_of_life_;
+  std::set<std::uint32_t> begun_;
+  std::set<const workload::ScheduledFault*> unstruck_;
+  const workload::ScheduledFault* being_struck_ = nullptr;
+  RankReport rest_;  // All but the parts.
+};
+
+}  // namespace gridcast::bench

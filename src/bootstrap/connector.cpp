@@ -1,0 +1,310 @@
+#include "bootstrap/connector.hpp"
+
+#include <fmt/format.h>
+
+#include <asio/co_spawn.hpp>
+#include <asio/detached.hpp>
+#include <asio/post.hpp>
+#include <asio/redirect_error.hpp>
+#include <asio/use_awaitable.hpp>
+#include <set>
+
+#include "bootstrap/acceptor.hpp"
+#include "bootstrap/peer_socket_setup.hpp"
+#include "config/log.hpp"
+#include "os/library_thread.hpp"
+#include "os/machine.hpp"
+#include "os/process_memory.hpp"
+
+namespace gridcast::bootstrap {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kConnectTimeout = 1s;
+constexpr Duration kHandshakeTimeout = 5s;
+constexpr Duration kFirstRetry = 2ms;
+constexpr Duration kLastRetry = 200ms;
+
+// One end of each link calls. The other only probes, to learn whether the caller has died, or to
+// wake it from standby.
+bool calls(Direction side) { return side == Direction::east || side == Direction::south; }
+
+Coroutine<> sleep_until_cancelled(asio::steady_timer& timer, Time latest) {
+  std::error_code cancelled;
+  timer.expires_at(latest);
+  co_await timer.async_wait(asio::redirect_error(asio::use_awaitable, cancelled));
+}
+
+}  // namespace
+
+class Connector::Desk {
+ public:
+  Desk(JobConfig& job, os::Poller& poller, Listener& listener)
+      : job_(job), settings_(job.settings), poller_(poller), listener_(listener) {
+    // Asio opens its own descriptors at their first use. If there are none, this thread must hear.
+    const asio::steady_timer first_use(context_);
+    for (os::Descriptor& socket : std::exchange(job.listeners, {}))
+      spawn(call_taker_.take_calls(std::move(socket)));
+    thread_ = os::start_library_thread("gridcast-calls", [this] { context_.run(); });
+  }
+
+  ~Desk() {
+    context_.stop();
+    thread_.join();
+  }
+
+  void open_lines() {
+    asio::post(context_, [this] {
+      for (const auto& [direction, address] : job_.neighbours) {
+        auto side = std::make_shared<Side>(Side{direction, address, asio::steady_timer(context_)});
+        side->may_be_asleep = job_.neighbours_stand_by;
+        sides_[direction] = side.get();
+        spawn(keep_line(std::move(side)));
+      }
+      open_ = true;
+    });
+  }
+
+  void line_broke(Direction direction, ConnectionId number) {
+    asio::post(context_, [this, direction, number] {
+      Side& side = *sides_.at(direction);
+      if (side.line != number) return;
+      side.line = ConnectionId::none;
+      side.timer.cancel();
+    });
+  }
+
+  void redial(Direction direction, ConnectionId number, bool replaces) {
+    asio::post(context_, [=, this] { spawn(call_again(*sides_.at(direction), number, replaces)); });
+  }
+
+ private:
+  struct Side {
+    Direction direction;
+    config::HostPort address;
+    asio::steady_timer timer;
+    ConnectionId line = ConnectionId::none;
+    bool thought_alive = false;
+    bool may_be_asleep = false;
+    Duration retry_after = kFirstRetry;
+    ConnectionId being_replaced = ConnectionId::none;
+  };
+
+  void spawn(Coroutine<> task) { asio::co_spawn(context_, std::move(task), asio::detached); }
+
+  NodeId neighbour(Direction side) const {
+    return settings_.shape.neighbour(settings_.node(), side).value_or(settings_.node());
+  }
+
+  void report(Direction side, const std::string& why, bool hopeless) {
+    poller_.post([=, this] { listener_.line_trouble(side, why, hopeless); });
+  }
+
+  void note_shortage(int error) {
+    if (os::lacks_descriptors(error)) poller_.post([this] { listener_.out_of_descriptors(); });
+  }
+
+  Coroutine<> hand_over(Side& side, Socket& socket, const Handshake& handshake,
+                        std::uint64_t machine) {
+    const std::uint64_t other_machine = machine == machine_ ? 0 : machine;
+    const auto line = std::make_shared<transport::PeerSocket>(
+        co_await set_up_line(socket, handshake, other_machine, settings_));
+    side.line = static_cast<ConnectionId>(++lines_made_);
+    side.thought_alive = true;
+    side.retry_after = kFirstRetry;
+    poller_.post([this, line, direction = side.direction, number = side.line] {
+      listener_.line_opened(direction, number, std::move(*line));
+    });
+  }
+
+  Coroutine<> keep_line(std::shared_ptr<Side> side) {
+    const auto wanted = [&side] {
+      return side->line == ConnectionId::none &&
+             (calls(side->direction) || side->thought_alive || side->may_be_asleep);
+    };
+    for (;;) {
+      while (!wanted()) co_await sleep_until_cancelled(side->timer, kNever);
+      co_await try_calling(*side);
+      if (!wanted()) continue;
+      co_await sleep_until_cancelled(side->timer, os::clock_now() + side->retry_after);
+      side->retry_after = std::min(side->retry_after * 3 / 2, kLastRetry);
+    }
+  }
+
+  Coroutine<> try_calling(Side& side) {
+    const std::uint64_t lines_before = lines_made_;
+    try {
+      Socket socket = co_await connect_to(side.address, kConnectTimeout);
+      side.may_be_asleep = false;
+      if (calls(side.direction)) co_await call(side, std::move(socket));
+    } catch (const std::system_error& error) {
+      note_shortage(error.code().value());
+      // A refusal says nothing about a process that has called in since.
+      if (error.code() == asio::error::connection_refused && lines_made_ == lines_before &&
+          std::exchange(side.thought_alive, false)) {
+        poller_.post([this, direction = side.direction] { listener_.neighbour_gone(direction); });
+      }
+      report(side.direction, fmt::format("{}: {}", side.address.text(), error.what()), false);
+    } catch (const HandshakeError& stranger) {
+      report(side.direction, fmt::format("{}: {}", side.address.text(), stranger.what()), false);
+    }
+  }
+
+  Coroutine<> call_again(Side& side, ConnectionId stalled, bool replaces) {
+    try {
+      Socket socket = co_await connect_to(side.address, kConnectTimeout);
+      poller_.post(
+          [this, direction = side.direction] { listener_.neighbour_reachable(direction); });
+      if (replaces && side.line == stalled &&
+          std::exchange(side.being_replaced, stalled) != stalled) {
+        co_await call(side, std::move(socket));
+      } else {
+        socket.set_option(Socket::linger(true, 0));  // Leaves no port in TIME_WAIT.
+      }
+    } catch (const std::runtime_error& error) {
+      config::Log(settings_).debug(
+          fmt::format("no second line to the {}: {}", name(side.direction), error.what()));
+    }
+  }
+
+  // The neighbour's unix socket if it is on this machine, and otherwise the TCP one.
+  Coroutine<Socket> nearest_way(Direction direction, Socket tcp) {
+    if (!job_.shares_memory()) co_return tcp;
+    try {
+      Socket local =
+          co_await connect_to_node_here(job_.local_name(neighbour(direction)), Search::all_names);
+      tcp.set_option(Socket::linger(true, 0));
+      co_return local;
+    } catch (const std::runtime_error&) {
+      co_return tcp;
+    }
+  }
+
+  Coroutine<> call(Side& side, Socket tcp) {
+    Socket socket = co_await nearest_way(side.direction, std::move(tcp));
+    const SocketTimeout deadline(socket, kHandshakeTimeout);
+    const Greeting greeting = NeighbourGreeting{
+        job_.terms(), settings_.node(), neighbour(side.direction), side.direction, machine_};
+    Handshake handshake(socket, job_.key, Handshake::Role::caller);
+    const auto welcome = Handshake::understand<Welcome>(co_await handshake.greet(greeting));
+    if (welcome.ready) {
+      co_await hand_over(side, socket, handshake, welcome.machine);
+    } else if (welcome.refusal.empty()) {
+      report(side.direction, "it is waiting for its ranks", false);
+    } else {
+      report(side.direction, welcome.refusal, true);
+    }
+  }
+
+  Coroutine<> take_call(std::shared_ptr<Socket> socket) {
+    const SocketTimeout deadline(*socket, kHandshakeTimeout);
+    try {
+      if (is_local(*socket)) local_peer(*socket);
+      Handshake handshake(*socket, job_.key, Handshake::Role::callee);
+      co_await handshake.trade_nonces();
+      const auto greeting = Handshake::understand<Greeting>(co_await handshake.receive());
+      co_await std::visit([&](const auto& call) { return answer(call, handshake, *socket); },
+                          greeting);
+    } catch (const std::runtime_error& error) {
+      if (const auto* failed = dynamic_cast<const std::system_error*>(&error)) {
+        note_shortage(failed->code().value());
+      }
+      config::Log(settings_).debug(fmt::format("dropped a call: {}", error.what()));
+    }
+  }
+
+  std::string refusal(const NeighbourGreeting& call) const {
+    const std::string who = fmt::format("node {}", index(call.from));
+    if (auto why = job_.disagreement(call.terms, who)) return *why;
+    const auto side = settings_.shape.direction(settings_.node(), call.from);
+    if (call.to == settings_.node() && side && opposite(*side) == call.direction &&
+        job_.neighbours.contains(*side)) {
+      return "";
+    }
+    return fmt::format("{} called node {} and reached node {}; check the address file", who,
+                       index(call.to), index(settings_.node()));
+  }
+
+  Coroutine<> answer(const NeighbourGreeting& call, Handshake& handshake, Socket& socket) {
+    Welcome welcome{.refusal = refusal(call), .machine = machine_};
+    welcome.ready = open_ && welcome.refusal.empty();
+    co_await handshake.send(base::encode(welcome));
+    const Direction side = opposite(kDirections[index(call.direction) % kDirections.size()]);
+    if (!welcome.refusal.empty()) report(side, welcome.refusal, true);
+    if (welcome.ready) co_await hand_over(*sides_.at(side), socket, handshake, call.machine);
+  }
+
+  std::string refusal(const RankGreeting& call, pid_t process) const {
+    const std::string who = fmt::format("rank {}", call.rank);
+    if (auto why = job_.disagreement(call.terms, who)) return *why;
+    if (call.rank <= settings_.rank ||
+        call.rank >= settings_.rank + static_cast<Rank>(settings_.ranks_per_node)) {
+      return who + " called another node than its own";
+    }
+    if (attached_.contains(call.rank)) return who + " is running twice";
+    return os::why_memory_is_out_of_reach(process, call.probe).value_or("");
+  }
+
+  Coroutine<> answer(const RankGreeting& call, Handshake& handshake, Socket& socket) {
+    if (!is_local(socket)) co_return;
+    const pid_t process = local_peer(socket);
+    Welcome welcome{.refusal = refusal(call, process)};
+    welcome.ready = welcome.refusal.empty();
+    if (welcome.ready) attached_.insert(call.rank);
+    co_await handshake.send(base::encode(welcome));
+    if (!welcome.ready) {
+      poller_.post([this, why = welcome.refusal] { listener_.rank_refused(why); });
+      co_return;
+    }
+    poller_.post([this, process, slot = call.rank - settings_.rank,
+                  line = std::make_shared<os::Descriptor>(socket.release())] {
+      listener_.rank_attached(slot, process, std::move(*line));
+    });
+  }
+
+  Coroutine<> answer(const AdminGreeting& call, Handshake& handshake, Socket& /*socket*/) {
+    AdminReply reply{.problem = fmt::format("that is node {}", index(settings_.node()))};
+    if (call.to == settings_.node()) {
+      asio::steady_timer served(context_);
+      poller_.post([this, &reply, &served, request = call.request] {
+        asio::post(context_, [&reply, &served, made = listener_.serve(request)] {
+          reply = made;
+          served.cancel();
+        });
+      });
+      co_await sleep_until_cancelled(served, kNever);
+    }
+    co_await handshake.send(base::encode(reply));
+  }
+
+  const JobConfig& job_;
+  const config::Settings& settings_;
+  os::Poller& poller_;
+  Listener& listener_;
+  const std::uint64_t machine_ = os::machine_identity();
+  std::map<Direction, Side*> sides_;  // Each belongs to its keep_line().
+  Acceptor call_taker_{[this](auto socket) { return take_call(std::move(socket)); },
+                       [this](int error) { note_shortage(error); }};
+  std::set<Rank> attached_;
+  std::uint64_t lines_made_ = 0;
+  bool open_ = false;
+  asio::io_context context_{1};
+  asio::executor_work_guard<asio::io_context::executor_type> busy_{context_.get_executor()};
+  std::thread thread_;
+};
+
+Connector::Connector(JobConfig& job, os::Poller& poller, Listener& listener)
+    : desk_(std::make_unique<Desk>(job, poller, listener)) {}
+
+Connector::~Connector() = default;
+
+void Connector::open_lines() { desk_->open_lines(); }
+
+void Connector::line_broke(Direction side, ConnectionId number) { desk_->line_broke(side, number); }
+
+void Connector::redial(Direction side, ConnectionId number, bool replaces) {
+  desk_->redial(side, number, replaces);
+}
+
+}  // namespace gridcast::bootstrap

@@ -1,0 +1,53 @@
+// Makes and takes all of a node's calls, on a thread of its own, so that no stranger, name server
+// or handshake can hold up the progress thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "bootstrap/admin.hpp"
+#include "bootstrap/job_config.hpp"
+#include "transport/connection.hpp"
+
+namespace gridcast::bootstrap {
+
+// Counts a node's lines, so that news of an old one is not taken for news of its successor.
+enum class ConnectionId : std::uint64_t { none };
+
+class Connector {
+ public:
+  // Hears of calls on the thread that runs the Poller's tasks.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // It replaces any line on that side.
+    virtual void line_opened(Direction side, ConnectionId number, transport::PeerSocket line) = 0;
+    // The neighbour's address has refused a call since its last line broke.
+    virtual void neighbour_gone(Direction side) = 0;
+    // The neighbour's machine has answered a redial().
+    virtual void neighbour_reachable(Direction side) = 0;
+    // Why a side has no line. If `hopeless`, the settings differ and waiting cannot help.
+    virtual void line_trouble(Direction side, std::string why, bool hopeless) = 0;
+    virtual void rank_attached(engine::Slot slot, pid_t process, os::Descriptor socket) = 0;
+    virtual void rank_refused(std::string why) = 0;
+    // A call failed for want of file descriptors, so some line may never be made.
+    virtual void out_of_descriptors() = 0;
+    virtual AdminReply serve(const AdminRequest& request) = 0;
+  };
+
+  // Takes the job's listening sockets. Ranks and admin requests are served from now on.
+  Connector(JobConfig& job, os::Poller& poller, Listener& listener);
+  ~Connector();
+
+  // From now on, keeps a line to each neighbour, calling again for as long as it takes.
+  void open_lines();
+  void line_broke(Direction side, ConnectionId number);
+  // Calls a neighbour whose line is stalled. Either end may. The line stays until another is made.
+  void redial(Direction side, ConnectionId number, bool replaces);
+
+ private:
+  class Desk;
+  std::unique_ptr<Desk> desk_;
+};
+
+}  // namespace gridcast::bootstrap

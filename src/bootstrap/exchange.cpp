@@ -1,0 +1,140 @@
+// Finding the key and the neighbours through another launcher's channel, in two rounds. The first
+// tells which nodes share a machine, so that a job that stays on one listens on loopback alone.
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <asio/ip/host_name.hpp>
+#include <bit>
+#include <sstream>
+
+#include "bootstrap/job_config.hpp"
+#include "os/machine.hpp"
+
+namespace gridcast::bootstrap {
+namespace {
+
+using Exchange = decltype(JoinOptions::exchange);
+using Address = std::uint32_t;
+
+// Where one node listens. Cards are plain text, since a channel may be made for C strings.
+struct Card {
+  std::uint64_t machine = 0;
+  config::HostPort listening;
+  std::vector<Address> addresses;
+  std::string host_name;
+
+  std::string text() const {
+    return fmt::format("{} {} {} {} @{}", machine, listening.host, listening.port,
+                       fmt::join(addresses, " "), host_name);
+  }
+  static std::string host_name_in(const std::string& text) {
+    return text.substr(text.find('@') + 1);
+  }
+  static Card parse(const std::string& text) {
+    Card card;
+    std::istringstream in(text);
+    in >> card.machine >> card.listening.host >> card.listening.port;
+    for (Address address = 0; in >> address;) card.addresses.push_back(address);
+    return card;
+  }
+};
+
+std::vector<std::string> trade(const config::Settings& settings, const Exchange& exchange,
+                               const std::string& mine) {
+  std::vector<std::string> all = exchange(mine);
+  if (all.size() != settings.ranks()) {
+    throw std::invalid_argument(fmt::format(
+        "the job has {} ranks, but a {} with {} a node needs {}; set `grid` to fit", all.size(),
+        settings.shape.describe(), settings.ranks_per_node, settings.ranks()));
+  }
+  if (all[settings.rank] != mine) {
+    throw std::invalid_argument(
+        fmt::format("this process is not rank {} of the exchange; set `rank`", settings.rank));
+  }
+  return all;
+}
+
+bool accepts(Address address, std::uint16_t port) {
+  const os::Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const timeval timeout{.tv_sec = 2};
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
+  const sockaddr_in place{AF_INET, htons(port), {htonl(address)}};
+  return ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&place), sizeof(place)) == 0;
+}
+
+// Tries a neighbour's addresses, those most like one of this machine's own first.
+config::HostPort find_way(const Card& own, Card other) {
+  if (other.listening.host != "0.0.0.0") return other.listening;
+  // An address that both have, such as a container bridge's, leads back here.
+  std::erase_if(other.addresses,
+                [&](Address address) { return std::ranges::count(own.addresses, address) > 0; });
+  if (other.machine == own.machine || other.addresses.empty()) {
+    return {"127.0.0.1", other.listening.port};
+  }
+  std::ranges::stable_sort(other.addresses, std::greater(), [&](Address address) {
+    int shared_bits = 0;
+    for (const Address mine : own.addresses) {
+      shared_bits = std::max(shared_bits, std::countl_zero(mine ^ address));
+    }
+    return shared_bits;
+  });
+  const Address way =
+      *std::find_if(other.addresses.begin(), other.addresses.end() - 1,
+                    [&](Address one) { return accepts(one, other.listening.port); });
+  return {fmt::format("{}.{}.{}.{}", way >> 24, way >> 16 & 255, way >> 8 & 255, way & 255),
+          other.listening.port};
+}
+
+// Each greeting starts with its rank's machine_identity(). A host name would not do: ranks that
+// have network namespaces of their own share a name, and no network.
+Placement placement_of(const config::Settings& settings,
+                       const std::vector<std::string>& greetings) {
+  std::map<std::string, std::uint16_t> numbers;
+  std::vector<std::uint16_t> machine_of_node;
+  for (std::size_t rank = 0; rank < greetings.size(); rank += settings.ranks_per_node) {
+    const std::string machine = greetings[rank].substr(0, greetings[rank].find(' '));
+    machine_of_node.push_back(numbers.try_emplace(machine, numbers.size()).first->second);
+  }
+  return settings.placement.with_machines_of(Placement(std::move(machine_of_node)));
+}
+
+}  // namespace
+
+JobConfig JobConfig::from_exchange(const config::Settings& settings, const Exchange& exchange) {
+  Card own{.machine = os::machine_identity(),
+           .addresses = os::interface_addresses(),
+           .host_name = asio::ip::host_name()};
+  const std::string machine = fmt::format("{} ", own.machine);
+  const std::string secret =
+      settings.rank == 0 ? fmt::format("{:02x}", fmt::join(config::random_digest(), "")) : "";
+  const std::vector<std::string> greetings = trade(settings, exchange, machine + secret);
+  const bool one_machine = std::ranges::all_of(
+      greetings, [&](const std::string& greeting) { return greeting.starts_with(machine); });
+  JobConfig job{.settings = settings,
+                .key = config::Key(std::as_bytes(std::span(greetings.front())))};
+  if (!settings.placement_given) job.settings.placement = placement_of(settings, greetings);
+
+  own.listening.host = one_machine ? "127.0.0.1" : "0.0.0.0";
+  if (!settings.listen.empty()) own.listening.host = settings.listen;
+  job.open_local_socket();
+  if (settings.slot() == 0) job.listeners.push_back(listen_on(own.listening));
+
+  const std::vector<std::string> cards = trade(settings, exchange, own.text());
+  observe::Hosts hosts;
+  for (std::size_t rank = 0; rank < cards.size(); rank += settings.ranks_per_node) {
+    hosts.push_back(Card::host_name_in(cards[rank]));
+  }
+  job.settings.hosts = observe::unless_all_one(std::move(hosts));
+  const Map map = settings.first_map();
+  for (const Direction side : kDirections) {
+    const std::optional<NodeId> neighbour = map.across(settings.node(), side);
+    if (!neighbour || settings.slot() != 0) continue;
+    job.neighbours[side] =
+        find_way(own, Card::parse(cards[index(*neighbour) * settings.ranks_per_node]));
+  }
+  return job;
+}
+
+}  // namespace gridcast::bootstrap

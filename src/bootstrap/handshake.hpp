@@ -1,0 +1,128 @@
+// How every connection begins. Both ends send a fresh nonce. The caller sends one message and the
+// callee one answer, each signed with the job's key together with both nonces and the signer's
+// role, so that none can be replayed or reflected. Nothing is decoded before its signature is good.
+//
+// That proves who is at the far end, but not that nobody sits in between. So a link goes on with
+// keys that are made from the job's key and both nonces, one for each direction.
+#pragma once
+
+// Asio 1.22 uses std::exchange without including it.
+#include <utility>
+// clang-format off
+#include <asio/awaitable.hpp>
+// clang-format on
+#include <asio/generic/stream_protocol.hpp>
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
+#include <stdexcept>
+
+#include "bootstrap/admin.hpp"
+#include "bootstrap/job_config.hpp"
+#include "bootstrap/local_socket.hpp"
+
+namespace gridcast::bootstrap {
+
+template <class T = void>
+using Coroutine = asio::awaitable<T>;
+using Protocol = asio::generic::stream_protocol;
+using Socket = Protocol::socket;
+
+struct NeighbourGreeting {
+  AgreedSettings terms;
+  NodeId from{};
+  NodeId to{};
+  Direction direction{};  // Of `to`, as `from` sees it.
+  std::uint64_t machine = 0;
+  auto fields() { return std::tie(terms, from, to, direction, machine); }
+};
+
+struct RankGreeting {
+  AgreedSettings terms;
+  Rank rank = 0;
+  engine::Address probe = 0;  // Of a byte that the node may read and write back.
+  auto fields() { return std::tie(terms, rank, probe); }
+};
+
+struct AdminGreeting {
+  NodeId to{};
+  AdminRequest request;
+  auto fields() { return std::tie(to, request); }
+};
+
+using Greeting = std::variant<NeighbourGreeting, RankGreeting, AdminGreeting>;
+
+// The answer to a neighbour or a rank. An AdminGreeting gets an AdminReply.
+struct Welcome {
+  bool ready = false;   // Otherwise, call again.
+  std::string refusal;  // If calling again cannot help.
+  std::uint64_t machine = 0;
+  auto fields() { return std::tie(ready, refusal, machine); }
+};
+
+// The other end does not hold the key, or speaks something else.
+struct HandshakeError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Each step throws HandshakeError or std::system_error.
+class Handshake {
+ public:
+  enum class Role : std::uint8_t { caller, callee };
+
+  Handshake(Socket& socket, const config::Key& key, Role role)
+      : socket_(socket), key_(key), role_(role) {}
+
+  Coroutine<> trade_nonces();
+  Coroutine<> send(base::Bytes message);
+  Coroutine<base::Bytes> receive();
+  // The caller's whole part.
+  Coroutine<base::Bytes> greet(const Greeting& greeting);
+
+  // Secrets for the rest of this connection, once nonces are traded.
+  config::Digest outgoing_secret() const { return secret(role_); }
+  config::Digest incoming_secret() const { return secret(other_role()); }
+
+  template <class T>
+  static T understand(const base::Bytes& message) {
+    std::optional<T> decoded = base::decode<T>(message);
+    if (!decoded) throw HandshakeError("it runs another version of Gridcast");
+    return std::move(*decoded);
+  }
+
+ private:
+  Role other_role() const { return role_ == Role::caller ? Role::callee : Role::caller; }
+  config::Digest secret(Role sender) const;
+  base::Bytes transcript(Role signer, std::span<const std::byte> message) const;
+
+  Socket& socket_;
+  const config::Key& key_;
+  Role role_;
+  std::array<config::Digest, 2> nonces_{};  // By Role.
+};
+
+// For a caller that needs only the answer.
+Coroutine<base::Bytes> greet(Socket& socket, const config::Key& key, const Greeting& greeting);
+
+// Closes a socket that takes too long, which fails whatever waits on it.
+class SocketTimeout {
+ public:
+  SocketTimeout(Socket& socket, Duration timeout);
+  ~SocketTimeout() { *socket_ = nullptr; }
+
+  bool passed() const { return *socket_ == nullptr; }
+
+ private:
+  std::shared_ptr<Socket*> socket_;
+  asio::steady_timer timer_;
+};
+
+// These throw std::system_error, with connection_refused only if every address refused.
+Coroutine<Socket> connect_to(config::HostPort address, Duration timeout);
+Coroutine<Socket> connect_to_node_here(std::string name, Search search);
+
+// The process at the other end of a unix socket. Throws HandshakeError if it is another user's.
+pid_t local_peer(Socket& socket);
+
+Coroutine<> pause_for(Duration time);
+
+}  // namespace gridcast::bootstrap

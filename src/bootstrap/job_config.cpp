@@ -1,0 +1,152 @@
+#include "bootstrap/job_config.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/checksum.hpp"
+#include "bootstrap/local_socket.hpp"
+#include "config/placement_text.hpp"
+#include "config/quantities.hpp"
+#include "os/machine.hpp"
+#include "sources.hpp"
+
+namespace gridcast::bootstrap {
+namespace {
+
+config::Key read_key(const config::Settings& settings) {
+  if (!settings.key_file.empty()) return config::Key::read(settings.key_file);
+  if (settings.ranks() > 1) {
+    throw std::invalid_argument(
+        "a job of several processes needs a key-file; `gridcast run` makes one by itself");
+  }
+  const config::Digest secret = config::random_digest();
+  return config::Key(std::as_bytes(std::span(secret)));
+}
+
+// A machine's own name often resolves to a loopback address, or at first to nothing.
+std::string interface_for(const std::string& host) {
+  in6_addr ignored{};
+  if (host == "localhost") return "127.0.0.1";
+  const bool numeric = ::inet_pton(AF_INET, host.c_str(), &ignored) == 1 ||
+                       ::inet_pton(AF_INET6, host.c_str(), &ignored) == 1;
+  return numeric ? host : "0.0.0.0";
+}
+
+std::string shortened(const std::string& text) {
+  constexpr std::size_t kLongest = 80;
+  if (text.empty()) return "none";
+  if (text.size() <= kLongest) return text;
+  return fmt::format("{:.40}... (checksum {:x})", text,
+                     base::checksum(std::as_bytes(std::span(text))));
+}
+
+}  // namespace
+
+std::vector<config::HostPort> listening_places(const config::Settings& settings,
+                                               const config::NodeAddress& own) {
+  std::set<config::HostPort> places;
+  const auto add = [&](const config::HostPort& place) {
+    places.insert(
+        {settings.listen.empty() ? interface_for(place.host) : settings.listen, place.port});
+  };
+  add(own.main);
+  for (const auto& [side, place] : own.sides) add(place);
+  std::vector<config::HostPort> needed;
+  for (const config::HostPort& place : places) {
+    const bool covered = place.host != "0.0.0.0" && place.host.find(':') == std::string::npos &&
+                         places.contains({"0.0.0.0", place.port});
+    if (!covered) needed.push_back(place);
+  }
+  return needed;
+}
+
+JobConfig JobConfig::from_files(const config::Settings& settings) {
+  JobConfig job{.settings = settings, .key = read_key(settings)};
+  if (settings.addresses.empty()) {
+    if (settings.shape.size() > 1) {
+      throw std::invalid_argument(fmt::format(
+          "a {} needs `addresses`; `gridcast run` sets them by itself", settings.shape.describe()));
+    }
+    job.open_local_socket();
+    return job;
+  }
+  const std::vector<config::NodeAddress> addresses = config::read_addresses(settings.addresses);
+  if (addresses.size() != settings.shape.size()) {
+    throw std::invalid_argument(fmt::format("{} lists {} nodes, but the {} has {}",
+                                            settings.addresses.string(), addresses.size(),
+                                            settings.shape.describe(), settings.shape.size()));
+  }
+  if (settings.job_name.empty())
+    job.settings.job_name = config::job_name_from(config::addresses_text(addresses));
+  job.settings.hosts = config::host_names(addresses);
+  const config::NodeAddress& own = addresses[index(settings.node())];
+  const Map map = settings.first_map();
+  for (const Direction side : kDirections) {
+    if (const std::optional<NodeId> neighbour = map.across(settings.node(), side)) {
+      job.neighbours[side] = addresses[index(*neighbour)].facing(opposite(side));
+    }
+    if (own.facing(side).host != own.main.host) job.own_wires.insert(side);
+  }
+  job.open_local_socket();
+  if (settings.slot() == 0) {
+    for (config::HostPort place : listening_places(settings, own))
+      job.listeners.push_back(listen_on(place));
+  }
+  return job;
+}
+
+void JobConfig::open_local_socket() {
+  const bool wanted = settings.ranks_per_node > 1 || (shares_memory() && settings.shape.size() > 1);
+  if (wanted && settings.slot() == 0)
+    listeners.push_back(listen_locally(local_name(settings.node())));
+}
+
+std::string JobConfig::local_name(NodeId node) const {
+  const std::string facts =
+      fmt::format("local {} {} {}", settings.job_name, index(node), os::clock_name());
+  const config::Digest digest = key.sign(std::as_bytes(std::span(facts)));
+  return '\0' + fmt::format("gridcast-{:02x}", fmt::join(std::span(digest).first(16), ""));
+}
+
+AgreedSettings JobConfig::terms() const {
+  const Map map = settings.first_map();
+  const std::set<NodeId> dead(settings.dead.begin(), settings.dead.end());
+  std::string algorithms;
+  for (const auto& [collective, algorithm] : settings.algorithms) {
+    algorithms += fmt::format("{}={} ", name(collective), algorithm);
+  }
+  return {
+      {"version", GRIDCAST_SOURCES},
+      {"grid", settings.shape.describe()},
+      {"ranks-per-node", std::to_string(settings.ranks_per_node)},
+      {"emulate", settings.emulate ? "true" : "false"},
+      {"forwarding", std::string(name(settings.forwarding))},
+      {"bandwidth", config::rate_text(settings.speed.bytes_per_second)},
+      {"latency", config::time_text(settings.speed.latency)},
+      {"placement", shortened(config::placement_text(settings.placement, settings.shape))},
+      {"machine-bandwidth", config::rate_text(settings.placement.bytes_per_second(settings.speed))},
+      {"dead", shortened(config::nodes_text(std::vector(dead.begin(), dead.end())))},
+      {"cut", shortened(config::links_text(map.cuts()))},
+      {"algorithms", shortened(algorithms)},
+      {"encrypt", settings.encrypt ? "true" : "false"},
+      {"job-name", shortened(settings.job_name)},
+      {"heartbeat", config::time_text(settings.timeouts.heartbeat)},
+      {"evict-silent", settings.timeouts.evicts_silent_nodes ? "true" : "false"},
+      {"suspicion-timeout", config::time_text(settings.timeouts.suspicion)}};
+}
+
+std::optional<std::string> JobConfig::disagreement(const AgreedSettings& theirs,
+                                                   const std::string& who) const {
+  for (const auto& [setting, mine] : terms()) {
+    const auto found = theirs.find(setting);
+    if (found != theirs.end() && found->second == mine) continue;
+    return fmt::format("`{}` must be the same everywhere, but rank {} has {} and {} has {}",
+                       setting, settings.rank, mine, who,
+                       found == theirs.end() ? "none" : found->second);
+  }
+  return std::nullopt;
+}
+
+}  // namespace gridcast::bootstrap

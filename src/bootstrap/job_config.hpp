@@ -1,0 +1,58 @@
+// All that a process must know and hold to take its place in a job.
+#pragma once
+
+#include <set>
+
+#include "config/addresses.hpp"
+#include "config/key.hpp"
+#include "config/settings.hpp"
+#include "gridcast/gridcast.hpp"
+#include "os/descriptor.hpp"
+
+namespace gridcast::bootstrap {
+
+// The settings on which all processes must agree, by name.
+using AgreedSettings = std::map<std::string, std::string>;
+
+struct JobConfig {
+  config::Settings settings;
+  config::Key key;
+  std::map<Direction, config::HostPort> neighbours;  // Over the links of the first map.
+  std::set<Direction> own_wires;  // The sides on which the node has an address of their own.
+  std::vector<os::Descriptor> listeners;  // Only a node's leader has any.
+  bool neighbours_stand_by = false;  // If so, they start their nodes only once they are called.
+
+  // From the address file and the key file. A job of one process needs neither.
+  static JobConfig from_files(const config::Settings& settings);
+  // Through another launcher's channel, which all ranks must be using at once.
+  static JobConfig from_exchange(const config::Settings& settings,
+                                 const decltype(JoinOptions::exchange)& exchange);
+
+  bool shares_memory() const {
+    return settings.emulate && settings.transport == config::Transport::automatic;
+  }
+  // The usual name of the unix socket on which a node of this machine takes calls.
+  std::string local_name(NodeId node) const;
+
+  AgreedSettings terms() const;
+  // What is wrong with another process's terms, if anything.
+  std::optional<std::string> disagreement(const AgreedSettings& theirs,
+                                          const std::string& who) const;
+
+ private:
+  // Comes before TCP, so that a neighbour who gets through there finds this socket too.
+  void open_local_socket();
+};
+
+// The numeric addresses on which a node listens.
+std::vector<config::HostPort> listening_places(const config::Settings& settings,
+                                               const config::NodeAddress& own);
+// Keeps other users from an address for as long as it is held, while listen_on() still works for
+// this user. Calls are refused as if it were free. Empty if this process has no such address.
+// Throws PortTaken if someone else has it.
+os::Descriptor reserve(const config::HostPort& address);
+// Port 0 takes any free one, and is filled in. Throws std::runtime_error.
+os::Descriptor listen_on(config::HostPort& address);
+int family_of(const os::Descriptor& socket);  // Such as AF_INET.
+
+}  // namespace gridcast::bootstrap

@@ -1,0 +1,54 @@
+// How ranks and commands tell their machine's launcher something: by notes, which are files in its
+// private folder. That needs no port and no key, and a note outlasts the process that left it.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <tuple>
+
+#include "gridcast/types.hpp"
+
+namespace gridcast::bootstrap {
+
+// Ends the job on every machine.
+struct StopOrder {
+  int code = 1;  // That the launchers exit with.
+  std::string why;
+
+  auto fields() { return std::tie(code, why); }
+  bool operator==(const StopOrder&) const = default;
+};
+
+class Mailbox {
+ public:
+  static constexpr std::string_view kJoining = "joining-";  // And a rank that has called join().
+  static constexpr std::string_view kJoined = "joined";     // The job has had its first map.
+  // These two are the launcher's: the machines that it cannot reach, and its state folder.
+  static constexpr std::string_view kAbsent = "absent";
+  static constexpr std::string_view kState = "state-folder";
+
+  // With an empty `folder` there is no launcher, and notes go nowhere.
+  explicit Mailbox(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  // Returns whether it could.
+  bool leave(std::string_view name, std::string_view text = {}) const;
+  // Keeps the same file, so that whoever has it open can read the last text after the folder is
+  // gone.
+  void rewrite(std::string_view name, std::string_view text) const;
+  std::optional<std::string> read(std::string_view name) const;
+  // Reads it and removes it.
+  std::optional<std::string> take(std::string_view name) const;
+
+  bool order_stop(const StopOrder& order) const;
+  std::optional<StopOrder> stop_order() const;
+
+  static std::string joining(Rank rank) { return std::string(kJoining) + std::to_string(rank); }
+  bool any_joining() const;
+
+ private:
+  std::filesystem::path folder_;
+};
+
+}  // namespace gridcast::bootstrap

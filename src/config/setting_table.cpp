@@ -1,0 +1,270 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "config/placement_text.hpp"
+#include "config/quantities.hpp"
+#include "config/settings.hpp"
+#include "plan/algorithm.hpp"
+
+namespace gridcast::config {
+namespace {
+
+using Text = std::string_view;
+
+std::size_t choose(Text text, std::span<const Text> names) {
+  const auto found = std::ranges::find(names, text);
+  if (found != names.end()) return found - names.begin();
+  throw std::invalid_argument(fmt::format("\"{}\" is none of {}", text, fmt::join(names, ", ")));
+}
+
+void read_grid(Settings& into, Text text) {
+  const std::optional<Shape> shape = Shape::parse(text, into.shape.wrap);
+  if (!shape) {
+    throw std::invalid_argument(
+        fmt::format("\"{}\" is not ROWSxCOLUMNS, such as 32x32, with at most {} nodes", text,
+                    Shape::kMaxNodes));
+  }
+  into.shape = *shape;
+}
+
+void read_ranks_per_node(Settings& into, Text text) {
+  constexpr std::size_t kMost = 1024;
+  into.ranks_per_node = parse_count(text);
+  if (into.ranks_per_node == 0 || into.ranks_per_node > kMost) {
+    throw std::invalid_argument(fmt::format("a node holds 1 to {} ranks, not {}", kMost, text));
+  }
+}
+
+void read_rank(Settings& into, Text text) {
+  into.rank = static_cast<Rank>(parse_count(text));
+  if (parse_count(text) >= into.ranks()) {
+    throw std::invalid_argument(fmt::format("the {} has ranks 0 to {}, and no rank {}",
+                                            into.shape.describe(), into.ranks() - 1, text));
+  }
+}
+
+NodeId read_node(const Shape& shape, Text text) {
+  if (parse_count(text) < shape.size()) return node_id(parse_count(text));
+  throw std::invalid_argument(fmt::format("the {} has no node {}", shape.describe(), text));
+}
+
+Link read_link(const Shape& shape, Text text, Text between) {
+  const std::vector<Text> ends = words(text, between);
+  if (ends.size() != 2) {
+    throw std::invalid_argument(fmt::format("\"{}\" is not a link such as 0-1", text));
+  }
+  const Link link{read_node(shape, ends[0]), read_node(shape, ends[1])};
+  if (shape.direction(link.first, link.second)) return link;
+  throw std::invalid_argument(fmt::format("{} and {} are not neighbours",
+                                          shape.describe(link.first), shape.describe(link.second)));
+}
+
+void read_dead(Settings& into, Text text) {
+  for (const Text node : words(text, ", ")) into.dead.push_back(read_node(into.shape, node));
+}
+
+void read_cut(Settings& into, Text text) {
+  for (const Text link : words(text, ", ")) into.cut.push_back(read_link(into.shape, link, "-"));
+}
+
+void read_silent_cut(Settings& into, Text text) {
+  for (const Text item : words(text, ", ")) {
+    const auto [from, to] = into.silent_cut.emplace_back(read_link(into.shape, item, "->"));
+    if (item.find('>') == Text::npos) into.silent_cut.emplace_back(to, from);
+  }
+}
+
+void read_impairments(Settings& into, Text text) {
+  for (const Text item : words(text, ", ")) {
+    const std::vector<Text> parts = words(item, ":");
+    if (parts.size() != 5 || parse_count(parts[1]) > Impairment::kWhole ||
+        parse_count(parts[2]) == 0 || parse_count(parts[2]) > Impairment::kWhole) {
+      throw std::invalid_argument(fmt::format("\"{}\" is not like 0-1:10000:1000000:2s:0s", item));
+    }
+    into.impairments.push_back({read_link(into.shape, parts[0], "-"),
+                                static_cast<std::uint32_t>(parse_count(parts[1])),
+                                static_cast<std::uint32_t>(parse_count(parts[2])),
+                                parse_time(parts[3]), parse_time(parts[4])});
+  }
+}
+
+void read_algorithms(Settings& into, Text text) {
+  constexpr std::array<Text, 9> kCollectives = {"broadcast",      "scatter", "gather",
+                                                "allgather",      "reduce",  "allreduce",
+                                                "reduce_scatter", "barrier", "halo"};
+  for (const Text item : words(text, ", ")) {
+    const std::vector<Text> sides = words(item, "=");
+    if (sides.size() != 2) {
+      throw std::invalid_argument(fmt::format("\"{}\" is not like broadcast=fences", item));
+    }
+    const auto collective = static_cast<Collective>(choose(sides[0], kCollectives));
+    if (plan::algorithm_names(collective).empty()) {
+      throw std::invalid_argument(fmt::format("a {} has no algorithms to choose from", sides[0]));
+    }
+    choose(sides[1], plan::algorithm_names(collective));
+    into.algorithms[collective] = sides[1];
+  }
+}
+
+void read_strike(Settings& into, Text text) {
+  if (text.empty()) return;
+  const std::vector<Text> parts = words(text, ":");
+  if (parts.size() != 3) {
+    throw std::invalid_argument(fmt::format("\"{}\" is not like kill:prepared:3", text));
+  }
+  const bool kill = choose(parts[0], std::array<Text, 2>{"kill", "stop"}) == 0;
+  into.strike = {static_cast<membership::EventKind>(choose(parts[1], membership::kEventNames)),
+                 parse_count(parts[2]), kill ? SIGKILL : SIGSTOP};
+}
+
+template <Duration membership::Timeouts::*kTimeout>
+void read_timeout(Settings& into, Text text) {
+  into.timeouts.*kTimeout = parse_time(text);
+  if (into.timeouts.*kTimeout < std::chrono::milliseconds(1)) {
+    throw std::invalid_argument(fmt::format("\"{}\" is under 1ms", text));
+  }
+}
+
+void read_transport(Settings& into, Text text) {
+  into.transport = static_cast<Transport>(choose(text, std::array<Text, 2>{"auto", "tcp"}));
+}
+
+void read_path_window(Settings& into, Text text) {
+  // Measured between virtual machines: journal/between-machines.md.
+  constexpr double kUsualBytes = 2e6;
+  constexpr double kUsualSeconds = 0.016;
+  if (text == "auto") {
+    into.path_window = static_cast<std::size_t>(
+        std::max(kUsualBytes, kUsualSeconds * into.speed.bytes_per_second));
+  } else {
+    into.path_window = text == "off" ? 0 : parse_size(text);
+  }
+}
+
+void read_forwarding(Settings& into, Text text) {
+  into.forwarding = text == "auto" ? default_forwarding(into.emulate)
+                                   : static_cast<Forwarding>(choose(text, kForwardingNames));
+}
+
+void read_placement(Settings& into, Text text) {
+  into.placement_given = text != "auto";
+  if (into.placement_given) into.placement = parse_placement(text, into.shape);
+}
+
+void read_machine_bandwidth(Settings& into, Text text) {
+  if (text != "auto") into.placement = into.placement.at_rate(parse_rate(text));
+}
+
+void read_log(Settings& into, Text text) {
+  into.log =
+      static_cast<LogLevel>(choose(text, std::array<Text, 4>{"debug", "info", "warning", "off"}));
+}
+
+using membership::Timeouts;
+
+// Settings are read in this order, so each may depend on those above it.
+constexpr std::array kTable = std::to_array<Setting>({
+    {"settings", "", "A TOML file of settings.", [](Settings&, Text) {}},
+    {"wrap", "true", "Whether the grid is a torus, and not a mesh.",
+     [](Settings& into, Text text) { into.shape.wrap = parse_switch(text); }},
+    {"grid", "1x1", "ROWSxCOLUMNS.", read_grid},
+    {"ranks-per-node", "1", "A node's ranks are consecutive, and on one machine.",
+     read_ranks_per_node},
+    {"rank", "0", "This process's rank in the world. A launcher sets it.", read_rank},
+    {"emulate", "true", "Whether to pace links and ports. Turn it off on real wiring.",
+     [](Settings& into, Text text) { into.emulate = parse_switch(text); }},
+    {"ports", "1", "How many links a node can send on at once. Only 1 is supported so far.",
+     [](Settings&, Text text) { check_ports(parse_count(text)); }},
+    {"forwarding", "auto",
+     "What passes packets on: a `router`, or the node's `port`. `auto`: `router` if emulated.",
+     read_forwarding},
+    {"bandwidth", "1Gbit/s",
+     "Of a link and a port. With emulation off, it guides plans and is no limit.",
+     [](Settings& into, Text text) { into.speed.bytes_per_second = parse_rate(text); }},
+    {"latency", "20us", "Of a link, likewise.",
+     [](Settings& into, Text text) { into.speed.latency = parse_time(text); }},
+    {"placement", "auto",
+     "Which nodes share a machine, for plans: `rows`, `nodes`, 32, 4x8, 0,0,1,1. `auto`: as "
+     "launched.",
+     read_placement},
+    {"machine-bandwidth", "auto",
+     "What a machine's network carries each way, for plans. `auto`: twice `bandwidth`.",
+     read_machine_bandwidth},
+    {"dead", "", "Nodes that never start, such as 5,77.", read_dead},
+    {"cut", "", "Links that never work, such as 0-1,8-9.", read_cut},
+    {"algorithms", "", "Schedules to use instead of the cheapest, such as broadcast=fences.",
+     read_algorithms},
+    {"heartbeat", "100ms", "How often an idle link shows that it works.",
+     read_timeout<&Timeouts::heartbeat>},
+    {"link-timeout", "250ms", "Silence that drops a link whose neighbour answers by another way.",
+     read_timeout<&Timeouts::link>},
+    {"suspicion-timeout", "3s", "Silence that drops a link, and leaves out an unreachable node.",
+     read_timeout<&Timeouts::suspicion>},
+    {"evict-silent", "true",
+     "Whether an unreachable node is left out. If not, calls wait for it, and a warning names it.",
+     [](Settings& into, Text text) { into.timeouts.evicts_silent_nodes = parse_switch(text); }},
+    {"isolation-timeout", "600s",
+     "How long a node waits for a majority before its calls fail with `isolated`.",
+     read_timeout<&Timeouts::isolation>},
+    {"start-timeout", "120s", "How long a process waits for a map that admits its node.",
+     read_timeout<&Timeouts::start>},
+    {"transport", "auto", "`tcp`, or `auto`: shared memory between emulated nodes on one machine.",
+     read_transport},
+    {"path-window", "auto",
+     "The most that all links to one other machine have in flight, or `off`. `auto`: 2MB, or 16 "
+     "ms of `bandwidth`.",
+     read_path_window},
+    {"window-table", "", "Where a machine's nodes share those windows. The launcher sets it.",
+     [](Settings& into, Text text) { into.window_table = text; }},
+    {"encrypt", "false",
+     "Whether to encrypt what neighbours send over TCP. It is always authenticated.",
+     [](Settings& into, Text text) { into.encrypt = parse_switch(text); }},
+    {"exit-hook", "true",
+     "Whether a call that is open at `exit()` is made safe, by changing that function.",
+     [](Settings& into, Text text) { into.exit_hook = parse_switch(text); }},
+    {"pin", "auto",
+     "Whether the launcher pins processes to cores. `auto`: 16 or more a core, if idle.",
+     [](Settings& into, Text text) {
+       if (text != "auto") into.pin = parse_switch(text);
+     }},
+    {"addresses", "", "The file that says where each node listens.",
+     [](Settings& into, Text text) { into.addresses = text; }},
+    {"key-file", "", "The job's secret: 16 random bytes or more, in a file of mode 600.",
+     [](Settings& into, Text text) { into.key_file = text; }},
+    {"job-name", "",
+     "Tells apart jobs that share a key. By default it is made from their addresses.",
+     [](Settings& into, Text text) { into.job_name = text; }},
+    {"listen", "", "A numeric address to listen on, instead of the node's own.",
+     [](Settings& into, Text text) { into.listen = text; }},
+    {"state", "", "A folder in which node N keeps `node-N/`, for people to read.",
+     [](Settings& into, Text text) { into.state = text; }},
+    {"mailbox", "", "A folder in which ranks leave notes for their launcher, which sets it.",
+     [](Settings& into, Text text) { into.mailbox = text; }},
+    {"log", "warning", "What goes to standard error: `debug`, `info`, `warning` or `off`.",
+     read_log},
+    {"trace", "false",
+     "Whether to keep a long flight recording, and save it even if all goes well.",
+     [](Settings& into, Text text) { into.trace = parse_switch(text); }},
+    {"summary", "false", "Whether the MPI drop-in says, at the end, which calls it carried.",
+     [](Settings& into, Text text) { into.summary = parse_switch(text); }},
+    {"threshold", "auto",
+     "The shortest call that the MPI drop-in takes, such as 1MB. 0: it takes all that it can.",
+     [](Settings& into, Text text) {
+       if (text != "auto") into.threshold = parse_size(text);
+     }},
+    {"silent-cut", "", "For tests: links that lose all packets, as 0-1, or one way, as 0>1.",
+     read_silent_cut},
+    {"impair", "",
+     "For tests: LINK:DAMAGED:BANDWIDTH:STALL:FLAP, with shares in parts per million.",
+     read_impairments},
+    {"strike", "", "For tests: `kill` or `stop` the node at a named point, as kill:prepared:3.",
+     read_strike},
+});
+
+}  // namespace
+
+std::span<const Setting> setting_table() { return kTable; }
+
+}  // namespace gridcast::config

@@ -1,0 +1,111 @@
+// Every setting, in one table. A setting called `ranks-per-node` is the flag --ranks-per-node, the
+// variable GRIDCAST_RANKS_PER_NODE and the key ranks_per_node of the settings file, in that order
+// of rank. Bad settings throw std::invalid_argument, which says which one, from where, and why.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "config/impairment.hpp"
+#include "grid/forwarding.hpp"
+#include "grid/map.hpp"
+#include "grid/placement.hpp"
+#include "membership/event.hpp"
+#include "membership/timeouts.hpp"
+#include "observe/wording.hpp"
+
+namespace gridcast::config {
+
+enum class Transport : std::uint8_t { automatic, tcp };
+enum class LogLevel : std::uint8_t { debug, info, warning, off };
+
+// The process signals itself when its node passes `point` for the `count`th time.
+struct FaultInjection {
+  membership::EventKind kind{};
+  std::size_t count = 1;
+  int signal = 0;
+};
+
+struct Settings {
+  Shape shape;
+  Rank rank = 0;
+  std::uint32_t ranks_per_node = 1;
+  bool emulate = true;
+  Forwarding forwarding = Forwarding::router;
+  LinkSpeed speed;
+  Placement placement;
+  bool placement_given = false;  // If not, it is one machine until whoever knows better says so.
+  std::vector<NodeId> dead;
+  std::vector<Link> cut;
+  std::map<Collective, std::string> algorithms;
+  membership::Timeouts timeouts;
+  Transport transport = Transport::automatic;
+  std::size_t path_window = 0;  // 0 if links do not share one.
+  std::filesystem::path window_table;
+  bool encrypt = false;
+  bool exit_hook = true;
+  std::optional<bool> pin;
+  std::filesystem::path addresses;
+  std::filesystem::path key_file;
+  std::string job_name;
+  std::string listen;
+  std::filesystem::path state;
+  std::filesystem::path mailbox;
+  LogLevel log = LogLevel::warning;
+  bool trace = false;
+  bool summary = false;
+  std::optional<std::size_t> threshold;
+  std::vector<Link> silent_cut;  // Each loses only what its first node sends to its second.
+  std::vector<Impairment> impairments;
+  std::optional<FaultInjection> strike;
+  // No setting: a JobConfig fills it in from the address file or the exchange.
+  observe::Hosts hosts;
+
+  // For warnings: "node 5 at (1,1) of rack2-03".
+  std::string describe(NodeId any) const { return observe::describe_node(shape, any, hosts); }
+  NodeId node() const { return node_id(rank / ranks_per_node); }
+  std::uint32_t slot() const { return rank % ranks_per_node; }
+  std::size_t ranks() const { return shape.size() * ranks_per_node; }
+  Map first_map() const;
+};
+
+struct Setting {
+  std::string_view name;
+  std::string_view fallback;
+  std::string_view meaning;
+  void (*read)(Settings& into, std::string_view text);
+
+  std::string variable() const;
+};
+
+// Settings by name, not yet read.
+using SettingTexts = std::map<std::string, std::string>;
+
+std::span<const Setting> setting_table();
+
+// `flags`, then GRIDCAST_* variables, then the settings file, then `defaults`, then the table's
+// fallbacks.
+Settings read_settings(const SettingTexts& flags = {}, const SettingTexts& defaults = {});
+// A warning for each GRIDCAST_ variable that is no setting, but is spelt nearly as one.
+std::vector<std::string> misspelt_variables();
+// The variables, as NAME and VALUE, that pass `texts` on to another process.
+std::map<std::string, std::string> as_variables(const SettingTexts& texts);
+
+// Throws unless a node can have this many ports.
+void check_ports(std::size_t ports);
+
+// The settings that describe a grid and its damage.
+SettingTexts grid_texts(const Map& map, std::size_t ranks_per_node);
+
+// Lists as the table reads them: "5,77", "0-1,8-9", and for silent-cut "0>1,1>0".
+std::string nodes_text(std::span<const NodeId> nodes);
+std::string links_text(std::span<const Link> links, char between = '-');
+std::string impairments_text(std::span<const Impairment> impairments);
+
+// The table as Markdown, which docs/settings.md must contain.
+std::string settings_reference();
+
+}  // namespace gridcast::config

@@ -1,0 +1,67 @@
+#include "engine/call_summary.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace gridcast::engine {
+namespace {
+
+// The values came over the wire, so they may be out of range.
+std::string_view look_up(std::initializer_list<std::string_view> names, auto value) {
+  const auto at = static_cast<std::size_t>(value);
+  return at < names.size() ? names.begin()[at] : "unknown";
+}
+
+// What each argument is called, and its value. A difference in one may explain those after it.
+std::array<std::pair<std::string_view, std::string>, 5> arguments(const CallSummary& form) {
+  const std::string bytes = fmt::format("{}-byte elements", form.element);
+  return {{{"call", std::string(name(form.collective))},
+           {"type", std::string(look_up({bytes, "int32", "int64", "uint32", "uint64", "float32",
+                                         "float64", "complex64", "complex128"},
+                                        form.type))},
+           {"operation", std::string(look_up({"sum", "prod", "min", "max", "custom"}, form.op))},
+           {"root", std::to_string(form.root)},
+           {"count", fmt::format("{}{}", form.count, form.uneven ? " in all blocks" : "")}}};
+}
+
+std::string ranks_text(const RankList& list) {
+  constexpr std::size_t kNamed = 4;
+  const std::vector<Rank> ranks = list.expand();
+  const auto named = std::span(ranks).first(std::min(ranks.size(), kNamed));
+  return fmt::format(
+      "rank{} {}{}", ranks.size() == 1 ? "" : "s", fmt::join(named, ", "),
+      ranks.size() > kNamed ? fmt::format(" and {} more", ranks.size() - kNamed) : "");
+}
+
+}  // namespace
+
+CallSummary CallSummary::of(const CollectiveArgs& call) {
+  return {call.collective,
+          call.type,
+          call.element,
+          call.op,
+          call.root,
+          call.counts.empty() ? call.count : std::reduce(call.counts.begin(), call.counts.end()),
+          !call.counts.empty()};
+}
+
+std::string describe_difference(const CallSummary& one, const RankList& its_ranks,
+                                const CallSummary& other, const RankList& other_ranks) {
+  const auto these = arguments(one);
+  const auto those = arguments(other);
+  const auto [mine, theirs] = std::ranges::mismatch(these, those);
+  if (mine != these.end()) {
+    return fmt::format("the {} is {} on {} but {} on {}", mine->first, mine->second,
+                       ranks_text(its_ranks), theirs->second, ranks_text(other_ranks));
+  }
+  std::string_view what = "signature, or the order of a Python array,";
+  if (one.op == Op::custom) what = "custom operation or its signature";
+  if (one.uneven) what = "list of counts, or else the signature,";
+  if (one.collective == Collective::split) what = "split's name or kind";
+  return fmt::format("the {} on {} is not that on {}", what, ranks_text(its_ranks),
+                     ranks_text(other_ranks));
+}
+
+}  // namespace gridcast::engine

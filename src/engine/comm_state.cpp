@@ -1,0 +1,337 @@
+#include "engine/comm_state.hpp"
+
+#include <algorithm>
+
+#include "base/invariant.hpp"
+
+namespace gridcast::engine {
+namespace {
+
+using membership::EventKind;
+
+LocalView view_on(const NodeConfig& config, const Map& map, CommunicatorId id,
+                  const RankList& roster) {
+  return {id, config.rank_maps->rank_map(config, map, roster), config.node};
+}
+
+std::optional<Failure> change_of_members(const RankMap& before, const Map& map,
+                                         const std::vector<NodeId>& admitted) {
+  std::vector<Rank> left;
+  std::vector<Rank> came;
+  for (Rank rank = 0; rank < std::ssize(before.world_ranks); ++rank) {
+    const NodeId node = before.node_of(rank);
+    const bool is_new = std::ranges::binary_search(admitted, node);
+    if (before.map.live(node) && (is_new || !map.live(node))) left.push_back(rank);
+    if (is_new) came.push_back(rank);
+  }
+  if (left.empty() && came.empty()) return std::nullopt;
+  return Failure{Error::membership_changed, RankList(left), RankList(came)};
+}
+
+}  // namespace
+
+CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, const Map& map)
+    : context_(context),
+      keeper_(keeper),
+      split_record_(start.split_record),
+      view_(view_on(context.config, map, start.id, start.roster)),
+      next_(start.next),
+      successes_(start.successes),
+      has_newcomer_(start.is_newcomer) {
+  const RankMap& rank_map = *view_.rank_map;
+  const auto node_of = [&](Rank rank) { return rank_map.node_of(rank); };
+  for (const Rank rank : std::ranges::equal_range(rank_map.by_node, view_.self, {}, node_of)) {
+    const Slot slot = rank_map.world_ranks[rank] % rank_map.ranks_per_node;
+    callers_.push_back({.slot = slot, .rank = rank, .issued = next_});
+  }
+}
+
+std::map<Slot, Opened> CommState::opened() const {
+  std::map<Slot, Opened> all;
+  for (const Caller& caller : callers_) {
+    all[caller.slot] = {.id = id(),
+                        .parent = split_record_ ? split_record_->parent : id(),
+                        .name = split_record_ ? split_record_->name : "world",
+                        .roster = view_.rank_map->roster,
+                        .members = view_.rank_map->members,
+                        .rank = caller.rank,
+                        .next = next_,
+                        .successes = successes_};
+  }
+  return all;
+}
+
+CommState::Caller* CommState::caller_in(Slot slot) {
+  const auto found = std::ranges::find(callers_, slot, &Caller::slot);
+  return found == callers_.end() ? nullptr : &*found;
+}
+
+void CommState::issue(Slot slot, CollectiveArgs call) {
+  Caller* caller = caller_in(slot);
+  GRIDCAST_ASSERT(caller && !caller->closing && call.sequence == caller->issued);
+  ++caller->issued;
+  const Time deadline = call.deadline ? context_.now + *call.deadline : kNever;
+  caller->queue.push_back({std::move(call), deadline, context_.now});
+  hand_out_failures();
+}
+
+void CommState::close(Slot slot) {
+  if (Caller* caller = caller_in(slot)) caller->closing = true;
+  hand_out_failures();
+}
+
+void CommState::on_packet(fabric::Packet packet) {
+  if (opcode_of(packet) == Opcode::closing) return spread_closing();
+  const std::uint32_t ahead = packet.label.sequence - static_cast<std::uint32_t>(next_);
+  if (ahead == 0 && attempt_) return attempt_->on_packet(std::move(packet));
+  if (ahead <= 1) early_.push_back(std::move(packet));
+}
+
+// See engine::Closing.
+void CommState::spread_closing() {
+  if (!split_record_ || std::exchange(said_closing_, true)) return;
+  for (const Caller& caller : callers_) {
+    if (!caller.closing) context_.host.notify(caller.slot, Closing{id()});
+  }
+  std::vector<Route> routes = view_.calls.children;
+  if (view_.calls.parent) routes.push_back(*view_.calls.parent);
+  const fabric::Label label = labelled(
+      {.owner = static_cast<std::uint64_t>(id()), .sequence = static_cast<std::uint32_t>(next_)},
+      Opcode::closing);
+  for (const Route& route : routes) {
+    context_.router.send_control({.kind = fabric::Kind::control, .label = label, .route = route});
+  }
+}
+
+bool CommState::advance() {
+  const auto is_leaving = [](const Caller& caller) {
+    return caller.closing && caller.queue.size() == 1 &&
+           caller.queue.front().call.collective == Collective::leave;
+  };
+  if (has_newcomer_ && std::ranges::any_of(callers_, is_leaving)) spread_closing();
+  if (!attempt_ && !try_to_start()) return false;
+  const bool more = attempt_->advance();
+  if (!attempt_->committed()) return more;
+  succeed();
+  return true;
+}
+
+bool CommState::try_to_start() {
+  if (std::ranges::any_of(callers_, [](const Caller& caller) { return caller.queue.empty(); })) {
+    return false;
+  }
+  std::vector<LocalCall> calls;
+  calls.reserve(callers_.size());
+  for (const Caller& caller : callers_) {
+    calls.push_back({caller.slot, caller.rank, &caller.queue.front().call});
+  }
+  const bool goes_on = resumption_ && resumption_->execution;
+  attempt_.emplace(context_, view_, next_, calls, resumption_ ? &*resumption_ : nullptr);
+  if (attempt_->moves_data() && !goes_on && std::exchange(last_begun_, next_) == next_)
+    ++context_.reruns;
+  for (fabric::Packet& packet : std::exchange(early_, {})) on_packet(std::move(packet));
+  return true;
+}
+
+LocalCall CommState::first_call() const {
+  const Caller& first = callers_.front();
+  return {first.slot, first.rank, &first.queue.front().call};
+}
+
+void CommState::succeed() {
+  GRIDCAST_ASSERT(attempt_ && attempt_->prepared());
+  const Collective collective = first_call().issue->collective;
+  const Finished outcome{.error = attempt_->root_gone() ? Error::root_gone : Error::none,
+                         .algorithm = attempt_->algorithm()};
+  std::map<Slot, Opened> children;
+  if (collective == Collective::split) {
+    children = keeper_.adopt(split_record_of(first_call(), *view_.rank_map, context_.host.memory()),
+                             view_.rank_map->map);
+  }
+  attempt_.reset();
+  resumption_.reset();
+  if (outcome.error == Error::none) {
+    ++successes_;
+    ++context_.successes;
+  } else {
+    ++context_.failures;
+    context_.announce(EventKind::failed, id(), next_, static_cast<std::uint32_t>(outcome.error));
+  }
+  ++next_;
+  ended_ = collective == Collective::leave;
+  for (Caller& caller : callers_) {
+    Finished own = outcome;
+    if (const auto child = children.find(caller.slot); child != children.end()) {
+      own.created = std::move(child->second);
+    }
+    finish(caller, std::move(own));
+  }
+  hand_out_failures();
+}
+
+void CommState::fail(const Failure& failure) {
+  resumption_.reset();
+  ++context_.failures;
+  context_.announce(EventKind::failed, id(), next_, static_cast<std::uint32_t>(failure.error));
+  failures_[next_++] = failure;
+  hand_out_failures();
+  // A subgroup whose first call fails never came to be. See CommTable::open_subgroup().
+  ended_ = next_ == 1 && split_record_ && split_record_->is_subgroup();
+}
+
+// A number can fail before a rank has issued it. The rank hears of that when it does.
+void CommState::hand_out_failures() {
+  if (ended_) return;
+  Sequence all_issued = next_;
+  for (Caller& caller : callers_) {
+    while (caller.closing || !caller.queue.empty()) {
+      if (caller.queue.empty()) {
+        caller.queue.push_back({CollectiveArgs{id(), caller.issued++, Collective::leave}});
+      }
+      const Sequence sequence = caller.queue.front().call.sequence;
+      if (sequence == next_) break;
+      const Failure& failure = failures_.at(sequence);
+      finish(caller, {.error = failure.error,
+                      .left = failure.left,
+                      .came = failure.came,
+                      .culprits = failure.culprits,
+                      .reason = failure.reason});
+    }
+    all_issued = std::min(all_issued, caller.issued);
+  }
+  failures_.erase(failures_.begin(), failures_.lower_bound(all_issued));
+}
+
+void CommState::finish(Caller& caller, Finished outcome) {
+  const Collective collective = caller.queue.front().call.collective;
+  const Error error = outcome.error;
+  outcome.communicator = id();
+  outcome.sequence = caller.queue.front().call.sequence;
+  caller.queue.pop_front();
+  if (collective != Collective::leave) context_.host.notify(caller.slot, std::move(outcome));
+  keeper_.on_outcome(*this, collective, error);
+}
+
+bool CommState::busy() const {
+  return attempt_ && first_call().issue->collective != Collective::leave;
+}
+
+bool CommState::idle() const {
+  return std::ranges::all_of(callers_, [](const Caller& caller) { return caller.queue.empty(); });
+}
+
+bool CommState::has_call_from(Slot slot) const {
+  return std::ranges::any_of(callers_, [&](const Caller& caller) {
+    return caller.slot == slot && !caller.queue.empty() &&
+           caller.queue.front().call.collective != Collective::leave;
+  });
+}
+
+Time CommState::decision_due() const {
+  if (attempt_ && attempt_->mismatched()) return context_.now;
+  Time first = kNever;
+  for (const Caller& caller : callers_) {
+    if (!caller.queue.empty()) first = std::min(first, caller.queue.front().deadline);
+  }
+  return first;
+}
+
+CommProgress CommState::report(Time surveyed) {
+  CommProgress progress{.next = next_,
+                        .successes = successes_,
+                        .some_begun = resumption_ || (attempt_ && attempt_->moves_data()),
+                        .all_prepared = attempt_ && attempt_->prepared(),
+                        .root_gone = attempt_ && attempt_->root_gone(),
+                        .is_last = attempt_ && !busy()};
+  std::map<std::uint64_t, std::vector<Rank>> callers;
+  for (const Caller& caller : callers_) {
+    if (caller.queue.empty()) continue;
+    const Queued& first = caller.queue.front();
+    callers[fingerprint(first.call)].push_back(caller.rank);
+    progress.forms[fingerprint(first.call)] = CallSummary::of(first.call);
+    if (!first.call.refusal.empty()) {
+      progress.refusals.add({RankList({caller.rank}), first.call.refusal});
+    }
+    progress.latest_caller =
+        std::min(progress.latest_caller, {surveyed - first.issued, caller.rank});
+    if (first.deadline <= context_.now) {
+      const std::optional halfway(context_.now - first.issued - first.call.deadline.value() / 2);
+      progress.missed_deadline = std::max(progress.missed_deadline, halfway);
+      progress.overdue = std::max(progress.overdue, context_.now - first.deadline);
+    }
+  }
+  for (const auto& [call, ranks] : callers) progress.callers[call] = RankList(ranks);
+  return progress;
+}
+
+std::optional<SplitRecord> CommState::offspring() const {
+  if (!attempt_ || !attempt_->prepared() || first_call().issue->collective != Collective::split) {
+    return std::nullopt;
+  }
+  return split_record_of(first_call(), *view_.rank_map, context_.host.memory());
+}
+
+void CommState::settle(const CommProgress* verdict) {
+  if (verdict && (verdict->next > next_ || verdict->all_prepared)) {
+    context_.announce(EventKind::committed, id(), next_);
+    succeed();
+  }
+}
+
+void CommState::move_to(const Map& map, const std::vector<NodeId>& admitted,
+                        const CommProgress* verdict) {
+  if (ended_) return;
+  if (verdict && verdict->next == next_ && verdict->some_begun) {
+    if (!resumption_) resumption_ = {view_.rank_map};
+    if (attempt_) resumption_->execution = std::move(*attempt_).suspend();
+  }
+  attempt_.reset();
+  early_.clear();
+
+  std::optional<Failure> failure = change_of_members(*view_.rank_map, map, admitted);
+  has_newcomer_ = has_newcomer_ || (failure && !failure->came.empty());
+  said_closing_ = false;
+  if (!failure && verdict) failure = failure_in(*verdict, view_.rank_map->members);
+  if (map != view_.rank_map->map)
+    view_ = view_on(context_.config, map, id(), view_.rank_map->roster);
+  if (failure) fail(*failure);
+}
+
+void CommState::evict(Error why) {
+  attempt_.reset();
+  resumption_.reset();
+  for (Caller& caller : callers_) {
+    while (!caller.queue.empty()) finish(caller, {.error = why});
+  }
+}
+
+Status::Open CommState::status() const {
+  Status::Open open{
+      .id = id(), .name = split_record_ ? split_record_->name : "world", .sequence = next_};
+  for (const Caller& caller : callers_) {
+    const Rank rank = view_.rank_map->world_ranks[caller.rank];
+    if (caller.queue.empty()) {
+      open.not_called.push_back(rank);
+    } else {
+      open.called.push_back(rank);
+      open.collective = caller.queue.front().call.collective;
+    }
+  }
+  if (attempt_) {
+    open.algorithm = attempt_->algorithm();
+    open.running_for = context_.now - attempt_->started_at();
+    open.matched = attempt_->matched();
+    open.delivered = attempt_->delivered();
+  }
+  return open;
+}
+
+void CommState::list_working_set(base::WorkingSet& set) const {
+  set.add(*this);
+  set.add(callers_.front());
+  if (!attempt_) return;
+  set.add(callers_.front().queue.front());
+  attempt_->list_working_set(set);
+}
+
+}  // namespace gridcast::engine

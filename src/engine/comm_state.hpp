@@ -1,0 +1,104 @@
+// One node's share of a communicator: its ranks' queues of calls, and the fate of each number.
+#pragma once
+
+#include <deque>
+
+#include "engine/attempt.hpp"
+#include "engine/recovery_report.hpp"
+
+namespace gridcast::engine {
+
+class CommState {
+ public:
+  // Whoever holds the groups.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Opens this node's communicators of a new family, and says which is each slot's.
+    virtual std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) = 0;
+    virtual void on_outcome(const CommState& comm, Collective collective, Error error) = 0;
+  };
+
+  struct Start {
+    CommunicatorId id{};
+    RankList roster;
+    std::shared_ptr<const SplitRecord> split_record;  // None for the world.
+    Sequence next = 0;
+    std::uint64_t successes = 0;
+    bool is_newcomer = false;
+  };
+
+  CommState(NodeContext& context, Owner& keeper, const Start& start, const Map& map);
+
+  CommunicatorId id() const { return view_.id; }
+  const std::shared_ptr<const SplitRecord>& split_record() const { return split_record_; }
+  const Map& map() const { return view_.rank_map->map; }
+  std::map<Slot, Opened> opened() const;
+
+  void issue(Slot slot, CollectiveArgs call);
+  // From now on the rank's calls are all `leave`, until one succeeds.
+  void close(Slot slot);
+  void on_packet(fabric::Packet packet);
+  // Returns whether more could be done at once. Not to be called during a recovery.
+  bool advance();
+
+  bool busy() const;
+  // With no call queued, advance() has nothing to do, and no deadline can pass.
+  bool idle() const;
+  bool has_call_from(Slot slot) const;  // Closing is none.
+  // When a deadline passes, or the present if the calls are known to disagree.
+  Time decision_due() const;
+  bool has_ended() const { return ended_; }
+
+  // A recovery: report, then settle under the old map, then move to the new one.
+  CommProgress report(Time surveyed);
+  std::optional<SplitRecord> offspring() const;  // Of a split that is prepared.
+  void settle(const CommProgress* verdict);
+  void move_to(const Map& map, const std::vector<NodeId>& admitted, const CommProgress* verdict);
+  void evict(Error why);
+
+  Status::Open status() const;
+  void list_working_set(base::WorkingSet& set) const;
+
+ private:
+  struct Queued {
+    CollectiveArgs call;
+    Time deadline = kNever;
+    Time issued;
+  };
+  struct Caller {
+    Slot slot = 0;
+    Rank rank = 0;
+    std::deque<Queued> queue;
+    Sequence issued = 0;
+    bool closing = false;
+  };
+
+  Caller* caller_in(Slot slot);
+  LocalCall first_call() const;
+  bool try_to_start();
+  void spread_closing();
+  void succeed();
+  void fail(const Failure& failure);
+  void hand_out_failures();
+  void finish(Caller& caller, Finished outcome);
+
+  NodeContext& context_;
+  Owner& keeper_;
+  std::shared_ptr<const SplitRecord> split_record_;
+  LocalView view_;
+  std::vector<Caller> callers_;  // In rank order.
+
+  Sequence next_;
+  std::uint64_t successes_;
+  std::optional<Attempt> attempt_;
+  std::optional<Resumption> resumption_;  // Of `next_`.
+  std::optional<Sequence> last_begun_;    // From its first byte.
+  std::vector<fabric::Packet> early_;     // At most a window from each channel.
+  std::map<Sequence, Failure> failures_;  // That some rank here has yet to issue.
+  bool ended_ = false;
+  bool has_newcomer_;          // Some member came back after the split, and may never reopen this.
+  bool said_closing_ = false;  // Under this map. A recovery drops what is on its way.
+};
+
+}  // namespace gridcast::engine

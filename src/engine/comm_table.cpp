@@ -1,0 +1,355 @@
+#include "engine/comm_table.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+namespace gridcast::engine {
+namespace {
+
+constexpr std::size_t kRecentMaps = 64;
+
+const CommProgress* verdict_on(const RecoveryReport& verdicts, CommunicatorId id) {
+  const auto found = verdicts.communicators.find(id);
+  return found == verdicts.communicators.end() ? nullptr : &found->second;
+}
+
+// See CommTable::start_cool_down().
+constexpr int kCoolDownPerCost = 8;
+// A recovery that lasts longer was held up by some fault, which says nothing about the next one.
+constexpr Duration kLongestUsualRecovery = std::chrono::milliseconds(125);
+
+// Whether a communicator asked for this decision while another had a call open.
+bool interrupted_a_bystander(const RecoveryReport& verdicts) {
+  const auto progress = verdicts.communicators | std::views::values;
+  return std::ranges::any_of(progress, &CommProgress::shows_failure) &&
+         std::ranges::count_if(progress, &CommProgress::some_called) > 1;
+}
+
+// A newcomer starts after the collective that its own coming fails. Returns false for a
+// communicator that its other members have closed.
+bool catch_up(CommState::Start& start, const membership::Decision& decision,
+              const RecoveryReport& verdicts, bool has_survivors) {
+  const CommProgress* verdict = verdict_on(verdicts, start.id);
+  if (!verdict) {
+    // Nobody knows what numbers were used.
+    start.next = static_cast<Sequence>(decision.epoch) << 32U;
+    return !has_survivors;
+  }
+  start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
+  start.successes = verdict->successes + (verdict->all_prepared && !verdict->root_gone ? 1 : 0);
+  return !verdict->all_prepared || !verdict->is_last;
+}
+
+}  // namespace
+
+// No call has begun, so the router passes no data yet (see attempt.hpp).
+CommTable::CommTable(NodeContext& context) : context_(context) {
+  context_.router.pass_only(fabric::Label{});
+}
+
+// From now on, nodes must pass the data of communicators that they are no members of.
+void CommTable::share_grid() {
+  context_.grid_is_shared = true;
+  context_.router.pass_only(std::nullopt);
+}
+
+int CommTable::world_size() const {
+  return static_cast<int>(context_.config.first_map.shape().size() *
+                          context_.config.ranks_per_node);
+}
+
+CommState* CommTable::find(CommunicatorId id) {
+  const auto found = by_id_.find(id);
+  return found == by_id_.end() ? nullptr : found->second;
+}
+
+void CommTable::activate(CommState& comm) {
+  if (std::ranges::find(active_, &comm) == active_.end()) active_.push_back(&comm);
+}
+
+void CommTable::issue(Slot slot, CollectiveArgs call) {
+  if (std::optional<Finished> failure = open_subgroup(slot, call)) {
+    return context_.host.notify(slot, std::move(*failure));
+  }
+  CommState* comm = find(call.communicator);
+  if (!comm)
+    return context_.host.notify(slot, Finished{call.communicator, call.sequence, why_out_});
+  activate(*comm);
+  comm->issue(slot, std::move(call));
+}
+
+// A subgroup has no split. Each member's node opens it when a rank there makes its first call, a
+// barrier, so a new map may find it open on some nodes and not on others. That is safe because:
+//
+// - The barrier cannot be prepared, or be found a mismatch, until every member has called.
+// - It moves no data, so there is no plan that a late node would have to keep to.
+// - If a member is lost meanwhile, the nodes that had opened the subgroup fail the barrier and
+//   forget it. The others fail it here, since they too have held the map that lacked the member.
+//
+// A rank that has come back fails here too, even if its node was admitted to that very subgroup.
+//
+// Returns the call's outcome if it fails at once.
+std::optional<Finished> CommTable::open_subgroup(Slot slot, const CollectiveArgs& call) {
+  if (call.subgroup.empty()) return std::nullopt;
+  const CommState* world = find(CommunicatorId::world);
+  if (!world) return std::nullopt;
+  const std::vector<Rank> roster = call.subgroup.expand();
+  std::vector<Rank> absent;
+  for (Rank rank = 0; rank < std::ssize(roster); ++rank) {
+    const NodeId node = node_id(roster[rank] / context_.config.ranks_per_node);
+    if (ever_absent_.contains(node)) absent.push_back(rank);
+  }
+  if (!absent.empty()) {
+    return Finished{call.communicator, call.sequence, Error::membership_changed, RankList(absent)};
+  }
+  if (!subgroups_called_.emplace(call.communicator, slot).second) {
+    std::vector<Rank> all(roster.size());
+    std::iota(all.begin(), all.end(), 0);
+    return Finished{.communicator = call.communicator,
+                    .sequence = call.sequence,
+                    .error = Error::refused,
+                    .culprits = RankList(all),
+                    .reason = "this subgroup was opened before; give a new one another name"};
+  }
+  if (find(call.communicator)) return std::nullopt;
+  const auto split_record =
+      std::make_shared<SplitRecord>(SplitRecord::subgroup(call.name, call.subgroup));
+  open({call.communicator, call.subgroup, split_record}, world->map());
+  replay_for_unborn();
+  return std::nullopt;
+}
+
+void CommTable::close(Slot slot, CommunicatorId id) {
+  CommState* comm = find(id);
+  if (!comm) return;
+  activate(*comm);
+  comm->close(slot);
+}
+
+void CommTable::close_all(Slot slot) {
+  active_.clear();
+  for (const auto& comm : comms_) {
+    active_.push_back(comm.get());
+    comm->close(slot);
+  }
+}
+
+void CommTable::on_packet(fabric::Packet packet) {
+  if (Lender::is_for_lender(opcode_of(packet))) return context_.lender.on_packet(packet);
+  if (CommState* comm = find(static_cast<CommunicatorId>(packet.label.owner))) {
+    return comm->on_packet(std::move(packet));
+  }
+  if (packet.label.sequence == 0) for_unborn_.push_back(std::move(packet));
+}
+
+CommTable::Needs CommTable::advance() {
+  Needs needs;
+  if (ending_ != Ending::none || frozen_since_) return needs;
+  // Communicators take turns to be first at the port.
+  if (active_.size() > 1) std::rotate(active_.begin(), active_.begin() + 1, active_.end());
+  bool busy = false;
+  Time decision_due = kNever;
+  for (CommState* comm : active_) {
+    needs.wake_at = std::min(needs.wake_at, comm->advance() ? context_.now : kNever);
+    decision_due = std::min(decision_due, comm->decision_due());
+    busy = busy || comm->busy();
+  }
+  decision_due = std::max(decision_due, cool_down_ends_);
+  needs.wake_at = std::min(needs.wake_at, decision_due);
+  needs.decision = decision_due <= context_.now;
+  if (std::ranges::any_of(active_, &CommState::has_ended)) drop_ended();
+  std::erase_if(active_, [](const CommState* comm) { return comm->idle(); });
+  needs.is_between_collectives = std::exchange(just_finished_, false) || !busy;
+  return needs;
+}
+
+void CommTable::drop_ended() {
+  std::erase_if(active_, [](const CommState* comm) { return comm->has_ended(); });
+  std::erase_if(by_id_, [](const auto& entry) { return entry.second->has_ended(); });
+  std::erase_if(comms_, [](const auto& comm) { return comm->has_ended(); });
+}
+
+void CommTable::on_outcome(const CommState& comm, Collective collective, Error error) {
+  just_finished_ = true;
+  if (comm.id() != CommunicatorId::world || collective != Collective::leave) return;
+  if (error == Error::none) ending_ = Ending::all_left;
+  if (error == Error::mismatch) ending_ = Ending::others_go_on;
+}
+
+CommState& CommTable::open(const CommState::Start& start, const Map& map) {
+  Owner& keeper = *this;
+  CommState& comm = *comms_.emplace_back(std::make_unique<CommState>(context_, keeper, start, map));
+  by_id_[start.id] = &comm;
+  return comm;
+}
+
+std::vector<CommState::Start> CommTable::own_children(
+    const std::shared_ptr<const SplitRecord>& split_record) const {
+  const auto is_here = [&](Rank rank) {
+    return node_id(rank / context_.config.ranks_per_node) == context_.config.node;
+  };
+  std::vector<CommState::Start> children;
+  for (std::size_t i = 0; i < split_record->rosters.size(); ++i) {
+    if (std::ranges::any_of(split_record->rosters[i].expand(), is_here)) {
+      children.push_back({split_record->child(i), split_record->rosters[i], split_record});
+    }
+  }
+  return children;
+}
+
+std::map<Slot, Opened> CommTable::adopt(SplitRecord split_record, const Map& map) {
+  share_grid();
+  std::map<Slot, Opened> opened;
+  for (const CommState::Start& start :
+       own_children(std::make_shared<SplitRecord>(std::move(split_record)))) {
+    opened.merge(open(start, map).opened());
+  }
+  replay_for_unborn();
+  return opened;
+}
+
+void CommTable::replay_for_unborn() {
+  for (fabric::Packet& packet : std::exchange(for_unborn_, {})) on_packet(std::move(packet));
+}
+
+void CommTable::freeze() {
+  if (!frozen_since_) frozen_since_ = context_.awake;
+  survey_.came = context_.now;
+  for_unborn_.clear();
+}
+
+base::Bytes CommTable::report() {
+  survey_.answered = context_.now;
+  RecoveryReport recovery{.grid_is_shared = context_.grid_is_shared};
+  for (const auto& comm : comms_) {
+    recovery.communicators[comm->id()] = comm->report(survey_.came);
+    if (const auto& split_record = comm->split_record())
+      recovery.split_records.emplace(split_record->child(0), *split_record);
+    if (std::optional<SplitRecord> split_record = comm->offspring()) {
+      const auto unborn = std::make_shared<SplitRecord>(std::move(*split_record));
+      for (const CommState::Start& child : own_children(unborn))
+        recovery.communicators[child.id] = {};
+      recovery.split_records.emplace(unborn->child(0), *unborn);
+    }
+  }
+  return base::encode(recovery);
+}
+
+base::Bytes CommTable::merge(const base::Bytes& one, const base::Bytes& other) {
+  if (one.empty() || other.empty()) return one.empty() ? other : one;
+  RecoveryReport recovery = RecoveryReport::decode(one, world_size());
+  recovery.add(RecoveryReport::decode(other, world_size()));
+  return base::encode(recovery);
+}
+
+base::Bytes CommTable::judge(const base::Bytes& merged, bool admits_anyone) {
+  RecoveryReport recovery = RecoveryReport::decode(merged, world_size());
+  // A survey begins and ends at its leader. One that is only joining keeps no such times.
+  const Duration survey = frozen_since_ ? survey_.answered - survey_.came : Duration::max();
+  recovery.conclude(admits_anyone, survey);
+  return base::encode(recovery);
+}
+
+void CommTable::install(const membership::Decision& decision, const Map& map) {
+  if (ending_ != Ending::none) return;
+  const RecoveryReport verdicts = RecoveryReport::decode(decision.verdicts, world_size());
+  if (interrupted_a_bystander(verdicts)) start_cool_down();
+  frozen_since_.reset();
+  context_.epoch = decision.epoch;
+  context_.lender.move_to(map);
+  if (verdicts.grid_is_shared) share_grid();
+  if (recent_maps_.size() == kRecentMaps) recent_maps_.erase(recent_maps_.begin());
+  recent_maps_.emplace_back(decision.epoch, context_.now);
+  cuts_ = decision.cuts;
+  context_.slowdown_reporter.on_map(map, context_.now);
+  ever_absent_.insert(decision.dead.begin(), decision.dead.end());
+  if (decision.epoch != Epoch{1}) {
+    ever_absent_.insert(decision.admitted.begin(), decision.admitted.end());
+  }
+  if (comms_.empty()) return admit(decision, map, verdicts);
+
+  // Communicators that a settled split adds have nothing to settle, but do change maps.
+  for (std::size_t i = 0, existing = comms_.size(); i < existing; ++i) {
+    comms_[i]->settle(verdict_on(verdicts, comms_[i]->id()));
+  }
+  for (const auto& comm : comms_) {
+    comm->move_to(map, decision.admitted, verdict_on(verdicts, comm->id()));
+  }
+  drop_ended();
+}
+
+// A recovery stops every communicator and drops its packets, so a program that repeats a failing
+// call could starve all the others. Each of them loses the recovery's time and the packet that it
+// was sending, so the next such recovery waits for several times that. Every node reads the same
+// verdicts, so all cool down together.
+void CommTable::start_cool_down() {
+  const Duration frozen_for = context_.awake - frozen_since_.value_or(context_.awake);
+  const Duration cost = std::min(frozen_for, kLongestUsualRecovery) +
+                        context_.router.transmission(plan::kMaxPacketBytes);
+  cool_down_ends_ = context_.now + kCoolDownPerCost * cost;
+}
+
+void CommTable::admit(const membership::Decision& decision, const Map& map,
+                      const RecoveryReport& verdicts) {
+  std::vector<Rank> everyone(world_size());
+  std::iota(everyone.begin(), everyone.end(), 0);
+  std::vector<CommState::Start> starts;
+  for (const auto& [id, split_record] : verdicts.split_records) {
+    std::ranges::move(own_children(std::make_shared<SplitRecord>(split_record)),
+                      std::back_inserter(starts));
+  }
+  std::ranges::stable_sort(starts, {},
+                           [](const auto& start) { return start.split_record->sequence; });
+  starts.insert(starts.begin(), {CommunicatorId::world, RankList(everyone)});
+
+  const Slot slots = context_.config.ranks_per_node;
+  const auto survives = [&](Rank rank) {
+    const NodeId node = node_id(rank / slots);
+    return map.live(node) && !std::ranges::binary_search(decision.admitted, node);
+  };
+  const Shape& shape = map.shape();
+  const bool job_was_running = decision.epoch != Epoch{1};
+  std::vector<Admitted> welcomes(
+      slots, {shape.rows, shape.columns, shape.wrap, static_cast<int>(slots), job_was_running});
+  for (CommState::Start& start : starts) {
+    const bool has_survivors = std::ranges::any_of(start.roster.expand(), survives);
+    const bool is_open = !job_was_running || catch_up(start, decision, verdicts, has_survivors);
+    if (!is_open && start.split_record) continue;
+    start.is_newcomer = job_was_running;
+    for (auto& [slot, opened] : open(start, map).opened()) {
+      welcomes[slot].communicators.push_back(std::move(opened));
+    }
+  }
+  for (Slot slot = 0; slot < slots; ++slot) context_.host.notify(slot, std::move(welcomes[slot]));
+}
+
+void CommTable::evict(Error why) {
+  why_out_ = why;
+  for (const auto& comm : comms_) comm->evict(why);
+  active_.clear();
+  by_id_.clear();
+  comms_.clear();
+  for_unborn_.clear();
+  frozen_since_.reset();
+}
+
+bool CommTable::has_call_from(Slot slot) const {
+  return std::ranges::any_of(active_,
+                             [&](const CommState* comm) { return comm->has_call_from(slot); });
+}
+
+std::vector<Status::Open> CommTable::status() const {
+  std::vector<Status::Open> all;
+  all.reserve(comms_.size());
+  for (const auto& comm : comms_) all.push_back(comm->status());
+  std::ranges::sort(all, {}, &Status::Open::id);
+  return all;
+}
+
+void CommTable::list_working_set(base::WorkingSet& set) const {
+  set.add_bytes(active_.data(), std::span(active_).size_bytes());
+  for (const CommState* comm : active_) comm->list_working_set(set);
+}
+
+}  // namespace gridcast::engine

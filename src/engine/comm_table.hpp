@@ -1,0 +1,85 @@
+// All of a node's communicators, and their side of a recovery.
+#pragma once
+
+#include <unordered_map>
+
+#include "engine/comm_state.hpp"
+#include "membership/open_collectives.hpp"
+
+namespace gridcast::engine {
+
+class CommTable final : public membership::OpenCollectives, private CommState::Owner {
+ public:
+  // What the node as a whole must see to, after advance().
+  struct Needs {
+    Time wake_at = kNever;
+    bool decision = false;
+    bool is_between_collectives = false;
+  };
+  enum class Ending : std::uint8_t { none, all_left, others_go_on };
+
+  explicit CommTable(NodeContext& context);
+
+  void issue(Slot slot, CollectiveArgs call);
+  void close(Slot slot, CommunicatorId id);
+  void close_all(Slot slot);
+  void on_packet(fabric::Packet packet);
+  Needs advance();
+
+  Ending ending() const { return ending_; }
+  // On the awake clock.
+  std::optional<Time> frozen_since() const { return frozen_since_; }
+  const std::vector<std::pair<Epoch, Time>>& recent_maps() const { return recent_maps_; }
+  const std::vector<Link>& cuts() const { return cuts_; }  // Of the last of those maps.
+  bool has_call_from(Slot slot) const;
+  std::vector<Status::Open> status() const;
+  void list_working_set(base::WorkingSet& set) const;
+
+  void freeze() override;
+  base::Bytes report() override;
+  base::Bytes merge(const base::Bytes& one, const base::Bytes& other) override;
+  base::Bytes judge(const base::Bytes& merged, bool admits_anyone) override;
+  void install(const membership::Decision& decision, const Map& map) override;
+  void evict(Error why) override;
+  void job_ended() override { ending_ = Ending::all_left; }
+
+ private:
+  std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) override;
+  void on_outcome(const CommState& comm, Collective collective, Error error) override;
+
+  int world_size() const;
+  void share_grid();
+  CommState* find(CommunicatorId id);
+  void activate(CommState& comm);
+  std::optional<Finished> open_subgroup(Slot slot, const CollectiveArgs& call);
+  void replay_for_unborn();
+  CommState& open(const CommState::Start& start, const Map& map);
+  std::vector<CommState::Start> own_children(
+      const std::shared_ptr<const SplitRecord>& split_record) const;
+  void start_cool_down();
+  void admit(const membership::Decision& decision, const Map& map, const RecoveryReport& verdicts);
+  void drop_ended();
+
+  NodeContext& context_;
+  std::vector<std::unique_ptr<CommState>> comms_;
+  std::unordered_map<CommunicatorId, CommState*> by_id_;
+  // Those that may have a call queued. A program may hold thousands of others, at no cost in time.
+  std::vector<CommState*> active_;
+  std::set<NodeId> ever_absent_;            // From a map that this node has held.
+  std::vector<fabric::Packet> for_unborn_;  // From nodes that learnt of a split sooner.
+  std::set<std::pair<CommunicatorId, Slot>> subgroups_called_;  // Each may be opened only once.
+  std::optional<Time> frozen_since_;
+  // When the latest survey reached this node, and when the node answered it.
+  struct {
+    Time came, answered;
+  } survey_;
+  // Until then, no deadline, mismatch or refusal starts a recovery. Faults of links and nodes do.
+  Time cool_down_ends_;
+  bool just_finished_ = false;
+  Ending ending_ = Ending::none;
+  Error why_out_ = Error::evicted;  // What calls get, from evict() until the next admission.
+  std::vector<std::pair<Epoch, Time>> recent_maps_;
+  std::vector<Link> cuts_;
+};
+
+}  // namespace gridcast::engine

@@ -1,0 +1,71 @@
+#include "engine/rank_map.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/codec.hpp"
+
+namespace gridcast::engine {
+namespace {
+
+std::uint64_t hash_of(const Map& map) {
+  base::Encoder encoder;
+  encoder.put(map.dead_nodes());
+  encoder.put(map.cuts());
+  encoder.put(map.rates());
+  const base::Bytes bytes = encoder.take();
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+std::vector<Rank> live_ranks(const RankMap& rank_map, const Map& map) {
+  std::vector<Rank> ranks;
+  for (Rank rank = 0; rank < std::ssize(rank_map.world_ranks); ++rank) {
+    if (map.live(rank_map.node_of(rank))) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+plan::CommTopology topology_of(const RankMap& rank_map, const NodeConfig& config, const Map& map) {
+  std::vector<NodeId> nodes;
+  nodes.reserve(rank_map.by_node.size());
+  for (const Rank rank : rank_map.by_node) nodes.push_back(rank_map.node_of(rank));
+  std::ranges::sort(nodes);
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+  return {map, nodes, config.speed, config.forwarding, config.algorithms, config.placement};
+}
+
+}  // namespace
+
+RankMap::RankMap(const NodeConfig& config, const Map& map, const RankList& roster,
+                 const plan::Planner* earlier)
+    : map(map),
+      map_hash(hash_of(map)),
+      ranks_per_node(config.ranks_per_node),
+      roster(roster),
+      world_ranks(roster.expand()),
+      by_node(live_ranks(*this, map)),
+      members(by_node),
+      planner(topology_of(*this, config, map), earlier),
+      trees(map, nodes()) {
+  std::ranges::stable_sort(by_node, {}, [this](Rank rank) { return node_of(rank); });
+}
+
+std::shared_ptr<RankMap> RankMapCache::rank_map(const NodeConfig& config, const Map& map,
+                                                const RankList& roster) {
+  std::erase_if(known_, [](const auto& rank_map) { return rank_map.expired(); });
+  const plan::Planner* earlier = nullptr;
+  for (const auto& known : known_) {
+    auto rank_map = known.lock();
+    if (rank_map->roster != roster) continue;
+    if (rank_map->map == map) return rank_map;
+    earlier = &rank_map->planner;
+  }
+  auto rank_map = std::make_shared<RankMap>(config, map, roster, earlier);
+  known_.push_back(rank_map);
+  return rank_map;
+}
+
+std::shared_ptr<RankMapCache> make_rank_map_cache() { return std::make_shared<RankMapCache>(); }
+
+}  // namespace gridcast::engine

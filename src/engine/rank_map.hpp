@@ -1,0 +1,38 @@
+// Where a communicator's ranks sit on one map, and all that follows from it on every node alike.
+#pragma once
+
+#include "engine/node.hpp"
+#include "plan/commit_trees.hpp"
+#include "plan/planner.hpp"
+
+namespace gridcast::engine {
+
+struct RankMap {
+  RankMap(const NodeConfig& config, const Map& map, const RankList& roster,
+          const plan::Planner* earlier = nullptr);
+
+  const std::vector<NodeId>& nodes() const { return planner.topology().members; }
+  NodeId node_of(Rank rank) const { return node_id(world_ranks[rank] / ranks_per_node); }
+
+  // The agreed map itself. The planner and the trees each work on a changed copy of their own.
+  Map map;
+  std::uint64_t map_hash;
+  Slot ranks_per_node;
+  RankList roster;
+  std::vector<Rank> world_ranks;  // The roster, expanded.
+  std::vector<Rank> by_node;      // Live ranks, by node and then by rank.
+  RankList members;               // The same, ascending.
+  plan::Planner planner;
+  plan::CommitTrees trees;
+};
+
+class RankMapCache {
+ public:
+  std::shared_ptr<RankMap> rank_map(const NodeConfig& config, const Map& map,
+                                    const RankList& roster);
+
+ private:
+  std::vector<std::weak_ptr<RankMap>> known_;
+};
+
+}  // namespace gridcast::engine

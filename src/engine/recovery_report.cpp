@@ -1,0 +1,137 @@
+#include "engine/recovery_report.hpp"
+
+#include <algorithm>
+#include <iterator>
+
+namespace gridcast::engine {
+namespace {
+
+RankList united(const RankList& one, const RankList& other) {
+  std::vector<Rank> ranks;
+  std::ranges::set_union(one.expand(), other.expand(), std::back_inserter(ranks));
+  return RankList(ranks);
+}
+
+RankList without(const RankList& all, const RankList& some) {
+  std::vector<Rank> ranks;
+  std::ranges::set_difference(all.expand(), some.expand(), std::back_inserter(ranks));
+  return RankList(ranks);
+}
+
+void add_progress(CommProgress& all, CommProgress other) {
+  if (other.next != all.next) {
+    if (other.next > all.next) all = std::move(other);
+    all.some_lag = true;
+    all.all_prepared = false;
+    return;
+  }
+  all.some_lag = all.some_lag || other.some_lag;
+  all.some_begun = all.some_begun || other.some_begun;
+  all.all_prepared = all.all_prepared && other.all_prepared;
+  all.missed_deadline = std::max(all.missed_deadline, other.missed_deadline);
+  all.overdue = std::max(all.overdue, other.overdue);
+  all.latest_caller = std::min(all.latest_caller, other.latest_caller);
+  all.forms.merge(other.forms);
+  all.refusals.add(other.refusals);
+  for (const auto& [call, ranks] : other.callers) {
+    all.callers[call] = united(all.callers[call], ranks);
+  }
+}
+
+bool is_sound(const SplitRecord& split_record, int world_size) {
+  return std::ranges::all_of(split_record.rosters,
+                             [&](const RankList& roster) { return roster.within(world_size); });
+}
+
+bool is_sound(const CommProgress& progress, int world_size) {
+  return progress.refusals.ranks.within(world_size) &&
+         progress.refusals.reason.size() <= kLongestReason &&
+         std::ranges::all_of(progress.callers, [&](const auto& call) {
+           return call.second.within(world_size) && progress.forms.contains(call.first);
+         });
+}
+
+// Tells of the two most common calls. Of those that are equally common, the lower rank's is first.
+Failure mismatch_in(const CommProgress& verdict, const RankList& members) {
+  std::vector<std::tuple<std::ptrdiff_t, Rank, std::uint64_t>> order;
+  for (const auto& [call, list] : verdict.callers) {
+    const std::vector<Rank> ranks = list.expand();
+    order.emplace_back(-std::ssize(ranks), ranks.empty() ? 0 : ranks.front(), call);
+  }
+  std::ranges::sort(order);
+  const std::uint64_t first = std::get<2>(order[0]);
+  const std::uint64_t second = std::get<2>(order[1]);
+  return {.error = Error::mismatch,
+          .culprits = without(members, verdict.callers.at(first)),
+          .reason = describe_difference(verdict.forms.at(first), verdict.callers.at(first),
+                                        verdict.forms.at(second), verdict.callers.at(second))};
+}
+
+}  // namespace
+
+void Refusals::add(const Refusals& others) {
+  if (others.ranks.empty()) return;
+  ranks = united(ranks, others.ranks);
+  if (ranks.expand().front() == others.ranks.expand().front()) reason = others.reason;
+}
+
+RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) {
+  RecoveryReport recovery = base::decode<RecoveryReport>(bytes).value_or(RecoveryReport{});
+  const auto sound = [&](const auto& entry) { return is_sound(entry.second, world_size); };
+  if (std::ranges::all_of(recovery.communicators, sound) &&
+      std::ranges::all_of(recovery.split_records, sound)) {
+    return recovery;
+  }
+  return {};
+}
+
+void RecoveryReport::add(RecoveryReport other) {
+  grid_is_shared = grid_is_shared || other.grid_is_shared;
+  split_records.merge(other.split_records);
+  communicators.merge(other.communicators);
+  for (auto& [id, progress] : other.communicators) {
+    add_progress(communicators.at(id), std::move(progress));
+  }
+}
+
+void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
+  std::erase_if(split_records, [&](const auto& entry) {
+    // The call that makes a family is its parent's split, or a subgroup's own first.
+    const auto& [id, split_record] = entry;
+    const auto maker = communicators.find(split_record.is_subgroup() ? id : split_record.parent);
+    return maker != communicators.end() && !maker->second.all_prepared &&
+           maker->second.next == (split_record.is_subgroup() ? 0 : split_record.sequence);
+  });
+  grid_is_shared = grid_is_shared || !split_records.empty();
+  for (auto& [id, progress] : communicators) {
+    progress.all_reported_after_deadline = progress.overdue >= survey;
+    if (progress.missed_deadline) *progress.missed_deadline -= survey;
+    if (progress.shows_failure()) continue;
+    progress.callers.clear();
+    progress.forms.clear();
+  }
+  if (!admits_anyone) split_records.clear();
+}
+
+// A node that lags may have made its call already, so nobody is blamed until it has caught up.
+std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& members) {
+  if (verdict.all_prepared || verdict.some_lag || verdict.callers.empty()) return std::nullopt;
+  RankList late = members;
+  for (const auto& [call, ranks] : verdict.callers) late = without(late, ranks);
+  // This waits for every member's call too, so that all who were refused are named.
+  if (const Refusals& refusals = verdict.refusals; late.empty() && !refusals.ranks.empty()) {
+    return Failure{.error = Error::refused, .culprits = refusals.ranks, .reason = refusals.reason};
+  }
+  if (late.empty() && verdict.callers.size() > 1) return mismatch_in(verdict, members);
+  if (!verdict.missed_deadline) return std::nullopt;
+  // Reports from before the deadline cannot show who was late. The next recovery will. A rank that
+  // is alone need not wait for that.
+  if (!verdict.all_reported_after_deadline && members.expand().size() > 1) return std::nullopt;
+  // A rank can be late and still call before the recovery reaches it. The survey came to its node
+  // no sooner than it began, so this blames no rank that called in the deadline's first half.
+  const auto [age, latest] = verdict.latest_caller;
+  if (late.empty() && age < *verdict.missed_deadline) late = RankList({latest});
+  return Failure{.error = Error::deadline_missed, .culprits = late};
+}
+
+}  // namespace gridcast::engine

@@ -1,0 +1,81 @@
+// What a recovery learns about open collectives. The leader's tally is the verdict: each node reads
+// the fate of its own collectives from it, by the same rules.
+#pragma once
+
+#include "engine/call_summary.hpp"
+#include "engine/split_record.hpp"
+
+namespace gridcast::engine {
+
+// The ranks whose calls were refused. Only the lowest one's reason is kept, so that a report stays
+// short however many there are.
+struct Refusals {
+  RankList ranks;
+  std::string reason;
+
+  void add(const Refusals& others);
+  auto fields() { return std::tie(ranks, reason); }
+};
+
+// Of one communicator, over some of its nodes. They are never more than one collective apart.
+struct CommProgress {
+  Sequence next = 0;  // The first collective that is undecided on the foremost node.
+  std::uint64_t successes = 0;
+  bool some_lag = false;    // They are prepared for next - 1, which has succeeded.
+  bool some_begun = false;  // To move the data of `next`, so its plan is fixed.
+  bool all_prepared = false;
+  bool root_gone = false;
+  bool is_last = false;  // `next` is the communicator's `leave`.
+  // If a deadline has passed: how long before a report half of it had gone. In a verdict, how long
+  // before the survey began, at the least.
+  std::optional<Duration> missed_deadline;
+  // And how long before a report it passed. Only a verdict sets `all_reported_after_deadline`.
+  Duration overdue{};
+  bool all_reported_after_deadline = false;
+  std::map<std::uint64_t, RankList> callers;   // Of `next`, by fingerprint.
+  std::map<std::uint64_t, CallSummary> forms;  // Likewise.
+  // The last of them to call, and how long before the survey reached its node.
+  std::pair<Duration, Rank> latest_caller{Duration::max(), 0};
+  Refusals refusals;  // Among the callers.
+
+  bool some_called() const { return latest_caller.first != Duration::max(); }
+  // A missed deadline, a mismatch or a refusal, though failure_in() may not be able to name it yet.
+  bool shows_failure() const {
+    return missed_deadline || callers.size() > 1 || !refusals.ranks.empty();
+  }
+
+  auto fields() {
+    return std::tie(next, successes, some_lag, some_begun, all_prepared, root_gone, is_last,
+                    missed_deadline, overdue, all_reported_after_deadline, callers, forms,
+                    latest_caller, refusals);
+  }
+};
+
+struct RecoveryReport {
+  bool grid_is_shared = false;
+  std::map<CommunicatorId, CommProgress> communicators;
+  // By their first child. A node that is prepared for a split reports as if it had succeeded.
+  std::map<CommunicatorId, SplitRecord> split_records;
+
+  // Empty if the bytes make no sense in a job of this many ranks.
+  static RecoveryReport decode(const base::Bytes& bytes, int world_size);
+  void add(RecoveryReport other);
+  // Drops what no node needs in order to act on the verdict. All reports were made within
+  // `survey` of each other.
+  void conclude(bool admits_anyone, Duration survey);
+
+  auto fields() { return std::tie(grid_is_shared, communicators, split_records); }
+};
+
+struct Failure {
+  Error error = Error::none;
+  RankList left;
+  RankList came;
+  RankList culprits;
+  std::string reason;
+};
+
+// A refusal, a mismatch or a missed deadline, if the verdict shows one.
+std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& members);
+
+}  // namespace gridcast::engine

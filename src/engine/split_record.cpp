@@ -1,0 +1,70 @@
+#include "engine/split_record.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace gridcast::engine {
+namespace {
+
+using Rosters = std::map<int, std::vector<Rank>>;
+
+Rosters by_colour(const LocalCall& split, const RankMap& parent, Memory& memory) {
+  std::vector<SplitChoice> choices(parent.world_ranks.size());
+  const Payload all =
+      memory.read(split.slot, split.issue->output, choices.size() * sizeof(SplitChoice));
+  std::memcpy(choices.data(), all.bytes().data(), all.size);
+
+  std::vector<Rank> ranks = parent.members.expand();
+  std::ranges::stable_sort(ranks, {}, [&](Rank rank) { return choices[rank].key; });
+  Rosters rosters;
+  for (const Rank rank : ranks) {
+    if (choices[rank].colour >= 0)
+      rosters[choices[rank].colour].push_back(parent.world_ranks[rank]);
+  }
+  return rosters;
+}
+
+Rosters by_place(SplitBy by, const RankMap& parent) {
+  const Shape& shape = parent.map.shape();
+  Rosters rosters;
+  for (Rank rank = 0; rank < std::ssize(parent.world_ranks); ++rank) {
+    const NodeId node = parent.node_of(rank);
+    const int colour = by == SplitBy::rows      ? shape.row(node)
+                       : by == SplitBy::columns ? shape.column(node)
+                                                : 0;
+    rosters[colour].push_back(parent.world_ranks[rank]);
+  }
+  return rosters;
+}
+
+// No split has a number that high. The rest of a subgroup's number tells it from other subgroups.
+constexpr Sequence kSubgroupMark = Sequence{1} << 63U;
+
+}  // namespace
+
+SplitRecord SplitRecord::subgroup(std::string name, RankList roster) {
+  const std::vector<Rank> ranks = roster.expand();
+  const std::uint64_t hash = XXH3_64bits_withSeed(ranks.data(), ranks.size() * sizeof(Rank),
+                                                  XXH3_64bits(name.data(), name.size()));
+  return {CommunicatorId::world, kSubgroupMark | hash, std::move(name), {std::move(roster)}};
+}
+
+bool SplitRecord::is_subgroup() const { return sequence >= kSubgroupMark; }
+
+CommunicatorId SplitRecord::child(std::size_t roster) const {
+  const std::array<std::uint64_t, 3> words = {static_cast<std::uint64_t>(parent), sequence, roster};
+  return static_cast<CommunicatorId>(XXH3_64bits(words.data(), sizeof words));
+}
+
+SplitRecord split_record_of(const LocalCall& split, const RankMap& parent, Memory& memory) {
+  const CollectiveArgs& call = *split.issue;
+  SplitRecord split_record{call.communicator, call.sequence, call.name};
+  const Rosters rosters = call.split_by == SplitBy::colour ? by_colour(split, parent, memory)
+                                                           : by_place(call.split_by, parent);
+  for (const auto& [colour, roster] : rosters) split_record.rosters.emplace_back(roster);
+  return split_record;
+}
+
+}  // namespace gridcast::engine

@@ -1,0 +1,26 @@
+// The communicators that one split made. Every node that holds one of them remembers all, so that
+// it can tell a node that comes back which are its own.
+#pragma once
+
+#include "engine/buffers.hpp"
+
+namespace gridcast::engine {
+
+struct SplitRecord {
+  // A communicator that its own members opened. It counts as the world's, and as its youngest.
+  static SplitRecord subgroup(std::string name, RankList roster);
+  bool is_subgroup() const;
+
+  CommunicatorId parent{};
+  Sequence sequence = 0;  // Of the split, in the parent.
+  std::string name;
+  std::vector<RankList> rosters;
+
+  CommunicatorId child(std::size_t roster) const;
+  auto fields() { return std::tie(parent, sequence, name, rosters); }
+};
+
+// The node must hold the output of `split`.
+SplitRecord split_record_of(const LocalCall& split, const RankMap& parent, Memory& memory);
+
+}  // namespace gridcast::engine

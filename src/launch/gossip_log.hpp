@@ -1,0 +1,141 @@
+// What the launchers of one job tell each other: an append-only log, and how each of them stands.
+//
+// Each calls those 1, 2, 4, ... places after it. So no launcher is special, any may be lost or come
+// back, and a thousand need only twenty connections each. They share the network with the job, so
+// little is said twice:
+//
+// - A new entry goes down a binomial tree from its publisher, and reaches each launcher once.
+// - That misses whoever is below a lost launcher. So at each beat a launcher tells one of its
+// peers,
+//   in turn, which entries it holds, and is sent the rest.
+// - Standings go to every peer, but whole only when more than a beat has changed. They then follow
+//   all entries that the peer is not known to hold.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <deque>
+#include <list>
+#include <set>
+
+#include "bootstrap/mailbox.hpp"
+#include "launch/channel.hpp"
+#include "launch/layout.hpp"
+#include "launch/majority_check.hpp"
+
+namespace gridcast::launch {
+
+struct LauncherStatus {
+  std::uint64_t beat = 0;     // Orders one machine's standings. 0: it has not come.
+  std::uint64_t job = 0;      // A fingerprint of what must be the same on every machine.
+  std::uint64_t command = 0;  // Another, of the program's arguments.
+  bool joining = false;       // Some rank of its has called join(),
+  bool joined = false;        // and some call has returned.
+  bool left = false;          // It was interrupted.
+  bool idle = false;
+  bool finishing = false;
+  bool stopped = false;
+  bool any_ended = false;  // Of its processes, so that the others take a census.
+  MajorityReport census;
+  std::optional<NodeCount> stranded;          // Why it has stopped, if that is why.
+  std::optional<bootstrap::StopOrder> order;  // Likewise.
+  // The machines that refuse its key. It calls only a few, and the others would think them absent.
+  std::vector<std::uint32_t> refused_by;
+  auto fields() {
+    return std::tie(beat, job, command, joining, joined, left, idle, finishing, stopped, any_ended,
+                    census, stranded, order, refused_by);
+  }
+  bool operator==(const LauncherStatus&) const = default;
+};
+
+class GossipLog {
+ public:
+  static constexpr Duration kTick = std::chrono::milliseconds(50);
+  static constexpr std::ptrdiff_t kMostUnprovenCallers = 64;
+  using Listener = std::function<void(std::size_t machine, std::string_view line)>;
+
+  // Throws runtime::PortTaken if this machine's port cannot be had.
+  GossipLog(asio::io_context& io, const JobLayout& layout, const config::Key& key,
+            Listener listener);
+
+  void publish(std::string line);
+  // Another machine sees a standing only after all lines that were published before it.
+  void stand(LauncherStatus launcher_status);
+  const std::vector<LauncherStatus>& launcher_statuses() const { return launcher_statuses_; }
+  // Judged by this launcher's own ticks, so that no clocks need agree.
+  bool lost(std::size_t machine) const;
+  // The machines whose launcher answered the last call, but hung up on this one's signature.
+  const std::set<std::uint32_t>& refused_by() const { return refused_by_; }
+
+  // Entries that came when they were already held.
+  std::size_t repeats() const { return repeats_; }
+
+  void tick();
+  // Gives the listener the lines that it has not had.
+  void deliver();
+  // Sends what is left, and calls nobody again.
+  void finish();
+  bool finished() const { return finishing_ && peers_.empty(); }
+
+ private:
+  struct Entry {
+    std::size_t machine = 0;
+    std::uint64_t life = 0;  // Random, and new for every launcher process.
+    std::uint64_t number = 0;
+    std::string line;
+    auto fields() { return std::tie(machine, life, number, line); }
+  };
+  using Holdings = std::map<std::uint64_t, std::uint64_t>;  // How many entries, by life.
+  using Beats = std::vector<std::uint64_t>;                 // By machine.
+  using Message = std::variant<Entry, std::vector<LauncherStatus>, Beats, Holdings>;
+
+  struct Peer {
+    std::shared_ptr<LauncherChannel> channel;
+    std::optional<std::size_t> called;
+    Holdings holds;                     // At least these.
+    std::deque<std::size_t> down_tree;  // Places in the log, to send now.
+    std::size_t caught_up = 0;          // It holds the log up to here,
+    std::size_t catch_up_to = 0;        // and is to be sent what it lacks up to here.
+    std::vector<LauncherStatus> told;   // The last whole standings, to it and from it.
+    std::vector<LauncherStatus> heard;
+    bool launcher_statuses_due = true;
+    bool holdings_due = false;
+  };
+
+  void listen();
+  void accept();
+  void drop_closed_peers();
+  void make_room_for_caller();
+  void connect(asio::ip::tcp::socket socket, std::optional<std::size_t> machine);
+  void call_missing();
+  std::optional<base::Bytes> next_for(Peer& peer);
+  std::optional<base::Bytes> next_entry_for(Peer& peer);
+  bool is_below(const Peer& peer, std::size_t publisher) const;
+  void append(Entry entry);
+  void take(Peer& from, Entry entry);
+  void take(Peer& from, std::vector<LauncherStatus> theirs);
+  void take(Peer& from, const Beats& beats);
+  void take(Peer& from, const Holdings& theirs);
+  void merge(const std::vector<LauncherStatus>& theirs);
+  void spread_launcher_statuses();
+
+  asio::io_context& io_;
+  const JobLayout& layout_;
+  config::Key key_;
+  Listener listener_;
+  asio::ip::tcp::acceptor acceptor_;
+  std::list<std::shared_ptr<Peer>> peers_;
+  std::uint64_t life_;
+  std::deque<Entry> log_;
+  std::size_t delivered_ = 0;
+  Holdings next_number_;
+  std::size_t repeats_ = 0;
+  std::vector<LauncherStatus> launcher_statuses_;
+  std::vector<std::size_t> heard_at_;  // The tick at which each machine's beat last rose.
+  std::set<std::uint32_t> refused_by_;
+  std::size_t ticks_ = 0;
+  bool accepting_ = false;
+  bool news_ = false;
+  bool finishing_ = false;
+};
+
+}  // namespace gridcast::launch

@@ -1,0 +1,76 @@
+#include "launch/job_locator.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "launch/scratch.hpp"
+#include "observe/own_files.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kBeforeKeyFile = "# key-file: ";
+constexpr std::string_view kBeforeMailbox = "# mailbox: ";
+
+bool has_my_launcher(const fs::path& folder) {
+  struct stat status {};
+  return ::lstat(folder.c_str(), &status) == 0 && status.st_uid == ::geteuid() &&
+         ScratchFolder::in_use(folder);
+}
+
+}  // namespace
+
+fs::path directions_in(const fs::path& folder) { return folder / "gridcast-job"; }
+
+void leave_directions(const fs::path& folder, std::span<const config::NodeAddress> addresses,
+                      const fs::path& key_file, const fs::path& mailbox) {
+  const std::string text =
+      fmt::format("{}{}\n{}{}\n{}", kBeforeKeyFile, key_file.string(), kBeforeMailbox,
+                  mailbox.string(), config::addresses_text(addresses));
+  try {
+    observe::replace_file(directions_in(folder), directions_in(folder).concat(".draft"), text);
+  } catch (const std::runtime_error&) {
+    // The disk is full, or another machine's launcher is writing the same file.
+  }
+}
+
+JobLocator read_directions(const fs::path& file) {
+  JobLocator found;
+  std::ifstream in(file);
+  for (std::string line; std::getline(in, line);) {
+    if (line.starts_with(kBeforeKeyFile)) found.key_file = line.substr(kBeforeKeyFile.size());
+    if (line.starts_with(kBeforeMailbox)) found.mailbox = line.substr(kBeforeMailbox.size());
+  }
+  // A shared state folder may name another machine's, and then anyone could make one of that name.
+  if (!has_my_launcher(found.mailbox)) found.mailbox.clear();
+  return found;
+}
+
+std::vector<fs::path> running_launchers() {
+  std::vector<fs::path> found;
+  for (const fs::path& folder : fs::directory_iterator(fs::temp_directory_path())) {
+    if (folder.filename().string().starts_with("gridcast-") && has_my_launcher(folder) &&
+        ::access(directions_in(folder).c_str(), R_OK) == 0) {
+      found.push_back(folder);
+    }
+  }
+  return found;
+}
+
+fs::path only_launcher(std::string_view if_none) {
+  const std::vector<fs::path> found = running_launchers();
+  if (found.size() == 1) return found.front();
+  if (found.empty()) {
+    throw std::invalid_argument(fmt::format("no job of yours runs here. {}", if_none));
+  }
+  std::string names;
+  for (const fs::path& folder : found) names += ' ' + folder.string();
+  throw std::invalid_argument("several jobs run here. Name one:" + names);
+}
+
+}  // namespace gridcast::launch

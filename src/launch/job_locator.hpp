@@ -1,0 +1,34 @@
+// How `gridcast status`, `stop` and `story` find a job. The launcher leaves a file in its temporary
+// folder, and in the state folder. It is an address file, whose first comments say where the key
+// and that temporary folder are. The key itself is never put in the state folder.
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "config/addresses.hpp"
+
+namespace gridcast::launch {
+
+struct JobLocator {
+  std::filesystem::path key_file;
+  std::filesystem::path mailbox;  // Empty unless that launcher is this user's, and runs here.
+};
+
+std::filesystem::path directions_in(const std::filesystem::path& folder);
+
+// Gives up quietly, since the job runs as well without them.
+void leave_directions(const std::filesystem::path& folder,
+                      std::span<const config::NodeAddress> addresses,
+                      const std::filesystem::path& key_file, const std::filesystem::path& mailbox);
+
+// What the file does not say is empty.
+JobLocator read_directions(const std::filesystem::path& file);
+
+// The temporary folders of this user's launchers on this machine.
+std::vector<std::filesystem::path> running_launchers();
+// The only one. Throws std::invalid_argument, which ends with the advice `if_none` if there is
+// none.
+std::filesystem::path only_launcher(std::string_view if_none);
+
+}  // namespace gridcast::launch

@@ -1,0 +1,41 @@
+// What to start, and where. Every machine of a job is given the same one.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "grid/map.hpp"
+
+namespace gridcast::launch {
+
+// How the command line names the machines. With none of it, and outside Slurm and mpirun, the whole
+// job runs on this machine.
+struct Cluster {
+  std::string hosts;    // "a,b,c", "a[0-31]", or a file with a host on each line.
+  std::string machine;  // This one's name or number. Empty: find out.
+  std::filesystem::path key_file;
+  std::filesystem::path wiring;  // Each node's own address, for a grid with real links.
+  int first_port = 0;            // 0: any free ports on one machine, and a default on many.
+  Duration patience = std::chrono::seconds(120);  // For a machine that has not come yet.
+};
+
+struct JobSpec {
+  Map map;  // The grid, less the nodes that never start and the links that never work.
+  int ranks_per_node = 1;
+  std::vector<std::string> program;             // With its arguments.
+  std::map<std::string, std::string> settings;  // For every rank, by the names in the table.
+  // Whatever else must be the same on every machine. The program and its arguments may differ.
+  std::string terms;
+  Cluster cluster;
+  std::filesystem::path state;  // Holds the nodes' state folders. Empty: temporary.
+  // Gives up address space randomization if the job stays on loopback. Processes that share a core
+  // then share its branch predictions too, which saves a tenth of the CPU.
+  bool fixed_addresses = false;
+  // Whether standard output is a terminal, to which programs write each line at once.
+  bool terminal_output = false;
+  int restarts = 0;  // How often each node is restarted if it dies by itself.
+};
+
+}  // namespace gridcast::launch

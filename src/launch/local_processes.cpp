@@ -1,0 +1,280 @@
+#include "launch/local_processes.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <csignal>
+#include <set>
+
+#include "bootstrap/job_config.hpp"
+#include "bootstrap/mailbox.hpp"
+#include "config/placement_text.hpp"
+#include "launch/capacity.hpp"
+#include "launch/cores.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+// Linux has 4,096 for all users, and nobody can log in once they are gone.
+constexpr std::size_t kMostTerminals = 256;
+
+std::vector<NodeId> nodes_of(const std::vector<Rank>& ranks, int ranks_per_node) {
+  std::vector<NodeId> nodes;
+  for (const Rank rank : ranks) {
+    const NodeId node = node_id(rank / ranks_per_node);
+    if (nodes.empty() || nodes.back() != node) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+config::SettingTexts common_settings(const JobSpec& job, const JobLayout& layout) {
+  config::SettingTexts texts = config::grid_texts(job.map, job.ranks_per_node);
+  texts.insert(job.settings.begin(), job.settings.end());
+  texts["placement"] = config::placement_text(layout.placement, job.map.shape());
+  if (!job.cluster.wiring.empty()) texts.emplace("emulate", "false");
+  if (layout.listen_everywhere) texts.emplace("listen", "0.0.0.0");
+  return texts;
+}
+
+// Otherwise another user could take a node's port before it starts or while it restarts, to sit in
+// the middle of its link or to keep it out.
+std::vector<os::Descriptor> reserve_ports(const JobLayout& layout,
+                                          const config::Settings& settings) {
+  // Half is left for asking the nodes how they are.
+  const std::size_t most = files_to_spare(layout.ranks.size()) / 2;
+  std::vector<os::Descriptor> ports;
+  std::set<config::HostPort> seen;  // Nodes in different network namespaces may have the same one.
+  for (const Rank rank : layout.ranks) {
+    if (rank % settings.ranks_per_node != 0) continue;
+    const config::NodeAddress& own = layout.addresses[rank / settings.ranks_per_node];
+    for (const config::HostPort& place : bootstrap::listening_places(settings, own)) {
+      if (ports.size() < most && seen.insert(place).second)
+        ports.push_back(bootstrap::reserve(place));
+    }
+  }
+  return ports;
+}
+
+}  // namespace
+
+bool LocalProcesses::Node::running() const {
+  return std::ranges::any_of(slots, [](const Slot& slot) { return slot.child != nullptr; });
+}
+
+void LocalProcesses::Node::signal(int number) {
+  for (const Slot& slot : slots) {
+    if (slot.child) slot.child->signal(number);
+  }
+}
+
+LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const JobLayout& layout,
+                               const ScratchFolder& scratch, const config::SettingTexts& files,
+                               LauncherObserver& observer)
+    : io_(io),
+      scratch_(scratch),
+      observer_(observer),
+      numbers_(nodes_of(layout.ranks, job.ranks_per_node)),
+      disks_(job.state, scratch.folder(), numbers_),
+      errands_(io, layout.addresses, config::Key::read(files.at("key-file"))),
+      link_faults_(errands_, [this](NodeId number) {
+        const auto found = nodes_.find(number);
+        return found != nodes_.end() && found->second.running() && !found->second.paused();
+      }) {
+  config::SettingTexts texts = files;
+  texts["state"] = disks_.root();
+  texts["window-table"] = transport::WindowTable::path_of(window_table_);
+  texts.merge(common_settings(job, layout));
+  // Read here too, so that a bad one is said once, and not by every process.
+  const config::Settings settings = config::read_settings(texts);
+  isolation_timeout_ = settings.timeouts.isolation;
+  reserved_ports_ = reserve_ports(layout, settings);
+  const auto cores = choose_cores(layout.ranks.size(), settings);
+  command_ = {find_program(job.program.at(0)), job.program, config::as_variables(texts)};
+  command_.terminal_output = job.terminal_output;
+  command_.fixed_addresses = job.fixed_addresses && !texts.contains("listen") &&
+                             layout.addresses.front().main.host.starts_with("127.");
+
+  for (std::size_t at = 0; at < layout.ranks.size(); ++at) {
+    const NodeId number = node_id(layout.ranks[at] / job.ranks_per_node);
+    nodes_[number].slots.push_back({{layout.ranks[at], number}, at, cores[at]});
+    nodes_[number].restarts_left = job.restarts;
+  }
+}
+
+std::vector<NodeId> LocalProcesses::running() const {
+  std::vector<NodeId> numbers;
+  for (const auto& [number, node] : nodes_) {
+    if (node.running()) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+void LocalProcesses::start() {
+  for (auto& [number, node] : nodes_) {
+    if (!ending_ && node.starts == 0) start(number, node, Disk::kept);
+  }
+}
+
+std::vector<NodeId> LocalProcesses::restart_the_ended() {
+  std::vector<NodeId> numbers;
+  deserter_.reset();
+  for (auto& [number, node] : nodes_) {
+    if (ending_ || finishing_ || node.running()) continue;
+    node.crashed = true;
+    start(number, node, Disk::kept);
+    numbers.push_back(number);
+  }
+  return numbers;
+}
+
+void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
+  if (node.starts > 0) disks_.prepare(number, disk);
+  CommandLine command = command_;
+  if (disk == Disk::full) command.full_folder = disks_.folder(number);
+  config::SettingTexts own = link_faults_.at_start(number);
+  for (Slot& slot : node.slots) {
+    own["rank"] = std::to_string(slot.process.rank);
+    for (auto& [name, value] : config::as_variables(own)) command.variables[name] = value;
+    // Only the terminal's foreground group may read it.
+    command.reads_input = slot.process.rank == 0 && ::isatty(STDIN_FILENO) == 0;
+    command.terminal_output = command_.terminal_output && slot.group < kMostTerminals;
+    command.core = slot.core;
+    slot.child =
+        std::make_unique<Child>(io_, command, [this, &slot](OutputStream stream, auto line) {
+          observer_.wrote(slot.process, stream, line);
+        });
+    slot.process.start = node.starts;
+    slot.process.pid = scratch_.groups()[slot.group] = slot.child->pid();
+    slot.doomed = false;
+    ++running_;
+  }
+  ++node.starts;
+  node.times_unadmitted = 0;
+  node.restart.reset();
+  if (node.paused()) node.signal(SIGSTOP);
+  for (const Slot& slot : node.slots) observer_.started(slot.process);
+}
+
+void LocalProcesses::kill(Node& node) {
+  for (Slot& slot : node.slots) slot.doomed = true;
+  node.wakes_at = {};
+  node.signal(SIGKILL);
+}
+
+void LocalProcesses::strike(const Fault& fault) {
+  if (ending_) return;
+  if (!fault.links.empty()) link_faults_.apply(fault);
+  for (const NodeId number : fault.nodes) {
+    if (!nodes_.contains(number)) continue;
+    Node& node = nodes_.at(number);
+    if (fault.kind == FaultKind::pause) {
+      node.wakes_at = std::max(node.wakes_at, std::chrono::steady_clock::now() + fault.duration);
+      node.signal(SIGSTOP);
+      continue;
+    }
+    kill(node);
+    node.crashed = false;
+    node.restart = fault.kind == FaultKind::restart ? std::optional(fault.disk) : std::nullopt;
+    if (node.restart && !node.running()) start(number, node, fault.disk);
+  }
+}
+
+void LocalProcesses::resume(const Fault& pause) {
+  for (const NodeId number : pause.nodes) {
+    const auto found = nodes_.find(number);
+    if (found != nodes_.end() && !found->second.paused()) found->second.signal(SIGCONT);
+  }
+}
+
+void LocalProcesses::end(int signal) {
+  ending_ = true;
+  for (auto& [number, node] : nodes_) {
+    for (Slot& slot : node.slots) slot.doomed = true;
+    node.signal(signal);
+    node.signal(SIGCONT);
+  }
+}
+
+// One failure brings on others, so the cause must be reported first. Nodes are taken in the order
+// of their first ends. Within a node SIGKILL comes last: the library sends it to the other ranks as
+// soon as a dying one's sockets close, and they may finish dying sooner.
+void LocalProcesses::collect() {
+  struct End {
+    Slot* slot;
+    Exit exit;
+  };
+  std::vector<End> ends;
+  std::map<NodeId, Time> first_ends;
+  for (auto& [number, node] : nodes_) {
+    for (Slot& slot : node.slots) {
+      const std::optional<Exit> exit = slot.child ? slot.child->collect() : std::nullopt;
+      if (!exit) continue;
+      ends.push_back({&slot, *exit});
+      Time& first = first_ends.try_emplace(number, kNever).first->second;
+      first = std::min(first, slot.child->ended_at());
+    }
+  }
+  std::ranges::stable_sort(ends, {}, [&](const End& end) {
+    return std::tuple(first_ends.at(end.slot->process.node), end.exit.signal == SIGKILL,
+                      end.slot->child->ended_at());
+  });
+  for (const auto& [slot, exit] : ends) {
+    ended(slot->process.node, nodes_.at(slot->process.node), *slot, exit);
+  }
+}
+
+void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
+  slot.child.reset();
+  scratch_.groups()[slot.group] = 0;
+  --running_;
+  any_ended_ = true;
+  exit.expected = slot.doomed;
+  const bool clean = exit.code == 0 && exit.signal == 0;
+  finishing_ = finishing_ || clean;
+  if (!clean && !exit.expected && !finishing_ && node.restarts_left > 0) {
+    --node.restarts_left;
+    node.crashed = true;
+    node.restart = Disk::kept;
+    kill(node);
+  }
+  exit.restarting = node.restart && !ending_;
+  const bool for_good = !exit.expected && !exit.restarting;
+  if (for_good && !deserter_ &&
+      !bootstrap::Mailbox(scratch_.folder()).read(bootstrap::Mailbox::joining(slot.process.rank))) {
+    deserter_ = {slot.process.rank, exit};
+  }
+  observer_.ended(slot.process, exit);
+  if (node.restart && !ending_ && !node.running()) start(number, node, *node.restart);
+}
+
+void LocalProcesses::tend(bool job_finishing) {
+  if (std::has_single_bit(++times_tended_)) disks_.note_first_contents();
+  link_faults_.tell();
+  finishing_ = finishing_ || job_finishing;
+  if (finishing_ && !seeking_latecomers_) end_latecomers();
+}
+
+// A node restarted as the others finish would wait out the start timeout for a job that is over.
+void LocalProcesses::end_latecomers() {
+  constexpr int kTimesAsked = 20;
+  std::vector<bootstrap::AdminQuestion> questions;
+  for (const auto& [number, node] : nodes_) {
+    if (node.starts > 1 && node.running()) questions.push_back({number, bootstrap::AskStatus{}});
+  }
+  if (questions.empty()) return;
+  seeking_latecomers_ = true;
+  errands_.ask(questions, [this, questions](const std::vector<bootstrap::AdminReply>& replies) {
+    seeking_latecomers_ = false;
+    for (std::size_t at = 0; at < questions.size(); ++at) {
+      const std::optional<engine::Status>& status = replies[at].status;
+      Node& node = nodes_.at(questions[at].node);
+      node.times_unadmitted = status && !status->member ? node.times_unadmitted + 1 : 0;
+      if (node.times_unadmitted != kTimesAsked) continue;
+      // A crash that was never made good is the job's failure.
+      node.crashed ? node.signal(SIGKILL) : kill(node);
+    }
+  });
+}
+
+}  // namespace gridcast::launch

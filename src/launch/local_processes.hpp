@@ -1,0 +1,95 @@
+// This machine's nodes as processes: starting, pausing, killing and restarting them.
+#pragma once
+
+#include "config/settings.hpp"
+#include "launch/child.hpp"
+#include "launch/disks.hpp"
+#include "launch/layout.hpp"
+#include "launch/link_faults.hpp"
+#include "launch/scratch.hpp"
+#include "os/descriptor.hpp"
+#include "transport/shared_window.hpp"
+
+namespace gridcast::launch {
+
+class LocalProcesses {
+ public:
+  // `files` names the address file and the key file.
+  LocalProcesses(asio::io_context& io, const JobSpec& job, const JobLayout& layout,
+                 const ScratchFolder& scratch, const config::SettingTexts& files,
+                 LauncherObserver& observer);
+
+  const std::vector<NodeId>& nodes() const { return numbers_; }
+  const std::filesystem::path& state() const { return disks_.root(); }
+  bool idle() const { return running_ == 0; }
+  // Whether any process has exited with 0, so that the job is coming to its end.
+  bool finishing() const { return finishing_; }
+  bool any_ended() const { return any_ended_; }
+  // The nodes that have any process left.
+  std::vector<NodeId> running() const;
+  Duration isolation_timeout() const { return isolation_timeout_; }
+  // The first rank that ended for good without having joined.
+  const std::optional<std::pair<Rank, Exit>>& deserter() const { return deserter_; }
+
+  void start();
+  // Returns those nodes. There are none once the job is coming to its end.
+  std::vector<NodeId> restart_the_ended();
+  // Of a pause, this only does the stopping.
+  void strike(const Fault& fault);
+  void resume(const Fault& pause);
+  // Sends every process `signal`, and starts none again.
+  void end(int signal);
+  // After SIGCHLD.
+  void collect();
+  // A few times a second.
+  void tend(bool job_finishing);
+
+ private:
+  struct Slot {
+    ProcessInfo process;
+    std::size_t group = 0;  // Its place in ScratchFolder::groups().
+    std::optional<int> core;
+    std::unique_ptr<Child> child;
+    bool doomed = false;
+  };
+  struct Node {
+    std::vector<Slot> slots;
+    int starts = 0;
+    int restarts_left = 0;
+    Time wakes_at{};  // From its longest pause, which a kill ends.
+    int times_unadmitted = 0;
+    bool crashed = false;         // Its last death was no fault of the launcher's.
+    std::optional<Disk> restart;  // Due once its processes have ended.
+
+    bool running() const;
+    bool paused() const { return std::chrono::steady_clock::now() < wakes_at; }
+    void signal(int number);
+  };
+
+  void start(NodeId number, Node& node, Disk disk);
+  void kill(Node& node);
+  void ended(NodeId number, Node& node, Slot& slot, Exit exit);
+  void end_latecomers();
+
+  asio::io_context& io_;
+  const ScratchFolder& scratch_;
+  LauncherObserver& observer_;
+  std::vector<NodeId> numbers_;
+  std::map<NodeId, Node> nodes_;
+  Disks disks_;
+  AdminClient errands_;
+  LinkFaults link_faults_;
+  std::vector<os::Descriptor> reserved_ports_;
+  os::Descriptor window_table_ = transport::WindowTable::make_file();
+  CommandLine command_;
+  std::size_t running_ = 0;
+  std::size_t times_tended_ = 0;
+  Duration isolation_timeout_{};
+  std::optional<std::pair<Rank, Exit>> deserter_;
+  bool any_ended_ = false;
+  bool finishing_ = false;
+  bool ending_ = false;
+  bool seeking_latecomers_ = false;
+};
+
+}  // namespace gridcast::launch

@@ -1,0 +1,85 @@
+#include "launch/majority_check.hpp"
+
+#include <algorithm>
+
+namespace gridcast::launch {
+namespace {
+
+// The first of these may have begun before the suspicion arose, and the second before a machine's
+// report of the first was heard.
+constexpr std::uint64_t kConfirmations = 3;
+
+std::optional<NodeCount> count_of(const std::vector<bootstrap::AdminReply>& replies,
+                                  std::size_t grid_size) {
+  NodeCount count;
+  for (const bootstrap::AdminReply& reply : replies) {
+    const std::optional<engine::Status>& status = reply.status;
+    if (!status || !status->needs_majority) return std::nullopt;
+    count.add({.epoch = status->epoch,
+               .map_size = grid_size - status->dead.size(),
+               .nodes = 1,
+               .voters = status->member ? 1U : 0U,
+               .leaving = status->leaving ? 1U : 0U});
+  }
+  return count;
+}
+
+}  // namespace
+
+void NodeCount::add(NodeCount other) {
+  if (other.epoch > epoch) std::swap(*this, other);
+  nodes += other.nodes;
+  voters += other.epoch == epoch ? other.voters : other.nodes;
+  leaving += other.leaving;
+}
+
+MajorityCheck::MajorityCheck(asio::io_context& io, std::vector<config::NodeAddress> addresses,
+                             const config::Key& key)
+    : grid_size_(addresses.size()), errands_(io, std::move(addresses), key) {}
+
+void MajorityCheck::ask(const std::vector<NodeId>& nodes, const bootstrap::AdminRequest& request,
+                        std::function<void(std::optional<NodeCount>)> done) {
+  std::vector<bootstrap::AdminQuestion> questions;
+  questions.reserve(nodes.size());
+  for (const NodeId node : nodes) questions.push_back({node, request});
+  asking_ = true;
+  errands_.ask(std::move(questions), [this, done = std::move(done)](const auto& replies) {
+    asking_ = false;
+    done(count_of(replies, grid_size_));
+  });
+}
+
+// One node is asked first, so that a job that is going on hardly notices.
+void MajorityCheck::take(const std::vector<NodeId>& running) {
+  if (asking_ || running.empty()) return;
+  ask({running[turn_++ % running.size()]}, bootstrap::AskStatus{}, [this, running](auto sample) {
+    if (!sample) return void(report_ = {});
+    ask(running, bootstrap::AskStatus{}, [this](std::optional<NodeCount> count) {
+      if (count != report_.count) report_ = {.count = count.value_or(NodeCount())};
+      if (count) ++report_.times;
+    });
+  });
+}
+
+std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>& reports) {
+  NodeCount total;
+  for (const MajorityReport& report : reports) total.add(report.count);
+  if (!total.lacks_majority() || std::ranges::count(reports, 0U, &MajorityReport::times) > 0) {
+    first_suspicious_.clear();
+    return std::nullopt;
+  }
+  const auto repeated = [&](std::uint64_t times) {
+    return std::ranges::equal(reports, first_suspicious_, [&](const auto& now, const auto& first) {
+      return now.count == first.count && now.times >= first.times + times;
+    });
+  };
+  if (!repeated(0)) first_suspicious_ = reports;
+  return repeated(kConfirmations) ? std::optional(total) : std::nullopt;
+}
+
+void MajorityCheck::release_those_leaving(const std::vector<NodeId>& running) {
+  if (asking_ || report_.count.leaving == 0) return;
+  ask(running, bootstrap::LeaveNow{}, [this](auto) { report_ = {}; });
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,71 @@
+// Finds out that a job can never go on, since too many of its last map's processes have ended.
+//
+// A node cannot tell a dead neighbour's neighbour from one that is cut off, so it waits for the
+// isolation timeout. The launchers know which processes run. The job is stranded if:
+//
+// 1. Every running node answers. One that is paused may hold a later map than all the others, and
+//    one that has left the job may be writing its results.
+// 2. Each says that it needs a majority, so that none of its ranks can end by itself.
+// 3. Those that may have a vote on the latest map that any holds are at most half of that map.
+// Nodes
+//    that start later have none.
+// 4. That stays so while every machine asks afresh, since their answers are of different moments.
+#pragma once
+
+#include "launch/admin_client.hpp"
+
+namespace gridcast::launch {
+
+// Of nodes that all need a majority.
+struct NodeCount {
+  Epoch epoch{};  // The latest that any holds.
+  std::uint64_t map_size = 0;
+  std::uint64_t nodes = 0;
+  std::uint64_t voters = 0;  // With those that have yet to hear of that map.
+  std::uint64_t leaving = 0;
+
+  void add(NodeCount other);
+  // Before the first map there is no majority to lose, and the start timeout names what is missing.
+  bool lacks_majority() const { return epoch != Epoch{} && 2 * voters <= map_size; }
+
+  auto fields() { return std::tie(epoch, map_size, nodes, voters, leaving); }
+  bool operator==(const NodeCount&) const = default;
+};
+
+// What one machine has found.
+struct MajorityReport {
+  std::uint64_t times = 0;  // That it has found `count` in a row. 0: its nodes may yet go on.
+  NodeCount count;
+
+  auto fields() { return std::tie(times, count); }
+  bool operator==(const MajorityReport&) const = default;
+};
+
+class MajorityCheck {
+ public:
+  MajorityCheck(asio::io_context& io, std::vector<config::NodeAddress> addresses,
+                const config::Key& key);
+
+  // Asks this machine's running nodes, unless the last answers are still awaited.
+  void take(const std::vector<NodeId>& running);
+  const MajorityReport& report() const { return report_; }
+
+  // `reports` has one for each machine that may have a process left. Gives their total once the job
+  // is known to be stranded.
+  std::optional<NodeCount> judge(const std::vector<MajorityReport>& reports);
+  // Ranks that only wait to leave can still end well, with all their output written.
+  void release_those_leaving(const std::vector<NodeId>& running);
+
+ private:
+  void ask(const std::vector<NodeId>& nodes, const bootstrap::AdminRequest& request,
+           std::function<void(std::optional<NodeCount>)> done);
+
+  std::size_t grid_size_;
+  AdminClient errands_;
+  bool asking_ = false;
+  std::size_t turn_ = 0;
+  MajorityReport report_;
+  std::vector<MajorityReport> first_suspicious_;
+};
+
+}  // namespace gridcast::launch

@@ -1,0 +1,27 @@
+// The open collectives, as agreement sees them: bytes that it gathers, merges and decides on.
+#pragma once
+
+#include "membership/messages.hpp"
+
+namespace gridcast::membership {
+
+class OpenCollectives {
+ public:
+  virtual ~OpenCollectives() = default;
+
+  // Nothing may become prepared, start or finish from now until install() or evict(). It is called
+  // again for each further ballot.
+  virtual void freeze() = 0;
+  virtual Bytes report() = 0;
+  // Empty bytes are the report of a node that has nothing to say.
+  virtual Bytes merge(const Bytes& one, const Bytes& other) = 0;
+  virtual Bytes judge(const Bytes& merged, bool admits_anyone) = 0;
+
+  // A map that holds this incarnation, perhaps for the first time.
+  virtual void install(const Decision& decision, const Map& map) = 0;
+  // This incarnation is over. `why` is Error::evicted or Error::isolated.
+  virtual void evict(Error why) = 0;
+  virtual void job_ended() = 0;
+};
+
+}  // namespace gridcast::membership

@@ -1,0 +1,70 @@
+#include "os/forks.hpp"
+
+#include <pthread.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <map>
+#include <mutex>
+#include <optional>
+
+namespace gridcast::os {
+namespace {
+
+using Inode = std::pair<dev_t, ino_t>;
+
+std::optional<Inode> inode_of(int descriptor) {
+  struct stat status {};
+  if (::fstat(descriptor, &status) != 0) return std::nullopt;
+  return Inode(status.st_dev, status.st_ino);
+}
+
+// Nothing is ever erased: a number that the program has since reused shows another inode.
+struct Marks {
+  std::mutex mutex;
+  std::map<int, Inode> inodes;
+};
+
+// Never destroyed, since the library's threads run on during exit().
+Marks& marks() {
+  static auto* const all = new Marks;
+  return *all;
+}
+
+void before_fork() { marks().mutex.lock(); }
+void in_parent() { marks().mutex.unlock(); }
+void in_child() {
+  for (const auto& [descriptor, inode] : marks().inodes) {
+    if (inode_of(descriptor) == inode) ::close(descriptor);
+  }
+  marks().mutex.unlock();
+}
+
+}  // namespace
+
+int close_on_fork(const std::function<int()>& open) {
+  Marks& all = marks();
+  [[maybe_unused]] static const int registered = ::pthread_atfork(before_fork, in_parent, in_child);
+  const std::lock_guard lock(all.mutex);
+  const int descriptor = open();
+  if (descriptor < 0) return descriptor;
+  if (const std::optional<Inode> inode = inode_of(descriptor)) all.inodes[descriptor] = *inode;
+  return descriptor;
+}
+
+Descriptor open_socket(int family) {
+  const auto open = [family] { return ::socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0); };
+  return Descriptor(checked(close_on_fork(open), "socket"));
+}
+
+void end_if_forked_from(pid_t rank) {
+  if (::getpid() == rank) return;
+  std::fputs("gridcast: a forked child has returned into its parent's collective, and ends\n",
+             stderr);
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace gridcast::os

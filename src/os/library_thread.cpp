@@ -1,0 +1,19 @@
+#include "os/library_thread.hpp"
+
+#include <pthread.h>
+
+#include "os/blocked_signals.hpp"
+
+namespace gridcast::os {
+
+std::thread start_library_thread(const char* name, std::function<void()> body) {
+  // A new thread inherits its maker's mask, so there is no moment at which it has none.
+  const BlockedSignals blocked;
+  return std::thread([name, body = std::move(body)] {
+    pthread_setname_np(pthread_self(), name);
+    const StandardArithmetic arithmetic;
+    body();
+  });
+}
+
+}  // namespace gridcast::os

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cfenv>
+#include <functional>
+#include <thread>
+
+namespace gridcast::os {
+
+// While it lasts, this thread rounds as IEEE 754 does by default and traps nothing, whatever the
+// program has set. All nodes must arrive at the same plans and the same bits.
+class StandardArithmetic {
+ public:
+  StandardArithmetic() {
+    std::fegetenv(&before_);
+    std::fesetenv(FE_DFL_ENV);
+  }
+  ~StandardArithmetic() { std::fesetenv(&before_); }
+
+ private:
+  std::fenv_t before_{};
+};
+
+// A thread with standard arithmetic, which takes none of the program's signals.
+std::thread start_library_thread(const char* name, std::function<void()> body);
+
+}  // namespace gridcast::os

@@ -1,0 +1,25 @@
+// What a process can tell about the machine that it runs on.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace gridcast::os {
+
+struct Interface {
+  int index = 0;
+  std::uint32_t address = 0;  // In host order.
+};
+
+// One for each IPv4 address of the interfaces that are up, loopback aside.
+std::vector<Interface> interfaces();
+std::vector<std::uint32_t> interface_addresses();
+
+// Differs between the time namespaces of one kernel.
+std::string clock_name();
+
+// Equal for processes that share a clock and a loopback interface.
+std::uint64_t machine_identity();
+
+}  // namespace gridcast::os

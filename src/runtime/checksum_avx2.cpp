@@ -1,8 +1,0 @@
-// Compiled for AVX2, so it includes nothing whose inline functions another file might share.
-#include <xxhash.h>
-
-namespace gridcast::runtime {
-
-XXH64_hash_t checksum_avx2(const void* bytes, size_t size) { return XXH3_64bits(bytes, size); }
-
-}  // namespace gridcast::runtime

@@ -1,0 +1,80 @@
+#include "runtime/local_rank_socket.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "config/log.hpp"
+#include "os/move_all.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+using Length = std::uint32_t;
+
+}  // namespace
+
+LocalRankSocket::LocalRankSocket(os::Descriptor socket, Mode mode)
+    : socket_(std::move(socket)), flags_(mode == Mode::nonblocking ? MSG_DONTWAIT : 0) {
+  ::fcntl(socket_.get(), F_SETFL, ::fcntl(socket_.get(), F_GETFL) & ~O_NONBLOCK);
+}
+
+void LocalRankSocket::send_bytes(const base::Bytes& bytes) {
+  const Length size = bytes.size();
+  const auto prefix = std::as_bytes(std::span(&size, 1));
+  outgoing_.insert(outgoing_.end(), prefix.begin(), prefix.end());
+  outgoing_.insert(outgoing_.end(), bytes.begin(), bytes.end());
+  flush();
+}
+
+bool LocalRankSocket::flush() {
+  std::size_t sent = 0;
+  const bool all = os::move_all(sent, outgoing_.size(), [&](std::size_t done) {
+    return ::send(socket_.get(), &outgoing_[done], outgoing_.size() - done, flags_ | MSG_NOSIGNAL);
+  });
+  if (!all && errno != EAGAIN) sent = outgoing_.size();
+  outgoing_.erase(outgoing_.begin(), outgoing_.begin() + static_cast<std::ptrdiff_t>(sent));
+  return outgoing_.empty();
+}
+
+void LocalRankSocket::finish() {
+  // The other end may be blocked in sending, and would then never read.
+  ::shutdown(socket_.get(), SHUT_RD);
+  flags_ = 0;
+  flush();
+}
+
+bool LocalRankSocket::fill(std::size_t size) {
+  incoming_.resize(std::max(incoming_.size(), size));
+  const bool all = os::move_all(received_, size, [&](std::size_t done) {
+    return ::recv(socket_.get(), &incoming_[done], size - done, flags_);
+  });
+  closed_ = closed_ || (!all && errno != EAGAIN);
+  return all;
+}
+
+std::optional<base::Bytes> LocalRankSocket::receive_bytes() {
+  if (!fill(sizeof(Length))) return std::nullopt;
+  Length size = 0;
+  std::memcpy(&size, incoming_.data(), sizeof size);
+  if (!fill(sizeof size + size)) return std::nullopt;
+  received_ = 0;
+  const std::byte* const begin = incoming_.data() + sizeof size;
+  return base::Bytes(begin, begin + size);
+}
+
+bool is_last(const engine::Notice& notice) {
+  return std::holds_alternative<engine::Left>(notice) ||
+         std::holds_alternative<engine::Refused>(notice);
+}
+
+void die_with_node(const config::Settings& settings, const std::string& why) {
+  config::Log(settings).warning(fmt::format("rank {} ends, because {}", settings.rank, why));
+  std::raise(SIGKILL);
+  std::abort();
+}
+
+}  // namespace gridcast::runtime

@@ -1,0 +1,67 @@
+// What passes between a node and one of its local ranks, over a unix socket. The rank may block
+// on it. The node never does, since it must go on while the rank is stopped or busy. What it holds
+// back meanwhile is bounded by the rank's open calls.
+#pragma once
+
+#include <sys/types.h>
+
+#include "config/settings.hpp"
+#include "engine/commands.hpp"
+#include "os/descriptor.hpp"
+#include "runtime/custom_operation.hpp"
+
+namespace gridcast::runtime {
+
+// A rank that exits with a call open sends this, and the node sends it back once it has halted.
+enum class Halt : std::uint8_t {};
+
+using ToRank = std::variant<engine::Notice, CustomOperation, Halt>;
+using ToNode = std::variant<engine::Command, base::Bytes, Halt>;
+
+class LocalRankSocket {
+ public:
+  enum class Mode : std::uint8_t { blocking, nonblocking };
+
+  LocalRankSocket(os::Descriptor socket, Mode mode);
+
+  const os::Descriptor& socket() const { return socket_; }
+  // A message to a process that has ended is lost, which the next receive() shows.
+  template <class T>
+  void send(const T& message) {
+    send_bytes(base::encode(message));
+  }
+  // Sends more of what did not fit into a nonblocking line. Returns whether all has gone.
+  bool flush();
+  // Waits until all has gone, and takes nothing more.
+  void finish();
+
+  // Nothing if the line is closed, or if it is nonblocking and no whole message has come.
+  template <class T>
+  std::optional<T> receive() {
+    const std::optional<base::Bytes> bytes = receive_bytes();
+    std::optional<T> message = bytes ? base::decode<T>(*bytes) : std::nullopt;
+    closed_ = closed_ || (bytes && !message);
+    return message;
+  }
+  bool closed() const { return closed_; }
+
+ private:
+  void send_bytes(const base::Bytes& bytes);
+  std::optional<base::Bytes> receive_bytes();
+  bool fill(std::size_t size);
+
+  os::Descriptor socket_;
+  int flags_;
+  base::Bytes outgoing_;
+  base::Bytes incoming_;  // One message and its length, of which `received_` bytes have come.
+  std::size_t received_ = 0;
+  bool closed_ = false;
+};
+
+// Whether a node says nothing more after this notice.
+bool is_last(const engine::Notice& notice);
+
+// A fault hits all of a node's ranks: when one has died, the others follow.
+[[noreturn]] void die_with_node(const config::Settings& settings, const std::string& why);
+
+}  // namespace gridcast::runtime

@@ -1,0 +1,43 @@
+// The two kinds of rank. Both throw std::runtime_error if they cannot start.
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "bootstrap/job_config.hpp"
+#include "runtime/inbox.hpp"
+
+namespace gridcast::runtime {
+
+// Takes a rank's commands to its node, whose notices come back through an Inbox.
+class NodeClient {
+ public:
+  virtual ~NodeClient() = default;
+  virtual void post(engine::Command command) = 0;
+  // The program has nothing to do until a notice comes, or until `latest`.
+  virtual void help_until(Time /*latest*/) {}
+  // Brings in all that the node has said. It may write a call's output as soon as it has sent the
+  // outcome before, and a program that has seen those bytes must not hear that it is still open.
+  virtual void collect_notices() {}
+  // Stops the node, if this rank hosts it, and waits until it has closed its links.
+  virtual void hang_up() {}
+  // Has the node stop for good, with its links open, so that it dies only when this process does.
+  // Returns whether it had by `latest`. If so, it never touches a buffer again.
+  virtual bool halt(Time latest) = 0;
+
+ protected:
+  static bool wait_for_halt(Time latest, const std::function<bool()>& has_halted) {
+    while (!has_halted()) {
+      if (std::chrono::steady_clock::now() >= latest) return false;
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    return true;
+  }
+};
+
+// A node's leader, which hosts the node on a progress thread.
+std::unique_ptr<NodeClient> host_node(bootstrap::JobConfig job, Inbox& inbox);
+// Any local rank, which waits for the leader and attaches to it.
+std::unique_ptr<NodeClient> attach_to_node(bootstrap::JobConfig job, Inbox& inbox);
+
+}  // namespace gridcast::runtime

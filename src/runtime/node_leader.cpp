@@ -1,0 +1,137 @@
+// Whoever holds the progress lock drives the node. That is the progress thread, unless the program
+// is waiting for the node anyway: its own thread then drives, which saves two wake-ups a
+// collective.
+//
+// A signal handler on a thread that held the progress lock would silence the node. So signals are
+// blocked meanwhile, and when one comes the thread puts the progress lock down before it lets the
+// handler run.
+#include "os/blocked_signals.hpp"
+#include "os/forks.hpp"
+#include "os/library_thread.hpp"
+#include "os/short_slice.hpp"
+#include "runtime/driver.hpp"
+#include "runtime/node_client.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+class NodeLeader final : public NodeClient {
+ public:
+  NodeLeader(bootstrap::JobConfig job, Inbox& inbox)
+      : job_(std::move(job)),
+        inbox_(inbox),
+        driver_(std::make_unique<Driver>(job_, poller_, inbox)),
+        thread_(os::start_library_thread("gridcast-node", [this] { keep_driving(); })) {}
+
+  ~NodeLeader() override { hang_up(); }
+
+  void hang_up() override {
+    if (!thread_.joinable()) return;
+    poller_.post([this] { driver_->stop(); });
+    thread_.join();
+  }
+
+  void post(engine::Command command) noexcept override {
+    const os::BlockedSignals blocked;
+    os::end_if_forked_from(process_);
+    const std::unique_lock progress_lock(progress_lock_, std::try_to_lock);
+    if (!progress_lock || !running()) {
+      return poller_.post([this, command = std::move(command)]() mutable {
+        driver_->command(0, std::move(command));
+      });
+    }
+    const os::StandardArithmetic arithmetic;
+    poller_.run_tasks();
+    driver_->command(0, std::move(command));
+    driver_->work();
+    driver_->set_timer();
+  }
+
+  void help_until(Time latest) noexcept override {
+    if (!inbox_.empty()) return;
+    while (drive_until(latest) == Stop::for_a_signal) {
+    }
+  }
+
+  // The progress lock may be this very thread's, if the handler of a crash calls exit().
+  bool halt(Time latest) override {
+    halted_ = true;
+    poller_.post([] {});
+    return wait_for_halt(
+        latest, [this] { return std::unique_lock(progress_lock_, std::try_to_lock).owns_lock(); });
+  }
+
+ private:
+  enum class Stop : std::uint8_t { done, for_a_signal };
+
+  bool running() const { return !halted_ && driver_ && driver_->running(); }
+
+  void wait_and_work(Time latest) {
+    base::WorkingSet set;
+    set.add(inbox_);
+    set.add(poller_, driver_);
+    driver_->wait_and_work(latest, set);
+  }
+
+  Stop drive_until(Time latest) {
+    const os::BlockedSignals blocked;
+    os::end_if_forked_from(process_);
+    const std::lock_guard progress_lock(progress_lock_);
+    if (!running()) return Stop::done;
+    const os::StandardArithmetic arithmetic;
+    news_.change(0);
+    // Until now the progress thread may have taken the poller's word of a signal.
+    bool signalled = blocked.holds_any_back();
+    // Short slices cost four system calls, which a short collective would feel.
+    const Time long_wait_from = os::clock_now() + std::chrono::milliseconds(2);
+    std::optional<os::ShortSlices> short_slices;
+    while (!signalled && running() && inbox_.empty()) {
+      const Time now = os::clock_now();
+      if (now >= latest) break;
+      if (now >= long_wait_from && !short_slices) short_slices.emplace();
+      wait_and_work(latest);
+      signalled = signal_watch_.take_fired() && blocked.holds_any_back();
+    }
+    driver_->set_timer();
+    news_.change(EPOLLIN);
+    return signalled ? Stop::for_a_signal : Stop::done;
+  }
+
+  void keep_driving() {
+    const os::ShortSlices short_slices;
+    std::unique_lock progress_lock(progress_lock_);
+    driver_->start();
+    while (running()) {
+      driver_->set_timer();
+      progress_lock.unlock();
+      idle_.wait(kNever);
+      progress_lock.lock();
+      if (running()) wait_and_work(Time());
+    }
+    if (halted_) return;
+    driver_->finish();
+    driver_.reset();
+  }
+
+  const pid_t process_ = ::getpid();
+  bootstrap::JobConfig job_;
+  Inbox& inbox_;
+  os::Poller poller_;
+  os::Descriptor signals_ = os::make_signalfd();
+  os::Poller::Watch signal_watch_{poller_, signals_, os::Poller::Watch::kEachSignal};
+  // The progress thread sleeps one step removed, so that it can be left asleep without a word.
+  os::Poller idle_;
+  os::Poller::Watch news_{idle_, poller_.file(), EPOLLIN};
+  std::mutex progress_lock_;
+  std::atomic<bool> halted_ = false;
+  std::unique_ptr<Driver> driver_;
+  std::thread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<NodeClient> host_node(bootstrap::JobConfig job, Inbox& inbox) {
+  return std::make_unique<NodeLeader>(std::move(job), inbox);
+}
+
+}  // namespace gridcast::runtime

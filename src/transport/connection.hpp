@@ -1,0 +1,73 @@
+// A line to one neighbour that has proved itself. It carries packets in order until it breaks.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/working_set.hpp"
+#include "fabric/packet.hpp"
+#include "os/poller.hpp"
+#include "transport/frame_cipher.hpp"
+#include "transport/shared_window.hpp"
+
+namespace gridcast::transport {
+
+// The files through which one direction of a link crosses shared memory. The receiver makes them.
+struct ShmRingFiles {
+  os::Descriptor memory;
+  os::Descriptor timer;
+  os::Descriptor wake_fd;
+
+  static ShmRingFiles make();
+};
+
+// What a handshake leaves, for the progress thread to make a Connection of.
+struct PeerSocket {
+  os::Descriptor socket;
+  std::uint64_t other_machine = 0;  // The neighbour's machine_identity(), or 0 if it is this one.
+  ShmRingFiles own;                 // These two are empty for TCP.
+  ShmRingFiles neighbours;
+  FrameKey outgoing_key;  // These two are for TCP alone.
+  FrameKey incoming_key;
+};
+
+// What a network has done with the bytes that one connection gave it, since the connection opened.
+struct Delivery {
+  std::uint64_t acknowledged_bytes = 0;  // Counted as Connection::unacknowledged_bytes() counts.
+  std::uint64_t retransmissions = 0;     // Segments or datagrams that were sent again.
+  std::uint64_t timeouts = 0;            // Times that only a timer found a loss.
+  bool receiver_is_full = false;         // Then the neighbour holds bytes up, and not the network.
+};
+std::optional<Delivery> tcp_delivery(const os::Descriptor& socket);
+
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // Never blocks. With `corrupt`, a bit is flipped on the way.
+  virtual void send(const fabric::Packet& packet, Time needed_by, bool corrupt) = 0;
+  // Adds what has come. False once the line is closed, or has carried something unsound.
+  virtual bool receive(std::vector<fabric::Packet>& packets) = 0;
+  // Passes on what send() has held back, before the thread sleeps `until`. Returns when the thread
+  // must wake, which may be sooner.
+  virtual Time settle(Time until) = 0;
+  // Whether it is holding packets back, for want of room at the other end.
+  virtual bool has_backlog() const = 0;
+  // What it has been sent, and the neighbour's kernel has not yet acknowledged.
+  virtual std::size_t unacknowledged_bytes() const { return 0; }
+  // Nothing if no network is involved. It is asked up to 50 times a second.
+  virtual std::optional<Delivery> delivery() const { return std::nullopt; }
+  // Tells the neighbour that no more will come, if all has been sent. It then closes its end.
+  virtual void finish() = 0;
+  virtual void list_working_set(base::WorkingSet& set) const { set.add(*this); }
+};
+
+// A line that holds back more than this is broken, whatever the credits say.
+inline constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 30;
+
+std::unique_ptr<Connection> make_tcp_connection(PeerSocket line, os::Poller& poller,
+                                                std::unique_ptr<WindowShare> window = nullptr);
+std::unique_ptr<Connection> make_memory_connection(PeerSocket line, os::Poller& poller);
+
+}  // namespace gridcast::transport

@@ -1,0 +1,50 @@
+// Authenticates, and if asked encrypts, what one direction of one TCP connection carries, with
+// ChaCha20-Poly1305 (RFC 8439). Bytes that are only authenticated are its "additional data".
+//
+// Both ends count the tags that they have made or checked, and the count is the nonce. So a tag is
+// good at one place in one stream only: bytes that are changed, dropped, repeated, reordered, sent
+// back to their sender or moved to another connection all fail their check.
+#pragma once
+
+#include <cstdint>
+#include <initializer_list>
+#include <memory>
+
+#include "config/key.hpp"
+
+struct evp_cipher_ctx_st;
+
+namespace gridcast::transport {
+
+// Must serve one direction of one connection only, or nonces would repeat.
+struct FrameKey {
+  config::Digest secret{};
+  bool encrypt = false;
+};
+
+using AuthenticationTag = std::array<std::byte, 16>;
+
+// One object either seals or opens, never both.
+class FrameCipher {
+ public:
+  explicit FrameCipher(const FrameKey& key);
+
+  bool encrypts() const { return encrypts_; }
+  // One tag for all the parts, taken in order. If it encrypts, their ciphertext goes to `out`,
+  // which may be where a single part lies. Otherwise nothing is written.
+  AuthenticationTag seal(std::initializer_list<std::span<const std::byte>> parts, std::byte* out);
+  // Decrypts in place. False if these are not the bytes that were sealed next, and they must then
+  // not be used.
+  [[nodiscard]] bool open(std::span<std::byte> bytes, AuthenticationTag tag);
+
+ private:
+  void start(bool sealing);
+  void add(std::span<const std::byte> bytes, std::byte* out);
+  bool finish();
+
+  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+  std::uint64_t count_ = 0;
+  bool encrypts_;
+};
+
+}  // namespace gridcast::transport

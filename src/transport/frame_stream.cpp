@@ -1,0 +1,77 @@
+#include "transport/frame_stream.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace gridcast::transport {
+
+using fabric::Packet;
+using fabric::Payload;
+
+Payload FrameWriter::append(const Packet& packet, Time origin, base::Bytes& stream) {
+  const std::span<const std::byte> route = route_bytes(packet);
+  const std::span<const std::byte> payload = packet.payload.bytes();
+  const bool copied = cipher_.encrypts() || payload.size() < kLongPayload;
+  const std::size_t start = stream.size();
+  stream.resize(start + sizeof(FramePrefix) + route.size() + (copied ? payload.size() : 0));
+  std::byte* const body = stream.data() + start + sizeof(FramePrefix);
+
+  FramePrefix prefix{FrameHeader::of(packet, origin)};
+  const auto header = std::as_writable_bytes(std::span(&prefix.header, 1));
+  prefix.header_tag = cipher_.seal({header}, header.data());
+  prefix.body_tag = cipher_.seal({route, payload}, body);
+  std::memcpy(&stream[start], &prefix, sizeof(prefix));
+  if (!cipher_.encrypts()) {
+    std::byte* const after_route = fabric::copy_bytes(route, body);
+    if (copied) fabric::copy_bytes(payload, after_route);
+  }
+  return copied ? Payload() : packet.payload;
+}
+
+// Leaves room for one whole frame and the short ones around it, so that a packet takes one read.
+std::span<std::byte> FrameReader::space() {
+  constexpr std::size_t kSpare = 4096;
+  const std::size_t wanted = unfinished_frame_ > 0 ? unfinished_frame_ : usual_frame_;
+  const bool lent = block_.block.use_count() > 1;
+  if (begin_ + wanted >= writable_.size() || (begin_ == end_ && !lent)) {
+    const Payload unread = block_.slice(begin_, end_ - begin_);
+    if (const std::size_t size = std::max(wanted, unread.size); lent || size >= writable_.size()) {
+      block_ = Payload::allocate(size + kSpare, writable_);
+    }
+    if (unread.size > 0) std::memmove(writable_.data(), unread.bytes().data(), unread.size);
+    begin_ = 0;
+    end_ = unread.size;
+  }
+  return writable_.subspan(end_);
+}
+
+bool FrameReader::read_prefix() {
+  if (end_ - begin_ < sizeof(prefix_)) return false;
+  std::memcpy(&prefix_, &writable_[begin_], sizeof(prefix_));
+  const auto header = std::as_writable_bytes(std::span(&prefix_.header, 1));
+  broken_ = !cipher_.open(header, prefix_.header_tag) || !prefix_.header.possible();
+  if (!broken_) unfinished_frame_ = sizeof(prefix_) + prefix_.header.body_size();
+  return !broken_;
+}
+
+std::optional<Packet> FrameReader::next(Time origin) {
+  constexpr std::size_t kLongestUsualFrame = 1 << 20;
+  if (broken_ || (unfinished_frame_ == 0 && !read_prefix())) return std::nullopt;
+  if (end_ - begin_ < unfinished_frame_) return std::nullopt;
+
+  const FrameHeader& header = prefix_.header;
+  const std::size_t body_start = begin_ + sizeof(prefix_);
+  const std::span<std::byte> body = writable_.subspan(body_start, header.body_size());
+  usual_frame_ = std::clamp(unfinished_frame_, usual_frame_, kLongestUsualFrame);
+  begin_ += std::exchange(unfinished_frame_, 0);
+  broken_ = !cipher_.open(body, prefix_.body_tag);
+  if (broken_) return std::nullopt;
+
+  Payload payload = block_.slice(body_start + header.route_size, header.payload_size);
+  // A short payload is copied, lest it keep a long block alive.
+  if (payload.size < writable_.size() / 4) payload.block = nullptr;
+  return header.packet(body.first(header.route_size), payload, origin);
+}
+
+}  // namespace gridcast::transport

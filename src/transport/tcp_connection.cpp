@@ -1,0 +1,196 @@
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <deque>
+
+#include "base/codec.hpp"
+#include "transport/connection.hpp"
+#include "transport/frame_stream.hpp"
+
+namespace gridcast::transport {
+namespace {
+
+using fabric::Packet;
+using fabric::Payload;
+
+class TcpConnection final : public Connection {
+ public:
+  TcpConnection(PeerSocket line, os::Poller& poller, std::unique_ptr<WindowShare> window)
+      : line_(std::move(line)),
+        window_(std::move(window)),
+        watch_(poller, line_.socket, EPOLLIN),
+        writer_(line_.outgoing_key),
+        reader_(line_.incoming_key) {}
+
+  // Short packets gather, to share one system call. A long payload goes at once, from where it is.
+  void send(const fabric::Packet& packet, Time /*needed_by*/, bool corrupt) override {
+    const fabric::Payload rest = writer_.append(packet, origin(), gathered_);
+    if (corrupt) gathered_.back() ^= std::byte{1};
+    if (packet.payload.size < FrameWriter::kLongPayload) return;
+    std::array parts = {fabric::Payload::view(gathered_), rest};
+    write_or_keep(parts);
+  }
+
+  bool receive(std::vector<fabric::Packet>& packets) override {
+    constexpr int kMostReads = 64;
+    if (!watch_.take_fired()) return !broken_;
+    write_backlog();
+    std::size_t total = 0;
+    for (int reads = 0; reads < kMostReads; ++reads) {
+      const std::span<std::byte> space = reader_.space();
+      const ssize_t count = ::recv(line_.socket.get(), space.data(), space.size(), MSG_DONTWAIT);
+      if (count == 0 || (count < 0 && (errno != EAGAIN || broken_))) return false;
+      if (count < 0) break;
+      reader_.filled(count);
+      total += count;
+      const Time arrival = origin();
+      while (auto packet = reader_.next(arrival)) packets.push_back(std::move(*packet));
+      if (reader_.broken()) return false;
+      if (static_cast<std::size_t>(count) < space.size()) break;
+    }
+    sleep_through(reader_.missing());
+    if (window_ && total >= WindowShare::kShortWrite) acknowledge_at_once();
+    return true;
+  }
+
+  Time settle(Time until) override {
+    if (!gathered_.empty()) {
+      std::array parts = {fabric::Payload::view(gathered_)};
+      write_or_keep(parts);
+    }
+    if (window_ && window_->is_active()) {
+      window_->measured(bytes_in_kernel(), os::clock_now());
+      write_backlog();
+      until = std::min(until, window_->next_look(os::clock_now()));
+    }
+    const bool polls = held_by_window_ && window_->is_active();
+    watch_.change(backlog_.empty() || polls ? EPOLLIN : EPOLLIN | EPOLLOUT);
+    return until;
+  }
+
+  bool has_backlog() const override { return !backlog_.empty(); }
+
+  std::size_t unacknowledged_bytes() const override {
+    return gathered_.size() + backlog_bytes_ + bytes_in_kernel();
+  }
+
+  std::optional<Delivery> delivery() const override { return tcp_delivery(line_.socket); }
+
+  void finish() override {
+    if (backlog_.empty()) ::shutdown(line_.socket.get(), SHUT_WR);
+  }
+
+ private:
+  static constexpr std::size_t kMostParts = 32;
+
+  Time origin() const { return line_.other_machine == 0 ? Time() : os::clock_now(); }
+
+  std::size_t bytes_in_kernel() const {
+    int bytes = 0;
+    ::ioctl(line_.socket.get(), SIOCOUTQ, &bytes);
+    return bytes;
+  }
+
+  // TCP would wait 40 ms to acknowledge a lone segment, which takes up the sender's shared window.
+  void acknowledge_at_once() {
+    const int on = 1;
+    ::setsockopt(line_.socket.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof(on));
+  }
+
+  // On a fast path the window fills only because acknowledgements are polled for, not with a queue.
+  bool path_is_fast() const {
+    constexpr std::uint32_t kFastRoundTripMicroseconds = 200;
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    return ::getsockopt(line_.socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+           info.tcpi_rtt < kFastRoundTripMicroseconds;
+  }
+
+  // Shortens a message to what the shared window allows. It may end a part that it has begun,
+  // because the receiver sleeps through an unfinished frame, and does not acknowledge it at once.
+  void fit_to_window(msghdr& message, std::size_t wanted) {
+    constexpr std::size_t kMostExcess = 128 << 10;
+    std::size_t allowed = window_->allowance(wanted, os::clock_now());
+    held_by_window_ = allowed < wanted && !path_is_fast();
+    if (!held_by_window_) return;
+    const std::size_t excess = allowed < WindowShare::kShortWrite ? 0 : kMostExcess;
+    for (iovec& part : std::span(message.msg_iov, std::exchange(message.msg_iovlen, 0))) {
+      if (allowed == 0) break;
+      if (part.iov_len > allowed + excess) part.iov_len = allowed;
+      allowed -= std::min(allowed, part.iov_len);
+      ++message.msg_iovlen;
+    }
+  }
+
+  // A long frame comes in many segments, and only its last is worth a wake-up.
+  void sleep_through(std::size_t bytes) {
+    const int mark = static_cast<int>(std::clamp<std::size_t>(bytes, 1, 1 << 16));
+    if (std::exchange(low_water_mark_, mark) == mark) return;
+    ::setsockopt(line_.socket.get(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof(mark));
+  }
+
+  // Writes as much as the socket takes, and leaves in each part what is still to go.
+  template <class Parts>
+  std::size_t write(Parts& parts) {
+    std::array<iovec, kMostParts> vectors;
+    msghdr message{.msg_iov = vectors.data(), .msg_iovlen = std::min(parts.size(), kMostParts)};
+    std::size_t wanted = 0;
+    for (std::size_t at = 0; at < message.msg_iovlen; ++at) {
+      vectors[at] = {const_cast<std::byte*>(parts[at].bytes().data()), parts[at].size};
+      wanted += parts[at].size;
+    }
+    if (window_) fit_to_window(message, wanted);
+    if (message.msg_iovlen == 0) return 0;
+    const ssize_t count = ::sendmsg(line_.socket.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (count < 0) {
+      broken_ = broken_ || errno != EAGAIN;
+      return 0;
+    }
+    if (window_) window_->wrote(count, wanted - count, os::clock_now());
+    for (std::size_t left = count, at = 0; left > 0; ++at) {
+      const std::size_t gone = std::min(left, parts[at].size);
+      parts[at] = parts[at].slice(gone, parts[at].size - gone);
+      left -= gone;
+    }
+    return count;
+  }
+
+  void write_or_keep(std::span<fabric::Payload> parts) {
+    if (backlog_.empty()) write(parts);
+    for (const fabric::Payload& rest : parts) {
+      if (rest.size > 0) backlog_.push_back(rest.owned());
+      backlog_bytes_ += rest.size;
+    }
+    gathered_.clear();
+    broken_ = broken_ || backlog_bytes_ > kMaxBacklogBytes;
+  }
+
+  void write_backlog() {
+    if (!backlog_.empty()) backlog_bytes_ -= write(backlog_);
+    while (!backlog_.empty() && backlog_.front().size == 0) backlog_.pop_front();
+  }
+
+  PeerSocket line_;
+  std::unique_ptr<WindowShare> window_;  // Only if the neighbour is on another machine.
+  bool held_by_window_ = false;          // Then room in the socket is no reason to wake.
+  os::Poller::Watch watch_;
+  FrameWriter writer_;
+  FrameReader reader_;
+  base::Bytes gathered_;
+  std::deque<fabric::Payload> backlog_;
+  std::size_t backlog_bytes_ = 0;
+  int low_water_mark_ = 1;
+  bool broken_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Connection> make_tcp_connection(PeerSocket line, os::Poller& poller,
+                                                std::unique_ptr<WindowShare> window) {
+  return std::make_unique<TcpConnection>(std::move(line), poller, std::move(window));
+}
+
+}  // namespace gridcast::transport

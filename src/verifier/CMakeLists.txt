@@ -1,0 +1,1 @@
+gridcast_layer(verifier USES plan)

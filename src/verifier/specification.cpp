@@ -1,0 +1,202 @@
+#include "verifier/specification.hpp"
+
+#include <algorithm>
+
+namespace gridcast::verifier {
+namespace {
+
+bool contains(plan::Range outer, plan::Range inner) {
+  return inner.offset >= outer.offset && inner.offset <= outer.end() &&
+         inner.size <= outer.end() - inner.offset;
+}
+
+void check_problem(const plan::CommTopology& topology, const plan::Problem& problem) {
+  using enum Collective;
+  const auto is_one_of = [&](std::initializer_list<Collective> listed) {
+    return std::ranges::count(listed, problem.collective) > 0;
+  };
+  if (is_one_of({barrier, split, leave})) reject(Flaw::malformed, "this collective has no plan");
+  if (problem.element == 0) reject(Flaw::malformed, "an element has no bytes");
+  if (is_one_of({broadcast, scatter, gather, reduce}) &&
+      !std::ranges::binary_search(topology.members, problem.root)) {
+    reject(Flaw::malformed, "the root is not a member");
+  }
+  if (is_one_of({scatter, gather, allgather, reduce_scatter}) &&
+      problem.blocks.size() != topology.members.size()) {
+    reject(Flaw::malformed, "{} blocks for {} members", problem.blocks.size(),
+           topology.members.size());
+  }
+}
+
+}  // namespace
+
+// The one combined value of each byte, as the first member that holds it has it.
+class Specification::Results {
+ public:
+  Results(const plan::CommTopology& topology, const TermTable& terms)
+      : topology_(topology), terms_(terms) {}
+
+  // What is wrong with the piece as a result, or nothing.
+  std::string objection(const TermRange& piece) {
+    for (std::size_t done = 0; done < piece.size;) {
+      const TermRange rest = piece.part(done, piece.size - done);
+      const auto known = agreed_.read({rest.origin, rest.size});
+      if (!known) return adopt(rest);
+      if (known->piece.term != piece.term) {
+        const std::string miscounted = miscount(piece.term);
+        return miscounted.empty() ? "are combined in another order than elsewhere" : miscounted;
+      }
+      done += known->piece.size;
+    }
+    return {};
+  }
+
+  std::uint64_t fingerprint(plan::Range whole) const {
+    std::uint64_t all = 0;
+    while (const auto next = whole.size > 0 ? agreed_.read(whole) : std::nullopt) {
+      all = mix(mix(all, next->end()), terms_.fingerprint(next->piece.term));
+      whole = {next->end(), whole.end() - next->end()};
+    }
+    return all;
+  }
+
+ private:
+  // Each member's demands are checked in ascending order, so nothing is known beyond a gap.
+  std::string adopt(const TermRange& piece) {
+    agreed_.write({.offset = piece.origin, .piece = piece});
+    const auto [entry, is_new] = miscounts_.try_emplace(piece.term);
+    if (is_new) entry->second = miscount(piece.term);
+    return entry->second;
+  }
+
+  std::string miscount(Term term) const {
+    const auto wrong = terms_.miscount(term);
+    if (!wrong) return {};
+    return fmt::format("{} the input of {}", wrong->missing ? "lack" : "repeat",
+                       topology_.map.shape().describe(topology_.members[wrong->member]));
+  }
+
+  const plan::CommTopology& topology_;
+  const TermTable& terms_;
+  Output agreed_;
+  std::map<Term, std::string> miscounts_;
+};
+
+Specification::Specification(const plan::CommTopology& topology, const plan::Problem& problem)
+    : topology_(topology), problem_(problem) {
+  check_problem(topology, problem);
+  for (std::size_t member = 0; member < topology.members.size(); ++member) {
+    room_.push_back(room(member));
+  }
+}
+
+bool Specification::holds(std::size_t member, plan::Range range) const {
+  switch (problem_.collective) {
+    case Collective::broadcast:
+    case Collective::scatter:
+      return is_root(member) && contains(whole(), range);
+    case Collective::gather:
+    case Collective::allgather:
+      return contains(problem_.blocks[member], range);
+    default:
+      return contains(whole(), range);
+  }
+}
+
+bool Specification::has_room(std::size_t member, plan::Range range) const {
+  return std::ranges::any_of(room_[member],
+                             [&](plan::Range room) { return contains(room, range); });
+}
+
+std::uint64_t Specification::check(const std::vector<Output>& outputs,
+                                   const TermTable& terms) const {
+  Results results(topology_, terms);
+  for (std::size_t member = 0; member < outputs.size(); ++member) {
+    for (const Demand& demand : demands(member)) check(member, demand, outputs[member], results);
+  }
+  return results.fingerprint(whole());
+}
+
+std::optional<std::size_t> Specification::member_at(std::optional<NodeId> node) const {
+  if (!node || !std::ranges::binary_search(topology_.members, *node)) return std::nullopt;
+  return std::ranges::lower_bound(topology_.members, *node) - topology_.members.begin();
+}
+
+std::vector<plan::Range> Specification::room(std::size_t member) const {
+  std::vector<plan::Range> ranges;
+  for (const Demand& demand : demands(member)) {
+    if (!ranges.empty() && ranges.back().end() == demand.range.offset) {
+      ranges.back().size += demand.range.size;
+    } else {
+      ranges.push_back(demand.range);
+    }
+  }
+  return ranges;
+}
+
+std::vector<Specification::Demand> Specification::demands(std::size_t member) const {
+  using Demands = std::vector<Demand>;
+  switch (problem_.collective) {
+    case Collective::broadcast:
+      return {{whole(), member_at(problem_.root)}};
+    case Collective::scatter:
+      return {{problem_.blocks[member], member_at(problem_.root)}};
+    case Collective::gather:
+      return is_root(member) ? all_blocks() : Demands{};
+    case Collective::allgather:
+      return all_blocks();
+    case Collective::reduce:
+      return is_root(member) ? Demands{{whole()}} : Demands{};
+    case Collective::allreduce:
+      return {{whole()}};
+    case Collective::reduce_scatter:
+      return {{problem_.blocks[member]}};
+    default:
+      return halo_sides(member);
+  }
+}
+
+std::vector<Specification::Demand> Specification::all_blocks() const {
+  std::vector<Demand> all;
+  all.reserve(problem_.blocks.size());
+  for (const plan::Range block : problem_.blocks) all.push_back({block, all.size()});
+  return all;
+}
+
+std::vector<Specification::Demand> Specification::halo_sides(std::size_t member) const {
+  std::vector<Demand> sides;
+  const std::size_t side = problem_.bytes / kDirections.size();
+  for (const Direction direction : kDirections) {
+    const auto from =
+        member_at(topology_.map.shape().neighbour(topology_.members[member], opposite(direction)));
+    if (from) sides.push_back({{index(direction) * side, side}, from});
+  }
+  return sides;
+}
+
+void Specification::check(std::size_t member, const Demand& demand, const Output& output,
+                          Results& results) const {
+  const Shape& shape = topology_.map.shape();
+  const auto fail = [&](plan::Range range, std::string_view what) {
+    reject(Flaw::wrong_output, "{} of the output of {} {}", describe(range),
+           shape.describe(topology_.members[member]), what);
+  };
+  for (plan::Range rest = demand.range; rest.size > 0;) {
+    const auto found = output.read(rest);
+    if (!found) return fail(rest, "begin with a byte that is never written");
+    const TermRange& piece = found->piece;
+    const plan::Range range{rest.offset, piece.size};
+    if (piece.term == kGarbage) fail(range, "combine different parts of the vector");
+    if (piece.origin != range.offset) {
+      fail(range, fmt::format("hold {} instead", describe({piece.origin, piece.size})));
+    }
+    if (!demand.copy_of) {
+      if (const std::string wrong = results.objection(piece); !wrong.empty()) fail(range, wrong);
+    } else if (piece.term != TermTable::input(*demand.copy_of)) {
+      fail(range, "are not the input of " + shape.describe(topology_.members[*demand.copy_of]));
+    }
+    rest = {range.end(), rest.size - range.size};
+  }
+}
+
+}  // namespace gridcast::verifier

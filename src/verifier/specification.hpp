@@ -1,0 +1,40 @@
+// What each collective means: the table in plan/problem.hpp, as checks.
+#pragma once
+
+#include "verifier/output.hpp"
+
+namespace gridcast::verifier {
+
+class Specification {
+ public:
+  Specification(const plan::CommTopology& topology, const plan::Problem& problem);
+
+  bool holds(std::size_t member, plan::Range range) const;
+  bool has_room(std::size_t member, plan::Range range) const;
+  // Checks every member's output, and returns the fingerprint of the combining order.
+  std::uint64_t check(const std::vector<Output>& outputs, const TermTable& terms) const;
+
+ private:
+  // Bytes that must be a copy of one member's input, or else all members' inputs combined.
+  struct Demand {
+    plan::Range range;
+    std::optional<std::size_t> copy_of;
+  };
+  class Results;
+
+  bool is_root(std::size_t member) const { return topology_.members[member] == problem_.root; }
+  plan::Range whole() const { return {0, problem_.bytes}; }
+  std::optional<std::size_t> member_at(std::optional<NodeId> node) const;
+  std::vector<plan::Range> room(std::size_t member) const;
+  std::vector<Demand> demands(std::size_t member) const;
+  std::vector<Demand> all_blocks() const;
+  std::vector<Demand> halo_sides(std::size_t member) const;
+  void check(std::size_t member, const Demand& demand, const Output& output,
+             Results& results) const;
+
+  const plan::CommTopology& topology_;
+  const plan::Problem& problem_;
+  std::vector<std::vector<plan::Range>> room_;
+};
+
+}  // namespace gridcast::verifier

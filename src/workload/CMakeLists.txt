@@ -1,0 +1,1 @@
+gridcast_layer(workload USES os grid engine config launch)

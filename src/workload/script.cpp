@@ -1,0 +1,121 @@
+#include "workload/script.hpp"
+
+#include <algorithm>
+
+#include "workload/rank_group.hpp"
+
+namespace gridcast::workload {
+namespace {
+
+// A part's buffers at full size. These do not depend on the machine, so that neither do the parts.
+constexpr std::size_t kRankBudget = 1'000'000'000;
+constexpr std::size_t kNodeBudget = 1'600'000'000;
+constexpr std::size_t kLeastBudget = 8'000'000;
+constexpr std::size_t kMostCalls = 4096;  // So that reports stay small, whatever the repeats.
+constexpr std::size_t kBookkeeping = 600;
+
+std::size_t group_size(const Workload& workload, const WorkloadStep& step) {
+  return RankGroup{workload.map.shape(), workload.ranks_per_node, step.over}.size();
+}
+
+}  // namespace
+
+std::vector<CallIndex> Part::call_indices(std::uint32_t timestep) const {
+  std::vector<CallIndex> all;
+  for (const Run& run : runs) {
+    for (std::uint32_t at = 0; at < run.repeats; ++at) {
+      all.push_back({timestep, run.step, run.first_repeat + at});
+    }
+  }
+  return all;
+}
+
+bool Script::uses(Over over) const {
+  return std::ranges::any_of(steps, [&](const WorkloadStep& step) { return step.over == over; });
+}
+
+void Script::divide() {
+  std::size_t room = 0;
+  for (std::uint32_t number = 0; number < steps.size(); ++number) {
+    const std::size_t cost = call_costs.at(number);
+    if (steps_apart) room = 0;
+    for (std::uint32_t done = 0; done < steps[number].repeat;) {
+      if (room < cost) {
+        parts.emplace_back();
+        room = std::max(part_budget, cost);
+      }
+      const auto repeats = static_cast<std::uint32_t>(
+          std::min<std::size_t>(steps[number].repeat - done, room / cost));
+      parts.back().runs.push_back({number, done, repeats});
+      room -= repeats * cost;
+      done += repeats;
+    }
+  }
+}
+
+Script write_script(const Workload& workload, bool steps_apart) {
+  Script script{workload.seed, workload.timesteps, workload.steps};
+  script.steps_apart = steps_apart;
+  script.part_budget = std::min(std::max(kRankBudget / workload.scale, kLeastBudget),
+                                kNodeBudget / workload.ranks_per_node);
+  for (const WorkloadStep& step : workload.steps) {
+    const BufferSizes call = footprint(step, group_size(workload, step));
+    script.call_costs.push_back(
+        std::max(call.each_rank + call.root_extra, script.part_budget / kMostCalls));
+  }
+  script.divide();
+  for (const ScheduledFault& fault : workload.faults) script.announced.push_back(fault.timestep);
+  script.announced.push_back(0);
+  std::ranges::sort(script.announced);
+  return script;
+}
+
+bool steps_are_long(const Workload& workload) {
+  constexpr double kLongStep = 0.01;  // Seconds.
+  constexpr double kShortestCall = 50e-6;
+  double seconds = 0;
+  for (const WorkloadStep& step : workload.steps) {
+    const std::chrono::duration<double> call =
+        step.time + workload.speed.transmission(step.bytes());
+    seconds += step.repeat * (call.count() + kShortestCall);
+  }
+  return seconds >= kLongStep * static_cast<double>(workload.steps.size());
+}
+
+BufferSizes footprint(const WorkloadStep& step, std::size_t ranks) {
+  const std::size_t whole = step.bytes();
+  const std::size_t least =
+      kBookkeeping + (step.has_blocks() ? whole / ranks + ranks * sizeof(std::size_t) : 0);
+  switch (step.op) {
+    case StepOp::scatter:
+    case StepOp::gather:
+      return {least, whole};
+    case StepOp::reduce:
+      return {least + whole, whole};
+    case StepOp::allreduce:
+      return {least + 2 * whole};
+    case StepOp::halo:
+      return {least + 2 * kDirections.size() * whole};
+    default:
+      return {least + whole};
+  }
+}
+
+std::size_t buffer_bytes(const Workload& workload, const Script& script, std::size_t processes) {
+  double most = 0;
+  for (const Part& part : script.parts) {
+    double bytes = 0;
+    for (const Part::Run& run : part.runs) {
+      const WorkloadStep& step = script.steps[run.step];
+      const std::size_t ranks = group_size(workload, step);
+      const BufferSizes call = footprint(step, ranks);
+      const std::size_t roots = (processes + ranks - 1) / ranks;
+      bytes += run.repeats * (static_cast<double>(call.each_rank) * static_cast<double>(processes) +
+                              static_cast<double>(call.root_extra * roots));
+    }
+    most = std::max(most, bytes);
+  }
+  return static_cast<std::size_t>(std::min(most, 1e19));
+}
+
+}  // namespace gridcast::workload

@@ -1,0 +1,35 @@
+#include "workload/step.hpp"
+
+#include <algorithm>
+
+namespace gridcast::workload {
+
+std::string_view type_name(Type type) {
+  return kTypeNames.at(std::ranges::find(kTypes, type) - kTypes.begin());
+}
+
+void WorkloadStep::set_bytes(std::size_t full_size, std::size_t scale) {
+  count =
+      moves_data() && full_size > 0 ? std::max<std::size_t>(1, full_size / scale / element()) : 0;
+}
+
+bool WorkloadStep::rooted() const {
+  return op == StepOp::broadcast || op == StepOp::scatter || op == StepOp::gather ||
+         op == StepOp::reduce;
+}
+
+bool WorkloadStep::combines() const {
+  return op == StepOp::reduce || op == StepOp::allreduce || op == StepOp::reduce_scatter;
+}
+
+bool WorkloadStep::has_blocks() const {
+  return op == StepOp::scatter || op == StepOp::gather || op == StepOp::allgather ||
+         op == StepOp::reduce_scatter;
+}
+
+Collective WorkloadStep::collective() const {
+  static_assert(static_cast<int>(StepOp::halo) == static_cast<int>(Collective::halo));
+  return op == StepOp::compute ? Collective::barrier : static_cast<Collective>(op);
+}
+
+}  // namespace gridcast::workload

@@ -1,0 +1,77 @@
+// One [[step]] of a workload.
+#pragma once
+
+#include <array>
+#include <string_view>
+#include <tuple>
+
+#include "grid/shape.hpp"
+
+namespace gridcast::workload {
+
+// All but the last are numbered as in Collective.
+enum class StepOp : std::uint8_t {
+  broadcast,
+  scatter,
+  gather,
+  allgather,
+  reduce,
+  allreduce,
+  reduce_scatter,
+  barrier,
+  halo,
+  compute,
+};
+inline constexpr std::array<std::string_view, 10> kOpNames = {
+    "broadcast", "scatter",        "gather",  "allgather", "reduce",
+    "allreduce", "reduce_scatter", "barrier", "halo",      "compute"};
+
+enum class Over : std::uint8_t { all, rows, columns };
+inline constexpr std::array<std::string_view, 3> kOverNames = {"all", "rows", "columns"};
+
+enum class RootRule : std::uint8_t { named, rotate, zipf };
+
+inline constexpr std::array kTypes = {Type::f64, Type::f32, Type::i64, Type::i32};
+inline constexpr std::array<std::string_view, 4> kTypeNames = {"f64", "f32", "i64", "i32"};
+// As in Op.
+inline constexpr std::array<std::string_view, 4> kReduceNames = {"sum", "prod", "min", "max"};
+
+template <class Enum, std::size_t N>
+std::string_view name_in(const std::array<std::string_view, N>& names, Enum value) {
+  return names.at(static_cast<std::size_t>(value));
+}
+std::string_view type_name(Type type);
+
+struct WorkloadStep {
+  static constexpr double kSkewUnit = 1e-6;
+
+  StepOp op = StepOp::barrier;
+  std::size_t count = 0;  // Elements in the whole vector, or in a halo's side.
+  RootRule root_rule = RootRule::named;
+  Rank root = 0;
+  std::uint64_t skew = 0;  // In kSkewUnit, so that every process gets the very same number.
+  Type type = Type::f64;
+  Op reduce = Op::sum;
+  Over over = Over::all;
+  std::uint32_t repeat = 1;
+  Duration time{};
+  bool in_place = false;
+
+  std::size_t element() const { return type == Type::f64 || type == Type::i64 ? 8 : 4; }
+  std::size_t bytes() const { return count * element(); }
+  // Rounds down to whole elements, and never to nothing.
+  void set_bytes(std::size_t full_size, std::size_t scale);
+  bool moves_data() const { return op != StepOp::barrier && op != StepOp::compute; }
+  // Only an even `compute` does not.
+  bool calls_library() const { return op != StepOp::compute || skew != 0; }
+  bool rooted() const;
+  bool combines() const;
+  bool has_blocks() const;
+  Collective collective() const;
+
+  auto fields() {
+    return std::tie(op, count, root_rule, root, skew, type, reduce, over, repeat, time, in_place);
+  }
+};
+
+}  // namespace gridcast::workload

@@ -1,0 +1,210 @@
+#include "workload/workload.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "os/read_text.hpp"
+#include "workload/rank_group.hpp"
+#include "workload/toml_table.hpp"
+
+namespace gridcast::workload {
+namespace {
+
+using launch::FaultKind;
+
+constexpr std::int64_t kMostRepeats = 1'000'000'000;
+constexpr std::int64_t kMostRanksPerNode = 1024;
+constexpr double kMostSkew = 100;
+constexpr double kLeastShare = 1.0 / config::Impairment::kWhole;
+constexpr std::size_t kMostBytes = std::size_t{1} << 44U;
+
+Shape read_shape(const TomlTable& grid) {
+  const auto shape = Shape::parse(grid.text("shape"), !grid.has("wrap") || grid.flag("wrap"));
+  if (shape) return *shape;
+  grid.refuse("shape", fmt::format("\"{}\" is not ROWSxCOLUMNS, such as 32x32, with 1 to {} nodes",
+                                   grid.text("shape"), Shape::kMaxNodes));
+}
+
+void check_ports(const TomlTable& grid) {
+  const std::int64_t ports = grid.integer("ports", 1, kDirections.size());
+  try {
+    config::check_ports(ports);
+  } catch (const std::invalid_argument& error) {
+    grid.refuse("ports", error.what());
+  }
+}
+
+void read_grid(Workload& into, const TomlTable& file, const Overrides& overrides) {
+  const TomlTable grid = file.section("grid", {"shape", "wrap", "ports", "forwarding", "bandwidth",
+                                               "latency", "ranks_per_node", "dead", "cut"});
+  config::SettingTexts texts = overrides.settings;
+  texts.merge(grid_settings(read_shape(grid)));
+  config::Settings read = config::read_settings(texts);
+  const auto from_file = [&](const char* key, const char* setting) {
+    return grid.has(key) && !overrides.settings.contains(setting);
+  };
+  if (from_file("ports", "ports")) check_ports(grid);
+  if (from_file("forwarding", "forwarding")) {
+    read.forwarding = static_cast<Forwarding>(grid.choice("forwarding", kForwardingNames));
+  }
+  if (from_file("dead", "dead")) read.dead = grid.nodes("dead", read.shape);
+  if (from_file("cut", "cut")) read.cut = grid.links("cut", read.shape);
+  if (from_file("bandwidth", "bandwidth")) read.speed.bytes_per_second = grid.rate("bandwidth");
+  if (from_file("latency", "latency")) read.speed.latency = grid.time("latency");
+  if (from_file("ranks_per_node", "ranks-per-node")) {
+    read.ranks_per_node = grid.integer("ranks_per_node", 1, kMostRanksPerNode);
+  }
+  into.take_grid(read);
+  if (into.map.live_count() == 0) grid.refuse("dead", "leaves no node");
+  if (!into.map.connected()) {
+    grid.refuse(grid.has("dead") ? "dead" : "cut", "the nodes that are left are not connected");
+  }
+}
+
+void read_root(WorkloadStep& into, const TomlTable& step, const Workload& workload) {
+  if (step.has_text("root")) {
+    constexpr std::array<std::string_view, 2> kRules = {"rotate", "zipf"};
+    into.root_rule = step.choice("root", kRules) == 0 ? RootRule::rotate : RootRule::zipf;
+    return;
+  }
+  const int size = RankGroup{workload.map.shape(), workload.ranks_per_node, into.over}.size();
+  const std::int64_t root = step.integer("root", INT64_MIN, INT64_MAX);
+  if (root < 0 || root >= size) {
+    step.refuse("root", fmt::format("{} is outside the communicator, which has ranks 0 to {}", root,
+                                    size - 1));
+  }
+  into.root = static_cast<Rank>(root);
+}
+
+WorkloadStep read_step(const TomlTable& step, const Workload& workload) {
+  WorkloadStep read{.op = static_cast<StepOp>(step.choice("op", kOpNames))};
+  if (step.has("type")) read.type = kTypes.at(step.choice("type", kTypeNames));
+  if (step.has("reduce")) read.reduce = static_cast<Op>(step.choice("reduce", kReduceNames));
+  if (step.has("over")) read.over = static_cast<Over>(step.choice("over", kOverNames));
+  if (step.has("repeat")) read.repeat = step.integer("repeat", 1, kMostRepeats);
+  if (step.has("skew"))
+    read.skew = std::llround(step.number("skew", 0, kMostSkew) / WorkloadStep::kSkewUnit);
+  if (step.has("in_place")) read.in_place = step.flag("in_place");
+  if (step.has("root")) read_root(read, step, workload);
+  if (read.op == StepOp::compute || step.has("time")) read.time = step.time("time");
+  if (read.moves_data() || step.has("bytes")) {
+    if (step.size("bytes") > kMostBytes) step.refuse("bytes", "is over 16 TiB");
+    read.set_bytes(step.size("bytes"), workload.scale);
+  }
+  return read;
+}
+
+launch::Fault read_fault(const TomlTable& table, const Map& map) {
+  launch::Fault fault{.kind =
+                          static_cast<FaultKind>(table.choice("kind", launch::kFaultKindNames))};
+  const bool on_links = launch::strikes_links(fault.kind);
+  const char* wanted = on_links ? "links" : "nodes";
+  if (const char* other = on_links ? "nodes" : "links"; table.has(other)) {
+    table.refuse(other, fmt::format("a {} takes `{}`", table.text("kind"), wanted));
+  }
+  if (on_links) fault.links = table.links(wanted, map.shape());
+  if (!on_links) fault.nodes = table.nodes(wanted, map.shape());
+  if (fault.links.empty() && fault.nodes.empty()) table.refuse(wanted, "is empty");
+  if (fault.kind == FaultKind::pause || fault.kind == FaultKind::stall || table.has("duration")) {
+    fault.duration = table.time("duration");
+  }
+  if (fault.kind == FaultKind::flap) {
+    fault.duration = table.time("period");
+    if (fault.duration < std::chrono::milliseconds(1)) table.refuse("period", "is under 1ms");
+  } else if (table.has("period")) {
+    table.refuse("period", "is only for a flap");
+  }
+  if (fault.kind == FaultKind::corrupt || fault.kind == FaultKind::slow) {
+    fault.share = table.number("share", kLeastShare, 1);
+  } else if (table.has("share")) {
+    table.refuse("share", "is only for the kinds corrupt and slow");
+  }
+  if (table.has("disk")) {
+    fault.disk = static_cast<launch::Disk>(table.choice("disk", launch::kDiskNames));
+  }
+  if (table.has("one_way")) fault.one_way = table.flag("one_way");
+  for (const NodeId node : fault.nodes) {
+    if (map.live(node)) continue;
+    table.refuse(wanted, map.shape().describe(node) + " is declared dead, and never starts");
+  }
+  return fault;
+}
+
+Duration read_after(const TomlTable& fault) {
+  return fault.has("after") ? fault.time("after") : Duration();
+}
+
+void read_faults(Workload& into, const TomlTable& file) {
+  for (const TomlTable& table :
+       file.sections("fault", {"kind", "timestep", "after", "nodes", "links", "duration", "disk",
+                               "one_way", "share", "period"})) {
+    const ScheduledFault read{static_cast<std::uint32_t>(table.integer("timestep", 0, INT32_MAX)),
+                              read_after(table), read_fault(table, into.map)};
+    if (read.timestep < into.timesteps) {
+      into.faults.push_back(read);
+    } else {
+      into.notices.push_back(
+          fmt::format("dropped a fault beyond the last timestep: {} in timestep {}",
+                      read.fault.describe(), read.timestep));
+    }
+  }
+}
+
+}  // namespace
+
+void Workload::take_grid(const config::Settings& settings) {
+  map = settings.first_map();
+  forwarding = settings.forwarding;
+  speed = {settings.speed.bytes_per_second / static_cast<double>(scale), settings.speed.latency};
+  placement = settings.placement.scaled_down(static_cast<double>(scale));
+  placement_given = settings.placement_given;
+  ranks_per_node = static_cast<int>(settings.ranks_per_node);
+}
+
+config::SettingTexts grid_settings(const Shape& shape) {
+  return {{"grid", fmt::format("{}x{}", shape.rows, shape.columns)},
+          {"wrap", shape.wrap ? "true" : "false"},
+          {"ranks-per-node", "1"},
+          {"rank", "0"},
+          {"dead", ""},
+          {"cut", ""}};
+}
+
+Workload parse_workload(std::string_view text, const std::string& source,
+                        const Overrides& overrides) {
+  const toml::table table = config::parse_toml(text, source);
+  const TomlTable file(table, "a workload",
+                       {"name", "seed", "timesteps", "window", "grid", "step", "fault"});
+  Workload workload{.name = file.text("name"), .scale = overrides.scale};
+  workload.seed = overrides.seed.value_or(file.integer("seed", INT64_MIN, INT64_MAX));
+  workload.timesteps = overrides.timesteps.value_or(file.integer("timesteps", 1, INT32_MAX));
+  if (file.has("window")) workload.window = file.time("window");
+  read_grid(workload, file, overrides);
+  for (const TomlTable& step :
+       file.sections("step", {"op", "bytes", "root", "skew", "type", "reduce", "over", "repeat",
+                              "time", "in_place"})) {
+    workload.steps.push_back(read_step(step, workload));
+  }
+  if (workload.steps.empty()) file.refuse("step", "a workload needs at least one [[step]]");
+  read_faults(workload, file);
+  return workload;
+}
+
+Workload read_workload(const std::filesystem::path& file, const Overrides& overrides) {
+  return parse_workload(os::read_text(file), file, overrides);
+}
+
+std::vector<launch::TimedFault> read_fault_file(const std::filesystem::path& file, const Map& map) {
+  const toml::table table = config::parse_toml(os::read_text(file), file);
+  std::vector<launch::TimedFault> faults;
+  for (const TomlTable& fault :
+       TomlTable(table, "a file of faults", {"fault"})
+           .sections("fault", {"kind", "after", "nodes", "links", "duration", "disk", "one_way",
+                               "share", "period"})) {
+    faults.push_back({read_after(fault), read_fault(fault, map)});
+  }
+  return faults;
+}
+
+}  // namespace gridcast::workload

@@ -1,0 +1,60 @@
+// A grid, what a model does in each timestep, and what breaks when. See workloads/FORMAT.md.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/settings.hpp"
+#include "launch/fault.hpp"
+#include "workload/step.hpp"
+
+namespace gridcast::workload {
+
+struct ScheduledFault {
+  std::uint32_t timestep = 0;
+  Duration after{};
+  launch::Fault fault;
+};
+
+// Sizes and rates are already divided by `scale`.
+struct Workload {
+  std::string name;
+  std::uint64_t seed = 0;
+  std::uint32_t timesteps = 1;
+  std::optional<Duration> window;
+  Map map = Map();
+  Forwarding forwarding = Forwarding::router;
+  LinkSpeed speed;
+  Placement placement;
+  bool placement_given = false;
+  int ranks_per_node = 1;
+  std::vector<WorkloadStep> steps;
+  std::vector<ScheduledFault> faults;
+  std::size_t scale = 1;
+  std::vector<std::string> notices;
+
+  void take_grid(const config::Settings& settings);
+  std::size_t processes() const { return map.live_count() * ranks_per_node; }
+};
+
+// What the command line changes.
+struct Overrides {
+  std::size_t scale = 1;
+  std::optional<std::uint32_t> timesteps;
+  std::optional<std::uint64_t> seed;
+  config::SettingTexts settings;  // Those that describe the grid outrank the file's [grid].
+};
+
+// An undamaged grid of this shape, whatever the environment says.
+config::SettingTexts grid_settings(const Shape& shape);
+
+// These throw std::invalid_argument, which names the file and the line.
+Workload read_workload(const std::filesystem::path& file, const Overrides& overrides = {});
+Workload parse_workload(std::string_view text, const std::string& source,
+                        const Overrides& overrides = {});
+// A file of [[fault]] tables that have no `timestep`.
+std::vector<launch::TimedFault> read_fault_file(const std::filesystem::path& file, const Map& map);
+
+}  // namespace gridcast::workload

@@ -1,0 +1,1 @@
+gridcast_tests(base USES gridcast_base)
