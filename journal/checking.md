@@ -521,7 +521,7 @@ of real processes took 6,000 faults, with emulation on and off, and drew no comp
 **The needless eviction.** A link is given up when its oldest packet has gone unacknowledged for 3 s. But padding and probes are never acknowledged, and seconds of them
 had gathered ahead of that packet. I first excused a link while padding was arriving. That passed the seed, but a scenario at 1% of the rate still failed, on
 a queue of nothing but pings. The rule that covers both needs no counter: every packet shows how many numbered ones went before it, so a neighbour that hears this end and sees no gap
-has lost nothing. Its hellos now say so. After that change, 45,000 more schedules and 1,000 real faults drew no complaint, though one more batch ran out of CPU time.
+has lost nothing. Its hellos now say so. After that change, 45,000 more schedules and 1,000 real faults drew no complaint, though one more batch ran out of CPU time, on a seed that passes alone.
 
 **The slow sum.** The test allows what the bytes need to cross the link once, and a fixed slack. A ring on three nodes crosses it 4/3 times. On healthy links the ring is 1.5 times as fast
 as any rival there, and a sum's order may not depend on measured rates, so the planner is right to keep it. I left the limit too, since a wider one would excuse every slow sum.
