@@ -44,6 +44,13 @@ times too high (7.0 s for a job of 5.0). Measuring the port by acknowledgements 
 So a port has a test of its own. Padding goes to all four neighbours and back, and the node counts its own intake.
 Four slow links let that rise, and a slow port does not. It must fail twice, since a starved host fails once.
 
+In one run on a busy host, the map that named a slow port at 20% also named one of its links at 15%. A map now leaves a link its full share
+if it carries at least half as much as a slow port at either end (`own_share`). That was not enough: with 16 such jobs at once, about a quarter still failed, by blaming a link first. In all five findings that
+I logged, the train had been hardly faster than the link, or slower, so the ports' rise was the job's own doing. Such a finding must now be made twice, if a port is far under its rate. Without that last condition, truly slow links were found up to a second later.
+
+**It is still wrong in 3 of 32 such jobs**, so `SlowHost.WithOneNode...` can fail on a busy machine. Two of those named a healthy neighbour's port too, and one a link. Excusing a port
+whose neighbour's is known to be slow left it at 3 of 32, since the neighbour is sometimes named first, so I took that out again. Why a neighbour fails the test of its intake is not traced.
+
 ## A slow machine
 
 Where a row shares one network card, no link's rate means anything, so nothing was measured, and only `bench` could name the

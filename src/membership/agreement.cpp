@@ -105,8 +105,9 @@ void Agreement::keep_map_true() {
   for (const Direction link : kDirections) {
     const std::optional<NodeId> neighbour = map_.across(self_, link);
     if (!neighbour) continue;
+    const Link ends(self_, *neighbour);
     if (!neighbours_.up(link) || neighbours_.better_left_out(link) ||
-        neighbours_.report(link).share < map_.rates().of(Link(self_, *neighbour))) {
+        own_share(ends, neighbours_.report(link).share, map_.rates()) < map_.rates().of(ends)) {
       recover();
     }
   }

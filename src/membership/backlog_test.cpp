@@ -127,6 +127,13 @@ std::optional<Evidence> BacklogTest::on_train_answered(const Pong& pong, Time no
       loaded.link - rate * loaded.seconds < std::min(train.bytes / 4, train.backlog_bytes / 2);
   if (ports_had_room && is_still_slow && port_.is_slow_for_a_link(rate)) {
     cancel();
+    const bool was_train_slow = train.bytes < kFarFaster * rate * seconds(now - train.ping.at);
+    const bool may_be_port =
+        std::min(rate_out, loaded.in / loaded.seconds) < IntakeTest::kSlow * port_.full_rate();
+    if (was_train_slow && may_be_port && now >= confirms_until_) {
+      confirms_until_ = now + Timeouts::kMemory;
+      return std::nullopt;
+    }
     return Evidence{Evidence::Cause::slowness, rate / port_.full_rate(), port_.full_rate(), true};
   }
   ++backlog_.way;

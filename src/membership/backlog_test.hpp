@@ -10,6 +10,8 @@
 // 3. The train may instead hold up the job's other data on its way, so that the ports move no more.
 //    But full ports would make the train and the link share their rate. So the link is also slow if
 //    the train was far faster, and took nothing from it.
+// 4. A slow train adds little to the ports, so the rise in step 2 may be only the job's own traffic
+//    changing. If a port is still far under its rate, the whole test must find the same twice.
 //
 // Nothing is sent over the link itself. A train starts short, and is followed by a longer one only
 // if it was quick. So the test costs little however slow the link or the way around may be.
@@ -67,6 +69,7 @@ class BacklogTest {
   // After trains that found no fault, no more are sent for a while, unless the rate falls by half.
   Time rests_until_;
   double excused_rate_ = 0;
+  Time confirms_until_;  // A second finding by a slow train counts until then.
 };
 
 }  // namespace gridcast::membership

@@ -45,17 +45,22 @@ Map connected_over_best_links(const Map& answered, const Findings& findings) {
 // A link gets the lower of what its two ends have measured.
 Map with_measured_rates(Map map, const Findings& findings) {
   Rates& rates = map.rates();
+  for (const auto& [node, share] : findings.slow_ports) rates.set(node, share);
   for (const LinkReport& report : findings.links) {
     const std::optional<NodeId> other = map.across(report.node, report.direction);
     if (!other) continue;
     const Link link(report.node, *other);
-    rates.set(link, std::min(rates.of(link), report.share));
+    rates.set(link, std::min(rates.of(link), own_share(link, report.share, rates)));
   }
-  for (const auto& [node, share] : findings.slow_ports) rates.set(node, share);
   return map;
 }
 
 }  // namespace
+
+Share own_share(Link link, Share measured, const Rates& rates) {
+  const Share port = std::min(rates.of(link.first), rates.of(link.second));
+  return port < Share::full && 2 * fraction(measured) >= fraction(port) ? Share::full : measured;
+}
 
 Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
                   const std::map<NodeId, Time>& lately_left_out, bool evicts_silent_nodes) {

@@ -20,4 +20,8 @@ Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
 // Everything of a decision but its origin and its verdicts.
 Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings);
 
+// The share that a map gives a link. One that carries at least half as much as a slow port at
+// either end is only as slow as that port makes it, and is not blamed too.
+Share own_share(Link link, Share measured, const Rates& rates);
+
 }  // namespace gridcast::membership
