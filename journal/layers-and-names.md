@@ -46,7 +46,8 @@ Older pages of this journal, and the raw results, may still use the words on the
 
 In 1,000 seeded schedules of each of the three families, every packet had the same header, times and bytes before and after (`HASH_PACKETS=1`).
 
-TIMING
+Four alternate runs of the main job on 1,024 processes ([raw](../results/main-job/layers-and-names.txt)) took a median of 1.065 of the bound before, and 1.063 after. Their CPU was 41 to 55 s
+a timestep before and 42 to 53 s after, with medians of 43 and 47. That is too noisy to show the 3% that was asked for.
 
 ## Not yet done
 
