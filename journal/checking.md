@@ -525,6 +525,6 @@ has lost nothing. Its hellos now say so. After that change, 45,000 more schedule
 
 **The slow sum.** The test allows what the bytes need to cross the link once, and a fixed slack. A ring on three nodes crosses it 4/3 times. On healthy links the ring is 1.5 times as fast
 as any rival there, and a sum's order may not depend on measured rates, so the planner is right to keep it. I left the limit too, since a wider one would excuse every slow sum.
-The limit on CPU time stays as well: the 22 seeds that had overrun it before were a symptom of the bug with two maps.
+The limit on CPU time stays as well: of the seeds that had overrun it before, the four that were looked into were slow because of the bug with two maps.
 
 I wrote none of the last independent check's own changes, and read its fix to the blame for deadlines and its change to `subgroups_agree`. Both are sound.
