@@ -1,0 +1,197 @@
+"""Whole jobs at the library's edges: under a launcher, on several "machines", or started by hand.
+
+A failed assertion says that a promise was broken. Any other exception, such as CannotRun, says that
+the case could not be set up. Only the first is what a `known_issue` expects.
+"""
+import contextlib
+import functools
+import os
+import random
+import re
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from processes import BUILD, PATIENCE, SOURCE, ProcessTest, main  # noqa: F401
+
+GRIDCAST = BUILD / "gridcast"
+SANITIZED = bool(re.search(r"^GRIDCAST_SANITIZE:STRING=.", (BUILD / "CMakeCache.txt").read_text(), re.M))
+
+
+class CannotRun(Exception):
+    """The case could not be set up, so it says nothing about the promise."""
+
+
+def known_issue(test):
+    """Marks a test of a bug that is still open, and that the README lists. It must fail."""
+
+    @functools.wraps(test)
+    def expecting_failure(self):
+        try:
+            test(self)
+        except AssertionError as shown:
+            print(f"The known issue showed: {shown}")
+            return
+        self.fail("This known issue did not show. If it is fixed, remove its mark and its line in the README.")
+
+    return expecting_failure
+
+
+unsanitized = unittest.skipIf(SANITIZED, "the sanitizers cannot run this")
+
+
+def within(seconds, condition):
+    """Whether `condition()` came true in time."""
+    latest = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > latest:
+            return False
+        time.sleep(0.02)
+    return True
+
+
+def wait_until(condition, what):
+    """For setting a case up."""
+    if not within(PATIENCE, condition):
+        raise CannotRun(f"timed out waiting for {what}")
+
+
+def loopback_network():
+    """Three bytes of an address that no other test is likely to use."""
+    return f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+
+
+class Process:
+    """A command in a process group of its own. What it prints goes to one file, unless `stdout` or
+    `stderr` say otherwise."""
+
+    def __init__(self, words, log, **options):
+        self.log = log
+        with open(log, "ab") as out:
+            options = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": out, "start_new_session": True,
+                       "preexec_fn": lambda: signal.signal(signal.SIGINT, signal.SIG_DFL), **options}
+            self.popen = subprocess.Popen(list(map(str, words)), **options)
+        self.pid = self.popen.pid
+
+    def output(self):
+        return self.log.read_text(errors="replace")
+
+    def says(self, text, seconds=PATIENCE):
+        """Whether it prints this before it ends, and in time."""
+        within(seconds, lambda: text in self.output() or self.popen.poll() is not None)
+        return text in self.output()
+
+    def must_say(self, text):
+        """For setting a case up."""
+        if not self.says(text):
+            raise CannotRun(f"{self.popen.args} did not say `{text}`, but:\n{self.output()}")
+
+    def signal(self, number):
+        self.popen.send_signal(number)
+
+    def exit_code(self, seconds=PATIENCE):
+        """None if it is still running by then."""
+        try:
+            return self.popen.wait(seconds)
+        except subprocess.TimeoutExpired:
+            return None
+
+    def end(self):
+        """A launcher takes its ranks with it."""
+        if self.popen.poll() is None:  # Once it has been waited for, its id may be another's.
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.pid, signal.SIGKILL)
+            self.popen.kill()
+        self.popen.wait()
+
+
+class Ranks:
+    """A job whose ranks are started by hand, on loopback, as docs/settings.md describes."""
+
+    def __init__(self, test, command, grid, ranks_per_node=1, **settings):
+        rows, columns = map(int, grid.split("x"))
+        self.test, self.command, self.size = test, command, rows * columns * ranks_per_node
+        self.processes = {}
+        host = f"{loopback_network()}.{random.randint(1, 254)}"
+        with contextlib.ExitStack() as stack:
+            ports = [stack.enter_context(socket.create_server((host, 0))).getsockname()[1]
+                     for _ in range(rows * columns)]
+        self.addresses = [(host, port) for port in ports]
+        listing = Path(tempfile.mkdtemp(dir=test.folder)) / "addresses"
+        listing.write_text("".join(f"{host}:{port}\n" for port in ports))
+        settings = {"grid": grid, "ranks_per_node": ranks_per_node, "key_file": test.key,
+                    "addresses": listing, **settings}
+        self.variables = {f"GRIDCAST_{name.upper()}": str(value) for name, value in settings.items()}
+
+    def start(self, ranks=None, variables=None, **options):
+        """Starts these ranks, or starts them again, each with an empty log."""
+        for rank in range(self.size) if ranks is None else ranks:
+            self.processes[rank] = self.test.spawn(
+                *self.command, **options,
+                variables={**self.variables, "GRIDCAST_RANK": str(rank), **(variables or {})})
+        return self
+
+    def __getitem__(self, rank):
+        return self.processes[rank]
+
+    def output(self):
+        return "".join(f"[{rank}] {line}\n" for rank, process in sorted(self.processes.items())
+                       for line in process.output().splitlines())
+
+    def all_say(self, ranks, text, seconds=PATIENCE):
+        latest = time.monotonic() + seconds
+        return all(self[rank].says(text, latest - time.monotonic()) for rank in ranks)
+
+    def must_say(self, ranks, text):
+        """For setting a case up."""
+        if not self.all_say(ranks, text):
+            raise CannotRun(f"the ranks did not say `{text}`, but:\n{self.output()}")
+
+
+class JobTest(ProcessTest):
+    """Has a folder, a key and loopback addresses of its own, and ends whatever it has started."""
+
+    def setUp(self):
+        folder = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)  # Ranks may still be dying.
+        self.addCleanup(folder.cleanup)
+        self.folder = Path(folder.name)
+        self.key = self.folder / "job.key"
+        self.key.touch(0o600)
+        self.key.write_bytes(os.urandom(32))
+        self.network, self.port = loopback_network(), random.randint(10000, 19000)
+        self.spawned = 0
+
+    @staticmethod
+    def program(name):
+        """Built from programs/NAME.cpp or simulated/NAME.cpp."""
+        return BUILD / "tests/jobs" / name
+
+    def spawn(self, *words, variables=None, **options):
+        """`options` are subprocess.Popen's."""
+        self.spawned += 1
+        environment = {**os.environ, "TMPDIR": str(self.folder), "PYTHONDONTWRITEBYTECODE": "1",
+                       "PYTHONPATH": str(BUILD / "python"), **(variables or {})}
+        process = Process(words, self.folder / f"output-{self.spawned}",
+                          **{"cwd": self.folder, "env": environment, **options})
+        self.addCleanup(process.end)
+        return process
+
+    def launch(self, *arguments, **options):
+        return self.spawn(GRIDCAST, "run", *arguments, **options)
+
+    def ranks(self, command, grid, **settings):
+        return Ranks(self, command, grid, **settings)
+
+    def cluster(self, machine, machines):
+        """The flags that make a launcher machine number `machine` of `machines`."""
+        hosts = ",".join(f"{self.network}.{number + 1}" for number in range(machines))
+        return ["--hosts", hosts, "--machine", machine, "--port", self.port, "--key-file", self.key]
+
+    def assertEnds(self, process, code=0, seconds=PATIENCE):
+        """Returns what it printed."""
+        self.assertEqual(process.exit_code(seconds), code, f"{process.popen.args} said:\n{process.output()}")
+        return process.output()
