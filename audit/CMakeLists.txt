@@ -1,5 +1,8 @@
 find_package(Python 3.9 REQUIRED COMPONENTS Interpreter)
 
+add_test(NAME audit.a_hidden_death_is_noticed_however_soon_the_rank_is_back
+         COMMAND ${Python_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/silent_change_test.py)
+
 # The clients are built as a user's would be, so they cannot load a sanitized library.
 if(NOT GRIDCAST_SANITIZE)
   add_test(NAME audit.promises_hold_while_nodes_are_killed_and_forgeries_are_caught

@@ -163,21 +163,27 @@ def order(record):
 
 
 def no_silent_change(record):
+    # A new incarnation's first call is later than the collective that tells of it. So each rank's
+    # life is remembered from its last call, until the members are told that the rank came.
+    lives = {}
     for (comm, seq), each in record.decided.items():
         now, before = each.outcome, record.decided.get((comm, seq - 1))
         changed = now["error"] == "membership_changed"
         if changed != bool(now["left"] or now["came"]):
             yield f"{each} has {now['error']}, with left {now['left']} and came {now['came']}"
         if not before:
+            lives = {}
+        for call in each.decided:
+            if lives.get(call.rank, call.life) != call.life and call.rank not in now["came"]:
+                yield f"{call} is a new incarnation, and nobody was told"
+        lives = {rank: life for rank, life in lives.items() if rank not in now["came"]}
+        lives.update({call.rank: call.life for call in each.decided})
+        if not before:
             continue
         stayed = set(before.outcome["members"]) - set(now["left"])
         if set(now["members"]) != stayed | set(now["came"]) or stayed & set(now["came"]) or \
                 not set(now["left"]) <= set(before.outcome["members"]):
             yield f"{each}: its members do not follow from those before, and who left and came"
-        was = {call.rank: call.life for call in before.decided}
-        for call in each.decided:
-            if was.get(call.rank, call.life) != call.life and call.rank not in now["came"]:
-                yield f"{call} is a new incarnation, and nobody was told"
 
 
 def _kinds_of_call(collective):

@@ -36,6 +36,31 @@ def _a_change(record, field):
                 each.outcome["seq"])
 
 
+def _calls_before_it_comes_again(rank, collectives):
+    for each in collectives:
+        if rank in each.outcome["came"]:
+            return False
+        if any(call.rank == rank for call in each.decided):
+            return True
+    return False
+
+
+def hide_a_death(record):
+    """The first that the rest of the record gives away.
+
+    An incarnation that is admitted and dies before any outcome leaves no trace of its own. If the
+    news of it were hidden, the record would be that of a sound job with one restart fewer.
+    """
+    world = [each for (comm, _), each in record.decided.items() if comm == "world@0"]
+    for at, each in enumerate(world):
+        left, came = each.outcome["left"], each.outcome["came"]
+        if at and any(rank not in came or (_calls_before_it_comes_again(rank, world[at - 1::-1]) and
+                                           _calls_before_it_comes_again(rank, world[at + 1:]))
+                      for rank in left):
+            return _all_say(each, error="none", left=(), came=())
+    raise LookupError("the record has no death to hide")
+
+
 def _succeed_before_a_call(record):
     _success(record).decided[1].issue["time"] += 10**12
 
@@ -116,8 +141,7 @@ FORGERIES = (
     (checks.order, lambda r: _a_result(r).update(overtaken=1)),
     (checks.order, lambda r: _a_result(r).update(numbered=-1)),
     (checks.order, lambda r: _a_result(r).update(error="evicted")),
-    (checks.no_silent_change, lambda r: _all_say(_a_change(r, "left"), error="none", left=(),
-                                                 came=())),
+    (checks.no_silent_change, hide_a_death),
     (checks.no_silent_change, lambda r: _all_say(_a_change(r, "came"), came=(0,))),
     (checks.root_gone, _lose_the_root),
     (checks.root_gone, lambda r: _all_say(_success(r, "broadcast"), error="root_gone")),
