@@ -110,9 +110,9 @@ void Network::set_bandwidth_share(Link one_way, double share) {
   if (real_links_) real_links_->set_link_share(one_way.first, direction_of(one_way), share);
 }
 
-void Network::set_port_share(NodeId node, double share) {
+void Network::set_port_shares(NodeId node, double inward, double outward) {
   GRIDCAST_ASSERT(real_links_.has_value());
-  real_links_->set_port_share(node, share);
+  real_links_->set_port_shares(node, inward, outward);
 }
 
 bool Network::shares_network(NodeId node) const {

@@ -38,7 +38,7 @@ class Network {
   }
 
   void set_bandwidth_share(Link one_way, double share);
-  void set_port_share(NodeId node, double share);
+  void set_port_shares(NodeId node, double inward, double outward);
 
   void send(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by);
   std::size_t unacknowledged_bytes(NodeId from, Direction direction);

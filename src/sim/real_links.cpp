@@ -21,9 +21,14 @@ void RealLinks::send(NodeId from, Direction link, fabric::Packet&& packet) {
   serve_sockets(from);
 }
 
-Duration RealLinks::time_in_port(NodeId node, std::size_t bytes) const {
+void RealLinks::set_port_shares(NodeId node, double inward, double outward) {
+  ports_[index(node)].inward_share = inward;
+  ports_[index(node)].outward_share = outward;
+}
+
+Duration RealLinks::time_in_port(double share, std::size_t bytes) const {
   if (forwarding_ == Forwarding::router) return {};
-  return LinkSpeed{speed_.bytes_per_second * ports_[index(node)].share}.transmission(bytes);
+  return LinkSpeed{speed_.bytes_per_second * share}.transmission(bytes);
 }
 
 // While a packet is on its way, its `tail` says when the last queue let go of it.
@@ -34,7 +39,7 @@ void RealLinks::serve_sockets(NodeId node) {
     Way& out = way(node, link);
     if (out.in_socket == 0) continue;
     fabric::Packet& packet = out.packets[out.packets.size() - out.in_socket--];
-    packet.tail = clock_.now() + time_in_port(node, wire_size(packet));
+    packet.tail = clock_.now() + time_in_port(port.outward_share, wire_size(packet));
     port.is_sending = true;
     clock_.at(packet.tail, [this, node] {
       ports_[index(node)].is_sending = false;
@@ -54,7 +59,8 @@ void RealLinks::serve_link(NodeId from, Direction link) {
   const Duration length = LinkSpeed{speed_.bytes_per_second * out.share}.transmission(bytes);
   const Time tail = std::max(packet.tail, clock_.now() + length);
   // A packet that trickles in leaves the receiver's port free for others until its last moment.
-  const Time needs_port = tail - time_in_port(*shape_.neighbour(from, link), bytes);
+  const Port& far = ports_[index(*shape_.neighbour(from, link))];
+  const Time needs_port = tail - time_in_port(far.inward_share, bytes);
   on_way_at(needs_port, from, link, [=, this] { take_in(from, link, bytes, tail); });
   out.link_is_busy = true;
   on_way_at(tail, from, link, [=, this] {
@@ -64,9 +70,10 @@ void RealLinks::serve_link(NodeId from, Direction link) {
 }
 
 void RealLinks::take_in(NodeId from, Direction link, std::size_t bytes, Time tail) {
-  const NodeId to = *shape_.neighbour(from, link);
-  Time& received_at = ports_[index(to)].has_received_at;
-  received_at = std::max(tail, std::max(received_at, clock_.now()) + time_in_port(to, bytes));
+  Port& port = ports_[index(*shape_.neighbour(from, link))];
+  Time& received_at = port.has_received_at;
+  received_at =
+      std::max(tail, std::max(received_at, clock_.now()) + time_in_port(port.inward_share, bytes));
   on_way_at(received_at + speed_.latency, from, link, [=, this] { hand_over(from, link); });
 }
 

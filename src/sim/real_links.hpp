@@ -25,7 +25,7 @@ class RealLinks {
             Receiver receiver);
 
   void set_link_share(NodeId from, Direction link, double share) { way(from, link).share = share; }
-  void set_port_share(NodeId node, double share) { ports_[index(node)].share = share; }
+  void set_port_shares(NodeId node, double inward, double outward);
 
   void send(NodeId from, Direction link, fabric::Packet&& packet);
   // Empties one direction of a link, whose connection is ending, and returns what it held.
@@ -44,7 +44,8 @@ class RealLinks {
     std::deque<std::pair<Time, std::size_t>> acknowledgements;  // On their way back.
   };
   struct Port {
-    double share = 1;
+    double inward_share = 1;
+    double outward_share = 1;
     bool is_sending = false;
     std::size_t turn = 0;
     Time has_received_at;
@@ -52,7 +53,7 @@ class RealLinks {
   };
 
   Way& way(NodeId from, Direction link) { return ports_[index(from)].ways[index(link)]; }
-  Duration time_in_port(NodeId node, std::size_t bytes) const;
+  Duration time_in_port(double share, std::size_t bytes) const;
   void serve_sockets(NodeId node);
   void serve_link(NodeId from, Direction link);
   void take_in(NodeId from, Direction link, std::size_t bytes, Time tail);

@@ -175,9 +175,9 @@ void Simulation::slow(Link link, double share) {
   }
 }
 
-void Simulation::slow_port(NodeId node, double share) {
-  GRIDCAST_ASSERT(share > 0);
-  world_->context.network.set_port_share(node, share);
+void Simulation::slow_port(NodeId node, double inward, double outward) {
+  GRIDCAST_ASSERT(inward > 0 && outward > 0);
+  world_->context.network.set_port_shares(node, inward, outward);
 }
 
 void Simulation::stall(Link link, Duration duration) {

@@ -108,7 +108,8 @@ class Simulation {
   // Leaves a link this share of its bandwidth, both ways.
   void slow(Link link, double share);
   // Does so to a node's port, in and out. Only with emulation off.
-  void slow_port(NodeId node, double share);
+  void slow_port(NodeId node, double share) { slow_port(node, share, share); }
+  void slow_port(NodeId node, double inward, double outward);
   // Holds back all that the link carries until the time is over, and loses nothing, as TCP may.
   void stall(Link link, Duration duration);
   // Does so only to the present connection, and only from the first node to the second.
