@@ -1,21 +1,20 @@
 #include "checkpoints.hpp"
 
-#include <fcntl.h>
 #include <unistd.h>
 
+#include <cstring>
 #include <fstream>
-#include <system_error>
+
+#include "whole_file.hpp"
 
 namespace ocean {
 namespace {
 
 int slot_of(int step) { return step / Checkpoints::kInterval % 2; }
 
-void flush_to_disk(const std::filesystem::path& path) {
-  const int descriptor = open(path.c_str(), O_RDONLY);
-  const int error = descriptor < 0 || fsync(descriptor) != 0 ? errno : 0;
-  close(descriptor);
-  if (error != 0) throw std::system_error(error, std::generic_category(), path);
+// With the shape in the digest, damage to the header cannot pass for another ocean.
+std::uint64_t digest_of(const std::array<int, 3>& shape) {
+  return digest(std::as_bytes(std::span(shape)));
 }
 
 }  // namespace
@@ -28,33 +27,39 @@ std::uint64_t digest(std::span<const std::byte> bytes) {
 }
 
 Checkpoints::Checkpoints(std::filesystem::path folder, int rank, Basin basin, int tile_size)
-    : folder_(std::move(folder)),
-      rank_(rank),
-      tile_size_(tile_size),
-      shape_{basin.rows, basin.columns, tile_size} {
+    : folder_(std::move(folder)), rank_(rank), shape_{basin.rows, basin.columns, tile_size} {
   std::filesystem::create_directories(folder_);
 }
 
 void Checkpoints::save(int step, std::span<const Cell> cells) const {
-  const std::filesystem::path final = file(slot_of(step));
-  const std::filesystem::path draft = final.string() + ".new";
-  const Header header{shape_, step, digest(std::as_bytes(cells)) ^ step};
-  std::ofstream out(draft, std::ios::binary);
-  out.write(reinterpret_cast<const char*>(&header), sizeof header);
-  out.write(reinterpret_cast<const char*>(cells.data()), std::streamsize(cells.size_bytes()));
-  out.close();
-  if (!out) throw std::system_error(errno, std::generic_category(), draft);
-  flush_to_disk(draft);
-  std::filesystem::rename(draft, final);
-  flush_to_disk(folder_);
+  const Header header{shape_, step, digest(std::as_bytes(cells)) ^ step ^ digest_of(shape_)};
+  std::string bytes(reinterpret_cast<const char*>(&header), sizeof header);
+  bytes.append(reinterpret_cast<const char*>(cells.data()), cells.size_bytes());
+  write_whole_file(file(slot_of(step)), bytes);
 }
 
-std::array<int, 2> Checkpoints::steps() const { return {read(0).step, read(1).step}; }
+std::array<int, 2> Checkpoints::steps() const { return {own_step(read(0)), own_step(read(1))}; }
 
 std::vector<Cell> Checkpoints::load(int step) const {
   Contents contents = read(slot_of(step));
-  if (contents.step != step) throw std::runtime_error(file(slot_of(step)).string() + " changed");
+  if (own_step(contents) != step)
+    throw std::runtime_error(file(slot_of(step)).string() + " changed");
   return std::move(contents.cells);
+}
+
+std::string Checkpoints::objection_to_running(int last_step) const {
+  for (const int slot : {0, 1}) {
+    const std::string name = file(slot).string();
+    if (access(name.c_str(), R_OK) != 0 && errno != ENOENT) {
+      const std::string reason = std::strerror(errno);
+      return name + " cannot be read (" + reason + ")";
+    }
+    const Header header = read(slot).header;
+    const std::string holds = name + " holds step " + std::to_string(header.step);
+    if (header.step > 0 && header.shape != shape_) return holds + " of another grid or tile";
+    if (header.step > last_step) return holds + ", which is past the last that was asked for";
+  }
+  return {};
 }
 
 std::filesystem::path Checkpoints::file(int slot) const {
@@ -63,13 +68,21 @@ std::filesystem::path Checkpoints::file(int slot) const {
 
 Checkpoints::Contents Checkpoints::read(int slot) const {
   Header header;
-  std::vector<Cell> cells(tile_size_ * tile_size_);
-  const std::span<const std::byte> bytes = std::as_bytes(std::span(cells));
   std::ifstream in(file(slot), std::ios::binary);
   in.read(reinterpret_cast<char*>(&header), sizeof header);
+  const int side = header.shape[2];
+  if (!in || side < 1 || side > kLargestTile) return {};
+  std::vector<Cell> cells(side * side);
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(cells));
   in.read(reinterpret_cast<char*>(cells.data()), std::streamsize(bytes.size()));
-  if (!in || header.shape != shape_ || header.digest != (digest(bytes) ^ header.step)) return {};
-  return {header.step, std::move(cells)};
+  const std::uint64_t rest = header.digest ^ digest(bytes) ^ header.step;
+  // An earlier version's files have no shape in their digest, and must not be taken for damaged.
+  if (!in || (rest != digest_of(header.shape) && rest != 0)) return {};
+  return {header, std::move(cells)};
+}
+
+int Checkpoints::own_step(const Contents& contents) const {
+  return contents.header.shape == shape_ ? contents.header.step : 0;
 }
 
 }  // namespace ocean

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <string>
 
 #include "tile.hpp"
 
@@ -14,6 +15,7 @@ std::uint64_t digest(std::span<const std::byte> bytes);
 class Checkpoints {
  public:
   static constexpr int kInterval = 25;  // Steps.
+  static constexpr int kLargestTile = 512;
 
   Checkpoints(std::filesystem::path folder, int rank, Basin basin, int tile_size);
 
@@ -22,24 +24,27 @@ class Checkpoints {
   // The steps that can be loaded, with 0 for a file that is missing, damaged or another ocean's.
   std::array<int, 2> steps() const;
   std::vector<Cell> load(int step) const;
+  // What a run up to `last_step` would destroy and not make again. Empty if nothing.
+  std::string objection_to_running(int last_step) const;
 
  private:
   struct Header {
-    std::array<int, 3> shape{};
+    std::array<int, 3> shape{};  // The basin's rows and columns, and a tile's side.
     int step = 0;
     std::uint64_t digest = 0;
   };
   struct Contents {
-    int step = 0;
+    Header header;
     std::vector<Cell> cells;
   };
 
   std::filesystem::path file(int slot) const;
+  // Of any ocean. Empty, with step 0, if the file is missing or damaged.
   Contents read(int slot) const;
+  int own_step(const Contents& contents) const;
 
   std::filesystem::path folder_;
   int rank_;
-  int tile_size_;
   std::array<int, 3> shape_;
 };
 

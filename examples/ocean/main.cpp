@@ -1,9 +1,10 @@
 // A shallow-water ocean with a tile on each node, which outlives the death of any node.
 //
-//   gridcast run --grid 3x4 --restarts 9 -- build/examples/ocean_model FOLDER [STEPS [TILE]]
+//   gridcast run --grid 3x4 --restarts 9 -- build/examples/ocean_model FOLDER [STEPS [TILE [WAIT]]]
 //
 // FOLDER gets the checkpoints and sea.png. After any failure, all ranks wait until nobody is
 // missing, go back to the newest checkpoint that all of them hold, and compute the same bits again.
+// If a rank stays away for WAIT seconds the job ends, and the same command takes it up again.
 #include <algorithm>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
@@ -16,11 +17,14 @@ namespace ocean {
 namespace {
 
 constexpr gridcast::Rank kRoot = 0;
+constexpr int kFailed = 1;
+constexpr int kBadInput = 2;
 
 struct Options {
   std::filesystem::path folder;
   int steps = 400;
   int tile = 96;  // Cells along a side.
+  int wait = 30;  // Seconds, for a missing rank.
 };
 
 struct Interrupted {
@@ -42,6 +46,8 @@ class Run {
     int step = newest_common_checkpoint();
     if (step > 0) tile_.set_cells(checkpoints_.load(step));
     if (is_root()) std::cout << "starting from step " << step << std::endl;
+    // The last checkpoint is saved before the last picture is drawn, so that may be missing.
+    if (step == options_.steps) diagnose(step);
     while (step < options_.steps) {
       advance(step++);
       // No rank gets here before all have saved the last one, so that one is never lost.
@@ -59,20 +65,53 @@ class Run {
     if (!outcome) throw Interrupted{outcome};
   }
 
+  // All ranks come here together. They abort, since ranks that only failed would be restarted.
+  [[noreturn]] void give_up(int code, gridcast::Rank speaker, const std::string& why) {
+    if (world_.rank() == speaker) std::cerr << "ocean_model: " + why + '\n';
+    require(world_.barrier());  // It has been said.
+    gridcast::abort(code);
+  }
+
+  std::string missing_ranks() const {
+    const auto members = world_.members();
+    std::string names;
+    for (gridcast::Rank rank = 0; rank < world_.size(); ++rank) {
+      if (std::ranges::count(members, rank) == 0) names += ' ' + std::to_string(rank);
+    }
+    return names;
+  }
+
   // It is the first call of every attempt, so a restarted rank needs no idea where the others are.
-  int newest_common_checkpoint() {
-    const std::array<int, 2> mine = checkpoints_.steps();
+  // The wait is counted in tries, so that all ranks give up after the same one.
+  std::vector<int> gather_from_everyone(std::span<const int> mine) {
+    constexpr std::chrono::milliseconds kPeriod(100);
     std::vector<int> all(mine.size() * world_.size());
-    while (true) {
-      require(world_.allgather(std::span(mine), std::span(all)));
-      if (std::ssize(world_.members()) == world_.size()) break;
-      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    for (std::int64_t tries = 0;; ++tries) {
+      const auto next = std::chrono::steady_clock::now() + kPeriod;
+      require(world_.allgather(mine, std::span(all)));
+      if (std::ssize(world_.members()) == world_.size()) return all;
+      if (tries * kPeriod >= std::chrono::seconds(options_.wait)) {
+        give_up(kFailed, world_.members().front(),
+                "these ranks did not come back in " + std::to_string(options_.wait) +
+                    " s:" + missing_ranks() + ". Run the job again to go on from its checkpoints");
+      }
+      std::this_thread::sleep_until(next);
+    }
+  }
+
+  int newest_common_checkpoint() {
+    constexpr int kObjection = -1;
+    const std::string objection = checkpoints_.objection_to_running(options_.steps);
+    const std::array<int, 2> mine =
+        objection.empty() ? checkpoints_.steps() : std::array{kObjection, kObjection};
+    const std::vector<int> all = gather_from_everyone(mine);
+    if (const auto first = std::ranges::find(all, kObjection); first != all.end()) {
+      give_up(kBadInput, static_cast<gridcast::Rank>((first - all.begin()) / std::ssize(mine)),
+              objection + ", and this run would overwrite it. Choose another folder");
     }
     int newest = 0;
     for (const int step : mine) {
-      if (step <= options_.steps && std::ranges::count(all, step) == world_.size()) {
-        newest = std::max(newest, step);
-      }
+      if (std::ranges::count(all, step) == world_.size()) newest = std::max(newest, step);
     }
     return newest;
   }
@@ -136,6 +175,7 @@ class Run {
     draw(basin_, cells, options_.folder / "sea.png");
     std::cout << "step " << step << ": variance " << squares / double(cells.size()) << " m^2, bits "
               << std::hex << digest(std::as_bytes(std::span(cells))) << std::dec << std::endl;
+    if (!std::cout) throw std::runtime_error("cannot write to standard output");
   }
 
   gridcast::Communicator world_;
@@ -150,9 +190,11 @@ Options parse(std::span<char*> words) {
   if (words.size() > 1) options.folder = words[1];
   if (words.size() > 2) options.steps = std::atoi(words[2]);
   if (words.size() > 3) options.tile = std::atoi(words[3]);
-  if (options.folder.empty() || words.size() > 4 || options.steps < 1 || options.tile < 2 ||
-      options.tile > 512) {
-    throw std::invalid_argument("usage: ocean_model FOLDER [STEPS [TILE, 2 to 512]]");
+  if (words.size() > 4) options.wait = std::atoi(words[4]);
+  if (options.folder.empty() || words.size() > 5 || options.wait < 1 || options.steps < 1 ||
+      options.tile < 2 || options.tile > Checkpoints::kLargestTile) {
+    throw std::invalid_argument(
+        "usage: ocean_model FOLDER [STEPS [TILE, 2 to 512 [WAIT, in seconds]]]");
   }
   return options;
 }
@@ -184,5 +226,5 @@ int main(int argc, char** argv) try {
   ocean::run_despite_faults(world, options);
 } catch (const std::exception& error) {
   std::cerr << "ocean_model: " << error.what() << '\n';
-  return 1;
+  return ocean::kFailed;
 }

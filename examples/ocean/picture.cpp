@@ -6,6 +6,8 @@
 #include <array>
 #include <cmath>
 
+#include "whole_file.hpp"
+
 namespace ocean {
 namespace {
 
@@ -38,9 +40,15 @@ void draw(Basin basin, std::span<const Cell> cells, const std::filesystem::path&
       pixels[here] = colour_of(cells[here].height, cells[here].height - cells[lit_from].height);
     }
   }
-  if (stbi_write_png(file.c_str(), basin.columns, basin.rows, 3, pixels.data(), 0) == 0) {
-    throw std::runtime_error("cannot write " + file.string());
+  // Given a file's name, stb would not notice that a write had failed.
+  std::string png;
+  const auto keep = [](void* text, void* bytes, int size) {
+    static_cast<std::string*>(text)->append(static_cast<const char*>(bytes), size);
+  };
+  if (stbi_write_png_to_func(keep, &png, basin.columns, basin.rows, 3, pixels.data(), 0) == 0) {
+    throw std::runtime_error("cannot draw " + file.string());
   }
+  write_whole_file(file, png);
 }
 
 }  // namespace ocean

@@ -1,0 +1,26 @@
+# The ocean overwrote checkpoints that it could not use
+
+## How it showed
+
+A run with fewer steps or another tile started from step 0 without a word, and replaced both checkpoints of
+every rank.
+
+## Cause
+
+Such a checkpoint counted as missing, like a damaged one.
+
+## Fix
+
+A rank that holds a whole checkpoint of another shape or of a later step, or one that it may not read, objects
+in the attempt's first call. The job then ends with 2 before anything is written. Damaged and missing files
+are still survived.
+
+## Test
+
+`tests/jobs/ocean_files_test.py`: `checkpoints_that_cannot_be_used_are_not_overwritten`, and
+`a_damaged_header_is_not_taken_for_another_oceans`.
+
+## Cost
+
+The format changed: the digest now covers the shape, so that a damaged header is not taken for another
+ocean's. Older files are still read.

@@ -1,0 +1,64 @@
+"""The ocean example loses no result and no checkpoint, and ends when it cannot go on."""
+import re
+import shutil
+
+from harness import CannotRun, JobTest, main
+
+
+class OceanFiles(JobTest):
+    def sail(self, folder, steps, tile=16, *more, grid="2x2", restarts=1, strike=None):
+        once = '[ $GRIDCAST_RANK = 0 ] && mkdir struck 2>/dev/null && export $0; exec "$@"'
+        wrapper = ["sh", "-c", once, f"GRIDCAST_STRIKE={strike}"] if strike else []
+        return self.launch("--grid", grid, "--restarts", restarts, "--", *wrapper,
+                           self.built("examples/ocean_model"), folder, steps, tile, *more)
+
+    def files(self, folder):
+        return {file.name: file.read_bytes() for file in (self.folder / folder).iterdir()}
+
+    def test_a_kill_between_the_last_checkpoint_and_the_last_picture_loses_no_result(self):
+        calm = self.assertEnds(self.sail("calm", 50))
+        # One allgather and five calls a step come before the last gather.
+        rough = self.assertEnds(self.sail("rough", 50, strike=f"kill:prepared:{1 + 5 * 50 + 1}"))
+        if "starting from step 50" not in rough:
+            raise CannotRun(f"the kill did not strike there:\n{rough}")
+        self.assertIn(re.search(r"step 50: variance.*", calm)[0], rough)
+        self.assertEqual(self.files("rough")["sea.png"], self.files("calm")["sea.png"])
+
+    def test_checkpoints_that_cannot_be_used_are_not_overwritten(self):
+        self.assertEnds(self.sail("sea", 100))
+        saved = self.files("sea")
+        for reason, other in (("past the last", {"steps": 60}),
+                              ("another grid or tile", {"steps": 100, "tile": 17}),
+                              ("another grid or tile", {"steps": 100, "grid": "2x3"})):
+            self.assertIn(reason, self.assertEnds(self.sail("sea", **other), 2))
+            self.assertEqual(self.files("sea"), saved)
+        self.assertIn("starting from step 100", self.assertEnds(self.sail("sea", 110)))
+
+    def test_a_damaged_header_is_not_taken_for_another_oceans(self):
+        self.assertEnds(self.sail("sea", 50))
+        for offset in 0, 8, 13:  # The rows, the tile and the step.
+            shutil.copytree(self.folder / "sea", self.folder / f"sea-{offset}")
+            with open(self.folder / f"sea-{offset}/tile-2.0", "r+b") as newest:
+                newest.seek(offset)
+                newest.write(b"\x07")
+            self.assertIn("starting from step 25", self.assertEnds(self.sail(f"sea-{offset}", 50)))
+
+    def test_a_picture_that_cannot_be_written_fails_the_job_and_spares_the_old_one(self):
+        self.assertEnds(self.sail("sea", 5, grid="1x1"))
+        picture = self.files("sea")["sea.png"]
+        # No file may grow beyond a block, and the signal for trying is ignored, as on a full disk.
+        job = self.launch("--grid", "1x1", "--", "sh", "-c", 'trap "" XFSZ; ulimit -f 1; exec "$@"', "sh",
+                          self.built("examples/ocean_model"), "sea", 10, 32)
+        self.assertIn("sea.png", self.assertEnds(job, 1))
+        self.assertEqual(self.files("sea")["sea.png"], picture)
+
+    def test_the_job_ends_when_a_rank_has_used_up_its_restarts(self):
+        draft = self.folder / "sea/tile-3.1.new"
+        draft.parent.mkdir()
+        draft.symlink_to("/dev/full")
+        job = self.sail("sea", 60, 8, 1, restarts=0)
+        self.assertIn("did not come back in 1 s: 3.", self.assertEnds(job, 1))
+
+
+if __name__ == "__main__":
+    main()
