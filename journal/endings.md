@@ -129,6 +129,7 @@ Once requests worked on copies, 2,064 jobs again had no wrong success and no han
 - On AArch64 only the hook's own test has run, under QEMU. Only glibc 2.36 has been tried.
 - An exception can still destroy what the program's own code refers to: a table that a custom operation has captured by
   reference, or the buffer of another thread's blocking call. Each gave a wrong success in 3 of 3 jobs that aimed at it.
-  They are dangling references in the program, and the library can copy neither for free.
+  They are dangling references in the program, and the library can copy neither for free. Both were
+  mended later, as far as they can be: [the table](bug-exception-destroys-a-table.md), [the buffer](bug-exception-destroys-a-buffer.md).
 - Throwing from a signal handler, through a local rank's wait, breaks glibc's condition variable, and hangs that node.
 - Two copies of the library cannot both hook one process. The second one's `join()` refuses.

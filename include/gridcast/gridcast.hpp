@@ -19,6 +19,7 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
+#include <typeinfo>
 
 #include "gridcast/types.hpp"
 
@@ -118,8 +119,9 @@ struct Call {
   // Anything else that all ranks' calls must agree on, or the call fails with `mismatch`. If it is
   // empty, the type of `combine` stands in for it, so two different lambdas do not match.
   std::string signature = {};
-  // A request then uses the buffers where they lie, as a blocking call does, which saves memory and
-  // time. The program must destroy it before them however it ends, or others may get wrong results.
+  // A request, or a blocking call from a thread that did not join, then uses the buffers where they
+  // lie, which saves memory and time. However the program ends, they must then outlive the call, or
+  // others may get wrong results.
   bool zero_copy = false;
 };
 
@@ -137,6 +139,15 @@ struct Reduction {
 };
 
 namespace client {
+// For a std::function at `wrapper` whose target has this type. target<T>() would not do, since a
+// function of any prototype that converts may be in there, `noexcept` or not.
+GRIDCAST_API std::string signature_of_target(const void* wrapper, const std::type_info& type);
+
+template <class Prototype>
+std::string signature_of_function(const std::function<Prototype>& wrapper) {
+  return signature_of_target(&wrapper, wrapper.target_type());
+}
+
 // Says which operation this is where its type does not: all functions, and all std::functions, of
 // one prototype have one type. Otherwise it is empty.
 template <class T, class Operation>
@@ -145,13 +156,9 @@ std::string identify(const Operation& operation) {
     return signature_of(reinterpret_cast<const void*>(operation));
   } else if constexpr (!std::is_same_v<std::unwrap_reference_t<Operation>, Operation>) {
     return identify<T, std::decay_t<typename Operation::type>>(operation.get());
+  } else if constexpr (requires { signature_of_function(operation); }) {
+    return signature_of_function(operation);
   } else if constexpr (requires { operation.target_type(); }) {
-    using ByValue = T (*)(T, T);
-    using ByReference = T (*)(const T&, const T&);
-    if (const auto* function = operation.template target<ByValue>()) return identify<T>(*function);
-    if (const auto* function = operation.template target<ByReference>()) {
-      return identify<T>(*function);
-    }
     return operation.target_type().name();
   } else {
     return {};

@@ -35,6 +35,7 @@ struct Card {
   static Card parse(const std::string& text) {
     Card card;
     std::istringstream in(text);
+    in.imbue(std::locale::classic());
     in >> card.machine >> card.listening.host >> card.listening.port;
     for (Address address = 0; in >> address;) card.addresses.push_back(address);
     return card;

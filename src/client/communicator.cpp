@@ -53,11 +53,21 @@ CallBuffers buffers_for(const client::CheckedCall& call, CallStyle style,
   return {call.input, call.output, [&] { return session.take_spare(); }, session.hosts_node()};
 }
 
-Request begin(CommHandle& handle, const Call& call, CallStyle style) {
+Request begin(CommHandle& handle, const Call& call, CallStyle style, bool is_awaited_later) {
   const auto prepare = [&](PendingCall& pending) {
     client::CheckedCall checked = client::check(call, handle.identity());
-    pending.buffers = buffers_for(checked, style, *handle.session);
+    try {
+      pending.buffers = buffers_for(checked, style, *handle.session);
+    } catch (const std::bad_alloc&) {
+      // A blocking call needs no copies to be right, so it is not refused for lack of them.
+      if (is_awaited_later || style == CallStyle::blocking) throw;
+      pending.style = CallStyle::blocking;
+      pending.buffers = buffers_for(checked, pending.style, *handle.session);
+    }
     pending.combine = call.combine;
+    if (is_awaited_later && style == CallStyle::copying_request && call.combine) {
+      pending.combine = pending.unwinding.emplace().guarded(std::move(pending.combine));
+    }
     checked.issue.input = address_of(pending.buffers.node_input().data());
     checked.issue.input_copy = pending.buffers.unfinished_copy();
     checked.issue.output = address_of(pending.buffers.node_output().data());
@@ -143,11 +153,16 @@ Rank Communicator::world_rank(Rank rank) const {
 
 Request Communicator::start(const Call& call) {
   const bool copies = !call.zero_copy && handle_->session->can_copy_buffers();
-  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::zero_copy_request);
+  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::zero_copy_request,
+               true);
 }
 
+// A helper thread's buffers often belong to the thread that joined, where an exception may destroy
+// them before it waits for the helper.
 Outcome Communicator::run(const Call& call) {
-  return begin(*handle_, call, CallStyle::blocking).wait();
+  const bool copies = !call.zero_copy && handle_->session->is_helper_thread();
+  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::blocking, false)
+      .wait();
 }
 
 Split Communicator::split(std::string_view name, int colour, int key) {

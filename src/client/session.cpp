@@ -95,6 +95,8 @@ bool Session::wait_until(Lock& lock, std::optional<Duration> timeout, Done done)
   constexpr Duration kLongest = Duration::max() / 2;  // So that no clock overflows.
   const Time until =
       timeout ? std::chrono::steady_clock::now() + std::min(*timeout, kLongest) : kNever;
+  std::optional<UnwindingGuard::Waiting> waiting;
+  if (!done() && timeout != Duration{}) waiting.emplace();
   while (!done() && !ended_) {
     if (timeout) timeout = std::max(Duration{}, until - std::chrono::steady_clock::now());
     if (!receiving_) {
@@ -353,6 +355,11 @@ CommStatus Session::snapshot(const CommStatus& status) {
   return status;
 }
 
+bool Session::is_helper_thread() const {
+  return std::this_thread::get_id() != joining_thread_ && can_copy_buffers() && !out_of_reach() &&
+         endpoint_->may_lend_buffers();
+}
+
 ScratchBuffer Session::take_spare() {
   if (ProcessMutex::interrupted()) return {};
   const Lock lock(mutex_);
@@ -387,6 +394,7 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
                                                   std::optional<Duration> timeout) {
   if (ProcessMutex::interrupted()) return evicted(pending.report);
   Lock lock(mutex_);
+  if (pending.unwinding) pending.unwinding->note_survival();
   wait_until(lock, timeout, [&] { return pending.outcome != nullptr; });
   // The node may have sent the outcome and begun a later call, whose bytes the caller could see.
   const bool has_successor = pending.status->next > pending.report.sequence + 1;
@@ -434,7 +442,12 @@ void Session::discard(PendingCall& pending) noexcept {
 // Returns whether the call was open. One without an outcome is of the present incarnation, since
 // rejoin() waits for all. So a late abandon() cannot end the next.
 bool Session::retire_if_open(Lock& lock, PendingCall& pending) {
-  if (!pending.outcome) catch_up(lock);
+  if (!pending.outcome && has_operation_in_doubt()) {
+    // Waiting for the node would let that operation go on, so only what has come is heard.
+    wait_until(lock, Duration{}, [&] { return pending.outcome != nullptr; });
+  } else if (!pending.outcome) {
+    catch_up(lock);
+  }
   if (pending.outcome) return false;
   retire(lock, *pending.status->identity);
   wait_until(lock, std::nullopt, [&] { return pending.outcome != nullptr; });
@@ -442,6 +455,12 @@ bool Session::retire_if_open(Lock& lock, PendingCall& pending) {
   const OutcomeData& report = pending.report;
   if (report.error == Error::evicted && report.unchecked) report.unchecked->dismiss();
   return true;
+}
+
+bool Session::has_operation_in_doubt() const {
+  return std::ranges::any_of(open_calls_, [](const auto& open) {
+    return open.second->unwinding && open.second->unwinding->is_in_doubt();
+  });
 }
 
 void Session::retire(Lock& lock, const CommIdentity& communicator) {

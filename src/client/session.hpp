@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <set>
+#include <thread>
 
 #include "client/process_mutex.hpp"
 #include "client/state.hpp"
@@ -51,6 +52,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
   bool hosts_node() const { return endpoint_->hosts_node(); }
   bool can_copy_buffers() const { return endpoint_->can_copy_buffers(); }
+  // Whether this is not the thread that joined, and it may copy a call's buffers.
+  bool is_helper_thread() const;
   ScratchBuffer take_spare();
   void issue(PendingCall& pending, engine::CollectiveArgs call);
   // With no timeout, it always returns a report.
@@ -72,6 +75,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void catch_up(Lock& lock);
   void post_closes();
   bool retire_if_open(Lock& lock, PendingCall& pending);
+  bool has_operation_in_doubt() const;
   void retire(Lock& lock, const CommIdentity& communicator);
   void halt();
   // A notice cannot be had twice. So if memory runs out in these, the rank dies: the others can go
@@ -90,6 +94,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool is_current(const CommIdentity& communicator) const;
 
   std::unique_ptr<Endpoint> endpoint_;
+  const std::thread::id joining_thread_ = std::this_thread::get_id();
   ProcessMutex mutex_;
   std::condition_variable news_;
   bool receiving_ = false;

@@ -4,6 +4,10 @@
 #include <link.h>
 #include <xxhash.h>
 
+#include <algorithm>
+#include <array>
+#include <cstring>
+
 #include "engine/roles.hpp"
 
 namespace gridcast {
@@ -29,6 +33,14 @@ int find_place(dl_phdr_info* file, std::size_t /*size*/, void* wanted) {
   return 0;
 }
 
+// By a type's name in the Itanium ABI: whether it is a pointer to a function or to a member, or one
+// that std::ref() or std::mem_fn() has wrapped. "F" is a function, and "Do" its `noexcept`.
+bool begins_with_a_function(std::string_view type) {
+  constexpr std::array kBeginnings = {
+      "PF", "PDoF", "M", "St17reference_wrapperIF", "St17reference_wrapperIDoF", "St7_Mem_fnIM"};
+  return std::ranges::any_of(kBeginnings, [&](const char* one) { return type.starts_with(one); });
+}
+
 std::uint64_t hash_of(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
 }  // namespace
@@ -39,15 +51,25 @@ std::string signature_of(const void* function) {
   return fmt::format("{}+{:#x}", place.file, place.offset);
 }
 
+// All plain functions of one prototype have one type, whereas each lambda has its own. libstdc++
+// keeps a target as small as a pointer in the first bytes of the std::function itself.
+#ifndef __GLIBCXX__
+#error "Find out where this standard library keeps a std::function's target."
+#endif
+std::string client::signature_of_target(const void* wrapper, const std::type_info& type) {
+  if (!begins_with_a_function(type.name())) return type.name();
+  const void* function = nullptr;
+  std::memcpy(&function, wrapper, sizeof function);
+  // A pointer to a virtual member holds no address, but its place in the class's table.
+  constexpr std::uintptr_t kLowestAddress = 1 << 16;
+  const auto place = reinterpret_cast<std::uintptr_t>(function);
+  return place < kLowestAddress ? fmt::format("{}#{}", type.name(), place) : signature_of(function);
+}
+
 std::uint64_t client::hash_of_signature(const Call& call) {
   if (!call.signature.empty()) return hash_of(call.signature);
   if (!engine::reduces(call.collective) || call.op != Op::custom) return 0;
-  // All plain functions have one type, whereas each lambda has its own.
-  using Function = void (*)(void*, const void*, std::size_t);
-  if (const Function* function = call.combine.target<Function>()) {
-    return hash_of(signature_of(reinterpret_cast<const void*>(*function)));
-  }
-  return hash_of(call.combine.target_type().name());
+  return hash_of(signature_of_function(call.combine));
 }
 
 }  // namespace gridcast

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <cstring>
+#include <locale>
 #include <numeric>
 #include <sstream>
 
@@ -38,7 +39,8 @@ std::size_t edit_distance(std::string_view one, std::string_view other) {
 
 // The setting that `name` misspells, cuts short or adds a word to, if any.
 const Setting* nearest_setting(std::string name) {
-  for (char& letter : name) letter = letter == '_' ? '-' : static_cast<char>(tolower(letter));
+  for (char& letter : name)
+    letter = letter == '_' ? '-' : std::tolower(letter, std::locale::classic());
   const auto table = setting_table();
   const auto distance = [&](const Setting& setting) { return edit_distance(name, setting.name); };
   const auto nearest = std::ranges::min_element(table, {}, distance);
@@ -72,7 +74,10 @@ std::string flatten(const toml::node& value, std::string_view between) {
   } else if (value.is_string()) {
     return value.as_string()->get();
   } else {
-    return (std::ostringstream() << toml::node_view(value)).str();
+    std::ostringstream text;
+    text.imbue(std::locale::classic());
+    text << toml::node_view(value);
+    return text.str();
   }
   return fmt::format("{}", fmt::join(parts, between));
 }
@@ -128,7 +133,8 @@ Map Settings::first_map() const {
 
 std::string Setting::variable() const {
   std::string text = "GRIDCAST_";
-  for (const char letter : name) text += letter == '-' ? '_' : static_cast<char>(toupper(letter));
+  for (const char letter : name)
+    text += letter == '-' ? '_' : std::toupper(letter, std::locale::classic());
   return text;
 }
 

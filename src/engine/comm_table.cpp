@@ -128,6 +128,7 @@ void CommTable::close(Slot slot, CommunicatorId id) {
 }
 
 void CommTable::close_all(Slot slot) {
+  leavers_.insert(slot);
   active_.clear();
   for (const auto& comm : comms_) {
     active_.push_back(comm.get());
@@ -181,6 +182,9 @@ CommState& CommTable::open(const CommState::Start& start, const Map& map) {
   Owner& keeper = *this;
   CommState& comm = *comms_.emplace_back(std::make_unique<CommState>(context_, keeper, start, map));
   by_id_[start.id] = &comm;
+  for (const Slot slot : leavers_) {
+    if (comm.opened().contains(slot)) close(slot, start.id);
+  }
   return comm;
 }
 

@@ -22,6 +22,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
 
   void issue(Slot slot, CollectiveArgs call);
   void close(Slot slot, CommunicatorId id);
+  // For good: also those that are opened later, as by an admission that was under way.
   void close_all(Slot slot);
   void on_packet(fabric::Packet packet);
   Needs advance();
@@ -68,6 +69,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   std::set<NodeId> ever_absent_;            // From a map that this node has held.
   std::vector<fabric::Packet> for_unborn_;  // From nodes that learnt of a split sooner.
   std::set<std::pair<CommunicatorId, Slot>> subgroups_called_;  // Each may be opened only once.
+  std::set<Slot> leavers_;
   std::optional<Time> frozen_since_;
   // When the latest survey reached this node, and when the node answered it.
   struct {

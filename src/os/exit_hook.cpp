@@ -44,6 +44,7 @@ T read_code(Address address) {
 //   call_target    of the call that ends at `end`, if there is one
 //   branch         an instruction of the same length, which goes to `target` and writes no memory
 //   kStub          a jump to the address in the eight bytes that follow
+//   unsaving       what to put for an instruction at exit()'s start, if that writes to the stack
 //   the entry      1. moves to the spare stack, 2. saves the arguments, 3. calls the hook,
 //                  4. restores them and the stack, and 5. goes where the call would have gone
 #if defined(__x86_64__)
@@ -62,6 +63,7 @@ Branch branch(Address end, Address target) {
   return {kJump, static_cast<std::int32_t>(target - end)};
 }
 constexpr std::array<std::uint8_t, 6> kStub = {0xff, 0x25, 0, 0, 0, 0};  // jmp *0(%rip)
+std::optional<Branch> unsaving(Address /*instruction*/) { return std::nullopt; }
 asm(R"(
   .pushsection .text
 gridcast_exit_entry:
@@ -87,6 +89,16 @@ Branch branch(Address end, Address target) {
   return kBranchWithLink | (static_cast<Branch>((target - (end - 4)) / 4) & kDistanceBits);
 }
 constexpr std::array<std::uint32_t, 2> kStub = {0x5800'0050, 0xd61f'0200};  // ldr x16, .+8; br x16
+// exit() never returns, so only an unwinder reads what it saves. The entry puts zeros there
+// instead, which end a backtrace, once the hook has run.
+std::optional<Branch> unsaving(Address instruction) {
+  constexpr Branch kSavesFrameAndLink = 0xa9bf'7bfd;  // stp x29, x30, [sp, -16]!
+  constexpr Branch kSavesLink = 0xf81f'0ffe;          // str x30, [sp, -16]!
+  constexpr Branch kOnlyMakesRoom = 0xd100'43ff;      // sub sp, sp, 16
+  const auto code = read_code<Branch>(instruction);
+  if (code != kSavesFrameAndLink && code != kSavesLink) return std::nullopt;
+  return kOnlyMakesRoom;
+}
 asm(R"(
   .pushsection .text
   .balign 4
@@ -98,6 +110,7 @@ gridcast_exit_entry:
   stp x0, x1, [sp, -48]!; stp x2, x3, [sp, 16]; stp x11, x30, [sp, 32]
   adrp x16, gridcast_exit_hook; ldr x16, [x16, :lo12:gridcast_exit_hook]; blr x16
   ldp x0, x1, [sp]; ldp x2, x3, [sp, 16]; ldp x11, x30, [sp, 32]; mov sp, x11
+  stp xzr, xzr, [sp]
   adrp x16, gridcast_exit_target; ldr x16, [x16, :lo12:gridcast_exit_target]; br x16
   .popsection)");
 #else
@@ -106,11 +119,17 @@ using Branch = std::uint32_t;
 std::optional<Address> call_target(Address /*end*/) { return std::nullopt; }
 Branch branch(Address /*end*/, Address /*target*/) { return 0; }
 constexpr std::array<std::uint8_t, 1> kStub = {};
+std::optional<Branch> unsaving(Address /*instruction*/) { return std::nullopt; }
 extern "C" void gridcast_exit_entry() {}
 #endif
 
+struct Code {
+  Address begin;
+  Address end;
+};
+
 // Of glibc's own function, whatever else in the process has that name.
-Address end_of(const char* name) {
+Code code_of(const char* name) {
   void* const library = ::dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD);
   void* const function = library != nullptr ? ::dlsym(library, name) : nullptr;
   Dl_info place{};
@@ -118,7 +137,8 @@ Address end_of(const char* name) {
   if (::dladdr1(function, &place, &symbol, RTLD_DL_SYMENT) == 0 || symbol == nullptr) {
     throw std::runtime_error("the C library is not a shared glibc");
   }
-  return reinterpret_cast<Address>(function) + static_cast<const ElfW(Sym)*>(symbol)->st_size;
+  const auto begin = reinterpret_cast<Address>(function);
+  return {begin, begin + static_cast<Address>(static_cast<const ElfW(Sym)*>(symbol)->st_size)};
 }
 
 void protect(Address begin, Address end, int protection) {
@@ -168,7 +188,8 @@ void write_code(Address begin, const T& code) {
 
 void hook_exit(ExitHook* hook) {
   constexpr std::size_t kStackBytes = 1 << 20;
-  const std::array ends = {end_of("exit"), end_of("quick_exit")};
+  const Code exit = code_of("exit");
+  const std::array ends = {exit.end, code_of("quick_exit").end};
   const std::optional<Address> target = call_target(ends[0]);
   if (!target || target != call_target(ends[1])) {
     throw std::runtime_error("this processor or this C library is not known");
@@ -181,6 +202,9 @@ void hook_exit(ExitHook* hook) {
   write_code(stub, kStub);
   write_code(stub + sizeof kStub, &gridcast_exit_entry);
   for (const Address end : ends) write_code(end - sizeof(Branch), branch(end, stub));
+  for (Address at = exit.begin; at < exit.end; at += sizeof(Branch)) {
+    if (const std::optional<Branch> instead = unsaving(at)) write_code(at, *instead);
+  }
 }
 
 }  // namespace gridcast::os

@@ -10,7 +10,8 @@
 //   the stub:    jumps to our entry, which runs the hook and then __run_exit_handlers
 //
 // The hook runs on a stack of its own. After a return from main, the thread's would be where main's
-// local arrays still lie.
+// local arrays still lie. On AArch64 exit() itself saves two registers there, so that is changed
+// too.
 //
 // So this changes one instruction of each, in this process's own copy. Open MPI and UCX rewrite
 // munmap() for the same reason: to hear that a buffer is about to go. journal/endings.md has the

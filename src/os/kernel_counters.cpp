@@ -16,7 +16,9 @@ namespace {
 Duration run_queue_wait(const std::filesystem::path& thread) {
   Duration::rep running = 0;
   Duration::rep waiting = 0;
-  std::ifstream(thread / "schedstat") >> running >> waiting;
+  std::ifstream times(thread / "schedstat");
+  times.imbue(std::locale::classic());
+  times >> running >> waiting;
   return Duration(waiting);
 }
 
@@ -49,6 +51,7 @@ CoreTimes& CoreTimes::operator+=(const CoreTimes& more) {
 
 std::map<int, CoreTimes> parse_core_times(std::istream& stat) {
   const auto ticks_a_second = static_cast<double>(::sysconf(_SC_CLK_TCK));
+  stat.imbue(std::locale::classic());
   std::map<int, CoreTimes> cores;
   std::string rest;
   std::getline(stat, rest);  // All cores together.
@@ -85,6 +88,7 @@ NetworkMeter::InAndOut NetworkMeter::sample(Time now) {
     const std::size_t colon = line.rfind(':');
     if (colon == std::string::npos || line.find(" lo:") != std::string::npos) continue;
     std::istringstream fields(line.substr(colon + 1));
+    fields.imbue(std::locale::classic());
     std::array<double, 9> counts{};
     for (double& count : counts) fields >> count;
     const InAndOut bytes{counts.front(), counts.back()};

@@ -26,6 +26,7 @@ bool may_skip_exit_handlers() {
   std::string line;
   std::getline(std::ifstream("/proc/self/stat"), line);
   std::istringstream after_name(line.substr(line.rfind(')') + 1));
+  after_name.imbue(std::locale::classic());
   for (int field = 0; field < kFieldsBeforeFlags; ++field) after_name >> line;
   unsigned flags = 0;
   return !(after_name >> flags) || (flags & kForkedWithoutExec) != 0;
@@ -35,19 +36,22 @@ bool may_skip_exit_handlers() {
 class Departure {
  public:
   Departure(const std::shared_ptr<Session>& session, LauncherKind launcher)
-      : in_use_(session), awaits_exit_(launcher == LauncherKind::own && !may_skip_exit_handlers()) {
+      : in_use_(session),
+        leaves_at_exit_(launcher == LauncherKind::own),
+        awaits_exit_(leaves_at_exit_ && !may_skip_exit_handlers()) {
     session->when_released([this](std::unique_ptr<Session> last) { release(std::move(last)); });
     if (awaits_exit_) session->put_off_closes();
-    if (launcher == LauncherKind::own) ::on_exit(note_exit, this);
+    if (leaves_at_exit_) ::on_exit(note_exit, this);
     earlier_ = latest.load();
     while (!latest.compare_exchange_weak(earlier_, this)) {
     }
   }
 
   // A forked child has the list too, but none of it is the child's.
-  static void for_each(void (Departure::*action)()) {
+  template <class... Arguments>
+  static void for_each(void (Departure::*action)(Arguments...), Arguments... arguments) {
     for (Departure* one = latest; one != nullptr; one = one->earlier_) {
-      if (one->process_ == ::getpid()) (one->*action)();
+      if (one->process_ == ::getpid()) (one->*action)(arguments...);
     }
   }
 
@@ -61,7 +65,18 @@ class Departure {
     if (const auto session = in_use_.lock()) session->halt_if_a_call_is_open();
   }
 
+  // A good status counts only once the handlers have run, since one of them may yet fail.
+  void note_early_status(int status) {
+    if (!leaves_at_exit_) return;
+    began_well_ = is_success(status);
+    if (!began_well_) exit_ = Exit::failure;
+  }
+
+  // If the rank joined before main(), its handler is older than the one that runs the libraries'
+  // destructors, and so comes after this.
   void finish_at_exit() {
+    is_past_destructors_ = true;
+    if (exit_ == Exit::not_yet && began_well_) exit_ = Exit::success;
     if (exit_ != Exit::success || client::ProcessMutex::interrupted()) return;
     finish();
     if (const auto session = in_use_.lock()) session->leave();
@@ -70,8 +85,14 @@ class Departure {
  private:
   enum class Exit : std::uint8_t { not_yet, success, failure };
 
-  static void note_exit(int status, void* departure) {
-    static_cast<Departure*>(departure)->exit_ = status == 0 ? Exit::success : Exit::failure;
+  static bool is_success(int status) { return static_cast<std::uint8_t>(status) == 0; }
+
+  static void note_exit(int status, void* own) {
+    Departure& departure = *static_cast<Departure*>(own);
+    if (!is_success(status)) departure.exit_ = Exit::failure;
+    if (departure.exit_ != Exit::not_yet || departure.process_ != ::getpid()) return;
+    departure.exit_ = Exit::success;
+    if (departure.is_past_destructors_) departure.finish_at_exit();
   }
 
   void release(std::unique_ptr<Session> session) {
@@ -97,7 +118,10 @@ class Departure {
   const pid_t process_ = ::getpid();
   const int exceptions_at_join_ = std::uncaught_exceptions();
   const std::weak_ptr<Session> in_use_;
+  const bool leaves_at_exit_;
   const bool awaits_exit_;
+  std::atomic<bool> began_well_ = false;
+  std::atomic<bool> is_past_destructors_ = false;
   std::atomic<Exit> exit_ = Exit::not_yet;
   std::mutex mutex_;
   std::unique_ptr<Session> released_;
@@ -106,6 +130,9 @@ class Departure {
 // Later than any exit handler, since the program's own static objects may still make calls.
 [[gnu::destructor]] void depart_at_exit() { Departure::for_each(&Departure::finish_at_exit); }
 
+// quick_exit() runs no destructors. This is the oldest of its handlers, and so the last.
+[[gnu::constructor]] void depart_at_quick_exit_too() { std::at_quick_exit(depart_at_exit); }
+
 }  // namespace
 
 void arrange_departure(const Communicator& world, LauncherKind launcher) {
@@ -113,6 +140,8 @@ void arrange_departure(const Communicator& world, LauncherKind launcher) {
 }
 
 void finish_departures() { Departure::for_each(&Departure::finish); }
+
+void note_exit_status(int status) { Departure::for_each(&Departure::note_early_status, status); }
 
 void halt_nodes_with_calls_open() { Departure::for_each(&Departure::halt_if_a_call_is_open); }
 

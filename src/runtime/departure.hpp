@@ -23,6 +23,9 @@ void arrange_departure(const Communicator& world, LauncherKind launcher);
 // Before a join(): the node of an earlier one must give up its addresses.
 void finish_departures();
 
+// As exit() begins, and so before the program's own handlers, which may take any time.
+void note_exit_status(int status);
+
 // During exit(), for each join() of this process (runtime/exit_guard.hpp).
 void halt_nodes_with_calls_open();
 

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstdio>
 #include <ctime>
+#include <iostream>
 
 #include "client/process_mutex.hpp"
 #include "os/blocked_signals.hpp"
@@ -54,6 +55,7 @@ void begin_exit(int status) {
   const bool was_exiting = exiting_process.exchange(::getpid()) == ::getpid();
   if (!std::exchange(this_thread_exits, true) && was_exiting) several_threads_exit = true;
   if (client::ProcessMutex::note_exit()) kill_this_process_after(kLongestInterruptingExit);
+  note_exit_status(status);
   halt_nodes_with_calls_open();
 }
 
@@ -123,6 +125,7 @@ void ExitHalt::halt() {
       "rank {} runs no more exit handlers or destructors, since its node may still use the call's "
       "buffers",
       rank_));
+  std::cout.flush();
   ::fcloseall();  // Unlike fflush(nullptr), it does not wait for a thread that is reading stdin.
   ::_exit(exit_status);
 }

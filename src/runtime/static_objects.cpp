@@ -3,11 +3,20 @@
 // otherwise. GCC has no -fno-c++-static-destructors, so the linker sends each destructor's
 // registration here instead (--wrap, in CMakeLists.txt). Users of libgridcast are not affected.
 //
-// So inside the library, atexit() does nothing: use on_exit(). And no file of it may include
-// <iostream>, whose static object would keep the user's std::cout from being flushed.
+// So inside the library, atexit() does nothing: use on_exit().
+//
+// One destructor must run all the same. Each file that includes <iostream>, if only through another
+// header, has a std::ios_base::Init. The user's std::cout is flushed only once all those are gone.
 
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming): the linker's name.
-extern "C" int __wrap___cxa_atexit(void (* /*destructor*/)(void*), void* /*object*/,
-                                   void* /*library*/) {
-  return 0;
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): the linker's names.
+extern "C" {
+
+int __real___cxa_atexit(void (*destructor)(void*), void* object, void* library);
+void _ZNSt8ios_base4InitD1Ev(void* init);  // std::ios_base::Init::~Init()
+
+int __wrap___cxa_atexit(void (*destructor)(void*), void* object, void* library) {
+  if (destructor != _ZNSt8ios_base4InitD1Ev) return 0;
+  return __real___cxa_atexit(destructor, object, library);
 }
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)

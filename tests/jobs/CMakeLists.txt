@@ -12,6 +12,10 @@ endfunction()
 job_programs(programs gridcast)
 job_programs(simulated gridcast_sim)
 
+add_library(joins_when_loaded MODULE libraries/joins_when_loaded.cpp)
+set_target_properties(joins_when_loaded PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(joins_when_loaded PRIVATE gridcast)
+
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.py)
 foreach(script ${scripts})
   gridcast_script_tests(jobs ${script})

@@ -12,12 +12,6 @@
 namespace {
 
 constexpr int kCount = 4096;
-// exit() on AArch64 saves two registers where main's frame began.
-#ifdef __aarch64__
-constexpr int kKept = kCount - 2;
-#else
-constexpr int kKept = kCount;
-#endif
 
 const volatile long* mains_array = nullptr;
 bool hooked = false;
@@ -27,7 +21,7 @@ void require_hooked() {
 }
 
 [[gnu::no_sanitize("address")]] void hook(int status) {
-  for (int at = 0; at < kKept; ++at) {
+  for (int at = 0; at < kCount; ++at) {
     if (mains_array[at] != at) ::_exit(5);
   }
   hooked = status == 3;

@@ -66,6 +66,8 @@ std::vector<std::uint64_t> compare_terms(const Preview& settings) {
   for (const std::string& card : cards) {
     std::istringstream theirs(card);
     std::istringstream firsts(cards.front().substr(cards.front().find(' ')));
+    theirs.imbue(std::locale::classic());
+    firsts.imbue(std::locale::classic());
     theirs >> machines.emplace_back();
     for (std::string their, first; theirs >> their && firsts >> first;) {
       if (their == first) continue;

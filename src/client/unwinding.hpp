@@ -1,0 +1,53 @@
+// Keeps a request's custom operation from running while an exception may be destroying what it
+// refers to, such as a table that was declared after the request.
+//
+// The operation runs on a thread of the library's. Before it begins, and again before its result is
+// used, that thread looks at the one that started the request. If that is unwinding or is in a new
+// `catch`, the operation waits for one of these:
+//
+//   the handler ends, or the program asks for the outcome    the request has survived
+//   the program's thread waits in the library                it may need this request to finish
+//   kLongestUnwinding                                        it may need that elsewhere
+//
+// A request that is destroyed meanwhile ends its incarnation before it waits, so the result goes
+// nowhere. journal/bug-exception-destroys-a-table.md says why no more can be done.
+#pragma once
+
+#include <memory>
+
+#include "gridcast/types.hpp"
+
+namespace gridcast::client {
+
+class UnwindingGuard {
+ public:
+  // Watches the calling thread.
+  UnwindingGuard();
+
+  // The guard must outlive the result.
+  Combine guarded(Combine operation);
+  void note_survival();
+  // Whether an exception is under way that was not when the request was last seen to be alive.
+  bool is_in_doubt();
+
+  // For as long as it lives, the calling thread's guards hold nothing up.
+  class Waiting {
+   public:
+    Waiting();
+    Waiting(const Waiting&) = delete;
+    Waiting& operator=(const Waiting&) = delete;
+    ~Waiting();
+  };
+
+ private:
+  struct Exceptions;
+  struct Thread;
+  void wait_out_doubt();
+
+  std::shared_ptr<Thread> thread_;
+  // Its exceptions when the request was last seen to be alive. Guarded by the thread's mutex.
+  const void* handled_ = nullptr;
+  unsigned uncaught_ = 0;
+};
+
+}  // namespace gridcast::client

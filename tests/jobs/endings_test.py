@@ -1,0 +1,95 @@
+"""How a rank's end, and what it has set up before, reach the others."""
+import shutil
+
+from harness import BUILD, SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+
+
+class Unwinding(JobTest):
+    def sums(self, mode, ranks_per_node=1):
+        """What the ranks say that no exception has passed."""
+        for name in "go", "done":
+            (self.folder / name).unlink(missing_ok=True)
+        job = self.launch("--grid", "2x2", "--ranks-per-node", ranks_per_node, "--", self.program("unwinding"), mode)
+        ended = job.exit_code()
+        said = {line.split("it ")[1] for line in job.output().splitlines() if line.split("] ")[-1].startswith("it ")}
+        if ended is None or not said:
+            raise CannotRun(job.output())
+        return said
+
+    def test_an_operation_does_not_use_a_table_that_an_exception_has_destroyed(self):
+        for mode in "table", "table_and_handler":
+            for ranks_per_node in 1, 2:
+                self.assertNotIn("is WRONG", self.sums(mode, ranks_per_node), mode)
+
+    def test_a_helper_threads_call_does_not_use_a_buffer_that_an_exception_has_destroyed(self):
+        for ranks_per_node in 1, 2:
+            self.assertEqual(self.sums("open_buffer", ranks_per_node), {"is right"})
+
+    def test_a_request_that_outlives_an_exception_goes_on(self):
+        for mode in "unrelated", "polls_in_handler", "waits_in_destructor":
+            self.assertEqual(self.sums(mode), {"is right"}, mode)
+
+    @known_issue
+    def test_a_destructor_that_waits_does_not_use_a_destroyed_table(self):
+        self.assertNotIn("is WRONG", self.sums("table_and_wait"))
+
+    @known_issue
+    def test_a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer(self):
+        self.assertNotIn("is WRONG", self.sums("buffer_before_the_call"))
+
+
+class LeavingOrDying(JobTest):
+    def others_get(self, error, how, *command, flags=()):
+        job = self.launch("--grid", "2x2", *flags, "--", *command, self.program("last_rank_ends"), how)
+        self.assertIsNotNone(job.exit_code(), job.output())
+        self.assertEqual(job.output().count(f"got {error}"), 3, job.output())
+
+    @unsanitized
+    def test_a_rank_that_joined_before_main_leaves(self):
+        preload = "env", f"LD_PRELOAD={BUILD}/tests/jobs/libjoins_when_loaded.so"
+        self.others_get("mismatch", "returns", *preload)
+        self.others_get("mismatch", "returns", *preload, flags=("--exit-hook", "off"))
+        self.others_get("membership_changed", "fails", *preload)
+
+    def test_a_rank_that_fails_with_a_slow_exit_handler_dies(self):
+        self.others_get("membership_changed", "fails_slowly")
+
+    def test_a_quick_exit_with_0_leaves(self):
+        self.others_get("mismatch", "quick_exit")
+
+    def test_a_global_locale_does_not_turn_a_death_into_leaving(self):
+        self.others_get("membership_changed", "fails_in_french")
+
+    def test_an_exit_during_rejoin_does_not_hang_the_job(self):
+        job = self.launch("--grid", "2x2", "--", self.program("exit_during_rejoin"))
+        self.assertTrue(job.says("done", 120), job.output())
+
+
+class OtherProcessor(JobTest):
+    @unsanitized
+    def test_exit_on_aarch64_leaves_the_arrays_of_main_as_they_were(self):
+        if not (shutil.which("qemu-aarch64") and shutil.which("aarch64-linux-gnu-g++")):
+            self.skipTest("there is no compiler or no emulator for AArch64")
+        self.execute("aarch64-linux-gnu-g++", "-std=c++20", "-O2", f"-I{SOURCE}/src", "-o", "program",
+                     SOURCE / "tests/runtime/exit_hook_program.cpp", SOURCE / "src/os/exit_hook.cpp")
+        for how in "return", "errx", "quick_exit", "thread":
+            self.assertEnds(self.spawn("qemu-aarch64", "-L", "/usr/aarch64-linux-gnu", "./program", how), 3)
+
+
+class ProgramsOwnState(JobTest):
+    def test_cout_is_flushed_at_exit(self):
+        output = self.assertEnds(self.launch("--grid", "2x2", "--", self.program("unflushed_cout")))
+        self.assertEqual(output.count("the result of rank"), 4, output)
+
+    def test_ranks_join_through_an_exchange_under_a_global_locale(self):
+        ranks = [self.spawn(self.program("exchange_in_french"),
+                            variables={"GRIDCAST_GRID": "2x2", "GRIDCAST_RANK": str(rank)}) for rank in range(4)]
+        for rank in ranks:
+            self.assertEnds(rank)
+
+    def test_different_functions_of_one_type_are_a_mismatch(self):
+        self.assertEqual(self.assertEnds(self.launch("--grid", "2x2", "--", self.program("differing_functions"))), "")
+
+
+if __name__ == "__main__":
+    main()

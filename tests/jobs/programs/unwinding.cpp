@@ -1,0 +1,186 @@
+// usage: unwinding MODE. An exception passes rank 1 while a sum is open. Each mode is a function
+// below. The other ranks call once rank 1 has made the file "go", and make the file "done"
+// afterwards.
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <gridcast/gridcast.hpp>
+#include <iostream>
+#include <thread>
+
+namespace {
+
+using namespace std::chrono_literals;
+using gridcast::Communicator;
+
+constexpr std::size_t kCount = 1000;
+constexpr auto kForEver = 600s;
+
+// Stands for any memory that is used again once it has been freed. It is never really freed, so the
+// sanitizers can run this.
+struct Ones {
+  Ones() { std::fill_n(values.data(), kCount, 1.0); }
+  ~Ones() { std::fill_n(values.data(), kCount, 0.0); }
+  static inline double memory[16][kCount];
+  static inline int made = 0;
+  std::span<double> values = memory[made++];
+};
+
+template <class Action>
+struct AtEnd {
+  Action action;
+  ~AtEnd() { action(); }
+};
+
+void await(const char* file, std::chrono::seconds longest) {
+  const auto latest = std::chrono::steady_clock::now() + longest;
+  while (!std::filesystem::exists(file) && std::chrono::steady_clock::now() < latest) {
+    std::this_thread::sleep_for(5ms);
+  }
+}
+
+void let_the_others_call() { std::ofstream{"go"}; }
+
+gridcast::Reduction weighted_sum(const Ones& weights) {
+  return gridcast::custom<double>(
+      [table = weights.values](double left, double right) { return table[0] * (left + right); },
+      "sum");
+}
+
+gridcast::Request start_sum(Communicator& world, const Ones& table) {
+  static Ones mine;
+  static Ones total;
+  return world.start(world.typed(gridcast::Collective::allreduce, mine.values, total.values, 0, {},
+                                 weighted_sum(table)));
+}
+
+void block_on_sum(Communicator& world, const Ones& mine) {
+  static const Ones table;
+  std::vector<double> total(kCount);
+  (void)world.allreduce(mine.values, total, weighted_sum(table)).error();
+}
+
+void slow_clean_up() {
+  let_the_others_call();
+  await("done", 2s);
+}
+
+void table(Communicator& world) {
+  std::optional<gridcast::Request> request;
+  const AtEnd slow{slow_clean_up};
+  const Ones table;
+  request = start_sum(world, table);
+  throw std::runtime_error("the model has failed");
+}
+
+void table_and_handler(Communicator& world) {
+  std::optional<gridcast::Request> request;
+  try {
+    const Ones table;
+    request = start_sum(world, table);
+    throw std::runtime_error("the model has failed");
+  } catch (const std::exception&) {
+    slow_clean_up();
+    throw;
+  }
+}
+
+void table_and_wait(Communicator& world) {
+  std::optional<gridcast::Request> request;
+  const AtEnd waits{[&] {
+    let_the_others_call();
+    (void)request->wait().error();
+  }};
+  const Ones table;
+  request = start_sum(world, table);
+  throw std::runtime_error("the model has failed");
+}
+
+void open_buffer(Communicator& world) {
+  std::jthread helper;
+  const AtEnd go{let_the_others_call};
+  const Ones mine;
+  const gridcast::Sequence before = world.next_sequence();
+  helper = std::jthread([&] { block_on_sum(world, mine); });
+  while (world.next_sequence() == before) std::this_thread::yield();
+  throw std::runtime_error("the model has failed");
+}
+
+void buffer_before_the_call(Communicator& world) {
+  std::jthread helper;
+  const AtEnd go{let_the_others_call};
+  const Ones mine;
+  helper = std::jthread([&world, values = mine.values] {
+    await("go", kForEver);
+    static const Ones table;
+    std::vector<double> total(kCount);
+    (void)world.allreduce(values, total, weighted_sum(table)).error();
+  });
+  throw std::runtime_error("the model has failed");
+}
+
+// The rest are correct programs, whose sums must succeed.
+void unrelated(Communicator& world) {
+  const Ones table;
+  gridcast::Request request = start_sum(world, table);
+  try {
+    throw std::runtime_error("a file is missing");
+  } catch (const std::exception&) {
+    let_the_others_call();
+    std::this_thread::sleep_for(200ms);
+  }
+  await("done", kForEver);
+  (void)request.wait().error();
+}
+
+void polls_in_handler(Communicator& world) {
+  const Ones table;
+  gridcast::Request request = start_sum(world, table);
+  try {
+    throw std::runtime_error("a file is missing");
+  } catch (const std::exception&) {
+    let_the_others_call();
+    while (!request.test()) std::this_thread::sleep_for(1ms);
+  }
+}
+
+void waits_in_destructor(Communicator& world) try {
+  const Ones table;
+  gridcast::Request request = start_sum(world, table);
+  const AtEnd waits{[&] {
+    let_the_others_call();
+    (void)request.wait().error();
+  }};
+  throw std::runtime_error("a file is missing");
+} catch (const std::exception&) {
+}
+
+}  // namespace
+
+int main(int /*count*/, char** arguments) try {
+  const std::map<std::string, void (*)(Communicator&)> modes = {
+      {"table", table},
+      {"table_and_handler", table_and_handler},
+      {"table_and_wait", table_and_wait},
+      {"open_buffer", open_buffer},
+      {"buffer_before_the_call", buffer_before_the_call},
+      {"unrelated", unrelated},
+      {"polls_in_handler", polls_in_handler},
+      {"waits_in_destructor", waits_in_destructor}};
+  Communicator world = gridcast::join();
+  if (!world.barrier()) return 2;
+  if (world.rank() == 1) {
+    modes.at(arguments[1])(world);
+    return 0;
+  }
+  await("go", kForEver);
+  const Ones mine;
+  const Ones total;
+  const Ones table;
+  const gridcast::Outcome sum = world.allreduce(mine.values, total.values, weighted_sum(table));
+  const bool is_right = std::ranges::count(total.values, sum.members().size()) == kCount;
+  std::cout << (!sum ? "it failed" : is_right ? "it is right" : "it is WRONG") << std::endl;
+  std::ofstream{"done"};
+} catch (const std::exception&) {
+  return 1;
+}
