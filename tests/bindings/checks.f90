@@ -128,11 +128,15 @@ contains
     allocate (one, source=wet_cell(rank, rank))
     allocate (list(1), source=one)
     allocate (anything, source=one)
-    call world%broadcast(one, 2, outcome)
-    call expect_refusal("polymorphic")
     call world%broadcast(list, 2, outcome)
     call expect_refusal("polymorphic")
-    call world%broadcast(anything, 2, outcome)
+    call world%broadcast(anything, 4)
+    select type (anything)
+    type is (wet_cell)
+      plain = anything
+    end select
+    call expect(plain(1)%number == 4 .and. plain(1)%depth == 4, "all of an unlimited scalar")
+    call world%broadcast_any_rank(one, 2, outcome)
     call expect_refusal("polymorphic")
     call world%broadcast_scalar(one, 2)
     select type (one)

@@ -6,7 +6,7 @@
 #include "gridcast/gridcast.h"
 
 /* Both are mirrored in gridcast_c.f90. */
-enum Flaw { kNone, kStrided, kAssumedSize, kMaybePolymorphic };
+enum Flaw { kNone, kStrided, kAssumedSize, kMaybePolymorphic, kMaybeSubstring, kHasAllocations };
 
 struct Buffer {
   void* start;
@@ -27,33 +27,45 @@ static gridcast_type type_of(const CFI_cdesc_t* array) {
 }
 
 /* A polymorphic variable comes with the length of its declared type. An array's stride gives away
- * that its elements are longer. A scalar has none, and looks just like one of the declared type. */
+ * that its elements are longer. A scalar has none, and looks just like one of the declared type.
+ * A class(*) array comes as one of addresses, whatever it holds, so its stride says nothing. */
 static int may_be_longer(const CFI_cdesc_t* array) {
-  if (array->type != CFI_type_struct && array->type != CFI_type_other &&
-      array->type != CFI_type_cptr) {
-    return 0;
-  }
-  return array->rank == 0 || array->dim[0].sm != (CFI_index_t)array->elem_len;
+  if (array->type == CFI_type_other || array->type == CFI_type_cptr) return 1;
+  return array->type == CFI_type_struct &&
+         (array->rank == 0 || array->dim[0].sm != (CFI_index_t)array->elem_len);
 }
 
-struct Buffer gridcast_fortran_describe(const CFI_cdesc_t* array) {
-  struct Buffer buffer = {array->base_addr, array->elem_len, array->elem_len, type_of(array),
-                          kNone};
-  int has_elements = 1;
+/* gfortran gives a(5:2) the extent -2. A last extent of -1 is also an assumed-size array's. */
+static int is_empty(const CFI_cdesc_t* array) {
+  for (int i = 0; i < array->rank; ++i) {
+    const CFI_index_t extent = array->dim[i].extent;
+    if (extent <= 0 && (extent != -1 || i < array->rank - 1)) return 1;
+  }
+  return 0;
+}
+
+struct Buffer gridcast_fortran_buffer(const CFI_cdesc_t* array) {
+  struct Buffer buffer = {array->base_addr, 0, array->elem_len, type_of(array), kNone};
+  if (is_empty(array)) return buffer;
+  buffer.bytes = array->elem_len;
   for (int i = 0; i < array->rank; ++i) {
     const CFI_dim_t* dimension = &array->dim[i];
-    if (dimension->extent == 0) has_elements = 0;
     if (dimension->extent > 1 && dimension->sm != (CFI_index_t)buffer.bytes) buffer.flaw = kStrided;
     if (dimension->extent < 0) buffer.flaw = kAssumedSize;
     buffer.bytes *= dimension->extent;
   }
   if (buffer.bytes == 0) buffer.flaw = kNone;
-  if (buffer.flaw == kNone && has_elements && may_be_longer(array)) buffer.flaw = kMaybePolymorphic;
+  if (buffer.flaw == kNone && may_be_longer(array)) buffer.flaw = kMaybePolymorphic;
   return buffer;
 }
 
-struct Buffer gridcast_fortran_buffer(const CFI_cdesc_t* variable) {
-  return gridcast_fortran_describe(variable);
+/* For a variable that has come through a type(*) argument, which may lose a string's length. */
+struct Buffer gridcast_fortran_describe(const CFI_cdesc_t* array) {
+  struct Buffer buffer = gridcast_fortran_buffer(array);
+  if (array->rank == 0 && (array->type & CFI_type_mask) == CFI_type_Character) {
+    buffer.flaw = kMaybeSubstring;
+  }
+  return buffer;
 }
 
 static void say_why(void) {

@@ -5,9 +5,15 @@
 !   if (.not. outcome%ok()) print *, outcome%message
 !   call world%free()
 !
-! A buffer is a contiguous array of any type and rank, or a scalar of an intrinsic type. Ranks count
-! from 0. A call that fails without an `outcome` argument stops the program with the message.
+! A buffer is a scalar, or a contiguous array of any type and rank. Ranks count from 0. A call that
+! fails without an `outcome` argument stops the program with the message.
+!
+! Strings. To a type(*) argument, gfortran gives name(6:7) with the length of all of `name`, and an
+! allocatable component with none. To a class(*) one it gives those rightly, but not cells%depth. So
+! the collectives that may move a single string are generic: scalars are class(*), and each rank of
+! array has a type(*) form (of_rank.inc.in). The forms for any rank at all refuse a single string.
 module gridcast
+  use gridcast_buffers
   use gridcast_c
   use gridcast_outcomes
   implicit none
@@ -39,8 +45,14 @@ module gridcast
     type(c_ptr) :: handle = c_null_ptr  ! The C API's gridcast_comm*.
   contains
     procedure :: is_open, rank => rank_of, size => size_of, members, grid, locate, free
-    procedure :: barrier, broadcast, scatter, gather, allgather, reduce, allreduce, &
-      reduce_scatter, halo, start, broadcast_scalar
+    procedure :: barrier, reduce, allreduce, reduce_scatter, halo, start, broadcast_scalar
+    procedure :: broadcast_any_rank, scatter_any_rank, gather_any_rank, allgather_any_rank
+    procedure, private :: scatter_scalar, gather_scalar, allgather_scalar
+    generic :: broadcast => broadcast_scalar
+    generic :: scatter => scatter_scalar
+    generic :: gather => gather_scalar
+    generic :: allgather => allgather_scalar
+    include "bindings_of_ranks.inc"
     procedure :: split, split_rows, split_columns, duplicate
     procedure :: set_deadline, rejoin, rejoined, reopen, next_sequence, successes
   end type
@@ -122,72 +134,117 @@ contains
     call issue(comm, c_call(gridcast_barrier), outcome)
   end subroutine
 
-  subroutine broadcast(comm, data, root, outcome)
-    class(gridcast_comm), intent(in) :: comm
-    type(*), dimension(..), target, intent(inout) :: data
-    integer, intent(in) :: root
-    type(gridcast_outcome), intent(out), optional :: outcome
-    call issue(comm, c_call(gridcast_broadcast, root=root), outcome, &
-      c_describe(data), c_describe(data))
-  end subroutine
-
-  ! For a scalar of a derived type, which may be polymorphic. All of its dynamic type is sent.
   subroutine broadcast_scalar(comm, data, root, outcome)
     class(gridcast_comm), intent(in) :: comm
     class(*), target, intent(inout) :: data
     integer, intent(in) :: root
     type(gridcast_outcome), intent(out), optional :: outcome
-    integer, parameter :: wide = selected_char_kind("ISO_10646")
     type(c_buffer) :: whole
-    integer(c_size_t) :: bytes
-    select type (data)  ! gfortran's storage_size() would give the size of one character.
-    type is (character(*))
-      call broadcast(comm, data, root, outcome)
-    type is (character(*, wide))
-      call broadcast(comm, data, root, outcome)
-    class default
-      bytes = storage_size(data, c_size_t)/8
-      whole = c_buffer(address_of(data), bytes, bytes, 0, flawless)
-      call issue(comm, c_call(gridcast_broadcast, root=root), outcome, whole, whole)
-    end select
+    whole = scalar(data)
+    call issue(comm, c_call(gridcast_broadcast, root=root), outcome, whole, whole)
   end subroutine
 
-  type(c_ptr) function address_of(variable)
-    type(*), target :: variable
-    address_of = c_loc(variable)
-  end function
+  subroutine scatter_scalar(comm, blocks, mine, root, counts, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(*), dimension(..), target, intent(in) :: blocks
+    class(*), target, intent(inout) :: mine
+    integer, intent(in) :: root
+    integer, intent(in), optional :: counts(:)
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call scatter_buffers(comm, described(blocks), scalar(mine), root, counts, outcome)
+  end subroutine
 
-  subroutine scatter(comm, blocks, mine, root, counts, outcome)
+  subroutine gather_scalar(comm, mine, blocks, root, counts, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    class(*), target, intent(in) :: mine
+    type(*), dimension(..), target, intent(inout) :: blocks
+    integer, intent(in) :: root
+    integer, intent(in), optional :: counts(:)
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call gather_buffers(comm, scalar(mine), described(blocks), root, counts, outcome)
+  end subroutine
+
+  subroutine allgather_scalar(comm, mine, blocks, counts, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    class(*), target, intent(in) :: mine
+    type(*), dimension(..), target, intent(inout) :: blocks
+    integer, intent(in), optional :: counts(:)
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call issue(comm, c_call(gridcast_allgather), outcome, &
+      scalar(mine), described(blocks), counts)
+  end subroutine
+
+  include "forms_of_ranks.inc"
+
+  subroutine broadcast_any_rank(comm, data, root, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(*), dimension(..), target, intent(inout) :: data
+    integer, intent(in) :: root
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(c_buffer) :: whole
+    whole = described(data)
+    call issue(comm, c_call(gridcast_broadcast, root=root), outcome, whole, whole)
+  end subroutine
+
+  subroutine scatter_any_rank(comm, blocks, mine, root, counts, outcome)
     class(gridcast_comm), intent(in) :: comm
     type(*), dimension(..), target, intent(in) :: blocks
     type(*), dimension(..), target, intent(inout) :: mine
     integer, intent(in) :: root
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
-    call issue(comm, c_call(gridcast_scatter, root=root), outcome, &
-      c_describe(blocks), c_describe(mine), counts)
+    call scatter_buffers(comm, described(blocks), described(mine), root, counts, outcome)
   end subroutine
 
-  subroutine gather(comm, mine, blocks, root, counts, outcome)
+  subroutine gather_any_rank(comm, mine, blocks, root, counts, outcome)
     class(gridcast_comm), intent(in) :: comm
     type(*), dimension(..), target, intent(in) :: mine
     type(*), dimension(..), target, intent(inout) :: blocks
     integer, intent(in) :: root
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
-    call issue(comm, c_call(gridcast_gather, root=root), outcome, &
-      c_describe(mine), c_describe(blocks), counts)
+    call gather_buffers(comm, described(mine), described(blocks), root, counts, outcome)
   end subroutine
 
-  subroutine allgather(comm, mine, blocks, counts, outcome)
+  subroutine allgather_any_rank(comm, mine, blocks, counts, outcome)
     class(gridcast_comm), intent(in) :: comm
     type(*), dimension(..), target, intent(in) :: mine
     type(*), dimension(..), target, intent(inout) :: blocks
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
     call issue(comm, c_call(gridcast_allgather), outcome, &
-      c_describe(mine), c_describe(blocks), counts)
+      described(mine), described(blocks), counts)
   end subroutine
+
+  subroutine scatter_buffers(comm, blocks, mine, root, counts, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(c_buffer), intent(in) :: blocks, mine
+    integer, intent(in) :: root
+    integer, intent(in), optional :: counts(:)
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call issue(comm, c_call(gridcast_scatter, root=root), outcome, &
+      of_root(comm, root, blocks, mine), mine, counts)
+  end subroutine
+
+  subroutine gather_buffers(comm, mine, blocks, root, counts, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(c_buffer), intent(in) :: mine, blocks
+    integer, intent(in) :: root
+    integer, intent(in), optional :: counts(:)
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call issue(comm, c_call(gridcast_gather, root=root), outcome, &
+      mine, of_root(comm, root, blocks, mine), counts)
+  end subroutine
+
+  ! Off the root, a flaw in a buffer that only the root uses does no harm.
+  type(c_buffer) function of_root(comm, root, buffer, mine)
+    class(gridcast_comm), intent(in) :: comm
+    integer, intent(in) :: root
+    type(c_buffer), intent(in) :: buffer, mine
+    of_root = buffer
+    if (.not. comm%is_open()) return
+    if (comm%rank() /= root .and. buffer%flaw /= flawless) of_root = emptied(mine)
+  end function
 
   subroutine reduce(comm, mine, total, op, root, outcome)
     class(gridcast_comm), intent(in) :: comm
@@ -196,7 +253,7 @@ contains
     integer, intent(in) :: op, root
     type(gridcast_outcome), intent(out), optional :: outcome
     call issue(comm, c_call(gridcast_reduce, op=op, root=root), outcome, &
-      c_describe(mine), c_describe(total))
+      described(mine), of_root(comm, root, described(total), described(mine)))
   end subroutine
 
   subroutine allreduce(comm, mine, total, op, outcome)
@@ -206,7 +263,7 @@ contains
     integer, intent(in) :: op
     type(gridcast_outcome), intent(out), optional :: outcome
     call issue(comm, c_call(gridcast_allreduce, op=op), outcome, &
-      c_describe(mine), c_describe(total))
+      described(mine), described(total))
   end subroutine
 
   subroutine reduce_scatter(comm, blocks, mine, op, counts, outcome)
@@ -217,7 +274,7 @@ contains
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
     call issue(comm, c_call(gridcast_reduce_scatter, op=op), outcome, &
-      c_describe(blocks), c_describe(mine), counts)
+      described(blocks), described(mine), counts)
   end subroutine
 
   subroutine halo(comm, to_sides, from_sides, outcome)
@@ -226,7 +283,7 @@ contains
     type(*), dimension(..), target, intent(inout) :: from_sides
     type(gridcast_outcome), intent(out), optional :: outcome
     call issue(comm, c_call(gridcast_halo), outcome, &
-      c_describe(to_sides), c_describe(from_sides))
+      described(to_sides), described(from_sides))
   end subroutine
 
   ! Starts any collective. Its buffers are gridcast_buffer(variable), and are the library's until
@@ -252,12 +309,6 @@ contains
       call issue(comm, what, outcome, emptied(output), output, counts, request, zero_copy)
     end if
   end subroutine
-
-  type(c_buffer) function emptied(buffer)
-    type(c_buffer), intent(in) :: buffer
-    emptied = buffer
-    emptied%bytes = 0
-  end function
 
   ! With `request`, the collective only starts.
   subroutine issue(comm, what, outcome, input, output, counts, request, zero_copy)
@@ -299,15 +350,21 @@ contains
     type(c_call), intent(inout) :: what
     type(c_buffer), intent(in) :: input, output
     character(:), allocatable, intent(inout) :: flaw
-    if (input%type /= output%type .or. input%element_size /= output%element_size) then
+    if (any([input%flaw, output%flaw] == maybe_substring)) then
+      flaw = "a single string's length is not known here: pass an array of one, or use start"
+    else if (input%type /= output%type .or. input%element_size /= output%element_size) then
       flaw = "the input and the output differ in type or kind"
     else if (any([input%flaw, output%flaw] == assumed_size)) then
-      flaw = "an assumed-size array has no length: pass a section, such as a(1:n)"
+      flaw = "an assumed-size array has no length: pass a section, such as a(1:n). An empty "// &
+        "section such as a(5:3) looks like one: pass a(5:4)"
     else if (any([input%flaw, output%flaw] == strided)) then
       flaw = "a buffer is not contiguous: copy the section into an array of its own"
     else if (any([input%flaw, output%flaw] == maybe_polymorphic)) then
-      flaw = "a buffer of a derived type may be polymorphic, and longer than it seems: use "// &
-        "broadcast_scalar, or an array of a fixed type"
+      flaw = "a buffer may be polymorphic, and longer than it seems: use select type, or an "// &
+        "array of a fixed type"
+    else if (any([input%flaw, output%flaw] == has_allocations)) then
+      flaw = "a buffer has an allocated component, whose address would mean nothing to another "// &
+        "process: send the components one by one"
     end if
     ! A refusal zeroes the output, so it must not be given memory that is not one piece.
     if (any([input%flaw, output%flaw] /= flawless)) return

@@ -1,0 +1,30 @@
+# A Fortran allocatable component travelled as its address
+
+## How it showed
+
+An independent check: `broadcast_scalar` of a type with an allocatable component succeeded, and the receiver
+crashed.
+
+## Cause
+
+A derived type is moved as its bytes.
+
+## Fix
+
+A scalar is refused if two copies of it, made by its type's own routine in zeroed memory, differ. Only types that
+gfortran marks as needing finalization are copied. A sourced allocation would not do: padding may differ, and
+freeing it runs the program's final procedures.
+
+Still open: arrays of such types. A `type(*)` argument says nothing of components, and a `class(*)` one, with or
+without `contiguous`, made gfortran 12 pass the wrong elements for `cells%depth`. Pointer components cannot be seen
+at all, as in C++.
+
+## Test
+
+`jobs.Fortran.a_scalar_with_an_allocated_component_is_refused`. The open case is
+`an_array_with_allocated_components_is_refused`.
+
+## Cost
+
+A refused call leaks two copies of the components. The check reads gfortran's own record of a type, and other
+compilers go without it.

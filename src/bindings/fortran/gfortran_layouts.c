@@ -1,0 +1,52 @@
+/* Two things that only gfortran's own records can tell. They have had these layouts since GCC 8. */
+#include <stddef.h>
+#include <stdlib.h>
+#include <string.h>
+
+struct Array {
+  void* start;
+  size_t offset;
+  size_t element_size;
+  int version;
+  signed char rank;
+  signed char type;
+  short attribute;
+  ptrdiff_t span;
+  struct {
+    ptrdiff_t stride, lower_bound, upper_bound;
+  } dimensions[];
+};
+
+struct DynamicType {
+  int hash;
+  size_t size;
+  const void* parent;
+  const void* initial_value;
+  void (*copy)(const void* from, void* to);
+  const void* finalize; /* Null unless it has a final procedure or an allocatable component. */
+};
+
+struct Polymorphic {
+  void* start;
+  const struct DynamicType* type;
+};
+
+/* An assumed-size array's last upper bound is -1, whatever its lower bound. So a(0:*) comes to C as
+ * empty, and a(-3:*) as three elements. All other arrays are renumbered from 1. */
+int gridcast_may_be_assumed_size_(const struct Array* array) {
+  return array->rank > 0 && array->dimensions[array->rank - 1].upper_bound == -1;
+}
+
+/* Copies of a variable differ only if each has components of its own. Those are then never freed,
+ * since that would run the program's final procedures. */
+int gridcast_holds_allocations_(const struct Polymorphic* variable) {
+  const struct DynamicType* type = variable->type;
+  if (type->finalize == NULL || variable->start == NULL || type->size == 0) return 0;
+  char* copies = calloc(2, type->size);
+  if (copies == NULL) return 1;
+  type->copy(variable->start, copies);
+  type->copy(variable->start, copies + type->size);
+  const int differ = memcmp(copies, copies + type->size, type->size) != 0;
+  free(copies);
+  return differ;
+}

@@ -1,0 +1,80 @@
+! What a variable is, as a buffer. gfortran's own descriptions are not all true.
+module gridcast_buffers
+  use gridcast_c
+  implicit none
+  private
+  public :: described, shaped, scalar, emptied
+
+#ifdef __GFORTRAN__
+  ! In gfortran_layouts.c. Without bind(c), they get the compiler's own records.
+  interface
+    logical function gridcast_may_be_assumed_size(array)
+      type(*), dimension(..) :: array
+    end function
+    logical function gridcast_holds_allocations(variable)
+      class(*) :: variable
+    end function
+  end interface
+#endif
+
+contains
+
+  ! For an argument of any type and rank.
+  type(c_buffer) function described(array)
+    type(*), dimension(..), target :: array
+    described = c_describe(array)
+#ifdef __GFORTRAN__
+    if (gridcast_may_be_assumed_size(array)) described%flaw = assumed_size
+#endif
+  end function
+
+  ! For an assumed-shape array. If it looks like an assumed-size one, it is a section like a(5:3).
+  type(c_buffer) function shaped(array)
+    type(*), dimension(..), target :: array
+    shaped = c_describe(array)
+    if (shaped%flaw /= assumed_size) return
+    shaped%flaw = flawless
+    shaped%bytes = 0
+  end function
+
+  ! All of its dynamic type.
+  type(c_buffer) function scalar(variable)
+    class(*), target :: variable
+    integer, parameter :: wide = selected_char_kind("ISO_10646")
+    select type (variable)
+    type is (integer(c_int32_t))
+      scalar = c_describe(variable)
+    type is (integer(c_int64_t))
+      scalar = c_describe(variable)
+    type is (real(c_float))
+      scalar = c_describe(variable)
+    type is (real(c_double))
+      scalar = c_describe(variable)
+    type is (complex(c_float_complex))
+      scalar = c_describe(variable)
+    type is (complex(c_double_complex))
+      scalar = c_describe(variable)
+    type is (character(*))  ! gfortran's storage_size() would give the size of one character.
+      scalar = bytes_of(variable, len(variable, c_size_t))
+    type is (character(*, wide))
+      scalar = bytes_of(variable, 4*len(variable, c_size_t))
+    class default
+      scalar = bytes_of(variable, storage_size(variable, c_size_t)/8)
+#ifdef __GFORTRAN__
+      if (gridcast_holds_allocations(variable)) scalar%flaw = has_allocations
+#endif
+    end select
+  end function
+
+  type(c_buffer) function bytes_of(variable, bytes)
+    type(*), target :: variable
+    integer(c_size_t), intent(in) :: bytes
+    bytes_of = c_buffer(c_loc(variable), bytes, bytes, 0, flawless)
+  end function
+
+  type(c_buffer) function emptied(buffer)
+    type(c_buffer), intent(in) :: buffer
+    emptied = buffer
+    emptied%bytes = 0
+  end function
+end module

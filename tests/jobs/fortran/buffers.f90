@@ -1,0 +1,141 @@
+! usage: buffers CASE, on two ranks. Rank 0 starts with A's, and rank 1 with B's.
+program buffers
+  use gridcast
+  implicit none
+  type :: settings
+    character(8) :: name, guard
+    character(:), allocatable :: title, titles(:)
+  end type
+  type :: state
+    real(8), allocatable :: heights(:)
+  end type
+  type(gridcast_comm) :: world
+  type(gridcast_outcome) :: outcome
+  character(40) :: which
+  character :: letter
+  integer :: rank
+
+  call gridcast_join(world)
+  rank = world%rank()
+  letter = merge("A", "B", rank == 0)
+  call get_command_argument(1, which)
+  if (which == "strings") call strings()
+  if (which == "unlimited") call unlimited()
+  if (which == "assumed_size") call assumed_sizes()
+  if (which == "empty") call empty_sections()
+  if (which == "component") call component()
+  if (which == "components_in_array") call components_in_array()
+  if (which == "deferred_section") call deferred_section()
+  print "(a)", "passed"
+
+contains
+
+  subroutine expect(holds, what)
+    logical, intent(in) :: holds
+    character(*), intent(in) :: what
+    if (.not. holds) error stop "FAILED: expected "//what
+  end subroutine
+
+  subroutine strings()
+    type(settings) :: run
+    character(2) :: pairs(2)
+    character(8) :: names(2)
+    run%name = repeat(letter, 8)
+    run%guard = run%name
+    run%title = run%name
+    call world%broadcast(run%name(6:7), 0)
+    call expect(rank == 0 .or. run%name//run%guard == "BBBBBAABBBBBBBBB", "only the substring")
+    call world%allgather(run%title(2:3), pairs)
+    call expect(all(pairs == ["AA", "BB"]), "a substring of each")
+    call world%gather(run%title, names, 1)
+    call expect(rank == 0 .or. all(names == ["AAAAAAAA", "BBBBBBBB"]), "each component")
+    call world%scatter(["xx", "yy"], run%guard(7:8), 0)
+    call expect(run%guard == repeat(letter, 6)//merge("xx", "yy", rank == 0), "a block")
+    call world%broadcast(run%title, 0)
+    call expect(run%title == "AAAAAAAA", "all of an allocatable component")
+    call world%scatter(names, run%name(7:8), 0, outcome=outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of another length")
+  end subroutine
+
+  subroutine unlimited()
+    integer :: numbers(6)
+    numbers = rank
+    call broadcast_anything(numbers(1:6:2))
+    call expect(all(numbers(2:6:2) == rank), "untouched gaps")
+  end subroutine
+
+  subroutine broadcast_anything(anything)
+    class(*) :: anything(:)
+    call world%broadcast(anything, 0, outcome)
+  end subroutine
+
+  subroutine assumed_sizes()
+    real(8) :: numbers(8)
+    numbers = 1
+    call sum_assumed_sizes(numbers, numbers, numbers, numbers)
+  end subroutine
+
+  subroutine sum_assumed_sizes(a, b, c, d)
+    real(8) :: a(*), b(0:*), c(-3:*), d(5:*)
+    call world%allreduce(a, a, gridcast_sum, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of a(*)")
+    call world%allreduce(b, b, gridcast_sum, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of b(0:*)")
+    call world%allreduce(c, c, gridcast_sum, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of c(-3:*)")
+    call world%allreduce(d, d, gridcast_sum, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of d(5:*)")
+  end subroutine
+
+  subroutine empty_sections()
+    type :: column
+      real(8) :: levels(-3:-1) = 1
+      real(8), allocatable :: none(:)
+    end type
+    type(column) :: water
+    real(8) :: mine(10), total(10), field(10, 2)
+    integer, volatile :: last
+    mine = 1
+    do last = 4, 0, -1
+      if (last /= 3) call world%allreduce(mine(5:last), total(5:last), gridcast_sum)
+      call world%allreduce(field(5:last, :), field(5:last, :), gridcast_sum)
+      call world%allgather(mine(5:merge(last, 5, rank == 0)), total(:1), [0, 1])
+    end do
+    ! These end at -1, as an assumed-size array seems to.
+    allocate (water%none(0:-1))
+    call world%allreduce(water%none, water%none, gridcast_sum)
+    call world%allreduce(water%levels, water%levels, gridcast_sum)
+    call expect(all(water%levels == 2), "a sum")
+  end subroutine
+
+  subroutine component()
+    type :: nested
+      integer(1) :: flag = 1
+      type(state) :: inner
+    end type
+    type(nested) :: sea
+    call world%broadcast_scalar(sea, 0)
+    allocate (sea%inner%heights(1000), source=1d0*rank)
+    call world%broadcast_scalar(sea, 0, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal")
+    call expect(all(sea%inner%heights == rank), "an untouched component")
+  end subroutine
+
+  subroutine components_in_array()
+    type(state) :: seas(1)
+    allocate (seas(1)%heights(1000), source=1d0*rank)
+    call world%broadcast(seas, 0, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal")
+  end subroutine
+
+  subroutine deferred_section()
+    type(settings) :: run
+    character(2) :: all_four(4)
+    allocate (character(2) :: run%titles(4))
+    run%titles(:) = letter
+    call world%broadcast(run%titles(2:3), 0, outcome)
+    all_four = run%titles
+    call expect(rank == 0 .or. .not. outcome%ok() .or. all(all_four == ["B", "A", "A", "B"]), &
+                "the second and the third")
+  end subroutine
+end program

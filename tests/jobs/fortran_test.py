@@ -1,0 +1,43 @@
+"""Buffers that gfortran describes wrongly."""
+from harness import CannotRun, JobTest, known_issue, main
+
+
+class Fortran(JobTest):
+    def check(self, case):
+        # Finding an allocated component leaks its copies.
+        job = self.launch("--grid", "1x2", "--", self.built("tests/jobs/buffers_fortran"), case,
+                          variables={"LSAN_OPTIONS": "detect_leaks=0"})
+        self.assertEqual(self.assertEnds(job).count("passed"), 2)
+
+    def check_known(self, case):
+        try:
+            self.check(case)
+        except AssertionError as failure:
+            raise failure if "FAILED: expected" in str(failure) else CannotRun(failure)
+
+    def test_a_string_moves_with_its_own_length(self):
+        self.check("strings")
+
+    def test_the_gaps_of_an_unlimited_polymorphic_section_are_left_alone(self):
+        self.check("unlimited")
+
+    def test_an_assumed_size_array_is_refused_whatever_its_lower_bound(self):
+        self.check("assumed_size")
+
+    def test_an_empty_section_is_an_empty_buffer(self):
+        self.check("empty")
+
+    def test_a_scalar_with_an_allocated_component_is_refused(self):
+        self.check("component")
+
+    @known_issue
+    def test_an_array_with_allocated_components_is_refused(self):
+        self.check_known("components_in_array")
+
+    @known_issue
+    def test_a_section_of_a_deferred_length_array_moves_its_own_elements(self):
+        self.check_known("deferred_section")
+
+
+if __name__ == "__main__":
+    main()
