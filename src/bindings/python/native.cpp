@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <future>
+#include <thread>
 
 #include "gridcast/gridcast.hpp"
 
@@ -166,6 +167,64 @@ auto as_pair(Split (Communicator::*method)(Arguments...)) {
   };
 }
 
+// Nothing can cancel join() or rejoin(). So each runs on a thread that outlives an interrupted
+// wait. If no thread is to be had, it runs here.
+std::future<Communicator> begin_joining(std::function<Communicator()> join) {
+  const auto task = std::make_shared<std::packaged_task<Communicator()>>(std::move(join));
+  std::future<Communicator> world = task->get_future();
+  try {
+    std::thread([task] { (*task)(); }).detach();
+  } catch (const std::system_error&) {
+    const GilReleased release;
+    (*task)();
+  }
+  return world;
+}
+
+void await(const std::future<Communicator>& world) {
+  wait_in_slices([&](auto slice) {
+    return world.wait_for(slice) == std::future_status::ready ? std::optional(true) : std::nullopt;
+  });
+}
+
+// An interrupted join() goes on, and holds the rank's sockets. So the next one takes it up.
+Communicator join_or_resume(const std::map<std::string, std::string>& settings) {
+  struct Joining {
+    pid_t process;
+    std::map<std::string, std::string> settings;
+    std::future<Communicator> world;
+  };
+  static Joining* interrupted = nullptr;  // The GIL guards it.
+  Joining* earlier = std::exchange(interrupted, nullptr);
+  std::unique_ptr<Joining, DeleteWithoutGil> joining(
+      earlier != nullptr && earlier->process == ::getpid() ? earlier : nullptr);
+  try {
+    if (joining) {
+      await(joining->world);
+      try {
+        if (joining->settings == settings) return joining->world.get();
+      } catch (const JoinError&) {  // NOLINT(bugprone-empty-catch): this one may fare better.
+      }
+    }
+    joining.reset(new Joining{::getpid(), settings, {}});
+    joining->world = begin_joining([settings] { return join({settings}); });
+    await(joining->world);
+  } catch (const py::error_already_set&) {
+    interrupted = joining.release();
+    throw;
+  }
+  return joining->world.get();
+}
+
+Communicator rejoin(const Communicator& communicator) {
+  // The task lets go of its copy at once, or the rank could not leave until that thread had ended.
+  auto world = begin_joining([copy = std::optional(communicator)]() mutable {
+    return std::exchange(copy, std::nullopt).value().rejoin();
+  });
+  await(world);
+  return world.get();
+}
+
 // Destroys a communicator as a C++ exception would, which makes the rank's end a death.
 void unwind(Communicator& communicator) {
   struct PythonException {};
@@ -196,7 +255,8 @@ void define_communicator(py::module_& module) {
       .def("split_columns", as_pair(&Communicator::split_columns))
       .def("duplicate", as_pair(&Communicator::duplicate))
       .def("set_deadline", &Communicator::set_deadline)
-      .def("rejoin", &Communicator::rejoin, WithoutGil())
+      .def("abandon", &Communicator::abandon, WithoutGil())
+      .def("rejoin", rejoin)
       .def("rejoined", &Communicator::rejoined)
       .def("reopen", &Communicator::reopen)
       .def("next_sequence", &Communicator::next_sequence)
@@ -206,6 +266,7 @@ void define_communicator(py::module_& module) {
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
+  py::dtype::of<int>();  // Imports NumPy's C API now. The first call may be at shutdown, too late.
   define_words(module);
   define_communicator(module);
   py::class_<Held>(module, "Request")
@@ -216,10 +277,7 @@ PYBIND11_MODULE(_native, module) {
           "test", [](Held& it) { return it.request->test(); }, WithoutGil());
   py::register_exception<JoinError>(module, "JoinError");
   module.def("abort", &gridcast::abort);
-  module.def(
-      "join",
-      [](std::map<std::string, std::string> settings) { return join({std::move(settings)}); },
-      WithoutGil());
+  module.def("join", join_or_resume);
 }
 
 }  // namespace gridcast::python

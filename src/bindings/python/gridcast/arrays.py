@@ -1,7 +1,13 @@
-"""Checks that an argument is memory that Gridcast can use as it is, since nothing is copied."""
+"""Checks that an argument is memory that Gridcast can use, and says what its elements are.
+
+Calls are made at shutdown too, when nothing can be imported. dtype.name and str(dtype) would try.
+"""
 import numpy
+import numpy.ma
 
 from ._native import Type
+
+_TYPES = {numpy.dtype(name): it for name, it in Type.__members__.items() if name != "byte"}
 
 
 def is_number(value):
@@ -14,6 +20,10 @@ def in_fortran_order(buffer):
             and not buffer.flags.c_contiguous)
 
 
+def is_empty(buffer):
+    return isinstance(buffer, numpy.ndarray) and buffer.size == 0
+
+
 def _view(buffer, role):
     if not isinstance(buffer, numpy.ndarray):
         try:
@@ -24,6 +34,10 @@ def _view(buffer, role):
             ) from None
     if buffer.dtype.hasobject:
         raise TypeError(f"the {role} holds Python objects, which mean nothing to another process")
+    if isinstance(buffer, numpy.ma.MaskedArray):
+        if b"\1" in numpy.ma.getmask(buffer).tobytes():
+            raise ValueError(f"the {role} has masked elements: pass its .data and its .mask apart")
+        buffer = buffer.data
     if not buffer.flags.c_contiguous:
         advice = ("pass its .T, whose blocks lie in a row" if buffer.flags.f_contiguous
                   else "see numpy.ascontiguousarray")
@@ -49,5 +63,32 @@ def pair(source, target):
 def element_type(source, target):
     if source.dtype != target.dtype:
         raise TypeError(f"the input is {source.dtype} but the output is {target.dtype}")
-    name = target.dtype.name if target.dtype.isnative else "byte"
-    return Type.__members__.get(name, Type.byte)
+    return _TYPES.get(target.dtype, Type.byte)
+
+
+def _has_fields(dtype):
+    return dtype.kind == "V" and dtype.names is not None
+
+
+def packed(dtype):
+    """The same fields with no gaps. In a view such as cells[["depth", "salt"]], a gap is another
+    field, which is not the call's to touch."""
+    if dtype.subdtype:
+        return numpy.dtype((packed(dtype.base), dtype.shape))
+    if not _has_fields(dtype):
+        return dtype
+    return numpy.dtype({"names": dtype.names,
+                        "formats": [packed(dtype.fields[name][0]) for name in dtype.names]})
+
+
+def signature(dtype):
+    """What ranks must agree on beyond a Type, which knows other elements only by their size."""
+    return "" if dtype in _TYPES or dtype.str in ("|u1", "|S1", "|V1") else _spelled(dtype)
+
+
+def _spelled(dtype):
+    if dtype.subdtype:
+        return f"{_spelled(dtype.base)}{dtype.shape}"
+    if _has_fields(dtype):
+        return "{%s}" % ",".join(f"{name!a}:{_spelled(dtype.fields[name][0])}" for name in dtype.names)
+    return dtype.str

@@ -4,11 +4,16 @@ A call that is wrong must still take its number, or this rank would run a call b
 So whatever can raise does so here, before anything is issued.
 """
 import operator
+import weakref
 
 import numpy
 
-from . import arrays
+from . import arrays, integers
 from ._native import Collective, Op, Type
+
+# The calls of requests that have not given their outcome, as weak references, and those of them
+# whose output is a copy.
+_open_calls, _open_copies = set(), set()
 
 
 class Call:
@@ -23,7 +28,9 @@ class Call:
         self.counts = []
         self.refusal = ""
         self.signature = ""
-        self.number = None  # An array of one element, if the call is to return its value.
+        self.number = None  # If the call is to return a number: makes it, given the members.
+        self.output = self.target  # The program's own array, of which `target` may be a packed copy.
+        self.in_place = False
 
     def fill_elementwise(self, source, target, root=0):
         """For a collective that has no blocks, so that any order in memory will do."""
@@ -39,19 +46,56 @@ class Call:
     def room_for(self, number):
         if not arrays.is_number(number):
             raise TypeError("missing 1 required argument: only a number needs no output array")
-        self.number = numpy.array(number)
-        return self.number
+        room = numpy.array(number)
+        self.number = lambda members: room.item()
+        return room
+
+    def reduce_number(self, number, op, rank, size):
+        room = self.room_for(number)
+        if room.dtype.kind in "iu" and op in ("sum", "prod"):
+            room, self.number = integers.as_sum(room.item(), op, rank, size)
+            self.signature, op = f"{op} of integers", "sum"
+        self.fill(room, room).reduce_with(op)
 
     def fill(self, source, target, root=0, counts=None):
         # The root and the buffers come first, so that a later refusal zeroes the right output.
         self.root = int32(root, "the root")
-        self.source, self.target = arrays.pair(source, target)
+        source, target = arrays.pair(source, target)
+        self._attach(source, target)
         self.element = arrays.element_type(self.source, self.target)
+        self.signature += arrays.signature(self.target.dtype)
         counts = [] if counts is None else [operator.index(count) for count in counts]
         if not all(0 <= count < 2**63 for count in counts):
             raise ValueError("a count is negative or too large")
         self.counts = counts
         return self
+
+    def _attach(self, source, output):
+        """Arrays with gaps between their fields are copied, and others are used where they lie."""
+        buffers = [it if arrays.packed(it.dtype) == it.dtype else it.astype(arrays.packed(it.dtype))
+                   for it in (source, output)]
+        copies = buffers[0] is not source or buffers[1] is not output
+        # The library makes this check itself, but cannot see through copies.
+        for weak in (_open_calls if copies else _open_copies).copy():
+            if (call := weak()) and any(
+                    numpy.may_share_memory(call.output, it) for it in (source, output)):
+                raise ValueError("a buffer overlaps the output of a request: wait for that first")
+        self.in_place = copies and numpy.may_share_memory(source, output)
+        self.source, self.target, self.output = *buffers, output
+
+    def stay_open(self):
+        _open_calls.add(weakref.ref(self, _open_calls.discard))
+        if self.target is not self.output:
+            _open_copies.add(weakref.ref(self, _open_copies.discard))
+
+    def finish(self, outcome):
+        """Writes the output, if the library had only a copy of it."""
+        if self.target is not self.output and (outcome or not self.in_place):
+            self.output[...] = self.target
+        self.target = self.output
+        for calls in _open_calls, _open_copies:
+            calls.discard(weakref.ref(self))
+        return outcome
 
     def reduce_with(self, op):
         if self.element == Type.byte:
@@ -61,11 +105,24 @@ class Call:
         self.op = Op.__members__[op]
 
     def refuse(self, error):
+        if _came_from_signal_handler(error):
+            raise error
         self.refusal = f"{type(error).__name__}: {error}".encode(errors="replace")
 
     def start_on(self, native):
         return native.start(self.collective, self.source, self.target, self.element, self.op,
                             self.root, self.counts, self.refusal, self.signature)
+
+
+def _came_from_signal_handler(error):
+    """A handler can run at any line. It alone is given the frame from which it is called."""
+    step = error.__traceback__
+    while step.tb_next:
+        caller, step = step.tb_frame, step.tb_next
+        for value in step.tb_frame.f_locals.values():
+            if any(it is caller for it in (value if type(value) is tuple else [value])):
+                return True
+    return False
 
 
 def int32(number, role):

@@ -1,11 +1,12 @@
 """Communicators and their collectives."""
 import functools
 import inspect
+import os
 import sys
 
 from . import _native, arrays
 from .calls import Call, int32, split_name
-from .failures import successful
+from .failures import Failure, successful
 
 EAST, SOUTH, WEST, NORTH = range(4)
 
@@ -35,22 +36,44 @@ class Request:
     An interrupted wait() leaves it open.
     """
 
-    def __init__(self, native):
-        self._native = native
+    def __init__(self, native, call):
+        self._native, self._call = native, call
         self.sequence = native.sequence()
+        call.stay_open()
 
     def wait(self):
         """Returns the Outcome, or raises a Failure. Other threads run meanwhile."""
-        return successful(self._native.wait())
+        return successful(self._call.finish(self._native.wait()))
 
     def test(self):
         """Like wait(), but returns None at once if the collective is still running."""
         outcome = self._native.test()
-        return None if outcome is None else successful(outcome)
+        return None if outcome is None else successful(self._call.finish(outcome))
 
 
 def _getter(name, doc):
     return property(lambda self: getattr(self._handle(), name)(), doc=doc)
+
+
+def _in_step(issue):
+    """Wraps a method that takes a number. If it raises anything but a Failure, the program cannot
+    know whether it did, and might run a call ahead of the others or behind. So the incarnation ends.
+    """
+
+    def method(self, *arguments, **named):
+        try:
+            return issue(self, *arguments, **named)
+        except Failure:
+            raise
+        except BaseException:
+            try:
+                if self._native is not None:
+                    self._native.abandon()
+            except MemoryError:
+                os._exit(1)  # The others can go on after a death.
+            raise
+
+    return method
 
 
 def _collective(describe):
@@ -59,6 +82,8 @@ def _collective(describe):
     Any error in that refuses the call, even Python's own for a missing argument.
     """
 
+    @functools.wraps(describe)
+    @_in_step
     def method(self, *arguments, wait=True, **named):
         call = Call(describe.__name__)
         try:
@@ -70,9 +95,8 @@ def _collective(describe):
             call.refuse(error)
             wait = wait is not False
         outcome = self._issue(call, wait)
-        return outcome if call.number is None or not wait else call.number.item()
+        return outcome if call.number is None or not wait else call.number(outcome.members)
 
-    functools.update_wrapper(method, describe)
     this, _, *rest = inspect.signature(describe).parameters.values()
     wait = inspect.Parameter("wait", inspect.Parameter.KEYWORD_ONLY, default=True)
     method.__signature__ = inspect.Signature([this, *rest, wait])
@@ -83,6 +107,7 @@ def _split(describe):
     """Like _collective, where `describe` returns the arguments of its native namesake."""
 
     @functools.wraps(describe)
+    @_in_step
     def method(self, *arguments, **named):
         try:
             checked = describe(self, *arguments, **named)
@@ -106,7 +131,8 @@ class Communicator:
     Given a number, allreduce(x, op="max") and broadcast(x, root) return the resulting number.
 
     If a signal handler raises in a blocking call, as on Ctrl-C, the arrays are taken back by ending
-    this node's incarnation. Later calls then raise Evicted, until rejoin().
+    this node's incarnation. So it is with any other exception that is no Failure. Later calls then
+    raise Evicted, until rejoin().
     """
 
     def __init__(self, native):
@@ -140,11 +166,11 @@ class Communicator:
 
     @_collective
     def scatter(self, call, blocks, mine, root, counts=None):
-        call.fill(blocks, mine, root, counts)
+        call.fill(self._at_root(blocks, root), mine, root, counts)
 
     @_collective
     def gather(self, call, mine, blocks, root, counts=None):
-        call.fill(mine, blocks, root, counts)
+        call.fill(mine, self._at_root(blocks, root), root, counts)
 
     @_collective
     def allgather(self, call, mine, blocks, counts=None):
@@ -152,12 +178,14 @@ class Communicator:
 
     @_collective
     def reduce(self, call, mine, total, op, root):
-        call.fill_elementwise(mine, total, root).reduce_with(op)
+        call.fill_elementwise(mine, self._at_root(total, root), root).reduce_with(op)
 
     @_collective
     def allreduce(self, call, mine, total=None, op="sum"):
-        total = call.room_for(mine) if total is None else total
-        call.fill_elementwise(mine, total).reduce_with(op)
+        if total is None:
+            call.reduce_number(mine, op, self.rank, self.size)
+        else:
+            call.fill_elementwise(mine, total).reduce_with(op)
 
     @_collective
     def reduce_scatter(self, call, blocks, mine, op="sum", counts=None):
@@ -218,11 +246,15 @@ class Communicator:
             raise ValueError("the communicator is closed")
         return self._native
 
+    def _at_root(self, buffer, root):
+        """Elsewhere it may be empty, whatever its dtype and order."""
+        return None if root != self.rank and arrays.is_empty(buffer) else buffer
+
     def _issue(self, call, wait):
         if not wait:
-            return Request(call.start_on(self._handle()))
+            return Request(call.start_on(self._handle()), call)
         # The request gets no name: a traceback would keep it, open, after the call had raised.
-        return successful(call.start_on(self._handle()).wait_or_abandon())
+        return successful(call.finish(call.start_on(self._handle()).wait_or_abandon()))
 
 
 def _opened(outcome, native):

@@ -1,0 +1,141 @@
+"""usage: calls.py CASE. Each case is a function here, which all ranks of a 2x2 job run."""
+import os
+import signal
+import sys
+import unittest
+
+import numpy
+
+import gridcast
+
+expect = unittest.TestCase()
+world = gridcast.join(log="off")
+rank = world.rank
+
+
+def field_views():
+    inner = numpy.dtype([("u", "i1"), ("v", "f8")], align=True)
+    for align in False, True:
+        layout = numpy.dtype([("depth", "f8"), ("owner", "i2"), ("flow", inner, 2)], align=align)
+
+        def cells(count):
+            made = numpy.zeros(count, layout)
+            made["depth"] = made["owner"] = made["flow"]["v"] = rank + 1
+            return made, made[["depth", "flow"]]
+
+        def holds(array, depths):
+            expect.assertEqual(array["depth"].tolist(), depths)
+            expect.assertEqual(array["flow"]["v"][:, 1].tolist(), depths)
+            expect.assertTrue((array["owner"] == rank + 1).all())
+
+        whole, view = cells(2)
+        world.broadcast(view, 2)
+        holds(whole, [3, 3])
+
+        whole, view = cells(4)
+        request = world.allgather(view[rank:rank + 1], view, wait=False)
+        with expect.assertRaisesRegex(gridcast.Refused, "overlaps"):
+            world.broadcast(whole, 0)
+        request.wait()
+        holds(whole, [1, 2, 3, 4])
+
+        with expect.assertRaises(gridcast.Mismatch):
+            world.allgather(view[:1], view) if rank else world.barrier()
+        holds(whole, [1, 2, 3, 4])
+        with expect.assertRaises(gridcast.Mismatch):
+            world.allgather(cells(1)[1], view) if rank else world.barrier()
+        holds(whole, [0] * 4 if rank else [1, 2, 3, 4])
+
+
+def dtypes():
+    for one, other in [(">i2", "<i2"), ("f2", "i2"), ("M8[s]", "M8[ns]"), ("?", "u1"), ("S4", "U1"),
+                       ("i4,f4", "f4,i4"), ([("u", "f4"), ("v", "f4")], [("v", "f4"), ("u", "f4")])]:
+        with expect.assertRaisesRegex(gridcast.Mismatch, "dtype"):
+            world.broadcast(numpy.zeros(3, other if rank else one), 0)
+        world.broadcast(numpy.zeros(3, one), 0)
+
+
+def masks():
+    sea = numpy.ma.array([1.0, 2.0], mask=[False, rank == 0])
+    with expect.assertRaisesRegex(gridcast.Refused, "masked"):
+        world.broadcast(sea, 0)
+    sea = numpy.ma.array([1.0, 2.0], mask=False)
+    world.allreduce(sea, sea)
+    expect.assertEqual(sea.tolist(), [4, 8])
+
+
+def large_integers():
+    expect.assertEqual(world.allreduce(2**62), 2**64)
+    expect.assertEqual(world.allreduce([-2**63, -1, numpy.int64(-2**63), 2**63][rank]), -2**63 - 1)
+    expect.assertEqual(world.allreduce([2**40, -3, 2**63, 5][rank], op="prod"), -15 * 2**103)
+    with expect.assertRaises(gridcast.Mismatch):
+        world.allreduce(1, op="sum" if rank else "prod")
+
+
+def empty_buffers():
+    mine = numpy.ones((2, 3), "f4", order="F")
+    total = numpy.empty_like(mine) if rank == 0 else numpy.empty(0)
+    world.reduce(mine, total, "sum", 0)
+    expect.assertTrue((total == 4).all())
+    world.gather(numpy.ones(1, "i4"), numpy.empty(0) if rank else numpy.empty(4, "i4"), 0)
+
+
+class Model:
+    def __init__(self):
+        self.world, self.write = world, os.write
+
+    def __del__(self):
+        self.write(1, b"the sum is %d\n" % self.world.allreduce(1))
+
+
+def call_at_shutdown():
+    global model
+    model = Model()
+
+
+def ends_the_incarnation(kind, wrong_call):
+    """Rank 0's call raises `kind`. Its next must not meet the others' first."""
+    if rank == 0:
+        with expect.assertRaises(kind):
+            wrong_call()
+    with expect.assertRaises(gridcast.MembershipChanged if rank else gridcast.Evicted):
+        world.allreduce(1)
+
+
+class Root:
+    def __init__(self, action):
+        self.action = action
+
+    def __index__(self):
+        self.action()
+        return 0
+
+
+def interrupt_before_the_number():
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    root = Root(lambda: signal.raise_signal(signal.SIGINT))
+    ends_the_incarnation(KeyboardInterrupt, lambda: world.broadcast(1, root))
+
+
+def handler_raises_before_the_number():
+    def time_out(*_):
+        raise TimeoutError
+
+    signal.signal(signal.SIGALRM, time_out)
+    root = Root(lambda: signal.raise_signal(signal.SIGALRM))
+    ends_the_incarnation(TimeoutError, lambda: world.broadcast(1, root))
+
+
+def no_memory_for_a_refusal():
+    class Unspeakable(Exception):
+        def __str__(self):
+            raise MemoryError
+
+    def fail():
+        raise Unspeakable
+
+    ends_the_incarnation(MemoryError, lambda: world.split("halves", Root(fail)))
+
+
+globals()[sys.argv[1]]()
+print("passed", flush=True)

@@ -1,0 +1,71 @@
+"""What Python's arrays, numbers and exceptions do to a call."""
+import os
+import signal
+import sys
+
+from harness import SOURCE, JobTest, main, unsanitized
+
+SCRIPTS = SOURCE / "tests/jobs/python"
+
+
+@unsanitized
+class Python(JobTest):
+    def check(self, case):
+        self.built("python")
+        job = self.ranks([sys.executable, SCRIPTS / "calls.py", case], "2x2").start()
+        self.assertTrue(job.all_say(range(4), "passed"), job.output())
+        return job
+
+    def test_a_view_of_some_fields_leaves_the_others_alone(self):
+        self.check("field_views")
+
+    def test_dtypes_of_one_size_do_not_match(self):
+        self.check("dtypes")
+
+    def test_masked_elements_do_not_pass_for_data(self):
+        self.check("masks")
+
+    def test_sums_and_products_of_integers_do_not_wrap(self):
+        self.check("large_integers")
+
+    def test_a_buffer_that_only_the_root_uses_may_be_any_empty_array(self):
+        self.check("empty_buffers")
+
+    def test_a_destructor_may_make_a_call_at_shutdown(self):
+        job = self.check("call_at_shutdown")
+        self.assertTrue(job.all_say(range(4), "the sum is 4"), job.output())
+
+    def test_ctrl_c_cannot_make_a_call_skip_its_number(self):
+        self.check("interrupt_before_the_number")
+
+    def test_a_lack_of_memory_cannot_make_a_call_skip_its_number(self):
+        self.check("no_memory_for_a_refusal")
+
+    def test_a_signal_handlers_exception_is_not_taken_for_a_wrong_argument(self):
+        self.check("handler_raises_before_the_number")
+
+    def joining(self, call):
+        self.built("python")
+        return self.ranks([sys.executable, SCRIPTS / "interrupted_join.py", call], "1x3", wrap="on",
+                          start_timeout="1000s", evict_silent="off")
+
+    def test_join_can_be_interrupted_and_called_again(self):
+        job = self.joining("join").start([0])
+        self.assertTrue(job[0].says("interrupted", 60), job.output())
+        self.assertTrue(job.start([1, 2]).all_say(range(3), "passed"), job.output())
+
+    def test_rejoin_can_be_interrupted_and_called_again(self):
+        job = self.joining("rejoin").start()
+        job.must_say(range(3), "joined")
+        for rank in 1, 2:
+            job[rank].signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, job[rank].pid, os.WSTOPPED)
+        (self.folder / "stopped").touch()
+        self.assertTrue(job[0].says("interrupted", 60), job.output())
+        for rank in 1, 2:
+            job[rank].signal(signal.SIGCONT)
+        self.assertTrue(job.all_say(range(3), "passed"), job.output())
+
+
+if __name__ == "__main__":
+    main()
