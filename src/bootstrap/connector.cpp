@@ -14,7 +14,6 @@
 #include "config/log.hpp"
 #include "os/library_thread.hpp"
 #include "os/machine.hpp"
-#include "os/process_memory.hpp"
 
 namespace gridcast::bootstrap {
 namespace {
@@ -235,7 +234,7 @@ class Connector::Desk {
     if (welcome.ready) co_await hand_over(*sides_.at(side), socket, handshake, call.machine);
   }
 
-  std::string refusal(const RankGreeting& call, pid_t process) const {
+  std::string refusal(const RankGreeting& call) const {
     const std::string who = fmt::format("rank {}", call.rank);
     if (auto why = job_.disagreement(call.terms, who)) return *why;
     if (call.rank <= settings_.rank ||
@@ -243,13 +242,13 @@ class Connector::Desk {
       return who + " called another node than its own";
     }
     if (attached_.contains(call.rank)) return who + " is running twice";
-    return os::why_memory_is_out_of_reach(process, call.probe).value_or("");
+    return call.trouble;
   }
 
   Coroutine<> answer(const RankGreeting& call, Handshake& handshake, Socket& socket) {
     if (!is_local(socket)) co_return;
     const pid_t process = local_peer(socket);
-    Welcome welcome{.refusal = refusal(call, process)};
+    Welcome welcome{.refusal = refusal(call)};
     welcome.ready = welcome.refusal.empty();
     if (welcome.ready) attached_.insert(call.rank);
     co_await handshake.send(base::encode(welcome));

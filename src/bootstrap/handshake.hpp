@@ -39,8 +39,9 @@ struct NeighbourGreeting {
 struct RankGreeting {
   AgreedSettings terms;
   Rank rank = 0;
-  engine::Address probe = 0;  // Of a byte that the node may read and write back.
-  auto fields() { return std::tie(terms, rank, probe); }
+  std::string
+      trouble;  // If the rank knows that it cannot take part, so that the node need not wait.
+  auto fields() { return std::tie(terms, rank, trouble); }
 };
 
 struct AdminGreeting {

@@ -1,44 +1,40 @@
 #include "os/process_memory.hpp"
 
-#include <fmt/format.h>
-#include <sys/uio.h>
+#include <fcntl.h>
 
-#include <array>
-#include <cstring>
-
+#include "os/forks.hpp"
 #include "os/move_all.hpp"
 
 namespace gridcast::os {
 namespace {
 
-bool cross(decltype(::process_vm_readv)* call, pid_t process, std::uintptr_t address,
-           std::span<const std::byte> bytes) {
+template <class Call, class Byte>
+bool cross(Call call, const Descriptor& memory, std::uintptr_t address, std::span<Byte> bytes) {
   std::size_t moved = 0;
-  return move_all(moved, bytes.size(), [&](std::size_t done) {
-    const iovec here{const_cast<std::byte*>(&bytes[done]), bytes.size() - done};
-    const iovec there{reinterpret_cast<void*>(address + done), here.iov_len};
-    return call(process, &here, 1, &there, 1, 0);
+  const bool all = move_all(moved, bytes.size(), [&](std::size_t done) {
+    return call(memory.get(), &bytes[done], bytes.size() - done,
+                static_cast<off_t>(address + done));
   });
+  if (!all) errno = errno == 0 ? ESRCH : errno == EIO ? EFAULT : errno;
+  return all;
 }
 
 }  // namespace
 
-bool read_from_process(pid_t process, std::uintptr_t address, std::span<std::byte> bytes) {
-  return cross(::process_vm_readv, process, address, bytes);
+Descriptor open_own_memory() {
+  // /proc/self is the main thread, which has no memory once it has ended.
+  constexpr const char* kPath = "/proc/thread-self/mem";
+  const auto open = [] { return ::open(kPath, O_RDWR | O_CLOEXEC); };
+  return Descriptor(checked(close_on_fork(open), kPath));
 }
 
-bool write_to_process(pid_t process, std::uintptr_t address, std::span<const std::byte> bytes) {
-  return cross(::process_vm_writev, process, address, bytes);
+bool read_memory(const Descriptor& memory, std::uintptr_t address, std::span<std::byte> bytes) {
+  return cross(::pread, memory, address, bytes);
 }
 
-std::optional<std::string> why_memory_is_out_of_reach(pid_t process, std::uintptr_t probe) {
-  std::array<std::byte, 1> byte{};
-  if (read_from_process(process, probe, byte) && write_to_process(process, probe, byte)) return {};
-  return fmt::format(
-      "a node's leader must reach the others' memory, but process_vm_readv says \"{}\"; run "
-      "them as one user in one container that allows it, with kernel.yama.ptrace_scope at most 1, "
-      "or use one rank a node",
-      std::strerror(errno));
+bool write_memory(const Descriptor& memory, std::uintptr_t address,
+                  std::span<const std::byte> bytes) {
+  return cross(::pwrite, memory, address, bytes);
 }
 
 }  // namespace gridcast::os

@@ -1,18 +1,23 @@
 // Reading and writing another process's memory, as a node does with its local ranks' buffers.
+//
+// A process id will not do for that: after an exec() or a death, other memory is behind it. An open
+// /proc/PID/mem stays with the address space that it was opened on, and gives nothing once that has
+// gone. A process opens its own and hands it over, so nobody needs the right to trace it.
 #pragma once
 
-#include <sys/types.h>
-
 #include <cstdint>
-#include <optional>
 #include <span>
-#include <string>
+
+#include "os/descriptor.hpp"
 
 namespace gridcast::os {
 
+// Throws std::system_error.
+Descriptor open_own_memory();
+
 // These are false, with errno set, if any byte is out of reach.
-bool read_from_process(pid_t process, std::uintptr_t address, std::span<std::byte> bytes);
-bool write_to_process(pid_t process, std::uintptr_t address, std::span<const std::byte> bytes);
-std::optional<std::string> why_memory_is_out_of_reach(pid_t process, std::uintptr_t probe);
+bool read_memory(const Descriptor& memory, std::uintptr_t address, std::span<std::byte> bytes);
+bool write_memory(const Descriptor& memory, std::uintptr_t address,
+                  std::span<const std::byte> bytes);
 
 }  // namespace gridcast::os

@@ -125,6 +125,7 @@ bool Driver::gather_ranks() {
     poller_.wait(latest);
     poller_.run_tasks();
     ranks_.take_orders();
+    if (ranks_.lacks_descriptors()) out_of_descriptors();
   }
   return !stopping_;
 }

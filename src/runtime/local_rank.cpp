@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 #include <poll.h>
-#include <sys/prctl.h>
 
 #include <asio/co_spawn.hpp>
 #include <asio/use_future.hpp>
@@ -10,6 +9,7 @@
 #include "os/forks.hpp"
 #include "os/library_thread.hpp"
 #include "os/poller.hpp"
+#include "os/process_memory.hpp"
 #include "runtime/local_rank_socket.hpp"
 #include "runtime/node_client.hpp"
 
@@ -18,17 +18,28 @@ namespace {
 
 using namespace std::chrono_literals;
 
-bootstrap::Coroutine<os::Descriptor> call_node(const bootstrap::JobConfig& job) {
+// It always gives a line, but Asio needs a result that can be made of nothing.
+bootstrap::Coroutine<std::optional<LocalRankSocket>> call_node(const bootstrap::JobConfig& job) {
   const config::Settings& settings = job.settings;
-  std::byte probe{};
-  const bootstrap::Greeting greeting = bootstrap::RankGreeting{
-      job.terms(), settings.rank, reinterpret_cast<engine::Address>(&probe)};
+  os::Descriptor memory;
+  std::string trouble;
+  try {
+    memory = os::open_own_memory();
+  } catch (const std::system_error& error) {
+    if (os::lacks_descriptors(error.code().value())) throw;
+    trouble = fmt::format(
+        "a node's leader must reach the others' memory, but rank {} cannot open {}; mount /proc "
+        "and leave the process dumpable, or use one rank a node",
+        settings.rank, error.what());
+  }
+  const bootstrap::Greeting greeting = bootstrap::RankGreeting{job.terms(), settings.rank, trouble};
   const Time latest = os::clock_now() + settings.timeouts.start;
   // Searching is slow when thousands of ranks start at once, and is seldom needed.
   constexpr int kTriesPerSearch = 16;
   int tries = 0;
   for (Duration pause = 1ms; os::clock_now() < latest;
        pause = std::min<Duration>(2 * pause, 100ms)) {
+    std::optional<LocalRankSocket> line;
     try {
       const bootstrap::Search search = ++tries % kTriesPerSearch == 0
                                            ? bootstrap::Search::all_names
@@ -36,15 +47,17 @@ bootstrap::Coroutine<os::Descriptor> call_node(const bootstrap::JobConfig& job) 
       bootstrap::Socket socket =
           co_await bootstrap::connect_to_node_here(job.local_name(settings.node()), search);
       const bootstrap::SocketTimeout deadline(socket, latest - os::clock_now());
-      // Lets the node reach this rank's buffers under Yama, and fails harmlessly without it.
-      ::prctl(PR_SET_PTRACER, bootstrap::local_peer(socket));
       const auto welcome = bootstrap::Handshake::understand<bootstrap::Welcome>(
           co_await bootstrap::greet(socket, job.key, greeting));
       if (!welcome.ready) throw std::runtime_error(welcome.refusal);
-      co_return os::Descriptor(socket.release());
+      line.emplace(os::Descriptor(socket.release()), LocalRankSocket::Mode::blocking);
     } catch (const std::system_error& error) {
       if (os::lacks_descriptors(error.code().value())) throw;
       // Otherwise the node leader has not started yet.
+    }
+    if (line) {
+      line->send_file(memory);
+      co_return line;
     }
     co_await bootstrap::pause_for(pause);
   }
@@ -53,11 +66,13 @@ bootstrap::Coroutine<os::Descriptor> call_node(const bootstrap::JobConfig& job) 
       settings.rank, settings.rank - settings.slot()));
 }
 
+// A message cannot be sent or had twice. So if memory runs out with one in hand, the rank dies: the
+// others can go on after a death, but not with a rank that has lost a message.
 class LocalRank final : public NodeClient {
  public:
-  LocalRank(config::Settings settings, os::Descriptor socket, Inbox& inbox)
+  LocalRank(config::Settings settings, LocalRankSocket line, Inbox& inbox)
       : settings_(std::move(settings)),
-        line_(std::move(socket), LocalRankSocket::Mode::blocking),
+        line_(std::move(line)),
         inbox_(inbox),
         thread_(os::start_library_thread("gridcast-rank", [this] { listen(); })) {}
 
@@ -68,12 +83,12 @@ class LocalRank final : public NodeClient {
   }
 
   // The node may be waiting for whoever holds one of the locks, so no signal handler runs then.
-  void post(engine::Command command) override {
+  void post(engine::Command command) noexcept override {
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
     send(std::move(command));
   }
-  void collect_notices() override {
+  void collect_notices() noexcept override {
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
     // A custom operation may take any time, and may even be waiting for this thread. Whatever the
@@ -91,7 +106,7 @@ class LocalRank final : public NodeClient {
   }
 
  private:
-  void send(const ToNode& message) {
+  void send(const ToNode& message) noexcept {
     const std::lock_guard lock(sending_);
     line_.send(message);
   }
@@ -148,9 +163,9 @@ class LocalRank final : public NodeClient {
 
 std::unique_ptr<NodeClient> attach_to_node(bootstrap::JobConfig job, Inbox& inbox) {
   asio::io_context context(1);
-  std::future<os::Descriptor> socket = asio::co_spawn(context, call_node(job), asio::use_future);
+  auto line = asio::co_spawn(context, call_node(job), asio::use_future);
   context.run();
-  return std::make_unique<LocalRank>(std::move(job.settings), socket.get(), inbox);
+  return std::make_unique<LocalRank>(std::move(job.settings), line.get().value(), inbox);
 }
 
 }  // namespace gridcast::runtime

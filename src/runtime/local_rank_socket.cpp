@@ -8,12 +8,24 @@
 #include <cstring>
 
 #include "config/log.hpp"
+#include "os/forks.hpp"
 #include "os/move_all.hpp"
 
 namespace gridcast::runtime {
 namespace {
 
 using Length = std::uint32_t;
+
+// One byte that carries a file.
+struct Parcel {
+  char byte = 0;
+  iovec vector{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{.msg_iov = &vector,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+};
 
 }  // namespace
 
@@ -45,6 +57,34 @@ void LocalRankSocket::finish() {
   ::shutdown(socket_.get(), SHUT_RD);
   flags_ = 0;
   flush();
+}
+
+void LocalRankSocket::send_file(const os::Descriptor& file) {
+  Parcel parcel;
+  const int number = file.get();
+  cmsghdr* const header = CMSG_FIRSTHDR(&parcel.message);
+  header->cmsg_len = CMSG_LEN(sizeof number);
+  header->cmsg_level = SOL_SOCKET;
+  header->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(header), &number, sizeof number);
+  // A node that has already ended may have said why.
+  if (::sendmsg(socket_.get(), &parcel.message, MSG_NOSIGNAL) < 0 && errno != EPIPE) {
+    os::checked(-1, "cannot lend this rank's memory to its node");
+  }
+}
+
+std::optional<os::Descriptor> LocalRankSocket::receive_file() {
+  Parcel parcel;
+  ssize_t count = 0;
+  os::Descriptor file(os::close_on_fork([&] {
+    count = ::recvmsg(socket_.get(), &parcel.message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+    closed_ = closed_ || count == 0 || (count < 0 && errno != EAGAIN);
+    int number = -1;
+    const cmsghdr* const header = count > 0 ? CMSG_FIRSTHDR(&parcel.message) : nullptr;
+    if (header != nullptr) std::memcpy(&number, CMSG_DATA(header), sizeof number);
+    return number;
+  }));
+  return count > 0 ? std::optional(std::move(file)) : std::nullopt;
 }
 
 bool LocalRankSocket::fill(std::size_t size) {

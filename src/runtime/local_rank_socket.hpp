@@ -35,6 +35,11 @@ class LocalRankSocket {
   // Waits until all has gone, and takes nothing more.
   void finish();
 
+  // A line begins with the rank's memory (os/process_memory.hpp). Throws std::system_error.
+  void send_file(const os::Descriptor& file);
+  // Nothing if the line is closed or the file has not come. An empty one if there was no room.
+  std::optional<os::Descriptor> receive_file();
+
   // Nothing if the line is closed, or if it is nonblocking and no whole message has come.
   template <class T>
   std::optional<T> receive() {

@@ -21,7 +21,9 @@ void LocalRanks::attach(Slot slot, pid_t process, os::Descriptor socket) {
 std::vector<Rank> LocalRanks::missing() const {
   std::vector<Rank> ranks;
   for (Slot slot = 1; slot < settings_.ranks_per_node; ++slot) {
-    if (!ranks_.contains(slot)) ranks.push_back(settings_.rank + static_cast<Rank>(slot));
+    const auto rank = ranks_.find(slot);
+    if (rank != ranks_.end() && rank->second.memory) continue;
+    ranks.push_back(settings_.rank + static_cast<Rank>(slot));
   }
   return ranks;
 }
@@ -66,7 +68,13 @@ void LocalRanks::finish_seeing_off() {
 
 void LocalRanks::hear(Slot slot, std::vector<Order>& orders) {
   Attached& rank = ranks_.at(slot);
-  std::optional<ToNode> message = rank.line.receive<ToNode>();
+  std::optional<ToNode> message;
+  if (rank.memory) {
+    message = rank.line.receive<ToNode>();
+  } else if (std::optional<os::Descriptor> memory = rank.line.receive_file()) {
+    rank.memory = std::move(*memory);
+    lacks_descriptors_ = lacks_descriptors_ || !rank.memory;
+  }
   if (rank.line.closed()) {
     die_with_node(settings_, fmt::format("rank {} has ended", settings_.rank + slot));
   }
@@ -108,13 +116,13 @@ Payload LocalRanks::read(Slot slot, Address address, std::size_t size) {
   if (slot == 0) return LocalMemory::read(slot, address, size);
   std::span<std::byte> bytes;
   Payload payload = Payload::allocate(size, bytes);
-  if (!os::read_from_process(ranks_.at(slot).process, address, bytes)) lose_buffer(slot);
+  if (!os::read_memory(ranks_.at(slot).memory, address, bytes)) lose_buffer(slot);
   return payload;
 }
 
 void LocalRanks::write(Slot slot, Address address, const Payload& payload) {
   if (slot == 0) return LocalMemory::write(slot, address, payload);
-  if (!os::write_to_process(ranks_.at(slot).process, address, payload.bytes())) lose_buffer(slot);
+  if (!os::write_memory(ranks_.at(slot).memory, address, payload.bytes())) lose_buffer(slot);
 }
 
 engine::Combined LocalRanks::start_combining(Slot slot, const engine::CollectiveArgs& call,

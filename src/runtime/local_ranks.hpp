@@ -21,6 +21,8 @@ class LocalRanks final : public engine::LocalMemory {
 
   void attach(engine::Slot slot, pid_t process, os::Descriptor socket);
   std::vector<Rank> missing() const;
+  // Whether some rank will stay missing, since this process had no descriptor for its memory.
+  bool lacks_descriptors() const { return lacks_descriptors_; }
 
   // The commands that have come. Ends this process if a rank has died.
   std::vector<Order> take_orders();
@@ -47,6 +49,7 @@ class LocalRanks final : public engine::LocalMemory {
     void flush();
 
     pid_t process;
+    os::Descriptor memory;  // The first thing that the rank sends.
     LocalRankSocket line;
     std::optional<os::Poller::Watch> watch;  // Until the rank has been seen off.
     std::deque<engine::Combined> combining;  // The rank answers in order.
@@ -62,6 +65,7 @@ class LocalRanks final : public engine::LocalMemory {
   Inbox& inbox_;
   std::map<engine::Slot, Attached> ranks_;
   std::map<engine::Slot, Attached> seen_off_;
+  bool lacks_descriptors_ = false;
   os::Worker first_ranks_operations_{"gridcast-op"};
 };
 
