@@ -69,7 +69,7 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
     if (config_.script.measures_delays) sample_cores_regularly();
     const os::HostLoad load;
     const launch::Ending ending = launcher_.run();
-    if (!ending.never_came.empty()) throw std::runtime_error(ending.trouble());
+    if (!ending.never_came.empty() || ending.too_late) throw std::runtime_error(ending.trouble());
     if (!ending.lost.empty() || ending.order) runner_.hear({.notices = {ending.trouble()}});
     std::vector<std::string> names(launcher_.machines());
     for (std::size_t at = 0; at < names.size(); ++at) names[at] = launcher_.machine_name(at);

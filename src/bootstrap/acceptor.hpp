@@ -22,13 +22,27 @@ class Acceptor {
 
   // Goes on for as long as its executor runs.
   Coroutine<> take_calls(os::Descriptor listening);
+  // This caller has shown that it holds the key, and no longer gives way.
+  void trust(const Socket& socket);
+  // For when descriptors have run out. Closes the callers that have had time to prove themselves,
+  // and returns whether strangers may have caused the shortage.
+  bool turn_strangers_away();
 
  private:
+  struct Caller {
+    std::weak_ptr<Socket> socket;
+    Time came;
+  };
+
+  void take(const asio::any_io_executor& executor, int family, os::Descriptor accepted);
   void make_room_for(const std::shared_ptr<Socket>& socket);
+  void forget_those_gone();
+  void close_oldest();
 
   Answer answer_;
   Trouble trouble_;
-  std::list<std::weak_ptr<Socket>> unproven_;
+  std::list<Caller> unproven_;
+  Time strangers_blamed_until_;
 };
 
 }  // namespace gridcast::bootstrap

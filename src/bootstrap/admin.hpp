@@ -56,9 +56,10 @@ struct AdminReply {
 };
 
 // Asks many nodes at once, and gives one reply for each question. A node that has not answered
-// within `patience` of being called counts as silent.
+// within `patience` of being called counts as silent. Given a `job_name`, no other job's nodes
+// answer or obey.
 std::vector<AdminReply> ask_nodes(std::span<const config::NodeAddress> addresses,
                                   const config::Key& key, std::span<const AdminQuestion> questions,
-                                  Duration timeout);
+                                  Duration timeout, const std::string& job_name = {});
 
 }  // namespace gridcast::bootstrap

@@ -44,7 +44,7 @@ class Connector::Desk {
     // Asio opens its own descriptors at their first use. If there are none, this thread must hear.
     const asio::steady_timer first_use(context_);
     for (os::Descriptor& socket : std::exchange(job.listeners, {}))
-      spawn(call_taker_.take_calls(std::move(socket)));
+      spawn_for_good(call_taker_.take_calls(std::move(socket)));
     thread_ = os::start_library_thread("gridcast-calls", [this] { context_.run(); });
   }
 
@@ -58,8 +58,8 @@ class Connector::Desk {
       for (const auto& [direction, address] : job_.neighbours) {
         auto side = std::make_shared<Side>(Side{direction, address, asio::steady_timer(context_)});
         side->may_be_asleep = job_.neighbours_stand_by;
-        sides_[direction] = side.get();
-        spawn(keep_line(std::move(side)));
+        sides_[direction] = side;
+        spawn_for_good(keep_line(std::move(side)));
       }
       open_ = true;
     });
@@ -92,6 +92,14 @@ class Connector::Desk {
 
   void spawn(Coroutine<> task) { asio::co_spawn(context_, std::move(task), asio::detached); }
 
+  // A node that had lost such a task would go on, and never make a line again. It had better die,
+  // as it does when its progress thread has no memory.
+  void spawn_for_good(Coroutine<> task) {
+    asio::co_spawn(context_, std::move(task), [](const std::exception_ptr& escaped) {
+      if (escaped) std::rethrow_exception(escaped);
+    });
+  }
+
   NodeId neighbour(Direction side) const {
     return settings_.shape.neighbour(settings_.node(), side).value_or(settings_.node());
   }
@@ -100,8 +108,13 @@ class Connector::Desk {
     poller_.post([=, this] { listener_.line_trouble(side, why, hopeless); });
   }
 
+  void report_stray(const std::string& why) {
+    poller_.post([=, this] { listener_.stray_call(why); });
+  }
+
   void note_shortage(int error) {
-    if (os::lacks_descriptors(error)) poller_.post([this] { listener_.out_of_descriptors(); });
+    if (!os::lacks_descriptors(error) || call_taker_.turn_strangers_away()) return;
+    poller_.post([this] { listener_.out_of_descriptors(); });
   }
 
   Coroutine<> hand_over(Side& side, Socket& socket, const Handshake& handshake,
@@ -109,12 +122,14 @@ class Connector::Desk {
     const std::uint64_t other_machine = machine == machine_ ? 0 : machine;
     const auto line = std::make_shared<transport::PeerSocket>(
         co_await set_up_line(socket, handshake, other_machine, settings_));
-    side.line = static_cast<ConnectionId>(++lines_made_);
-    side.thought_alive = true;
-    side.retry_after = kFirstRetry;
-    poller_.post([this, line, direction = side.direction, number = side.line] {
+    const auto number = static_cast<ConnectionId>(++lines_made_);
+    // First, since it may throw, and nobody would say that a line which was never opened broke.
+    poller_.post([this, line, direction = side.direction, number] {
       listener_.line_opened(direction, number, std::move(*line));
     });
+    side.line = number;
+    side.thought_alive = true;
+    side.retry_after = kFirstRetry;
   }
 
   Coroutine<> keep_line(std::shared_ptr<Side> side) {
@@ -145,8 +160,8 @@ class Connector::Desk {
         poller_.post([this, direction = side.direction] { listener_.neighbour_gone(direction); });
       }
       report(side.direction, fmt::format("{}: {}", side.address.text(), error.what()), false);
-    } catch (const HandshakeError& stranger) {
-      report(side.direction, fmt::format("{}: {}", side.address.text(), stranger.what()), false);
+    } catch (const std::exception& error) {  // A stranger answered, or memory is short.
+      report(side.direction, fmt::format("{}: {}", side.address.text(), error.what()), false);
     }
   }
 
@@ -191,6 +206,8 @@ class Connector::Desk {
       co_await hand_over(side, socket, handshake, welcome.machine);
     } else if (welcome.refusal.empty()) {
       report(side.direction, "it is waiting for its ranks", false);
+    } else if (welcome.astray) {
+      report_stray(welcome.refusal);
     } else {
       report(side.direction, welcome.refusal, true);
     }
@@ -203,6 +220,7 @@ class Connector::Desk {
       Handshake handshake(*socket, job_.key, Handshake::Role::callee);
       co_await handshake.trade_nonces();
       const auto greeting = Handshake::understand<Greeting>(co_await handshake.receive());
+      call_taker_.trust(*socket);
       co_await std::visit([&](const auto& call) { return answer(call, handshake, *socket); },
                           greeting);
     } catch (const std::runtime_error& error) {
@@ -211,6 +229,12 @@ class Connector::Desk {
       }
       config::Log(settings_).debug(fmt::format("dropped a call: {}", error.what()));
     }
+  }
+
+  bool is_for_this_node(const NeighbourGreeting& call) const {
+    const auto name = call.terms.find("job-name");
+    return call.to == settings_.node() && name != call.terms.end() &&
+           name->second == job_.terms().at("job-name");
   }
 
   std::string refusal(const NeighbourGreeting& call) const {
@@ -226,11 +250,16 @@ class Connector::Desk {
   }
 
   Coroutine<> answer(const NeighbourGreeting& call, Handshake& handshake, Socket& socket) {
-    Welcome welcome{.refusal = refusal(call), .machine = machine_};
+    Welcome welcome{
+        .refusal = refusal(call), .machine = machine_, .astray = !is_for_this_node(call)};
     welcome.ready = open_ && welcome.refusal.empty();
     co_await handshake.send(base::encode(welcome));
     const Direction side = opposite(kDirections[index(call.direction) % kDirections.size()]);
-    if (!welcome.refusal.empty()) report(side, welcome.refusal, true);
+    if (welcome.astray) {
+      report_stray(welcome.refusal);
+    } else if (!welcome.refusal.empty()) {
+      report(side, welcome.refusal, true);
+    }
     if (welcome.ready) co_await hand_over(*sides_.at(side), socket, handshake, call.machine);
   }
 
@@ -264,7 +293,9 @@ class Connector::Desk {
 
   Coroutine<> answer(const AdminGreeting& call, Handshake& handshake, Socket& /*socket*/) {
     AdminReply reply{.problem = fmt::format("that is node {}", index(settings_.node()))};
-    if (call.to == settings_.node()) {
+    if (!call.job_name.empty() && call.job_name != settings_.job_name) {
+      reply.problem = "another job runs there";
+    } else if (call.to == settings_.node()) {
       asio::steady_timer served(context_);
       poller_.post([this, &reply, &served, request = call.request] {
         asio::post(context_, [&reply, &served, made = listener_.serve(request)] {
@@ -282,7 +313,6 @@ class Connector::Desk {
   os::Poller& poller_;
   Listener& listener_;
   const std::uint64_t machine_ = os::machine_identity();
-  std::map<Direction, Side*> sides_;  // Each belongs to its keep_line().
   Acceptor call_taker_{[this](auto socket) { return take_call(std::move(socket)); },
                        [this](int error) { note_shortage(error); }};
   std::set<Rank> attached_;
@@ -290,6 +320,7 @@ class Connector::Desk {
   bool open_ = false;
   asio::io_context context_{1};
   asio::executor_work_guard<asio::io_context::executor_type> busy_{context_.get_executor()};
+  std::map<Direction, std::shared_ptr<Side>> sides_;  // Their timers must go before the context.
   std::thread thread_;
 };
 

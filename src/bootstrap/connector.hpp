@@ -28,6 +28,9 @@ class Connector {
     virtual void neighbour_reachable(Direction side) = 0;
     // Why a side has no line. If `hopeless`, the settings differ and waiting cannot help.
     virtual void line_trouble(Direction side, std::string why, bool hopeless) = 0;
+    // A well signed call was of another job, or reached another node than it was meant for. It may
+    // show a mistake, but anyone can pass a call on, so it is no reason to give up.
+    virtual void stray_call(std::string why) = 0;
     virtual void rank_attached(engine::Slot slot, pid_t process, os::Descriptor socket) = 0;
     virtual void rank_refused(std::string why) = 0;
     // A call failed for want of file descriptors, so some line may never be made.

@@ -47,7 +47,8 @@ struct RankGreeting {
 struct AdminGreeting {
   NodeId to{};
   AdminRequest request;
-  auto fields() { return std::tie(to, request); }
+  std::string job_name;  // Empty: whichever job it is.
+  auto fields() { return std::tie(to, request, job_name); }
 };
 
 using Greeting = std::variant<NeighbourGreeting, RankGreeting, AdminGreeting>;
@@ -55,9 +56,10 @@ using Greeting = std::variant<NeighbourGreeting, RankGreeting, AdminGreeting>;
 // The answer to a neighbour or a rank. An AdminGreeting gets an AdminReply.
 struct Welcome {
   bool ready = false;   // Otherwise, call again.
-  std::string refusal;  // If calling again cannot help.
+  std::string refusal;  // If calling again cannot help, or the call went astray.
   std::uint64_t machine = 0;
-  auto fields() { return std::tie(ready, refusal, machine); }
+  bool astray = false;  // The call reached another job or node, so the next may fare better.
+  auto fields() { return std::tie(ready, refusal, machine, astray); }
 };
 
 // The other end does not hold the key, or speaks something else.

@@ -24,6 +24,7 @@ struct StatusOptions {
   fs::path folder;
   fs::path addresses;
   fs::path key_file;
+  std::string job_name;
   Duration patience = std::chrono::seconds(1);
   bool json = false;
   bool prometheus = false;
@@ -44,6 +45,7 @@ void locate(StatusOptions& options) {
     options.addresses = fs::exists(file) ? file : options.folder / "addresses";
   }
   const launch::JobLocator directions = launch::read_directions(options.addresses);
+  if (!directions.job_name.empty()) options.job_name = directions.job_name;
   // The launcher's own copy is still right if the user's file has been replaced.
   if (options.key_file.empty())
     options.key_file =
@@ -64,7 +66,10 @@ observe::JobStatus take_survey(const StatusOptions& options) {
   for (std::size_t node = 0; node < addresses.size(); ++node) questions.push_back({node_id(node)});
 
   const Time second_round = std::chrono::steady_clock::now() + options.patience;
-  Replies earlier = bootstrap::ask_nodes(addresses, key, questions, options.patience);
+  const auto ask = [&] {
+    return bootstrap::ask_nodes(addresses, key, questions, options.patience, options.job_name);
+  };
+  Replies earlier = ask();
   const auto told = std::ranges::find_if(earlier, [](auto& reply) { return !reply.job.empty(); });
   if (told == earlier.end()) {
     const bootstrap::Mailbox launcher(launch::read_directions(options.addresses).mailbox);
@@ -86,7 +91,7 @@ observe::JobStatus take_survey(const StatusOptions& options) {
           .speed = job.speed,
           .heartbeat = job.timeouts.heartbeat,
           .earlier = answers(std::move(earlier)),
-          .latest = answers(bootstrap::ask_nodes(addresses, key, questions, options.patience)),
+          .latest = answers(ask()),
           .hosts = config::host_names(addresses)};
 }
 
@@ -137,6 +142,8 @@ Action define_status(CLI::App& command) {
       .add_option("--key-file", options->key_file,
                   "The job's key, if that folder does not lead to it.")
       ->envname("GRIDCAST_KEY_FILE");
+  command.add_option("--job-name", options->job_name, "That of a job which was started by hand.")
+      ->envname("GRIDCAST_JOB_NAME");
   add_time(command, "--patience", options->patience, "For an answer, and between the two rounds.");
   CLI::Option* json = command.add_flag("--json", options->json, "Print JSON.");
   command.add_flag("--prometheus", options->prometheus, "Print metrics.")->excludes(json);

@@ -234,7 +234,8 @@ constexpr std::array kTable = std::to_array<Setting>({
     {"key-file", "", "The job's secret: 16 random bytes or more, in a file of mode 600.",
      [](Settings& into, Text text) { into.key_file = text; }},
     {"job-name", "",
-     "Tells apart jobs that share a key. By default it is made from their addresses.",
+     "Tells apart jobs that share a key. By default it is made from their addresses. A launcher "
+     "adds a number for the run.",
      [](Settings& into, Text text) { into.job_name = text; }},
     {"listen", "", "A numeric address to listen on, instead of the node's own.",
      [](Settings& into, Text text) { into.listen = text; }},

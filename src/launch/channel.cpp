@@ -34,6 +34,7 @@ void LauncherChannel::call(const asio::ip::tcp::endpoint& peer, Receiver receive
   caller_ = true;
   socket_.async_connect(peer, [self = shared_from_this(), receiver = std::move(receiver),
                                source = std::move(source)](asio::error_code error) {
+    self->found_nobody_ = error == asio::error::connection_refused;
     error ? self->close() : self->accept(receiver, source);
   });
 }

@@ -31,6 +31,8 @@ class LauncherChannel : public std::enable_shared_from_this<LauncherChannel> {
   bool proven() const { return received_ > 0; }
   // Whether the other side sent its challenge, as a launcher does, whatever its key.
   bool greeted() const { return theirs_.has_value(); }
+  // Whether the call found nobody listening.
+  bool found_nobody() const { return found_nobody_; }
   // Counts a tick, and returns how many have passed since bytes last came.
   int tick() { return ++silent_ticks_; }
 
@@ -58,6 +60,7 @@ class LauncherChannel : public std::enable_shared_from_this<LauncherChannel> {
   bool caller_ = false;
   bool finishing_ = false;
   bool closed_ = false;
+  bool found_nobody_ = false;
 };
 
 }  // namespace gridcast::launch

@@ -14,6 +14,7 @@ using asio::ip::tcp;
 constexpr std::size_t kBeatTicks = 10;
 constexpr std::size_t kCallTicks = 4;
 constexpr int kSilentChannelTicks = 100;
+constexpr std::size_t kReplacedTicks = 40;
 constexpr std::size_t kLostTicks = 300;
 
 tcp::endpoint endpoint(const config::HostPort& address) {
@@ -78,6 +79,9 @@ void GossipLog::drop_closed_peers() {
     if (channel.open()) return false;
     if (!peer->called) return true;
     const auto machine = static_cast<std::uint32_t>(*peer->called);
+    if (channel.found_nobody() && finishing_since_) {
+      need_no_more_.insert(launcher_statuses_[machine].life);
+    }
     refused_by_.erase(machine);
     if (channel.greeted() && !channel.proven()) refused_by_.insert(machine);
     return true;
@@ -105,7 +109,10 @@ void GossipLog::connect(tcp::socket socket, std::optional<std::size_t> machine) 
       std::visit([&](auto& held) { take(*from, std::move(held)); }, *message);
     }
   };
-  const auto source = [this, held = peer.get()] { return next_for(*held); };
+  const auto source = [this, held = peer.get()]() -> std::optional<base::Bytes> {
+    const std::optional<Message> message = next_for(*held);
+    return message ? std::optional(base::encode(*message)) : std::nullopt;
+  };
   if (machine) {
     peer->channel->call(endpoint(layout_.machines[*machine].address), receiver, source);
   } else {
@@ -113,31 +120,149 @@ void GossipLog::connect(tcp::socket socket, std::optional<std::size_t> machine) 
   }
 }
 
-void GossipLog::call_missing() {
+std::vector<std::size_t> GossipLog::machines_to_call() const {
   const std::size_t count = layout_.machines.size();
+  std::vector<std::size_t> machines;
   for (std::size_t distance = 1; distance < count; distance *= 2) {
-    const std::size_t machine = (layout_.self + distance) % count;
+    machines.push_back((layout_.self + distance) % count);
+  }
+  return machines;
+}
+
+void GossipLog::call_missing() {
+  for (const std::size_t machine : machines_to_call()) {
     if (std::ranges::none_of(peers_, [&](const auto& peer) { return peer->called == machine; })) {
       connect(tcp::socket(io_), machine);
     }
   }
 }
 
-std::optional<base::Bytes> GossipLog::next_for(Peer& peer) {
+bool GossipLog::is_outside(const Peer& peer) const {
+  return run_ != RunId::none && peer.who && peer.who->run == RunId::none;
+}
+
+bool GossipLog::was_there(const Introduction& who) const {
+  return launcher_statuses_[who.machine].life == who.life;
+}
+
+void GossipLog::begin_run() { enter(static_cast<RunId>(random_life() | 1), {}); }
+
+void GossipLog::enter(RunId run, Duration age) {
+  run_ = run;
+  began_ = Time::clock::now() - age;
+  for (const auto& peer : peers_) {
+    peer->introduction_due = true;
+    peer->refusal.clear();
+    start_afresh(*peer);
+    peer->channel->wake();
+  }
+}
+
+// What one end said while the other was of another run has been dropped.
+void GossipLog::start_afresh(Peer& peer) {
+  peer.holds.clear();
+  peer.down_tree.clear();
+  peer.caught_up = peer.catch_up_to = 0;
+  peer.told.clear();
+  peer.heard.clear();
+  peer.launcher_statuses_due = true;
+  peer.farewell_said = false;
+}
+
+std::vector<Introduction> GossipLog::newcomers() const {
+  std::vector<Introduction> all;
+  for (const auto& peer : peers_) {
+    if (is_outside(*peer) && peer->who && !peer->invited && !was_there(*peer->who)) {
+      all.push_back(*peer->who);
+    }
+  }
+  return all;
+}
+
+void GossipLog::admit(const Introduction& newcomer) {
+  admitted_.insert(newcomer.life);
+  spread_launcher_statuses();
+}
+
+void GossipLog::refuse(const Introduction& newcomer, const std::string& why) {
+  for (const auto& peer : peers_) {
+    if (!peer->who || peer->who->life != newcomer.life || peer->refusal == why) continue;
+    peer->refusal = why;
+    peer->refusal_due = true;
+    peer->channel->wake();
+  }
+}
+
+std::map<std::size_t, std::string> GossipLog::other_runs() const {
+  std::map<std::size_t, std::string> reasons;
+  for (const auto& peer : peers_) {
+    if (!peer->who || peer->who->run == RunId::none || of_this_run(*peer)) continue;
+    std::string& why = reasons[peer->who->machine];
+    if (why.empty()) why = peer->refusal;
+  }
+  return reasons;
+}
+
+void GossipLog::take(Peer& from, const Introduction& who) {
+  if (who.machine >= launcher_statuses_.size()) return from.channel->close();
+  from.who = who;
+  start_afresh(from);
+}
+
+void GossipLog::take(Peer& /*from*/, const Invitation& invitation) {
+  if (run_ != RunId::none || finishing_since_) return;
+  // Those were of launchers that may not be in the run. Its own standings follow.
+  for (std::size_t machine = 0; machine < launcher_statuses_.size(); ++machine) {
+    if (machine != layout_.self) launcher_statuses_[machine] = {};
+  }
+  came_back_ = invitation.came_back;
+  enter(invitation.run, invitation.age);
+}
+
+void GossipLog::take(Peer& from, Refusal refusal) { from.refusal = std::move(refusal.why); }
+
+void GossipLog::take(Peer& from, News news) {
+  if (of_this_run(from)) std::visit([&](auto& held) { take(from, std::move(held)); }, news);
+}
+
+void GossipLog::take(Peer& from, Farewell farewell) {
+  from.farewell_answer_due = from.farewell_answer_due || !farewell.is_answer;
+  if (from.who) need_no_more_.insert(from.who->life);
+}
+
+std::optional<GossipLog::Message> GossipLog::next_for(Peer& peer) {
+  if (std::exchange(peer.introduction_due, false)) {
+    const LauncherStatus& mine = launcher_statuses_[layout_.self];
+    return Introduction{layout_.self, life_, run_, mine.job, mine.command};
+  }
+  if (is_outside(peer) && peer.who && !peer.invited) {
+    const bool founder = was_there(*peer.who);
+    peer.invited = founder || (admitted_.contains(peer.who->life) && !finishing_since_);
+    if (peer.invited) return Invitation{run_, Time::clock::now() - began_, !founder};
+    if (std::exchange(peer.refusal_due, false)) return Refusal{peer.refusal};
+  }
+  if (!of_this_run(peer)) return std::nullopt;
+  if (std::optional<News> news = news_for(peer)) return std::move(*news);
+  if (std::exchange(peer.farewell_answer_due, false)) return News(Farewell{.is_answer = true});
+  if (finishing_since_ && !std::exchange(peer.farewell_said, true)) return News(Farewell{});
+  return std::nullopt;
+}
+
+std::optional<GossipLog::News> GossipLog::news_for(Peer& peer) {
   const bool whole = peer.launcher_statuses_due &&
                      !std::ranges::equal(peer.told, launcher_statuses_, same_but_for_beat);
-  if (whole || finishing_) peer.catch_up_to = log_.size();
-  if (std::optional<base::Bytes> entry = next_entry_for(peer)) return entry;
-  if (std::exchange(peer.holdings_due, false)) return base::encode(Message(next_number_));
+  if (whole || finishing_since_) peer.catch_up_to = log_.size();
+  if (std::optional<News> entry = next_entry_for(peer)) return entry;
+  if (std::exchange(peer.holdings_due, false)) return next_number_;
   if (!std::exchange(peer.launcher_statuses_due, false)) return std::nullopt;
-  if (whole) return base::encode(Message(peer.told = launcher_statuses_));
+  if (whole) return peer.told = launcher_statuses_;
   Beats beats;
   for (const LauncherStatus& launcher_status : launcher_statuses_)
     beats.push_back(launcher_status.beat);
-  return base::encode(Message(std::move(beats)));
+  return beats;
 }
 
-std::optional<base::Bytes> GossipLog::next_entry_for(Peer& peer) {
+std::optional<GossipLog::News> GossipLog::next_entry_for(Peer& peer) {
   while (peer.caught_up < peer.catch_up_to || !peer.down_tree.empty()) {
     const bool catching_up = peer.caught_up < peer.catch_up_to;
     const Entry& entry = log_[catching_up ? peer.caught_up++ : peer.down_tree.front()];
@@ -146,7 +271,7 @@ std::optional<base::Bytes> GossipLog::next_entry_for(Peer& peer) {
     if (entry.number < held) continue;
     // After a gap it may drop the entry, so it is not known to hold it.
     if (entry.number == held) ++held;
-    return base::encode(Message(entry));
+    return entry;
   }
   return std::nullopt;
 }
@@ -180,7 +305,9 @@ void GossipLog::append(Entry entry) {
   ++next_number_[entry.life];
   log_.push_back(std::move(entry));
   for (const auto& peer : peers_) {
-    if (is_below(*peer, log_.back().machine)) peer->down_tree.push_back(log_.size() - 1);
+    if (of_this_run(*peer) && is_below(*peer, log_.back().machine)) {
+      peer->down_tree.push_back(log_.size() - 1);
+    }
     peer->channel->wake();
   }
   if (delivered_ + 1 == log_.size()) asio::post(io_, [this] { deliver(); });
@@ -197,6 +324,7 @@ void GossipLog::deliver() {
 
 void GossipLog::stand(LauncherStatus launcher_status) {
   LauncherStatus& mine = launcher_statuses_[layout_.self];
+  launcher_status.life = life_;
   if (mine.beat > 0 && same_but_for_beat(launcher_status, mine)) return;
   launcher_status.beat = mine.beat + 1;
   mine = launcher_status;
@@ -234,7 +362,22 @@ void GossipLog::merge(const std::vector<LauncherStatus>& theirs) {
 
 bool GossipLog::lost(std::size_t machine) const {
   return machine != layout_.self &&
-         (launcher_statuses_[machine].left || ticks_ - heard_at_[machine] > kLostTicks);
+         (launcher_statuses_[machine].left ||
+          finishing_since_.value_or(ticks_) > heard_at_[machine] + kLostTicks);
+}
+
+std::size_t GossipLog::silent_ticks(std::size_t machine) const {
+  return machine == layout_.self ? 0 : ticks_ - heard_at_[machine];
+}
+
+// A launcher holds its port for as long as it has any process.
+bool GossipLog::vacant(std::size_t machine) const {
+  const auto replaces_it = [&](const std::shared_ptr<Peer>& peer) {
+    return peer->who && peer->who->machine == machine && !of_this_run(*peer) && !peer->invited &&
+           !was_there(*peer->who);
+  };
+  return launcher_statuses_[machine].left ||
+         (silent_ticks(machine) > kReplacedTicks && std::ranges::any_of(peers_, replaces_it));
 }
 
 void GossipLog::spread_launcher_statuses() {
@@ -250,7 +393,8 @@ void GossipLog::tick() {
     if (peer->channel->tick() > kSilentChannelTicks) peer->channel->close();
   }
   drop_closed_peers();
-  if (finishing_) return;
+  if (finishing_since_ && !hanging_up_) hang_up_once_heard();
+  if (hanging_up_) return;
   if (acceptor_.is_open() && !accepting_) accept();
   if (ticks_ % kCallTicks == 0) call_missing();
   if (++ticks_ % kBeatTicks == 0) {
@@ -264,13 +408,23 @@ void GossipLog::tick() {
 }
 
 void GossipLog::finish() {
-  finishing_ = true;
-  acceptor_.close();
+  finishing_since_ = ticks_;
   spread_launcher_statuses();
+}
+
+void GossipLog::hang_up_once_heard() {
+  const auto awaited = [this](std::size_t machine) {
+    const LauncherStatus& other = launcher_statuses_[machine];
+    return other.beat > 0 && !lost(machine) && !vacant(machine) &&
+           !need_no_more_.contains(other.life);
+  };
+  if (std::ranges::any_of(machines_to_call(), awaited)) return;
+  hanging_up_ = true;
+  acceptor_.close();
   for (const auto& peer : peers_) {
-    peer->channel->proven() ? peer->channel->finish() : peer->channel->close();
+    of_this_run(*peer) ? peer->channel->finish() : peer->channel->close();
   }
-  tick();
+  drop_closed_peers();
 }
 
 }  // namespace gridcast::launch

@@ -10,6 +10,17 @@
 //   in turn, which entries it holds, and is sent the rest.
 // - Standings go to every peer, but whole only when more than a beat has changed. They then follow
 //   all entries that the peer is not known to hold.
+//
+// The same hosts and key may serve one job after another, and a launcher may outlive its job. So
+// each run has a random number, and launchers pass on nothing unless they are of the same run:
+//
+// - Launchers that have just started are of none, and tell each other only how they stand. Once all
+//   have come, the first machine's draws the number.
+// - A launcher of a run invites one that it knows to have been there then. Any other is a newcomer,
+//   which needs to be admitted (return_check.hpp).
+//
+// A connection may break with the last standings in it. So a launcher that ends says farewell after
+// them, and stays until those that it calls have answered, or have ended too.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -24,8 +35,21 @@
 
 namespace gridcast::launch {
 
+enum class RunId : std::uint64_t { none };
+
+// The first message on a connection. It is sent again once its launcher is of a run.
+struct Introduction {
+  std::size_t machine = 0;
+  std::uint64_t life = 0;  // Random, and new for every launcher process.
+  RunId run = RunId::none;
+  std::uint64_t job = 0;  // As in its LauncherStatus.
+  std::uint64_t command = 0;
+  auto fields() { return std::tie(machine, life, run, job, command); }
+};
+
 struct LauncherStatus {
-  std::uint64_t beat = 0;     // Orders one machine's standings. 0: it has not come.
+  std::uint64_t beat = 0;  // Orders one machine's standings. 0: it has not come.
+  std::uint64_t life = 0;
   std::uint64_t job = 0;      // A fingerprint of what must be the same on every machine.
   std::uint64_t command = 0;  // Another, of the program's arguments.
   bool joining = false;       // Some rank of its has called join(),
@@ -41,8 +65,8 @@ struct LauncherStatus {
   // The machines that refuse its key. It calls only a few, and the others would think them absent.
   std::vector<std::uint32_t> refused_by;
   auto fields() {
-    return std::tie(beat, job, command, joining, joined, left, idle, finishing, stopped, any_ended,
-                    census, stranded, order, refused_by);
+    return std::tie(beat, life, job, command, joining, joined, left, idle, finishing, stopped,
+                    any_ended, census, stranded, order, refused_by);
   }
   bool operator==(const LauncherStatus&) const = default;
 };
@@ -63,8 +87,23 @@ class GossipLog {
   const std::vector<LauncherStatus>& launcher_statuses() const { return launcher_statuses_; }
   // Judged by this launcher's own ticks, so that no clocks need agree.
   bool lost(std::size_t machine) const;
+  std::size_t silent_ticks(std::size_t machine) const;
+  // Whether the machine is known to have no process of this run: it has left, or been replaced.
+  bool vacant(std::size_t machine) const;
   // The machines whose launcher answered the last call, but hung up on this one's signature.
   const std::set<std::uint32_t>& refused_by() const { return refused_by_; }
+
+  RunId run() const { return run_; }
+  void begin_run();
+  // When the run began, on this machine's clock.
+  Time began() const { return began_; }
+  // Whether this launcher was admitted to a run that had begun without it.
+  bool came_back() const { return came_back_; }
+  std::vector<Introduction> newcomers() const;
+  void admit(const Introduction& newcomer);
+  void refuse(const Introduction& newcomer, const std::string& why);
+  // The machines whose launcher is of another run, each with its reason to keep this one out.
+  std::map<std::size_t, std::string> other_runs() const;
 
   // Entries that came when they were already held.
   std::size_t repeats() const { return repeats_; }
@@ -72,21 +111,36 @@ class GossipLog {
   void tick();
   // Gives the listener the lines that it has not had.
   void deliver();
-  // Sends what is left, and calls nobody again.
+  // Sends what is left. Ticks must go on until it is finished().
   void finish();
-  bool finished() const { return finishing_ && peers_.empty(); }
+  bool finished() const { return hanging_up_ && peers_.empty(); }
 
  private:
   struct Entry {
     std::size_t machine = 0;
-    std::uint64_t life = 0;  // Random, and new for every launcher process.
+    std::uint64_t life = 0;
     std::uint64_t number = 0;
     std::string line;
     auto fields() { return std::tie(machine, life, number, line); }
   };
   using Holdings = std::map<std::uint64_t, std::uint64_t>;  // How many entries, by life.
   using Beats = std::vector<std::uint64_t>;                 // By machine.
-  using Message = std::variant<Entry, std::vector<LauncherStatus>, Beats, Holdings>;
+  struct Invitation {
+    RunId run = RunId::none;
+    Duration age{};
+    bool came_back = false;
+    auto fields() { return std::tie(run, age, came_back); }
+  };
+  struct Refusal {
+    std::string why;
+    auto fields() { return std::tie(why); }
+  };
+  struct Farewell {
+    bool is_answer = false;
+    auto fields() { return std::tie(is_answer); }
+  };
+  using News = std::variant<Entry, std::vector<LauncherStatus>, Beats, Holdings, Farewell>;
+  using Message = std::variant<Introduction, Invitation, Refusal, News>;
 
   struct Peer {
     std::shared_ptr<LauncherChannel> channel;
@@ -99,6 +153,14 @@ class GossipLog {
     std::vector<LauncherStatus> heard;
     bool launcher_statuses_due = true;
     bool holdings_due = false;
+
+    std::optional<Introduction> who;
+    bool introduction_due = true;
+    bool invited = false;
+    std::string refusal;  // To it, or from it.
+    bool refusal_due = false;
+    bool farewell_said = false;
+    bool farewell_answer_due = false;
   };
 
   void listen();
@@ -107,16 +169,29 @@ class GossipLog {
   void make_room_for_caller();
   void connect(asio::ip::tcp::socket socket, std::optional<std::size_t> machine);
   void call_missing();
-  std::optional<base::Bytes> next_for(Peer& peer);
-  std::optional<base::Bytes> next_entry_for(Peer& peer);
+  std::vector<std::size_t> machines_to_call() const;
+  bool of_this_run(const Peer& peer) const { return peer.who && peer.who->run == run_; }
+  bool is_outside(const Peer& peer) const;
+  bool was_there(const Introduction& who) const;
+  void enter(RunId run, Duration age);
+  static void start_afresh(Peer& peer);
+  std::optional<Message> next_for(Peer& peer);
+  std::optional<News> news_for(Peer& peer);
+  std::optional<News> next_entry_for(Peer& peer);
   bool is_below(const Peer& peer, std::size_t publisher) const;
   void append(Entry entry);
+  void take(Peer& from, const Introduction& who);
+  void take(Peer& from, const Invitation& invitation);
+  static void take(Peer& from, Refusal refusal);
+  void take(Peer& from, News news);
+  void take(Peer& from, Farewell farewell);
   void take(Peer& from, Entry entry);
   void take(Peer& from, std::vector<LauncherStatus> theirs);
   void take(Peer& from, const Beats& beats);
   void take(Peer& from, const Holdings& theirs);
   void merge(const std::vector<LauncherStatus>& theirs);
   void spread_launcher_statuses();
+  void hang_up_once_heard();
 
   asio::io_context& io_;
   const JobLayout& layout_;
@@ -125,6 +200,10 @@ class GossipLog {
   asio::ip::tcp::acceptor acceptor_;
   std::list<std::shared_ptr<Peer>> peers_;
   std::uint64_t life_;
+  RunId run_ = RunId::none;
+  Time began_;
+  bool came_back_ = false;
+  std::set<std::uint64_t> admitted_;  // Lives.
   std::deque<Entry> log_;
   std::size_t delivered_ = 0;
   Holdings next_number_;
@@ -135,7 +214,9 @@ class GossipLog {
   std::size_t ticks_ = 0;
   bool accepting_ = false;
   bool news_ = false;
-  bool finishing_ = false;
+  std::optional<std::size_t> finishing_since_;  // A tick, at which verdicts of loss stand still.
+  std::set<std::uint64_t> need_no_more_;  // Lives that have ended, or have heard the farewell.
+  bool hanging_up_ = false;
 };
 
 }  // namespace gridcast::launch

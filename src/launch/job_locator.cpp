@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kBeforeKeyFile = "# key-file: ";
 constexpr std::string_view kBeforeMailbox = "# mailbox: ";
+constexpr std::string_view kBeforeJobName = "# job-name: ";
 
 bool has_my_launcher(const fs::path& folder) {
   struct stat status {};
@@ -28,10 +29,11 @@ bool has_my_launcher(const fs::path& folder) {
 fs::path directions_in(const fs::path& folder) { return folder / "gridcast-job"; }
 
 void leave_directions(const fs::path& folder, std::span<const config::NodeAddress> addresses,
-                      const fs::path& key_file, const fs::path& mailbox) {
+                      const fs::path& key_file, const fs::path& mailbox,
+                      std::string_view job_name) {
   const std::string text =
-      fmt::format("{}{}\n{}{}\n{}", kBeforeKeyFile, key_file.string(), kBeforeMailbox,
-                  mailbox.string(), config::addresses_text(addresses));
+      fmt::format("{}{}\n{}{}\n{}{}\n{}", kBeforeKeyFile, key_file.string(), kBeforeMailbox,
+                  mailbox.string(), kBeforeJobName, job_name, config::addresses_text(addresses));
   try {
     observe::replace_file(directions_in(folder), directions_in(folder).concat(".draft"), text);
   } catch (const std::runtime_error&) {
@@ -45,6 +47,7 @@ JobLocator read_directions(const fs::path& file) {
   for (std::string line; std::getline(in, line);) {
     if (line.starts_with(kBeforeKeyFile)) found.key_file = line.substr(kBeforeKeyFile.size());
     if (line.starts_with(kBeforeMailbox)) found.mailbox = line.substr(kBeforeMailbox.size());
+    if (line.starts_with(kBeforeJobName)) found.job_name = line.substr(kBeforeJobName.size());
   }
   // A shared state folder may name another machine's, and then anyone could make one of that name.
   if (!has_my_launcher(found.mailbox)) found.mailbox.clear();

@@ -1,6 +1,7 @@
 // How `gridcast status`, `stop` and `story` find a job. The launcher leaves a file in its temporary
 // folder, and in the state folder. It is an address file, whose first comments say where the key
-// and that temporary folder are. The key itself is never put in the state folder.
+// and that temporary folder are, and what the run is named. The key itself is never put in the
+// state folder.
 #pragma once
 
 #include <filesystem>
@@ -12,6 +13,7 @@ namespace gridcast::launch {
 
 struct JobLocator {
   std::filesystem::path key_file;
+  std::string job_name;
   std::filesystem::path mailbox;  // Empty unless that launcher is this user's, and runs here.
 };
 
@@ -20,7 +22,8 @@ std::filesystem::path directions_in(const std::filesystem::path& folder);
 // Gives up quietly, since the job runs as well without them.
 void leave_directions(const std::filesystem::path& folder,
                       std::span<const config::NodeAddress> addresses,
-                      const std::filesystem::path& key_file, const std::filesystem::path& mailbox);
+                      const std::filesystem::path& key_file, const std::filesystem::path& mailbox,
+                      std::string_view job_name);
 
 // What the file does not say is empty.
 JobLocator read_directions(const std::filesystem::path& file);

@@ -12,6 +12,7 @@
 #include "launch/job_locator.hpp"
 #include "launch/local_processes.hpp"
 #include "launch/rerun.hpp"
+#include "launch/return_check.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -19,6 +20,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kGrace = std::chrono::seconds(2);  // Between asking to end, and SIGKILL.
+// For the others to hear how this machine's share ended. By then they would take it for lost.
+constexpr Duration kLongestFarewell = std::chrono::seconds(15);
 constexpr std::size_t kTendTicks = 2;
 constexpr std::size_t kCensusTicks = 10;
 // When to say which machines are awaited: after 2 s, and then every 20.
@@ -51,7 +54,6 @@ config::SettingTexts write_files(const JobSpec& job, const JobLayout& layout,
     std::filesystem::copy_file(given, key);
   }
   config::write_addresses(scratch.folder() / "addresses", layout.addresses);
-  leave_directions(scratch.folder(), layout.addresses, key, scratch.folder());
   return {{"key-file", key},
           {"addresses", scratch.folder() / "addresses"},
           {"mailbox", scratch.folder()},
@@ -101,8 +103,10 @@ std::string Ending::trouble() const {
            (lost.empty() ? "" : ". These machines were out of reach: " + first_few(lost));
   }
   if (!never_came.empty()) return "nothing was started, because " + never_came;
+  if (too_late) return "this machine came back to a run that ended before any of its ranks got in";
   if (lost.empty()) return stranded;
-  return fmt::format("these machines were lost, and did not come back: {}", fmt::join(lost, ", "));
+  return fmt::format("{}these machines were lost, and did not come back: {}",
+                     stranded.empty() ? "" : stranded + "; ", fmt::join(lost, ", "));
 }
 
 class Launcher::Parts {
@@ -117,12 +121,11 @@ class Launcher::Parts {
         gossip_log_(io_, layout_, launchers_key(files_),
                     [&observer](std::size_t machine, auto line) { observer.heard(machine, line); }),
         census_(io_, layout_.addresses, config::Key::read(files_.at("key-file"))),
+        returns_(io_, job_.map, layout_, config::Key::read(files_.at("key-file")), gossip_log_),
         launcher_status_{.job = fingerprint(job_), .command = command_fingerprint(job_)} {
     if (layout_.machines.size() > 1) accept_reruns(job_, mailbox_);
     // By now the share has made the state folder, and checked who controls it.
-    const std::filesystem::path& key = job_.cluster.key_file;
-    leave_directions(share_.state(), layout_.addresses, key.empty() ? key : absolute(key),
-                     scratch_.folder());
+    leave_all_directions();
     mailbox_.leave(bootstrap::Mailbox::kState, share_.state().string());
     note_absent({});
   }
@@ -186,6 +189,20 @@ class Launcher::Parts {
  private:
   enum class Phase : std::uint8_t { gathering, running, closing };
 
+  // The nodes' `job-name`, which keeps them from those of any other run.
+  std::string run_name() const {
+    return fmt::format("{}/{:016x}", layout_.job_name,
+                       static_cast<std::uint64_t>(gossip_log_.run()));
+  }
+
+  void leave_all_directions() const {
+    const std::filesystem::path& own = scratch_.folder();
+    const std::filesystem::path& key = job_.cluster.key_file;
+    leave_directions(own, layout_.addresses, files_.at("key-file"), own, run_name());
+    leave_directions(share_.state(), layout_.addresses, key.empty() ? key : absolute(key), own,
+                     run_name());
+  }
+
   void at(Time time, std::function<void()> action) {
     auto timer = std::make_shared<asio::steady_timer>(io_, time);
     timer->async_wait([timer, action = std::move(action)](asio::error_code) { action(); });
@@ -220,14 +237,19 @@ class Launcher::Parts {
     if (phase_ == Phase::gathering) gather();
     if (phase_ == Phase::running) supervise();
     note_absent(machines_that([this](const LauncherStatus& it, auto at) {
-      return !it.idle && !it.left && (it.beat == 0 || gossip_log_.lost(at));
+      return !it.idle && !it.left && (it.beat == 0 || gossip_log_.lost(at) || left_untold_);
     }));
     gossip_log_.tick();
-    if (phase_ == Phase::closing && (gossip_log_.finished() || Clock::now() > give_up_at_)) {
+    if (phase_ == Phase::closing && (gossip_log_.finished() || farewell_is_over())) {
       gossip_log_.deliver();
       return io_.stop();
     }
     at(Clock::now() + GossipLog::kTick, [this] { tick(); });
+  }
+
+  bool farewell_is_over() const {
+    const bool hurried = ending_.signal != 0 || gossip_log_.run() == RunId::none;
+    return Clock::now() > closed_at_ + (hurried ? kGrace : kLongestFarewell);
   }
 
   void take_orders() {
@@ -267,7 +289,18 @@ class Launcher::Parts {
 
   // Empty once all have come.
   std::string absence() const {
-    const auto absent = machines_that([](const LauncherStatus& it, auto) { return it.beat == 0; });
+    if (const auto others = gossip_log_.other_runs(); !others.empty() && !run_has_begun()) {
+      const auto& [machine, why] = *others.begin();
+      return fmt::format(
+          "the launcher on {} is of an earlier run, which this machine {}. If that run is over, "
+          "end it there with `gridcast stop`",
+          layout_.machines[machine].name,
+          why.empty() ? "has asked to rejoin" : "cannot rejoin, since " + why);
+    }
+    auto absent = machines_that([](const LauncherStatus& it, auto) { return it.beat == 0; });
+    if (absent.empty() && !run_has_begun()) {
+      absent = machines_that([](const LauncherStatus& it, auto) { return it.left; });
+    }
     std::set<std::size_t> refusers;
     for (const LauncherStatus& it : gossip_log_.launcher_statuses())
       refusers.insert(it.refused_by.begin(), it.refused_by.end());
@@ -279,7 +312,12 @@ class Launcher::Parts {
           "job keeps the key that it began with, as {}/gridcast-*/key on each machine",
           first_few(refusing), scratch_.folder().parent_path().string());
     }
-    if (absent.empty()) return {};
+    return absent.empty() ? "" : not_come(absent);
+  }
+
+  bool run_has_begun() const { return gossip_log_.run() != RunId::none; }
+
+  std::string not_come(const std::vector<std::string>& absent) const {
     return fmt::format(
         "these machines {}: {}. Run the same command there. If it runs, check that TCP ports from "
         "{} up are open",
@@ -291,17 +329,8 @@ class Launcher::Parts {
     launcher_status_.refused_by.assign(gossip_log_.refused_by().begin(),
                                        gossip_log_.refused_by().end());
     gossip_log_.stand(launcher_status_);
-    if (ending_.signal != 0) return close();
-    const std::string absent = absence();
-    if (!absent.empty()) {
-      if (Clock::now() >= give_up_at_ || launcher_status_.stopped) {
-        ending_.never_came = absent;
-        return close();
-      }
-      if (ticks_ % kReminderTicks != kFirstReminderTick) return;
-      const auto left = std::chrono::ceil<std::chrono::seconds>(give_up_at_ - Clock::now());
-      return tell(fmt::format("waiting up to {} s more, because {}", left.count(), absent));
-    }
+    if (ending_.signal != 0) return leave();
+    if (const std::string absent = absence(); !absent.empty()) return wait_because(absent);
     const auto others =
         machines_that([&](auto it, auto) { return it.job != launcher_status_.job; });
     if (!others.empty()) {
@@ -311,17 +340,38 @@ class Launcher::Parts {
           first_few(others));
       return close();
     }
+    // One that was frozen until its patience had run out is not of the job that it finds then.
+    const bool in_time = layout_.machines.size() == 1 || Clock::now() < give_up_at_;
+    if (layout_.self == 0 && !run_has_begun() && in_time) gossip_log_.begin_run();
+    if (!run_has_begun()) return wait_because(not_come({layout_.machines.front().name}));
+    start();
+  }
+
+  void wait_because(const std::string& why) {
+    if (Clock::now() >= give_up_at_ || launcher_status_.stopped) {
+      ending_.never_came = why;
+      return close();
+    }
+    if (ticks_ % kReminderTicks != kFirstReminderTick) return;
+    const auto left = std::chrono::ceil<std::chrono::seconds>(give_up_at_ - Clock::now());
+    tell(fmt::format("waiting up to {} s more, because {}", left.count(), why));
+  }
+
+  void start() {
     const auto odd =
         machines_that([&](auto it, auto) { return it.command != launcher_status_.command; });
     if (!odd.empty() && !layout_.tasks) {
       tell(fmt::format("warning: the program or its arguments differ on {}", first_few(odd)));
     }
 
-    if (std::ranges::any_of(gossip_log_.launcher_statuses(), &LauncherStatus::joined)) {
-      tell("this machine rejoins the running job");
-    }
+    rejoins_ = std::ranges::any_of(gossip_log_.launcher_statuses(), &LauncherStatus::joined);
+    if (rejoins_) tell("this machine rejoins the running job");
+    gossip_log_.deliver();  // What is heard before the start is old, and the rest is news.
     phase_ = Phase::running;
-    share_.start();
+    leave_all_directions();
+    census_.name_job(run_name());
+    returns_.name_job(run_name());
+    share_.start(run_name());
     for (auto& [delay, action] : std::exchange(postponed_, {})) after(delay, std::move(action));
   }
 
@@ -339,19 +389,29 @@ class Launcher::Parts {
     launcher_status_.finishing = share_.finishing();
     if (ending_.signal != 0) return launcher_status_.idle ? leave() : void();
     gossip_log_.stand(launcher_status_);
+    returns_.tick();
 
     const auto busy = [&](const LauncherStatus& it, auto at) {
       return !it.idle && !gossip_log_.lost(at);
     };
     if (!machines_that(busy).empty()) return;
     ending_.lost = machines_that([](const LauncherStatus& it, auto) { return !it.idle; });
+    ending_.too_late = came_too_late();
     close();
+  }
+
+  // Then that run's result is not this command's, which may well have been meant as a new job.
+  bool came_too_late() const {
+    return rejoins_ && !layout_.ranks.empty() && !ending_.order && ending_.stranded.empty() &&
+           !mailbox_.read(bootstrap::Mailbox::kJoined);
   }
 
   // An interrupted machine is lost to the job, and the others go on.
   void leave() {
     LauncherStatus last = gossip_log_.launcher_statuses()[layout_.self];
     last.left = true;
+    last.order = launcher_status_.order;
+    left_untold_ = !last.order;
     gossip_log_.stand(last);
     close();
   }
@@ -383,8 +443,10 @@ class Launcher::Parts {
   // The first map needs every node, so those that wait for it would wait out `start-timeout`.
   void watch_joining() {
     const std::vector<LauncherStatus>& launcher_statuses = gossip_log_.launcher_statuses();
-    if (launcher_status_.stopped || std::ranges::any_of(launcher_statuses, &LauncherStatus::joined))
-      return;
+    // Each repeats it, so that it is not forgotten with the machine that said it first.
+    if (std::ranges::any_of(launcher_statuses, &LauncherStatus::joined))
+      launcher_status_.joined = true;
+    if (launcher_status_.stopped || launcher_status_.joined) return;
     launcher_status_.joined = mailbox_.read(bootstrap::Mailbox::kJoined).has_value();
     launcher_status_.joining = mailbox_.any_joining();
     const auto& deserter = share_.deserter();
@@ -401,7 +463,9 @@ class Launcher::Parts {
 
   void watch_majority() {
     const std::vector<LauncherStatus>& launcher_statuses = gossip_log_.launcher_statuses();
-    launcher_status_.any_ended = share_.any_ended();
+    launcher_status_.any_ended = share_.any_ended() || !machines_that([this](const auto&, auto at) {
+                                                          return gossip_log_.vacant(at);
+                                                        }).empty();
     if (!launcher_status_.stopped && share_.isolation_timeout() > kTolerableWait &&
         ticks_ % kCensusTicks == 0 &&
         std::ranges::any_of(launcher_statuses, &LauncherStatus::any_ended)) {
@@ -425,7 +489,7 @@ class Launcher::Parts {
     for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
       const LauncherStatus& launcher_status = gossip_log_.launcher_statuses()[machine];
       // The nodes of a machine that is out of reach may be well.
-      if (!launcher_status.idle)
+      if (!launcher_status.idle && !gossip_log_.vacant(machine))
         reports.push_back(gossip_log_.lost(machine) ? MajorityReport() : launcher_status.census);
     }
     const std::optional<NodeCount> stranded = census_.judge(reports);
@@ -436,7 +500,7 @@ class Launcher::Parts {
 
   void close() {
     phase_ = Phase::closing;
-    give_up_at_ = Clock::now() + kGrace;
+    closed_at_ = Clock::now();
     gossip_log_.finish();
   }
 
@@ -451,9 +515,11 @@ class Launcher::Parts {
   LocalProcesses share_;
   GossipLog gossip_log_;
   MajorityCheck census_;
+  ReturnCheck returns_;
   LauncherStatus launcher_status_;
   Phase phase_ = Phase::gathering;
   Time give_up_at_;
+  Time closed_at_;
   std::vector<std::pair<Duration, std::function<void()>>> postponed_;
   Ending ending_;
   std::string refusal_;
@@ -462,6 +528,8 @@ class Launcher::Parts {
   std::size_t ticks_ = 0;
   std::size_t ticks_in_vain_ = 0;
   bool children_ended_ = false;
+  bool rejoins_ = false;
+  bool left_untold_ = false;  // It has left, so a stop order would no longer reach the others.
 };
 
 Launcher::Launcher(const JobSpec& job, LauncherObserver& observer) {

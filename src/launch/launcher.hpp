@@ -54,7 +54,8 @@ struct Ending {
   std::string never_came;                     // Why nothing was started, if so.
   std::optional<bootstrap::StopOrder> order;  // That ended the job.
   std::vector<std::string> lost;  // Silent at the end. What they published before was heard.
-  std::string stranded;           // Why the job was ended, if it could never have gone on.
+  bool too_late = false;  // It came back to a run that ended without admitting any of its ranks.
+  std::string stranded;   // Why the job was ended, if it could never have gone on.
 
   // All but the signal, for the user. Empty if there is nothing to tell.
   std::string trouble() const;

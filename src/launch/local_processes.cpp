@@ -110,7 +110,11 @@ std::vector<NodeId> LocalProcesses::running() const {
   return numbers;
 }
 
-void LocalProcesses::start() {
+void LocalProcesses::start(const std::string& job_name) {
+  errands_.name_job(job_name);
+  for (auto& [name, value] : config::as_variables({{"job-name", job_name}})) {
+    command_.variables[name] = value;
+  }
   for (auto& [number, node] : nodes_) {
     if (!ending_ && node.starts == 0) start(number, node, Disk::kept);
   }

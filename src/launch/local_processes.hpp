@@ -31,7 +31,8 @@ class LocalProcesses {
   // The first rank that ended for good without having joined.
   const std::optional<std::pair<Rank, Exit>>& deserter() const { return deserter_; }
 
-  void start();
+  // Under a name that no other run has.
+  void start(const std::string& job_name);
   // Returns those nodes. There are none once the job is coming to its end.
   std::vector<NodeId> restart_the_ended();
   // Of a pause, this only does the stopping.

@@ -46,6 +46,7 @@ class MajorityCheck {
   MajorityCheck(asio::io_context& io, std::vector<config::NodeAddress> addresses,
                 const config::Key& key);
 
+  void name_job(std::string job_name) { errands_.name_job(std::move(job_name)); }
   // Asks this machine's running nodes, unless the last answers are still awaited.
   void take(const std::vector<NodeId>& running);
   const MajorityReport& report() const { return report_; }

@@ -145,6 +145,7 @@ void Driver::refuse(const std::string& why) {
 std::string Driver::troubles() const {
   std::string text;
   for (const auto& [side, why] : troubles_) text += fmt::format("; to the {}, {}", name(side), why);
+  for (const std::string& why : strays_) text += "; a call went astray: " + why;
   return text;
 }
 
@@ -229,6 +230,13 @@ void Driver::line_trouble(Direction side, std::string why, bool hopeless) {
   const std::string text = fmt::format("no line to the {}: {}", name(side), why);
   hopeless ? log_.warning(text) : log_.debug(text);
   troubles_[side] = std::move(why);
+}
+
+// If the node is never admitted, its join() names these too.
+void Driver::stray_call(std::string why) {
+  constexpr std::size_t kMostNamed = 8;
+  const std::string text = "a call went astray: " + why;
+  if (strays_.size() < kMostNamed && strays_.insert(std::move(why)).second) log_.warning(text);
 }
 
 void Driver::rank_attached(engine::Slot slot, pid_t process, os::Descriptor socket) {

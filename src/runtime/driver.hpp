@@ -58,6 +58,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   void neighbour_gone(Direction side) override;
   void neighbour_reachable(Direction side) override { node_->reachable(side); }
   void line_trouble(Direction side, std::string why, bool hopeless) override;
+  void stray_call(std::string why) override;
   void rank_attached(engine::Slot slot, pid_t process, os::Descriptor socket) override;
   void rank_refused(std::string why) override;
   void out_of_descriptors() override;
@@ -74,6 +75,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   Links links_;
   std::optional<engine::Node> node_;
   std::map<Direction, std::string> troubles_;
+  std::set<std::string> strays_;
   Time wanted_;  // By the node. It is rounded once, so that the alarm stays as it is.
   Time rounded_;
   Time next_work_;

@@ -85,12 +85,14 @@ TEST_F(Machines, OneThatIsLostIsNamedAndWhatItSaidStillCounts) {
 
 TEST_F(Machines, OneThatComesBackRejoinsAndHearsWhatItMissed) {
   const Result result = run(fmt::format(R"(
-      gridcast run --grid 2x2 {0} --machine 1 -- sh -c 'touch up; sleep 9999' & lost=$!
+      program='[ -e again ] && exec touch back; touch up; sleep 9999'
+      gridcast run --grid 2x2 {0} --machine 1 -- sh -c "$program" & lost=$!
       gridcast run --grid 2x2 {0} --machine 0 -- \
         bash -c '[ $GRIDCAST_RANK = 1 ] && exit 4; await test -e back' 2> said &
       await test -e up; await grep -q code said; kill -9 $lost
       await "! grep -qs 'State:.[^Z]' /proc/$lost/status"
-      gridcast run --grid 2x2 {0} --machine 1 -- touch back; code=$?; wait; cat said; exit $code)",
+      touch again; gridcast run --grid 2x2 {0} --machine 1 -- sh -c "$program"
+      code=$?; wait; cat said; exit $code)",
                                         among("$A,$B")));
   EXPECT_EQ(result.code, 4);
   EXPECT_THAT(result.output, Not(HasSubstr("were lost")));

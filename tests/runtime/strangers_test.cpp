@@ -131,7 +131,7 @@ TEST(Strangers, CannotBlockARestartByTakingItsSocketsName) {
 }
 
 TEST(Strangers, CannotJoinTwoJobsThatShareAKey) {
-  HandStartedJob first("1x2", {{"transport", "tcp"}});
+  HandStartedJob first("1x2", {{"transport", "tcp"}, {"start-timeout", "5s"}});
   HandStartedJob second("1x2", {{"transport", "tcp"}, {"start-timeout", "5s"}});
   second.start(1, {{"key-file", first.folder.path() / "key"}});
   const Relay relay(first.addresses[1].main, second.addresses[1].main, [] {

@@ -1,0 +1,24 @@
+# Idle connections could make `join()` throw
+
+## How it showed
+
+An independent check held 128 connections to a node that may open 128 files. Its `join()` threw.
+
+## Cause
+
+A node kept up to 128 callers that had proved nothing, however few descriptors it had, and took any shortage
+for its own.
+
+## Fix
+
+Once a caller gets one of the process's last 64 descriptors, it pushes out the oldest, beyond eight. When
+descriptors run out all the same, callers that have had 100 ms are closed, and the shortage counts only if it
+outlasts them.
+
+## Test
+
+`jobs.Calls.idle_callers_leave_a_node_the_descriptors_that_it_needs`
+
+## Cost
+
+One `getrlimit` for each call that is taken.

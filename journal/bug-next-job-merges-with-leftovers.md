@@ -1,0 +1,36 @@
+# A new job merged with what was left of an earlier one
+
+## How it showed
+
+An independent check froze one machine as its job ended, and started another job with the same hosts and key.
+Six inputs of 100 summed to 402. A job that never ran exited with 0. `bench` reported the earlier run. A
+leftover node's call made a new job's `join()` throw, even under another `job-name`.
+
+## Cause
+
+A run had no identity. Its name came from its hosts and ports, so a new launcher looked like a machine that
+comes back, and a leftover node like a neighbour.
+
+## Fix
+
+The first machine draws a number once all have come. Launchers pass on entries and standings only within a
+run, and nodes get the number in their `job-name`. A launcher that comes later is let in only if it has its
+machine's command, the run is neither stopped nor finishing, and enough of the run's nodes answer, just then,
+for it to go on (`return_check.hpp`). Otherwise it waits for the leftover to end, and says so. If it is let in
+and none of its ranks is ever admitted, it does not succeed. A node drops another job's call.
+
+While a run can go on, the same command on one of its machines still means that the machine comes back.
+Nothing can tell that from a new job. Nodes that are started by hand are kept apart by their key or `job-name`
+alone.
+
+## Test
+
+`jobs.Runs.*`. `launch.Machines.OneThatComesBackRejoinsAndHearsWhatItMissed` came back with another command,
+and now uses one command for both lives.
+
+## Cost
+
+The launchers' protocol has an introduction, an invitation and a refusal. `GRIDCAST_JOB_NAME` ends with the
+run's number. A start takes one more round of gossip. A return takes one question to every node from each
+launcher that is called, and up to 2 s more if some are silent. A machine can no longer come back with another
+command, or to a run that has lost its majority: that run must be stopped first.

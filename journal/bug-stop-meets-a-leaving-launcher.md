@@ -1,0 +1,23 @@
+# `gridcast stop` said that a job had ended when its launcher was only leaving
+
+## How it showed
+
+It was found by reading.
+
+## Cause
+
+An interrupted launcher took the order, but left with the standing that it had before, so the others never
+heard of it.
+
+## Fix
+
+Its last standing carries the order. If the order comes later still, `stop` names the other machines as not
+reached, and exits with 1.
+
+## Test
+
+`jobs.Leaving.a_stop_that_meets_a_launcher_as_it_leaves_ends_the_job_or_says_that_it_did_not`
+
+## Cost
+
+None.

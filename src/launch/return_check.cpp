@@ -1,0 +1,96 @@
+#include "launch/return_check.hpp"
+
+#include <algorithm>
+
+namespace gridcast::launch {
+namespace {
+
+constexpr std::size_t kTicksBetweenAsking = 20;
+// A launcher that thaws first reads the beats that were sent while it was frozen.
+constexpr std::size_t kStaleTicks = 5;
+
+bool can_go_on(const std::vector<bootstrap::AdminReply>& replies, std::size_t grid_size) {
+  const engine::Status* latest = nullptr;
+  for (const bootstrap::AdminReply& reply : replies) {
+    const std::optional<engine::Status>& status = reply.status;
+    if (status && status->member && (latest == nullptr || status->epoch > latest->epoch)) {
+      latest = &*status;
+    }
+  }
+  if (latest == nullptr) return false;
+  NodeCount count{.epoch = latest->epoch, .map_size = grid_size - latest->dead.size()};
+  for (const bootstrap::AdminReply& reply : replies) {
+    const std::optional<engine::Status>& status = reply.status;
+    if (status && status->member && std::ranges::count(latest->dead, status->node) == 0) {
+      ++count.voters;
+    }
+  }
+  return !count.lacks_majority();
+}
+
+}  // namespace
+
+ReturnCheck::ReturnCheck(asio::io_context& io, const Map& first_map, const JobLayout& layout,
+                         const config::Key& key, GossipLog& gossip_log)
+    : nodes_(first_map.live_nodes()),
+      layout_(layout),
+      gossip_log_(gossip_log),
+      errands_(io, layout.addresses, key) {}
+
+void ReturnCheck::tick() {
+  ++ticks_;
+  const bool joined = std::ranges::any_of(gossip_log_.launcher_statuses(), &LauncherStatus::joined);
+  std::vector<Introduction> hopeful;
+  for (const Introduction& newcomer : gossip_log_.newcomers()) {
+    const std::size_t waited =
+        ticks_ - first_seen_.try_emplace(newcomer.life, ticks_).first->second;
+    if (const std::string why = objection(newcomer); !why.empty()) {
+      gossip_log_.refuse(newcomer, why);
+    } else if (joined) {
+      hopeful.push_back(newcomer);
+    } else if (waited > 2 * kStaleTicks && half_heard_within(waited - kStaleTicks)) {
+      gossip_log_.admit(newcomer);
+    } else if (waited > kTicksBetweenAsking) {
+      gossip_log_.refuse(newcomer, "most of its machines are gone");
+    }
+  }
+  if (!hopeful.empty() && ticks_ >= ask_at_) ask_nodes(std::move(hopeful));
+}
+
+std::string ReturnCheck::objection(const Introduction& newcomer) const {
+  const std::vector<LauncherStatus>& all = gossip_log_.launcher_statuses();
+  const LauncherStatus& former = all[newcomer.machine];
+  if (newcomer.job != former.job) return "its grid, or its workload and options, differ";
+  if (newcomer.command != former.command) return "it had another program or other arguments here";
+  if (std::ranges::any_of(all, &LauncherStatus::stopped)) return "it is being stopped";
+  if (std::ranges::any_of(all, &LauncherStatus::finishing)) return "it is coming to its end";
+  return "";
+}
+
+bool ReturnCheck::half_heard_within(std::size_t ticks) const {
+  std::size_t heard = 0;
+  for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
+    if (!gossip_log_.vacant(machine) && gossip_log_.silent_ticks(machine) <= ticks) ++heard;
+  }
+  return 2 * heard >= layout_.machines.size();
+}
+
+void ReturnCheck::ask_nodes(std::vector<Introduction> newcomers) {
+  std::vector<bootstrap::AdminQuestion> questions;
+  questions.reserve(nodes_.size());
+  for (const NodeId node : nodes_) questions.push_back({node, bootstrap::AskStatus{}});
+  ask_at_ = SIZE_MAX;
+  errands_.ask(std::move(questions), [this, newcomers = std::move(newcomers)](const auto& replies) {
+    ask_at_ = ticks_ + kTicksBetweenAsking;
+    const bool alive = can_go_on(replies, layout_.addresses.size());
+    for (const Introduction& newcomer : newcomers) {
+      if (!alive) {
+        gossip_log_.refuse(newcomer, "too few of its nodes answer for it to go on");
+      } else if (objection(newcomer).empty()) {
+        gossip_log_.admit(newcomer);
+      }
+    }
+  });
+}
+
+}  // namespace gridcast::launch

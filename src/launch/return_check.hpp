@@ -1,0 +1,41 @@
+// Decides whether a launcher that has just started may join a run that is under way.
+//
+// It may be a lost machine that comes back. But it may also be the first of the user's next job,
+// which has the same hosts and key and has found a leftover of the last one. It is let in only if:
+//
+// 1. It has the grid and the command that its machine had in this run.
+// 2. The run is neither stopped nor finishing.
+// 3. The run can go on: asked now, enough nodes of its latest map still have their votes. Before
+//    the first map, half of the machines must have been heard from since the newcomer called.
+//
+// A launcher that was frozen or cut off may not know of 2, so 3 rests on nothing that it remembers.
+#pragma once
+
+#include "launch/gossip_log.hpp"
+
+namespace gridcast::launch {
+
+class ReturnCheck {
+ public:
+  ReturnCheck(asio::io_context& io, const Map& first_map, const JobLayout& layout,
+              const config::Key& key, GossipLog& gossip_log);
+
+  void name_job(std::string job_name) { errands_.name_job(std::move(job_name)); }
+  // Lets newcomers in, or tells them why not.
+  void tick();
+
+ private:
+  std::string objection(const Introduction& newcomer) const;
+  bool half_heard_within(std::size_t ticks) const;
+  void ask_nodes(std::vector<Introduction> newcomers);
+
+  std::vector<NodeId> nodes_;
+  const JobLayout& layout_;
+  GossipLog& gossip_log_;
+  std::map<std::uint64_t, std::size_t> first_seen_;  // The tick, by life.
+  std::size_t ticks_ = 0;
+  std::size_t ask_at_ = 0;
+  AdminClient errands_;
+};
+
+}  // namespace gridcast::launch

@@ -1,0 +1,149 @@
+"""One job after another, with the same hosts and key, and machines that leave and come back."""
+import json
+import os
+import signal
+import time
+
+from harness import GRIDCAST, PATIENCE, JobTest, main, wait_until, within
+from relay import Relay
+
+
+class OnThreeMachines(JobTest):
+    def on(self, machine, *flags, arguments=(), **options):
+        return self.launch("--grid", "3x2", *self.cluster(machine, 3), *flags, "--",
+                           self.program("sums_its_input"), *arguments, **options)
+
+    def running(self, *flags):
+        launchers = [self.on(machine, f"--event-log=events-{machine}", *flags) for machine in range(3)]
+        wait_until(lambda: all(it.output().count("] joined") >= 2 for it in launchers), "the job")
+        return launchers
+
+    def stop_ranks_of(self, *machines):
+        """So that none of these takes part in a map without the others."""
+        for machine in machines:
+            for line in (self.folder / f"events-{machine}").read_text().splitlines():
+                os.kill(json.loads(line)["pid"], signal.SIGSTOP)
+
+    def finish(self, launchers, total):
+        (self.folder / "enough").touch()
+        for launcher in launchers:
+            self.assertIn(f"the sum is {total}\n", self.assertEnds(launcher))
+
+    def assertKeptOut(self, launcher, why):
+        within(PATIENCE, lambda: why in launcher.output() or "this machine rejoins" in launcher.output())
+        self.assertIn(why, launcher.output())
+
+
+class Runs(OnThreeMachines):
+    def test_the_next_job_takes_in_no_leftover_rank_even_of_the_same_command(self):
+        flags = "--isolation-timeout", "2s", "--restarts", 9
+        *gone, leftover = self.running(*flags)
+        self.stop_ranks_of(0, 1)
+        for launcher in gone:
+            launcher.end()
+        wait_until(lambda: leftover.output().count("being restarted") >= 2, "the leftover's restarts")
+        new = [self.on(machine, variables={"INPUT": "100"}) for machine in (0, 1)]
+        for launcher in new:
+            self.assertKeptOut(launcher, "is of an earlier run")
+        leftover.signal(signal.SIGTERM)
+        leftover.exit_code()
+        self.finish([*new, self.on(2, variables={"INPUT": "100"})], 600)
+
+    def test_a_lost_machine_comes_back_with_its_own_command_and_no_other(self):
+        *others, lost = self.running()
+        lost.end()
+        stranger = self.on(2, arguments=["other"])
+        self.assertKeptOut(stranger, "another program or other arguments")
+        stranger.end()
+        back = self.on(2)
+        self.assertTrue(within(PATIENCE, lambda: back.output().count("] joined") == 2), back.output())
+        self.finish([*others, back], 6)
+
+    def test_the_next_job_inherits_no_success_from_one_that_is_finishing(self):
+        def on(machine, code):
+            script = "echo up; [ $GRIDCAST_RANK = 0 ] && until [ -e go ]; do sleep 0.05; done; exit $CODE"
+            return self.launch("--grid", "2x2", *self.cluster(machine, 2), "--event-log", f"events-{machine}",
+                               "--", "sh", "-c", script, variables={"CODE": str(code)})
+
+        leftover, gone = on(0, 0), on(1, 0)
+        leftover.must_say("] up")
+        wait_until(lambda: '"end"' in (self.folder / "events-0").read_text(), "a rank to finish")
+        gone.must_say("] up")
+        gone.end()
+        new = on(1, 3)
+        within(PATIENCE, lambda: "earlier run" in new.output() or "] up" in new.output())
+        self.assertIn("is of an earlier run", new.output())
+        (self.folder / "go").touch()
+        leftover.signal(signal.SIGTERM)
+        leftover.exit_code()
+        for launcher in on(0, 3), new:
+            self.assertEnds(launcher, 3)
+
+    def test_a_leftover_node_does_not_end_another_jobs_start(self):
+        job = self.ranks([self.program("sums_its_input")], "1x2", job_name="new")
+        job.start([0], {"GRIDCAST_JOB_NAME": "old"}).start([1])
+        self.assertTrue(job[1].says("a call went astray"), job.output())
+        job[0].end()
+        self.assertTrue(job.start([0]).all_say([0, 1], "joined"), job.output())
+
+    def test_the_status_of_a_job_that_has_ended_is_not_the_next_ones(self):
+        def run(state):
+            return self.launch("--grid", "1x2", *self.cluster(0, 1), "--state", state, "--",
+                               self.program("sums_its_input"))
+
+        def status(state):
+            return self.spawn(GRIDCAST, "status", state, "--patience", "5s" if state == "first" else "1s")
+
+        first = run("first")
+        first.must_say("joined")
+        self.finish([first], 2)
+        (self.folder / "enough").unlink()
+        run("second").must_say("joined")
+        wait_until(lambda: status("second").exit_code() == 0, "the second job's status")
+        stale = status("first")
+        self.assertNotEqual(stale.exit_code(), 0, stale.output())
+        self.assertIn("another job runs there", stale.output())
+
+
+class Leaving(OnThreeMachines):
+    def test_a_job_whose_majority_was_interrupted_is_ended(self):
+        stays, *leaving = self.running()
+        self.stop_ranks_of(1, 2)
+        for launcher in leaving:
+            launcher.signal(signal.SIGINT)
+        self.assertIn("no majority can ever form again", self.assertEnds(stays, 1))
+
+    def test_a_stop_that_meets_a_launcher_as_it_leaves_ends_the_job_or_says_that_it_did_not(self):
+        script = "trap 'echo told' TERM; echo up; while :; do sleep 0.05; done"
+        stays, leaves = (self.launch("--grid", "2x1", *self.cluster(machine, 2), "--state", f"state-{machine}",
+                                     "--", "sh", "-c", script) for machine in (0, 1))
+        stays.must_say("] up")
+        leaves.must_say("] up")
+        leaves.signal(signal.SIGTERM)
+        leaves.says("told")
+        if self.spawn(GRIDCAST, "stop", "state-1").exit_code() == 0:
+            self.assertEnds(stays, 143)
+
+    def test_a_reset_at_the_end_leaves_the_launchers_with_one_exit_code(self):
+        net = self.network
+        relays = [Relay(self, (f"{net}.1{at + 1}", self.port + at), (f"{net}.{at + 1}", self.port + at))
+                  for at in (0, 1)]
+        script = "echo up; while [ $GRIDCAST_RANK = 1 -a ! -e end ]; do sleep 0.02; done"
+        launchers = [self.launch("--grid", "1x2", "--hosts", hosts, "--machine", machine, "--port", self.port,
+                                 "--job-name", "job", "--key-file", self.key, "--", "sh", "-c", script)
+                     for machine, hosts in enumerate([f"{net}.1,{net}.12", f"{net}.11,{net}.2"])]
+        for launcher in launchers:
+            launcher.must_say("] up")
+        time.sleep(1)  # Until machine 1 knows that machine 0 is idle, the last word is not its own.
+        for relay in relays:
+            relay.lose_what_is_sent()
+        (self.folder / "end").touch()
+        launchers[1].exit_code(1)
+        for relay in relays:
+            relay.break_those()
+        for launcher in launchers:
+            self.assertEnds(launcher, 0)
+
+
+if __name__ == "__main__":
+    main()
