@@ -136,6 +136,7 @@ struct Reduction {
   Op op;
   Combine combine;
   std::string signature;  // See Call.
+  std::string refusal;    // If custom() could not make it. Calls with it are `refused`.
 };
 
 namespace client {
@@ -146,6 +147,24 @@ GRIDCAST_API std::string signature_of_target(const void* wrapper, const std::typ
 template <class Prototype>
 std::string signature_of_function(const std::function<Prototype>& wrapper) {
   return signature_of_target(&wrapper, wrapper.target_type());
+}
+
+// Runs `fill`, which prepares a call. An exception would make this rank skip the call's number, and
+// match each later call with the others' previous one. So it becomes a refusal.
+template <class Fill>
+void fill_or_refuse(std::string& refusal, Fill fill) noexcept {
+#ifdef __cpp_exceptions
+  try {
+    fill();
+  } catch (const std::bad_alloc&) {
+    refusal = "out of memory";
+  } catch (...) {
+    refusal = "copying the operation threw an exception";
+  }
+#else
+  static_cast<void>(refusal);
+  fill();
+#endif
 }
 
 // Says which operation this is where its type does not: all functions, and all std::functions, of
@@ -171,18 +190,21 @@ std::string identify(const Operation& operation) {
 // a function has captured are not compared: put them in the signature if they could differ.
 template <class T, class Operation>
 Reduction custom(Operation operation, std::string signature = {}) {
-  if (signature.empty()) signature = client::identify<T>(operation);
-  const auto combine = [operation](void* into, const void* from, std::size_t count) {
-    for (std::size_t at = 0; at < count * sizeof(T); at += sizeof(T)) {
-      T left;
-      T right;
-      __builtin_memcpy(&left, static_cast<std::byte*>(into) + at, sizeof(T));
-      __builtin_memcpy(&right, static_cast<const std::byte*>(from) + at, sizeof(T));
-      const T result = operation(left, right);
-      __builtin_memcpy(static_cast<std::byte*>(into) + at, &result, sizeof(T));
-    }
-  };
-  return Reduction(combine, std::move(signature));
+  Reduction made(Combine(), std::move(signature));
+  client::fill_or_refuse(made.refusal, [&] {
+    if (made.signature.empty()) made.signature = client::identify<T>(operation);
+    made.combine = [operation](void* into, const void* from, std::size_t count) {
+      for (std::size_t at = 0; at < count * sizeof(T); at += sizeof(T)) {
+        T left;
+        T right;
+        __builtin_memcpy(&left, static_cast<std::byte*>(into) + at, sizeof(T));
+        __builtin_memcpy(&right, static_cast<const std::byte*>(from) + at, sizeof(T));
+        const T result = operation(left, right);
+        __builtin_memcpy(static_cast<std::byte*>(into) + at, &result, sizeof(T));
+      }
+    };
+  });
+  return made;
 }
 
 template <class T>
@@ -271,17 +293,21 @@ class GRIDCAST_API Communicator {
     using T = std::remove_reference_t<std::ranges::range_reference_t<decltype(output)>>;
     static_assert(std::is_same_v<std::ranges::range_value_t<decltype(input)>, T>,
                   "one element type, and a real output");
-    return {collective,
-            std::as_bytes(std::span(input)),
-            std::as_writable_bytes(std::span(output)),
-            type_of<T>(),
-            sizeof(T),
-            op.op,
-            op.combine,
-            root,
-            counts,
-            {},
-            op.signature};
+    Call call{collective,
+              std::as_bytes(std::span(input)),
+              std::as_writable_bytes(std::span(output)),
+              type_of<T>(),
+              sizeof(T),
+              op.op,
+              {},
+              root,
+              counts};
+    client::fill_or_refuse(call.refusal, [&] {
+      call.refusal = op.refusal;
+      call.combine = op.combine;
+      call.signature = op.signature;
+    });
+    return call;
   }
 
   // These are collectives too. `name` is the same on all ranks, and finds the result again after a

@@ -28,11 +28,16 @@ Request post(CommHandle& handle, const Call& call, Prepare prepare,
   pending->status = handle.status;
   pending->style = style;
   engine::CollectiveArgs issue;
+  const auto refuse = [&](const std::exception& error) {
+    issue = client::refusal(call.collective, error);
+    pending->buffers = client::refused_buffers(call, handle.identity());
+  };
   try {
     issue = prepare(*pending);
   } catch (const std::exception& error) {
-    issue = client::refusal(call.collective, error);
-    pending->buffers = client::refused_buffers(call, handle.identity());
+    refuse(error);
+  } catch (...) {
+    refuse(std::invalid_argument("copying the operation threw an exception"));
   }
   issue.deadline = handle.deadline;
   handle.session->issue(*pending, std::move(issue));
@@ -77,8 +82,10 @@ Request begin(CommHandle& handle, const Call& call, CallStyle style, bool is_awa
   return post(handle, call, prepare, style);
 }
 
+// The others count on this rank's communicator, which cannot be had twice. So with no memory for it
+// the rank dies.
 std::optional<Communicator> adopt(CommHandle& parent, std::string_view name,
-                                  std::shared_ptr<client::CommStatus> status) {
+                                  std::shared_ptr<client::CommStatus> status) noexcept {
   if (!status) return std::nullopt;
   auto child = std::make_shared<CommHandle>(parent.session, std::move(status));
   std::erase_if(parent.children, [](const auto& known) { return known.second.expired(); });
@@ -178,7 +185,7 @@ Split Communicator::duplicate(std::string_view name) {
   return split_by(*handle_, SplitBy::nothing, name);
 }
 
-Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks) {
+Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks) try {
   const client::CommIdentity& parent = handle_->identity();
   if (parent.id == engine::CommunicatorId::world) {
     throw std::invalid_argument("subgroup() is not for the world itself: call it on a duplicate");
@@ -201,13 +208,15 @@ Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks)
                               .rank = static_cast<Rank>(own - ranks.begin())};
   const auto child =
       std::make_shared<CommHandle>(handle_->session, client::Session::open(opened, parent));
-  Outcome outcome = post(*child, {}, [&](PendingCall&) {
-                      return engine::CollectiveArgs{.name = opened.name, .subgroup = opened.roster};
-                    }).wait();
+  // Made here, since a refusal could not tell the node which communicator it is for.
+  engine::CollectiveArgs first{.name = opened.name, .subgroup = opened.roster};
+  Outcome outcome = post(*child, {}, [&](PendingCall&) { return std::move(first); }).wait();
   // A failure opens nothing, and a rank that has come back may yet reopen() one that it had before.
   child->closes = outcome.peek() == Error::none;
   if (!child->closes) return {std::move(outcome)};
   return {std::move(outcome), Access::communicator(child)};
+} catch (const std::bad_alloc&) {
+  std::terminate();  // The other members would wait for ever for a rank that went on.
 }
 
 void Communicator::set_deadline(std::optional<std::chrono::nanoseconds> deadline) {

@@ -249,7 +249,7 @@ void Session::watch(OutcomeData& failure) {
   unchecked_.push_back(failure.unchecked);
 }
 
-void Session::note_ending(const CommIdentity& communicator, Error error) {
+void Session::note_ending(const CommIdentity& communicator, Error error) noexcept {
   if (communicator.incarnation == std::ssize(endings_)) endings_.push_back(error);
 }
 

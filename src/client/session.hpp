@@ -89,7 +89,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void release_buffers(PendingCall& pending);
   void close_unwanted();
   void watch(OutcomeData& failure);
-  void note_ending(const CommIdentity& communicator, Error error);
+  void note_ending(const CommIdentity& communicator, Error error) noexcept;
   std::shared_ptr<CommHandle> admission(Lock& lock);
   bool is_current(const CommIdentity& communicator) const;
 

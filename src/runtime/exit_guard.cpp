@@ -104,7 +104,7 @@ ExitHalt::~ExitHalt() {
   if (ends_waits_.joinable()) ends_waits_.join();
 }
 
-void ExitHalt::halt() {
+void ExitHalt::halt() noexcept {
   const os::BlockedSignals blocked;  // A handler that called exit() would come here again.
   const std::lock_guard lock(mutex_);
   if (ends_waits_.joinable()) return;

@@ -37,7 +37,7 @@ class ExitHalt {
   ~ExitHalt();
 
   // It returns, on any number of threads, only once the node has halted.
-  void halt();
+  void halt() noexcept;
 
  private:
   const config::Log log_;

@@ -122,7 +122,7 @@ gridcast_status collect(gridcast_request** request, Poll poll) {
   return attempted([&] {
     gridcast_request* open = required(*required(request, "the request"), "the request");
     const std::optional<Outcome> outcome = poll(open->request.value());
-    if (!outcome) return remember(GRIDCAST_PENDING, "the collective is still running");
+    if (!outcome) return remember(GRIDCAST_PENDING);
     delete std::exchange(*request, nullptr);
     return remember(*outcome);
   });
@@ -158,10 +158,11 @@ gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call, 
                                 gridcast_request** request) {
   if (request != nullptr) *request = nullptr;
   return attempted([&] {
-    const Call refused = filled(translated(unwrap(comm), call), [&](Call& result) {
+    Call refused = filled(translated(unwrap(comm), call), [&](Call& result) {
       result.refusal = reason != nullptr && *reason != '\0' ? reason : "no reason was given";
     });
-    return request ? start(unwrap(comm), refused, request) : remember(unwrap(comm).run(refused));
+    return request ? start(unwrap(comm), std::move(refused), request)
+                   : remember(unwrap(comm).run(refused));
   });
 }
 

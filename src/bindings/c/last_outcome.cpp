@@ -90,6 +90,8 @@ const gridcast_outcome* gridcast_last_outcome() {
     last.view.algorithm = outcome->algorithm().c_str();
     last.view.reason = outcome->reason().c_str();
   }
-  last.view.message = last.message.c_str();
+  // A poll must not need memory: any other status would say that the request is over.
+  last.view.message =
+      last.status == GRIDCAST_PENDING ? "the collective is still running" : last.message.c_str();
   return &last.view;
 }

@@ -1,0 +1,53 @@
+"""Each allocation fails in turn, in a program that catches the exception and goes on. The rank may
+die, but no sum is wrong and nobody hangs."""
+import itertools
+
+from harness import CannotRun, JobTest, main, unsanitized
+
+LEADER, LOCAL_RANK = 2, 3
+OTHER_NODES = (0, 1, 4, 5)
+
+
+@unsanitized  # They have an operator new of their own.
+class FailingAllocations(JobTest):
+    def run_with_failure(self, scene, victim, number):
+        """Returns whether the victim made that many allocations."""
+        job = self.ranks([self.program("failing_allocation"), scene, victim, number], "1x3",
+                         ranks_per_node=2, suspicion_timeout="60s").start()
+        done = job.all_say(OTHER_NODES, "done") and all(job[rank].exit_code() is not None for rank in range(6))
+        story = f"allocation {number} of rank {victim}:\n{job.output()}"
+        self.assertNotIn("WRONG", story)
+        self.assertTrue(done, story)
+        return "an allocation failed" in job[victim].output()
+
+    def sweep(self, scene):
+        for victim in (LOCAL_RANK, LEADER):
+            number = next(n for n in itertools.count(1) if not self.run_with_failure(scene, victim, n))
+            print(f"rank {victim} made {number - 1} allocations")
+            if number == 1:
+                raise CannotRun("no allocation failed")
+
+    def test_in_a_blocking_call(self):
+        self.sweep("blocking")
+
+    def test_in_requests(self):
+        self.sweep("requests")
+
+    def test_in_a_split(self):
+        self.sweep("split")
+
+    def test_in_a_subgroup(self):
+        self.sweep("subgroup")
+
+    def test_in_statistics(self):
+        self.sweep("statistics")
+
+    def test_in_abandon(self):
+        self.sweep("abandon")
+
+    def test_in_c(self):
+        self.sweep("c")
+
+
+if __name__ == "__main__":
+    main()
