@@ -1,6 +1,7 @@
 #include "bench/real_job.hpp"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstring>
@@ -11,6 +12,7 @@
 #include "launch/capacity.hpp"
 #include "launch/cores.hpp"
 #include "launch/launcher.hpp"
+#include "launch/spool.hpp"
 #include "os/resource_usage.hpp"
 
 namespace gridcast::bench {
@@ -96,8 +98,14 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
   void stop() override { launcher_.stop(); }
 
   void started(const launch::ProcessInfo& process) override { running_.insert(process.node); }
+  void beginning(bool job_is_new) override { config_.on_begin(job_is_new); }
   void striking(const launch::Fault& fault) override { runner_.striking(fault); }
   void idle() override { publish(true); }
+
+  // What ranks write to standard output is reports, which are not passed on.
+  bool has_room(launch::OutputStream stream) const override {
+    return stream == launch::OutputStream::out || launch::spool_has_room(STDERR_FILENO);
+  }
 
   void wrote(const launch::ProcessInfo& process, launch::OutputStream stream,
              std::string_view line) override {

@@ -19,6 +19,7 @@ struct BenchConfig {
   // The job counts as hung once no collective has succeeded for this long.
   std::optional<Duration> patience;
   std::ostream* history = nullptr;
+  std::function<void(bool job_is_new)> on_begin = [](bool) {};
   ProgressCallback progress = [](workload::PartNumber, const TimestepResult&) {};
   std::function<void(const InjectedFault&)> on_strike = [](const InjectedFault&) {};
 };

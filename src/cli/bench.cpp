@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "bench/fit.hpp"
 #include "bench/real_job.hpp"
@@ -9,7 +8,9 @@
 #include "bench/simulated_job.hpp"
 #include "cli/bench_options.hpp"
 #include "cli/commands.hpp"
+#include "cli/output_file.hpp"
 #include "launch/capacity.hpp"
+#include "launch/log_file.hpp"
 #include "os/read_text.hpp"
 
 namespace gridcast::cli {
@@ -42,17 +43,6 @@ std::string transport_name(const config::Settings& settings, const bench::RunInf
   if (venue.simulated) return "simulated";
   if (!venue.emulated || settings.transport == config::Transport::tcp) return "tcp";
   return venue.machines > 1 ? "shared memory and tcp" : "shared memory";
-}
-
-// Before anything starts, so that a bad path wastes no run.
-void check_writable(const std::string& flag, const std::string& path) {
-  if (path.empty()) return;
-  std::error_code ignored;
-  const bool is_new = !exists(std::filesystem::symlink_status(path, ignored));
-  if (!std::ofstream(path, std::ios::app)) {
-    throw std::invalid_argument(fmt::format("{}: cannot write to {}", flag, path));
-  }
-  if (is_new) std::filesystem::remove(path, ignored);  // In case the run gives no result.
 }
 
 class Bench {
@@ -111,6 +101,7 @@ class Bench {
     bench::fill_in_placement(production_.workload, options_.noise);
     prepare();
     announce();
+    production_.on_begin(true);
     return bench::run_simulated(
         production_, {.memory = std::min(bench::SimulationOptions().memory, machine_.memory / 4),
                       .late = options_.late,
@@ -133,7 +124,10 @@ class Bench {
     }
     check_writable("--json", options_.json);
     check_writable("--history", options_.history);
-    if (!options_.history.empty()) production_.history = &history_.emplace(options_.history);
+    if (options_.history.empty()) return;
+    history_.rdbuf(&history_file_.emplace(options_.history));
+    production_.history = &history_;
+    production_.on_begin = [this](bool job_is_new) { history_file_->begin(job_is_new); };
   }
 
   void announce() {
@@ -152,9 +146,8 @@ class Bench {
   }
 
   void save(const bench::Result& result) const {
-    std::ofstream out(options_.json);
-    bench::write_json(out, production_.workload, result);
-    if (!out.flush()) throw std::runtime_error("cannot write " + options_.json);
+    write_file(options_.json,
+               [&](std::ostream& out) { bench::write_json(out, production_.workload, result); });
   }
 
   const BenchOptions& options_;
@@ -162,7 +155,8 @@ class Bench {
   bench::WorkloadAtScale source_;
   std::size_t scale_;
   config::Settings settings_;
-  std::optional<std::ofstream> history_;
+  std::optional<launch::LogFile> history_file_;
+  std::ostream history_{nullptr};
   bench::BenchConfig production_;
 };
 

@@ -23,7 +23,7 @@ struct CheckOptions {
 
 int run_check(CheckOptions options) {
   if (options.load_time < kShortestLoad) throw std::invalid_argument("--load-time is under 100ms");
-  if (!options.json.empty()) write_file(options.json, [](std::ostream& /*emptied*/) {});
+  check_writable("--json", options.json);
   config::SettingTexts& texts = options.job.settings;
   if (!options.job.cluster.wiring.empty()) texts.emplace("emulate", "false");
   std::optional<workload::Workload> workload;

@@ -144,6 +144,7 @@ CLI::Option* add_time(CLI::App& command, const std::string& flag, Duration& time
 }
 
 void add_job_options(CLI::App& command, launch::JobSpec& job) {
+  job.spools_output = true;
   command.add_option("--state", job.state, "Keep the nodes' state folders here, and not in /tmp.")
       ->envname("GRIDCAST_STATE");
   command.add_option("--restarts", job.restarts, "Restart each node that dies, this many times.")

@@ -7,6 +7,8 @@
 #include "cli/job_options.hpp"
 #include "config/settings.hpp"
 #include "launch/rerun.hpp"
+#include "launch/spool.hpp"
+#include "os/standard_streams.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -67,20 +69,29 @@ int dispatch(int count, char** arguments) {
   return actions.at(app.get_subcommands().front())();
 }
 
+int exit_code_of(int count, char** arguments) {
+  // Unlike fmt, this does not throw if standard error cannot be written.
+  const auto say = [](const std::exception& news, int code) {
+    std::fprintf(stderr, "gridcast: %s\n", news.what());
+    return code;
+  };
+  try {
+    return dispatch(count, arguments);
+  } catch (const launch::HandedOver& done) {
+    return say(done, 0);
+  } catch (const std::invalid_argument& error) {
+    return say(error, kBadInput);
+  } catch (const std::exception& error) {
+    return say(error, kFailed);
+  }
+}
+
 }  // namespace
 }  // namespace gridcast::cli
 
 int main(int count, char** arguments) {
-  try {
-    return gridcast::cli::dispatch(count, arguments);
-  } catch (const gridcast::launch::HandedOver& done) {
-    fmt::print(stderr, "gridcast: {}\n", done.what());
-    return 0;
-  } catch (const std::invalid_argument& error) {
-    fmt::print(stderr, "gridcast: {}\n", error.what());
-    return gridcast::cli::kBadInput;
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "gridcast: {}\n", error.what());
-    return gridcast::cli::kFailed;
-  }
+  gridcast::os::plug_closed_standard_streams();
+  const int code = gridcast::cli::exit_code_of(count, arguments);
+  const bool all_written = gridcast::launch::finish_output();
+  return code == 0 && !all_written ? gridcast::cli::kFailed : code;
 }

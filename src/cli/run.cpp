@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <iterator>
@@ -11,6 +12,7 @@
 #include "config/settings.hpp"
 #include "launch/child.hpp"
 #include "launch/event_log.hpp"
+#include "launch/spool.hpp"
 #include "observe/story.hpp"
 #include "workload/workload.hpp"
 
@@ -66,6 +68,8 @@ class Run : public launch::LauncherObserver {
     return conclude(launcher_.run());
   }
 
+  void beginning(bool job_is_new) override { log_.beginning(job_is_new); }
+
   void started(const launch::ProcessInfo& process) override {
     if (!began_) began_ = std::chrono::steady_clock::now();
     log_.started(process);
@@ -76,7 +80,11 @@ class Run : public launch::LauncherObserver {
     std::FILE* out = stream == launch::OutputStream::out ? stdout : stderr;
     const std::string label = options_.unlabelled ? "" : fmt::format("[{}] ", process.rank);
     fmt::print(out, "{}{}\n", label, line);
-    std::fflush(out);
+  }
+
+  bool has_room(launch::OutputStream stream) const override {
+    return launch::spool_has_room(stream == launch::OutputStream::out ? STDOUT_FILENO
+                                                                      : STDERR_FILENO);
   }
 
   void ended(const launch::ProcessInfo& process, const launch::Exit& exit) override {

@@ -16,6 +16,7 @@ void read_file(gridcast::history::Checker& checker, const char* path) {
   } catch (const std::invalid_argument& error) {
     throw std::invalid_argument(fmt::format("{}:{}: {}", path, number, error.what()));
   }
+  if (file.bad()) throw std::invalid_argument(fmt::format("cannot read all of {}", path));
 }
 
 int check(std::span<char*> paths) {
@@ -27,6 +28,7 @@ int check(std::span<char*> paths) {
   const std::vector<gridcast::history::Breach> breaches = checker.breaches();
   for (const auto& breach : breaches) fmt::print("{}\n", breach.describe());
   fmt::print("{} breaches; collectives by error: {}\n", breaches.size(), checker.outcomes());
+  if (std::fflush(stdout) != 0) throw std::runtime_error("cannot write standard output");
   return breaches.empty() ? 0 : 1;
 }
 

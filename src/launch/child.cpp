@@ -11,6 +11,7 @@
 #include <termios.h>
 #include <unistd.h>
 
+#include <asio/steady_timer.hpp>
 #include <csignal>
 
 #include "config/quantities.hpp"
@@ -74,7 +75,9 @@ bool open_terminal(int (&ends)[2]) {
     CPU_SET(*command.core, &cores);
     ::sched_setaffinity(0, sizeof(cores), &cores);
   }
-  for (int signal = 1; signal < NSIG; ++signal) std::signal(signal, SIG_DFL);
+  for (int signal = 1; signal < NSIG; ++signal) {
+    if (signal != SIGHUP || !ignores_hangups()) std::signal(signal, SIG_DFL);
+  }
   sigset_t none;
   ::sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -84,6 +87,11 @@ bool open_terminal(int (&ends)[2]) {
 }
 
 }  // namespace
+
+bool ignores_hangups() {
+  struct sigaction action {};
+  return ::sigaction(SIGHUP, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
+}
 
 std::string find_program(const std::string& name) {
   const auto runnable = [](const std::string& file) {
@@ -104,7 +112,7 @@ std::string find_program(const std::string& name) {
 class Child::Output : public std::enable_shared_from_this<Output> {
  public:
   Output(asio::io_context& io, OutputStream stream, Reader reader)
-      : pipe_(io), stream_(stream), reader_(std::move(reader)) {}
+      : pipe_(io), pause_(io), stream_(stream), reader_(std::move(reader)) {}
 
   // Returns the end for the child to write to.
   int open(bool terminal) {
@@ -120,14 +128,18 @@ class Child::Output : public std::enable_shared_from_this<Output> {
   void follow() {
     pipe_.async_wait(asio::posix::descriptor_base::wait_read,
                      [self = shared_from_this()](auto error) {
-                       if (!error && self->pipe_.is_open() && self->read() != 0) self->follow();
+                       if (!error) self->read_once_there_is_room();
                      });
   }
 
+  // A child of the process that has left its group may write for ever. So this takes no more than
+  // the process itself can have left behind.
   void drain() {
-    while (read() > 0) {
-    }
-    if (!partial_.empty()) reader_(stream_, std::exchange(partial_, {}));
+    constexpr ssize_t kMostInATerminal = 1 << 20;
+    ssize_t left =
+        std::max<ssize_t>(::fcntl(pipe_.native_handle(), F_GETPIPE_SZ), kMostInATerminal);
+    for (ssize_t size = 0; left > 0 && (size = read()) > 0;) left -= size;
+    if (!partial_.empty()) reader_.take(stream_, std::exchange(partial_, {}));
   }
 
   void close() { pipe_.close(); }
@@ -136,21 +148,32 @@ class Child::Output : public std::enable_shared_from_this<Output> {
   // A program that never ends its line must not fill the launcher's memory.
   static constexpr std::size_t kLongestLine = 16 << 20;
 
+  void read_once_there_is_room() {
+    if (!pipe_.is_open()) return;
+    if (!reader_.has_room(stream_)) {
+      pause_.expires_after(std::chrono::milliseconds(20));
+      pause_.async_wait([self = shared_from_this()](auto) { self->read_once_there_is_room(); });
+    } else if (read() != 0) {
+      follow();
+    }
+  }
+
   ssize_t read() {
     std::array<char, 1 << 16> bytes;
     const ssize_t size = ::read(pipe_.native_handle(), bytes.data(), bytes.size());
     if (size < 0 && errno == EIO) return 0;  // That is how a terminal ends.
     std::string_view rest(bytes.data(), std::max<ssize_t>(size, 0));
     for (std::size_t end = 0; (end = rest.find('\n')) != std::string::npos;) {
-      reader_(stream_, std::exchange(partial_, {}).append(rest.substr(0, end)));
+      reader_.take(stream_, std::exchange(partial_, {}).append(rest.substr(0, end)));
       rest.remove_prefix(end + 1);
     }
     partial_ += rest;
-    if (partial_.size() >= kLongestLine) reader_(stream_, std::exchange(partial_, {}));
+    if (partial_.size() >= kLongestLine) reader_.take(stream_, std::exchange(partial_, {}));
     return size;
   }
 
   asio::posix::stream_descriptor pipe_;
+  asio::steady_timer pause_;
   OutputStream stream_;
   Reader reader_;
   std::string partial_;

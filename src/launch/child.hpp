@@ -25,9 +25,15 @@ struct CommandLine {
 // As a shell would. Throws std::invalid_argument.
 std::string find_program(const std::string& name);
 
+// Whether this process does, as under nohup. Its children then do too.
+bool ignores_hangups();
+
 class Child {
  public:
-  using Reader = std::function<void(OutputStream, std::string_view line)>;
+  struct Reader {
+    std::function<void(OutputStream, std::string_view line)> take;
+    std::function<bool(OutputStream)> has_room;  // A process's last lines are taken regardless.
+  };
 
   // Throws std::system_error.
   Child(asio::io_context& io, const CommandLine& command, const Reader& reader);

@@ -15,9 +15,11 @@ std::string fields_of(const ProcessInfo& process) {
 }  // namespace
 
 EventLog::EventLog(const std::filesystem::path& file) {
-  if (file.empty()) return;
-  out_.open(file);
-  if (!out_) throw std::invalid_argument("cannot write " + file.string());
+  if (!file.empty()) file_.emplace(file);
+}
+
+void EventLog::beginning(bool job_is_new) {
+  if (file_) file_->begin(job_is_new);
 }
 
 void EventLog::started(const ProcessInfo& process) { write("start", fields_of(process)); }
@@ -41,10 +43,11 @@ void EventLog::striking(const Fault& fault) {
 }
 
 void EventLog::write(std::string_view event, const std::string& fields) {
-  if (!out_.is_open()) return;
+  if (!file_) return;
   const Duration now = std::chrono::steady_clock::now().time_since_epoch();
-  out_ << fmt::format(R"({{"time_ns":{},"event":"{}",{}}})", now.count(), event, fields) << '\n'
-       << std::flush;
+  std::ostream out(&*file_);
+  out << fmt::format(R"({{"time_ns":{},"event":"{}",{}}})", now.count(), event, fields) << '\n'
+      << std::flush;
 }
 
 }  // namespace gridcast::launch

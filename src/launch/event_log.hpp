@@ -2,9 +2,8 @@
 // docs/cluster.md lists the fields.
 #pragma once
 
-#include <fstream>
-
 #include "launch/launcher.hpp"
+#include "launch/log_file.hpp"
 
 namespace gridcast::launch {
 
@@ -13,6 +12,7 @@ class EventLog {
   // An empty path logs nothing. Throws std::invalid_argument.
   explicit EventLog(const std::filesystem::path& file);
 
+  void beginning(bool job_is_new);
   void started(const ProcessInfo& process);
   void ended(const ProcessInfo& process, const Exit& exit);
   void striking(const Fault& fault);
@@ -20,7 +20,7 @@ class EventLog {
  private:
   void write(std::string_view event, const std::string& fields);
 
-  std::ofstream out_;
+  std::optional<LogFile> file_;
 };
 
 }  // namespace gridcast::launch

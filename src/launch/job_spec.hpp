@@ -35,6 +35,8 @@ struct JobSpec {
   bool fixed_addresses = false;
   // Whether standard output is a terminal, to which programs write each line at once.
   bool terminal_output = false;
+  // Whether the launcher may take over this process's standard streams (launch/spool.hpp).
+  bool spools_output = false;
   int restarts = 0;  // How often each node is restarted if it dies by itself.
 };
 

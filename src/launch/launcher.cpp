@@ -13,6 +13,7 @@
 #include "launch/local_processes.hpp"
 #include "launch/rerun.hpp"
 #include "launch/return_check.hpp"
+#include "launch/spool.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -145,12 +146,17 @@ class Launcher::Parts {
   }
 
   Ending run() {
-    for (const int signal : {SIGCHLD, SIGINT, SIGTERM, SIGHUP}) signals_.add(signal);
+    if (job_.spools_output) spool_standard_streams();
+    for (const int signal : {SIGCHLD, SIGINT, SIGTERM}) signals_.add(signal);
+    if (!ignores_hangups()) signals_.add(SIGHUP);
     await_signal();
     give_up_at_ = Clock::now() + job_.cluster.patience;
     tick();
     io_.run();
     signals_.clear();
+    const bool was_stopped =
+        ending_.order && ending_.order->code == Exit{.signal = SIGTERM}.status();
+    if (was_stopped || ending_.signal != 0) give_up_on_stalled_readers();
     if (!refusal_.empty()) throw std::invalid_argument(refusal_);
     return ending_;
   }
@@ -367,6 +373,7 @@ class Launcher::Parts {
     rejoins_ = std::ranges::any_of(gossip_log_.launcher_statuses(), &LauncherStatus::joined);
     if (rejoins_) tell("this machine rejoins the running job");
     gossip_log_.deliver();  // What is heard before the start is old, and the rest is news.
+    observer_.beginning(!rejoins_);
     phase_ = Phase::running;
     leave_all_directions();
     census_.name_job(run_name());

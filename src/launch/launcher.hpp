@@ -36,10 +36,14 @@ enum class OutputStream : std::uint8_t { out, error };
 class LauncherObserver {
  public:
   virtual ~LauncherObserver() = default;
+  // Before this machine's first process starts. The job is not new if the machine has come back.
+  virtual void beginning(bool /*job_is_new*/) {}
   virtual void started(const ProcessInfo& /*process*/) {}
   // One whole line, without its newline. All of a process's lines come before its end.
   virtual void wrote(const ProcessInfo& /*process*/, OutputStream /*stream*/,
                      std::string_view /*line*/) {}
+  // While there is none, processes that write to this stream are made to wait.
+  virtual bool has_room(OutputStream /*stream*/) const { return true; }
   virtual void ended(const ProcessInfo& /*process*/, const Exit& /*exit*/) {}
   // Just before any fault strikes, whichever machine its nodes are on.
   virtual void striking(const Fault& /*fault*/) {}

@@ -144,10 +144,11 @@ void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
     command.reads_input = slot.process.rank == 0 && ::isatty(STDIN_FILENO) == 0;
     command.terminal_output = command_.terminal_output && slot.group < kMostTerminals;
     command.core = slot.core;
-    slot.child =
-        std::make_unique<Child>(io_, command, [this, &slot](OutputStream stream, auto line) {
-          observer_.wrote(slot.process, stream, line);
-        });
+    const Child::Reader reader{[this, &slot](OutputStream stream, auto line) {
+                                 observer_.wrote(slot.process, stream, line);
+                               },
+                               [this](OutputStream stream) { return observer_.has_room(stream); }};
+    slot.child = std::make_unique<Child>(io_, command, reader);
     slot.process.start = node.starts;
     slot.process.pid = scratch_.groups()[slot.group] = slot.child->pid();
     slot.doomed = false;

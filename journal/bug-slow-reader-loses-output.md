@@ -1,0 +1,26 @@
+# A slow reader lost lines, and a blocked one defeated `stop`
+
+## How it showed
+
+With a reader that was 5 s late, `gridcast run` dropped short lines and exited with 0, and a long line ended
+the job. With one that did not read at all, neither `gridcast stop` nor SIGTERM ended the job.
+
+## Cause
+
+The launcher's only thread wrote with stdio and checked nothing. It blocked on the full pipe, and each SIGCHLD
+interrupted the write.
+
+## Fix
+
+Each file is written from a queue by a thread of its own (`launch/spool.hpp`), and that takes all that a
+launcher prints. Once 1 MiB is queued, the ranks' pipes are no longer read, so ranks wait. The command waits
+at its end until all is written. After `stop` or a signal it gives up on a reader that takes nothing for 3 s,
+and says so.
+
+## Test
+
+`tests/jobs/launcher_output_test.py`: `Readers`.
+
+## Cost
+
+One or two more threads in a launcher. A launcher that is killed loses what it has queued.
