@@ -37,6 +37,14 @@ std::uint32_t hash_of(const plan::Program& program, const RankMap& planned_on) {
       XXH3_64bits_withSeed(program.algorithm.data(), program.algorithm.size(), seed));
 }
 
+PlannedProgram rerouted(const std::shared_ptr<RankMap>& planned_on, const LocalView& view,
+                        const plan::Problem& problem, Host& host) {
+  return start_planning(host, [planned_on, now = view.rank_map, problem, member = view.self] {
+    return std::make_shared<const plan::Program>(
+        planned_on->planner.rerouted(problem, member, now->planner.topology()));
+  });
+}
+
 }  // namespace
 
 std::uint64_t fingerprint(const CollectiveArgs& call) {
@@ -50,14 +58,15 @@ LocalView::LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeI
       calls(this->rank_map->trees.calls(self)),
       commits(this->rank_map->trees.commits(self)) {}
 
-std::shared_ptr<const plan::Program> LocalView::program(std::uint64_t key,
-                                                        const plan::Problem& problem) {
+PlannedProgram LocalView::program(std::uint64_t key, const plan::Problem& problem, Host& host) {
   auto found = std::ranges::find_if(recent_programs,
                                     [&](const auto& recent) { return recent.first == key; });
   if (found == recent_programs.end()) {
     if (recent_programs.size() == kRecentPrograms) recent_programs.pop_back();
-    recent_programs.emplace_back(
-        key, std::make_shared<plan::Program>(rank_map->planner.program(problem, self)));
+    const auto work = [on = rank_map, problem, member = self] {
+      return std::make_shared<const plan::Program>(on->planner.program(problem, member));
+    };
+    recent_programs.emplace_back(key, start_planning(host, work));
     found = recent_programs.end() - 1;
   }
   std::rotate(recent_programs.begin(), found, found + 1);
@@ -97,22 +106,32 @@ void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
   is_result_root_ = awaits_root_ && buffers.problem().root == view_.self;
   swaps_trees_ = awaits_root_ && rank_map.trees.is_nearer_commit_root(buffers.problem().root);
   takes_shortcuts_ = context_.router.transmission(buffers.problem().bytes) >= kLongCollective;
-  const bool has_new_routes = resumption && resumption->planned_on != view_.rank_map;
-  const auto program =
-      has_new_routes
-          ? std::make_shared<const plan::Program>(resumption->planned_on->planner.rerouted(
-                buffers.problem(), view_.self, rank_map.planner.topology()))
-          : view_.program(plan_key(call), buffers.problem());
-  plan_hash_ = hash_of(*program, resumption ? *resumption->planned_on : rank_map);
-  warn_of_fallback(call.collective, *program);
+  const std::shared_ptr<RankMap>& planned_on = resumption ? resumption->planned_on : view_.rank_map;
+  PlannedProgram program = planned_on != view_.rank_map
+                               ? rerouted(planned_on, view_, buffers.problem(), context_.host)
+                               : view_.program(plan_key(call), buffers.problem(), context_.host);
+  planning_ = std::make_unique<Planning>(Planning{
+      std::move(program), planned_on, std::move(buffers), call.collective, resumption != nullptr});
+  if (resumption) execution_ = std::move(resumption->execution);
+  begin_if_planned();
+}
+
+void Attempt::begin_if_planned() {
+  const std::shared_ptr<const plan::Program> program = planning_->program->value_or(nullptr);
+  if (!program) return;
+  const std::unique_ptr<Planning> planned = std::move(planning_);
+  plan_hash_ = hash_of(*program, *planned->planned_on);
+  warn_of_fallback(planned->collective, *program);
   if (program->borrows_links) lease_ = Lease::wanted;
   // After a new map, old credit says nothing about the routes.
-  starts_before_go_ = !context_.grid_is_shared && !resumption;
-  if (resumption) execution_ = std::move(resumption->execution);
-  if (!execution_)
-    execution_ = std::make_unique<Execution>(program, std::move(buffers), label_, context_);
-  if (resumption) execution_->resume(program);
+  starts_before_go_ = !context_.grid_is_shared && !planned->resumes;
+  started_afresh_ = !execution_;
+  if (started_afresh_)
+    execution_ =
+        std::make_unique<Execution>(program, std::move(planned->buffers), label_, context_);
+  if (planned->resumes) execution_->resume(program);
   execution_->limit_untried_routes(program->borrows_links ? kMostBytesBeforeGo : SIZE_MAX);
+  for (fabric::Packet& packet : planned->early) on_packet(std::move(packet));
 }
 
 // Every member finds the same, and remembers it. Only the first says so, and only the first time.
@@ -130,6 +149,7 @@ void Attempt::warn_of_fallback(Collective collective, const plan::Program& progr
 }
 
 void Attempt::on_packet(fabric::Packet packet) {
+  if (planning_) return planning_->early.push_back(std::move(packet));
   const Opcode opcode = opcode_of(packet);
   if (opcode == Opcode::called) return on_called(packet);
   if (packet.label.check != label_.check) return;
@@ -185,7 +205,8 @@ void Attempt::on_called(const fabric::Packet& packet) {
 }
 
 bool Attempt::advance() {
-  if (committed_) return false;
+  if (planning_) begin_if_planned();
+  if (planning_ || committed_) return false;
   if (!said_called_ && all_called()) {
     said_called_ = true;
     if (view_.calls.parent) send(*view_.calls.parent, Opcode::called, plan_hash_, differ_ ? 1 : 0);

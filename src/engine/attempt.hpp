@@ -28,6 +28,9 @@
 //   asks only once all members have called, so the borrower depends on no program's next move, and
 //   always gives back. It borrows only its members' links, so the other nodes may go on sending.
 //
+// Until its plan is made (see planned.hpp), an attempt only keeps what comes for it. To the other
+// members it is like one whose ranks are late.
+//
 // A new map ends the attempt, but not its Execution. The next attempt runs all the waves afresh,
 // over the new trees and with a new lease, while the data goes on from where it stood.
 #pragma once
@@ -35,22 +38,25 @@
 #include "engine/execution.hpp"
 #include "engine/node_context.hpp"
 #include "engine/opcodes.hpp"
+#include "engine/planned.hpp"
 
 namespace gridcast::engine {
 
 std::uint64_t fingerprint(const CollectiveArgs& call);
 
+using PlannedProgram = Planned<std::shared_ptr<const plan::Program>>;
+
 // One node's place in a communicator, under one map.
 struct LocalView {
   LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeId self);
-  std::shared_ptr<const plan::Program> program(std::uint64_t key, const plan::Problem& problem);
+  PlannedProgram program(std::uint64_t key, const plan::Problem& problem, Host& host);
 
   CommunicatorId id;
   std::shared_ptr<RankMap> rank_map;
   NodeId self;
   plan::Branch calls;
   plan::Branch commits;
-  std::vector<std::pair<std::uint64_t, std::shared_ptr<const plan::Program>>> recent_programs;
+  std::vector<std::pair<std::uint64_t, PlannedProgram>> recent_programs;
 };
 
 // A collective that some member had begun when the map changed. All members keep to the plan that
@@ -71,7 +77,9 @@ class Attempt {
   // Returns whether more could be done at once.
   bool advance();
 
-  bool moves_data() const { return execution_ != nullptr; }
+  bool moves_data() const { return execution_ || planning_; }
+  // True once, after it has begun its data from the first byte.
+  bool take_fresh_start() { return std::exchange(started_afresh_, false); }
   bool matched() const { return matched_; }
   bool delivered() const { return delivered_; }
   bool prepared() const { return prepared_; }
@@ -88,11 +96,20 @@ class Attempt {
 
  private:
   enum class Lease : std::uint8_t { wanted, queued, clearing, cleared, held };
+  struct Planning {
+    PlannedProgram program;
+    std::shared_ptr<const RankMap> planned_on;
+    Buffers buffers;
+    Collective collective{};
+    bool resumes = false;
+    std::vector<fabric::Packet> early;  // At most a window from each channel.
+  };
 
   bool all_called() const { return children_called_ == view_.calls.children.size(); }
   const plan::Branch& tree_for_result() const { return swaps_trees_ ? view_.commits : view_.calls; }
   const plan::Branch& tree_for_commit() const { return swaps_trees_ ? view_.calls : view_.commits; }
   void plan(std::span<const LocalCall> calls, Resumption* resumption);
+  void begin_if_planned();
   void warn_of_fallback(Collective collective, const plan::Program& program);
   void advance_lease();
   void advance_commit();
@@ -114,7 +131,9 @@ class Attempt {
   fabric::Label label_;
   Time started_at_;
   std::unique_ptr<Execution> execution_;
+  std::unique_ptr<Planning> planning_;
 
+  bool started_afresh_ = false;
   std::uint32_t plan_hash_ = 0;
   bool differ_ = false;
   bool root_gone_ = false;

@@ -111,6 +111,7 @@ bool CommState::advance() {
   if (has_newcomer_ && std::ranges::any_of(callers_, is_leaving)) spread_closing();
   if (!attempt_ && !try_to_start()) return false;
   const bool more = attempt_->advance();
+  if (attempt_->take_fresh_start() && std::exchange(last_begun_, next_) == next_) ++context_.reruns;
   if (!attempt_->committed()) return more;
   succeed();
   return true;
@@ -125,10 +126,7 @@ bool CommState::try_to_start() {
   for (const Caller& caller : callers_) {
     calls.push_back({caller.slot, caller.rank, &caller.queue.front().call});
   }
-  const bool goes_on = resumption_ && resumption_->execution;
   attempt_.emplace(context_, view_, next_, calls, resumption_ ? &*resumption_ : nullptr);
-  if (attempt_->moves_data() && !goes_on && std::exchange(last_begun_, next_) == next_)
-    ++context_.reruns;
   for (fabric::Packet& packet : std::exchange(early_, {})) on_packet(std::move(packet));
   return true;
 }

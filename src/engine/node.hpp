@@ -46,6 +46,11 @@ class Host : public fabric::Wire, public membership::EventSink {
   virtual void notify(Slot slot, Notice notice) = 0;
   virtual Memory& memory() = 0;
   virtual void warn(std::string_view text) = 0;  // For the job's log.
+
+  // Runs `work` without holding the node up, and after all work that was given earlier. What that
+  // returns is then run as the node's own code is, and the node is advanced. See planned.hpp.
+  using HandOver = std::function<void()>;
+  virtual void plan_aside(std::function<HandOver()> work) = 0;
 };
 
 // A driver makes the node once all its ranks are attached, and ends it if any of them dies.

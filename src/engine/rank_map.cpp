@@ -54,14 +54,15 @@ RankMap::RankMap(const NodeConfig& config, const Map& map, const RankList& roste
 std::shared_ptr<RankMap> RankMapCache::rank_map(const NodeConfig& config, const Map& map,
                                                 const RankList& roster) {
   std::erase_if(known_, [](const auto& rank_map) { return rank_map.expired(); });
-  const plan::Planner* earlier = nullptr;
+  std::shared_ptr<RankMap> earlier;
   for (const auto& known : known_) {
-    auto rank_map = known.lock();
-    if (rank_map->roster != roster) continue;
+    auto rank_map = known.lock();  // Planning that was its last user may just have ended.
+    if (!rank_map || rank_map->roster != roster) continue;
     if (rank_map->map == map) return rank_map;
-    earlier = &rank_map->planner;
+    earlier = std::move(rank_map);
   }
-  auto rank_map = std::make_shared<RankMap>(config, map, roster, earlier);
+  auto rank_map =
+      std::make_shared<RankMap>(config, map, roster, earlier ? &earlier->planner : nullptr);
   known_.push_back(rank_map);
   return rank_map;
 }

@@ -65,16 +65,17 @@ void SlowdownReporter::advance(const Measured& measured, Time now) {
   for (Appraisal& appraisal : appraisals_) {
     if (now < appraisal.due) continue;
     for (const auto& [collective, call] : largest_) {
-      if (appraisal.seconds.contains(collective)) continue;
-      appraisal.seconds[collective] = predict(appraisal.spot, call);
-      return;
+      Planned<Seconds>& seconds = appraisal.seconds[collective];
+      if (!seconds) seconds = predict(appraisal.spot, call);
+      if (!seconds->has_value()) return;
     }
     if (!std::exchange(appraisal.has_warned, true)) host_.warn(describe(appraisal).text);
   }
 }
 
-SlowdownReporter::Seconds SlowdownReporter::predict(const WeakSpot& spot, const Call& call) const {
-  const auto seconds_on = [&](Map map, double network_rate) {
+Planned<SlowdownReporter::Seconds> SlowdownReporter::predict(const WeakSpot& spot,
+                                                             const Call& call) const {
+  const auto topology_on = [&](Map map, double network_rate) {
     plan::CommTopology topology = call.topology;
     topology.map = std::move(map);
     topology.speed = speed_;
@@ -83,9 +84,13 @@ SlowdownReporter::Seconds SlowdownReporter::predict(const WeakSpot& spot, const 
     topology.placement = topology.placement.at_rate(
         network_rate > 0 ? network_rate / Placement::kUsableShare
                          : nominal * speed_.bytes_per_second / config_.speed.bytes_per_second);
-    return plan::Planner(std::move(topology)).predict(call.problem).seconds();
+    return topology;
   };
-  return {seconds_on(spot.inflicted_on(sound_), spot.network_rate), seconds_on(sound_, 0)};
+  return start_planning(host_, [with = topology_on(spot.inflicted_on(sound_), spot.network_rate),
+                                without = topology_on(sound_, 0), problem = call.problem] {
+    return Seconds{plan::Planner(with).predict(problem).seconds(),
+                   plan::Planner(without).predict(problem).seconds()};
+  });
 }
 
 Status::Weakness SlowdownReporter::describe(const Appraisal& appraisal) const {
@@ -94,8 +99,10 @@ Status::Weakness SlowdownReporter::describe(const Appraisal& appraisal) const {
   };
   Seconds total;
   std::vector<std::string_view> calls;
-  for (const auto& [collective, seconds] : appraisal.seconds) {
-    total = {total.with + seconds.with, total.without + seconds.without};
+  for (const auto& [collective, planned] : appraisal.seconds) {
+    const std::optional<Seconds>& seconds = *planned;
+    if (!seconds) continue;
+    total = {total.with + seconds->with, total.without + seconds->without};
     calls.push_back(name(collective));
   }
   std::string text = appraisal.spot.describe(speed_, node_name);

@@ -6,7 +6,7 @@
 // only weakness, and without it. So two spots never hide each other's cost.
 #pragma once
 
-#include "engine/node.hpp"
+#include "engine/planned.hpp"
 #include "plan/problem.hpp"
 
 namespace gridcast::engine {
@@ -23,7 +23,7 @@ class SlowdownReporter {
 
   void on_call(const plan::CommTopology& topology, const plan::Problem& problem);
   void on_map(const Map& map, Time now);
-  // Plans one collective at most, so that the node is never away for long.
+  // Asks for one prediction at a time, so that a call's plan never waits behind more.
   void advance(const Measured& measured, Time now);
   std::vector<Status::Weakness> status() const;
 
@@ -39,11 +39,11 @@ class SlowdownReporter {
   struct Appraisal {
     WeakSpot spot;
     Time due;
-    std::map<Collective, Seconds> seconds;
+    std::map<Collective, Planned<Seconds>> seconds;
     bool has_warned = false;
   };
 
-  Seconds predict(const WeakSpot& spot, const Call& call) const;
+  Planned<Seconds> predict(const WeakSpot& spot, const Call& call) const;
   Status::Weakness describe(const Appraisal& appraisal) const;
 
   const NodeConfig& config_;

@@ -1,6 +1,7 @@
 #include "grid/map.hpp"
 
 #include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
 
 #include "base/invariant.hpp"
 #include "grid/paths.hpp"
@@ -97,12 +98,24 @@ Map Map::sparing(std::vector<Link> links) const {
   Map spared = *this;
   for (const Link& link : links) spared.cut(link);
   if (links.empty() || spared.connected()) return spared;
-  spared = *this;
+  if (!connected()) return *this;
+
+  // Kruskal's algorithm: from the fastest on, a link comes back if it joins two parts. A node does
+  // this for every new map before it answers again, so it must not search once for each link.
+  boost::disjoint_sets_with_storage<> parts(state_.size());
+  const auto join = [&](NodeId one, NodeId other) {
+    const bool are_apart = parts.find_set(index(one)) != parts.find_set(index(other));
+    if (are_apart) parts.union_set(index(one), index(other));
+    return are_apart;
+  };
+  for (const NodeId node : live_nodes()) {
+    for (const NodeId neighbour : spared.around(node)) join(node, neighbour);
+  }
   std::ranges::stable_sort(links, {}, [&](Link link) { return rates_.of(link); });
-  for (const Link& link : links) {
-    Map without = spared;
-    without.cut(link);
-    if (without.connected()) spared = std::move(without);
+  std::ranges::reverse(links);
+  for (const auto& [one, other] : links) {
+    const Direction way = shape_.direction(one, other).value();
+    if (across(one, way) && join(one, other)) spared.restore(one, way);
   }
   return spared;
 }

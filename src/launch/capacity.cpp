@@ -101,7 +101,7 @@ void check_capacity(std::size_t processes) {
                     processes, wanted, what, limit, cure));
   };
   need(files_needed(processes), raise_limit(RLIMIT_NOFILE), "open files", "raise `ulimit -Hn`, ");
-  need(2 * processes, most_threads(), "threads", "raise `ulimit -Hu` or kernel.pid_max, ");
+  need(3 * processes, most_threads(), "threads", "raise `ulimit -Hu` or kernel.pid_max, ");
   need(processes * process_bytes / 1'000'000, available_memory() / 1'000'000, "MB of memory", "");
 }
 

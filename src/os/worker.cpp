@@ -10,9 +10,13 @@ Worker::~Worker() {
   thread_.join();
 }
 
+void Worker::start() {
+  if (!thread_.joinable()) thread_ = start_library_thread(name_, [this] { work(); });
+}
+
 void Worker::post(std::function<void()> task) {
   try {
-    if (!thread_.joinable()) thread_ = start_library_thread(name_, [this] { work(); });
+    start();
   } catch (const std::system_error&) {
     return task();  // With no thread to be had, holding up the caller is better than failing.
   }
@@ -33,9 +37,10 @@ void Worker::work() {
   std::unique_lock lock(mutex_);
   while (!closing_) {
     news_.wait(lock, [this] { return !tasks_.empty(); });
-    const std::function<void()> task = std::move(tasks_.front());
+    std::function<void()> task = std::move(tasks_.front());
     lock.unlock();
     task();
+    task = nullptr;  // What it owns may take long to free.
     lock.lock();
     tasks_.pop_front();
   }

@@ -15,6 +15,8 @@ class Worker {
   // Waits for all tasks.
   ~Worker();
 
+  // For tasks that must never hold up their caller. Throws std::system_error if there is no thread.
+  void start();
   void post(std::function<void()> task);
   // Whether every task has returned.
   bool idle();

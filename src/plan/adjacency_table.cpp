@@ -4,6 +4,8 @@
 #include <queue>
 #include <tuple>
 
+#include "plan/steps.hpp"
+
 namespace gridcast::plan {
 
 AdjacencyTable::AdjacencyTable(const Map& map)
@@ -27,6 +29,7 @@ std::size_t fewest_hops(const Shape& shape, NodeId from, NodeId to) {
 std::optional<Route> AdjacencyTable::cheapest_route(NodeId from, NodeId to, const Toll& toll,
                                                     std::size_t most) const {
   using Reached = std::tuple<std::size_t, std::size_t, NodeId>;  // The prospect, and what is left.
+  constexpr std::size_t kNodesClearedInAStep = 64;
   if (from == to) return Route();
   std::size_t last_hop = SIZE_MAX;
   for (const Direction back : kDirections) {
@@ -35,6 +38,7 @@ std::optional<Route> AdjacencyTable::cheapest_route(NodeId from, NodeId to, cons
   }
   if (last_hop == SIZE_MAX) return std::nullopt;
 
+  take_steps(1 + shape_.size() / kNodesClearedInAStep);
   std::vector<std::size_t> costs(shape_.size(), SIZE_MAX);
   std::vector<Direction> way_back(shape_.size());
   std::priority_queue<Reached, std::vector<Reached>, std::greater<>> frontier;
@@ -49,6 +53,7 @@ std::optional<Route> AdjacencyTable::cheapest_route(NodeId from, NodeId to, cons
     const std::size_t cost = prospect - left;
     frontier.pop();
     if (cost > costs[index(node)]) continue;
+    take_steps(kDirections.size());
     for (const Direction hop : kDirections) {
       const std::optional<NodeId> next = across(node, hop);
       if (!next || costs[index(*next)] <= cost) continue;

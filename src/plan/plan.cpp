@@ -4,6 +4,7 @@
 
 #include "base/invariant.hpp"
 #include "plan/patterns/row/other_rows.hpp"
+#include "plan/steps.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -31,6 +32,7 @@ Plan::Plan(const PlanContext& context, const Problem& problem, std::size_t packe
       problem_(problem),
       self_(self),
       routing_(routing) {
+  take_steps(context.members().size());
   demand_.packet_bytes = program_.packet_bytes = packet_bytes;
   demand_.flows.reserve(context.members().size());
   demand_.others = row::load_of_other_rows(context, problem);

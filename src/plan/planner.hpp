@@ -26,7 +26,8 @@ struct Choice {
 };
 
 // Remembers what it has worked out about its site, so that later problems cost little. Nodes in one
-// process may share one.
+// process may share one. While one thread uses it, another may only ask for its topology(), and
+// give it as the `earlier` one.
 class Planner {
  public:
   // `earlier` may be the planner of the map before. It only saves time, and changes no plan.

@@ -59,7 +59,9 @@ Driver::Driver(bootstrap::JobConfig& job, os::Poller& poller, Inbox& inbox)
       recorder_(settings_, folder_),
       ranks_(settings_, poller, inbox),
       connector_(job, poller, *this),
-      links_(settings_, poller, connector_) {}
+      links_(settings_, poller, connector_) {
+  planning_.start();  // Later the program may have used up its threads.
+}
 
 void Driver::start() {
   if (!gather_ranks()) return;
@@ -168,6 +170,10 @@ void Driver::observe(const membership::Event& event) {
   }
   recorder_.observe(event);
   strike(event.kind);
+}
+
+void Driver::plan_aside(std::function<HandOver()> work) {
+  planning_.post([&poller = poller_, work = std::move(work)] { poller.post(work()); });
 }
 
 void Driver::strike(membership::EventKind kind) {

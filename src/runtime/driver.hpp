@@ -2,6 +2,7 @@
 #pragma once
 
 #include "os/kernel_counters.hpp"
+#include "os/worker.hpp"
 #include "runtime/flight_recorder.hpp"
 #include "runtime/inbox.hpp"
 #include "runtime/links.hpp"
@@ -52,6 +53,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   void notify(engine::Slot slot, engine::Notice notice) override;
   engine::Memory& memory() override { return ranks_; }
   void warn(std::string_view text) override { log_.warning(text); }
+  void plan_aside(std::function<HandOver()> work) override;
 
   void line_opened(Direction side, bootstrap::ConnectionId number,
                    transport::PeerSocket line) override;
@@ -73,6 +75,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   LocalRanks ranks_;
   bootstrap::Connector connector_;
   Links links_;
+  os::Worker planning_{"gridcast-plan"};  // It outlives the node, whose plans are then skipped.
   std::optional<engine::Node> node_;
   std::map<Direction, std::string> troubles_;
   std::set<std::string> strays_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "plan/steps.hpp"
 #include "sim/provenance.hpp"
 
 namespace gridcast::sim {
@@ -36,8 +37,13 @@ void Incarnation::wake() {
   for (auto& [slot, command] : commands_) core_->command(slot, std::move(command));
   commands_.clear();
   if (killed_) return;
+  const std::uint64_t steps = plan::steps_taken();
   const Time next_work = core_->advance(context_.clock.now());
   if (killed_) return;
+  if (const Duration away = planning_since(steps); away > Duration{}) {
+    Clock& clock = context_.clock;
+    clock.hold(node_, std::max(clock.held_until(node_), clock.now() + away));
+  }
   if (core_->finished()) {
     core_.reset();
     context_.network.set_presence(node_, Presence::refusing);
@@ -108,6 +114,33 @@ engine::Memory& Incarnation::memory() {
 
 void Incarnation::warn(std::string_view text) {
   if (!killed_ && context_.setup.warn) context_.setup.warn(text);
+}
+
+Duration Incarnation::planning_since(std::uint64_t steps) const {
+  return context_.setup.planning_step * static_cast<std::int64_t>(plan::steps_taken() - steps);
+}
+
+void Incarnation::plan_aside(std::function<HandOver()> work) {
+  if (context_.setup.planning_step == Duration{}) return work()();
+  to_plan_.push_back(std::move(work));
+  if (to_plan_.size() > 1) return;
+  context_.clock.at(context_.clock.now(), node_, [this, life = weak_from_this()] {
+    if (!life.expired()) plan_next();
+  });
+}
+
+void Incarnation::plan_next() {
+  if (killed_ || to_plan_.empty()) return;
+  const std::uint64_t steps = plan::steps_taken();
+  const HandOver hand_over = to_plan_.front()();
+  const Time done = context_.clock.now() + planning_since(steps);
+  context_.clock.at(done, node_, [this, life = weak_from_this(), hand_over] {
+    if (life.expired()) return;
+    hand_over();
+    context_.clock.set_alarm(node_, context_.clock.now());
+    to_plan_.pop_front();
+    plan_next();
+  });
 }
 
 void Incarnation::attach() {

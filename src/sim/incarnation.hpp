@@ -1,6 +1,8 @@
 // One life of a node: the real core, and the processes of its ranks.
 #pragma once
 
+#include <deque>
+
 #include "sim/network.hpp"
 #include "sim/rank_process.hpp"
 
@@ -24,7 +26,9 @@ struct SimContext {
   std::optional<std::string> complaint;
 };
 
-class Incarnation final : public engine::Host, public HostNode {
+class Incarnation final : public engine::Host,
+                          public HostNode,
+                          public std::enable_shared_from_this<Incarnation> {
  public:
   Incarnation(SimContext& context, NodeId node, int number);
   Incarnation(const Incarnation&) = delete;
@@ -47,6 +51,7 @@ class Incarnation final : public engine::Host, public HostNode {
   void notify(engine::Slot slot, engine::Notice notice) override;
   engine::Memory& memory() override;
   void warn(std::string_view text) override;
+  void plan_aside(std::function<HandOver()> work) override;
 
   NodeId node() const override { return node_; }
   int incarnation() const override { return number_; }
@@ -57,6 +62,9 @@ class Incarnation final : public engine::Host, public HostNode {
   void exited(Rank rank, const std::optional<std::string>& exception) override;
 
  private:
+  Duration planning_since(std::uint64_t steps) const;
+  void plan_next();
+
   SimContext& context_;
   NodeId node_;
   int number_;
@@ -67,6 +75,7 @@ class Incarnation final : public engine::Host, public HostNode {
   std::vector<std::shared_ptr<RankProcess>> ranks_;
   std::size_t attached_ = 0;
   std::size_t running_;
+  std::deque<std::function<HandOver()>> to_plan_;  // The first stays until it has been charged.
 };
 
 }  // namespace gridcast::sim

@@ -34,6 +34,9 @@ struct Setup {
   // One cache of plans for all nodes saves most of a large grid's planning. But it hides the bugs
   // by which real nodes, with a cache each, would come to different plans.
   bool shares_plans = true;
+  // What a node is charged for each step of its planning (see plan/steps.hpp). Its plans come so
+  // much later. For any that it makes by itself, and not through its Host, it stands still.
+  Duration planning_step{};
   bool merges_wake_ups = false;  // As real nodes do. See engine::NodeConfig.
 
   std::uint64_t seed = 0;

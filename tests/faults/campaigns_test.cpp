@@ -42,6 +42,15 @@ TEST_P(CommunicatorSchedules, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Share, CommunicatorSchedules, testing::Range<std::uint64_t>(0, 4));
 
+// Faults and their maps then often come while nodes wait for their plans.
+TEST(SeededSchedule, KeepsEveryPromiseWhenPlanningTakesTime) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    for (const std::uint64_t first : {std::uint64_t{0}, kFirstLinkSchedule}) {
+      EXPECT_THAT(run_schedule(first + seed, nullptr, 100us).complaints, IsEmpty()) << first + seed;
+    }
+  }
+}
+
 // Each of these once found a bug. A seed's draws change with the library, and neither meets its bug
 // any longer, so each bug has a test of its own: in found_bugs_test.cpp and emulator_test.cpp.
 TEST(SeededSchedule, ThatOnceFailedKeepsEveryPromise) {

@@ -124,9 +124,10 @@ void add(Verdict& verdict, const Verdict& more) {
 
 }  // namespace
 
-Verdict run_schedule(std::uint64_t seed, std::ostream* story) {
+Verdict run_schedule(std::uint64_t seed, std::ostream* story, Duration planning_step) {
   Random random(seed);
-  const sim::Setup setup = draw_setup(seed, random);
+  sim::Setup setup = draw_setup(seed, random);
+  setup.planning_step = planning_step;
   if (story) *story << describe(setup);
   const std::size_t ranks = setup.first_map.shape().size() * setup.ranks_per_node;
   const bool on_links = seed >= kFirstLinkSchedule;

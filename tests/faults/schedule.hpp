@@ -11,6 +11,8 @@ inline constexpr std::uint64_t kFirstLinkSchedule = 1'000'000'000;
 // is worn from the start. Its nodes share no plans and merge their wake-ups, as real ones do.
 inline constexpr std::uint64_t kFirstCommunicatorSchedule = 2'000'000'000;
 
-Verdict run_schedule(std::uint64_t seed, std::ostream* story = nullptr);
+// Planning is free unless it has a `planning_step` (see sim::Setup).
+Verdict run_schedule(std::uint64_t seed, std::ostream* story = nullptr,
+                     Duration planning_step = {});
 
 }  // namespace gridcast::faults

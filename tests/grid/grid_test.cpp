@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <random>
+
 #include "grid/paths.hpp"
 
 namespace gridcast {
@@ -66,6 +69,30 @@ TEST(Paths, StepAroundADeadNode) {
   Map map(Shape{3, 3, false});
   map.set_live(node_id(4), false);
   EXPECT_EQ(Paths(map, node_id(3)).route(node_id(5)).hops(), 4U);
+}
+
+TEST(Map, SparesEachLinkInTurnFromTheSlowestUnlessThatWouldPartIt) {
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 200; ++trial) {
+    Map map(Shape{2 + trial % 5, 3 + trial % 4, trial % 3 != 0});
+    map.set_live(node_id(0), trial % 2 == 0);
+    if (trial % 7 == 0 && map.shape().rows > 2) map.cut(node_id(1), Direction::south);
+    for (int blow = 0; blow < trial; ++blow) {
+      const NodeId node = node_id(random() % map.shape().size());
+      if (const auto other = map.shape().neighbour(node, kDirections[random() % 4]))
+        map.rates().set({node, *other}, Share(10 + random() % 3 * 20));
+    }
+    std::vector<Link> slow;
+    for (const auto& [link, share] : map.rates().slow_links()) slow.push_back(link);
+    const Map spared = map.sparing(slow);
+    std::ranges::stable_sort(slow, {}, [&](Link link) { return map.rates().of(link); });
+    for (const Link& link : slow) {
+      Map without = map;
+      without.cut(link);
+      if (without.connected()) map = without;
+    }
+    EXPECT_EQ(spared, map) << trial;
+  }
 }
 
 TEST(Map, GivesTheSameNeighboursAllAtOnceAsOneByOne) {

@@ -1,0 +1,47 @@
+# Planning silenced a node, and the job stalled by itself
+
+## How it showed
+
+An independent check slowed a tenth of the main job's links to a tenth of their rate. A timestep of 4.5 s then took over three
+minutes on 32 cores, with 598 false warnings of cuts and lost majorities. On 9 busy cores another job of 1,024 nodes completed
+nothing for 8 minutes after its last fault, with 932 false cuts. On a 128x8 mesh with most links cut, a node was evicted for
+having made a call. One plan took 34 s, where the README said 17 ms.
+
+It had been seen before. `0876e12` recorded it in [slow-links.md](slow-links.md), and `da6a5e2` deleted the record, with
+nothing explained. It read:
+
+> **`worn.toml` on 1,024 processes has not been shown to keep its windows.** Other work took 68 to 79% of the host in
+> those runs, and three of the four missed even their first, healthy timestep. Both runs with routers then finished no timestep for
+> 90 s or so, until they were stopped: starved nodes took good links for cut, and lost their majority again and again. I have not
+> traced that. Each false cut also has a node predict its cost, which may feed it. As far as they got, their digests were those
+> of the kill alone.
+
+One of those runs is `results/slow-links/worn-router-host-69-percent-busy.txt`. It has the same symptoms, and has not been
+run again under the same load.
+
+## Cause
+
+Plans, reroutings and predictions were made on the thread that sends hellos. The neighbours of a node that was planning dropped
+its links. That made a new map with more damage, which took longer to plan for, and so on. And
+routing had no bound. The simulator charged nothing for planning, and so could not see it.
+
+## Fix
+
+The core hands all three to its driver (`engine/planned.hpp`), which has a thread for them. Until its plan comes, an attempt
+only keeps its packets, as a late node does. Work that a newer map has overtaken is skipped. The thread starts in `join()`, so a
+program that later uses up its threads cannot put planning back on the node's.
+
+The commit trees are still made on the node's thread, since it needs them to answer. They searched the whole grid once for each
+slow link (`Map::sparing`). That is now one pass with the same result.
+
+## Test
+
+`SlowPlanning` in `tests/engine/slow_planning_test.cpp`. `sim::Setup::planning_step` charges a node for each step of its
+planning, and stops it for as long if it plans by itself. With `start_planning` made to do the work at once, all three cases fail.
+
+A share of the seeded schedules also runs with planning charged for (`SeededSchedule.KeepsEveryPromiseWhenPlanningTakesTime`).
+
+## Cost
+
+One more thread a node. A call whose plan is not among the last 32 of its communicator passes between two threads and back.
+No format changed.
