@@ -130,6 +130,7 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
 
  private:
   void take(RankReport report) {
+    runner_.judge(report);
     for (auto& [number, totals] : report.parts) {
       totals.delays.place(launcher_.machine(), launcher_.machine_of_node());
       auto timing = totals.timings.extract(0);

@@ -69,7 +69,8 @@ BenchRunner::BenchRunner(const BenchConfig& config, JobControls& controls, std::
       timeline_(config.timeouts),
       results_(config.workload, config.script, machine, timeline_, std::cref(config.progress)),
       patience_(config.patience.value_or(patience_for(config))),
-      last_sign_of_life_(controls.now() + config.timeouts.start) {
+      last_sign_of_life_(controls.now() + config.timeouts.start),
+      unharmed_(config.workload.map) {
   for (const workload::ScheduledFault& scheduled : config.workload.faults)
     unstruck_.insert(&scheduled);
   controls_.after(kWatchPeriod, [this] { watch(); });
@@ -78,6 +79,7 @@ BenchRunner::BenchRunner(const BenchConfig& config, JobControls& controls, std::
 void BenchRunner::hear(RankReport report) {
   const Time now = controls_.now();
   if (!report.history.empty()) return record(report.history);
+  judge(report);
   if (!report.problems.empty() && rest_.problems.empty()) {
     controls_.after(1s, [this] { controls_.stop(); });
   }
@@ -88,6 +90,21 @@ void BenchRunner::hear(RankReport report) {
     results_.add(number, std::move(totals), now);
   }
   rest_.add(std::move(report));
+}
+
+void BenchRunner::judge(RankReport& report) const {
+  const std::vector<NodeId> unjoined = std::exchange(report.unjoined, {});
+  if (begun_.empty() || results_.reached_the_end()) return;
+  if (std::ranges::none_of(unjoined, [this](NodeId node) { return had_a_way_in(node); })) return;
+  for (std::string& why : std::exchange(report.notices, {}))
+    report.problems.push_back(std::move(why));
+}
+
+bool BenchRunner::had_a_way_in(NodeId node) const {
+  return std::ranges::any_of(kDirections, [&](Direction side) {
+    const std::optional<NodeId> neighbour = unharmed_.across(node, side);
+    return neighbour && results_.map().live(*neighbour);
+  });
 }
 
 void BenchRunner::begin(std::uint32_t timestep, Time when) {
@@ -122,6 +139,10 @@ void BenchRunner::striking(const launch::Fault& fault) {
     strike.after = being_struck_->after;
   }
   config_.on_strike(strike);
+  for (const Link& link : fault.links) unharmed_.cut(link);
+  if (fault.kind == launch::FaultKind::pause) {
+    for (const NodeId node : fault.nodes) unharmed_.set_live(node, false);
+  }
   if (fault.kind != launch::FaultKind::pause || fault.duration >= config_.timeouts.suspicion) {
     const std::vector<NodeId> here = controls_.running_nodes();
     for (const NodeId node : fault.nodes) {

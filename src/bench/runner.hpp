@@ -44,6 +44,9 @@ class BenchRunner {
 
   // RankReport::began must be on this machine's clock.
   void hear(RankReport report);
+  // Of this machine's own ranks, before other machines hear of it: a restarted node that could not
+  // join is a problem, unless the faults explain it.
+  void judge(RankReport& report) const;
   void striking(const launch::Fault& fault);
   bool finishing() const { return results_.reached_the_end(); }
   Result conclude(RunInfo run_info);
@@ -51,6 +54,7 @@ class BenchRunner {
  private:
   void begin(std::uint32_t timestep, Time when);
   void record(const std::string& lines) const;
+  bool had_a_way_in(NodeId node) const;
   void watch();
   void wind_down();
   void give_up(std::string problem);
@@ -64,6 +68,7 @@ class BenchRunner {
   std::set<std::uint32_t> begun_;
   std::set<const workload::ScheduledFault*> unstruck_;
   const workload::ScheduledFault* being_struck_ = nullptr;
+  Map unharmed_;     // Less the nodes that were ever paused, and the links that ever had a fault.
   RankReport rest_;  // All but the parts.
 };
 

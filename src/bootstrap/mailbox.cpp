@@ -1,17 +1,23 @@
 #include "bootstrap/mailbox.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
 #include <fstream>
 
 #include "observe/own_files.hpp"
+#include "os/write_all.hpp"
 
 namespace gridcast::bootstrap {
 namespace {
 
 constexpr std::string_view kStop = "stop";
+constexpr std::string_view kStopPipe = "stop-pipe";
 
 }  // namespace
 
@@ -26,14 +32,20 @@ bool Mailbox::leave(std::string_view name, std::string_view text) const {
 }
 
 void Mailbox::rewrite(std::string_view name, std::string_view text) const {
-  std::ofstream(folder_ / name) << text;
+  constexpr std::size_t kRoom = 16 << 10;
+  std::string padded(text);
+  padded.resize(std::max(kRoom, text.size() + 1));
+  const os::Descriptor out(::open((folder_ / name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  std::ignore = os::write_all(out.get(), padded);  // It only adds a detail to a command's answer.
 }
 
 std::optional<std::string> Mailbox::read(std::string_view name) const {
   if (folder_.empty()) return std::nullopt;
   std::ifstream in(folder_ / name);
   if (!in) return std::nullopt;
-  return std::string(std::istreambuf_iterator<char>(in), {});
+  std::string text;
+  std::getline(in, text, '\0');
+  return text;
 }
 
 std::optional<std::string> Mailbox::take(std::string_view name) const {
@@ -42,12 +54,29 @@ std::optional<std::string> Mailbox::take(std::string_view name) const {
   return text;
 }
 
-bool Mailbox::order_stop(const StopOrder& order) const {
-  return read(kStop) || leave(kStop, fmt::format("{} {}", order.code, order.why));
+void Mailbox::open_stop_pipe() {
+  const std::filesystem::path pipe = folder_ / kStopPipe;
+  if (::mkfifo(pipe.c_str(), 0600) != 0) return;  // Not every file system has them.
+  stop_pipe_ = os::Descriptor(::open(pipe.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
 }
 
-std::optional<StopOrder> Mailbox::stop_order() const {
-  const std::optional<std::string> text = read(kStop);
+bool Mailbox::order_stop(const StopOrder& order) const {
+  std::string text = fmt::format("{} {}", order.code, order.why);
+  if (read(kStop) || leave(kStop, text)) return true;
+  if (folder_.empty()) return false;
+  // A write of this size is never mixed with another. If the pipe is full, it holds an order.
+  text.resize(PIPE_BUF);
+  const os::Descriptor pipe(
+      ::open((folder_ / kStopPipe).c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+  return pipe && (::write(pipe.get(), text.data(), text.size()) > 0 || errno == EAGAIN);
+}
+
+std::optional<StopOrder> Mailbox::stop_order() {
+  if (std::array<char, PIPE_BUF + 1> bytes{};
+      !piped_order_ && stop_pipe_ && ::read(stop_pipe_.get(), bytes.data(), PIPE_BUF) > 0) {
+    piped_order_ = bytes.data();
+  }
+  const std::optional<std::string> text = piped_order_ ? piped_order_ : read(kStop);
   if (!text) return std::nullopt;
   return StopOrder{static_cast<int>(std::strtol(text->c_str(), nullptr, 10)),
                    text->substr(text->find(' ') + 1)};

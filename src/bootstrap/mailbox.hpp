@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "gridcast/types.hpp"
+#include "os/descriptor.hpp"
 
 namespace gridcast::bootstrap {
 
@@ -35,20 +36,26 @@ class Mailbox {
   // Returns whether it could.
   bool leave(std::string_view name, std::string_view text = {}) const;
   // Keeps the same file, so that whoever has it open can read the last text after the folder is
-  // gone.
+  // gone. The text ends at a zero byte. The file keeps its room, so this works on a full disk.
   void rewrite(std::string_view name, std::string_view text) const;
   std::optional<std::string> read(std::string_view name) const;
   // Reads it and removes it.
   std::optional<std::string> take(std::string_view name) const;
 
+  // For the launcher. An order that a full disk has no room for then comes through a named pipe.
+  void open_stop_pipe();
   bool order_stop(const StopOrder& order) const;
-  std::optional<StopOrder> stop_order() const;
+  std::optional<StopOrder> stop_order();
 
   static std::string joining(Rank rank) { return std::string(kJoining) + std::to_string(rank); }
   bool any_joining() const;
+  // The rank exits with a call open, which is a death whatever its exit code.
+  static std::string dying(Rank rank) { return "dying-" + std::to_string(rank); }
 
  private:
   std::filesystem::path folder_;
+  os::Descriptor stop_pipe_;
+  std::optional<std::string> piped_order_;
 };
 
 }  // namespace gridcast::bootstrap

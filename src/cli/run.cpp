@@ -89,6 +89,10 @@ class Run : public launch::LauncherObserver {
 
   void ended(const launch::ProcessInfo& process, const launch::Exit& exit) override {
     log_.ended(process, exit);
+    if (exit.status() == 0 && exit.restarting && !exit.expected) {
+      return say(
+          fmt::format("rank {} exited with a call open, and is being restarted", process.rank));
+    }
     const int code = exit.status();
     if (code == 0) succeeded_.insert(process.rank);
     if (code == 0 || exit.expected) return;

@@ -115,7 +115,7 @@ int stop(fs::path folder) {
     std::this_thread::sleep_for(50ms);
   }
   std::string absent;
-  if (!std::getline(absent_note, absent)) {
+  if (!std::getline(absent_note, absent, '\0') || absent.empty()) {
     fmt::print("The job has ended.\n");
     return 0;
   }

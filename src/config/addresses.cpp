@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <fstream>
 #include <random>
+#include <sstream>
 
 #include "base/checksum.hpp"
 #include "config/quantities.hpp"
+#include "os/read_text.hpp"
 
 namespace gridcast::config {
 namespace {
@@ -55,8 +57,7 @@ const HostPort& NodeAddress::facing(Direction direction) const {
 }
 
 std::vector<NodeAddress> read_addresses(const std::filesystem::path& file) {
-  std::ifstream in(file);
-  if (!in) throw std::invalid_argument("cannot read the address file " + file.string());
+  std::istringstream in(os::read_text(file, "address file"));
   std::vector<NodeAddress> addresses;
   std::string line;
   for (int number = 1; std::getline(in, line); ++number) {

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <netdb.h>
 
 #include <algorithm>
 #include <csignal>
@@ -17,6 +18,17 @@ std::size_t choose(Text text, std::span<const Text> names) {
   const auto found = std::ranges::find(names, text);
   if (found != names.end()) return found - names.begin();
   throw std::invalid_argument(fmt::format("\"{}\" is none of {}", text, fmt::join(names, ", ")));
+}
+
+void read_listen(Settings& into, Text text) {
+  into.listen = text;
+  if (text.empty()) return;
+  const addrinfo hints{.ai_flags = AI_NUMERICHOST};
+  addrinfo* found = nullptr;
+  if (::getaddrinfo(into.listen.c_str(), nullptr, &hints, &found) != 0) {
+    throw std::invalid_argument(fmt::format("\"{}\" is not a numeric address", text));
+  }
+  ::freeaddrinfo(found);
 }
 
 void read_grid(Settings& into, Text text) {
@@ -237,8 +249,7 @@ constexpr std::array kTable = std::to_array<Setting>({
      "Tells apart jobs that share a key. By default it is made from their addresses. A launcher "
      "adds a number for the run.",
      [](Settings& into, Text text) { into.job_name = text; }},
-    {"listen", "", "A numeric address to listen on, instead of the node's own.",
-     [](Settings& into, Text text) { into.listen = text; }},
+    {"listen", "", "A numeric address to listen on, instead of the node's own.", read_listen},
     {"state", "", "A folder in which node N keeps `node-N/`, for people to read.",
      [](Settings& into, Text text) { into.state = text; }},
     {"mailbox", "", "A folder in which ranks leave notes for their launcher, which sets it.",

@@ -7,9 +7,10 @@
 #include <asio/ip/host_name.hpp>
 #include <asio/ip/tcp.hpp>
 #include <filesystem>
-#include <fstream>
+#include <sstream>
 
 #include "config/quantities.hpp"
+#include "os/read_text.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -25,6 +26,9 @@ void expand_ranges(const std::string& pattern, std::vector<std::string>& hosts) 
     throw std::invalid_argument(fmt::format("the brackets in \"{}\" do not match", pattern));
   }
   const std::string ranges = pattern.substr(open + 1, close - open - 1);
+  if (words(ranges, ",").empty()) {
+    throw std::invalid_argument(fmt::format("\"{}\" has brackets with no range in them", pattern));
+  }
   for (const std::string_view range : words(ranges, ",")) {
     const auto ends = words(range, "-");
     if (ends.empty() || ends.size() > 2 || parse_count(ends.front()) > parse_count(ends.back())) {
@@ -94,8 +98,7 @@ std::vector<std::string> expand_hosts(const std::string& list) {
   std::vector<std::string> hosts;
   std::error_code ignored;
   if (list.find('/') != std::string::npos || std::filesystem::is_regular_file(list, ignored)) {
-    std::ifstream in(list);
-    if (!in) throw std::invalid_argument("cannot read the host file " + list);
+    std::istringstream in(os::read_text(list, "host file"));
     for (std::string line; std::getline(in, line);) {
       // Open MPI's `slots=4` and MPICH's `host:4` count processes, which the grid decides here.
       for (std::string_view word :

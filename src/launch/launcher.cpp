@@ -128,6 +128,7 @@ class Launcher::Parts {
     // By now the share has made the state folder, and checked who controls it.
     leave_all_directions();
     mailbox_.leave(bootstrap::Mailbox::kState, share_.state().string());
+    mailbox_.open_stop_pipe();
     note_absent({});
   }
 

@@ -235,7 +235,10 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   --running_;
   any_ended_ = true;
   exit.expected = slot.doomed;
-  const bool clean = exit.code == 0 && exit.signal == 0;
+  const bootstrap::Mailbox mailbox(scratch_.folder());
+  const bool had_a_call_open =
+      mailbox.take(bootstrap::Mailbox::dying(slot.process.rank)).has_value();
+  const bool clean = exit.code == 0 && exit.signal == 0 && !had_a_call_open;
   finishing_ = finishing_ || clean;
   if (!clean && !exit.expected && !finishing_ && node.restarts_left > 0) {
     --node.restarts_left;
@@ -245,8 +248,7 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   }
   exit.restarting = node.restart && !ending_;
   const bool for_good = !exit.expected && !exit.restarting;
-  if (for_good && !deserter_ &&
-      !bootstrap::Mailbox(scratch_.folder()).read(bootstrap::Mailbox::joining(slot.process.rank))) {
+  if (for_good && !deserter_ && !mailbox.read(bootstrap::Mailbox::joining(slot.process.rank))) {
     deserter_ = {slot.process.rank, exit};
   }
   observer_.ended(slot.process, exit);

@@ -2,19 +2,30 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <fstream>
-#include <sstream>
 
 namespace gridcast::os {
 
-std::string read_text(const std::filesystem::path& file) {
+std::string read_text(const std::filesystem::path& file, std::string_view what) {
+  constexpr std::size_t kMostFromAStream = 256 << 20;  // A device or a pipe may never end.
   std::ifstream in(file);
-  if (!in || std::filesystem::is_directory(file)) {
-    throw std::invalid_argument(fmt::format("cannot read the file {}", file.string()));
+  std::error_code ignored;
+  const bool has_an_end = is_regular_file(file, ignored);
+  std::string text;
+  for (std::array<char, 1 << 14> block{}; in;) {
+    in.read(block.data(), block.size());
+    const std::string_view more(block.data(), in.gcount());
+    text += more;
+    if (!has_an_end &&
+        (more.find('\0') != std::string_view::npos || text.size() > kMostFromAStream)) {
+      throw std::invalid_argument(fmt::format("{} is no text, or has no end", file.string()));
+    }
   }
-  std::ostringstream text;
-  text << in.rdbuf();
-  return text.str();
+  if (in.bad() || !in.eof()) {
+    throw std::invalid_argument(fmt::format("cannot read the {} {}", what, file.string()));
+  }
+  return text;
 }
 
 }  // namespace gridcast::os

@@ -5,7 +5,7 @@
 
 namespace gridcast::os {
 
-// The whole file. Throws std::invalid_argument.
-std::string read_text(const std::filesystem::path& file);
+// The whole file. Throws std::invalid_argument, which calls it `what`.
+std::string read_text(const std::filesystem::path& file, std::string_view what = "file");
 
 }  // namespace gridcast::os

@@ -111,6 +111,7 @@ void ExitHalt::halt() noexcept {
   try {
     // First, since writing to the log takes long, and a Fortran routine may be freeing its arrays.
     const bool has_halted = node_.halt(os::clock_now() + kWaitForHalt);
+    launcher_.leave(bootstrap::Mailbox::dying(rank_));
     log_.warning(fmt::format("rank {} dies, because it exits with a call open", rank_));
     if (has_halted) {
       ends_waits_ = os::start_library_thread("gridcast-exit", [this] {

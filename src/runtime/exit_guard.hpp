@@ -15,6 +15,7 @@
 #include <mutex>
 #include <thread>
 
+#include "bootstrap/mailbox.hpp"
 #include "config/log.hpp"
 #include "runtime/node_client.hpp"
 
@@ -31,7 +32,11 @@ bool may_lend_buffers();
 class ExitHalt {
  public:
   ExitHalt(const config::Settings& settings, NodeClient& node, Inbox& inbox)
-      : log_(settings), rank_(settings.rank), node_(node), inbox_(inbox) {}
+      : log_(settings),
+        rank_(settings.rank),
+        launcher_(settings.mailbox),
+        node_(node),
+        inbox_(inbox) {}
   ExitHalt(const ExitHalt&) = delete;
   ExitHalt& operator=(const ExitHalt&) = delete;
   ~ExitHalt();
@@ -42,6 +47,7 @@ class ExitHalt {
  private:
   const config::Log log_;
   const Rank rank_;
+  const bootstrap::Mailbox launcher_;
   NodeClient& node_;
   Inbox& inbox_;
   std::mutex mutex_;

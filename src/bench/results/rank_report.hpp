@@ -111,11 +111,15 @@ struct RankReport {
   std::vector<NodeId> killed;           // By something outside the job.
   std::vector<std::string> problems;
   std::vector<std::string> notices;
+  // Whose process could not join, as `notices` says. It stays on its machine.
+  std::vector<NodeId> unjoined;
   std::string
       history;  // Whole lines, which come in a report of their own and stay on their machine.
 
   void add(RankReport more);
-  auto fields() { return std::tie(parts, loads, began, killed, problems, notices, history); }
+  auto fields() {
+    return std::tie(parts, loads, began, killed, problems, notices, unjoined, history);
+  }
 };
 
 // As one line of printable characters.

@@ -1,0 +1,23 @@
+# With a full temporary folder, `abort()` and `stop` did not end the job
+
+## How it showed
+
+Once the disk of the launcher's folder was full, the job still ran 15 s after `abort(7)`, and `gridcast stop`
+found no launcher.
+
+## Cause
+
+Both give their order by creating a file there.
+
+## Fix
+
+The launcher makes a named pipe as it starts, and an order that cannot be filed goes through that. The note of
+absent machines, which `stop` reads, now keeps its room on the disk and is never emptied.
+
+## Test
+
+`tests/jobs/launcher_endings_test.py`: `FullTemporaryFolder`.
+
+## Cost
+
+One more descriptor in a launcher.

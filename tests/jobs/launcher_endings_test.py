@@ -1,0 +1,80 @@
+"""A job ends when it is told to, goes on when it should, and is refused if it makes no sense."""
+import resource
+import subprocess
+
+from harness import GRIDCAST, CannotRun, JobTest, main, wait_until
+
+
+class FullTemporaryFolder(JobTest):
+    """Whoever gives the order may not make any file grow, as on a full disk."""
+
+    def test_abort_ends_the_job(self):
+        job = self.launch("--grid", "2x2", "--transport", "tcp", "--", "sh", "-c",
+                          'trap "" XFSZ; echo $$ > pid-$GRIDCAST_RANK; exec $0', self.program("barriers_until_told"))
+        job.must_say("[1] joined")
+        resource.prlimit(int((self.folder / "pid-1").read_text()), resource.RLIMIT_FSIZE, (0, 0))
+        (self.folder / "abort").touch()
+        self.assertIn("rank 1 called abort(7)", self.assertEnds(job, 7))
+
+    def test_stop_ends_the_job(self):
+        job = self.launch("--grid", "2x2", "--", self.program("barriers_until_told"))
+        job.must_say("[1] joined")
+        self.assertEnds(self.spawn("sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec $0 stop', GRIDCAST,
+                                   stdout=subprocess.DEVNULL))
+        self.assertEnds(job, 143)
+
+
+class Restarts(JobTest):
+    def test_a_death_with_code_0_is_restarted_and_so_are_later_ones(self):
+        job = self.launch("--grid", "3x3", "--restarts", 1, "--event-log", "events", "--",
+                          self.program("dies_with_zero"))
+        events = self.folder / "events"
+        wait_until(lambda: events.exists() and '"end"' in events.read_text(), "the first death")
+        (self.folder / "died").touch()
+        self.assertEqual(self.assertEnds(job).count("both are back"), 9)
+
+
+class BenchmarkWithANodeThatCannotReturn(JobTest):
+    def bench(self, timesteps, faults, *flags):
+        (self.folder / "workload.toml").write_text(f"""
+            name = "locked out"
+            seed = 1
+            timesteps = {timesteps}
+            grid = {{ shape = "2x2" }}
+            step = [{{ op = "barrier" }}, {{ op = "compute", time = "100ms" }}]
+            fault = [{faults}]""")
+        return self.spawn(GRIDCAST, "bench", "workload.toml", *flags)
+
+    def test_it_fails(self):
+        # The second time, the node is to listen at an address that this machine does not have.
+        (self.folder / "wrapper").write_text(
+            'mkdir started-$GRIDCAST_RANK || export GRIDCAST_LISTEN=192.0.2.1; exec "$@"')
+        job = self.bench(600, '{ kind = "restart", timestep = 1, nodes = [3] }', "--wrapper", "sh wrapper")
+        self.assertIn("rank 3 could not join", self.assertEnds(job, 1))
+
+    def test_it_passes_if_the_faults_have_cut_the_node_off(self):
+        job = self.bench(300, '{ kind = "cut", timestep = 1, links = [[1, 3], [2, 3]] }, '
+                         '{ kind = "restart", timestep = 1, nodes = [3] }', "--simulate", "--start-timeout", "10s")
+        if "rank 3 could not join" not in self.assertEnds(job):
+            raise CannotRun(f"the node did not give up:\n{job.output()}")
+
+
+class BadInput(JobTest):
+    def check_refused(self, reason, *flags):
+        job = self.launch("--grid", "1x2", *flags, "--", "touch", "started")
+        self.assertIn(reason, self.assertEnds(job, 2))
+        self.assertFalse((self.folder / "started").exists())
+
+    def test_an_address_to_listen_on_that_is_none(self):
+        self.check_refused("is not a numeric address", "--listen", "nonsense")
+
+    def test_hosts_with_empty_brackets(self):
+        self.check_refused("no range", "--hosts", "a[0-2147483647][]")
+
+    def test_files_with_no_end(self):
+        for flag in "--settings", "--hosts", "--wiring", "--faults":
+            self.check_refused("has no end", flag, "/dev/full")
+
+
+if __name__ == "__main__":
+    main()
