@@ -6,7 +6,10 @@
  * and stream.pml has what that means for its data.
  *
  * -DROWS, -DCOLUMNS and -DWRAP choose the grid, and -DFAULTS how many crashes, restarts, cuts,
- * heals and deadlines may happen, at any moments. The assertions are the promises. */
+ * heals and deadlines may happen, at any moments. The assertions are the promises.
+ *
+ * Votes of two ballots meet only after four faults, which have too many states. So -DRIVALS fixes
+ * them, though not their moments: a ring of three loses each link in turn, and the first heals. */
 
 #define N (ROWS * COLUMNS)
 #define EPOCHS (2 * FAULTS + 4)
@@ -256,7 +259,15 @@ inline finish_accepting() {
 #define has_quorum (2 * count(live_in(me.found)) > count(live_in(me.last)) && me.epoch > 0)
 #define at_work (me.standing == member && me.phase == calm && me.outcome == open)
 #define all_of(set) (set[me.epoch] == live_in(me.last))
+#ifdef RIVALS
+#define may_cut (faults == self + other - 1)
+#define may_heal (faults == 3 && other == 1)
+#define may_fail false
+#else
 #define may_fail (faults < FAULTS)
+#define may_cut may_fail
+#define may_heal may_fail
+#endif
 #define sees_down(a, b) (nodes[a].standing != dead && !has(nodes[a].links | working[a], b) && \
                          len(wire(b, a)) == 0)
 
@@ -286,10 +297,10 @@ end:
   :: d_step { len(wire(other, self)) > 0 -> receive(other); skip }
   :: d_step { self < other && !has(cuts[self], other) && sees_down(self, other) &&
               sees_down(other, self) -> set_link(self, other, link_up); skip }
-  :: d_step { self < other && may_fail && has(working[self], other) ->
+  :: d_step { self < other && may_cut && has(working[self], other) ->
               faults++; cuts[self] = cuts[self] | bit_of(other);
               drain(self, other); drain(other, self); set_link(self, other, link_down); skip }
-  :: d_step { may_fail && has(cuts[self], other) ->
+  :: d_step { may_heal && has(cuts[self], other) ->
               faults++; cuts[self] = cuts[self] ^ bit_of(other) }
   od
 }
