@@ -237,6 +237,7 @@ void Agreement::enter(Ballot ballot, std::optional<Direction> parent) {
   if (parent) wave_->heard.insert(*parent);
   if (member_state_ == MemberState::member) collectives_.freeze();
   if (!first) return;
+  neighbours_.on_recovery();
   router_.close();
   announce(EventKind::frozen);
 }
@@ -307,7 +308,7 @@ void Agreement::report() {
   wave_->has_quorum = assessment.has_quorum;
   if (!assessment.has_quorum || !assessment.missing.empty() || !missing_since_.empty()) {
     on_stalled({assessment.missing, static_cast<std::uint32_t>(wave_->findings.members.size()),
-                assessment.has_quorum});
+                assessment.has_quorum, assessment.unreached});
   }
 }
 
@@ -327,6 +328,7 @@ void Agreement::on_stalled(const Stalled& stalled) {
     if (!isolation_) isolation_ = {neighbours_.awake()};
     isolation_->in_reach = stalled.members;
   }
+  neighbours_.on_stalled(stalled);
   for (const Direction child : wave_->children) send_wave(child, stalled);
 }
 

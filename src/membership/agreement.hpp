@@ -3,6 +3,7 @@
 // Each decision is single-decree Paxos (Lamport, 1998) among the members of the last map, carried
 // by an echo wave (Chang, 1982) in which a higher ballot puts out a lower one. A wave waits on each
 // link until the link answers or goes down, and any change of a link starts a higher ballot.
+// A link that keeps changing is held down meanwhile (hold_down.hpp), so that some wave ends.
 //
 // An incarnation votes only on successors of a map that holds it, and a restart makes a new
 // incarnation. So no vote can be forgotten and cast again.

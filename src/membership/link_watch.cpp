@@ -8,6 +8,13 @@ namespace gridcast::membership {
 namespace {
 
 constexpr int kMostGreetingsInATick = 4;
+constexpr std::uint32_t kHellosInAnOutage = 2;
+constexpr int kTooManyOutages = 3;
+
+// A process counts its session names up from a random one.
+bool of_one_process(std::uint64_t earlier_name, std::uint64_t later_name) {
+  return (later_name - earlier_name) >> 32U == 0;
+}
 
 }  // namespace
 
@@ -40,7 +47,7 @@ void LinkWatch::on_change(fabric::LinkChange change, Time now) {
     case fabric::LinkChange::broken:
       return new_session(now);
     case fabric::LinkChange::gone:
-      new_session(now);
+      new_session(now, Fault::of_neighbour);
       return set_gone(now);
   }
 }
@@ -55,11 +62,11 @@ void LinkWatch::greet(Time now) {
   if (++greetings_ <= (rate_.share() < Share::full ? 1 : kMostGreetingsInATick)) say_hello(now, {});
 }
 
-void LinkWatch::new_session(Time now) {
+void LinkWatch::new_session(Time now, Fault fault) {
   ++session_;
   their_session_ = 0;
   begin_link_session();
-  go_down(now);
+  go_down(now, fault);
   say_hello(now, {});
 }
 
@@ -69,12 +76,27 @@ void LinkWatch::begin_link_session() {
   prober_.session().begin(static_cast<std::uint32_t>(hash(session_) + hash(their_session_)));
 }
 
+// SilenceTest cannot blame a link whose nearest ways round fail along with it, and data that must
+// cross two such links may never find both working. But a sleeping neighbour loses no hellos, so
+// each outage is known to be the link's once it is over.
+bool LinkWatch::ends_one_outage_too_many(const Hello& hello, Time now) {
+  if (!up() || hello.session != their_session_ ||
+      hello.number - hellos_heard_ <= kHellosInAnOutage || now - last_hello_ < timeouts_.link) {
+    return false;
+  }
+  if (now - std::exchange(last_outage_, now) > Timeouts::kMemory) outages_ = 0;
+  return ++outages_ >= kTooManyOutages && has_way_around();
+}
+
 void LinkWatch::on_hello(const Hello& hello, Time now) {
+  if (ends_one_outage_too_many(hello, now)) new_session(now);
   last_heard_ = last_hello_ = now;
   their_share_ = hello.is_on_probation != 0 ? Share{} : std::min(hello.share, Share::full);
   port_.hear(hello.peaks);
+  const bool is_retired = hello.stance == Hello::Stance::retired;
   if (hello.session != their_session_) {
-    go_down(now);
+    const bool has_ended = is_retired || !of_one_process(their_session_, hello.session);
+    go_down(now, has_ended ? Fault::of_neighbour : Fault::of_link);
     their_session_ = hello.session;
     begin_link_session();
     say_hello(now, {});
@@ -82,7 +104,8 @@ void LinkWatch::on_hello(const Hello& hello, Time now) {
     note_loss(now);  // A link that plans avoid carries nothing else that could be missed.
   }
   hellos_heard_ = hello.number;
-  if (hello.is_retired != 0) return set_gone(now);
+  hold_.hear(hello.stance == Hello::Stance::needs_link);
+  if (is_retired) return set_gone(now);
   if (state_ == LinkState::gone) state_ = LinkState::down;
   hello.echo == session_ && !retired_ ? come_up(now) : go_down(now);
   if (hello.hears == Hello::Hears::nothing) send_keepalive();
@@ -103,6 +126,11 @@ Hello::Hears LinkWatch::hears(Time now) const {
   return prober_.session().has_gap() ? Hello::Hears::a_gap : Hello::Hears::all_in_order;
 }
 
+Hello::Stance LinkWatch::stance() const {
+  if (retired_) return Hello::Stance::retired;
+  return hold_.is_needed() ? Hello::Stance::needs_link : Hello::Stance::usual;
+}
+
 // The silence test needs a packet that goes unacknowledged, and an idle link has none.
 void LinkWatch::send_keepalive() {
   if (!up() || !prober_.session().unacknowledged().empty()) return;
@@ -111,7 +139,7 @@ void LinkWatch::send_keepalive() {
 
 // The hello that echoed this end's name may have been lost. A message of the session is as good.
 bool LinkWatch::on_message(const fabric::Packet& message, Time now) {
-  if (message.session != prober_.session().id() || retired_) return false;
+  if (message.session != prober_.session().id() || retired_ || hold_.keeps_down()) return false;
   come_up(now);
   return message.payload.size > 0;
 }
@@ -147,11 +175,21 @@ void LinkWatch::on_heartbeat(Time now) {
   // The other end counts the link as up for as long as this one echoes it, even if this one does
   // not.
   const Duration useless_for = std::max(silent_for(now), overdue_for);
-  if (their_session_ != 0 && useless_for >= timeouts_.suspicion) return new_session(now);
+  if (their_session_ != 0 && useless_for >= timeouts_.suspicion) {
+    return new_session(now, Fault::of_neighbour);
+  }
   if (state_ == LinkState::on_probation && now >= trusted_at_) state_ = LinkState::up;
   if (up()) rate_.on_heartbeat(now);
   say_hello(now, misses_hellos(now) ? Duration() : timeouts_.heartbeat);
   if (misses_hellos(now)) send_keepalive();
+}
+
+void LinkWatch::on_unreached(bool has_quorum, Time now) {
+  const bool was_kept_down = hold_.keeps_down();
+  hold_.on_neighbour_unreached(has_quorum);
+  if (!was_kept_down || hold_.keeps_down()) return;
+  news_.changed |= state_ == LinkState::gone;
+  say_hello(now, {});
 }
 
 // The map may have left this link out or lowered its share on the other end's word, whose hello was
@@ -159,6 +197,7 @@ void LinkWatch::on_heartbeat(Time now) {
 void LinkWatch::on_new_map() {
   prober_.on_new_map();
   their_share_ = {};
+  hold_ = {};
 }
 
 bool LinkWatch::needs_ticks() const {
@@ -181,6 +220,7 @@ void LinkWatch::set_retired(bool retired, Time now) {
   retired_ = retired;
   new_session(now);
   back_off_ = {};
+  hold_ = {};
 }
 
 void LinkWatch::forgive() {
@@ -190,7 +230,7 @@ void LinkWatch::forgive() {
 }
 
 void LinkWatch::come_up(Time now) {
-  if (up()) return;
+  if (up() || hold_.keeps_down()) return;
   state_ = back_off_.wait() > Duration() ? LinkState::on_probation : LinkState::up;
   // A link whose first fault was a long one has been mended, and is not flapping.
   const bool was_mended =
@@ -199,12 +239,13 @@ void LinkWatch::come_up(Time now) {
   news_.changed = true;
 }
 
-void LinkWatch::go_down(Time now) {
+void LinkWatch::go_down(Time now, Fault fault) {
   if (!up()) return;
   state_ = LinkState::down;
   news_.changed = news_.fell = true;
   rate_.cancel_tests();
   back_off_.relapse(Timeouts::kFirstBackOff, now);
+  hold_.on_fall(fault == Fault::of_neighbour && timeouts_.evicts_silent_nodes);
 }
 
 // The fall and the losses were the neighbour's end, and no fault of the link.
@@ -212,12 +253,13 @@ void LinkWatch::set_gone(Time now) {
   go_down(now);
   back_off_ = {};
   rate_.forget_losses();
-  news_.changed |= std::exchange(state_, LinkState::gone) != LinkState::gone;
+  // A neighbour that keeps dying behind a held link must not begin a wave each time.
+  news_.changed |= std::exchange(state_, LinkState::gone) != LinkState::gone && !hold_.keeps_down();
 }
 
 LinkState LinkWatch::state(Time now) const {
-  const bool is_silent = state_ == LinkState::down && silent_for(now) >= timeouts_.suspicion;
-  return is_silent ? LinkState::silent : state_;
+  const bool is_silent = hold_.is_barred() || silent_for(now) >= timeouts_.suspicion;
+  return state_ == LinkState::down && is_silent ? LinkState::silent : state_;
 }
 
 LinkHealth LinkWatch::health() const {
@@ -235,11 +277,11 @@ std::optional<LinkWatch::News> LinkWatch::take_news() {
 
 void LinkWatch::say_hello(Time now, Duration patience) {
   const Hello hello{.session = session_,
-                    .echo = their_session_,
+                    .echo = hold_.keeps_down() ? 0 : their_session_,
                     .number = ++hellos_said_,
                     .peaks = port_.own_peaks(),
                     .share = rate_.share(),
-                    .is_retired = static_cast<std::uint8_t>(retired_),
+                    .stance = stance(),
                     .is_on_probation = static_cast<std::uint8_t>(state_ != LinkState::up),
                     .hears = hears(now)};
   prober_.router().send_control({.kind = fabric::Kind::hello,

@@ -15,13 +15,15 @@
 // Each end has a session name, which it sends in every hello with an echo of the other's. The link
 // is up while the other end echoes the current name. The pair of names identifies a
 // fabric::LinkSession, within which no message is lost. An end takes a new name when it gives up on
-// the session: the neighbour is gone, the link is silent (see SilenceTest), or nothing has been
-// heard or acknowledged for the suspicion timeout. So whenever a message is lost for good, both
-// ends see the link go down.
+// the session: the neighbour is gone, the link is silent (see SilenceTest) or keeps going so, or
+// nothing has been heard or acknowledged for the suspicion timeout. So whenever a message is lost
+// for good, both ends see the link go down.
 //
-// A link on probation carries agreement, but maps leave it out unless it is the only way.
+// A link on probation carries agreement, but maps leave it out unless it is the only way. One
+// that keeps falling during a recovery is not echoed until that is over (see HoldDown).
 #pragma once
 
+#include "membership/hold_down.hpp"
 #include "membership/messages.hpp"
 #include "membership/rate_watch.hpp"
 #include "membership/silence_test.hpp"
@@ -32,13 +34,14 @@ namespace gridcast::membership {
 struct Hello {
   // What the sender has lately had over this link.
   enum class Hears : std::uint8_t { all_in_order, nothing, a_gap };
+  enum class Stance : std::uint8_t { usual, needs_link, retired };
 
   std::uint64_t session = 0;
   std::uint64_t echo = 0;
   std::uint32_t number = 0;
   PortWatch::Peaks peaks;
   Share share{};
-  std::uint8_t is_retired = 0;
+  Stance stance{};
   std::uint8_t is_on_probation = 0;
   Hears hears{};
 };
@@ -69,6 +72,9 @@ class LinkWatch {
   void on_heartbeat(Time now);
   void on_tick(Time now);
   bool needs_ticks() const;
+  void on_recovery() { hold_.on_recovery(); }
+  // A survey has stalled, and did not reach the neighbour.
+  void on_unreached(bool has_quorum, Time now);
   void on_new_map();
   std::optional<News> take_news();
 
@@ -89,24 +95,30 @@ class LinkWatch {
   Duration silent_for(Time now) const { return now - last_heard_; }
 
  private:
+  // What a fall says of the neighbour: nothing, or that it is silent or has ended.
+  enum class Fault : std::uint8_t { of_link, of_neighbour };
+
   void greet(Time now);
   void say_hello(Time now, Duration patience);
+  bool ends_one_outage_too_many(const Hello& hello, Time now);
   bool misses_hellos(Time now) const;
   Hello::Hears hears(Time now) const;
+  Hello::Stance stance() const;
   void send_keepalive();
   void on_pong(const Pong& pong, Time now);
   void note_loss(Time now);
 
-  void new_session(Time now);
+  void new_session(Time now, Fault fault = Fault::of_link);
   void begin_link_session();
   void come_up(Time now);
-  void go_down(Time now);
+  void go_down(Time now, Fault fault = Fault::of_link);
   void set_gone(Time now);
 
   const Timeouts& timeouts_;
   PortWatch& port_;
   Prober prober_;
   BackOff back_off_;
+  HoldDown hold_;
   SilenceTest silence_;
   RateWatch rate_;
 
@@ -125,6 +137,8 @@ class LinkWatch {
   Time last_heard_;
   Time last_hello_;
   Time last_excused_;  // When a missing acknowledgement was last known to be only in a queue.
+  Time last_outage_;
+  int outages_ = 0;  // That followed each other closely.
   Time greeting_since_;
   int greetings_ = 0;  // Hellos that new connections have called for since then.
 };

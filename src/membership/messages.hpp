@@ -79,7 +79,8 @@ struct Stalled {
   std::vector<NodeId> missing;
   std::uint32_t members = 0;  // Of the last map, that answered.
   bool has_quorum = false;
-  auto fields() { return std::tie(missing, members, has_quorum); }
+  std::vector<NodeId> unreached;  // All that did not answer. The way to the missing may lie there.
+  auto fields() { return std::tie(missing, members, has_quorum, unreached); }
 };
 // The second phase goes down the same tree, and is answered once a whole subtree has accepted.
 struct Proposal {

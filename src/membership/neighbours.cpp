@@ -55,6 +55,23 @@ Time Neighbours::wake_at() {
   return std::min(next_beat_, next_tick_);
 }
 
+void Neighbours::on_recovery() {
+  for (auto& watch : watches_) {
+    if (watch) watch->on_recovery();
+  }
+}
+
+void Neighbours::on_stalled(const Stalled& stalled) {
+  if (stalled.has_quorum && stalled.missing.empty()) return;
+  changed_ = true;
+  for (const Direction link : kDirections) {
+    auto& watch = watches_[index(link)];
+    if (watch && std::ranges::count(stalled.unreached, shape_.neighbour(self_, link)) > 0) {
+      watch->on_unreached(stalled.has_quorum, awake_);
+    }
+  }
+}
+
 void Neighbours::on_new_map() {
   machine_.on_new_map();
   for (auto& watch : watches_) {

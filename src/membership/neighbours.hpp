@@ -26,6 +26,8 @@ class Neighbours {
   void advance();
   // When to advance again. Ask after the node has sent all that it has to send.
   Time wake_at();
+  void on_recovery();
+  void on_stalled(const Stalled& stalled);
   void on_new_map();
 
   void on_change(Direction link, fabric::LinkChange change);

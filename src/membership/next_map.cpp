@@ -83,7 +83,7 @@ Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
     return gone[index(node)] || (evicts_silent_nodes && silent_links[index(node)] == neighbours);
   };
 
-  Assessment assessment;
+  Assessment assessment{.unreached = answered.dead_nodes()};
   for (const NodeId node : last.live_nodes()) {
     if (!answered.live(node) && (is_first || !given_up(node))) assessment.missing.push_back(node);
   }

@@ -11,6 +11,7 @@ struct Assessment {
   // Nodes of the last map that did not answer, and may yet: nobody saw them end, and not all their
   // links have been silent for the whole timeout.
   std::vector<NodeId> missing;
+  std::vector<NodeId> unreached;  // All of the grid that did not answer.
 };
 
 // A node that was left out within the timeout may have been the way to its neighbours until then.

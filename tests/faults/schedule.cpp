@@ -8,6 +8,7 @@
 #include "config/placement_text.hpp"
 #include "placements.hpp"
 #include "plan/algorithm.hpp"
+#include "relapses.hpp"
 #include "saboteur.hpp"
 
 namespace gridcast::faults {
@@ -122,9 +123,26 @@ void add(Verdict& verdict, const Verdict& more) {
       more.tally.at("results_compared_with_earlier_bits");
 }
 
+Verdict run_recurring_faults(std::uint64_t seed, std::ostream* story, Duration planning_step) {
+  Random random(seed);
+  sim::Setup setup = draw_setup(seed, random);
+  setup.planning_step = planning_step;
+  setup.shares_plans = true;
+  setup.timeouts.isolation = 30s;
+  setup.timeouts.start = 120s;
+  if (story) *story << describe(setup);
+  Trial trial(setup, ClientScript(seed, 2 << 10, Twists::some), story);
+  trial.rest_at_least(500ms);
+  Relapses relapses(trial, setup.first_map, random.next());
+  Verdict verdict = trial.run();
+  relapses.judge(verdict);
+  return verdict;
+}
+
 }  // namespace
 
 Verdict run_schedule(std::uint64_t seed, std::ostream* story, Duration planning_step) {
+  if (seed >= kFirstRecurringSchedule) return run_recurring_faults(seed, story, planning_step);
   Random random(seed);
   sim::Setup setup = draw_setup(seed, random);
   setup.planning_step = planning_step;

@@ -10,6 +10,8 @@ inline constexpr std::uint64_t kFirstLinkSchedule = 1'000'000'000;
 // From this one on, the same befalls a program of many communicators and subgroups, on a grid that
 // is worn from the start. Its nodes share no plans and merge their wake-ups, as real ones do.
 inline constexpr std::uint64_t kFirstCommunicatorSchedule = 2'000'000'000;
+// From this one on, a few nodes or links fail again and again, and the rest must go on meanwhile.
+inline constexpr std::uint64_t kFirstRecurringSchedule = 3'000'000'000;
 
 // Planning is free unless it has a `planning_step` (see sim::Setup).
 Verdict run_schedule(std::uint64_t seed, std::ostream* story = nullptr,

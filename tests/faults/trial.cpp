@@ -377,7 +377,7 @@ Duration Trial::rest() const {
     return 1us;  // With emulation off, the phases themselves take no time.
   const Time now = simulation_.now();
   if (timers_.empty()) return std::clamp<Duration>(4 * (now - last_fault_), 50ms, 4s);
-  return std::clamp<Duration>(*timers_.begin() - now - 300us, 20us, 4s);
+  return std::clamp<Duration>(*timers_.begin() - now - 300us, least_rest_, 4s);
 }
 
 void Trial::watch_for_end() {

@@ -38,6 +38,8 @@ class Trial {
   void fault_done() { --faults_to_come_; }
   void later(Duration wait, std::function<void()> fault);
   void run_at_least(std::size_t phases) { least_phases_ = phases; }
+  // Between phases, however soon the next fault comes.
+  void rest_at_least(Duration rest) { least_rest_ = rest; }
   // Keeps the ranks from resting for the next few phases.
   void hurry() { hurry_until_ = phases_ + 2; }
 
@@ -105,6 +107,7 @@ class Trial {
   std::size_t phases_ = 0;
   std::size_t least_phases_ = 1;
   std::size_t hurry_until_ = 0;
+  Duration least_rest_ = std::chrono::microseconds(20);
   Time last_fault_ = sim::kStart;
   bool agreed_to_stop_ = false;
   sim::Simulation simulation_;  // Last, since its ranks use the rest as they unwind.

@@ -1,0 +1,83 @@
+// Faults that take turns, so that at every moment some link is up and will never answer.
+#include "scenario.hpp"
+
+namespace gridcast::faults {
+namespace {
+
+using testing::Contains;
+using testing::IsEmpty;
+
+constexpr Duration kLasts = 60s;
+
+void repeat(Scenario& job, Duration first, Duration period, const std::function<void()>& fault) {
+  job.rest_at_least(500ms);
+  for (Duration wait = first; wait < kLasts; wait += period) job.later(wait, fault);
+}
+
+// Each is cut for 0.9 s and works for 0.2 s.
+void flap_in_turn(Scenario& job, const std::vector<Link>& links) {
+  Duration first = 1s;
+  for (const Link& link : links) {
+    repeat(job, first, 1100ms, [&job, link] {
+      job.cut(link, false);
+      job.later(900ms, [&job, link] { job.heal(link); });
+    });
+    first += Duration(1100ms) / links.size();
+  }
+}
+
+void pause_in_turn(Scenario& job, const std::vector<int>& nodes, Duration pause) {
+  Duration first = 1s;
+  for (const int node : nodes) {
+    repeat(job, first, pause + 500ms, [&job, node, pause] { job.pause(node_id(node), pause); });
+    first += (pause + 500ms) / nodes.size();
+  }
+}
+
+void expect_successes_every(const Scenario& job, Duration period) {
+  for (Duration from = 2s; from + period <= kLasts; from += 1s) {
+    EXPECT_THAT(job.reached(EventKind::committed, from, from + period), Contains(0))
+        << "from " << from / 1s << " s";
+  }
+}
+
+TEST(RecurringFaults, FourFlappingLinksOnlyDelay) {
+  Scenario job({4, 4});
+  flap_in_turn(job, {link(0, 1), link(6, 7), link(8, 9), link(14, 15)});
+  EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
+  expect_successes_every(job, 5s);
+}
+
+TEST(RecurringFaults, NodesThatStallInTurnAreEvicted) {
+  Scenario job({4, 4});
+  pause_in_turn(job, {5, 7, 14}, 5s);
+  job.play();
+  EXPECT_THAT(job.reached(EventKind::evicted, 0s, 20s), testing::IsSupersetOf({5, 7, 14}));
+  expect_successes_every(job, 20s);
+}
+
+TEST(RecurringFaults, PausesOfTwoSecondsEvictNobodyThoughLinksFlapToo) {
+  Scenario job({4, 4});
+  flap_in_turn(job, {link(0, 1), link(6, 7), link(8, 9), link(14, 15)});
+  pause_in_turn(job, {1, 7, 10}, 2s);
+  EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
+  EXPECT_THAT(job.reached(EventKind::evicted), IsEmpty());
+}
+
+// The corner's one link flaps until it is held down, and then its other is cut for good.
+TEST(RecurringFaults, ALinkThatWasHeldDownComesBackAsTheOnlyWay) {
+  for (Duration mended = 3s; mended < 6s; mended += 230ms) {
+    Scenario job({4, 4, false});
+    job.rest_at_least(500ms);
+    for (Duration wait = 1s; wait + 900ms < mended; wait += 1100ms) {
+      job.later(wait, [&] { job.cut(link(0, 1), false); });
+      job.later(wait + 900ms, [&] { job.heal(link(0, 1)); });
+    }
+    pause_in_turn(job, {11, 14}, 2s);  // These draw the recovery out.
+    job.later(mended, [&] { job.cut(link(0, 4), false); });
+    EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
+  }
+}
+
+}  // namespace
+}  // namespace gridcast::faults

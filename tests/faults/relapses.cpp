@@ -1,0 +1,119 @@
+#include "relapses.hpp"
+
+#include <fmt/format.h>
+
+namespace gridcast::faults {
+
+using membership::EventKind;
+using namespace std::chrono_literals;
+
+Relapses::Relapses(Trial& trial, Map first_map, std::uint64_t seed)
+    : trial_(trial),
+      healthy_(std::move(first_map)),
+      first_count_(healthy_.live_count()),
+      random_(seed) {
+  trial_.expect_fault();
+  trial_.on_start([this] { begin(); });
+  trial_.simulation().observe([this](NodeId node, const membership::Event& event) {
+    if (event.kind == EventKind::committed || event.kind == EventKind::failed) note_outcome(node);
+  });
+}
+
+void Relapses::begin() {
+  const Time now = trial_.simulation().now();
+  std::vector ailments = {Ailment::flapping, Ailment::flapping, Ailment::stalling,
+                          Ailment::stalling, Ailment::pausing,  Ailment::rebooting};
+  for (int kinds = random_.percent(60) ? 1 : 2; kinds > 0; --kinds) {
+    const Ailment ailment = random_.pick(ailments);
+    std::erase(ailments, ailment);
+    afflict(ailment);
+  }
+  for (const NodeId node : healthy_.live_nodes()) last_outcome_[node] = now;
+  trial_.later(kLasts, [this] {
+    for (const NodeId node : healthy_.live_nodes()) note_outcome(node);
+    last_outcome_.clear();
+  });
+  trial_.fault_done();
+}
+
+// Victims that take even turns leave no moment at which all is well.
+void Relapses::afflict(Ailment ailment) {
+  const int victims = random_.between(1, ailment == Ailment::flapping ? 8 : 4);
+  const bool take_turns = random_.percent(70);
+  Rhythm rhythm = draw_rhythm(ailment);
+  for (int victim = 0; victim < victims; ++victim) {
+    if (!take_turns) rhythm = draw_rhythm(ailment);
+    for (int tries = 0; tries < 10 && !afflict_one(ailment, rhythm);) ++tries;
+    rhythm.first += (rhythm.bad + rhythm.well) / victims;
+  }
+}
+
+Relapses::Rhythm Relapses::draw_rhythm(Ailment ailment) {
+  const Duration first = random_.up_to(2s);
+  if (ailment == Ailment::flapping) {
+    return {first, 400ms + random_.up_to(random_.percent(70) ? 1s : 4s),
+            120ms + random_.up_to(500ms)};
+  }
+  if (ailment == Ailment::stalling) {
+    return {first, 3200ms + random_.up_to(4s), 150ms + random_.up_to(1s)};
+  }
+  if (ailment == Ailment::pausing) {
+    return {first, random_.percent(50) ? 2s : 500ms + random_.up_to(1500ms), 500ms};
+  }
+  return {first, 500ms + random_.up_to(4s), 100ms + random_.up_to(1s)};
+}
+
+bool Relapses::afflict_one(Ailment ailment, const Rhythm& rhythm) {
+  const NodeId node = random_.pick(healthy_.live_nodes());
+  const Direction direction = random_.pick(kDirections);
+  const std::optional<NodeId> other = healthy_.across(node, direction);
+  if (!other || pausing_.contains(node)) return false;
+  Map then = healthy_;
+  if (ailment == Ailment::flapping) then.cut(node, direction);
+  if (ailment == Ailment::stalling || ailment == Ailment::rebooting) then.set_live(node, false);
+  if (!then.connected() || 2 * then.live_count() <= first_count_) return false;
+  healthy_ = then;
+
+  if (ailment == Ailment::flapping) {
+    const Link link(node, *other);
+    const bool one_way = random_.percent(20);
+    repeat(
+        rhythm, [=, this] { trial_.cut(link, one_way); }, [=, this] { trial_.heal(link); });
+  } else if (ailment == Ailment::rebooting) {
+    const Death death = random_.percent(70) ? Death::power_off : Death::kill;
+    repeat(
+        rhythm, [=, this] { trial_.kill(node, death); }, [=, this] { trial_.restart(node); });
+  } else {
+    if (ailment == Ailment::pausing) pausing_.insert(node);
+    repeat(
+        rhythm, [=, this] { trial_.pause(node, rhythm.bad); }, [] {});
+  }
+  return true;
+}
+
+void Relapses::repeat(const Rhythm& rhythm, const std::function<void()>& strike,
+                      const std::function<void()>& mend) {
+  for (Duration wait = rhythm.first; wait < kLasts; wait += rhythm.bad + rhythm.well) {
+    trial_.later(wait, strike);
+    trial_.later(wait + rhythm.bad, mend);
+  }
+}
+
+void Relapses::note_outcome(NodeId node) {
+  const auto last = last_outcome_.find(node);
+  if (last == last_outcome_.end()) return;
+  const Time now = trial_.simulation().now();
+  longest_wait_ = std::max(longest_wait_, {now - std::exchange(last->second, now), node});
+}
+
+void Relapses::judge(Verdict& verdict) const {
+  const auto [wait, node] = longest_wait_;
+  verdict.tally[fmt::format("runs.with_{}_and_waits_under_{:03}_s",
+                            pausing_.empty() ? "no_pauses" : "pauses", (wait / 10s + 1) * 10)] = 1;
+  // A member that keeps pausing must stay, and every message that passes it may wait for it.
+  if (wait <= kLongestWait || !pausing_.empty()) return;
+  verdict.complaints.push_back(fmt::format(
+      "while faults recurred, node {} waited {} s for an outcome", index(node), wait / 1s));
+}
+
+}  // namespace gridcast::faults

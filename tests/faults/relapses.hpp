@@ -1,0 +1,47 @@
+// Faults that recur for minutes, while a healthy and connected majority must go on getting
+// outcomes.
+#pragma once
+
+#include "trial.hpp"
+
+namespace gridcast::faults {
+
+class Relapses {
+ public:
+  // The faults recur for this long, and no healthy node may wait longer than that for an outcome.
+  static constexpr Duration kLasts = std::chrono::seconds(100);
+  static constexpr Duration kLongestWait = std::chrono::seconds(40);
+
+  Relapses(Trial& trial, Map first_map, std::uint64_t seed);
+  Relapses(const Relapses&) = delete;
+
+  void judge(Verdict& verdict) const;
+
+ private:
+  enum class Ailment : std::uint8_t { flapping, stalling, pausing, rebooting };
+
+  // A fault lasts for `bad`, and comes again after `well`.
+  struct Rhythm {
+    Duration first{};
+    Duration bad{};
+    Duration well{};
+  };
+
+  void begin();
+  void afflict(Ailment ailment);
+  Rhythm draw_rhythm(Ailment ailment);
+  bool afflict_one(Ailment ailment, const Rhythm& rhythm);
+  void repeat(const Rhythm& rhythm, const std::function<void()>& strike,
+              const std::function<void()>& mend);
+  void note_outcome(NodeId node);
+
+  Trial& trial_;
+  Map healthy_;  // The first map, less every node and link that is ever out.
+  std::size_t first_count_;
+  sim::Random random_;
+  std::set<NodeId> pausing_;
+  std::map<NodeId, Time> last_outcome_;  // Of the healthy nodes.
+  std::pair<Duration, NodeId> longest_wait_;
+};
+
+}  // namespace gridcast::faults
