@@ -52,9 +52,9 @@ void Agreement::on_arrival(const fabric::Arrival& arrival) {
     neighbours_.on_hello(arrival.from, packet.label);
   } else if (packet.kind == fabric::Kind::probe) {
     neighbours_.on_probe(packet);
-  } else if (neighbours_.on_message(arrival.from, packet)) {
+  } else if (const std::optional<Bytes> bytes = neighbours_.on_message(arrival.from, packet)) {
     take_link_news();
-    auto message = base::decode<Message>(packet.payload.bytes());
+    auto message = base::decode<Message>(*bytes);
     if (message && fits(*message, map_.shape())) {
       on_message(arrival.from, std::move(*message));
     } else {

@@ -74,6 +74,7 @@ void LinkWatch::new_session(Time now, Fault fault) {
 void LinkWatch::begin_link_session() {
   const auto hash = [](std::uint64_t name) { return XXH3_64bits(&name, sizeof name); };
   prober_.session().begin(static_cast<std::uint32_t>(hash(session_) + hash(their_session_)));
+  pieces_ = Bytes();
 }
 
 // SilenceTest cannot blame a link whose nearest ways round fail along with it, and data that must
@@ -138,10 +139,14 @@ void LinkWatch::send_keepalive() {
 }
 
 // The hello that echoed this end's name may have been lost. A message of the session is as good.
-bool LinkWatch::on_message(const fabric::Packet& message, Time now) {
-  if (message.session != prober_.session().id() || retired_ || hold_.keeps_down()) return false;
+std::optional<Bytes> LinkWatch::on_message(const fabric::Packet& piece, Time now) {
+  if (piece.session != prober_.session().id() || retired_ || hold_.keeps_down())
+    return std::nullopt;
   come_up(now);
-  return message.payload.size > 0;
+  if (piece.payload.size == 0) return std::nullopt;
+  pieces_.insert(pieces_.end(), piece.payload.bytes().begin(), piece.payload.bytes().end());
+  if (piece.label.tag == kMorePiecesFollow) return std::nullopt;
+  return std::exchange(pieces_, {});
 }
 
 void LinkWatch::on_probe(const Probe& probe, Time now) {

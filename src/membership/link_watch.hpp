@@ -46,6 +46,9 @@ struct Hello {
   Hears hears{};
 };
 
+// The tag of each piece of a message but the last. A session loses no piece, and keeps their order.
+inline constexpr std::uint32_t kMorePiecesFollow = 1;
+
 class LinkWatch {
  public:
   // What has happened since the last news.
@@ -67,8 +70,8 @@ class LinkWatch {
   void on_hello(const Hello& hello, Time now);
   // A probe from this neighbour, by whichever way it came.
   void on_probe(const Probe& probe, Time now);
-  // Returns whether the message belongs to the current session, and is more than a keepalive.
-  bool on_message(const fabric::Packet& message, Time now);
+  // Returns the message of the current session that this packet completes. A keepalive is none.
+  std::optional<Bytes> on_message(const fabric::Packet& piece, Time now);
   void on_heartbeat(Time now);
   void on_tick(Time now);
   bool needs_ticks() const;
@@ -131,6 +134,7 @@ class LinkWatch {
   std::uint64_t their_session_ = 0;
   Share their_share_ =
       Share::full;  // 0 if they distrust the link, or have said nothing since the last map.
+  Bytes pieces_;    // Of the message that is coming.
   std::uint32_t hellos_said_ = 0;
   std::uint32_t hellos_heard_ = 0;  // The number of the last one.
   std::uint64_t bytes_heard_ = 0;

@@ -3,6 +3,13 @@
 #include <bit>
 
 namespace gridcast::membership {
+namespace {
+
+// A report grows with the communicators, and no packet can hold every one. Short pieces are also
+// acknowledged often enough that a slow link does not seem stuck.
+constexpr std::size_t kLongestPiece = 64 << 10;
+
+}  // namespace
 
 Neighbours::Neighbours(const Map& map, const Placement& placement, NodeId self,
                        const Timeouts& timeouts, std::uint64_t nonce, fabric::Router& router)
@@ -100,10 +107,10 @@ void Neighbours::on_probe(const fabric::Packet& probe) {
   if (auto& watch = watches_[index(*link)]) watch->on_probe(*decoded, awake_);
 }
 
-bool Neighbours::on_message(Direction link, const fabric::Packet& message) {
+std::optional<Bytes> Neighbours::on_message(Direction link, const fabric::Packet& piece) {
   changed_ = true;
   auto& watch = watches_[index(link)];
-  return watch && watch->on_message(message, awake_);
+  return watch ? watch->on_message(piece, awake_) : std::nullopt;
 }
 
 std::optional<LinkWatch::News> Neighbours::next_news() {
@@ -114,19 +121,25 @@ std::optional<LinkWatch::News> Neighbours::next_news() {
 }
 
 void Neighbours::send(Direction to, const Message& message) {
-  if (up(to)) send_bytes(to, fabric::Payload::copy(base::encode(message)));
+  if (up(to)) send_bytes(to, base::encode(message));
 }
 
 void Neighbours::flood(const Message& message, std::optional<Direction> except) {
-  const auto payload = fabric::Payload::copy(base::encode(message));
+  const Bytes bytes = base::encode(message);
   for (const Direction link : up_links()) {
-    if (link != except) send_bytes(link, payload);
+    if (link != except) send_bytes(link, bytes);
   }
 }
 
-void Neighbours::send_bytes(Direction to, fabric::Payload payload) {
-  router_.send_control(
-      {.kind = fabric::Kind::agreement, .route = Route(to), .payload = std::move(payload)});
+void Neighbours::send_bytes(Direction to, std::span<const std::byte> message) {
+  while (!message.empty()) {
+    const std::span piece = message.first(std::min(message.size(), kLongestPiece));
+    message = message.subspan(piece.size());
+    router_.send_control({.kind = fabric::Kind::agreement,
+                          .label = {.tag = message.empty() ? 0 : kMorePiecesFollow},
+                          .route = Route(to),
+                          .payload = fabric::Payload::copy(piece)});
+  }
 }
 
 Neighbours::Directions Neighbours::up_links() const {

@@ -33,8 +33,8 @@ class Neighbours {
   void on_change(Direction link, fabric::LinkChange change);
   void on_hello(Direction link, const fabric::Label& hello);
   void on_probe(const fabric::Packet& probe);
-  // Returns whether the message is to be heeded.
-  bool on_message(Direction link, const fabric::Packet& message);
+  // Returns the message that this packet completes, if it is to be heeded.
+  std::optional<Bytes> on_message(Direction link, const fabric::Packet& piece);
   // False if there can have been no news since it was last asked.
   bool take_changed() { return std::exchange(changed_, false); }
   std::optional<LinkWatch::News> next_news();
@@ -65,7 +65,7 @@ class Neighbours {
   void list_working_set(base::WorkingSet& set) const { set.add(shape_, changed_); }
 
  private:
-  void send_bytes(Direction to, fabric::Payload payload);
+  void send_bytes(Direction to, std::span<const std::byte> message);
 
   Shape shape_;
   NodeId self_;

@@ -149,7 +149,10 @@ Time Network::carry(NodeId from, Direction direction, fabric::Packet&& packet, T
     own.held.push_back(std::move(packet));
     return clock_.now();
   }
-  if (own.sent.damaged_share > 0 && random_.chance(own.sent.damaged_share)) {
+  // A real receiver closes the connection on a packet that is too long, as on a damaged one.
+  const bool is_too_long = packet.payload.size > fabric::kMaxPayloadBytes ||
+                           packet.route.bytes().size() > fabric::kMaxRouteBytes;
+  if (is_too_long || (own.sent.damaged_share > 0 && random_.chance(own.sent.damaged_share))) {
     reset({*own.neighbour, from});
     return clock_.now();
   }
