@@ -53,6 +53,7 @@ class Node::Parts {
   void obey(Slot slot, Command command);
   void on_ask(Slot slot, NodeRequest ask);
   void see_to_life();
+  void see_to_end();
   bool all_asked(NodeRequest ask) const {
     return std::ranges::count(asked_, ask) == std::ssize(asked_);
   }
@@ -143,10 +144,7 @@ void Node::Parts::on_ask(Slot slot, NodeRequest ask) {
 }
 
 void Node::Parts::see_to_life() {
-  if (comms_.ending() == CommTable::Ending::all_left) {
-    agreement_.say_farewell();
-    return finish("the job has ended");
-  }
+  if (comms_.ending() == CommTable::Ending::all_left) return see_to_end();
   if (comms_.ending() == CommTable::Ending::others_go_on ||
       (all_asked(NodeRequest::leave) && hopeless())) {
     agreement_.retire();
@@ -164,6 +162,17 @@ void Node::Parts::see_to_life() {
   std::ranges::fill(asked_, std::nullopt);
   joining_since_ = context_.awake;
   agreement_.rejoin();
+}
+
+// A job can end without a node that has not asked to leave only by having left it out. Its ranks
+// are told so as usual, and may then leave or try to rejoin.
+void Node::Parts::see_to_end() {
+  agreement_.say_farewell();
+  if (agreement_.member_state() != MemberState::joiner &&
+      std::ranges::count(asked_, std::optional<NodeRequest>()) > 0) {
+    return agreement_.retire();
+  }
+  if (!agreement_.neighbours().awaits_farewells()) finish("the job has ended");
 }
 
 // A node that is leaving still routes and votes for the others, for as long as there are others.

@@ -44,12 +44,17 @@ Agreement::Agreement(const Map& first_map, const Placement& placement, NodeId se
       roll_call_(first_map_, placement, self, timeouts) {}
 
 void Agreement::on_arrival(const fabric::Arrival& arrival) {
-  if (ended_) return;
   if (const auto* change = std::get_if<fabric::LinkChange>(&arrival.what)) {
     neighbours_.on_change(arrival.from, *change);
   } else if (const auto& packet = std::get<fabric::Packet>(arrival.what);
              packet.kind == fabric::Kind::hello) {
     neighbours_.on_hello(arrival.from, packet.label);
+    if (neighbours_.has_heard_farewell(arrival.from)) {
+      say_farewell();
+      collectives_.job_ended();
+    }
+  } else if (ended_) {
+    return;
   } else if (packet.kind == fabric::Kind::probe) {
     neighbours_.on_probe(packet);
   } else if (const std::optional<Bytes> bytes = neighbours_.on_message(arrival.from, packet)) {
@@ -65,8 +70,8 @@ void Agreement::on_arrival(const fabric::Arrival& arrival) {
 }
 
 void Agreement::advance() {
-  if (ended_) return;
   neighbours_.advance();
+  if (ended_) return;
   take_link_news();
   if (member_state_ == MemberState::joiner && settled_in()) seek_admission();
   if (std::vector<NodeId> answers = roll_call_.take_news(); !answers.empty()) {
@@ -85,7 +90,7 @@ void Agreement::watch_isolation() {
 }
 
 void Agreement::take_link_news() {
-  if (!neighbours_.take_changed()) return;
+  if (ended_ || !neighbours_.take_changed()) return;
   while (const auto news = neighbours_.next_news()) {
     if (news->changed) on_link_news(*news);
     if (!news->slowed) continue;
@@ -162,7 +167,7 @@ void Agreement::on_link_news(const LinkWatch::News& news) {
   if (news.up) event_sink_.observe({EventKind::link_up, epoch(), index(neighbour)});
   asked_to_admit_.erase(news.link);
   join_requests_.erase(news.link);
-  if (member_state_ == MemberState::retired || ended_) return;
+  if (member_state_ == MemberState::retired) return;
   // This goes first, so that no neighbour hears of a wave before the map that it follows.
   if (news.up && last_) neighbours_.send(news.link, *last_);
   if (const std::set<NodeId>& answered = roll_call_.answered(); news.up && !answered.empty()) {
@@ -181,9 +186,6 @@ void Agreement::on_message(Direction from, Message message) {
     if (request->last_map == epoch()) join_requests_.insert(from);
   } else if (const auto* answers = std::get_if<RollAnswers>(&message)) {
     if (answers->last_map == epoch()) roll_call_.hear(answers->nodes, neighbours_.awake());
-  } else {
-    say_farewell();
-    collectives_.job_ended();
   }
 }
 
@@ -447,9 +449,9 @@ void Agreement::rejoin() {
 }
 
 void Agreement::say_farewell() {
-  neighbours_.flood(Farewell{}, std::nullopt);
+  if (std::exchange(ended_, true)) return;
+  neighbours_.say_farewell();
   router_.close();
-  ended_ = true;
 }
 
 std::vector<NodeId> Agreement::missing() const {

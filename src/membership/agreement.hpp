@@ -35,7 +35,7 @@ class Agreement {
   void on_arrival(const fabric::Arrival& arrival);
   void advance();
   // When to advance again. Ask after the node has sent all that it has to send.
-  Time wake_at() { return ended_ ? kNever : neighbours_.wake_at(); }
+  Time wake_at() { return neighbours_.wake_at(); }
 
   // Asks for a decision, unless one is being made.
   void recover();
@@ -44,6 +44,7 @@ class Agreement {
   void consider_returns(bool is_between_collectives);
   void retire(Error why = Error::evicted);
   void rejoin();
+  // The node must then stay for as long as Neighbours::awaits_farewells().
   void say_farewell();
 
   MemberState member_state() const { return member_state_; }

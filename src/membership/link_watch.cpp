@@ -30,6 +30,11 @@ LinkWatch::LinkWatch(const Map& map, NodeId self, Direction direction, const Tim
 }
 
 void LinkWatch::on_change(fabric::LinkChange change, Time now) {
+  if (has_ended_) {
+    if (change == fabric::LinkChange::connected) greet(now);
+    if (change == fabric::LinkChange::gone) farewell_ends_ = {};
+    return;
+  }
   switch (change) {
     case fabric::LinkChange::connected:
       if (state_ == LinkState::gone) state_ = LinkState::down;
@@ -90,6 +95,12 @@ bool LinkWatch::ends_one_outage_too_many(const Hello& hello, Time now) {
 }
 
 void LinkWatch::on_hello(const Hello& hello, Time now) {
+  if (hello.stance == Hello::Stance::farewell) {
+    // One that was meant for an earlier node at this address does not end the next job.
+    has_heard_farewell_ |= of_one_process(hello.echo, session_);
+    return;
+  }
+  if (has_ended_) return;
   if (ends_one_outage_too_many(hello, now)) new_session(now);
   last_heard_ = last_hello_ = now;
   their_share_ = hello.is_on_probation != 0 ? Share{} : std::min(hello.share, Share::full);
@@ -98,7 +109,7 @@ void LinkWatch::on_hello(const Hello& hello, Time now) {
   if (hello.session != their_session_) {
     const bool has_ended = is_retired || !of_one_process(their_session_, hello.session);
     go_down(now, has_ended ? Fault::of_neighbour : Fault::of_link);
-    their_session_ = hello.session;
+    their_session_ = their_last_name_ = hello.session;
     begin_link_session();
     say_hello(now, {});
   } else if (hello.number != hellos_heard_ + 1 && health() != LinkHealth::good) {
@@ -127,7 +138,13 @@ Hello::Hears LinkWatch::hears(Time now) const {
   return prober_.session().has_gap() ? Hello::Hears::a_gap : Hello::Hears::all_in_order;
 }
 
+std::uint64_t LinkWatch::echo() const {
+  if (has_ended_) return their_last_name_;
+  return hold_.keeps_down() ? 0 : their_session_;
+}
+
 Hello::Stance LinkWatch::stance() const {
+  if (has_ended_) return Hello::Stance::farewell;
   if (retired_) return Hello::Stance::retired;
   return hold_.is_needed() ? Hello::Stance::needs_link : Hello::Stance::usual;
 }
@@ -170,6 +187,7 @@ void LinkWatch::on_pong(const Pong& pong, Time now) {
 }
 
 void LinkWatch::on_heartbeat(Time now) {
+  if (has_ended_) return awaits_farewell(now) ? say_hello(now, {}) : void();
   const std::uint64_t heard = prober_.router().bytes_in(prober_.link());
   if (std::exchange(bytes_heard_, heard) != heard) last_heard_ = now;
   // On a slow real link an acknowledgement waits behind the neighbour's other packets, so it is not
@@ -206,11 +224,12 @@ void LinkWatch::on_new_map() {
 }
 
 bool LinkWatch::needs_ticks() const {
-  return up() && (!prober_.session().unacknowledged().empty() || rate_.needs_ticks());
+  return up() && !has_ended_ &&
+         (!prober_.session().unacknowledged().empty() || rate_.needs_ticks());
 }
 
 void LinkWatch::on_tick(Time now) {
-  if (!up()) return;
+  if (!up() || has_ended_) return;
   silence_.on_tick(now);
   rate_.on_tick(silence_.is_stalled(), now);
 }
@@ -232,6 +251,12 @@ void LinkWatch::forgive() {
   back_off_ = {};
   if (state_ == LinkState::gone) state_ = LinkState::down;
   if (state_ == LinkState::on_probation) state_ = LinkState::up;
+}
+
+void LinkWatch::say_farewell(Time now) {
+  has_ended_ = true;
+  if (up()) farewell_ends_ = now + timeouts_.suspicion;
+  say_hello(now, {});
 }
 
 void LinkWatch::come_up(Time now) {
@@ -282,7 +307,7 @@ std::optional<LinkWatch::News> LinkWatch::take_news() {
 
 void LinkWatch::say_hello(Time now, Duration patience) {
   const Hello hello{.session = session_,
-                    .echo = hold_.keeps_down() ? 0 : their_session_,
+                    .echo = echo(),
                     .number = ++hellos_said_,
                     .peaks = port_.own_peaks(),
                     .share = rate_.share(),

@@ -34,7 +34,9 @@ namespace gridcast::membership {
 struct Hello {
   // What the sender has lately had over this link.
   enum class Hears : std::uint8_t { all_in_order, nothing, a_gap };
-  enum class Stance : std::uint8_t { usual, needs_link, retired };
+  // A farewell says that every member has left. It needs no session, so it reaches a neighbour
+  // whose link is down, and waits for one that is paused.
+  enum class Stance : std::uint8_t { usual, needs_link, retired, farewell };
 
   std::uint64_t session = 0;
   std::uint64_t echo = 0;
@@ -86,6 +88,12 @@ class LinkWatch {
   // A new incarnation of the neighbour does not answer for the old one.
   void forgive();
 
+  // From now on every hello is a farewell, and only the neighbour's own, or its end, is heeded.
+  void say_farewell(Time now);
+  bool has_heard_farewell() const { return has_heard_farewell_; }
+  // Whether the neighbour was there, and may still have missed it.
+  bool awaits_farewell(Time now) const { return !has_heard_farewell_ && now < farewell_ends_; }
+
   bool up() const { return state_ <= LinkState::on_probation; }
   LinkState state(Time now) const;
   LinkHealth health() const;
@@ -102,6 +110,7 @@ class LinkWatch {
   enum class Fault : std::uint8_t { of_link, of_neighbour };
 
   void greet(Time now);
+  std::uint64_t echo() const;
   void say_hello(Time now, Duration patience);
   bool ends_one_outage_too_many(const Hello& hello, Time now);
   bool misses_hellos(Time now) const;
@@ -129,9 +138,13 @@ class LinkWatch {
   Time trusted_at_;                    // When probation ends.
   News news_;
   bool retired_ = false;
+  bool has_ended_ = false;
+  bool has_heard_farewell_ = false;
+  Time farewell_ends_;
 
   std::uint64_t session_;
   std::uint64_t their_session_ = 0;
+  std::uint64_t their_last_name_ = 0;  // It outlasts the session.
   Share their_share_ =
       Share::full;  // 0 if they distrust the link, or have said nothing since the last map.
   Bytes pieces_;    // Of the message that is coming.

@@ -98,11 +98,6 @@ struct WaveMessage {
   auto fields() { return std::tie(last_map, ballot, body); }
 };
 
-// Every member has left.
-struct Farewell {
-  auto fields() { return std::tie(); }
-};
-
 // From a node that this map lacks. A neighbour that is a member starts the recovery which admits
 // it, at a moment when that costs the job least.
 struct JoinRequest {
@@ -117,7 +112,7 @@ struct RollAnswers {
   auto fields() { return std::tie(last_map, nodes); }
 };
 
-using Message = std::variant<WaveMessage, Decision, Farewell, JoinRequest, RollAnswers>;
+using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers>;
 
 // Whether every node and link that these name exists.
 bool fits(const Decision& decision, const Shape& shape);

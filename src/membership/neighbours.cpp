@@ -182,6 +182,17 @@ void Neighbours::set_retired(bool retired) {
   }
 }
 
+void Neighbours::say_farewell() {
+  for (auto& watch : watches_) {
+    if (watch) watch->say_farewell(awake_);
+  }
+}
+
+bool Neighbours::awaits_farewells() const {
+  return std::ranges::any_of(
+      watches_, [&](const auto& watch) { return watch && watch->awaits_farewell(awake_); });
+}
+
 void Neighbours::forgive(Direction link) {
   if (auto& watch = watches_[index(link)]) watch->forgive();
 }

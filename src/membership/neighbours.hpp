@@ -62,6 +62,11 @@ class Neighbours {
   Duration silent_for(Direction link) const;
   void set_retired(bool retired);
   void forgive(Direction link);
+  void say_farewell();
+  bool has_heard_farewell(Direction link) const {
+    return watches_[index(link)] && watches_[index(link)]->has_heard_farewell();
+  }
+  bool awaits_farewells() const;
   void list_working_set(base::WorkingSet& set) const { set.add(shape_, changed_); }
 
  private:

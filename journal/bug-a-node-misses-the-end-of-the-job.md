@@ -1,0 +1,16 @@
+# A node missed the end of the job, and waited ten minutes
+
+**How it showed.** A rank that was paused and evicted in the job's last collective woke to find all its neighbours gone, and waited
+for `isolation-timeout`. In the simulator, so did the nodes behind a link that damaged one packet as the job ended.
+
+**Cause.** The farewell was sent once, on the links that were up, and its sender then ended.
+
+**Fix.** The farewell is now a hello, which needs no session, so it waits in a paused neighbour's connection. It names the process
+that it is meant for, and so cannot end a later job. A node repeats it until each neighbour whose link was up has answered or ended,
+for at most `suspicion-timeout`. A node that hears it before its ranks have asked to leave gives them `evicted`.
+
+**Test.** `Farewell.*`. Both hung before.
+
+**Cost.** A hello has a new flag, and the message `Farewell` is gone. Leaving takes one more trip over a link, or
+`suspicion-timeout` if a neighbour falls silent just then. A node that has no connection left when the job ends, as behind a cut,
+can still be told nothing, and waits as any minority does.
