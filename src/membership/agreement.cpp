@@ -411,6 +411,14 @@ void Agreement::take_member_state(const Decision& decision, bool is_next) {
     return map_.live(node) &&
            (decision.epoch == Epoch{1} || std::ranges::binary_search(decision.admitted, node));
   };
+  // What was seen of a neighbour's earlier process does not count against this one, even if this
+  // node is no member yet. Any map that it has missed may have admitted one.
+  for (const Direction link : kDirections) {
+    const auto neighbour = map_.shape().neighbour(self_, link);
+    if (neighbour && (is_next ? admits(*neighbour) : map_.live(*neighbour))) {
+      neighbours_.forgive(link);
+    }
+  }
   router_.open(decision.epoch);
   if (member_state_ == MemberState::member && (!is_next || !map_.live(self_) || admits(self_))) {
     return retire();
@@ -421,10 +429,6 @@ void Agreement::take_member_state(const Decision& decision, bool is_next) {
     if (!admits(self_) || !answered) return router_.close();
     member_state_ = MemberState::member;
     announce(EventKind::admitted);
-  }
-  for (const Direction link : kDirections) {
-    const auto neighbour = map_.shape().neighbour(self_, link);
-    if (neighbour && admits(*neighbour)) neighbours_.forgive(link);
   }
   collectives_.install(decision, map_);
 }

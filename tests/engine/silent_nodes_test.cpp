@@ -29,5 +29,31 @@ TEST(SilentNodes, ANodeThatIsStoppedForAMinuteIsNamedAndWaitedFor) {
   }
 }
 
+// Node 5 sees node 4 die, and is then cut off from it and out of the job while it comes back.
+TEST(SilentNodes, AreNotTakenForGoneOnNewsOfAnEarlierProcess) {
+  for (const bool carries_waves : {false, true}) {
+    const sim::Setup setup{.first_map = Map({3, 3}), .timeouts = {.evicts_silent_nodes = false}};
+    sim::Simulation simulation(setup, [&](sim::Process& process) {
+      Communicator world = process.join();
+      if (process.rank() == 5) {
+        process.sleep(1s);
+        world.abandon();
+        process.sleep(carries_waves ? 700ms : 4s);
+        world = world.rejoin();
+      }
+      process.sleep(1h);
+    });
+    simulation.after(1500ms, [&] { simulation.kill(node_id(4)); });
+    simulation.after(1600ms, [&] { simulation.cut({node_id(4), node_id(5)}); });
+    simulation.after(2s, [&] { simulation.restart(node_id(4)); });
+    simulation.after(20s, [&] { simulation.pause(node_id(4), 10s); });
+    simulation.after(40s, [&] { simulation.stop(); });
+    simulation.observe([&](NodeId node, const membership::Event& event) {
+      EXPECT_FALSE(node == node_id(4) && event.kind == membership::EventKind::evicted);
+    });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace gridcast
