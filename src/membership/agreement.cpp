@@ -244,9 +244,11 @@ void Agreement::enter(Ballot ballot, std::optional<Direction> parent) {
   announce(EventKind::frozen);
 }
 
-// A new process gives its links a moment to come up, or its first map would lack them.
+// A new process gives its links a moment to come up, or its first map would lack them. That must
+// leave it the time to be admitted.
 bool Agreement::settled_in() const {
-  const Duration patience = last_ ? timeouts_.suspicion / 4 : timeouts_.suspicion;
+  const Duration patience = last_ ? std::min(timeouts_.suspicion, timeouts_.start) / 4
+                                  : std::min(timeouts_.suspicion, timeouts_.start / 2);
   return member_state_ != MemberState::joiner || neighbours_.awake() - joining_since_ >= patience ||
          std::ranges::all_of(kDirections, [&](Direction link) {
            const auto neighbour = first_map_.across(self_, link);
