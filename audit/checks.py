@@ -228,7 +228,6 @@ def refusal_named(record):
 
 
 def late_named(record):
-    delays = [event["time_ns"] for event in record.events if event["event"] in ("cut", "pause")]
     for each in record.with_outcome("deadline_missed"):
         culprits = set(each.outcome["culprits"])
         deadline = max(call.issue.get("deadline", 0) for call in each.calls)
@@ -237,8 +236,7 @@ def late_named(record):
             yield f"{each} missed a deadline that had not passed"
         starts = [call.result["started"] for call in each.decided if call.result.get("started")]
         last = max(call.issue["time"] for call in each.decided)
-        held_up = delays and delays[0] < each.outcome["time"]
-        if not culprits and not held_up and starts and last > min(starts) + deadline:
+        if not culprits and starts and last > min(starts) + deadline:
             yield f"{each} had a late rank, and names nobody"
         # When all have called and it is still open, the last may be named for the second half.
         in_time = expiry - deadline / 2 if len(culprits) == 1 else expiry

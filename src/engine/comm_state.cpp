@@ -243,6 +243,7 @@ CommProgress CommState::report(Time surveyed) {
                         .is_last = attempt_ && !busy()};
   std::map<std::uint64_t, std::vector<Rank>> callers;
   for (const Caller& caller : callers_) {
+    progress.some_have_not_called |= caller.queue.empty();
     if (caller.queue.empty()) continue;
     const Queued& first = caller.queue.front();
     callers[fingerprint(first.call)].push_back(caller.rank);

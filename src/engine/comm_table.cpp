@@ -247,6 +247,14 @@ base::Bytes CommTable::merge(const base::Bytes& one, const base::Bytes& other) {
   return base::encode(recovery);
 }
 
+bool CommTable::needs_quicker_survey(const base::Bytes& merged) {
+  if (!frozen_since_) return false;
+  const RecoveryReport recovery = RecoveryReport::decode(merged, world_size());
+  return std::ranges::any_of(recovery.communicators, [&](const auto& entry) {
+    return entry.second.may_hide_a_late_rank(survey_.answered - survey_.came);
+  });
+}
+
 base::Bytes CommTable::judge(const base::Bytes& merged, bool admits_anyone) {
   RecoveryReport recovery = RecoveryReport::decode(merged, world_size());
   // A survey begins and ends at its leader. One that is only joining keeps no such times.

@@ -39,6 +39,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void freeze() override;
   base::Bytes report() override;
   base::Bytes merge(const base::Bytes& one, const base::Bytes& other) override;
+  bool needs_quicker_survey(const base::Bytes& merged) override;
   base::Bytes judge(const base::Bytes& merged, bool admits_anyone) override;
   void install(const membership::Decision& decision, const Map& map) override;
   void evict(Error why) override;

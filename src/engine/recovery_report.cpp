@@ -27,6 +27,7 @@ void add_progress(CommProgress& all, CommProgress other) {
   }
   all.some_lag = all.some_lag || other.some_lag;
   all.some_begun = all.some_begun || other.some_begun;
+  all.some_have_not_called = all.some_have_not_called || other.some_have_not_called;
   all.all_prepared = all.all_prepared && other.all_prepared;
   all.missed_deadline = std::max(all.missed_deadline, other.missed_deadline);
   all.overdue = std::max(all.overdue, other.overdue);
@@ -73,6 +74,12 @@ void Refusals::add(const Refusals& others) {
   if (others.ranks.empty()) return;
   ranks = united(ranks, others.ranks);
   if (ranks.expand().front() == others.ranks.expand().front()) reason = others.reason;
+}
+
+bool CommProgress::may_hide_a_late_rank(Duration survey) const {
+  if (!missed_deadline || all_prepared || some_lag || some_have_not_called) return false;
+  const Duration age = latest_caller.first;
+  return age >= *missed_deadline - survey && age < overdue + survey;
 }
 
 RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) {

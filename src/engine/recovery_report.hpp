@@ -23,6 +23,7 @@ struct CommProgress {
   std::uint64_t successes = 0;
   bool some_lag = false;    // They are prepared for next - 1, which has succeeded.
   bool some_begun = false;  // To move the data of `next`, so its plan is fixed.
+  bool some_have_not_called = false;
   bool all_prepared = false;
   bool root_gone = false;
   bool is_last = false;  // `next` is the communicator's `leave`.
@@ -43,11 +44,14 @@ struct CommProgress {
   bool shows_failure() const {
     return missed_deadline || callers.size() > 1 || !refusals.ranks.empty();
   }
+  // Whether reports that lie up to `survey` apart leave it open if the last call was late. They
+  // never do if that is under a quarter of the deadline.
+  bool may_hide_a_late_rank(Duration survey) const;
 
   auto fields() {
-    return std::tie(next, successes, some_lag, some_begun, all_prepared, root_gone, is_last,
-                    missed_deadline, overdue, all_reported_after_deadline, callers, forms,
-                    latest_caller, refusals);
+    return std::tie(next, successes, some_lag, some_begun, some_have_not_called, all_prepared,
+                    root_gone, is_last, missed_deadline, overdue, all_reported_after_deadline,
+                    callers, forms, latest_caller, refusals);
   }
 };
 

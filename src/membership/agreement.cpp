@@ -9,6 +9,8 @@ namespace {
 
 // A wait is not announced at once, or every node of a job that is being killed would complain.
 constexpr Duration kAnnounceAfter = std::chrono::seconds(1);
+// The next survey may be held up too, or none may ever be quick enough.
+constexpr int kMostRepeatedSurveys = 3;
 
 template <class T>
 void append(std::vector<T>& all, const std::vector<T>& more) {
@@ -358,6 +360,12 @@ void Agreement::try_to_propose() {
   });
   if (!timeouts_.evicts_silent_nodes) announce_silent_nodes();
   if (!wave_->has_quorum || (!waited && !findings.highest_vote)) return;
+  if (!findings.highest_vote && repeated_surveys_ < kMostRepeatedSurveys &&
+      collectives_.needs_quicker_survey(findings.collectives)) {
+    ++repeated_surveys_;
+    lead();
+    return step();
+  }
 
   Decision decision;
   if (findings.highest_vote) {
@@ -392,6 +400,7 @@ void Agreement::install(const Decision& decision, std::optional<Direction> from)
   wave_.reset();
   vote_.reset();
   highest_round_ = 0;
+  repeated_surveys_ = 0;
   missing_since_.clear();
   announced_silent_.clear();
   isolation_.reset();

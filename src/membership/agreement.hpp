@@ -127,6 +127,7 @@ class Agreement {
   // These last until the next decision.
   std::optional<Wave> wave_;
   std::uint64_t highest_round_ = 0;
+  int repeated_surveys_ = 0;
   std::optional<Vote> vote_;
   std::map<NodeId, Time> missing_since_;
   std::set<NodeId> announced_silent_;

@@ -15,6 +15,8 @@ class OpenCollectives {
   virtual Bytes report() = 0;
   // Empty bytes are the report of a node that has nothing to say.
   virtual Bytes merge(const Bytes& one, const Bytes& other) = 0;
+  // Whether the survey that has just ended took so long that another would give a better verdict.
+  virtual bool needs_quicker_survey(const Bytes& merged) = 0;
   virtual Bytes judge(const Bytes& merged, bool admits_anyone) = 0;
 
   // A map that holds this incarnation, perhaps for the first time.
