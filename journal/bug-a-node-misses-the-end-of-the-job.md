@@ -9,8 +9,11 @@ for `isolation-timeout`. In the simulator, so did the nodes behind a link that d
 that it is meant for, and so cannot end a later job. A node repeats it until each neighbour whose link was up has answered or ended,
 for at most `suspicion-timeout`. A node that hears it before its ranks have asked to leave gives them `evicted`.
 
-**Test.** `Farewell.*`. Both hung before.
+That was enough in the simulator, but not on real processes: a paused neighbour's ring of shared memory is full. So a ring keeps one
+of its 64 slots for the last hello of a node that closes.
+
+**Test.** `Farewell.*`, which both hung before, and `jobs.LastCollective.*`.
 
 **Cost.** A hello has a new flag, and the message `Farewell` is gone. Leaving takes one more trip over a link, or
 `suspicion-timeout` if a neighbour falls silent just then. A node that has no connection left when the job ends, as behind a cut,
-can still be told nothing, and waits as any minority does.
+can still be told nothing, and waits as any minority does. Nor can one whose TCP connections are all so full that the kernel takes no more.

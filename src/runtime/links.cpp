@@ -85,6 +85,7 @@ std::unique_ptr<transport::WindowShare> Links::join_window(Direction direction,
 void Links::send(Direction direction, const fabric::Packet& packet, Time needed_by) {
   Side& side = sides_[index(direction)];
   if (!side.connection || side.loses_outgoing) return;
+  if (packet.kind == fabric::Kind::hello) side.last_hello = packet;
   // Nothing else piles up for a stopped neighbour: its link goes down, and credit bounds the rest.
   constexpr std::size_t kMostHellosHeldBack = 2048;
   if (!is_numbered(packet) && side.connection->has_backlog() &&
@@ -216,6 +217,12 @@ void Links::hang_up() {
     for (Side& side : sides_) {
       if (side.connection && !side.connection->receive(arrivals_)) side.connection.reset();
       arrivals_.clear();
+    }
+  }
+  // A neighbour that is paused has left no room, but must still learn why this node has gone.
+  for (Side& side : sides_) {
+    if (side.connection && side.connection->has_backlog() && !side.loses_outgoing) {
+      side.connection->leave_last_word(side.last_hello);
     }
   }
 }

@@ -49,6 +49,7 @@ class Links {
     std::optional<bool> is_on_this_machine;  // The neighbour, as of the last line.
     bool gone = false;                       // News that the node has not had yet.
     std::size_t hellos_held_back = 0;  // And probes, since anything last came from the neighbour.
+    fabric::Packet last_hello;
     std::optional<std::uint32_t> stuck_packet;  // As of the last redial.
     std::uint64_t stuck_before_byte = 0;        // Of the connection's stream.
     bool loses_outgoing = false;

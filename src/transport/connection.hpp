@@ -60,6 +60,9 @@ class Connection {
   virtual std::optional<Delivery> delivery() const { return std::nullopt; }
   // Tells the neighbour that no more will come, if all has been sent. It then closes its end.
   virtual void finish() = 0;
+  // Gives up the backlog, and leaves this packet without a payload in its place, if that can be
+  // done.
+  virtual void leave_last_word(const fabric::Packet& /*packet*/) {}
   virtual void list_working_set(base::WorkingSet& set) const { set.add(*this); }
 };
 

@@ -44,6 +44,11 @@ class MemoryConnection final : public Connection {
     if (backlog_.empty()) ::shutdown(line_.socket.get(), SHUT_WR);
   }
 
+  void leave_last_word(const fabric::Packet& packet) override {
+    backlog_.clear();
+    writer_.write(packet, false, true);
+  }
+
   void list_working_set(base::WorkingSet& set) const override {
     set.add(*this);
     reader_.list_working_set(set);

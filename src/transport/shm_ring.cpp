@@ -137,8 +137,8 @@ ShmRingFiles ShmRingFiles::make() {
 ShmRingWriter::ShmRingWriter(ShmRingFiles files)
     : files_(std::move(files)), shm_ring_(map_shm_ring(files_.memory)) {}
 
-bool ShmRingWriter::write(const Packet& packet, bool corrupt) {
-  if (written_ - shm_ring_->read.load() >= kSlots) return false;
+bool ShmRingWriter::write(const Packet& packet, bool corrupt, bool is_last_word) {
+  if (written_ - shm_ring_->read.load() >= kSlots - (is_last_word ? 0 : 1)) return false;
   Slot& slot = shm_ring_->slots[written_ % kSlots];
   const std::size_t size = packet.payload.size + route_bytes(packet).size();
   std::byte* body = slot.short_body.data();

@@ -27,8 +27,8 @@ class ShmRingWriter {
  public:
   explicit ShmRingWriter(ShmRingFiles files);
 
-  // False if there is no room until the receiver has looked.
-  bool write(const fabric::Packet& packet, bool corrupt);
+  // False if there is no room until the receiver has looked. One slot is kept for a last word.
+  bool write(const fabric::Packet& packet, bool corrupt, bool is_last_word = false);
   // Sees to it that the receiver looks by then at what has been written, and wakes it no sooner.
   void wake_reader_by(Time time);
   void list_working_set(base::WorkingSet& set) const;

@@ -1,0 +1,24 @@
+"""Nodes that come back, from a pause or a restart, to a job that has gone on without them."""
+import signal
+
+from harness import CannotRun, JobTest, main
+
+
+class LastCollective(JobTest):
+    def sleep_through(self, elements, transport):
+        job = self.ranks([self.program("sleeps_through_the_end"), elements], "2x3", transport=transport).start()
+        if any(job[rank].exit_code() != 0 for rank in (0, 2, 3, 4, 5)):
+            raise CannotRun(f"the others did not finish:\n{job.output()}")
+        job[1].signal(signal.SIGCONT)
+        self.assertTrue(job[1].says("outcome: evicted", 30), job.output())
+        self.assertEnds(job[1])
+
+    def test_a_node_that_slept_through_it_hears_that_it_was_evicted(self):
+        self.sleep_through(1_000_000, "auto")
+
+    def test_so_it_does_over_tcp(self):
+        self.sleep_through(1_000_000, "tcp")
+
+
+if __name__ == "__main__":
+    main()
