@@ -50,7 +50,7 @@ class Machine:
             self._power_on()
         log = self.folder / f"events-{self.index}-{len(self.logs)}"
         log.touch()
-        # A launcher that comes back would strike all of the job's faults again.
+        # One that comes back is given no faults: those of the plan are its first launcher's.
         unwanted = ("--event-log=", "--faults=") if self.logs else "--event-log="
         gridcast, run, *rest = (word for word in self.command if not word.startswith(unwanted))
         self.logs.append(log.open("rb"))

@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <deque>
 
 #include "bench/results/core_history.hpp"
 #include "config/quantities.hpp"
@@ -90,9 +91,9 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
   void after(Duration delay, std::function<void()> action) override {
     launcher_.after(delay, std::move(action));
   }
-  void strike(const launch::Fault& fault) override { launcher_.strike(fault); }
-  void strike_at_random(const launch::FaultMix& mix, std::size_t count) override {
-    launcher_.strike_at_random(mix, count);
+  void strike(const launch::Fault& fault, Time due) override { launcher_.strike(fault, due); }
+  void strike_at_random(const launch::FaultMix& mix, std::size_t count, Time from) override {
+    launcher_.strike_at_random(mix, count, from - launcher_.run_began());
   }
   std::vector<NodeId> running_nodes() const override { return {running_.begin(), running_.end()}; }
   void stop() override { launcher_.stop(); }
@@ -100,6 +101,7 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
   void started(const launch::ProcessInfo& process) override { running_.insert(process.node); }
   void beginning(bool job_is_new) override { config_.on_begin(job_is_new); }
   void striking(const launch::Fault& fault) override { runner_.striking(fault); }
+  void missed(const launch::Fault& fault) override { runner_.missed(fault); }
   void idle() override { publish(true); }
 
   // What ranks write to standard output is reports, which are not passed on.
@@ -121,10 +123,15 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
   }
 
   void heard(std::size_t machine, std::string_view line) override {
-    if (machine == launcher_.machine()) return;
+    // This launcher's own reports were counted as they came, but not those of an earlier one here.
+    if (machine == launcher_.machine() && !unechoed_.empty() && unechoed_.front() == line) {
+      return unechoed_.pop_front();
+    }
     std::optional<RankReport> report = report_from_line(line);
     if (!report) return runner_.hear({.problems = {"another machine sent a garbled report"}});
-    for (auto& [timestep, when] : report->began) when = now();
+    for (auto& [timestep, when] : report->began) {
+      when = launcher_.catching_up() ? launcher_.run_began() + when.time_since_epoch() : now();
+    }
     runner_.hear(std::move(*report));
   }
 
@@ -172,7 +179,10 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
       report.loads = std::exchange(held_loads_, {});
       loads_published_ = now();
     }
-    if (has_news || !report.loads.memory.empty()) launcher_.publish(to_line(report));
+    if (!has_news && report.loads.memory.empty()) return;
+    // Machines share no clock, so these go as times since the run began.
+    for (auto& [timestep, when] : report.began) when = Time(when - launcher_.run_began());
+    launcher_.publish(unechoed_.emplace_back(to_line(report)));
   }
 
   const BenchConfig& config_;
@@ -180,6 +190,7 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
   BenchRunner runner_;
   std::multiset<NodeId> running_;
   std::optional<RankReport> unpublished_;
+  std::deque<std::string> unechoed_;  // Published, and not yet heard.
   CoreHistory cores_{launch::allowed_cores()};
   Loads held_loads_;
   Time loads_published_ = now();

@@ -110,7 +110,7 @@ bool BenchRunner::had_a_way_in(NodeId node) const {
 void BenchRunner::begin(std::uint32_t timestep, Time when) {
   if (!begun_.insert(timestep).second) return;
   if (timestep == 0 && config_.random_faults) {
-    controls_.strike_at_random(*config_.random_faults, config_.random_fault_count);
+    controls_.strike_at_random(*config_.random_faults, config_.random_fault_count, when);
   }
   // Faults that are due at the same moment strike in the file's order.
   std::map<Duration, std::vector<const workload::ScheduledFault*>> due;
@@ -119,11 +119,11 @@ void BenchRunner::begin(std::uint32_t timestep, Time when) {
   }
   for (auto& [after, faults] : due) {
     const Duration wait = std::max(Duration(), when + after - controls_.now());
-    controls_.after(wait, [this, faults = std::move(faults)] {
+    controls_.after(wait, [this, when, faults = std::move(faults)] {
       if (results_.reached_the_end()) return;
       for (const workload::ScheduledFault* scheduled : faults) {
         being_struck_ = scheduled;
-        controls_.strike(scheduled->fault);
+        controls_.strike(scheduled->fault, when + scheduled->after);
         being_struck_ = nullptr;
         unstruck_.erase(scheduled);
       }
@@ -131,13 +131,18 @@ void BenchRunner::begin(std::uint32_t timestep, Time when) {
   }
 }
 
-void BenchRunner::striking(const launch::Fault& fault) {
+InjectedFault BenchRunner::injected(const launch::Fault& fault) const {
   InjectedFault strike{
       fault, config_.script.timestep(results_.parts_closed()), {}, controls_.now()};
   if (being_struck_ != nullptr) {
     strike.timestep = being_struck_->timestep;
     strike.after = being_struck_->after;
   }
+  return strike;
+}
+
+void BenchRunner::striking(const launch::Fault& fault) {
+  InjectedFault strike = injected(fault);
   config_.on_strike(strike);
   for (const Link& link : fault.links) unharmed_.cut(link);
   if (fault.kind == launch::FaultKind::pause) {

@@ -30,9 +30,9 @@ class JobControls {
   virtual ~JobControls() = default;
   virtual Time now() const = 0;
   virtual void after(Duration delay, std::function<void()> action) = 0;
-  // Must lead to BenchRunner::striking.
-  virtual void strike(const launch::Fault& fault) = 0;
-  virtual void strike_at_random(const launch::FaultMix& mix, std::size_t count) = 0;
+  // Must lead to BenchRunner::striking, or to `missed` if it was due before this machine came back.
+  virtual void strike(const launch::Fault& fault, Time due) = 0;
+  virtual void strike_at_random(const launch::FaultMix& mix, std::size_t count, Time from) = 0;
   // Those of this machine that have a rank running.
   virtual std::vector<NodeId> running_nodes() const = 0;
   virtual void stop() = 0;
@@ -48,10 +48,12 @@ class BenchRunner {
   // join is a problem, unless the faults explain it.
   void judge(RankReport& report) const;
   void striking(const launch::Fault& fault);
+  void missed(const launch::Fault& fault) { timeline_.struck(injected(fault)); }
   bool finishing() const { return results_.reached_the_end(); }
   Result conclude(RunInfo run_info);
 
  private:
+  InjectedFault injected(const launch::Fault& fault) const;
   void begin(std::uint32_t timestep, Time when);
   void record(const std::string& lines) const;
   bool had_a_way_in(NodeId node) const;

@@ -58,7 +58,7 @@ class SimulatedJob final : public JobControls {
   std::vector<NodeId> running_nodes() const override { return {running_.begin(), running_.end()}; }
   void stop() override { simulation_.stop(); }
 
-  void strike(const launch::Fault& fault) override {
+  void strike(const launch::Fault& fault, Time /*due*/) override {
     runner_.striking(fault);
     for (const NodeId node : fault.nodes) {
       if (fault.kind == FaultKind::kill) simulation_.kill(node);
@@ -76,7 +76,7 @@ class SimulatedJob final : public JobControls {
     }
   }
 
-  void strike_at_random(const launch::FaultMix& mix, std::size_t count) override {
+  void strike_at_random(const launch::FaultMix& mix, std::size_t count, Time /*from*/) override {
     random_faults_.emplace(config_.workload.map, mix, count);
     strike_next();
   }
@@ -107,7 +107,7 @@ class SimulatedJob final : public JobControls {
     const std::optional<launch::TimedFault> next = random_faults_->next();
     if (!next) return;
     after(next->after, [this, fault = next->fault] {
-      if (!runner_.finishing()) strike(fault);
+      if (!runner_.finishing()) strike(fault, now());
       strike_next();
     });
   }

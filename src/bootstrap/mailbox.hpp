@@ -29,6 +29,8 @@ class Mailbox {
   // These two are the launcher's: the machines that it cannot reach, and its state folder.
   static constexpr std::string_view kAbsent = "absent";
   static constexpr std::string_view kState = "state-folder";
+  // The launcher's too. Ranks then keep a note told_of(), by which their failures are put in order.
+  static constexpr std::string_view kSeveralMachines = "several-machines";
 
   // With an empty `folder` there is no launcher, and notes go nowhere.
   explicit Mailbox(std::filesystem::path folder) : folder_(std::move(folder)) {}
@@ -51,6 +53,8 @@ class Mailbox {
   bool any_joining() const;
   // The rank exits with a call open, which is a death whatever its exit code.
   static std::string dying(Rank rank) { return "dying-" + std::to_string(rank); }
+  // Holds the number of the latest map under which one of the rank's calls has failed.
+  static std::string told_of(Rank rank) { return "told-of-" + std::to_string(rank); }
 
  private:
   std::filesystem::path folder_;

@@ -24,16 +24,35 @@ std::shared_ptr<Folders> add_folders(CLI::App& command) {
   return folders;
 }
 
+// A run in which nothing went wrong leaves only its launcher's directions.
+bool a_later_run_used(const std::filesystem::path& folder,
+                      std::span<const observe::Recording> recordings) {
+  const std::filesystem::path file = launch::directions_in(folder);
+  const std::string name = launch::read_directions(file).job_name;
+  const bool never_began = name.ends_with(launch::run_name("", launch::RunId::none));
+  if (name.empty() || never_began || name == recordings.front().job_name) return false;
+  const auto written = std::chrono::file_clock::to_sys(std::filesystem::last_write_time(file));
+  return written.time_since_epoch() > observe::first_start(recordings);
+}
+
 // Also turns the folder of a running launcher, or none at all, into that job's state folder.
 std::vector<observe::Recording> load(Folders& folders) {
   if (folders.empty()) folders = {launch::only_launcher("Name its --state folder")};
   for (std::filesystem::path& folder : folders) {
+    if (!launch::has_my_launcher(folder)) continue;
     if (const auto state = bootstrap::Mailbox(folder).read(bootstrap::Mailbox::kState))
       folder = *state;
   }
   observe::Recordings found = observe::load_recordings(folders);
   for (const std::filesystem::path& file : found.unreadable) {
-    fmt::print(stderr, "gridcast: skipping {}: damaged, or of another grid\n", file.string());
+    fmt::print(stderr, "gridcast: skipping {}: damaged, or of another version\n", file.string());
+  }
+  if (!found.readable.empty() && a_later_run_used(folders.front(), found.readable)) {
+    found.of_earlier_runs += std::exchange(found.readable, {}).size();
+  }
+  if (found.of_earlier_runs > 0) {
+    fmt::print(stderr, "gridcast: skipping {} of earlier runs\n",
+               observe::counted(found.of_earlier_runs, "recording"));
   }
   if (found.readable.empty()) {
     throw std::invalid_argument(fmt::format(

@@ -2,9 +2,6 @@
 #include <unistd.h>
 
 #include <fstream>
-#include <iterator>
-#include <set>
-#include <sstream>
 
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
@@ -12,6 +9,7 @@
 #include "config/settings.hpp"
 #include "launch/child.hpp"
 #include "launch/event_log.hpp"
+#include "launch/rank_ends.hpp"
 #include "launch/spool.hpp"
 #include "observe/story.hpp"
 #include "workload/workload.hpp"
@@ -26,12 +24,6 @@ struct RunOptions {
   std::filesystem::path event_log;
   bool unlabelled = false;
   bool fail_fast = false;
-};
-
-struct Failure {
-  int code = 0;
-  Rank rank = 0;
-  std::string story;
 };
 
 // A plain MPI program that `mpirun` did not start is a job of one rank, so each copy would do all
@@ -60,7 +52,7 @@ class Run : public launch::LauncherObserver {
     if (!options_.faults.empty()) {
       for (const auto& due : workload::read_fault_file(options_.faults, options_.job.map)) {
         launch::require_possible(due.fault.kind, emulated());
-        launcher_.after(due.after, [this, fault = due.fault] { launcher_.strike(fault); });
+        launcher_.strike_at(due.after, due.fault);
       }
     }
     if (options_.random.wanted)
@@ -73,6 +65,7 @@ class Run : public launch::LauncherObserver {
   void started(const launch::ProcessInfo& process) override {
     if (!began_) began_ = std::chrono::steady_clock::now();
     log_.started(process);
+    ends_.started(process.rank);
   }
 
   void wrote(const launch::ProcessInfo& process, launch::OutputStream stream,
@@ -94,13 +87,12 @@ class Run : public launch::LauncherObserver {
           fmt::format("rank {} exited with a call open, and is being restarted", process.rank));
     }
     const int code = exit.status();
-    if (code == 0) succeeded_.insert(process.rank);
+    if (code == 0) ends_.succeeded(process.rank);
     if (code == 0 || exit.expected) return;
-    succeeded_.erase(process.rank);
     const std::string story = fmt::format(
         "rank {} on {} {}", process.rank,
         observe::describe_node(options_.job.map.shape(), process.node, hosts_), exit.describe());
-    launcher_.publish(fmt::format("{} {} {}", exit.restarting ? -code : code, process.rank, story));
+    launcher_.publish(ends_.failed(process, exit, story));
     if (exit.restarting) return say(story + ", and is being restarted");
     if (options_.fail_fast) launcher_.stop();
   }
@@ -111,25 +103,16 @@ class Run : public launch::LauncherObserver {
   }
 
   void idle() override {
-    if (!succeeded_.empty()) launcher_.publish(fmt::format("0 {}", fmt::join(succeeded_, " ")));
+    if (std::string line = ends_.successes(); !line.empty()) launcher_.publish(std::move(line));
   }
 
-  // Each line is 0 and the ranks that exited so, or a failure's exit code, rank and story. The code
-  // is negated if the node is being restarted, which is no failure of the job unless it can never
-  // be admitted again.
   void heard(std::size_t machine, std::string_view line) override {
-    std::istringstream words{std::string(line)};
-    Failure failure;
-    words >> failure.code;
-    if (failure.code == 0) return finished_.insert(std::istream_iterator<Rank>(words), {});
-    std::getline(words >> failure.rank >> std::ws, failure.story);
-    if (!first_death_) first_death_ = failure;
-    if (failure.code < 0) return;
-    failures_.push_back(failure);
+    const std::optional<launch::RankFailure> failure = ends_.hear(machine, line);
+    if (!failure || failure->restarting) return;
     // What is heard before the start is old: this machine has come back.
     const bool is_news =
         began_ && (machine == launcher_.machine() || !launcher_.output_is_joined());
-    if (is_news && ++failures_told_ <= kFailuresTold) say(failure.story);
+    if (is_news && ++failures_told_ <= kFailuresTold) say(failure->story);
   }
 
  private:
@@ -168,18 +151,16 @@ class Run : public launch::LauncherObserver {
     };
     const int code = ending.trouble().empty() ? 0 : fail(1, ending.trouble());
     if (ending.order) return ending.order->code;
-    if (!ending.stranded.empty() && first_death_) {
-      return fail(std::abs(first_death_->code), "first, " + first_death_->story);
+    if (const auto deaths = ends_.deaths(); !ending.stranded.empty() && !deaths.empty()) {
+      return fail(deaths.front().code, "first, " + deaths.front().story);
     }
-    // A rank that was brought back, and then ended well, has made its failure good.
-    std::erase_if(failures_, [this](const Failure& it) { return finished_.contains(it.rank); });
-    if (!failures_.empty()) {
+    if (const auto failures = ends_.failures(); !failures.empty()) {
       if (options_.job.state.empty() && launcher_.reports()) begin_story();
-      return fail(failures_.front().code,
-                  fmt::format("{} failed; first, {}", observe::counted(failures_.size(), "rank"),
-                              failures_.front().story));
+      return fail(failures.front().code,
+                  fmt::format("{} failed; first, {}", observe::counted(failures.size(), "rank"),
+                              failures.front().story));
     }
-    return code != 0 || !finished_.empty() ? code : fail(1, "faults left no rank to finish");
+    return code != 0 || ends_.any_finished() ? code : fail(1, "faults left no rank to finish");
   }
 
   const RunOptions& options_;
@@ -187,11 +168,8 @@ class Run : public launch::LauncherObserver {
   launch::Launcher launcher_;
   observe::Hosts hosts_ = launcher_.hosts();
   std::optional<Time> began_;
-  std::set<Rank> succeeded_;  // On this machine.
-  std::set<Rank> finished_;   // With 0, on any.
-  std::vector<Failure> failures_;
+  launch::RankEnds ends_;
   std::size_t failures_told_ = 0;
-  std::optional<Failure> first_death_;  // Even if it was restarted.
 };
 
 }  // namespace

@@ -43,6 +43,7 @@ void locate(StatusOptions& options) {
     // A job that was started by hand has no directions.
     const fs::path file = launch::directions_in(options.folder);
     options.addresses = fs::exists(file) ? file : options.folder / "addresses";
+    launch::refuse_if_planted(options.addresses);
   }
   const launch::JobLocator directions = launch::read_directions(options.addresses);
   if (!directions.job_name.empty()) options.job_name = directions.job_name;
@@ -99,6 +100,7 @@ int stop(fs::path folder) {
   using namespace std::chrono_literals;
   constexpr auto kElsewhere = "Run this on any machine of the job";
   if (folder.empty()) folder = launch::only_launcher(kElsewhere);
+  launch::refuse_if_planted(launch::directions_in(folder));
   const fs::path mailbox = launch::read_directions(launch::directions_in(folder)).mailbox;
   const bootstrap::StopOrder order{kBySignal + SIGTERM,
                                    "`gridcast stop` was run on " + asio::ip::host_name()};

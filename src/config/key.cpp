@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 #include <set>
 
@@ -18,6 +19,16 @@ static_assert(crypto_auth_BYTES == sizeof(Digest) && crypto_auth_KEYBYTES == siz
 
 const unsigned char* chars(std::span<const std::byte> bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+// Text holds fewer random bits than bytes: 4 a digit in hexadecimal, and about 6 otherwise. Random
+// bytes look like text less than once in a million times.
+bool is_short_text(std::string_view secret) {
+  const auto is_text = [](char it) { return it >= ' ' && it <= '~'; };
+  secret = secret.substr(0, secret.find_last_not_of("\r\n") + 1);
+  if (!std::ranges::all_of(secret, is_text)) return false;
+  const bool hexadecimal = secret.find_first_not_of("0123456789abcdefABCDEF") == secret.npos;
+  return secret.size() * (hexadecimal ? 4 : 6) < 128;
 }
 
 void start_sodium() { GRIDCAST_ASSERT(sodium_init() >= 0); }
@@ -55,6 +66,7 @@ Key Key::read(const std::filesystem::path& file) {
   if (std::set(secret.begin(), secret.end()).size() < kFewestValues) {
     refuse("is not random" + advice);
   }
+  if (is_short_text(secret)) refuse("is too short a text to hold 16 random bytes" + advice);
   if ((opened.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     refuse("is open to other users; chmod 600 it, and replace it if anyone may have read it");
   }

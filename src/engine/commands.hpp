@@ -142,10 +142,11 @@ struct Finished {
   std::string algorithm;
   std::optional<Opened> created;
   std::string reason;
+  Epoch epoch{};  // The node's latest map. Only a real driver fills it in.
 
   auto fields() {
-    return std::tie(communicator, sequence, error, left, came, culprits, algorithm, created,
-                    reason);
+    return std::tie(communicator, sequence, error, left, came, culprits, algorithm, created, reason,
+                    epoch);
   }
 };
 

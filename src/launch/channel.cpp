@@ -49,11 +49,13 @@ void LauncherChannel::greet() {
 }
 
 void LauncherChannel::read() {
+  constexpr std::size_t kLongestRead = 1 << 14;
+  arriving_.resize(proven() ? kLongestRead : kHeader);
   socket_.async_read_some(asio::buffer(arriving_), [this, self = shared_from_this()](
                                                        asio::error_code error, std::size_t size) {
     if (error) return close();
     if (proven()) silent_ticks_ = 0;
-    unread_.insert(unread_.end(), arriving_.begin(), arriving_.begin() + size);
+    unread_.insert(unread_.end(), arriving_.begin(), arriving_.begin() + static_cast<long>(size));
     if (!theirs_ && unread_.size() >= sizeof(config::Digest)) {
       std::memcpy(theirs_.emplace().data(), unread_.data(), sizeof(config::Digest));
       unread_.erase(unread_.begin(), unread_.begin() + sizeof(config::Digest));

@@ -51,7 +51,7 @@ class LauncherChannel : public std::enable_shared_from_this<LauncherChannel> {
   Source source_;
   config::Digest mine_ = config::random_digest();
   std::optional<config::Digest> theirs_;
-  std::array<std::byte, 1 << 14> arriving_{};
+  base::Bytes arriving_;
   base::Bytes unread_;
   base::Bytes leaving_;
   std::uint64_t sent_ = 0;

@@ -30,12 +30,11 @@
 
 #include "bootstrap/mailbox.hpp"
 #include "launch/channel.hpp"
+#include "launch/job_locator.hpp"
 #include "launch/layout.hpp"
 #include "launch/majority_check.hpp"
 
 namespace gridcast::launch {
-
-enum class RunId : std::uint64_t { none };
 
 // The first message on a connection. It is sent again once its launcher is of a run.
 struct Introduction {

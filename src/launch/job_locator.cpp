@@ -18,13 +18,35 @@ constexpr std::string_view kBeforeKeyFile = "# key-file: ";
 constexpr std::string_view kBeforeMailbox = "# mailbox: ";
 constexpr std::string_view kBeforeJobName = "# job-name: ";
 
+// In a folder that others may write in, only the owner can replace such a file.
+bool is_own(const fs::path& file) {
+  struct stat name {};
+  struct stat target {};
+  const auto own = [](const struct stat& it) { return it.st_uid == ::geteuid() || it.st_uid == 0; };
+  return ::lstat(file.c_str(), &name) == 0 && ::stat(file.c_str(), &target) == 0 && own(name) &&
+         own(target) && (target.st_mode & S_IWOTH) == 0;
+}
+
+}  // namespace
+
 bool has_my_launcher(const fs::path& folder) {
   struct stat status {};
   return ::lstat(folder.c_str(), &status) == 0 && status.st_uid == ::geteuid() &&
          ScratchFolder::in_use(folder);
 }
 
-}  // namespace
+void refuse_if_planted(const fs::path& file) {
+  std::error_code ignored;
+  if (is_own(file) || !fs::exists(file, ignored)) return;
+  throw std::invalid_argument(fmt::format(
+      "{} is another user's, or open to all, so it may lead to any job. Name the launcher's own "
+      "folder, {}/gridcast-*, or none",
+      file.string(), ScratchFolder::parent().string()));
+}
+
+std::string run_name(std::string_view job_name, RunId run) {
+  return fmt::format("{}/{:016x}", job_name, static_cast<std::uint64_t>(run));
+}
 
 fs::path directions_in(const fs::path& folder) { return folder / "gridcast-job"; }
 
@@ -36,6 +58,8 @@ void leave_directions(const fs::path& folder, std::span<const config::NodeAddres
                   mailbox.string(), kBeforeJobName, job_name, config::addresses_text(addresses));
   try {
     observe::replace_file(directions_in(folder), directions_in(folder).concat(".draft"), text);
+    // Whatever the umask, since nobody would believe a file that all may write.
+    fs::permissions(directions_in(folder), fs::perms::others_write, fs::perm_options::remove);
   } catch (const std::runtime_error&) {
     // The disk is full, or another machine's launcher is writing the same file.
   }
@@ -43,6 +67,7 @@ void leave_directions(const fs::path& folder, std::span<const config::NodeAddres
 
 JobLocator read_directions(const fs::path& file) {
   JobLocator found;
+  if (!is_own(file)) return found;
   std::ifstream in(file);
   for (std::string line; std::getline(in, line);) {
     if (line.starts_with(kBeforeKeyFile)) found.key_file = line.substr(kBeforeKeyFile.size());
@@ -56,7 +81,7 @@ JobLocator read_directions(const fs::path& file) {
 
 std::vector<fs::path> running_launchers() {
   std::vector<fs::path> found;
-  for (const fs::path& folder : fs::directory_iterator(fs::temp_directory_path())) {
+  for (const fs::path& folder : fs::directory_iterator(ScratchFolder::parent())) {
     if (folder.filename().string().starts_with("gridcast-") && has_my_launcher(folder) &&
         ::access(directions_in(folder).c_str(), R_OK) == 0) {
       found.push_back(folder);

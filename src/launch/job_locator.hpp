@@ -11,6 +11,11 @@
 
 namespace gridcast::launch {
 
+enum class RunId : std::uint64_t { none };
+
+// The `job-name` of a run's nodes, which keeps them from those of any other run.
+std::string run_name(std::string_view job_name, RunId run);
+
 struct JobLocator {
   std::filesystem::path key_file;
   std::string job_name;
@@ -25,9 +30,12 @@ void leave_directions(const std::filesystem::path& folder,
                       const std::filesystem::path& key_file, const std::filesystem::path& mailbox,
                       std::string_view job_name);
 
-// What the file does not say is empty.
+// Throws std::invalid_argument if the file exists, and another user may have written it.
+void refuse_if_planted(const std::filesystem::path& file);
+// What the file does not say is empty, and so is all that another user may have written.
 JobLocator read_directions(const std::filesystem::path& file);
 
+bool has_my_launcher(const std::filesystem::path& folder);
 // The temporary folders of this user's launchers on this machine.
 std::vector<std::filesystem::path> running_launchers();
 // The only one. Throws std::invalid_argument, which ends with the advice `if_none` if there is

@@ -124,7 +124,10 @@ class Launcher::Parts {
         census_(io_, layout_.addresses, config::Key::read(files_.at("key-file"))),
         returns_(io_, job_.map, layout_, config::Key::read(files_.at("key-file")), gossip_log_),
         launcher_status_{.job = fingerprint(job_), .command = command_fingerprint(job_)} {
-    if (layout_.machines.size() > 1) accept_reruns(job_, mailbox_);
+    if (layout_.machines.size() > 1) {
+      accept_reruns(job_, mailbox_);
+      mailbox_.leave(bootstrap::Mailbox::kSeveralMachines);
+    }
     // By now the share has made the state folder, and checked who controls it.
     leave_all_directions();
     mailbox_.leave(bootstrap::Mailbox::kState, share_.state().string());
@@ -177,13 +180,22 @@ class Launcher::Parts {
     if (fault.kind == FaultKind::pause) after(fault.duration, [=, this] { share_.resume(fault); });
   }
 
+  void strike(const Fault& fault, Time due) {
+    if (!gossip_log_.came_back() || due >= started_at_) return strike(fault);
+    observer_.missed(fault);
+    if (strikes_links(fault.kind) && !passes(fault.kind)) share_.strike(fault);
+  }
+
+  bool catching_up() const { return gossip_log_.came_back() && phase_ == Phase::gathering; }
+  Time run_began() const { return gossip_log_.came_back() ? gossip_log_.began() : started_at_; }
+
   // Times are kept from the first, so that machines do not drift apart.
   void strike_next(const std::shared_ptr<RandomFaults>& faults, Time previous) {
     std::optional<TimedFault> next = faults->next();
     if (!next) return;
     const Time due = previous + next->after;
     after(due - Clock::now(), [this, faults, due, fault = std::move(next->fault)] {
-      if (fault.kind == FaultKind::heal || !share_.finishing()) strike(fault);
+      if (fault.kind == FaultKind::heal || !share_.finishing()) strike(fault, due);
       strike_next(faults, due);
     });
   }
@@ -196,11 +208,7 @@ class Launcher::Parts {
  private:
   enum class Phase : std::uint8_t { gathering, running, closing };
 
-  // The nodes' `job-name`, which keeps them from those of any other run.
-  std::string run_name() const {
-    return fmt::format("{}/{:016x}", layout_.job_name,
-                       static_cast<std::uint64_t>(gossip_log_.run()));
-  }
+  std::string run_name() const { return launch::run_name(layout_.job_name, gossip_log_.run()); }
 
   void leave_all_directions() const {
     const std::filesystem::path& own = scratch_.folder();
@@ -373,6 +381,7 @@ class Launcher::Parts {
 
     rejoins_ = std::ranges::any_of(gossip_log_.launcher_statuses(), &LauncherStatus::joined);
     if (rejoins_) tell("this machine rejoins the running job");
+    started_at_ = Clock::now();
     gossip_log_.deliver();  // What is heard before the start is old, and the rest is news.
     observer_.beginning(!rejoins_);
     phase_ = Phase::running;
@@ -527,6 +536,7 @@ class Launcher::Parts {
   LauncherStatus launcher_status_;
   Phase phase_ = Phase::gathering;
   Time give_up_at_;
+  Time started_at_;
   Time closed_at_;
   std::vector<std::pair<Duration, std::function<void()>>> postponed_;
   Ending ending_;
@@ -576,10 +586,22 @@ void Launcher::after(Duration delay, std::function<void()> action) {
   parts_->after(delay, std::move(action));
 }
 
-void Launcher::strike_at_random(const FaultMix& mix, std::size_t count) {
-  after({}, [this, faults = std::make_shared<RandomFaults>(parts_->job().map, mix, count)] {
-    parts_->strike_next(faults, Clock::now());
+void Launcher::strike(const Fault& fault, Time due) { parts_->strike(fault, due); }
+bool Launcher::catching_up() const { return parts_->catching_up(); }
+Time Launcher::run_began() const { return parts_->run_began(); }
+
+void Launcher::strike_at(Duration age, const Fault& fault) {
+  after({}, [=, this] {
+    const Time due = run_began() + age;
+    after(due - Clock::now(), [=, this] { strike(fault, due); });
   });
+}
+
+void Launcher::strike_at_random(const FaultMix& mix, std::size_t count, Duration from_age) {
+  after({},
+        [this, from_age, faults = std::make_shared<RandomFaults>(parts_->job().map, mix, count)] {
+          parts_->strike_next(faults, run_began() + from_age);
+        });
 }
 
 }  // namespace gridcast::launch

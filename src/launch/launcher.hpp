@@ -25,6 +25,7 @@ struct Exit {
   int signal = 0;
   bool expected = false;  // The launcher ended it: by a fault, with its node, or with the job.
   bool restarting = false;
+  Epoch told_of{};  // On several machines: the latest map under which a call of its had failed.
 
   int status() const;            // As a shell gives it.
   std::string describe() const;  // "exited with code 4", "was ended by SIGSEGV"
@@ -47,6 +48,8 @@ class LauncherObserver {
   virtual void ended(const ProcessInfo& /*process*/, const Exit& /*exit*/) {}
   // Just before any fault strikes, whichever machine its nodes are on.
   virtual void striking(const Fault& /*fault*/) {}
+  // Instead, for one that was due before this machine came back.
+  virtual void missed(const Fault& /*fault*/) {}
   // This machine's last process has ended. What is published now still reaches the others.
   virtual void idle() {}
   // What a machine published, this one included: once, and in that machine's order.
@@ -95,8 +98,16 @@ class Launcher {
   // Does this machine's part of the fault, so every machine strikes every fault. A cut lasts until
   // its heal, whatever is restarted.
   void strike(const Fault& fault);
-  // From now until the job ends, or `count` faults have struck and been repaired.
-  void strike_at_random(const FaultMix& mix, std::size_t count = SIZE_MAX);
+  // These count from the start of the run. A machine that comes back does not strike what was due
+  // before, but its links are left as those faults left them.
+  void strike_at(Duration age, const Fault& fault);
+  // Until the job ends, or `count` faults have struck and been repaired.
+  void strike_at_random(const FaultMix& mix, std::size_t count = SIZE_MAX, Duration from_age = {});
+  // For a fault whose time, on this machine's clock, has come.
+  void strike(const Fault& fault, Time due);
+  // Whether this machine has come back, and is hearing what was published before.
+  bool catching_up() const;
+  Time run_began() const;  // Once processes start, or anything is heard.
 
   // Tells every machine, even one that comes later or comes back. All that is published is kept
   // until the job ends, so publish summaries.

@@ -239,6 +239,9 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   const bool had_a_call_open =
       mailbox.take(bootstrap::Mailbox::dying(slot.process.rank)).has_value();
   const bool clean = exit.code == 0 && exit.signal == 0 && !had_a_call_open;
+  if (const auto map = mailbox.take(bootstrap::Mailbox::told_of(slot.process.rank))) {
+    exit.told_of = static_cast<Epoch>(std::strtoul(map->c_str(), nullptr, 10));
+  }
   finishing_ = finishing_ || clean;
   if (!clean && !exit.expected && !finishing_ && node.restarts_left > 0) {
     --node.restarts_left;

@@ -28,11 +28,13 @@ bool ScratchFolder::in_use(const std::filesystem::path& folder) {
   return opened && ::flock(opened.get(), LOCK_SH | LOCK_NB) != 0;
 }
 
+std::filesystem::path ScratchFolder::parent() {
+  const char* given = std::getenv("TMPDIR");
+  return std::filesystem::absolute(given != nullptr && *given != '\0' ? given : "/tmp");
+}
+
 ScratchFolder::ScratchFolder(std::size_t groups) {
-  const char* parent = std::getenv("TMPDIR");
-  std::string folder =
-      std::filesystem::absolute(parent != nullptr && *parent != '\0' ? parent : "/tmp") /
-      "gridcast-XXXXXX";
+  std::string folder = parent() / "gridcast-XXXXXX";
   if (::mkdtemp(folder.data()) == nullptr) {
     throw std::invalid_argument("cannot create " + folder + ": " + std::strerror(errno));
   }

@@ -11,6 +11,8 @@ namespace gridcast::launch {
 
 class ScratchFolder {
  public:
+  // The folder in which they are made.
+  static std::filesystem::path parent();
   explicit ScratchFolder(std::size_t groups);
   ScratchFolder(const ScratchFolder&) = delete;
   ScratchFolder& operator=(const ScratchFolder&) = delete;

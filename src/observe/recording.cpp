@@ -13,7 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kFirstLine = "gridcast flight recording 2\n";
+constexpr std::string_view kFirstLine = "gridcast flight recording 3\n";
 constexpr std::string_view kExtension = ".flight";
 constexpr std::size_t kMostRanksOnANode = 1024;
 constexpr std::size_t kIncarnationsKept = 4;
@@ -86,14 +86,19 @@ Recordings load_recordings(std::span<const fs::path> folders) {
   for (const fs::path& folder : folders) {
     for (const fs::path& file : fs::recursive_directory_iterator(folder)) {
       if (file.extension() != kExtension) continue;
-      std::optional<Recording> recording = load(file);
-      if (recording && (all.readable.empty() || recording->shape == all.readable.front().shape)) {
+      if (std::optional<Recording> recording = load(file)) {
         all.readable.push_back(std::move(*recording));
       } else {
         all.unreadable.push_back(file);
       }
     }
   }
+  if (all.readable.empty()) return all;
+  const auto run_of = [](const Recording& it) { return std::pair(it.job_name, it.shape); };
+  const auto latest = run_of(*std::ranges::max_element(
+      all.readable, {}, [](const Recording& it) { return it.since_1970(it.began); }));
+  all.of_earlier_runs =
+      std::erase_if(all.readable, [&](const Recording& it) { return run_of(it) != latest; });
   std::ranges::sort(all.readable, {}, [](const Recording& recording) {
     return std::pair(recording.node, recording.since_1970(recording.began));
   });

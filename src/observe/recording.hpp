@@ -36,6 +36,7 @@ struct Burst {
 };
 
 struct Recording {
+  std::string job_name;
   Shape shape;
   NodeId node{};
   engine::Slot ranks_per_node = 1;
@@ -58,7 +59,7 @@ struct Recording {
 
   auto fields() {
     return std::tie(shape.rows, shape.columns, shape.wrap, node, ranks_per_node, calendar_offset,
-                    began, taken, communicators, moments, calls, bursts, ended_by);
+                    began, taken, communicators, moments, calls, bursts, ended_by, job_name);
   }
 };
 
@@ -70,8 +71,9 @@ Duration first_start(std::span<const Recording> recordings);
 void save(const Recording& recording, const std::filesystem::path& node_folder);
 
 struct Recordings {
-  std::vector<Recording> readable;  // Of one grid, by node and then by age.
+  std::vector<Recording> readable;  // Of the latest run, by node and then by age.
   std::vector<std::filesystem::path> unreadable;
+  std::size_t of_earlier_runs = 0;
 };
 
 // All that lie anywhere below the folders, which may be copies from several machines.

@@ -164,6 +164,7 @@ void Driver::observe(const membership::Event& event) {
   // What follows a new map is slow: planning, zeroing, or a wait for the disk. The neighbours hear
   // of the map first, or every hop of its way would add that time.
   if (std::exchange(map_is_new_, event.kind == membership::EventKind::installed)) links_.settle({});
+  if (map_is_new_) epoch_ = event.epoch;
   if (map_is_new_ && folder_.kept()) {
     save_map_at_ =
         std::min(save_map_at_, os::clock_now() + delay_to_save(event.epoch, settings_.node()));
@@ -186,6 +187,7 @@ void Driver::strike(membership::EventKind kind) {
 void Driver::notify(engine::Slot slot, engine::Notice notice) {
   if (auto* const refused = std::get_if<engine::Refused>(&notice)) refused->reason += troubles();
   if (auto* const counted = std::get_if<engine::NodeCounters>(&notice)) add_delays(*counted);
+  if (auto* const finished = std::get_if<engine::Finished>(&notice)) finished->epoch = epoch_;
   admitted_ = admitted_ || std::holds_alternative<engine::Admitted>(notice);
   recorder_.notice(slot, notice);
   ranks_.notify(slot, std::move(notice));

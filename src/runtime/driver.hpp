@@ -87,6 +87,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   std::size_t strike_passes_ = 0;
   Time next_shortage_warning_;
   Time save_map_at_ = kNever;  // No alarm is set for it, since heartbeats wake the node.
+  Epoch epoch_{};
   bool admitted_ = false;
   bool map_is_new_ = false;  // Its installing was the last event.
   bool stopping_ = false;

@@ -21,7 +21,8 @@ constexpr int kTimeoutRefillRatio = 20;
 observe::Recording blank_recording(const config::Settings& settings) {
   const Time began = os::clock_now();
   const auto calendar = std::chrono::system_clock::now().time_since_epoch();
-  return {.shape = settings.shape,
+  return {.job_name = settings.job_name,
+          .shape = settings.shape,
           .node = settings.node(),
           .ranks_per_node = settings.ranks_per_node,
           .calendar_offset = calendar - began.time_since_epoch(),

@@ -36,6 +36,9 @@ class RankEndpoint final : public client::Endpoint {
   explicit RankEndpoint(bootstrap::JobConfig job)
       : hosts_node_(job.settings.slot() == 0),
         log_(job.settings),
+        launcher_(job.settings.mailbox),
+        notes_maps_(launcher_.read(bootstrap::Mailbox::kSeveralMachines).has_value()),
+        rank_(job.settings.rank),
         warn_(warn_of_unchecked_failures(job.settings)) {
     const auto start = hosts_node_ ? host_node : attach_to_node;
     const config::Settings settings = job.settings;
@@ -48,7 +51,7 @@ class RankEndpoint final : public client::Endpoint {
   std::optional<engine::Notice> receive(bool wait) override {
     if (wait) return receive_by(kNever);
     node_->collect_notices();
-    return inbox_.take(Time());
+    return noted(inbox_.take(Time()));
   }
   std::optional<engine::Notice> receive_within(Duration timeout) override {
     node_->collect_notices();
@@ -65,11 +68,30 @@ class RankEndpoint final : public client::Endpoint {
  private:
   std::optional<engine::Notice> receive_by(Time latest) {
     node_->help_until(latest);
-    return inbox_.take(latest);
+    return noted(inbox_.take(latest));
+  }
+
+  // The program may give up on hearing of another rank's death, and must not be blamed for it.
+  std::optional<engine::Notice> noted(std::optional<engine::Notice> notice) {
+    const auto* const finished = notice ? std::get_if<engine::Finished>(&*notice) : nullptr;
+    if (notes_maps_ && finished != nullptr && finished->error != Error::none &&
+        finished->epoch > Epoch{1} && noted_.exchange(finished->epoch) != finished->epoch) {
+      try {
+        launcher_.leave(bootstrap::Mailbox::told_of(rank_),
+                        std::to_string(static_cast<std::uint32_t>(finished->epoch)));
+      } catch (const std::bad_alloc&) {
+        // The outcome matters more than the note.
+      }
+    }
+    return notice;
   }
 
   bool hosts_node_;
   config::Log log_;
+  bootstrap::Mailbox launcher_;
+  bool notes_maps_;
+  Rank rank_;
+  std::atomic<Epoch> noted_{};
   client::Warn warn_;
   Inbox inbox_;
   std::unique_ptr<NodeClient> node_;

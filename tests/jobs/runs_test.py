@@ -1,8 +1,10 @@
 """One job after another, with the same hosts and key, and machines that leave and come back."""
 import json
 import os
+import shutil
 import signal
 import time
+import unittest
 
 from harness import GRIDCAST, PATIENCE, JobTest, main, wait_until, within
 from relay import Relay
@@ -143,6 +145,120 @@ class Leaving(OnThreeMachines):
             relay.break_those()
         for launcher in launchers:
             self.assertEnds(launcher, 0)
+
+
+class Verdicts(OnThreeMachines):
+    def test_every_launcher_blames_the_rank_that_failed_first(self):
+        launchers = [self.launch("--grid", "3x2", *self.cluster(machine, 3), "--", self.program("all_give_up"))
+                     for machine in range(3)]
+        wait_until(lambda: all(it.output().count("] joined") == 2 for it in launchers), "the job")
+        launchers[2].signal(signal.SIGSTOP)
+        (self.folder / "crash").touch()
+        launchers[0].must_say("exited with code 1")
+        launchers[2].signal(signal.SIGCONT)
+        for launcher in launchers:
+            self.assertIn("first, rank 5 ", self.assertEnds(launcher, 7))
+
+    def test_an_earlier_exit_with_0_does_not_make_a_later_failure_good(self):
+        def on(machine):
+            script = "trap 'exit 0' TERM; $0 & wait $! && [ ! -e fail-$GRIDCAST_RANK ] || exit 3"
+            return self.launch("--grid", "3x2", *self.cluster(machine, 3), "--", "sh", "-c", script,
+                               self.program("sums_its_input"))
+
+        launchers = [on(machine) for machine in range(3)]
+        wait_until(lambda: all(it.output().count("] joined") == 2 for it in launchers), "the job")
+        launchers[2].signal(signal.SIGTERM)
+        launchers[2].exit_code()
+        (self.folder / "fail-4").touch()
+        launchers[2] = on(2)
+        wait_until(lambda: launchers[2].output().count("] joined") == 2, "the machine to rejoin")
+        (self.folder / "enough").touch()
+        for launcher in launchers:
+            self.assertEnds(launcher, 3)
+
+    def test_a_machine_that_comes_back_counts_what_it_reported_before(self):
+        (self.folder / "workload.toml").write_text(
+            'name = "rest"\nseed = 1\ntimesteps = 1000000\ngrid = { shape = "3x2" }\n'
+            'step = [{ op = "allreduce", bytes = "1kB" }, { op = "compute", time = "100ms" }]\n')
+
+        def on(machine):
+            return self.spawn(GRIDCAST, "bench", "workload.toml", *self.cluster(machine, 3), "--json",
+                              f"result-{machine}.json", "--state", f"state-{machine}")
+
+        def result(machine):
+            return json.loads((self.folder / f"result-{machine}.json").read_text())
+
+        launchers = [on(machine) for machine in range(3)]
+        launchers[0].must_say("timestep 3")
+        launchers[2].end()
+        launchers[2] = on(2)
+        launchers[2].must_say("this machine rejoins")
+        self.assertEnds(self.spawn(GRIDCAST, "stop", "state-0"))
+        for launcher in launchers:
+            self.assertEnds(launcher, 143)
+        # Ranks report their CPU time along with their wrong results.
+        self.assertEqual(len({result(machine)["cpu_seconds"] for machine in range(3)}), 1)
+
+    def test_a_machine_that_comes_back_strikes_no_past_fault_again_but_keeps_its_cuts(self):
+        (self.folder / "faults.toml").write_text(
+            'fault = [{kind = "pause", after = "0s", nodes = [4], duration = "10ms"},\n'
+            '         {kind = "cut", after = "0s", links = [[4, 5]]}]\n')
+        *others, lost = self.running("--faults", "faults.toml")
+        lost.must_say("cut")
+        lost.end()
+        back = self.on(2, "--faults", "faults.toml", "--state", "state")
+        wait_until(lambda: back.output().count("] joined") == 2, "the machine to rejoin")
+        self.assertNotIn("pause", back.output())
+
+        def is_cut():
+            status = self.spawn(GRIDCAST, "status", "state")
+            return status.exit_code() == 0 and "is cut" in status.output()
+
+        self.assertTrue(within(PATIENCE, is_cut))
+        self.finish([*others, back], 6)
+
+
+class Directions(JobTest):
+    def sleeper(self, *flags, **options):
+        job = self.launch(*flags, "--", "sh", "-c", "echo up; exec sleep 1000", **options)
+        job.must_say("] up")
+        return job
+
+    @unittest.skipIf(os.geteuid() != 0, "only root can give a file to another user")
+    def test_stop_follows_none_that_another_user_has_planted(self):
+        other = self.sleeper("--state", "other")
+        (self.folder / "shared").mkdir()
+        planted = self.folder / "shared/gridcast-job"
+        for plant in shutil.copy, os.symlink:
+            plant(self.folder / "other/gridcast-job", planted)
+            os.lchown(planted, 54322, 54322)
+            self.assertIn("another user's", self.assertEnds(self.spawn(GRIDCAST, "stop", "shared"), 2))
+            planted.unlink()
+        self.assertIsNone(other.exit_code(0))
+
+    def test_a_job_is_found_when_tmp_is_set_and_tmpdir_is_not(self):
+        (self.folder / "elsewhere").mkdir()
+        variables = {name: value for name, value in os.environ.items() if name != "TMPDIR"}
+        variables["TMP"] = str(self.folder / "elsewhere")
+        self.sleeper(env=variables)
+        # Others' jobs may run in /tmp too, so this must not be `stop`.
+        status = self.spawn(GRIDCAST, "status", "--patience", "10ms", env=variables)
+        status.exit_code()
+        self.assertNotIn("no job of yours", status.output())
+
+    def test_the_story_leaves_out_an_earlier_run_in_the_same_folder(self):
+        def run(dying, *flags):
+            script = f"[ $GRIDCAST_RANK = {dying} ] && export GRIDCAST_STRIKE=kill:prepared:1; exec $0"
+            self.launch("--grid", "2x2", "--state", "state", *flags, "--", "sh", "-c", script,
+                        self.program("sums_its_input")).exit_code()
+            story = self.spawn(GRIDCAST, "story", "state")
+            story.exit_code()
+            return story.output()
+
+        (self.folder / "enough").touch()
+        wait_until(lambda: "node 3" in run(3), "a story")
+        self.assertIn("holds no flight recording", run("none"))
+        self.assertIn("From 4 recordings", run("none", "--trace", "true"))
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 #include "launch/channel.hpp"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <asio/io_context.hpp>
 
@@ -30,6 +31,24 @@ TEST(LauncherChannel, ClosesAtAForgedLengthWithoutWaitingForItsBytes) {
   while (callee->open() && io.run_one_for(std::chrono::seconds(10)) > 0) {
   }
   EXPECT_FALSE(callee->open());
+}
+
+TEST(LauncherChannel, HoldsUnderFourKibibytesForAStranger) {
+  constexpr std::size_t kStrangers = 32;
+  const config::Digest secret = config::random_digest();
+  const config::Key key(std::as_bytes(std::span(secret)));
+  asio::io_context io;
+  tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
+  std::vector<tcp::socket> strangers;
+  strangers.reserve(kStrangers);
+  const std::size_t before = mallinfo2().uordblks;
+  while (strangers.size() < kStrangers) {
+    strangers.emplace_back(io).connect(acceptor.local_endpoint());
+    std::make_shared<LauncherChannel>(acceptor.accept(), key)
+        ->accept([](auto /*message*/) {}, [] { return std::nullopt; });
+  }
+  io.poll();
+  EXPECT_LT(mallinfo2().uordblks, before + kStrangers * 4096);
 }
 
 }  // namespace

@@ -147,6 +147,15 @@ TEST(Key, ThatIsNotRandomIsRefused) {
   config::Key::read(folder.write("hexadecimal", "3f9c1b7e20d4a6584c0e9b12f7a35d68\n"));
 }
 
+TEST(Key, ThatIsAShortTextIsRefused) {
+  const TemporaryFolder folder;
+  for (const char* text :
+       {"password12345678", "correct horse staple\n", "3f9c1b7e20d4a6584c0e9b12"}) {
+    EXPECT_THAT([&] { config::Key::read(folder.write("text", text)); }, complains("too short"));
+  }
+  config::Key::read(folder.write("base64", "q0Zr8Xw3+Lm1Tt7VbN5ykA==\n"));
+}
+
 TEST(Key, ThatOthersCanReadOrChangeIsRefused) {
   const TemporaryFolder folder;
   const std::filesystem::path file = folder.path() / "key";

@@ -1,0 +1,61 @@
+// How a job's ranks have ended, on all its machines. Launchers hear of the ends in different orders
+// and share no clock, yet must agree on which failure came first, and on which were made good.
+//
+// - One failure brings on others, but only through a new map. So a rank that had been told of a
+//   later map failed later.
+// - Otherwise ends go by a logical clock (Lamport, "Time, clocks, and the ordering of events in a
+//   distributed system", 1978), and last by rank.
+#pragma once
+
+#include <set>
+#include <variant>
+
+#include "launch/launcher.hpp"
+
+namespace gridcast::launch {
+
+struct RankFailure {
+  Epoch epoch{};
+  std::uint64_t stamp = 0;
+  Rank rank = 0;
+  NodeId node{};
+  int code = 0;
+  bool restarting = false;  // Then it is no failure of the job, unless it is never admitted again.
+  std::string story;
+  std::size_t machine = 0;  // Filled in by the hearer.
+  auto fields() { return std::tie(epoch, stamp, rank, node, code, restarting, story); }
+};
+
+class RankEnds {
+ public:
+  void started(Rank rank) { epoch_at_start_[rank] = latest_epoch_; }
+  void succeeded(Rank rank) { succeeded_.insert(rank); }
+  // These two give lines to publish. The second is empty if no rank here has exited with 0.
+  std::string failed(const ProcessInfo& process, const Exit& exit, std::string story);
+  std::string successes();
+
+  // For every machine's lines, this one's too. Returns the failure, if the line tells of one.
+  std::optional<RankFailure> hear(std::size_t machine, std::string_view line);
+
+  // Earliest first: all, and those that were neither restarted nor followed by an exit with 0.
+  std::vector<RankFailure> deaths() const;
+  std::vector<RankFailure> failures() const;
+  bool any_finished() const { return !finished_.empty(); }
+
+ private:
+  struct Successes {
+    std::uint64_t stamp = 0;
+    std::vector<Rank> ranks;
+    auto fields() { return std::tie(stamp, ranks); }
+  };
+  using Line = std::variant<RankFailure, Successes>;
+
+  std::uint64_t clock_ = 0;
+  Epoch latest_epoch_{};
+  std::map<Rank, Epoch> epoch_at_start_;
+  std::set<Rank> succeeded_;                // On this machine, and not published yet.
+  std::map<Rank, std::uint64_t> finished_;  // The stamp of each rank's last exit with 0.
+  std::vector<RankFailure> deaths_;
+};
+
+}  // namespace gridcast::launch

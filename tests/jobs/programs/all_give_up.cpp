@@ -1,0 +1,17 @@
+// Once the file `crash` exists, the last rank exits with 7. The others hear of it, and exit with 1.
+#include <unistd.h>
+
+#include <filesystem>
+#include <gridcast/gridcast.hpp>
+#include <iostream>
+#include <thread>
+
+int main() {
+  gridcast::Communicator world = gridcast::join();
+  std::cout << "joined" << std::endl;
+  while (world.barrier()) {
+    if (world.rank() == world.size() - 1 && std::filesystem::exists("crash")) _exit(7);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  return 1;
+}
