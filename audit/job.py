@@ -105,6 +105,13 @@ class Scenario:
             place.append((at + by) % length)
         return place[0] * self.columns + place[1]
 
+    def beside(self, node, step):
+        """Behind a halo's side. A torus wraps even where it is too thin for a wrap link."""
+        row, column = (at + by for at, by in zip(divmod(node, self.columns), step))
+        if not self.wrap and not (0 <= row < self.rows and 0 <= column < self.columns):
+            return None
+        return row % self.rows * self.columns + column % self.columns
+
     def command(self, gridcast, clients, folder):
         flags = {"grid": f"{self.rows}x{self.columns}", "ranks-per-node": self.ranks_per_node,
                  "wrap": str(self.wrap).lower(), "state": folder / "state",

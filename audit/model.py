@@ -114,7 +114,7 @@ class Success:
     def deliver_halo(self, rank, sides):
         node, place = divmod(self.world_ranks[rank], self.scenario.ranks_per_node)
         for side, step in enumerate(EAST_SOUTH_WEST_NORTH):
-            other = self.scenario.neighbour(node, step)
+            other = self.scenario.beside(node, step)
             if other is not None:
                 peer = self.member_at.get(other * self.scenario.ranks_per_node + place)
                 if peer is not None:

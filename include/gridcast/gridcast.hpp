@@ -279,7 +279,8 @@ class GRIDCAST_API Communicator {
     return run(typed(Collective::reduce_scatter, blocks, mine, 0, counts, op));
   }
   // Each rank trades a side with the rank in the same place on each neighbouring node. A side with
-  // no live member behind it is left untouched. The communicator must hold whole nodes.
+  // no live member behind it is left untouched. The communicator must hold whole nodes. A torus
+  // wraps however thin it is: with one row, a rank is its own neighbour to the north and south.
   Outcome halo(Buffer auto&& to_sides, Buffer auto&& from_sides) {
     return run(typed(Collective::halo, to_sides, from_sides));
   }

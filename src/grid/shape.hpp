@@ -49,6 +49,9 @@ struct Shape {
 
   std::optional<NodeId> neighbour(NodeId node, Direction direction) const;
   std::optional<Direction> direction(NodeId from, NodeId to) const;
+  // Who lies behind a halo's side. On a torus somebody always does, even with no wrap link: in a
+  // dimension of 2 the one neighbour lies on both sides, and in a dimension of 1 the node itself.
+  std::optional<NodeId> beside(NodeId node, Direction side) const;
 
   std::string describe() const;             // "32x32 torus"
   std::string describe(NodeId node) const;  // "node 530 at (16,18)"
@@ -68,6 +71,11 @@ inline std::optional<NodeId> Shape::neighbour(NodeId from, Direction direction) 
   if (place + step >= 0 && place + step < round) return static_cast<NodeId>(next);
   if (!(along_row ? rows_are_rings() : columns_are_rings())) return std::nullopt;
   return static_cast<NodeId>(onward ? next - round : next + round);
+}
+
+inline std::optional<NodeId> Shape::beside(NodeId node, Direction side) const {
+  const std::optional<NodeId> next = neighbour(node, side);
+  return next || !wrap ? next : neighbour(node, opposite(side)).value_or(node);
 }
 
 inline std::optional<Direction> Shape::direction(NodeId from, NodeId to) const {

@@ -53,6 +53,7 @@ struct CommTopology {
 //   reduce_scatter  all of it                  its block, combined
 //   halo            quarter d: what it sends   quarter d: what the neighbour opposite Direction d
 //                   toward Direction d         sent. Skipped where that neighbour is no member.
+//                                              On a thin torus, see Shape::beside().
 //
 // The engine runs no plan for a barrier, or when `bytes` is 0.
 struct Problem {

@@ -166,9 +166,17 @@ std::vector<Specification::Demand> Specification::all_blocks() const {
 std::vector<Specification::Demand> Specification::halo_sides(std::size_t member) const {
   std::vector<Demand> sides;
   const std::size_t side = problem_.bytes / kDirections.size();
+  const Shape& shape = topology_.map.shape();
+  // By coordinates and not by links, since a torus wraps even where it has no wrap link.
+  constexpr std::array<std::pair<int, int>, 4> kTravel = {{{0, 1}, {1, 0}, {0, -1}, {-1, 0}}};
   for (const Direction direction : kDirections) {
-    const auto from =
-        member_at(topology_.map.shape().neighbour(topology_.members[member], opposite(direction)));
+    const auto [down, across] = kTravel.at(index(direction));
+    const int row = shape.row(topology_.members[member]) - down;
+    const int column = shape.column(topology_.members[member]) - across;
+    const bool is_inside = row >= 0 && row < shape.rows && column >= 0 && column < shape.columns;
+    if (!is_inside && !shape.wrap) continue;
+    const auto from = member_at(
+        shape.node((row + shape.rows) % shape.rows, (column + shape.columns) % shape.columns));
     if (from) sides.push_back({{index(direction) * side, side}, from});
   }
   return sides;

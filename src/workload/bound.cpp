@@ -28,7 +28,8 @@ std::size_t most_halo_sides(const CallParams& call) {
   std::ptrdiff_t most = 0;
   for (const Rank rank : call.members) {
     most = std::max(most, std::ranges::count_if(kDirections, [&](Direction side) {
-                      return call.partner(rank, side).has_value();
+                      // A side that a rank trades with itself passes through no port.
+                      return call.partner(rank, side).value_or(rank) != rank;
                     }));
   }
   return most * call.group.ranks_per_node;

@@ -41,7 +41,7 @@ NodeId RankGroup::node(Rank rank) const {
 }
 
 std::optional<Rank> RankGroup::beside(Rank rank, Direction direction) const {
-  const std::optional<NodeId> next = shape.neighbour(node(rank), direction);
+  const std::optional<NodeId> next = shape.beside(node(rank), direction);
   if (!next) return std::nullopt;
   const Rank other = rank_of(static_cast<int>(*next) * ranks_per_node + rank % ranks_per_node);
   return node(other) == *next ? std::optional(other) : std::nullopt;

@@ -34,7 +34,12 @@ TEST(Bound, CountsLiveNodesAndNotRanks) {
 }
 
 TEST(Bound, AHaloSkipsSidesWithNoNeighbour) {
-  EXPECT_NEAR(bound("shape = '1x2'", "{op = 'halo', bytes = '1MB'}"), 1e6 / kSecond, 1e-12);
+  EXPECT_NEAR(bound("shape = '1x2', wrap = false", "{op = 'halo', bytes = '1MB'}"), 1e6 / kSecond,
+              1e-12);
+}
+
+TEST(Bound, AHaloOnAThinTorusSendsTwoSidesToOneNeighbourAndNoneToItself) {
+  EXPECT_NEAR(bound("shape = '1x2'", "{op = 'halo', bytes = '1MB'}"), 2e6 / kSecond, 1e-12);
 }
 
 TEST(Bound, IsTheLargestAmongRowsTimesTheRepeats) {

@@ -116,24 +116,57 @@ TEST_P(Collectives, OverlapAcrossCommunicatorsInAnyOrder) {
   });
 }
 
+void check_halo(Communicator& world, const Map& map, std::size_t length, bool in_place) {
+  constexpr std::array<Position, 4> kSteps = {{{0, 1}, {1, 0}, {0, -1}, {-1, 0}}};
+  const Grid grid = world.grid();
+  const Position here = world.position(world.rank());
+  const Values mine = values(world.rank(), 4 * length);
+  Values got = in_place ? mine : Values(mine.size(), -1);
+  Values expected = got;
+  for (const Direction side : kDirections) {
+    const int row = here.row + kSteps.at(index(side)).row;
+    const int column = here.column + kSteps.at(index(side)).column;
+    if (!grid.wrap && (row < 0 || row >= grid.rows || column < 0 || column >= grid.columns))
+      continue;
+    const int node =
+        (row + grid.rows) % grid.rows * grid.columns + (column + grid.columns) % grid.columns;
+    if (!map.live(node_id(node))) continue;
+    const Rank rank = node * grid.ranks_per_node + world.rank() % grid.ranks_per_node;
+    std::ranges::copy(values(rank, length, index(opposite(side)) * length),
+                      expected.begin() + index(side) * length);
+  }
+  ASSERT_TRUE(world.halo(std::span(in_place ? got : mine), std::span(got)));
+  EXPECT_EQ(got, expected) << map.shape().describe() << ", rank " << world.rank();
+}
+
 TEST_P(Collectives, TradeHalosWithLiveNeighboursOnly) {
   const sim::Setup& setup = GetParam();
-  simulate(setup, [&](Communicator& world) {
-    constexpr std::size_t kSide = 5000;
-    const int slots = world.grid().ranks_per_node;
-    const Values mine = values(world.rank(), 4 * kSide);
-    Values got(mine.size(), -1);
-    Values expected = got;
-    for (const Direction side : kDirections) {
-      const auto node = setup.first_map.without_cuts().across(node_id(world.rank() / slots), side);
-      if (!node) continue;
-      const Rank rank = static_cast<Rank>(*node) * slots + world.rank() % slots;
-      std::ranges::copy(values(rank, kSide, index(opposite(side)) * kSide),
-                        expected.begin() + index(side) * kSide);
+  simulate(setup, [&](Communicator& world) { check_halo(world, setup.first_map, 5000, false); });
+}
+
+TEST(Halos, WrapOnAThinTorusAndNotOnAThinMesh) {
+  std::vector<Map> maps;
+  for (const auto& [rows, columns] : {std::pair{1, 1}, {1, 2}, {2, 1}, {1, 4}, {4, 1}, {2, 2}}) {
+    for (const bool wrap : {true, false}) maps.emplace_back(Shape{rows, columns, wrap});
+  }
+  for (const Shape shape : {Shape{1, 4}, Shape{2, 2}, Shape{2, 3}, Shape{3, 2}}) {
+    maps.emplace_back(shape).set_live(node_id(1), false);
+    maps.emplace_back(shape).cut(node_id(0), Direction::east);
+    if (shape.rows > 1) maps.emplace_back(shape).cut(node_id(0), Direction::south);
+  }
+  for (const Map& map : maps) {
+    for (const auto& [ranks, forwarding] :
+         {std::pair{1, Forwarding::router}, {2, Forwarding::port}}) {
+      sim::Setup setup{.first_map = map};
+      setup.ranks_per_node = ranks;
+      setup.forwarding = forwarding;
+      simulate(setup, [&](Communicator& world) {
+        for (const std::size_t length : {1, 20'000}) {
+          for (const bool in_place : {false, true}) check_halo(world, map, length, in_place);
+        }
+      });
     }
-    ASSERT_TRUE(world.halo(std::span(mine), std::span(got)));
-    EXPECT_EQ(got, expected);
-  });
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Grids, Collectives,

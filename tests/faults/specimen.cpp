@@ -32,7 +32,7 @@ bool same(std::span<const std::byte> one, std::span<const std::byte> other) {
 std::optional<int> step_along(int from, int step, int length, bool wrap) {
   const int to = from + step;
   if (to >= 0 && to < length) return to;
-  return wrap && length > 2 ? std::optional((to + length) % length) : std::nullopt;
+  return wrap ? std::optional((to + length) % length) : std::nullopt;
 }
 
 }  // namespace

@@ -17,8 +17,12 @@ void write(Plan& plan) {
   for (const Direction direction : kDirections) {
     const Range quarter{index(direction) * side, side};
     for (const NodeId member : context.members()) {
-      const auto neighbour = context.shape().neighbour(member, direction);
+      const auto neighbour = context.shape().beside(member, direction);
       if (!neighbour || !context.is_member(*neighbour)) continue;
+      if (*neighbour == member) {
+        plan.lane(member).add({.range = quarter, .from = {Flow::input}, .keep = true});
+        continue;
+      }
       const Flow flow = plan.flow(member, *neighbour, side);
       plan.lane(member).add({.range = quarter, .from = {Flow::input}, .to = {flow}});
       plan.lane(*neighbour).add({.range = quarter, .from = {flow}, .keep = true});
