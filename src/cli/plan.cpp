@@ -158,9 +158,9 @@ Action define_plan(CLI::App& command) {
       .add_option_function<std::size_t>(
           "--machines",
           [options](std::size_t count) {
-            options->job.settings["placement"] = std::to_string(count);
+            options->job.settings["placement"] = "found:" + std::to_string(count);
           },
-          "Plan for so many, and show the traffic between them. The same as --placement N.")
+          "Plan as a launcher would for so many, and show the traffic between them.")
       ->excludes("--placement");
   command.get_option("--algorithm")->description("NAME or OP=NAME, instead of the cheapest.");
   command.get_option("--grid")->default_str("8x8");

@@ -92,9 +92,7 @@ std::string list_text(const Placement& placement, std::size_t nodes) {
   return fmt::format("{}", fmt::join(items, ","));
 }
 
-}  // namespace
-
-Placement parse_placement(Text text, const Shape& shape) {
+Placement parse_machines(Text text, const Shape& shape) {
   if (text == "auto") return {};
   if (text == "rows") return Placement::row_on_each_machine(shape);
   if (text == "columns") return Placement::blocks(shape, shape.rows, 1);
@@ -115,7 +113,7 @@ Placement parse_placement(Text text, const Shape& shape) {
                                           shape.describe(), shape.size(), machines));
 }
 
-std::string placement_text(const Placement& placement, const Shape& shape) {
+std::string machines_text(const Placement& placement, const Shape& shape) {
   if (placement.machines() == 1) return placement.is_known() ? "1" : "auto";
   // If the machines hold blocks, the first one's gives their size.
   int rows = 1;
@@ -125,9 +123,22 @@ std::string placement_text(const Placement& placement, const Shape& shape) {
   for (const std::string& name :
        {std::string("nodes"), std::string("rows"), std::string("columns"),
         fmt::format("{}x{}", rows, columns), std::to_string(placement.machines())}) {
-    if (parse_placement(name, shape) == placement.at_rate(0)) return name;
+    if (parse_machines(name, shape).as_found() == placement.as_found().at_rate(0)) return name;
   }
   return list_text(placement, shape.size());
+}
+
+constexpr Text kFound = "found:";
+
+}  // namespace
+
+Placement parse_placement(Text text, const Shape& shape) {
+  return text.starts_with(kFound) ? parse_machines(text.substr(kFound.size()), shape).as_found()
+                                  : parse_machines(text, shape);
+}
+
+std::string placement_text(const Placement& placement, const Shape& shape) {
+  return std::string(placement.is_found() ? kFound : "") + machines_text(placement, shape);
 }
 
 }  // namespace gridcast::config

@@ -7,6 +7,7 @@
 //     2:16                   is machine 2 for 16 nodes,
 //     0-31                   is 0,1,2 and so on, and 0-31:16 gives each of them 16 nodes,
 //     ...                    at the end repeats the list until every node has a machine.
+//   found:32               any of those, as a launcher passes it on. It decides no sum's order.
 #pragma once
 
 #include <string>

@@ -37,7 +37,7 @@ struct Settings {
   Forwarding forwarding = Forwarding::router;
   LinkSpeed speed;
   Placement placement;
-  bool placement_given = false;  // If not, it is one machine until whoever knows better says so.
+  bool placement_given = false;  // If not, a launcher or an exchange fills in what it finds.
   std::vector<NodeId> dead;
   std::vector<Link> cut;
   std::map<Collective, std::string> algorithms;

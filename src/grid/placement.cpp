@@ -47,9 +47,17 @@ Placement Placement::at_rate(double bytes_per_second) const {
   return changed;
 }
 
+Placement Placement::as_found() const {
+  Placement changed = *this;
+  changed.is_found_ = is_known_;
+  return changed;
+}
+
 bool Placement::operator==(const Placement& other) const {
-  if (machines_ != other.machines_ || rate_ != other.rate_ || is_known_ != other.is_known_)
+  if (machines_ != other.machines_ || rate_ != other.rate_ || is_known_ != other.is_known_ ||
+      is_found_ != other.is_found_) {
     return false;
+  }
   return table_ == other.table_ || *table_ == *other.table_;
 }
 

@@ -9,8 +9,8 @@
 
 namespace gridcast {
 
-// It is declared, and the same on every node, so a reduction's order may depend on it. Copies share
-// one table.
+// It is the same on every node. Either the user gave it, or a launcher found it, or nobody knows
+// it. Copies share one table.
 class Placement {
  public:
   // By default, a machine's network carries this many times what a node's port does.
@@ -34,12 +34,21 @@ class Placement {
   static Placement spread(const Shape& shape, std::size_t machines);
 
   Placement at_rate(double bytes_per_second) const;
-  // The same rate, for the machines of `other`.
-  Placement with_machines_of(const Placement& other) const { return other.at_rate(rate_); }
+  Placement as_found() const;
+  // The same rate, for the machines that a launcher found.
+  Placement with_machines_of(const Placement& found) const {
+    return found.as_found().at_rate(rate_);
+  }
+  // What sums are ordered for. Only what the user gives may decide their bits, so any other
+  // placement gives way to a fixed one: a row on each machine.
+  Placement for_sums(const Shape& shape) const {
+    return is_known_ && !is_found_ ? *this : row_on_each_machine(shape).at_rate(rate_);
+  }
   // The same machines, with a rate that keeps its proportion to a bandwidth divided by `scale`.
   Placement scaled_down(double scale) const { return at_rate(rate_ / scale); }
 
   bool is_known() const { return is_known_; }
+  bool is_found() const { return is_found_; }
   std::size_t machines() const { return machines_; }
   std::size_t machine(NodeId node) const { return table_ ? (*table_)[index(node)] : 0; }
   bool separates(NodeId one, NodeId other) const { return machine(one) != machine(other); }
@@ -54,6 +63,7 @@ class Placement {
   std::size_t machines_ = 1;
   double rate_ = 0;
   bool is_known_ = false;
+  bool is_found_ = false;
 };
 
 }  // namespace gridcast

@@ -41,6 +41,7 @@ PlanContext::PlanContext(CommTopology topology)
 
 PlanContext PlanContext::for_reductions(const CommTopology& topology) {
   CommTopology ideal = topology;
+  ideal.placement = topology.placement.for_sums(topology.map.shape());
   // A map is connected, so members that are all of it need no search to show that they are.
   const bool is_whole = topology.members.size() == topology.map.live_count();
   ideal.map = is_whole ? topology.map.without_cuts().at_full_rates()

@@ -72,6 +72,9 @@ struct Planner::State {
   std::shared_ptr<const PlanContext> owned_real;
   const PlanContext& real = *owned_real;
   std::shared_ptr<Reductions> reductions;
+  // The real map, with the placement that sums are ordered for. Their totals must lie the same way
+  // as the sums do, so only their routes see a placement that was found.
+  std::shared_ptr<const PlanContext> real_for_sums;
   std::deque<Decision> decisions;  // The latest first.
 
   const PlanContext& context(const Problem& problem) const {
@@ -91,8 +94,9 @@ struct Planner::State {
   }
 
   Plan write(const Decision& decision, NodeId member, const Routing* routing) const {
-    const PlanContext& actual = decision.sparing ? *decision.sparing : real;
     const Problem& problem = decision.problem;
+    const PlanContext& unspared = combines(problem.collective) ? *real_for_sums : real;
+    const PlanContext& actual = decision.sparing ? *decision.sparing : unspared;
     Plan plan(combines(problem.collective) ? context(problem) : actual, problem,
               decision.estimate.prediction.packet_bytes, member, routing, &actual);
     decision.estimate.algorithm->write(plan);
@@ -115,7 +119,8 @@ struct Planner::State {
     const double score = decision.routing ? decision.estimate.score() : route(decision).score();
     const std::vector<Link>& bottlenecks = decision.routing.value().bottlenecks();
     if (bottlenecks.empty()) return;
-    CommTopology topology = real.topology();
+    CommTopology topology =
+        (combines(decision.problem.collective) ? *real_for_sums : real).topology();
     topology.map = topology.map.sparing(bottlenecks);
     Decision rival{decision.problem, decision.estimate,
                    std::make_shared<PlanContext>(std::move(topology))};
@@ -128,14 +133,19 @@ struct Planner::State {
 Planner::Planner(CommTopology topology, const Planner* earlier) {
   topology = as_planned(std::move(topology));
   auto ideal = std::make_shared<const PlanContext>(PlanContext::for_reductions(topology));
-  auto real = std::make_shared<const PlanContext>(std::move(topology));
+  auto real = std::make_shared<const PlanContext>(topology);
+  topology.placement = ideal->topology().placement;
+  auto real_for_sums = topology.placement == real->topology().placement
+                           ? real
+                           : std::make_shared<const PlanContext>(std::move(topology));
   const bool inherits =
       earlier != nullptr && are_alike(*ideal, *earlier->state_->reductions->context);
-  auto reductions =
-      inherits ? earlier->state_->reductions
-               : std::make_shared<Reductions>(Reductions{are_alike(*ideal, *real) ? real : ideal});
-  state_ = std::make_unique<State>(
-      State{.owned_real = std::move(real), .reductions = std::move(reductions)});
+  auto reductions = inherits ? earlier->state_->reductions
+                             : std::make_shared<Reductions>(Reductions{
+                                   are_alike(*ideal, *real_for_sums) ? real_for_sums : ideal});
+  state_ = std::make_unique<State>(State{.owned_real = std::move(real),
+                                         .reductions = std::move(reductions),
+                                         .real_for_sums = std::move(real_for_sums)});
 }
 
 Planner::~Planner() = default;

@@ -124,7 +124,7 @@ TEST_F(Machines, ThePlacementCountsHostsAndNotTasks) {
         done | uniq)",
                             among("''")))
                 .output,
-            "2x3\n");
+            "found:2x3\n");
 }
 
 TEST_F(Machines, APlacementThatIsGivenIsKeptAndFollowedIfItHasAsManyMachines) {

@@ -26,10 +26,9 @@ END
   }
 };
 
-// The placement is a setting that may decide a sum's order, so it is given outright.
 TEST_F(WholeJob, EveryMachineEndsWithTheBitsThatOneAloneGets) {
   const Result result = run(fmt::format(R"sh(
-      bench() {{ gridcast bench calm.toml --placement rows "$@"; }}
+      bench() {{ gridcast bench calm.toml "$@"; }}
       bench --json alone > log || cat log
       for m in $A $B $C; do bench {} --machine $m --json $m > $m.log & done; wait
       for json in alone $A $B $C; do

@@ -119,6 +119,9 @@ class Calls(MpiTest):
         self.scene("placed", ranks=8, grid="2x4")
         self.scene("placed", ranks=8, grid="2x2")
 
+    def test_a_cartesian_grid_whose_sums_are_taken_is_placed_alike_on_one_machine(self):
+        self.scene("placed", ranks=8, grid="2x4", emulate=None, threshold=0)
+
 
 class Rule(MpiTest):
     def taken(self, **settings):

@@ -96,7 +96,7 @@ TEST(Choice, OfTheMainJobsSumIsNeverOneRingOfAllNodes) {
 // Packets are most of the CPU where 1,024 processes share one host.
 TEST(Packets, OfASumOnOneHostAreNearlyAsLargeWithAHoleOrOnAMesh) {
   const auto packet = [](const Map& map) {
-    CommTopology topology = whole(map);
+    CommTopology topology = on_one_machine(whole(map));
     topology.speed.bytes_per_second /= 10;
     return static_cast<double>(
         chosen(topology, Collective::allreduce, 12'800'000).prediction.packet_bytes);

@@ -41,7 +41,7 @@ Map without(Shape shape, bool (*is_dead)(int row, int column)) {
 
 void expect_shallow_at_full_rate(const Map& map, std::uint32_t most_stages, MapRandom& random,
                                  std::uint32_t more_for_reduce = 0) {
-  const CommTopology topology = whole(map);
+  const CommTopology topology = on_one_machine(whole(map));
   for (const Collective collective : kSnaking) {
     SCOPED_TRACE(name(collective));
     const Figures figures = prove_long(topology, collective, any_member(topology, random));
@@ -196,7 +196,7 @@ TEST(Snake, RelaysThroughANodeThatIsNoMemberAtNoCost) {
 TEST(Choice, OfTheMainJobOnceANodeIsDeadIsTheSnakeForAllButTheAllreduce) {
   Map map({32, 32});
   map.set_live(node_id(530), false);
-  CommTopology topology = whole(map);
+  CommTopology topology = on_one_machine(whole(map));
   topology.speed.bytes_per_second /= 10;
   Planner planner(topology);
   for (const Collective collective : kSnaking) {
@@ -209,7 +209,7 @@ TEST(Choice, OfTheMainJobOnceANodeIsDeadIsTheSnakeForAllButTheAllreduce) {
 TEST(Choice, OfALongSumOnAMeshHasDetoursToSpare) {
   Map map({16, 16, false});
   map.cut(node_id(100), Direction::east);
-  const CommTopology topology = whole(map);
+  const CommTopology topology = on_one_machine(whole(map));
   const Problem problem = problem_on(topology, Collective::allreduce, kElements, node_id(0));
   EXPECT_LT(prove(topology, problem).verdict.traffic.busiest_port(), 2.2 * problem.bytes);
 }

@@ -189,7 +189,7 @@ TEST(Choice, OfALongSumWithoutRoutersSurvivesAnyOneCut) {
 TEST(Choice, OfLongCollectivesWithoutRoutersRelaysNothingRoundADeadNode) {
   Map map({32, 32});
   map.set_live(node_id(530), false);
-  const CommTopology topology = without_routers(map);
+  const CommTopology topology = on_one_machine(without_routers(map));
   Planner planner(topology);
   for (const Collective collective : kLong) {
     const Problem problem = problem_on(topology, collective, 16'000'000, node_id(0));

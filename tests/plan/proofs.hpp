@@ -22,6 +22,12 @@ inline constexpr std::array kPlanned = {
 inline CommTopology whole(const Map& map) { return {.map = map, .members = map.live_nodes()}; }
 inline CommTopology whole(Shape shape) { return whole(Map(shape)); }
 
+// With no placement given, sums would be ordered for a row on each machine.
+inline CommTopology on_one_machine(CommTopology topology) {
+  topology.placement = Placement::spread(topology.map.shape(), 1);
+  return topology;
+}
+
 inline CommTopology asking_for(CommTopology topology, Collective collective,
                                std::string_view algorithm) {
   topology.algorithms[collective] = algorithm;

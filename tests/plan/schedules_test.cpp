@@ -96,7 +96,7 @@ TEST(Tree, TakesLogRoundsAtTheRoot) {
 
 TEST(LongCollectives, LoadNoPortBeyondTheBound) {
   for (const Collective collective : kPlanned) {
-    const Proof proof = prove_right(whole(kTorus), collective, kLong);
+    const Proof proof = prove_right(on_one_machine(whole(kTorus)), collective, kLong);
     const double bound = collective == Collective::allreduce ? 2 : 1;
     EXPECT_LT(port_load(proof, kLong), bound * 1.001) << name(collective);
     EXPECT_EQ(proof.verdict.traffic.relayed_bytes, 0) << name(collective);

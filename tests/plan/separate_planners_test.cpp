@@ -151,5 +151,32 @@ TEST(SeparatePlanners, AgreeWhateverEachHasPlannedBeforeAndKeepTheOrderOfCombini
   }
 }
 
+TEST(Sums, KeepTheirOrderWhateverPlacementIsFound) {
+  constexpr std::array kSums = {Collective::reduce, Collective::allreduce,
+                                Collective::reduce_scatter};
+  for (int seed = 0; seed < 3 * kTrials; ++seed) {
+    SCOPED_TRACE(seed);
+    MapRandom random(seed);
+    CommTopology sound = any_topology(random);
+    const Shape shape = sound.map.shape();
+    const Collective collective = kSums.at(seed % kSums.size());
+    std::vector<std::string_view> names = algorithm_names(collective);
+    std::erase(names, "naive");
+    if (random() % 2 == 0) sound.algorithms[collective] = names[random() % names.size()];
+    const Problem problem = any_problem(sound, collective, random);
+    sound.placement = {};
+    const std::uint64_t order = prove(sound, problem).verdict.combining_order;
+    for (const Placement& found :
+         {Placement::spread(shape, 1), Placement::blocks(shape, 1, 1),
+          Placement::blocks(shape, shape.rows, 1), Placement::spread(shape, 2 + random() % 3)}) {
+      CommTopology topology = worn(sound, random);
+      topology.placement = Placement().with_machines_of(found);
+      const auto [verdict, first] = prove(as_planned(topology), problem);
+      ASSERT_TRUE(verdict) << first.algorithm << ": " << verdict.complaint;
+      ASSERT_EQ(verdict.combining_order, order) << first.algorithm;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace gridcast::plan::proofs

@@ -90,7 +90,7 @@ TEST(PlacementText, AnExchangeFillsItInUnlessItIsGiven) {
         });
     return job.terms().at("placement");
   };
-  EXPECT_EQ(found({}), "0,1:2,...");
+  EXPECT_EQ(found({}), "found:0,1:2,...");
   EXPECT_EQ(found({{"placement", "1"}}), "1");
 }
 

@@ -143,8 +143,10 @@ std::optional<int> cartesian_rank(MPI_Comm parent, int dimensions, const int* le
   const std::vector<Rank> ranks = world_ranks(parent);
   const RankSpread footprint(grid, ranks);
   std::vector<Dimension> model = model_of(dimensions, lengths, wraps, std::ssize(ranks));
-  // Where nodes share a machine, hops are not what a message costs.
-  const bool hops_count = rule().machines_under(footprint) == footprint.nodes.size();
+  // Where nodes share a machine, hops are not what a message costs. But the places decide the order
+  // of a sum that is taken, so they must be the same on all machines that might take one.
+  const bool hops_count =
+      rule().may_take_anything() || rule().machines_under(footprint) == footprint.nodes.size();
   if (model.empty() || !footprint.fills_rectangle || !hops_count) return std::nullopt;
 
   Places present;

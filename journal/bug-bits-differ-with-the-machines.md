@@ -1,0 +1,33 @@
+# The same command gave other bits on another number of machines
+
+**How it showed.** A float sum on 4x2, with no setting given, had one digest on one machine and another
+on two. The README says "in every run". An independent check found it.
+
+**Cause.** The launcher filled in `placement` with what it found, and the nodes could not tell that from
+one that the user gave. It went into the bids of a reduction, and so chose its algorithm, its packets and
+which way its rings lie.
+
+**Fix.** A placement knows whether it was found, and its text then begins with `found:`. Unless the user
+gives one, sums are ordered for a row on each machine (`Placement::for_sums()`), also for ranks started
+by hand and in the simulator. What was found decides only a sum's routes, and the schedules that copy.
+
+The rest of what reaches a sum's order was read for the same mistake. Cuts, rates and the fate of other
+nodes were already hidden from it, planning calls nothing in libm that may round differently, and a
+node's ranks are combined in the order of their numbers. One more was found: the drop-in folded a
+Cartesian grid only where no nodes shared a machine, though with `threshold` 0 it takes sums everywhere.
+It now folds wherever it may take a call. Whether it takes a sum at all still depends on the machines.
+One that it leaves to the host has the host's bits, and none of these promises.
+
+**Test.** `jobs.SameBits.*`, `Sums.KeepTheirOrderWhateverPlacementIsFound`, and the drop-in's
+`a_cartesian_grid_whose_sums_are_taken_is_placed_alike_on_one_machine`. The first one's program was also
+run on 1, 2, 3 and 4 network namespaces, in nine ways: 4x2, 4x4, 3x5 mesh, 1x6 and 2x3 with two ranks a
+node, with and without routers, dead nodes, a cut and emulation. Before, all nine differed with the
+machines. Now none does.
+
+**Cost.** Sums spare the columns even where no machines lie between the rows. Six tests of plans held
+only without that, and now give `placement` 1, with the same limits. With no placement they measured: a
+reduce on a torus loads a port with 1.03 of the bound and not 1.00; an allreduce on a 16x16 mesh with a
+cut, 2.75 times the vector and not under 2.2; without routers and with a dead node, a reduce-scatter on
+32x32 loads one with 1.38 of the mean and not under 1.07. Machines that hold columns or single nodes should be given
+as `placement`. A sum is also routed twice when it is first planned. Sums' bits differ from the last
+version's, and results and the handshake carry `found:`.
