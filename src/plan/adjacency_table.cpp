@@ -44,7 +44,7 @@ std::optional<Route> AdjacencyTable::cheapest_route(NodeId from, NodeId to, cons
   std::priority_queue<Reached, std::vector<Reached>, std::greater<>> frontier;
   costs[index(from)] = 0;
   const auto reach = [&](NodeId node) {
-    const std::size_t left = node == to ? 0 : fewest_hops(node, to) - 1 + last_hop;
+    const std::size_t left = node == to ? 0 : add_prices(fewest_hops(node, to) - 1, last_hop);
     if (costs[index(node)] + left <= most) frontier.emplace(costs[index(node)] + left, left, node);
   };
   reach(from);
@@ -58,8 +58,8 @@ std::optional<Route> AdjacencyTable::cheapest_route(NodeId from, NodeId to, cons
       const std::optional<NodeId> next = across(node, hop);
       if (!next || costs[index(*next)] <= cost) continue;
       const std::optional<std::size_t> price = toll(node, hop);
-      if (!price || costs[index(*next)] <= cost + *price) continue;
-      costs[index(*next)] = cost + *price;
+      if (!price || costs[index(*next)] <= add_prices(cost, *price)) continue;
+      costs[index(*next)] = add_prices(cost, *price);
       way_back[index(*next)] = opposite(hop);
       reach(*next);
     }

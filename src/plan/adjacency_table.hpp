@@ -1,6 +1,7 @@
 // A map's working links as a table, for searches that ask about each link many times.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <utility>
@@ -21,6 +22,12 @@ constexpr Direction direction_of(std::size_t link) {
 }
 
 std::size_t fewest_hops(const Shape& shape, NodeId from, NodeId to);  // Were nothing damaged.
+
+// It stops at a ceiling, far above any one price. A sum that wrapped round would look cheap, and
+// could lead a search in circles.
+constexpr std::size_t add_prices(std::size_t one, std::size_t other) {
+  return std::min(one + other, std::size_t{1} << 62U);
+}
 
 class AdjacencyTable {
  public:

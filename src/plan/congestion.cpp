@@ -12,9 +12,11 @@ using Kind = Resource::Kind;
 constexpr double kPartsOfOverload = 64;
 constexpr double kHopsToFillResource = 256;
 
+// A difference of two strains that are both infinite is no number, and gets the highest price.
 std::size_t in_hops(double strain) {
-  return static_cast<std::size_t>(
-      std::min<double>(kHopsToFillResource * strain, Congestion::kMostPrice));
+  const double hops = kHopsToFillResource * strain;
+  return hops < Congestion::kMostPrice ? static_cast<std::size_t>(std::max(hops, 0.0))
+                                       : Congestion::kMostPrice;
 }
 
 }  // namespace
@@ -59,6 +61,8 @@ double Congestion::aim_at_least_time(std::size_t packet_bytes) {
   seconds_ = std::max(
       load_.fullest({Kind::port_out, Kind::port_in, Kind::machine_out, Kind::machine_in}).seconds(),
       latency * (map.shape().rows + map.shape().columns));
+  // Strains are divided by this, even if no flow has any bytes and no hop takes any time.
+  if (seconds_ <= 0) seconds_ = 1 / topology_.speed.bytes_per_second;
   for (const auto& [link, share] : map.rates().slow_links()) {
     for (const NodeId node : {link.first, link.second}) {
       double links = 0;

@@ -20,6 +20,8 @@ namespace {
 constexpr std::size_t kTollForLightFlow = 8;
 constexpr std::size_t kTollForHeavyFlow = 32;
 constexpr std::size_t kTollForRelay = 1024;
+constexpr std::size_t kDearestRival = 1
+                                      << 15;  // In Congestion::kMostPrice, which keeps it in range.
 // How often a heavy flow may take links from others before it must make do.
 constexpr std::size_t kMostFights = 4;
 
@@ -249,7 +251,7 @@ class Router {
       std::size_t price = 0;
       if (!route) return;
       adjacency_.follow(ends.from, *route, [&](NodeId tail, Direction hop) {
-        price += (relayed ? relay : detour)(tail, hop).value();
+        price = add_prices(price, (relayed ? relay : detour)(tail, hop).value());
       });
       if (price < best.price) best = {price, *route, relayed};
     };
@@ -354,7 +356,8 @@ class Router {
       const std::size_t fights = fights_[link_index(tail, hop)];
       return price(flow, tail, hop) +
              congestion_.price_of_port(tail, flows_[flow].bytes) * (tail != flows_[flow].from) +
-             Congestion::kMostPrice * rivals_toll(tail, tail, hop) * (1 + fights);
+             Congestion::kMostPrice *
+                 std::min(rivals_toll(tail, tail, hop) * (1 + fights), kDearestRival);
     };
   }
 
