@@ -105,6 +105,10 @@ double hops_of_commit(const CommTopology& topology, Collective collective) {
 
 }  // namespace
 
+double packet_within(std::size_t bytes, const Problem& problem) {
+  return static_cast<double>(bytes > problem.element ? bytes - problem.element : 1);
+}
+
 RoutingCost take_stock(const CommTopology& topology, const Demand& demand, const Routing& routing) {
   using Kind = Resource::Kind;
   Load load(topology, demand, routing);

@@ -31,6 +31,10 @@ struct Cost {
   bool borrows = false;
 };
 
+// A Cost::largest_packet that stays within `bytes` even when it is rounded up to whole elements.
+// An algorithm may not bid if one element is more than that, since no packet is less.
+double packet_within(std::size_t bytes, const Problem& problem);
+
 // What routing a plan adds to its Cost.
 struct RoutingCost {
   ResourceLoad fullest;

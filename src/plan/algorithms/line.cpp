@@ -27,6 +27,7 @@ using row::links_between;
 constexpr std::size_t kExits = 3;
 // Going the long way round a torus is not worth loading the relays of a wider gap than this.
 constexpr int kWidestGapToCross = 4;
+constexpr std::size_t kLargestPacket = kMaxWindowBytes / row::kMostWindowPackets;
 
 Cost cost_of(const row::LineStreams& streams, const Problem& problem, std::size_t packet_bytes) {
   const auto& [forth, back] = streams;
@@ -58,11 +59,11 @@ Cost cost_of(const row::LineStreams& streams, const Problem& problem, std::size_
       depth = std::max(depth, stream.depth(passage->first, passage->last, packet_bytes));
     }
   }
-  const std::size_t largest_packet = kMaxWindowBytes / row::kMostWindowPackets - problem.element;
-  return {.port_bytes = static_cast<double>(busiest + relayed),
-          .depth = static_cast<double>(depth),
-          .hops = static_cast<double>(depth),
-          .largest_packet = static_cast<double>(std::min(problem.bytes, largest_packet))};
+  return {
+      .port_bytes = static_cast<double>(busiest + relayed),
+      .depth = static_cast<double>(depth),
+      .hops = static_cast<double>(depth),
+      .largest_packet = std::min<double>(problem.bytes, packet_within(kLargestPacket, problem))};
 }
 
 // On a mesh there is one line. A ring may be opened at its widest gap, so that nothing crosses it,
@@ -118,6 +119,7 @@ Option best_option(const PlanContext& context, const Problem& problem) {
 std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
   const std::vector<NodeId>& members = context.members();
   if (members.size() < 2 || context.may_borrow() || !Axis(context).holds(members)) return {};
+  if (problem.element > kLargestPacket) return {};
   return best_option(context, problem).cost;
 }
 

@@ -12,6 +12,7 @@ std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
   if (!lattice) return std::nullopt;
   if (problem.collective == Collective::allreduce && !context.layout<Rectangle>().suits_allreduce)
     return std::nullopt;
+  if (!buckets_fit(*lattice, problem)) return std::nullopt;
   return bucket_cost(*lattice, context, problem);
 }
 

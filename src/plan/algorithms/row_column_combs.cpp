@@ -57,6 +57,16 @@ bool applies(const PlanContext& context, const Problem& problem) {
          (problem.collective == Collective::reduce || !is_plain);
 }
 
+// The built-in types leave room for a million packets, and are spared the count.
+bool has_room(const PlanContext& context, const Problem& problem, const PlanContext& for_totals) {
+  constexpr std::size_t kSmallElement = 16;
+  if (problem.element <= kSmallElement) return true;
+  const Combs* totals = problem.collective == Collective::reduce
+                            ? nullptr
+                            : &for_totals.layout<CombsFor<TreeDirection::from_origin>>();
+  return problem.element <= largest_element(context, combs_for_sums(context, problem), totals);
+}
+
 // What the time of a sum follows from.
 struct Measures {
   double trees = 0;
@@ -100,7 +110,7 @@ Cost cost_of(const Measures& combs, const CommTopology& topology, const Problem&
 }
 
 std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
-  if (!applies(context, problem)) return std::nullopt;
+  if (!applies(context, problem) || !has_room(context, problem, context)) return std::nullopt;
   const Combs& combs = combs_for_sums(context, problem);
   return cost_of({.trees = static_cast<double>(combs.trees()),
                   .most_links = static_cast<double>(combs.most_links()),
@@ -140,7 +150,8 @@ void write(Plan& plan) {
   const bool differs = plan.actual().members_are_connected() &&
                        (closes_lines(plan.actual()) != closes_lines(plan.context()) ||
                         map_for_combs(plan.actual(), frame) != plan.context().own_map());
-  const PlanContext& for_totals = differs ? plan.actual() : plan.context();
+  const bool follows_cuts = differs && has_room(plan.context(), plan.problem(), plan.actual());
+  const PlanContext& for_totals = follows_cuts ? plan.actual() : plan.context();
   write_sums(plan, sums, &for_totals.layout<CombsFor<TreeDirection::from_origin>>());
 }
 

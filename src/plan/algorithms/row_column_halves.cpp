@@ -31,6 +31,8 @@ struct Halves {
 
 std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
   if (context.topology().forwarding != Forwarding::port) return std::nullopt;
+  // Packets are rounded up to whole elements, which may add nearly one.
+  if (static_cast<double>(problem.element) > kLargestPacket / 4) return std::nullopt;
   const std::vector<Lattice>& lattices = context.layout<Halves>().lattices;
   if (lattices.empty()) return std::nullopt;
   const Cost rows_first = bucket_cost(lattices.front(), context, problem);

@@ -48,8 +48,8 @@ Cost cost_of(const SnakeLayout& snake_layout, const PlanContext& context, const 
   std::tie(cost.hidden_hops, cost.hops) =
       std::minmax({hops_of(snake_layout.inward, *snake_layout.snake),
                    hops_of(snake_layout.outward, *snake_layout.snake)});
-  cost.largest_packet = std::min<double>(bytes / snake_layout.shares(),
-                                         snake_layout.largest_packet() - problem.element);
+  cost.largest_packet = std::min(bytes / snake_layout.shares(),
+                                 packet_within(snake_layout.largest_packet(), problem));
   cost.borrows = true;
   // Unless a node has nothing else to do, a far leg is at best relayed by three full ports.
   const bool all_are_busy = context.members().size() == context.map().live_count();
@@ -81,6 +81,7 @@ const SnakeLayout* best(const PlanContext& context, const Problem& problem) {
   const SnakeLayout* best = nullptr;
   double lowest = 0;
   for (const SnakeLayout& snake_layout : itineraries(context, problem.collective, problem.root)) {
+    if (problem.element > snake_layout.largest_packet()) continue;
     const double score = score_of(snake_layout, context, problem);
     if (best != nullptr && score >= lowest) continue;
     best = &snake_layout;

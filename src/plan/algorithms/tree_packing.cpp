@@ -75,9 +75,10 @@ std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
       packing.most_links() + (problem.blocks.empty() ? 0 : packing.trees());
   const std::size_t largest_packet =
       kMaxWindowBytes / (std::max<std::size_t>(channels, 1) * packed_window(problem.collective));
+  if (problem.element > largest_packet) return std::nullopt;
   Cost cost = cost_of_height(context, problem, static_cast<double>(packing.height()));
   cost.port_bytes += static_cast<double>(shares) * share;
-  cost.largest_packet = std::min<double>(share, largest_packet - problem.element);
+  cost.largest_packet = std::min(share, packet_within(largest_packet, problem));
   if (!problem.blocks.empty()) {
     // An owner has its own block on one more link than it has the others'.
     cost.port_bytes += static_cast<double>(std::ranges::max(problem.blocks, {}, &Range::size).size);

@@ -99,8 +99,9 @@ ColumnTrees column_trees(const Map& actual, const Lattice& lattice, const Pace& 
   return trees;
 }
 
-// Of one round's blocks of one column. A node has up to eleven windows of this size.
+// Of one round's blocks of one column. A node has up to kMostWindows of about this size.
 constexpr std::size_t kLargestPiece = 512 << 10;
+constexpr std::size_t kMostWindows = 11;
 
 std::size_t bytes_of(const Line& column, const PlanContext& context,
                      const std::vector<Range>& blocks) {
@@ -267,6 +268,14 @@ double largest_packet(double piece) {
 
 double steady_ring_packet(const CommTopology& topology, double share) {
   return nodes_share_cores(topology) ? long_piece_bytes(topology, share) / kLongPiecePackets : 0;
+}
+
+// See Crossing::window(). Nodes that have no column have only half of the windows.
+bool buckets_fit(const Lattice& lattice, const Problem& problem) {
+  if (problem.blocks.empty() || lattice.height() == 1) return true;
+  const std::size_t window =
+      kLargestPiece + lattice.height() * problem.element + 3 * kMaxPacketBytes;
+  return kMostWindows * window <= kMaxWindowBytes;
 }
 
 Cost bucket_cost(const Lattice& lattice, const PlanContext& context, const Problem& problem) {

@@ -13,6 +13,8 @@ double largest_packet(double piece);
 // Packets that make long pieces of a ring's `share`, for nodes that stop now and then.
 double steady_ring_packet(const CommTopology& topology, double share);
 // For an allreduce, a reduce-scatter or an allgather.
+// Whether the windows have room for elements of this size, whichever links are cut.
+bool buckets_fit(const Lattice& lattice, const Problem& problem);
 Cost bucket_cost(const Lattice& lattice, const PlanContext& context, const Problem& problem);
 void write_buckets(Plan& plan, const Lattice& lattice);
 

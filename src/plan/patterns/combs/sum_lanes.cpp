@@ -51,7 +51,17 @@ class Channels {
       const std::array<NodeId, 4> neighbours = plan.actual().map().around(node);
       for (const Direction way : kDirections) {
         if (combs.to_parent(node, way) != 0)
-          bundle_link(plan.actual(), node, way, neighbours[index(way)] == node);
+          bundle_link(node, way, neighbours[index(way)] == node, plan.actual().may_borrow());
+      }
+    }
+  }
+
+  // As they would be if every link were cut.
+  Channels(const PlanContext& context, const Combs& combs, TreeDirection travel, bool may_borrow)
+      : combs_(combs), travel_(travel), self_(context.members().front()) {
+    for (const NodeId node : context.members()) {
+      for (const Direction way : kDirections) {
+        if (combs.to_parent(node, way) != 0) bundle_link(node, way, true, may_borrow);
       }
     }
   }
@@ -100,7 +110,7 @@ class Channels {
  private:
   // Trunks, teeth that end at the parent, and teeth that go on. Where the link is cut, the last are
   // split so that several relays can share them, unless a ring can go back through its routers.
-  void bundle_link(const PlanContext& actual, NodeId child, Direction up, bool is_far) {
+  void bundle_link(NodeId child, Direction up, bool is_far, bool may_borrow) {
     const NodeId parent = combs_.adjacency().head(child, up);
     const auto add = [&](TreeSet trees, std::size_t window) {
       if (trees != 0) bundles_.push_back({child, up, parent, trees, window});
@@ -112,7 +122,7 @@ class Channels {
     const std::size_t window = 2 * combs_.abreast(child, up);
     if (!is_far) return add(passing, window);
     const bool is_one_way = combs_.to_child(child, up) == 0;
-    if (actual.may_borrow() && is_one_way) return add(passing, std::max(window, kFarWindow));
+    if (may_borrow && is_one_way) return add(passing, std::max(window, kFarWindow));
     for (std::size_t way = 0; way < LinePlace::kWaysRoundCut; ++way) {
       TreeSet trees = 0;
       for (std::size_t tree = way; tree < kMostTrees; tree += LinePlace::kWaysRoundCut)
@@ -179,6 +189,19 @@ class Lanes {
 };
 
 }  // namespace
+
+// Cuts only widen windows. Whether links can be borrowed is not to be known here.
+std::size_t largest_element(const PlanContext& context, const Combs& sums, const Combs* totals) {
+  std::size_t most_pieces = 1;
+  for (const bool may_borrow : {false, true}) {
+    std::vector<std::size_t> pieces(context.shape().size(), 1);
+    Channels(context, sums, TreeDirection::to_origin, may_borrow).count_windows(pieces);
+    if (totals != nullptr)
+      Channels(context, *totals, TreeDirection::from_origin, may_borrow).count_windows(pieces);
+    most_pieces = std::max(most_pieces, std::ranges::max(pieces));
+  }
+  return kMaxWindowBytes / (most_pieces * packets_in_piece(sums));
+}
 
 void write_sums(Plan& plan, const Combs& sums, const Combs* totals) {
   Channels up(plan, sums, TreeDirection::to_origin);
