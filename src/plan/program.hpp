@@ -79,7 +79,8 @@ struct Lane {
   std::vector<Step> steps;
   std::size_t rounds = 1;
   // Round r begins no sooner than r times this after the program does. That changes no byte, but
-  // keeps a lane that waits for nobody from filling the port ahead of more urgent ones.
+  // keeps a lane that waits for nobody from filling the port ahead of more urgent ones. It holds
+  // only with emulation on.
   Duration pace{};
   // Of the lanes that are ready, those with the highest priority take the port first.
   std::size_t priority = 0;
