@@ -32,6 +32,7 @@ std::string explain(const client::OutcomeData& report) {
     case Error::root_gone:
       return fmt::format("failed: its root, {}, is gone", named({report.root}));
     case Error::mismatch:
+      if (report.culprits.empty()) return "failed: " + report.reason;
       // Without a majority, nothing says which call was the one that was meant.
       if (2 * report.culprits.size() >= report.members->size())
         return "failed: the ranks made different calls: " + report.reason;

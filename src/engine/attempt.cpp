@@ -30,9 +30,13 @@ std::uint64_t plan_key(const CollectiveArgs& call) {
   return XXH3_64bits_withSeed(call.name.data(), call.name.size(), hash);
 }
 
+// The lowest bit of a `called` packet's amount. The others hold its subtree's channels' hash.
+constexpr std::uint32_t kDiffer = 1;
+
 // Of what all members' programs have in common.
 std::uint32_t hash_of(const plan::Program& program, const RankMap& planned_on) {
-  const std::uint64_t seed = planned_on.map_hash + 2 * program.packet_bytes + program.borrows_links;
+  const std::uint64_t seed =
+      planned_on.map_hash + program.flows_hash + 2 * program.packet_bytes + program.borrows_links;
   return static_cast<std::uint32_t>(
       XXH3_64bits_withSeed(program.algorithm.data(), program.algorithm.size(), seed));
 }
@@ -121,6 +125,7 @@ void Attempt::begin_if_planned() {
   if (!program) return;
   const std::unique_ptr<Planning> planned = std::move(planning_);
   plan_hash_ = hash_of(*program, *planned->planned_on);
+  channels_hash_ = static_cast<std::uint32_t>(program->channels_hash) & ~kDiffer;
   warn_of_fallback(planned->collective, *program);
   if (program->borrows_links) lease_ = Lease::wanted;
   // After a new map, old credit says nothing about the routes.
@@ -193,15 +198,19 @@ void Attempt::on_packet(fabric::Packet packet) {
 }
 
 void Attempt::on_called(const fabric::Packet& packet) {
-  differ_ = differ_ || packet.label.check != label_.check || packet.label.amount != 0;
-  if (differ_ || packet.label.tag == plan_hash_) {
-    ++children_called_;
-    return;
-  }
+  ++children_called_;
+  differ_ = differ_ || packet.label.check != label_.check || (packet.label.amount & kDiffer) != 0;
+  channels_hash_ ^= packet.label.amount & ~kDiffer;
+  if (differ_ || packet.label.tag == plan_hash_) return;
+  on_plans_differ(fmt::format("nodes {} and {}", index(view_.self), index(packet.source)));
+}
+
+void Attempt::on_plans_differ(std::string_view who) {
+  differ_ = plans_differ_ = true;
   context_.host.warn(fmt::format(
-      "nodes {} and {} made different plans for collective {}, which is therefore held up; if they "
-      "run the same build with the same settings, please report this as a bug",
-      index(view_.self), index(packet.source), sequence_));
+      "{} made different plans for collective {}, which therefore fails; if they run the same "
+      "build with the same settings, please report this as a bug",
+      who, sequence_));
 }
 
 bool Attempt::advance() {
@@ -209,7 +218,12 @@ bool Attempt::advance() {
   if (planning_ || committed_) return false;
   if (!said_called_ && all_called()) {
     said_called_ = true;
-    if (view_.calls.parent) send(*view_.calls.parent, Opcode::called, plan_hash_, differ_ ? 1 : 0);
+    if (view_.calls.parent) {
+      send(*view_.calls.parent, Opcode::called, plan_hash_,
+           channels_hash_ | (differ_ ? kDiffer : 0));
+    } else if (!differ_ && channels_hash_ != 0) {
+      on_plans_differ("some nodes");
+    }
   }
   if (lease_ != Lease::held) advance_lease();
   const bool may_send = lease_ == Lease::held || starts_before_go_;

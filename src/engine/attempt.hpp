@@ -6,8 +6,8 @@
 //   committed  back down
 //
 // Each member plans for itself, and members with different plans could put bytes in wrong places.
-// Only a bug, or builds that round differently, can cause that. As a safeguard, `called` carries a
-// hash of the plan too, and a call whose plans differ is never matched.
+// Only a bug, or builds that round differently, can cause that. As a safeguard, `called` carries
+// hashes of the plan too (see plan_hashes.hpp). A call whose plans differ fails as a mismatch.
 //
 // In a gather or a reduce, nobody is prepared until it has heard that the root holds the result.
 // That word goes up the call tree (root_holds) and back down (result_is_held). If the root is
@@ -86,6 +86,8 @@ class Attempt {
   bool committed() const { return committed_; }
   // Only the call root finds this, once every member has called.
   bool mismatched() const { return all_called() && differ_ && !view_.calls.parent; }
+  // Only the node that compared them knows.
+  bool plans_differ() const { return plans_differ_; }
   // Such a call is committed like any other, so that all fail alike even if their roots differ.
   bool root_gone() const { return root_gone_; }
   std::string algorithm() const { return execution_ ? execution_->program().algorithm : ""; }
@@ -115,6 +117,7 @@ class Attempt {
   void advance_commit();
   void begin_clearing();
   void on_called(const fabric::Packet& packet);
+  void on_plans_differ(std::string_view who);
   void on_go();
   void on_root_holds();
   void on_result_is_held();
@@ -135,7 +138,9 @@ class Attempt {
 
   bool started_afresh_ = false;
   std::uint32_t plan_hash_ = 0;
+  std::uint32_t channels_hash_ = 0;  // Of this node, and the subtrees that have called.
   bool differ_ = false;
+  bool plans_differ_ = false;
   bool root_gone_ = false;
   bool is_result_root_ = false;
   bool awaits_root_ = false;

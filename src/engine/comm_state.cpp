@@ -241,6 +241,7 @@ CommProgress CommState::report(Time surveyed) {
                         .all_prepared = attempt_ && attempt_->prepared(),
                         .root_gone = attempt_ && attempt_->root_gone(),
                         .is_last = attempt_ && !busy()};
+  progress.plans_differ = attempt_ && attempt_->plans_differ();
   std::map<std::uint64_t, std::vector<Rank>> callers;
   for (const Caller& caller : callers_) {
     progress.some_have_not_called |= caller.queue.empty();

@@ -22,16 +22,6 @@ std::size_t allowance(const plan::ChannelEnd& channel) {
   return channel.window + credit_batch(channel);
 }
 
-std::size_t bytes_over_all_rounds(const plan::Step& step, std::size_t rounds) {
-  if (rounds <= step.lag) return 0;
-  if (step.in_round(rounds - 1).size == step.range.size) {
-    return (rounds - step.lag) * step.range.size;
-  }
-  std::size_t total = 0;
-  for (std::size_t round = 0; round < rounds; ++round) total += step.in_round(round).size;
-  return total;
-}
-
 }  // namespace
 
 Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffers,
@@ -96,7 +86,7 @@ void Execution::survey_lane(Index lane) {
     for (const plan::Source source : step.sources) {
       if (source < 0) continue;
       recv_channels_[source].lane = lane;
-      recv_channels_[source].total += bytes_over_all_rounds(step, loop.rounds);
+      recv_channels_[source].total += step.bytes_over(loop.rounds);
     }
   }
 }

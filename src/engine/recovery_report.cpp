@@ -28,6 +28,7 @@ void add_progress(CommProgress& all, CommProgress other) {
   all.some_lag = all.some_lag || other.some_lag;
   all.some_begun = all.some_begun || other.some_begun;
   all.some_have_not_called = all.some_have_not_called || other.some_have_not_called;
+  all.plans_differ = all.plans_differ || other.plans_differ;
   all.all_prepared = all.all_prepared && other.all_prepared;
   all.missed_deadline = std::max(all.missed_deadline, other.missed_deadline);
   all.overdue = std::max(all.overdue, other.overdue);
@@ -130,6 +131,10 @@ std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& m
     return Failure{.error = Error::refused, .culprits = refusals.ranks, .reason = refusals.reason};
   }
   if (late.empty() && verdict.callers.size() > 1) return mismatch_in(verdict, members);
+  if (late.empty() && verdict.plans_differ) {
+    return Failure{.error = Error::mismatch,
+                   .reason = "the nodes made different plans for the same call, which is a bug"};
+  }
   if (!verdict.missed_deadline) return std::nullopt;
   // Reports from before the deadline cannot show who was late. The next recovery will. A rank that
   // is alone need not wait for that.

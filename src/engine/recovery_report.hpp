@@ -27,6 +27,7 @@ struct CommProgress {
   bool all_prepared = false;
   bool root_gone = false;
   bool is_last = false;  // `next` is the communicator's `leave`.
+  bool plans_differ = false;
   // If a deadline has passed: how long before a report half of it had gone. In a verdict, how long
   // before the survey began, at the least.
   std::optional<Duration> missed_deadline;
@@ -42,7 +43,7 @@ struct CommProgress {
   bool some_called() const { return latest_caller.first != Duration::max(); }
   // A missed deadline, a mismatch or a refusal, though failure_in() may not be able to name it yet.
   bool shows_failure() const {
-    return missed_deadline || callers.size() > 1 || !refusals.ranks.empty();
+    return missed_deadline || callers.size() > 1 || plans_differ || !refusals.ranks.empty();
   }
   // Whether reports that lie up to `survey` apart leave it open if the last call was late. They
   // never do if that is under a quarter of the deadline.
@@ -51,7 +52,7 @@ struct CommProgress {
   auto fields() {
     return std::tie(next, successes, some_lag, some_begun, some_have_not_called, all_prepared,
                     root_gone, is_last, missed_deadline, overdue, all_reported_after_deadline,
-                    callers, forms, latest_caller, refusals);
+                    callers, forms, latest_caller, refusals, plans_differ);
   }
 };
 

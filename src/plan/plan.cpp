@@ -4,6 +4,7 @@
 
 #include "base/invariant.hpp"
 #include "plan/patterns/row/other_rows.hpp"
+#include "plan/plan_hashes.hpp"
 #include "plan/steps.hpp"
 
 namespace gridcast::plan {
@@ -172,6 +173,8 @@ Program Plan::finish(std::string_view algorithm, const Routing& routing) && {
   std::erase_if(program_.lanes, [](const Lane& lane) { return lane.steps.empty(); });
   program_.algorithm = algorithm;
   program_.borrows_links = routing.borrows_links();
+  program_.flows_hash = hash_of_flows(demand_, routing);
+  program_.channels_hash = hash_of_channels(program_, self_);
   return std::move(program_);
 }
 

@@ -70,6 +70,13 @@ struct Step {
     const std::size_t offset = range.offset + (round - lag) * stride;
     return {offset, offset >= limit ? 0 : std::min(range.size, limit - offset)};
   }
+  std::size_t bytes_over(std::size_t rounds) const {
+    if (rounds <= lag) return 0;
+    if (in_round(rounds - 1).size == range.size) return (rounds - lag) * range.size;
+    std::size_t total = 0;
+    for (std::size_t round = 0; round < rounds; ++round) total += in_round(round).size;
+    return total;
+  }
 };
 
 // Steps run in order, `rounds` times over. Lanes run at once, and take the port in the order in
@@ -95,6 +102,9 @@ struct Program {
   std::vector<ChannelEnd> send_channels;
   std::vector<std::vector<SplitPath>> splits;  // One for each split flow, which its subflows share.
   std::vector<Lane> lanes;
+  // By which members check that they made the same plan. See plan_hashes.hpp.
+  std::uint64_t flows_hash = 0;     // The same on all nodes.
+  std::uint64_t channels_hash = 0;  // Those of all nodes cancel out, by exclusive or.
 };
 
 }  // namespace gridcast::plan

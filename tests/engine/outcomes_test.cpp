@@ -250,12 +250,16 @@ TEST(Outcome, AUsersOwnOperationCombinesWholeElements) {
   });
 }
 
-TEST(Outcome, MembersWhosePlansDifferNeverSucceed) {
+// Makes one node's word of its first plan differ, in the given field.
+void expect_all_to_fail_alike(NodeId odd, std::uint32_t fabric::Label::*field) {
   std::string warnings;
-  const auto other_plan = [](fabric::Packet& packet) {
+  bool has_struck = false;
+  const auto other_plan = [&](fabric::Packet& packet) {
     const bool is_call = engine::opcode_of(packet) == engine::Opcode::called;
-    if (packet.kind == fabric::Kind::control && is_call && packet.source == node_id(0))
-      packet.label.tag = 1;
+    if (packet.kind == fabric::Kind::control && is_call && packet.source == odd &&
+        !std::exchange(has_struck, true)) {
+      packet.label.*field ^= 2;
+    }
   };
   const sim::Setup setup{.first_map = Map({3, 3}),
                          .patience = 5s,
@@ -263,11 +267,24 @@ TEST(Outcome, MembersWhosePlansDifferNeverSucceed) {
                          .warn = [&](std::string_view text) { warnings += text; }};
   sim::Simulation simulation(setup, [](sim::Process& process) {
     Communicator world = process.join();
-    Values data(1000);
-    EXPECT_FALSE(world.broadcast(std::span(data), 0));
+    const Values mine(1000, 1);
+    Values total(mine.size(), -1);
+    const Outcome sum = world.allreduce(mine, total, Op::sum);
+    EXPECT_EQ(sum.error(), Error::mismatch);
+    EXPECT_THAT(sum.message(), testing::HasSubstr("failed: the nodes made different plans"));
+    EXPECT_THAT(total, testing::Each(0));
+    EXPECT_TRUE(world.allreduce(mine, total, Op::sum));
+    EXPECT_THAT(total, testing::Each(9));
   });
-  EXPECT_THAT(simulation.run().value_or(""), testing::HasSubstr("hung"));
-  EXPECT_THAT(warnings, testing::HasSubstr("and 0 made different plans for collective 0"));
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_THAT(warnings, testing::HasSubstr("made different plans for collective 0"));
+}
+
+TEST(Outcome, MembersWhosePlansDifferFailAlike) {
+  for (const int odd : {0, 1, 8}) {
+    expect_all_to_fail_alike(node_id(odd), &fabric::Label::tag);
+    expect_all_to_fail_alike(node_id(odd), &fabric::Label::amount);
+  }
 }
 
 TEST(StartUp, NamesTheNodeThatNeverCame) {

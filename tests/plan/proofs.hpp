@@ -90,8 +90,19 @@ inline std::vector<Program> programs_for(const CommTopology& topology, const Pro
   return programs;
 }
 
+// As members check it among themselves.
+inline bool hashes_agree(const std::vector<Program>& programs) {
+  std::uint64_t channels = 0;
+  for (const Program& program : programs) {
+    if (program.flows_hash != programs.front().flows_hash) return false;
+    channels ^= program.channels_hash;
+  }
+  return channels == 0;
+}
+
 inline Proof prove(const CommTopology& topology, const Problem& problem) {
   const std::vector<Program> programs = programs_for(topology, problem);
+  EXPECT_TRUE(hashes_agree(programs)) << programs.front().algorithm;
   return {verifier::verify(topology, problem, programs), programs.front()};
 }
 

@@ -17,8 +17,8 @@ std::string text_of(Route route) {
 }
 
 std::string text_of(const Program& program) {
-  std::string text =
-      fmt::format("{} {} {}\n", program.algorithm, program.packet_bytes, program.borrows_links);
+  std::string text = fmt::format("{} {} {} {}\n", program.algorithm, program.packet_bytes,
+                                 program.borrows_links, program.flows_hash);
   for (const std::vector<ChannelEnd>* ends : {&program.recv_channels, &program.send_channels}) {
     for (const ChannelEnd& end : *ends) {
       text +=
@@ -133,6 +133,7 @@ void expect_members_to_agree(MapRandom& random) {
     }
     for (const std::vector<Program>* programs : {&shared, &std::as_const(rerouted)}) {
       if (programs->empty()) continue;
+      ASSERT_TRUE(hashes_agree(*programs)) << programs->front().algorithm;
       const verifier::Verification verdict =
           verifier::verify(as_planned(topology), problem, *programs);
       ASSERT_TRUE(verdict) << programs->front().algorithm << ": " << verdict.complaint;
