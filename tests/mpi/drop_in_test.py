@@ -85,6 +85,9 @@ class Calls(MpiTest):
     def test_threads_use_their_own_communicators_at_once(self):
         self.assertEqual(self.calls(self.scene("threads")), (240, 0))
 
+    def test_a_copy_callback_may_duplicate_another_communicator(self):
+        self.assertEqual(self.calls(self.scene("nested_dup")), (128, 0))
+
     def test_buffers_may_be_absolute_addresses(self):
         self.assertEqual(self.calls(self.scene("absolute_addresses")), (4, 0))
 
@@ -255,6 +258,18 @@ class Start(MpiTest):
     def test_a_grid_that_does_not_fit_the_job_is_explained(self):
         self.assertIn("needs 9 ranks", self.scene("sums", grid="3x3", succeeds=False))
 
+    def test_the_host_runs_everything_if_a_nodes_ranks_are_on_two_machines(self):
+        # To Gridcast, a process with another boot id is on another machine.
+        (self.folder / "boot_id").write_text("12345678-1234-1234-1234-123456789abc\n")
+        elsewhere = "mount --bind boot_id /proc/sys/kernel/random/boot_id"
+        if "can" not in self.execute("sh", "-c", f"unshare -m {elsewhere} && echo can", succeeds=None).split():
+            self.skipTest("it needs a mount namespace")
+        own = f"""[ ${{PMI_RANK:-$OMPI_COMM_WORLD_RANK}} = 3 ] || exec "$0" sums
+                  exec unshare -m sh -c '{elsewhere}; exec "$0" sums' "$0" """
+        output = self.mpirun("sh", "-c", own, program("scenes"), grid="1x2")
+        self.assertIn("ranks 2 and 3 are one node of the grid but on two machines", output)
+        self.assertRegex(output, "took 0 calls and passed on 40")
+
     def test_a_malformed_grid_is_explained(self):
         self.assertIn("ROWSxCOLUMNS", self.scene("sums", grid="square", succeeds=False))
 
@@ -269,6 +284,15 @@ class Fortran(MpiTest):
         self.execute(*build, "-o", "linked", f"-L{BUILD}", f"-Wl,--as-needed,-rpath,{BUILD}",
                      f"-lgridcast_{HOST}")
         self.assertEqual(self.calls(self.mpirun("./linked", drop_in=None)), (32, 0))
+
+    def test_a_library_that_is_opened_at_run_time_may_finalize(self):
+        for module, error in ("mpi", "(error)"), ("mpi_f08", "()"):
+            (self.folder / "model.f90").write_text(
+                f"subroutine run() bind(c)\nuse {module}\ninteger :: error\n"
+                f"call mpi_init{error}\ncall mpi_finalize{error}\nend subroutine\n")
+            self.execute(f"mpif90.{HOST}", "-shared", "-fPIC", "model.f90", "-o", "model.so")
+            output = self.mpirun("python3", "-c", "import ctypes; ctypes.CDLL('./model.so').run()")
+            self.assertIn("took 0 calls", output)
 
     def test_mpif_h_is_served_preloaded_and_linked(self):
         self.check("MPIF_H")

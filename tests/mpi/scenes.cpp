@@ -36,6 +36,27 @@ int class_of(int code) {
   return error_class;
 }
 
+// Two ranks cache a communicator in an attribute of the world, and duplicate it whenever the world
+// is. Open MPI runs callbacks in the order of a hash table, so many keys are tried.
+void duplicate_in_a_copy_callback() {
+  const auto copy = [](MPI_Comm, int, void*, void* cached, void*, int* copied) {
+    MPI_Comm inner = MPI_COMM_NULL;
+    *copied = 0;
+    MPI_Comm_dup(*static_cast<MPI_Comm*>(cached), &inner);
+    return MPI_Comm_free(&inner);
+  };
+  static MPI_Comm pair = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank < 2 ? 0 : MPI_UNDEFINED, 0, &pair);
+  for (int made = 0, key = 0; made < 32; ++made) {
+    MPI_Comm_create_keyval(copy, MPI_COMM_NULL_DELETE_FN, &key, nullptr);
+    if (pair != MPI_COMM_NULL) MPI_Comm_set_attr(MPI_COMM_WORLD, key, &pair);
+    MPI_Comm outer = MPI_COMM_NULL;
+    MPI_Comm_dup(MPI_COMM_WORLD, &outer);
+    sum_ones(outer);
+    if (pair != MPI_COMM_NULL) MPI_Comm_delete_attr(MPI_COMM_WORLD, key);
+  }
+}
+
 // Rank 1 reaches the collective only once rank 0, already inside it, has pushed the message out.
 void pending_send() {
   std::vector<int> message(4 << 20, rank);
@@ -502,6 +523,7 @@ int main(int argc, char** argv) {
       {"spellings", one_signature_in_many_spellings},
       {"left_to_the_host", left_to_the_host},
       {"threads", threads},
+      {"nested_dup", duplicate_in_a_copy_callback},
       {"sums", sums},
       {"pause", pause_rank_1<2>},
       {"long_pause", pause_rank_1<9>},

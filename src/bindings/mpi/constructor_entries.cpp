@@ -11,6 +11,7 @@ namespace {
 // the leftovers of a parent that is out of step.
 template <class Make>
 int guarded(MPI_Comm parent, Make make) {
+  const TwinPromise none(nullptr);  // This may be a copy callback, inside a duplication.
   Twin* twin = twin_of(parent);
   if (twin == nullptr) return make(nullptr);
   if (in_forked_child()) return refuse_forked_child();
@@ -36,10 +37,8 @@ int construct(Host host, MPI_Comm parent, MPI_Comm* child, Arguments... argument
 template <class Host, class... Arguments>
 int duplicate(Host host, MPI_Comm parent, Arguments... arguments) {
   return guarded(parent, [&](Twin* twin) {
-    if (twin != nullptr) promise_twin(twin->next_child());
-    const int code = host(parent, arguments...);
-    promise_twin(std::nullopt);
-    return code;
+    const TwinPromise promise(twin);
+    return host(parent, arguments...);
   });
 }
 

@@ -91,6 +91,22 @@ std::vector<std::uint64_t> machines_of_nodes(const Preview& settings,
   return machines;
 }
 
+// A node's ranks share memory and a local socket. Apart, they would wait for each other for ever.
+void leave_all_to_the_host_if_a_node_is_split(const Preview& settings,
+                                              const std::vector<std::uint64_t>& machines) {
+  for (std::size_t rank = 0; rank < machines.size() && rule().may_take_anything(); ++rank) {
+    const std::size_t leader = rank - rank % settings.grid.ranks_per_node;
+    if (machines[rank] == machines[leader]) continue;
+    rule() = Rule();
+    if (world_rank() != 0) return;
+    fmt::print(
+        stderr,
+        "gridcast: ranks {} and {} are one node of the grid but on two machines, so the host MPI "
+        "runs every call. Choose a larger GRIDCAST_GRID, or have the launcher keep them together\n",
+        leader, rank);
+  }
+}
+
 void say_how_calls_will_run(const Preview& settings) {
   if (!has_grid()) {
     fmt::print(stderr, "gridcast: GRIDCAST_GRID is not set, so the host MPI runs every call\n");
@@ -125,6 +141,7 @@ void join_through_host() {
     const Preview settings = preview(options);
     const std::vector<std::uint64_t> machines = compare_terms(settings);
     if (has_grid()) rule() = Rule(settings, machines_of_nodes(settings, machines));
+    leave_all_to_the_host_if_a_node_is_split(settings, machines);
     if (world_rank() == 0) say_how_calls_will_run(settings);
     if (!rule().may_take_anything() && !settings.summary) return;
     private_world();

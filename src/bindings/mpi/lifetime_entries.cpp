@@ -32,8 +32,13 @@ int initialize(Host host, Arguments... arguments) {
   return MPI_SUCCESS;
 }
 
+// The host's Fortran library is out of sight if it came with one that was opened with RTLD_LOCAL.
+// All that it would do is call the C function. Fortran 2008 may leave `error` out.
 void call_next(const char* name, void* error) {
-  reinterpret_cast<void (*)(void*)>(dlsym(RTLD_NEXT, name))(error);
+  if (void* const next = dlsym(RTLD_NEXT, name))
+    return reinterpret_cast<void (*)(void*)>(next)(error);
+  const int code = PMPI_Finalize();
+  if (error != nullptr) *static_cast<MPI_Fint*>(error) = code;
 }
 
 }  // namespace

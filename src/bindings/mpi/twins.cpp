@@ -33,13 +33,13 @@ TwinId mix(TwinId id, std::uint64_t more) {
   return word ^ word >> 31U;
 }
 
-thread_local std::optional<TwinId> promised_twin;
+thread_local TwinPromise* innermost_promise = nullptr;
 
 // The host calls this wherever it copies attributes. Open MPI does so in MPI_Comm_create_group too,
 // which only some of the parent's ranks call. So a twin is made here only if one was promised.
-int duplicate(MPI_Comm /*comm*/, int /*keyval*/, void* /*state*/, void* /*parent*/, void* child,
+int duplicate(MPI_Comm /*comm*/, int /*keyval*/, void* /*state*/, void* parent, void* child,
               int* copies) {
-  const std::optional<TwinId> id = std::exchange(promised_twin, std::nullopt);
+  const std::optional<TwinId> id = TwinPromise::redeem(static_cast<Twin*>(parent));
   if (id) *static_cast<void**>(child) = new Twin(*id);
   *copies = id ? 1 : 0;
   return MPI_SUCCESS;
@@ -168,6 +168,16 @@ void make_twin(MPI_Comm comm, TwinId id) {
   if (comm != MPI_COMM_NULL) PMPI_Comm_set_attr(comm, twins().keyval, new Twin(id));
 }
 
-void promise_twin(std::optional<TwinId> id) { promised_twin = id; }
+TwinPromise::TwinPromise(Twin* parent)
+    : parent_(parent), outer_(std::exchange(innermost_promise, this)) {
+  if (parent != nullptr) id_ = parent->next_child();
+}
+
+TwinPromise::~TwinPromise() { innermost_promise = outer_; }
+
+std::optional<TwinId> TwinPromise::redeem(const Twin* parent) {
+  if (innermost_promise == nullptr || innermost_promise->parent_ != parent) return std::nullopt;
+  return std::exchange(innermost_promise->id_, std::nullopt);
+}
 
 }  // namespace gridcast::mpi

@@ -81,8 +81,24 @@ void close_twins();
 // Null if `comm` has none, which is then so on all its ranks.
 Twin* twin_of(MPI_Comm comm);
 void make_twin(MPI_Comm comm, TwinId id);
-// The next duplicate that this thread begins gets a twin, as the host copies the attributes to it.
-// That is the only way for MPI_Comm_idup, whose child may not be touched until it is complete.
-void promise_twin(std::optional<TwinId> id);
+
+// While it lasts, this thread's duplicate of `parent` gets a twin, as the host copies the
+// attributes. That is the only way for MPI_Comm_idup, whose child may not be touched until it is
+// complete. The program's own copy callbacks may make communicators meanwhile, so promises nest.
+class TwinPromise {
+ public:
+  // With no parent, nothing gets a twin.
+  explicit TwinPromise(Twin* parent);
+  TwinPromise(const TwinPromise&) = delete;
+  ~TwinPromise();
+
+  // Gives the id only once.
+  static std::optional<TwinId> redeem(const Twin* parent);
+
+ private:
+  const Twin* parent_;
+  std::optional<TwinId> id_;
+  TwinPromise* outer_;
+};
 
 }  // namespace gridcast::mpi
