@@ -16,6 +16,8 @@ All put the failures in one order, which needs no clock. Before a rank is given 
 map, it notes that map's number for its launcher. Failures go by that number, then by a logical clock, then by
 rank.
 
+Calls of `abort()` on several machines had the same fault, and go by the same number.
+
 ## Test
 
 `jobs.Verdicts.every_launcher_blames_the_rank_that_failed_first`, which stops the failing rank's launcher

@@ -61,7 +61,7 @@ void Mailbox::open_stop_pipe() {
 }
 
 bool Mailbox::order_stop(const StopOrder& order) const {
-  std::string text = fmt::format("{} {}", order.code, order.why);
+  std::string text = fmt::format("{} {} {}", order.code, order.told_of, order.why);
   if (read(kStop) || leave(kStop, text)) return true;
   if (folder_.empty()) return false;
   // A write of this size is never mixed with another. If the pipe is full, it holds an order.
@@ -78,8 +78,10 @@ std::optional<StopOrder> Mailbox::stop_order() {
   }
   const std::optional<std::string> text = piped_order_ ? piped_order_ : read(kStop);
   if (!text) return std::nullopt;
-  return StopOrder{static_cast<int>(std::strtol(text->c_str(), nullptr, 10)),
-                   text->substr(text->find(' ') + 1)};
+  char* rest = nullptr;
+  const auto code = static_cast<int>(std::strtol(text->c_str(), &rest, 10));
+  const auto map = static_cast<std::uint32_t>(std::strtoul(rest, &rest, 10));
+  return StopOrder{code, *rest == ' ' ? rest + 1 : rest, map};
 }
 
 bool Mailbox::any_joining() const {

@@ -17,8 +17,13 @@ namespace gridcast::bootstrap {
 struct StopOrder {
   int code = 1;  // That the launchers exit with.
   std::string why;
+  std::uint32_t told_of = 0;  // The aborting rank's note of that name.
 
-  auto fields() { return std::tie(code, why); }
+  // Launchers that were given different orders all end with the one that comes first by this.
+  bool precedes(const StopOrder& other) const {
+    return std::tie(told_of, code, why) < std::tie(other.told_of, other.code, other.why);
+  }
+  auto fields() { return std::tie(code, why, told_of); }
   bool operator==(const StopOrder&) const = default;
 };
 

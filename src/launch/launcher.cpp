@@ -270,7 +270,10 @@ class Launcher::Parts {
   void take_orders() {
     if (!launcher_status_.stopped) launcher_status_.order = mailbox_.stop_order();
     for (const LauncherStatus& launcher_status : gossip_log_.launcher_statuses()) {
-      if (!launcher_status_.order) launcher_status_.order = launcher_status.order;
+      const std::optional<bootstrap::StopOrder>& order = launcher_status.order;
+      if (order && (!launcher_status_.order || order->precedes(*launcher_status_.order))) {
+        launcher_status_.order = order;
+      }
     }
     ending_.order = launcher_status_.order;
     if (launcher_status_.order) stop();

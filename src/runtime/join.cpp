@@ -177,8 +177,11 @@ void gridcast::abort(int code) {
   const char* folder = std::getenv("GRIDCAST_MAILBOX");
   const char* rank = std::getenv("GRIDCAST_RANK");
   if (folder != nullptr && rank != nullptr) {
-    bootstrap::Mailbox(folder).order_stop(
-        {code, fmt::format("rank {} called abort({})", rank, code)});
+    const bootstrap::Mailbox launcher(folder);
+    const std::string note =
+        launcher.read(bootstrap::Mailbox::told_of(std::atoi(rank))).value_or("");
+    launcher.order_stop({code, fmt::format("rank {} called abort({})", rank, code),
+                         static_cast<std::uint32_t>(std::strtoul(note.c_str(), nullptr, 10))});
   }
   ::_exit(code);
 }

@@ -1,9 +1,10 @@
 """What a stranger, or a mistake in the addresses, does to a node that is starting."""
 import contextlib
+import itertools
 import resource
 import socket
 
-from harness import JobTest, main, wait_until
+from harness import JobTest, main, unsanitized, wait_until
 from relay import Relay
 
 
@@ -41,6 +42,24 @@ class Calls(JobTest):
         with contextlib.suppress(OSError, AttributeError):
             last.recv(1)  # The node has taken them all, or has given up.
         self.assertTrue(job.start([1]).all_say([0, 1], "joined"), job.output())
+
+    @unsanitized
+    def test_a_node_whose_calls_lack_memory_once_joins_or_dies_but_never_waits_in_vain(self):
+        def no_core():
+            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+        for allocation in itertools.count(step=3):
+            job = self.job("1x2", start_timeout="60s").start([1])
+            wait_until(lambda: self.connect(job.addresses[1]), "node 1 to listen")
+            job.command = [self.program("short_of_memory_for_calls"), allocation]
+            job.start([0], preexec_fn=no_core)[0].says("joined")
+            said = job[0].output()
+            self.assertRegex(said, "joined|bad_alloc", allocation)
+            self.assertNotIn("cannot join", said, allocation)
+            job[0].end()
+            job[1].end()
+            if "with all" in said:
+                break
 
 
 if __name__ == "__main__":

@@ -148,16 +148,23 @@ class Leaving(OnThreeMachines):
 
 
 class Verdicts(OnThreeMachines):
-    def test_every_launcher_blames_the_rank_that_failed_first(self):
-        launchers = [self.launch("--grid", "3x2", *self.cluster(machine, 3), "--", self.program("all_give_up"))
-                     for machine in range(3)]
+    def one_fails_and_its_launcher_tells_last(self, *arguments):
+        launchers = [self.launch("--grid", "3x2", *self.cluster(machine, 3), f"--event-log=events-{machine}",
+                                 "--", self.program("all_give_up"), *arguments) for machine in range(3)]
         wait_until(lambda: all(it.output().count("] joined") == 2 for it in launchers), "the job")
         launchers[2].signal(signal.SIGSTOP)
         (self.folder / "crash").touch()
-        launchers[0].must_say("exited with code 1")
+        wait_until(lambda: any('"end"' in (self.folder / f"events-{at}").read_text() for at in (0, 1)), "an end")
         launchers[2].signal(signal.SIGCONT)
-        for launcher in launchers:
+        return launchers
+
+    def test_every_launcher_blames_the_rank_that_failed_first(self):
+        for launcher in self.one_fails_and_its_launcher_tells_last():
             self.assertIn("first, rank 5 ", self.assertEnds(launcher, 7))
+
+    def test_every_launcher_ends_with_the_code_of_the_first_abort(self):
+        for launcher in self.one_fails_and_its_launcher_tells_last("abort"):
+            self.assertIn("rank 5 called abort(7)", self.assertEnds(launcher, 7))
 
     def test_an_earlier_exit_with_0_does_not_make_a_later_failure_good(self):
         def on(machine):

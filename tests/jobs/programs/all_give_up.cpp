@@ -1,4 +1,5 @@
 // Once the file `crash` exists, the last rank exits with 7. The others hear of it, and exit with 1.
+// With an argument, all do so by abort().
 #include <unistd.h>
 
 #include <filesystem>
@@ -6,12 +7,13 @@
 #include <iostream>
 #include <thread>
 
-int main() {
+int main(int argc, char** /*argv*/) {
+  const auto end = argc > 1 ? gridcast::abort : _exit;
   gridcast::Communicator world = gridcast::join();
   std::cout << "joined" << std::endl;
   while (world.barrier()) {
-    if (world.rank() == world.size() - 1 && std::filesystem::exists("crash")) _exit(7);
+    if (world.rank() == world.size() - 1 && std::filesystem::exists("crash")) end(7);
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
-  return 1;
+  end(1);
 }
