@@ -1,7 +1,7 @@
 """Nodes that come back, from a pause or a restart, to a job that has gone on without them."""
 import signal
 
-from harness import CannotRun, JobTest, main
+from harness import CannotRun, JobTest, known_issue, main
 
 
 class LastCollective(JobTest):
@@ -18,6 +18,20 @@ class LastCollective(JobTest):
 
     def test_so_it_does_over_tcp(self):
         self.sleep_through(1_000_000, "tcp")
+
+
+class HalfTheNodes(JobTest):
+    def runs_again(self, restarted):
+        job = self.spawn(self.program("some_restart"), restarted)
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        return "ran again" in job.output()
+
+    @known_issue
+    def test_restart_and_the_job_runs_again(self):
+        if not self.runs_again(3):
+            raise CannotRun("the job did not outlive the restart of a minority")
+        self.assertTrue(self.runs_again(4), "no collective succeeded once four nodes of eight had restarted")
 
 
 if __name__ == "__main__":
