@@ -303,6 +303,13 @@ void Router::open(Epoch epoch) {
   for (auto& [from, packet] : std::exchange(early_, {})) route(from, std::move(packet));
 }
 
+void Router::forget_epochs() {
+  close();
+  epoch_ = {};
+  early_.clear();
+  early_bytes_ = 0;
+}
+
 void Router::close() {
   open_ = false;
   port_was_full_ = false;

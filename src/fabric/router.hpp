@@ -55,6 +55,8 @@ class Router {
   // Routed packets pass only in the open epoch. A later epoch's wait here, and others are dropped.
   void open(Epoch epoch);
   void close();
+  // For a node that begins another job, whose maps are numbered afresh.
+  void forget_epochs();
 
   // Holds back the data that would pass through this node, unless it is of this call. With no call,
   // as at first, all passes.

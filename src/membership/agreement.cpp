@@ -21,6 +21,7 @@ void merge(Findings& all, Findings more, OpenCollectives& collectives) {
   append(all.members, more.members);
   append(all.joiners, more.joiners);
   append(all.links, more.links);
+  all.some_were_members = all.some_were_members || more.some_were_members;
   all.slow_ports.merge(more.slow_ports);
   if (more.highest_vote &&
       (!all.highest_vote || all.highest_vote->ballot < more.highest_vote->ballot)) {
@@ -183,7 +184,12 @@ void Agreement::on_message(Direction from, Message message) {
   if (auto* wave = std::get_if<WaveMessage>(&message)) {
     if (wave->last_map == epoch()) on_wave(from, std::move(*wave));
   } else if (const auto* decision = std::get_if<Decision>(&message)) {
+    if (decision->origin == dead_map_) return neighbours_.send(from, Obituary{decision->origin});
     if (decision->epoch > epoch()) install(*decision, from);
+  } else if (const auto* obituary = std::get_if<Obituary>(&message)) {
+    if (!was_member_ && last_ && last_->origin == obituary->origin) return forget_dead_map();
+    // Until now the sender held that map, and so ignored any survey for the first.
+    if (!last_ && wave_) lead();
   } else if (const auto* request = std::get_if<JoinRequest>(&message)) {
     if (request->last_map == epoch()) join_requests_.insert(from);
   } else if (const auto* answers = std::get_if<RollAnswers>(&message)) {
@@ -263,6 +269,7 @@ void Agreement::step() {
   if (wave_->phase == Phase::held && settled_in()) spread_survey();
   // Waiting for quiet links keeps the old map's data from meeting the new map's.
   if (wave_->phase == Phase::surveying && wave_->awaited.empty() && router_.quiet()) report();
+  if (!wave_) return;
   if (wave_->phase == Phase::stalled) try_to_propose();
   if (wave_->phase != Phase::accepting || !wave_->awaited.empty()) return;
 
@@ -285,6 +292,7 @@ void Agreement::spread_survey() {
 
 void Agreement::report() {
   Findings own{.highest_vote = vote_};
+  own.some_were_members = was_member_;
   if (member_state_ == MemberState::member) {
     own.members = {self_};
     own.collectives = collectives_.report();
@@ -304,6 +312,10 @@ void Agreement::report() {
     wave_->phase = Phase::reported;
     send_wave(*wave_->parent, std::move(wave_->findings));
     return;
+  }
+  if (last_ && !wave_->findings.some_were_members &&
+      wave_->findings.joiners.size() == first_map_.live_count()) {
+    return forget_dead_map();
   }
   wave_->phase = Phase::stalled;
   std::erase_if(left_out_at_, [&](const auto& node) {
@@ -397,6 +409,31 @@ void Agreement::install(const Decision& decision, std::optional<Direction> from)
   }
   last_ = decision;
   map_ = map_of(decision, map_.shape());
+  begin_epoch();
+  event_sink_.observe(
+      {EventKind::installed, epoch(), index(decision.origin.leader), map_.live_count()});
+  neighbours_.flood(decision, from);
+  take_member_state(decision, is_next);
+  // The decision may be older than what this node has seen of its links.
+  keep_map_true();
+}
+
+// This process is then as it would be after a restart, which is safe at any moment. A new nonce
+// keeps it from using a ballot twice.
+void Agreement::forget_dead_map() {
+  const Obituary obituary{last_.value().origin};
+  dead_map_ = obituary.origin;
+  last_.reset();
+  map_ = first_map_;
+  ++nonce_;
+  left_out_at_.clear();
+  answered_as_joiner_.clear();
+  begin_epoch();
+  router_.forget_epochs();
+  neighbours_.flood(obituary, std::nullopt);
+}
+
+void Agreement::begin_epoch() {
   wave_.reset();
   vote_.reset();
   highest_round_ = 0;
@@ -409,12 +446,6 @@ void Agreement::install(const Decision& decision, std::optional<Direction> from)
   return_waits_since_.reset();
   neighbours_.on_new_map();
   roll_call_.on_new_map(map_);
-  event_sink_.observe(
-      {EventKind::installed, epoch(), index(decision.origin.leader), map_.live_count()});
-  neighbours_.flood(decision, from);
-  take_member_state(decision, is_next);
-  // The decision may be older than what this node has seen of its links.
-  keep_map_true();
 }
 
 void Agreement::take_member_state(const Decision& decision, bool is_next) {
@@ -439,6 +470,7 @@ void Agreement::take_member_state(const Decision& decision, bool is_next) {
     answered_as_joiner_.clear();
     if (!admits(self_) || !answered) return router_.close();
     member_state_ = MemberState::member;
+    was_member_ = true;
     announce(EventKind::admitted);
   }
   collectives_.install(decision, map_);

@@ -101,6 +101,8 @@ class Agreement {
   void watch_isolation();
   void accept(const Decision& decision);
   void install(const Decision& decision, std::optional<Direction> from);
+  void forget_dead_map();
+  void begin_epoch();
   void take_member_state(const Decision& decision, bool is_next);
 
   void send_wave(Direction to, decltype(WaveMessage::body) body);
@@ -120,7 +122,9 @@ class Agreement {
   MemberState member_state_ = MemberState::joiner;
   Time joining_since_;
   std::set<Ballot> answered_as_joiner_;
+  bool was_member_ = false;
   std::optional<Decision> last_;
+  std::optional<Ballot> dead_map_;  // See Obituary.
   std::map<NodeId, Time> left_out_at_;
   bool ended_ = false;
 

@@ -66,8 +66,12 @@ struct Findings {
   std::map<NodeId, Share> slow_ports;
   std::optional<Vote> highest_vote;
   base::Bytes collectives;
+  bool some_were_members = false;  // A process that answered has been in a map, if only once.
 
-  auto fields() { return std::tie(members, joiners, links, slow_ports, highest_vote, collectives); }
+  auto fields() {
+    return std::tie(members, joiners, links, slow_ports, highest_vote, collectives,
+                    some_were_members);
+  }
 };
 
 // Paxos's first phase floods out, and its answers gather along the tree that the flood made.
@@ -112,7 +116,14 @@ struct RollAnswers {
   auto fields() { return std::tie(last_map, nodes); }
 };
 
-using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers>;
+// Every node has answered a survey of this map from a process that has never been in one. So its
+// job is over, and they are free to begin another.
+struct Obituary {
+  Ballot origin;  // Of the map.
+  auto fields() { return std::tie(origin); }
+};
+
+using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary>;
 
 // Whether every node and link that these name exists.
 bool fits(const Decision& decision, const Shape& shape);

@@ -29,5 +29,30 @@ TEST(Admission, ToTheFirstMapDoesToo) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+// The first to restart hear of the old map from the last, and pass it on to their successors.
+TEST(Admission, BeginsANewJobOnceEveryNodeHasRestartedInWhateverOrder) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    const Shape shape = seed % 2 == 0 ? Shape{2, 3} : Shape{3, 3};
+    const sim::Setup setup{.first_map = Map(shape), .seed = seed, .jitter = 200us, .delay = 1ms};
+    std::size_t summed = 0;
+    sim::Simulation simulation(setup, [&](sim::Process& process) {
+      Communicator world = process.join();
+      if (process.incarnation() == 0) process.sleep(1h);
+      EXPECT_FALSE(world.rejoined());
+      std::array sum = {1};
+      EXPECT_TRUE(world.allreduce(std::span(sum), std::span(sum), Op::sum));
+      summed += sum[0] == world.size() ? 1 : 0;
+    });
+    // In some runs the dead job has had a second map.
+    if (seed % 4 < 2) simulation.after(500ms, [&] { simulation.kill(node_id(5)); });
+    for (std::size_t node = 0; node < shape.size(); ++node) {
+      simulation.after(node < 2 ? 5s + seed * node * 100us : 1s,
+                       [&, node] { simulation.restart(node_id(node)); });
+    }
+    EXPECT_EQ(simulation.run(), std::nullopt) << "with seed " << seed;
+    EXPECT_EQ(summed, shape.size());
+  }
+}
+
 }  // namespace
 }  // namespace gridcast

@@ -4,6 +4,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model 1 3 0 2)
   add_test(NAME model.HoldsOnTwoByTwoWithOneFault
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model 2 2 0 1)
+  add_test(NAME model.BeginsANewJobOnceBothOfTwoNodesHaveRestarted
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model 1 2 0 5)
   add_test(NAME model.HoldsWhenTwoLeadersAreCutOffWithTheirVotes
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model rivals)
   add_test(NAME model.AStreamSurvivesTwoLossesOrNewMaps

@@ -36,13 +36,14 @@
 #define SOME_AHEAD (1 << 16)
 #define SOME_UNPREPARED (1 << 17)
 
-mtype = { survey, findings, proposal, accepted, decision, link_down, link_up };
+mtype = { survey, findings, proposal, accepted, decision, obituary, link_down, link_up };
 mtype = { dead, joiner, member };
 mtype = { calm, surveying, reported, stalled, accepting, has_accepted };
 mtype = { open, success, failure, missed_it };
 
 typedef Node {
   mtype standing; byte life; byte links; byte epoch; int last;
+  byte dead_map;  /* One whose members are known to have all ended. */
   mtype outcome; bit begun; bit prepared;
   byte planned_on;  /* The map whose plan it is bound to. Others may have begun by it. */
   /* These last until the next decision. */
@@ -64,6 +65,7 @@ byte started_in[EPOCHS];
 byte prepared_in[EPOCHS];
 mtype fate = open;
 byte plan_in_use;
+bit new_job;  /* The story ends as it begins. */
 
 hidden byte i, j, kind, epoch, ballot, vote_ballot, reach, voters;
 hidden int body, vote;
@@ -77,6 +79,7 @@ inline send(to, what, content) {
      if
      :: what == findings ->
         wire(self, to)!what, me.epoch, me.ballot, content, me.found_ballot, me.found_vote
+     :: what == obituary -> wire(self, to)!what, me.dead_map, 0, 0, 0, 0
      :: what == decision -> wire(self, to)!what, me.epoch, 0, content, 0, 0
      :: else -> wire(self, to)!what, me.epoch, me.ballot, content, 0, 0
      fi
@@ -134,6 +137,7 @@ inline drain(from, to) {
 
 inline end_life() {
   me.standing = dead; me.links = 0; me.epoch = 0; me.last = 0; me.outcome = missed_it;
+  me.dead_map = 0;
   me.prepared = 0; me.begun = 0; me.planned_on = 0;
   forget_wave();
   each(i) {
@@ -217,11 +221,26 @@ inline on_link_news(from) {
   fi
 }
 
+/* A joiner is then as it would be after a restart, but for its links. */
+inline forget_map() {
+  me.dead_map = me.epoch; me.epoch = 0; me.last = 0;
+  forget_wave();
+  send_to_all(me.links, obituary, 0)
+}
+
 inline receive(from) {
   wire(from, self)?kind, epoch, ballot, body, vote_ballot, vote;
   if
   :: kind == link_down || kind == link_up -> on_link_news(from)
-  :: kind == decision -> if :: epoch > me.epoch -> install(epoch, body, from) :: else fi
+  :: kind == obituary ->
+     if
+     :: me.standing == joiner && epoch == me.epoch -> forget_map()
+     :: me.epoch == 0 && me.phase != calm -> lead()
+     :: else
+     fi
+  :: kind == decision && epoch == me.dead_map -> send(from, obituary, 0)
+  :: kind == decision && epoch != me.dead_map ->
+     if :: epoch > me.epoch -> install(epoch, body, from) :: else fi
   :: else -> if :: epoch == me.epoch -> on_wave(from) :: else fi
   fi
 }
@@ -257,6 +276,7 @@ inline finish_accepting() {
 }
 
 #define has_quorum (2 * count(live_in(me.found)) > count(live_in(me.last)) && me.epoch > 0)
+#define all_are_new (me.phase == stalled && new_in(me.found) == bit_of(N) - 1)
 #define at_work (me.standing == member && me.phase == calm && me.outcome == open)
 #define all_of(set) (set[me.epoch] == live_in(me.last))
 #ifdef RIVALS
@@ -282,6 +302,9 @@ end:
   :: d_step { me.standing == joiner && me.phase == calm && me.links -> lead(); skip }
   :: d_step { me.phase == surveying && !me.awaited -> report(); skip }
   :: d_step { me.phase == stalled && has_quorum -> propose(); skip }
+  :: d_step { all_are_new && me.epoch > 0 -> forget_map(); skip }
+  :: d_step { all_are_new && me.epoch == 0 && !new_job ->
+              each(i) { assert(nodes[i].standing != member) }; new_job = 1 }
   :: d_step { me.phase == accepting && !me.awaited -> finish_accepting(); skip }
 
   :: d_step { may_fail && at_work -> faults++; lead(); skip }  /* A deadline passes. */
@@ -306,10 +329,14 @@ end:
 }
 
 /* Wherever nodes in reach of each other are a majority of the latest map that any of them has heard
- * of, they are all members that have an outcome, and no recovery is left over. */
+ * of, they are all members that have an outcome, and no recovery is left over. If all nodes
+ * are in reach and none is a member, a new job has begun. */
 inline check_for_hangs(origin) {
   reach = bit_of(origin);
   each(i) { each(j) { reach = reach | (has(reach, j) -> working[j] : 0) } };
+  voters = 0;
+  each(i) { voters = voters + (nodes[i].standing != joiner) };
+  assert(new_job || voters > 0 || reach != bit_of(N) - 1);
   epoch = 1;
   each(i) { epoch = (has(reach, i) && nodes[i].epoch > epoch -> nodes[i].epoch : epoch) };
   voters = 0;
