@@ -169,6 +169,11 @@ void Driver::observe(const membership::Event& event) {
     save_map_at_ =
         std::min(save_map_at_, os::clock_now() + delay_to_save(event.epoch, settings_.node()));
   }
+  const bool up = event.kind == membership::EventKind::link_up;
+  if (up || event.kind == membership::EventKind::link_down) {
+    const auto side = settings_.shape.direction(settings_.node(), node_id(event.subject));
+    if (side) links_.link_changed(*side, up);
+  }
   recorder_.observe(event);
   strike(event.kind);
 }

@@ -28,6 +28,7 @@ void Links::open(engine::Node& node, Direction direction, bootstrap::ConnectionI
   }
   if (std::exchange(side.gone, false) && !side.loses_incoming) node.gone(direction);
   side.stuck_packet.reset();
+  side.longest_payload = 0;
   side.is_on_this_machine = line.other_machine == 0;
   try {
     auto window = join_window(direction, line.other_machine);
@@ -92,8 +93,31 @@ void Links::send(Direction direction, const fabric::Packet& packet, Time needed_
       ++side.hellos_held_back > kMostHellosHeldBack) {
     return;
   }
+  side.longest_payload = std::max(side.longest_payload, packet.payload.size);
   side.connection->send(packet, needed_by, damages(side, packet));
   last_arrival_ = std::max(last_arrival_, packet.tail);
+}
+
+void Links::link_changed(Direction direction, bool up) {
+  sides_[index(direction)].fill_from = up ? kNever : os::clock_now() + std::chrono::seconds(1);
+}
+
+// If someone on the path has taken bytes out of a long frame, the neighbour waits for as many more
+// before it can check the frame, and hears nothing meanwhile. Heartbeats would take minutes to make
+// them up. So when a link stays down, though TCP delivers all and the neighbour is heard, padding
+// does. A sound connection drops it.
+void Links::fill_cut_frame(Direction direction) {
+  constexpr std::size_t kPiece = 4096;
+  Side& side = sides_[index(direction)];
+  if (os::clock_now() < side.fill_from || side.connection->unacknowledged_bytes() >= kPiece) return;
+  side.fill_from = kNever;
+  if (!side.connection->delivery() || side.loses_outgoing) return;
+  fabric::Packet padding = side.last_hello;
+  padding.kind = fabric::Kind::padding;
+  padding.payload = fabric::Payload::copy(base::Bytes(kPiece));
+  for (std::size_t sent = 0; sent < side.longest_payload; sent += kPiece) {
+    side.connection->send(padding, kNever, false);
+  }
 }
 
 bool Links::damages(Side& side, const fabric::Packet& packet) {
@@ -107,6 +131,7 @@ bool Links::drain(engine::Node& node, Direction direction) {
   const bool sound = side.connection->receive(arrivals_);
   if (!arrivals_.empty()) side.hellos_held_back = 0;
   if (side.loses_incoming) arrivals_.clear();
+  if (side.fill_from != kNever && sound && !arrivals_.empty()) fill_cut_frame(direction);
   for (fabric::Packet& packet : arrivals_) {
     if (side.stalled_until == Time()) {
       node.receive(direction, std::move(packet));

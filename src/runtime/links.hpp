@@ -18,6 +18,8 @@ class Links {
             transport::PeerSocket line);
   void neighbour_gone(Direction direction) { sides_[index(direction)].gone = true; }
   void redial(Direction direction, fabric::Redial request);
+  // The node has dropped the link, or taken it up again.
+  void link_changed(Direction direction, bool up);
   // Whether some neighbours are on this machine, and some on others.
   bool cross_machines_in_part() const;
   void send(Direction direction, const fabric::Packet& packet, Time needed_by);
@@ -52,6 +54,8 @@ class Links {
     fabric::Packet last_hello;
     std::optional<std::uint32_t> stuck_packet;  // As of the last redial.
     std::uint64_t stuck_before_byte = 0;        // Of the connection's stream.
+    std::size_t longest_payload = 0;            // That the connection has been given.
+    Time fill_from = kNever;                    // See fill_cut_frame().
     bool loses_outgoing = false;
     bool loses_incoming = false;
     bool corrupt_next = false;
@@ -68,6 +72,7 @@ class Links {
   static bool may_hold(Side& side, std::uint32_t packet);
   std::unique_ptr<transport::WindowShare> join_window(Direction direction,
                                                       std::uint64_t other_machine);
+  void fill_cut_frame(Direction direction);
   bool damages(Side& side, const fabric::Packet& packet);
   // Does what the side's impairment has made due.
   void impair(engine::Node& node, Direction direction);

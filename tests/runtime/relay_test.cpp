@@ -119,10 +119,16 @@ class Attacker {
   bool struck_ = false;
 };
 
+config::SettingTexts over_tcp(bool encrypt, config::SettingTexts texts) {
+  texts.insert({{"transport", "tcp"}, {"encrypt", encrypt ? "true" : "false"}});
+  return texts;
+}
+
 // A 1x2 job whose only link crosses a relay.
 struct RelayedJob {
-  RelayedJob(bool encrypt, std::function<Relay::Tamper()> make_tamper)
-      : job("1x2", {{"transport", "tcp"}, {"encrypt", encrypt ? "true" : "false"}}) {
+  RelayedJob(bool encrypt, std::function<Relay::Tamper()> make_tamper,
+             config::SettingTexts more = {})
+      : job("1x2", over_tcp(encrypt, std::move(more))) {
     const config::HostPort callee = job.addresses[1].main;
     const config::HostPort middle{callee.host + "0", callee.port};  // x.y.0.10, which no node has.
     job.addresses[1].sides[Direction::west] = middle;
@@ -158,6 +164,35 @@ INSTANTIATE_TEST_SUITE_P(Each, RelayThatTampers,
                          testing::Values(Attack::rewrite, Attack::lengthen, Attack::replay,
                                          Attack::reorder, Attack::reflect),
                          [](const auto& test) { return kAttackNames.at(test.index); });
+
+// The reader then waits for the rest of the frame, which heartbeats alone would take minutes to
+// fill.
+TEST(Relay, ThatDropsMostOfALongFrameHasItsConnectionClosed) {
+  std::atomic<bool> struck = false;
+  RelayedJob relayed(
+      false,
+      [&]() -> Relay::Tamper {
+        return [&, dropping = false](std::string& waiting, const std::string&) mutable {
+          std::string passed;
+          while (std::optional<Frame> frame = Frame::take_from(waiting)) {
+            const bool is_long = frame->body.size() >= 16 << 10;
+            if (is_long && !struck.exchange(true)) {
+              dropping = true;
+              passed += frame->bytes().substr(0, sizeof(frame->prefix));
+            } else if (!dropping ||
+                       frame->prefix.header.kind < static_cast<std::uint32_t>(fabric::Kind::data)) {
+              passed += frame->bytes();
+            }
+          }
+          return passed;
+        };
+      },
+      {{"heartbeat", "1s"}, {"emulate", "false"}});
+  for (auto& [rank, process] : relayed.job.ranks) process.tell("sum 1000000");
+  ASSERT_TRUE(relayed.job.ranks.at(1).says_anything_within(std::chrono::seconds(60)));
+  EXPECT_THAT(relayed.job.hear_all(), Each("right"));
+  EXPECT_TRUE(struck);
+}
 
 TEST(Relay, ReadsTheDataUnlessItIsEncrypted) {
   const std::array<std::uint64_t, 3> part = {1000, 1001, 1002};  // Of rank 0's broadcast.
