@@ -15,7 +15,7 @@ comes back, and a leftover node like a neighbour.
 
 The first machine draws a number once all have come. Launchers pass on entries and standings only within a
 run, and nodes get the number in their `job-name`. A launcher that comes later is let in only if it has its
-machine's command, the run is neither stopped nor finishing, and enough of the run's nodes answer, just then,
+machine's command, the run is not stopped, and enough of the run's nodes are at work, just then,
 for it to go on (`return_check.hpp`). Otherwise it waits for the leftover to end, and says so. If it is let in
 and none of its ranks is ever admitted, it does not succeed. A node drops another job's call.
 

@@ -21,7 +21,8 @@ bool can_go_on(const std::vector<bootstrap::AdminReply>& replies, std::size_t gr
   NodeCount count{.epoch = latest->epoch, .map_size = grid_size - latest->dead.size()};
   for (const bootstrap::AdminReply& reply : replies) {
     const std::optional<engine::Status>& status = reply.status;
-    if (status && status->member && std::ranges::count(latest->dead, status->node) == 0) {
+    if (status && status->member && !status->leaving &&
+        std::ranges::count(latest->dead, status->node) == 0) {
       ++count.voters;
     }
   }
@@ -63,7 +64,11 @@ std::string ReturnCheck::objection(const Introduction& newcomer) const {
   if (newcomer.job != former.job) return "its grid, or its workload and options, differ";
   if (newcomer.command != former.command) return "it had another program or other arguments here";
   if (std::ranges::any_of(all, &LauncherStatus::stopped)) return "it is being stopped";
-  if (std::ranges::any_of(all, &LauncherStatus::finishing)) return "it is coming to its end";
+  // One rank may end well long before the rest, so where there are nodes to ask, they decide.
+  if (std::ranges::any_of(all, &LauncherStatus::finishing) &&
+      std::ranges::none_of(all, &LauncherStatus::joined)) {
+    return "it is coming to its end";
+  }
   return "";
 }
 
@@ -85,7 +90,7 @@ void ReturnCheck::ask_nodes(std::vector<Introduction> newcomers) {
     const bool alive = can_go_on(replies, layout_.addresses.size());
     for (const Introduction& newcomer : newcomers) {
       if (!alive) {
-        gossip_log_.refuse(newcomer, "too few of its nodes answer for it to go on");
+        gossip_log_.refuse(newcomer, "too few of its nodes are at work for it to go on");
       } else if (objection(newcomer).empty()) {
         gossip_log_.admit(newcomer);
       }

@@ -4,9 +4,10 @@
 // which has the same hosts and key and has found a leftover of the last one. It is let in only if:
 //
 // 1. It has the grid and the command that its machine had in this run.
-// 2. The run is neither stopped nor finishing.
-// 3. The run can go on: asked now, enough nodes of its latest map still have their votes. Before
-//    the first map, half of the machines must have been heard from since the newcomer called.
+// 2. The run has not been stopped.
+// 3. The run can go on: asked now, enough nodes of its latest map still have their votes, and are
+//    not leaving. Before the first map, no rank may have finished, and half of the machines must
+//    have been heard from since the newcomer called.
 //
 // A launcher that was frozen or cut off may not know of 2, so 3 rests on nothing that it remembers.
 #pragma once

@@ -61,6 +61,20 @@ class Runs(OnThreeMachines):
         self.assertTrue(within(PATIENCE, lambda: back.output().count("] joined") == 2), back.output())
         self.finish([*others, back], 6)
 
+    def test_a_lost_machine_comes_back_though_one_rank_has_ended_well(self):
+        def on(machine):
+            script = "[ $GRIDCAST_RANK = 0 ] && export GRIDCAST_STRIKE=kill:prepared:3; $0; exit 0"
+            return self.launch("--grid", "3x3", *self.cluster(machine, 3), f"--event-log=events-{machine}",
+                               "--", "sh", "-c", script, self.program("sums_its_input"))
+
+        launchers = [on(machine) for machine in range(3)]
+        launchers[0].must_say("] joined")
+        wait_until(lambda: '"end"' in (self.folder / "events-0").read_text(), "rank 0 to end")
+        launchers[2].end()
+        back = launchers[2] = on(2)
+        self.assertTrue(within(PATIENCE, lambda: back.output().count("] joined") == 3), back.output())
+        self.finish(launchers, 8)
+
     def test_the_next_job_inherits_no_success_from_one_that_is_finishing(self):
         def on(machine, code):
             script = "echo up; [ $GRIDCAST_RANK = 0 ] && until [ -e go ]; do sleep 0.05; done; exit $CODE"
