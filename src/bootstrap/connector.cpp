@@ -11,6 +11,7 @@
 
 #include "bootstrap/acceptor.hpp"
 #include "bootstrap/peer_socket_setup.hpp"
+#include "bootstrap/wake_call.hpp"
 #include "config/log.hpp"
 #include "os/library_thread.hpp"
 #include "os/machine.hpp"
@@ -86,6 +87,7 @@ class Connector::Desk {
     ConnectionId line = ConnectionId::none;
     bool thought_alive = false;
     bool may_be_asleep = false;
+    Time refused_since = kNever;
     Duration retry_after = kFirstRetry;
     ConnectionId being_replaced = ConnectionId::none;
   };
@@ -129,6 +131,7 @@ class Connector::Desk {
     });
     side.line = number;
     side.thought_alive = true;
+    side.may_be_asleep = false;
     side.retry_after = kFirstRetry;
   }
 
@@ -146,18 +149,36 @@ class Connector::Desk {
     }
   }
 
+  // A neighbour on standby has listened since before any node started.
+  bool has_ended_in_its_sleep(Side& side, std::error_code error) const {
+    const bool refused = side.may_be_asleep && error == asio::error::connection_refused;
+    const Time now = os::clock_now();
+    side.refused_since = refused ? std::min(side.refused_since, now) : kNever;
+    return refused && now - side.refused_since >= settings_.timeouts.give_up();
+  }
+
   Coroutine<> try_calling(Side& side) {
     const std::uint64_t lines_before = lines_made_;
     try {
       Socket socket = co_await connect_to(side.address, kConnectTimeout);
-      side.may_be_asleep = false;
-      if (calls(side.direction)) co_await call(side, std::move(socket));
+      if (calls(side.direction)) {
+        co_await call(side, std::move(socket));
+      } else if (side.may_be_asleep) {
+        co_await wake_neighbour(std::move(socket), job_.key);
+      }
     } catch (const std::system_error& error) {
       note_shortage(error.code().value());
       // A refusal says nothing about a process that has called in since.
       if (error.code() == asio::error::connection_refused && lines_made_ == lines_before &&
           std::exchange(side.thought_alive, false)) {
         poller_.post([this, direction = side.direction] { listener_.neighbour_gone(direction); });
+      }
+      if (has_ended_in_its_sleep(side, error.code())) {
+        report(side.direction,
+               fmt::format("{} refuses calls at {}, so it has ended or a firewall is in the way",
+                           settings_.describe(neighbour(side.direction)), side.address.text()),
+               true);
+        co_return;
       }
       report(side.direction, fmt::format("{}: {}", side.address.text(), error.what()), false);
     } catch (const std::exception& error) {  // A stranger answered, or memory is short.

@@ -87,6 +87,13 @@ void Agreement::advance() {
 void Agreement::watch_isolation() {
   const Duration waited = neighbours_.awake() - isolation_->since;
   if (waited >= timeouts_.isolation) return retire(Error::isolated);
+  // A node that gives up is gone in its turn, so this spreads to all that were waiting.
+  if (timeouts_.deaths_are_final && waited >= timeouts_.give_up() &&
+      std::ranges::any_of(kDirections, [&](Direction link) {
+        return neighbours_.report(link).state == LinkState::gone;
+      })) {
+    return retire(Error::isolated);
+  }
   if (waited < kAnnounceAfter || std::exchange(isolation_->announced, true)) return;
   event_sink_.observe({EventKind::no_majority, epoch(), index(self_), isolation_->in_reach,
                        static_cast<std::uint32_t>(map_.live_count())});

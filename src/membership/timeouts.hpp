@@ -19,9 +19,14 @@ struct Timeouts {
   bool evicts_silent_nodes = true;
   // Without a majority for this long, a node ends its incarnation, and its calls give `isolated`.
   Duration isolation = std::chrono::minutes(10);
+  // Nothing restarts this job's processes, and it is lost once one has ended. A node beside one
+  // that is gone then waits for a majority, or for a first map, only for give_up().
+  bool deaths_are_final = false;
   // For a map that admits the node.
   Duration start = std::chrono::seconds(120);
 
+  // Longer than a first map takes to go round a link whose connections a firewall refuses.
+  Duration give_up() const { return 3 * suspicion; }
   // The longest that a healed link or a restarted node waits for an open collective to end.
   Duration return_wait() const { return std::min<Duration>(std::chrono::seconds(5), start / 4); }
   // The nodes of a machine that is coming back wait so long for each next one to start, and at most

@@ -230,6 +230,9 @@ void Driver::line_opened(Direction side, bootstrap::ConnectionId number,
 
 void Driver::neighbour_gone(Direction side) {
   log_.debug(fmt::format("the process to the {} is gone", name(side)));
+  if (settings_.timeouts.deaths_are_final && !admitted_) {
+    return refuse(fmt::format("the node to the {} ended before the job had started", name(side)));
+  }
   links_.neighbour_gone(side);
 }
 

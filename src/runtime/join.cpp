@@ -233,7 +233,7 @@ std::optional<gridcast::Communicator> gridcast::Standby::join_when_woken() try {
   Communicator world = client::open_world(runtime::open_endpoint(std::move(*job)));
   runtime::arrange_departure(world, runtime::LauncherKind::other);
   return world;
-} catch (const std::system_error& error) {
+} catch (const std::runtime_error& error) {
   throw JoinError(error.what());
 }
 

@@ -37,6 +37,7 @@ bootstrap::Coroutine<std::optional<LocalRankSocket>> call_node(const bootstrap::
   // Searching is slow when thousands of ranks start at once, and is seldom needed.
   constexpr int kTriesPerSearch = 16;
   int tries = 0;
+  Time last_answer = os::clock_now();
   for (Duration pause = 1ms; os::clock_now() < latest;
        pause = std::min<Duration>(2 * pause, 100ms)) {
     std::optional<LocalRankSocket> line;
@@ -53,7 +54,13 @@ bootstrap::Coroutine<std::optional<LocalRankSocket>> call_node(const bootstrap::
       line.emplace(os::Descriptor(socket.release()), LocalRankSocket::Mode::blocking);
     } catch (const std::system_error& error) {
       if (os::lacks_descriptors(error.code().value())) throw;
-      // Otherwise the node leader has not started yet.
+      // Otherwise the node leader has not started yet. One on standby has listened all along.
+      if (error.code() != asio::error::connection_refused) last_answer = os::clock_now();
+      if (job.neighbours_stand_by && tries % kTriesPerSearch == 0 &&
+          os::clock_now() - last_answer >= settings.timeouts.give_up()) {
+        throw std::runtime_error(fmt::format("rank {} ended before the job had started",
+                                             settings.rank - settings.slot()));
+      }
     }
     if (line) {
       line->send_file(memory);

@@ -1,10 +1,11 @@
 #include "runtime/sleeper.hpp"
 
 #include <fmt/format.h>
-#include <poll.h>
 
 #include <algorithm>
+#include <numeric>
 #include <sstream>
+#include <thread>
 
 #include "base/checksum.hpp"
 #include "bootstrap/local_socket.hpp"
@@ -39,29 +40,44 @@ void compare_terms(const bootstrap::JobConfig& job,
 Sleeper::Sleeper(bootstrap::JobConfig job, const decltype(JoinOptions::exchange)& exchange)
     : job_(std::move(job)) {
   job_.neighbours_stand_by = true;
+  job_.settings.timeouts.deaths_are_final = true;
   if (const std::uint32_t slot = job_.settings.slot(); slot != 0) {
     local_ranks_socket_ = bootstrap::listen_locally(socket_name(slot));
   }
+  listener_.emplace(job_.key, job_.listeners, local_ranks_socket_, wake_fd_);
   // This exchange also keeps any rank from going on before all are listening.
   compare_terms(job_, exchange);
 }
 
 std::optional<bootstrap::JobConfig> Sleeper::sleep() {
-  // poll() skips a descriptor that is not open.
-  std::vector<pollfd> files = {{wake_fd_.get(), POLLIN}, {local_ranks_socket_.get(), POLLIN}};
-  for (const os::Descriptor& listener : job_.listeners) files.push_back({listener.get(), POLLIN});
-  while (::poll(files.data(), files.size(), -1) < 0) {
-    if (errno != EINTR) os::checked(-1, "poll");
+  listener_.value().wait();
+  listener_.reset();
+  if (cancelled_) {
+    job_.listeners.clear();
+    local_ranks_socket_ = {};
+    return std::nullopt;
   }
-  if (cancelled_) return std::nullopt;
-  local_ranks_socket_ = {};
-  if (job_.settings.slot() == 0) {
-    // One that does not answer is awake already.
-    for (std::uint32_t slot = 1; slot < job_.settings.ranks_per_node; ++slot) {
-      bootstrap::connect_locally(socket_name(slot), bootstrap::Search::all_names);
-    }
-  }
+  if (job_.settings.slot() == 0) wake_local_ranks();
   return std::move(job_);
+}
+
+// A local rank keeps its socket once it is awake, so one that does not answer has ended.
+void Sleeper::wake_local_ranks() {
+  std::vector<std::uint32_t> slots(job_.settings.ranks_per_node - 1);
+  std::iota(slots.begin(), slots.end(), 1);
+  const auto wake = [&](std::uint32_t slot) {
+    return bootstrap::wake_local_rank(socket_name(slot), job_.key);
+  };
+  // Another user may have filled its queue of calls for a moment.
+  constexpr int kTries = 30;
+  for (int tries = 0; tries < kTries; ++tries) {
+    std::erase_if(slots, wake);
+    if (slots.empty()) return;
+    std::this_thread::sleep_for(job_.settings.timeouts.give_up() / kTries);
+  }
+  job_.listeners.clear();  // That is how the other ranks hear of it.
+  throw std::runtime_error(
+      fmt::format("rank {} ended before the job had started", job_.settings.rank + slots.front()));
 }
 
 void Sleeper::cancel() {

@@ -1,19 +1,18 @@
 // A rank on standby: it holds its job's sockets, and has not started or attached to a node yet.
 //
-// Any connection to one of its sockets wakes it. So a rank that is woken wakes all the others, in
+// A signed call to one of its sockets wakes it. So a rank that is woken wakes all the others, in
 // the course of joining as usual:
 //
 //   1. A local rank calls its node's leader, in order to attach.
 //   2. A node leader calls each of its local ranks, on a socket that they have only for this.
 //   3. A node calls all its neighbours (see JobConfig::neighbours_stand_by).
-//
-// A stranger's connection wakes the job too. That costs only what joining at once would have.
 #pragma once
 
 #include <atomic>
 #include <optional>
 
 #include "bootstrap/job_config.hpp"
+#include "bootstrap/wake_call.hpp"
 #include "os/poller.hpp"
 
 namespace gridcast::runtime {
@@ -24,17 +23,20 @@ class Sleeper {
   Sleeper(bootstrap::JobConfig job, const decltype(JoinOptions::exchange)& exchange);
 
   // Gives the job once this rank is woken, or nothing once it is cancelled. Call it only once.
+  // Throws std::runtime_error if a local rank has ended.
   std::optional<bootstrap::JobConfig> sleep();
   // From any thread.
   void wake() { os::ring(wake_fd_); }
   void cancel();
 
  private:
+  void wake_local_ranks();
   std::string socket_name(std::uint32_t slot) const;
 
   bootstrap::JobConfig job_;
   os::Descriptor local_ranks_socket_;
   os::Descriptor wake_fd_ = os::make_wake_fd();
+  std::optional<bootstrap::WakeListener> listener_;
   std::atomic<bool> cancelled_ = false;
 };
 

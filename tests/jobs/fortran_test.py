@@ -4,9 +4,7 @@ from harness import CannotRun, JobTest, known_issue, main
 
 class Fortran(JobTest):
     def check(self, case):
-        # Finding an allocated component leaks its copies.
-        job = self.launch("--grid", "1x2", "--", self.built("tests/jobs/buffers_fortran"), case,
-                          variables={"LSAN_OPTIONS": "detect_leaks=0"})
+        job = self.launch("--grid", "1x2", "--", self.built("tests/jobs/buffers_fortran"), case)
         self.assertEqual(self.assertEnds(job).count("passed"), 2)
 
     def check_known(self, case):

@@ -115,6 +115,18 @@ class Calls(MpiTest):
         self.assertEqual(self.calls(self.scene("own_operation")), (4, 0))
         self.assertEqual(self.calls(self.scene("own_operation", grid="1x2")), (4, 0))
 
+    def test_a_programs_own_operation_and_its_type_are_compared(self):
+        self.assertIn("another function on some ranks", self.scene("own_operations_that_differ"))
+
+    def test_a_programs_own_operation_on_columns_does_not_copy_the_matrix(self):
+        self.assertEqual(self.calls(self.scene("own_operation_on_columns")), (4, 0))
+
+    def test_the_callbacks_of_finalize_may_communicate(self):
+        self.assertEqual(self.calls(self.scene("calls_from_finalize", **BY_THE_RULE), False), (8, 0))
+
+    def test_an_error_handler_that_throws_is_called_once(self):
+        self.scene("throwing_handler")
+
     def test_unused_communicators_cost_gridcast_nothing(self):
         self.assertIn("its links carried 0 bytes", self.scene("unused_communicators"))
 
@@ -220,6 +232,29 @@ class Faults(MpiTest):
         results = self.results_of_survivors("two_deaths", isolation_timeout="1s")
         self.assertEqual(results, ["failed"] * 6)
 
+    def test_after_half_have_died_calls_fail_whatever_the_isolation_timeout(self):
+        self.assertEqual(self.results_of_survivors("two_deaths"), ["failed"] * 6)
+
+    def check_early_death(self, scene, ranks):
+        hide = f"""exec 2>/dev/null; "$0" "$1"; touch ended.$$ one.has.ended
+                   until [ $(ls ended.* | wc -l) = {ranks} ]; do sleep 0.1; done; sleep 1"""
+        output = self.mpirun("sh", "-c", hide, program("scenes"), scene, ranks=ranks, succeeds=None,
+                             suspicion_timeout="1s", **BY_THE_RULE)
+        self.assertEqual(re.findall("^(?:succeeded|failed)$", output, re.M), ["failed"] * (ranks - 1))
+
+    def test_the_first_call_fails_if_a_leader_has_died_on_standby(self):
+        self.check_early_death("early_death_of_2", ranks=8)
+
+    def test_the_first_call_fails_if_a_local_rank_has_died_on_standby(self):
+        self.check_early_death("early_death_of_3", ranks=8)
+
+    def test_a_rank_that_lacks_memory_never_skips_a_call(self):
+        for first, last in (1, 1), (12, 1000):
+            output = self.mpirun("env", f"FIRST_TO_FAIL={first}", f"LAST_TO_FAIL={last}",
+                                 program("scenes"), "short_of_memory", succeeds=False, summary=0,
+                                 **BY_THE_RULE)
+            self.assertNotIn("a wrong sum", output)
+
 
 class Start(MpiTest):
     def test_no_node_runs_until_a_call_is_taken(self):
@@ -232,6 +267,25 @@ class Start(MpiTest):
                                 summary=summary, **BY_THE_RULE)
             self.assertNotIn("warning", output)
         self.assertEqual(self.calls(output, emulated=False), (4, 0))
+
+    def test_ranks_stay_on_standby_though_the_hosts_finalize_would_not_wait(self):
+        options = ["--mca", "async_mpi_finalize", "1"] if HOST == "openmpi" else []
+        self.scene("late_first_call_on_a_few_ranks", ranks=12, grid="2x3", wrap="off", summary=0,
+                   options=options, **BY_THE_RULE)
+
+    def test_a_leader_that_is_paused_as_it_leaves_from_standby_is_not_killed(self):
+        pause = """[ ${PMI_RANK:-$OMPI_COMM_WORLD_RANK} = 6 ] || exec "$0" "$1"
+                   GRIDCAST_STRIKE=stop:leaving:1 "$0" "$1" &
+                   while grep -qs '^State:.[RSD]' /proc/$!/status; do sleep 0.1; done
+                   sleep 4; kill -CONT $!; wait $!"""
+        self.mpirun("sh", "-c", pause, program("scenes"), "late_first_call_on_a_few_ranks", ranks=12,
+                    grid="2x3", wrap="off", summary=0, **BY_THE_RULE)
+
+    def test_the_drop_in_leaves_nothing_in_the_host_that_hangs_finalize(self):
+        over_tcp = ["env", "UCX_TLS=tcp,self", "UCX_NET_DEVICES=lo", "MPIR_CVAR_NOLOCAL=1"]
+        for grid in "2x2", None:
+            self.mpirun(*over_tcp, program("scenes"), "late_poller", grid=grid, summary=0,
+                        **BY_THE_RULE)
 
     def test_settings_that_differ_end_the_job_before_any_call(self):
         own = ('GRIDCAST_HEARTBEAT=$((100 + ${PMI_RANK:-$OMPI_COMM_WORLD_RANK} / 3))ms '

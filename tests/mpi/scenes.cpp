@@ -1,11 +1,14 @@
 // Plain MPI programs that check their own results. usage: scenes NAME
 #include <mpi.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <cstdio>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -506,7 +509,228 @@ void death() {
   _exit(0);
 }
 
+void say(const char* line) {
+  std::fputs(line, stdout);
+  std::fflush(stdout);
+}
+
+int long_sum(MPI_Comm comm, int count = kLong / 4) {
+  std::vector<int> values(count, 1);
+  return MPI_Allreduce(MPI_IN_PLACE, values.data(), count, MPI_INT, MPI_SUM, comm);
+}
+
+template <int kVictim>
+void death_before_the_nodes_run() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Barrier(MPI_COMM_WORLD);
+  // Nobody still needs the victim for that barrier, and none has begun to call.
+  std::ofstream("ready." + std::to_string(rank));
+  for (int other = 0; other < size; ++other) {
+    while (!std::filesystem::exists("ready." + std::to_string(other))) usleep(10'000);
+  }
+  if (rank == kVictim) std::raise(SIGKILL);
+  while (!std::filesystem::exists("one.has.ended")) usleep(10'000);
+  say(long_sum(MPI_COMM_WORLD) == MPI_SUCCESS ? "succeeded\n" : "failed\n");
+  _exit(0);
+}
+
+// Each instance is another function, even where two do the same.
+template <class T, bool kMultiplies, int kInstance = 0>
+void combine_as(void* from, void* into, int* count, MPI_Datatype* type) {
+  [[maybe_unused]] static volatile int instance = 0;
+  instance = kInstance;
+  int bytes = 0;
+  MPI_Type_size(*type, &bytes);
+  for (std::size_t i = 0; i < *count * (bytes / sizeof(T)); ++i) {
+    T& result = static_cast<T*>(into)[i];
+    result = kMultiplies ? result * static_cast<T*>(from)[i] : result + static_cast<T*>(from)[i];
+  }
+}
+
+MPI_Datatype pair_of(MPI_Datatype first, MPI_Datatype second) {
+  MPI_Datatype pair = MPI_DATATYPE_NULL;
+  MPI_Type_create_struct(2, std::array{1, 1}.data(), std::array<MPI_Aint, 2>{0, 4}.data(),
+                         std::array{first, second}.data(), &pair);
+  MPI_Type_commit(&pair);
+  return pair;
+}
+
+void own_operations_that_differ() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  std::vector<int> values;
+  const auto reduce = [&](MPI_User_function* function, MPI_Datatype type) {
+    MPI_Op op = MPI_OP_NULL;
+    MPI_Op_create(function, 1, &op);
+    values.assign(200, 3);
+    const int code = MPI_Allreduce(MPI_IN_PLACE, values.data(), 100, type, op, MPI_COMM_WORLD);
+    MPI_Op_free(&op);
+    return code;
+  };
+  const auto add = combine_as<int, false>;
+  const bool differs = rank == 3;
+  MPI_Datatype two_ints = pair_of(MPI_INT, MPI_INT);
+  expect_failure(reduce(add, differs ? MPI_LONG : MPI_DOUBLE), "rank 3");
+  expect_failure(reduce(add, differs ? pair_of(MPI_INT, MPI_FLOAT) : pair_of(MPI_FLOAT, MPI_INT)),
+                 "rank 3");
+  expect_failure(reduce(differs ? combine_as<int, true> : add, two_ints), "rank 3");
+
+  expect(reduce(differs ? combine_as<int, false, 1> : add, two_ints) == MPI_SUCCESS &&
+             values == std::vector(200, 3 * size),
+         "one operation that is written twice to work");
+  if (differs) {
+    MPI_Type_contiguous(2, MPI_INT, &two_ints);
+    MPI_Type_commit(&two_ints);
+  }
+  expect(reduce(add, two_ints) == MPI_SUCCESS && values == std::vector(200, 3 * size),
+         "one type that is spelled twice to work");
+}
+
+constexpr int kRows = 16;
+constexpr long kColumns = 1 << 23;
+
+void add_columns(void* from, void* into, int* count, MPI_Datatype* /*type*/) {
+  for (long row = 0; row < kRows; ++row) {
+    for (long at = row * kColumns; at < row * kColumns + *count; ++at) {
+      static_cast<int*>(into)[at] += static_cast<int*>(from)[at];
+    }
+  }
+}
+
+// The matrix is 512 MiB, of which only the first columns are ever touched.
+void own_operation_on_columns() {
+  constexpr int kCount = 64;
+  MPI_Datatype column = MPI_DATATYPE_NULL;
+  MPI_Type_vector(kRows, 1, kColumns, MPI_INT, &column);
+  MPI_Type_create_resized(column, 0, sizeof(int), &column);
+  MPI_Type_commit(&column);
+  MPI_Op op = MPI_OP_NULL;
+  MPI_Op_create(add_columns, 1, &op);
+  int* const matrix = static_cast<int*>(std::calloc(kRows * kColumns, sizeof(int)));
+  for (long row = 0; row < kRows; ++row) std::fill_n(matrix + row * kColumns, kCount, 1);
+  MPI_Allreduce(MPI_IN_PLACE, matrix, kCount, column, op, MPI_COMM_WORLD);
+  expect(matrix[(kRows - 1) * kColumns + kCount - 1] == size, "the sum");
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  expect(usage.ru_maxrss < 500 << 10, "the rest of the matrix not to be copied");
+}
+
+void at_finalize(MPI_Comm_delete_attr_function* callback) {
+  int key = 0;
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, callback, &key, nullptr);
+  MPI_Comm_set_attr(MPI_COMM_SELF, key, nullptr);
+}
+
+// Rank 0 makes by hand the calls that the others leave to MPI_Finalize.
+void calls_from_finalize() {
+  sum_ones(MPI_COMM_WORLD, kLong / 4);
+  if (rank != 0) {
+    return at_finalize([](MPI_Comm, int, void*, void*) {
+      MPI_Send(nullptr, 0, MPI_INT, 0, 0, MPI_COMM_WORLD);
+      sum_ones(MPI_COMM_WORLD, kLong / 4);
+      return int(MPI_SUCCESS);
+    });
+  }
+  for (int other = 1; other < size; ++other) {
+    MPI_Recv(nullptr, 0, MPI_INT, other, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  }
+  sum_ones(MPI_COMM_WORLD, kLong / 4);
+}
+
+// It sends nothing. Rank 0 looks for messages for a second longer than the others run.
+void late_poller() {
+  for (int look = 0, found = 0; rank == 0 && look < 100; ++look) {
+    MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+    usleep(10'000);
+  }
+}
+
+void late_first_call_on_a_few_ranks() {
+  const bool takes_part = rank / 2 % 3 != 0;
+  MPI_Comm part = split(takes_part ? 1 : 0);
+  if (!takes_part) return;
+  sleep(2);
+  long_sum(part);
+}
+
+int calls = 0;
+void count_and_throw(MPI_Comm* /*comm*/, int* /*code*/, ...) {
+  throw std::runtime_error(std::to_string(++calls));
+}
+
+void throwing_handler() {
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  MPI_Comm_create_errhandler(count_and_throw, &handler);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, handler);
+  try {
+    MPI_Comm child = MPI_COMM_NULL;
+    MPI_Comm_create(MPI_COMM_WORLD, MPI_GROUP_NULL, &child);
+  } catch (const std::runtime_error&) {
+    expect(calls == 1, "one call of the handler");
+  }
+  expect(calls != 0, "an error");
+}
+
+// This thread's allocations, counted from 1, that fail.
+thread_local long allocations = 0;
+thread_local long first_to_fail = 1;
+thread_local long last_to_fail = 0;
+
+// Rank 1 lacks memory in its first sum, and goes on whatever comes of that.
+void short_of_memory() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  for (int step = 1; step <= 2; ++step) {
+    std::vector<int> values(kLong / 4, step);
+    if (rank == 1 && step == 1) {
+      first_to_fail = allocations + std::atol(std::getenv("FIRST_TO_FAIL"));
+      last_to_fail = allocations + std::atol(std::getenv("LAST_TO_FAIL"));
+    }
+    const int code =
+        MPI_Allreduce(MPI_IN_PLACE, values.data(), kLong / 4, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+    last_to_fail = 0;
+    if (code == MPI_SUCCESS && values.front() != step * size) say("a wrong sum\n");
+  }
+}
+
+// A destructor lets a thread make its last call, on buffers of its own, and then finalizes.
+void worker_at_exit() {
+  static struct Worker {
+    ~Worker() {
+      closing = true;
+      thread.join();
+      MPI_Finalize();
+    }
+    std::atomic<bool> closing = false;
+    std::thread thread;
+  } worker;
+  worker.thread = std::thread([values = std::vector(kLong / 4, 1)]() mutable {
+    while (!worker.closing) usleep(1000);
+    MPI_Allreduce(MPI_IN_PLACE, values.data(), kLong / 4, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+  });
+  std::exit(0);
+}
+
+void say_if_a_sum_fails(MPI_Comm comm, int count) {
+  say("calling\n");
+  MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+  if (long_sum(comm, count) != MPI_SUCCESS) say("the call failed\n");
+}
+
+void one_long_sum() { say_if_a_sum_fails(MPI_COMM_WORLD, rank == 3 ? kLong / 4 : 1); }
+
+void first_sum_on_a_copy_meets_finalize() {
+  MPI_Comm copy = split(0);
+  if (rank != 3) say_if_a_sum_fails(copy, kLong / 4);
+}
+
 }  // namespace
+
+[[gnu::visibility("default")]] void* operator new(std::size_t bytes) {
+  const bool fails = ++allocations >= first_to_fail && allocations <= last_to_fail;
+  if (void* memory = fails ? nullptr : std::malloc(bytes)) return memory;
+  throw std::bad_alloc();
+}
+[[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
+[[gnu::noinline]] void operator delete(void* memory, std::size_t) noexcept { std::free(memory); }
 
 int main(int argc, char** argv) {
   const std::map<std::string, void (*)()> scenes = {
@@ -542,11 +766,25 @@ int main(int argc, char** argv) {
       {"fork", forked_child},
       {"death", death<3>},
       {"two_deaths", death<2>},
+      {"early_death_of_2", death_before_the_nodes_run<2>},
+      {"early_death_of_3", death_before_the_nodes_run<3>},
+      {"own_operations_that_differ", own_operations_that_differ},
+      {"own_operation_on_columns", own_operation_on_columns},
+      {"calls_from_finalize", calls_from_finalize},
+      {"late_poller", late_poller},
+      {"late_first_call_on_a_few_ranks", late_first_call_on_a_few_ranks},
+      {"throwing_handler", throwing_handler},
+      {"short_of_memory", short_of_memory},
+      {"worker_at_exit", worker_at_exit},
+      {"one_long_sum", one_long_sum},
+      {"first_sum_on_a_copy_meets_finalize", first_sum_on_a_copy_meets_finalize},
   };
   const auto scene = scenes.at(argv[1]);
   int provided = 0;
-  MPI_Init_thread(&argc, &argv, scene == threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE,
-                  &provided);
+  MPI_Init_thread(
+      &argc, &argv,
+      scene == threads || scene == worker_at_exit ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE,
+      &provided);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   scene();

@@ -176,6 +176,11 @@ std::span<const Row> table() {
 
 bool is_predefined(MPI_Op op) { return number_of(op).has_value(); }
 
+std::string arithmetic_of(const Datatype& predefined) {
+  const auto row = std::ranges::find(table(), predefined.handle, &Row::element);
+  return row != table().end() ? row->arithmetic : std::to_string(predefined.size);
+}
+
 Call reduction(Twin& twin, Collective collective, MPI_Op op, const Datatype& type,
                MPI_Count count) {
   const std::optional<std::size_t> operation = number_of(op);

@@ -7,6 +7,9 @@
 namespace gridcast::mpi {
 
 bool is_predefined(MPI_Op op);
+// Names a predefined type, alike for those that C++ does not tell apart, such as MPI_INT and
+// MPI_INTEGER. Of a rare type it gives only the size.
+std::string arithmetic_of(const Datatype& predefined);
 
 // A Call for `count` of `type`, lacking only its buffers, root and counts. It depends on the type's
 // signature alone, and so is the same on every rank. Throws Declined.

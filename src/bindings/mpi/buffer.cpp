@@ -44,21 +44,21 @@ class Message {
 int send_to_self(const Message& from, const Message& to) {
   static std::mutex one_at_a_time;
   const std::scoped_lock lock(one_at_a_time);
-  const int me = world_rank();
-  return GRIDCAST_HOST(Sendrecv)(from.start, from.count, from.type, me, 0, to.start, to.count,
-                                 to.type, me, 0, private_world(), MPI_STATUS_IGNORE);
+  constexpr int kMe = 0;
+  return GRIDCAST_HOST(Sendrecv)(from.start, from.count, from.type, kMe, 0, to.start, to.count,
+                                 to.type, kMe, 0, private_self(), MPI_STATUS_IGNORE);
 }
 
 int pack(const Message& from, const Message& to) {
   int position = 0;
   return PMPI_Pack(from.start, from.count, from.type, to.start, to.count, &position,
-                   private_world());
+                   private_self());
 }
 
 int unpack(const Message& from, const Message& to) {
   int position = 0;
   return PMPI_Unpack(from.start, from.count, &position, to.start, to.count, to.type,
-                     private_world());
+                     private_self());
 }
 
 }  // namespace

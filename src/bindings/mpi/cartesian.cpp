@@ -138,7 +138,7 @@ std::vector<Dimension> model_of(int dimensions, const int* lengths, const int* w
 }  // namespace
 
 std::optional<int> cartesian_rank(MPI_Comm parent, int dimensions, const int* lengths,
-                                  const int* wraps) {
+                                  const int* wraps) noexcept {
   const Grid& grid = rule().grid();
   const std::vector<Rank> ranks = world_ranks(parent);
   const RankSpread footprint(grid, ranks);

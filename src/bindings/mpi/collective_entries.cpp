@@ -31,7 +31,7 @@ const char* objection_to(const Offer& offer) {
 
 // Returns null once `take` has run the call on Gridcast, or else why the host is to run it.
 template <class Take>
-const char* take_or_decline(const Offer& offer, Twin& twin, Take take) {
+const char* take_or_decline(const Offer& offer, Twin& twin, Take take) try {
   const Collective collective = offer.collective.value_or(Collective::barrier);
   try {
     take();
@@ -47,6 +47,8 @@ const char* take_or_decline(const Offer& offer, Twin& twin, Take take) {
     twin.refuse(collective, fmt::format("MPI_{}: {}", offer.function, error.what()));
   }
   return nullptr;
+} catch (const std::bad_alloc&) {  // Not even a refusal could be made.
+  die_of_current_exception();
 }
 
 template <class Host, class Take, class... Arguments>

@@ -4,6 +4,7 @@
 
 #include "arithmetic.hpp"
 #include "buffer.hpp"
+#include "user_operation.hpp"
 
 namespace gridcast::mpi {
 namespace {
@@ -64,6 +65,19 @@ void carry(Twin& twin, Call call, PackedBuffer input, PackedBuffer output) {
   call.input = input.read();
   call.output = output.room();
   twin.complete(call);
+  output.deliver();
+}
+
+void carry_reduction(Twin& twin, Call call, MPI_Op op, MPI_Datatype type, PackedBuffer input,
+                     PackedBuffer output) {
+  call.input = input.read();
+  call.output = output.room();
+  try {
+    twin.complete(call, call.input.empty() ? "" : function_of(op));
+  } catch (const OnlyFunctionsDiffer&) {
+    if (!functions_agree(twin, call, op, Datatype(type))) throw;
+    throw Declined{"an operation that is another function on some ranks"};
+  }
   output.deliver();
 }
 
@@ -178,22 +192,24 @@ void reduce(Twin& twin, const void* mine, void* total, MPI_Count count, MPI_Data
   if (receives) refuse_alias(mine, total, count);
   Call call = reduction(twin, Collective::reduce, op, Datatype(type), count);
   call.root = root;
-  carry(twin, call, PackedBuffer(receives ? input_of(mine, total) : mine, count, type),
-        receives ? PackedBuffer(total, count, type) : PackedBuffer());
+  carry_reduction(twin, call, op, type,
+                  PackedBuffer(receives ? input_of(mine, total) : mine, count, type),
+                  receives ? PackedBuffer(total, count, type) : PackedBuffer());
 }
 
 void allreduce(Twin& twin, const void* mine, void* total, MPI_Count count, MPI_Datatype type,
                MPI_Op op) {
   refuse_alias(mine, total, count);
-  carry(twin, reduction(twin, Collective::allreduce, op, Datatype(type), count),
-        PackedBuffer(input_of(mine, total), count, type), PackedBuffer(total, count, type));
+  carry_reduction(twin, reduction(twin, Collective::allreduce, op, Datatype(type), count), op, type,
+                  PackedBuffer(input_of(mine, total), count, type),
+                  PackedBuffer(total, count, type));
 }
 
 void reduce_scatter(Twin& twin, const void* blocks, void* mine, MPI_Count count, MPI_Datatype type,
                     MPI_Op op) {
-  carry(twin, reduction(twin, Collective::reduce_scatter, op, Datatype(type), count),
-        PackedBuffer(input_of(blocks, mine), count * twin.size(), type),
-        PackedBuffer(mine, count, type));
+  carry_reduction(twin, reduction(twin, Collective::reduce_scatter, op, Datatype(type), count), op,
+                  type, PackedBuffer(input_of(blocks, mine), count * twin.size(), type),
+                  PackedBuffer(mine, count, type));
 }
 
 void reduce_scatter_uneven(Twin& twin, const void* blocks, void* mine, PerRank counts,
@@ -207,8 +223,8 @@ void reduce_scatter_uneven(Twin& twin, const void* blocks, void* mine, PerRank c
     elements.push_back(described.bytes(counts[rank]) / call.element_size);
   }
   call.counts = elements;
-  carry(twin, call, PackedBuffer(input_of(blocks, mine), total, type),
-        PackedBuffer(mine, counts[twin.rank()], type));
+  carry_reduction(twin, call, op, type, PackedBuffer(input_of(blocks, mine), total, type),
+                  PackedBuffer(mine, counts[twin.rank()], type));
 }
 
 }  // namespace gridcast::mpi

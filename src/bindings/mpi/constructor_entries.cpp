@@ -17,10 +17,11 @@ int guarded(MPI_Comm parent, Make make) {
   if (in_forked_child()) return refuse_forked_child();
   try {
     twin->require_in_step();
-    return make(twin);
   } catch (...) {
     return raise_current_exception(parent);
   }
+  // The host calls the program's error handler itself, and what that throws is the program's.
+  return make(twin);
 }
 
 // Every constructor takes the parent first and gives the child last.

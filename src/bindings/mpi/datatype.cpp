@@ -40,10 +40,12 @@ struct Parts {
     PMPI_Type_get_contents_c(type, envelope.integers, envelope.addresses, envelope.large_counts,
                              envelope.types, integers.data(), addresses.data(), counts.data(),
                              types.data());
+    if (!counts.empty()) numbers = std::move(counts);
 #else
     PMPI_Type_get_contents(type, envelope.integers, envelope.addresses, envelope.types,
                            integers.data(), addresses.data(), types.data());
 #endif
+    if (numbers.empty()) numbers.assign(integers.begin(), integers.end());
   }
   Parts(const Parts&) = delete;
   ~Parts() {
@@ -53,6 +55,7 @@ struct Parts {
   }
 
   std::vector<MPI_Datatype> types;
+  std::vector<MPI_Count> numbers;  // Of a struct: how many blocks, and then their lengths.
 };
 
 }  // namespace
@@ -93,6 +96,17 @@ MPI_Datatype Datatype::element() const {
     if (Datatype(parts.types[i]).element() != first) return MPI_DATATYPE_NULL;
   }
   return first;
+}
+
+void Datatype::for_each_part(const std::function<void(const Datatype&, MPI_Count)>& visit) const {
+  const Envelope envelope(handle);
+  if (envelope.predefined()) return;
+  const Parts parts(handle, envelope);
+  for (std::size_t i = 0; i < parts.types.size(); ++i) {
+    const Datatype part(parts.types[i]);
+    if (part.size == 0) continue;
+    visit(part, parts.types.size() == 1 ? size / part.size : parts.numbers[i + 1]);
+  }
 }
 
 }  // namespace gridcast::mpi

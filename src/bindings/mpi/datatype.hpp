@@ -1,6 +1,8 @@
 // What the drop-in needs to know of an MPI datatype.
 #pragma once
 
+#include <functional>
+
 #include "host.hpp"
 
 namespace gridcast::mpi {
@@ -16,6 +18,9 @@ struct Datatype {
   bool dense() const;
   // The one predefined type that it is made of, or MPI_DATATYPE_NULL.
   MPI_Datatype element() const;
+
+  // The types that it was made from, in order, each with how many of it. None if it is predefined.
+  void for_each_part(const std::function<void(const Datatype&, MPI_Count many)>& visit) const;
 
   MPI_Datatype handle;
   MPI_Count size = 0;

@@ -6,6 +6,8 @@
 #include <mutex>
 #include <numeric>
 
+#include "launcher_exchange.hpp"
+
 namespace gridcast::mpi {
 namespace {
 
@@ -37,6 +39,13 @@ int code_of_current_exception() {
   }
 }
 
+MPI_Comm private_copy_of(MPI_Comm comm) {
+  MPI_Comm made = MPI_COMM_NULL;
+  GRIDCAST_HOST(Comm_dup)(comm, &made);
+  PMPI_Comm_set_errhandler(made, MPI_ERRORS_RETURN);
+  return made;
+}
+
 }  // namespace
 
 bool in_forked_child() { return rank_process != 0 && rank_process != ::getpid(); }
@@ -46,6 +55,11 @@ void note_this_process_is_the_rank() { rank_process = ::getpid(); }
 int refuse_forked_child() {
   std::fputs("gridcast: a forked child cannot make its parent's MPI calls\n", stderr);
   return MPI_ERR_OTHER;
+}
+
+void die_of_current_exception() noexcept {
+  std::fputs("gridcast: this rank dies, since it cannot stay in step with the others\n", stderr);
+  std::terminate();
 }
 
 int raise_current_exception(MPI_Comm comm) {
@@ -62,13 +76,13 @@ std::string host_error(int code) {
 }
 
 MPI_Comm private_world() {
-  static MPI_Comm world = [] {
-    MPI_Comm made = MPI_COMM_NULL;
-    GRIDCAST_HOST(Comm_dup)(MPI_COMM_WORLD, &made);
-    PMPI_Comm_set_errhandler(made, MPI_ERRORS_RETURN);
-    return made;
-  }();
+  static MPI_Comm world = private_copy_of(MPI_COMM_WORLD);
   return world;
+}
+
+MPI_Comm private_self() {
+  static MPI_Comm self = private_copy_of(MPI_COMM_SELF);
+  return self;
 }
 
 int world_rank() {
@@ -120,6 +134,11 @@ std::vector<std::string> host_allgather(const std::string& mine, MPI_Comm world)
     strings.push_back(all.substr(at, all.rfind('.', at + longest) - at));
   }
   return strings;
+}
+
+std::vector<std::string> allgather_in_init(const std::string& mine) {
+  return should_exchange_through_launcher() ? launcher_allgather(mine)
+                                            : host_allgather(mine, MPI_COMM_WORLD);
 }
 
 }  // namespace gridcast::mpi

@@ -37,7 +37,7 @@ inline constexpr bool kForOpenMpi = false;
 
 inline constexpr int kBadInput = 2;  // An exit code.
 
-// Thrown, before anything is sent, to leave a valid call to the host. In a correct program the
+// Thrown, with the inputs intact, to leave a valid call to the host. In a correct program the
 // reason holds on all ranks alike.
 struct Declined {
   const char* reason;
@@ -67,19 +67,26 @@ int refuse_forked_child();
 // The host's words for one of its error codes.
 std::string host_error(int code);
 
+// For an exception in flight that would leave this rank a call ahead of the others, or behind. They
+// can be told of a death, but not of that.
+[[noreturn]] void die_of_current_exception() noexcept;
+
 // Gives the exception in flight to the error handler of `comm`, and returns its code.
 int raise_current_exception(MPI_Comm comm);
 
-// The drop-in's own duplicate of the world. Its first use is collective, and is in MPI_Init,
-// unless the job takes and counts nothing, and so never needs it.
+// The drop-in's own duplicates, which are first used in MPI_Init if they ever are. The world's is
+// made only for a summary or a last barrier, since that sends messages (see launcher_exchange.hpp).
 MPI_Comm private_world();
+MPI_Comm private_self();
 
 int world_rank();
 int world_size();
 // Of the members, in their order.
 std::vector<int> world_ranks(MPI_Comm comm);
 std::vector<int> world_ranks_of_group(MPI_Group group);
-// Every rank's string, in rank order, carried by the host. In MPI_Init, the world is still ours.
-std::vector<std::string> host_allgather(const std::string& mine, MPI_Comm world = MPI_COMM_WORLD);
+// Every rank's string, in rank order, carried by the host.
+std::vector<std::string> host_allgather(const std::string& mine, MPI_Comm world);
+// The same in MPI_Init, where the world is still ours.
+std::vector<std::string> allgather_in_init(const std::string& mine);
 
 }  // namespace gridcast::mpi

@@ -17,14 +17,17 @@ struct Job {
   explicit Job(const JoinOptions& options) : standby(options) {}
 
   bool is_running() const {
-    return started.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    return started.wait_for(std::chrono::seconds(0)) == std::future_status::ready &&
+           failure.empty();
   }
 
   Standby standby;
   std::optional<RunningJob> running;
+  std::string failure;  // Why it could not start.
   std::promise<void> starts;
   std::shared_future<void> started = starts.get_future();
   std::promise<Leaver> leaver;  // MPI_Finalize chooses.
+  bool is_leaving = false;
   std::promise<void> standby_thread_ends;
 };
 
@@ -50,23 +53,43 @@ void leave(Job& job, Leaver leaver) {
   (void)(leaver == Leaver::calling_thread ? outcome_of(world, barrier) : world.run(barrier));
 }
 
-// This thread may not call MPI, so it cannot reach an error handler.
-void run_standby_thread(Job& job) try {
-  job.running = join_when_woken(job.standby);
+// This thread may not call MPI, so it leaves a failure to the calls that need the nodes.
+void run_standby_thread(Job& job) noexcept {
+  try {
+    job.running = join_when_woken(job.standby);
+  } catch (const JoinError& error) {
+    job.failure = fmt::format("the nodes could not start: {}", error.what());
+    fmt::print(stderr, "gridcast: {}\n", job.failure);
+    job.starts.set_value();
+  }
   if (job.running) {
     job.starts.set_value();
     if (job.leaver.get_future().get() == Leaver::standby_thread) leave(job, Leaver::standby_thread);
   }
   job.standby_thread_ends.set_value();
-} catch (const std::exception& error) {
-  fmt::print(stderr, "gridcast: {}\n", error.what());
-  std::_Exit(kBadInput);
+}
+
+// Whether its MPI_Finalize returns only once all ranks have called it.
+bool host_waits_in_finalize() {
+#ifdef OPEN_MPI
+  const auto* is_asynchronous = static_cast<bool*>(dlsym(RTLD_DEFAULT, "ompi_async_mpi_finalize"));
+  return is_asynchronous != nullptr && !*is_asynchronous;
+#else
+  return MPICH_NUMVERSION < 40100000;
+#endif
+}
+
+void choose_leaver(Job& job, Leaver leaver) {
+  job.is_leaving = true;
+  job.leaver.set_value(leaver);
+  if (leaver == Leaver::calling_thread) leave(job, leaver);
 }
 
 }  // namespace
 
 void stand_by(JoinOptions options) {
-  options.exchange = [](const std::string& mine) { return host_allgather(mine); };
+  options.exchange = allgather_in_init;
+  if (!host_waits_in_finalize()) private_world();
   the_job = new Job(options);
   // The thread inherits this mask, and so takes none of the program's signals.
   sigset_t all;
@@ -82,6 +105,7 @@ RunningJob& running_job() {
     the_job->standby.wake();
     await(the_job->started);
   }
+  if (!the_job->failure.empty()) throw Failed(the_job->failure);
   return the_job->running.value();
 }
 
@@ -90,18 +114,20 @@ const Communicator* gridcast_world() {
 }
 
 // Another rank may yet take its first call, which needs all nodes. So a rank without one stays on
-// standby during the host's MPI_Finalize, which in both hosts returns only once all have called it.
-int finalize_with_host() {
-  if (the_job == nullptr) return GRIDCAST_HOST(Finalize)();
-  const Leaver leaver = the_job->is_running() ? Leaver::calling_thread : Leaver::standby_thread;
+// standby until all are in MPI_Finalize.
+void begin_leaving() {
+  if (the_job == nullptr) return;
+  choose_leaver(*the_job, the_job->is_running() ? Leaver::calling_thread : Leaver::standby_thread);
+  if (!host_waits_in_finalize()) GRIDCAST_HOST(Barrier)(private_world());
+}
+
+void finish_leaving() {
+  if (the_job == nullptr) return;
   Job& job = *std::exchange(the_job, nullptr);
-  job.leaver.set_value(leaver);
-  if (leaver == Leaver::calling_thread) leave(job, leaver);
-  const int code = GRIDCAST_HOST(Finalize)();
+  if (!job.is_leaving) choose_leaver(job, Leaver::standby_thread);
   job.standby.cancel();
-  // If a stranger woke it just now, it waits for nodes that will never start.
-  job.standby_thread_ends.get_future().wait_for(std::chrono::seconds(1));
-  return code;
+  // However long another rank is paused. A rank that ended before it had left would be a death.
+  job.standby_thread_ends.get_future().wait();
 }
 
 }  // namespace gridcast::mpi

@@ -16,10 +16,12 @@ struct RunningJob {
 
 // Collective over the world. Throws JoinError.
 void stand_by(JoinOptions options);
-// Starts the nodes if need be, and waits for them. If they cannot start, the process ends.
+// Starts the nodes if need be, and waits for them. Throws Failed if they cannot start.
 RunningJob& running_job();
 const Communicator* gridcast_world();  // Null unless the nodes are running.
-// Leaves the job, and returns the code of the host's MPI_Finalize.
-int finalize_with_host();
+// Leaves the job, or has the standby thread do so if it ever joins. The host must still work.
+void begin_leaving();
+// After the host's MPI_Finalize.
+void finish_leaving();
 
 }  // namespace gridcast::mpi

@@ -61,7 +61,7 @@ std::string terms_of(const Preview& settings) {
 // Returns each rank's machine, or throws if their terms differ.
 std::vector<std::uint64_t> compare_terms(const Preview& settings) {
   const auto cards =
-      host_allgather(fmt::format("{} {}", settings.this_machine, terms_of(settings)));
+      allgather_in_init(fmt::format("{} {}", settings.this_machine, terms_of(settings)));
   std::vector<std::uint64_t> machines;
   for (const std::string& card : cards) {
     std::istringstream theirs(card);
@@ -144,7 +144,8 @@ void join_through_host() {
     leave_all_to_the_host_if_a_node_is_split(settings, machines);
     if (world_rank() == 0) say_how_calls_will_run(settings);
     if (!rule().may_take_anything() && !settings.summary) return;
-    private_world();
+    private_self();
+    if (settings.summary) private_world();
     if (rule().may_take_anything()) stand_by(options);
     if (rule().takes_everything()) running_job();
     open_twins();

@@ -22,6 +22,15 @@ void require_right_host() {
   std::_Exit(kBadInput);
 }
 
+// MPI_Finalize first deletes the attributes of MPI_COMM_SELF, whose callbacks may make any call.
+// The oldest goes last, so this runs once the program has made all its calls.
+int end_service(MPI_Comm /*comm*/, int /*keyval*/, void* /*value*/, void* /*state*/) noexcept {
+  print_summary(gridcast_world());
+  close_twins();
+  begin_leaving();
+  return MPI_SUCCESS;
+}
+
 template <class Host, class... Arguments>
 int initialize(Host host, Arguments... arguments) {
   require_right_host();
@@ -29,6 +38,9 @@ int initialize(Host host, Arguments... arguments) {
   if (code != MPI_SUCCESS) return code;
   note_this_process_is_the_rank();
   join_through_host();
+  int keyval = MPI_KEYVAL_INVALID;
+  PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, end_service, &keyval, nullptr);
+  PMPI_Comm_set_attr(MPI_COMM_SELF, keyval, nullptr);
   return MPI_SUCCESS;
 }
 
@@ -57,9 +69,10 @@ GRIDCAST_ENTRY(Init_thread)(int* argc, char*** argv, int required, int* provided
 GRIDCAST_ENTRY(Finalize)() {
   // A child comes here through the exit handlers and destructors that it has inherited.
   if (in_forked_child()) return MPI_SUCCESS;
-  print_summary(gridcast_world());
-  close_twins();
-  return finalize_with_host();
+  const int code = GRIDCAST_HOST(Finalize)();
+  close_twins();  // If a callback of the program's failed, the host has skipped end_service().
+  finish_leaving();
+  return code;
 }
 
 // A Fortran program names none of the functions above, so a linker that keeps only the libraries

@@ -38,9 +38,9 @@ thread_local TwinPromise* innermost_promise = nullptr;
 // The host calls this wherever it copies attributes. Open MPI does so in MPI_Comm_create_group too,
 // which only some of the parent's ranks call. So a twin is made here only if one was promised.
 int duplicate(MPI_Comm /*comm*/, int /*keyval*/, void* /*state*/, void* parent, void* child,
-              int* copies) {
+              int* copies) noexcept {
   const std::optional<TwinId> id = TwinPromise::redeem(static_cast<Twin*>(parent));
-  if (id) *static_cast<void**>(child) = new Twin(*id);
+  if (id) *static_cast<void**>(child) = std::make_unique<Twin>(*id).release();
   *copies = id ? 1 : 0;
   return MPI_SUCCESS;
 }
@@ -64,7 +64,7 @@ void Twin::bind(MPI_Comm comm) {
   comm_ = comm;
 }
 
-const char* Twin::objection() {
+const char* Twin::objection() noexcept {
   if (!objection_) objection_ = rule().objection_to(RankSpread(rule().grid(), world_ranks(comm_)));
   return *objection_;
 }
@@ -72,7 +72,7 @@ const char* Twin::objection() {
 TwinId Twin::next_child() { return mix(id_, ++children_); }
 
 // Threads may make such calls at once, if their tags differ.
-TwinId Twin::next_child(MPI_Group group, int tag) {
+TwinId Twin::next_child(MPI_Group group, int tag) noexcept {
   TwinId id = mix(mix(id_, 0), tag);
   for (const Rank rank : world_ranks_of_group(group)) id = mix(id, rank);
   const std::scoped_lock lock(twins().mutex);
@@ -103,12 +103,33 @@ Communicator Twin::open_subgroup(Communicator& parent) {
   return std::move(*split.communicator);
 }
 
-void Twin::complete(Call call) {
+void Twin::complete(Call call, const std::string& function) {
   const std::shared_ptr<Errands> errands = std::exchange(errands_, nullptr);
   call.signature += fmt::format(" after {}", left_to_host_);
-  const Outcome outcome = outcome_of(open(), std::move(call), errands.get());
-  if (errands) errands->close();
+  std::string rest;
+  if (!function.empty()) {
+    rest = fmt::format("{} to {} of {} in {}: {}", name(call.collective), call.root,
+                       call.input.size(), fmt::join(call.counts, ","), call.signature);
+    call.signature += function;
+  }
+  try {
+    run_or_fail(call, rest, errands.get());
+  } catch (const Failed&) {
+    throw;
+  } catch (...) {  // The call may have taken its number, so a refusal could take a second.
+    die_of_current_exception();
+  }
+}
+
+// `rest` is all of the call but its function, or is empty if it has none.
+void Twin::run_or_fail(const Call& call, const std::string& rest, Errands* errands) {
+  const Outcome outcome = outcome_of(open(), call, errands);
+  if (errands != nullptr) errands->close();
   if (outcome.error() == Error::mismatch || outcome.error() == Error::refused) check_step();
+  if (outcome.error() == Error::mismatch && failure_.empty() &&
+      outcome_of(open(), {.signature = "but for the function " + rest}) && !rest.empty()) {
+    throw OnlyFunctionsDiffer(outcome.message());
+  }
   if (!failure_.empty()) throw Failed(fmt::format("{}: {}", failure_, outcome.message()));
   if (!outcome) throw Failed(outcome.message());
   // MPI cannot report a result that lacks a rank.
@@ -164,8 +185,9 @@ Twin* twin_of(MPI_Comm comm) {
   return twin;
 }
 
-void make_twin(MPI_Comm comm, TwinId id) {
-  if (comm != MPI_COMM_NULL) PMPI_Comm_set_attr(comm, twins().keyval, new Twin(id));
+void make_twin(MPI_Comm comm, TwinId id) noexcept {
+  if (comm != MPI_COMM_NULL)
+    PMPI_Comm_set_attr(comm, twins().keyval, std::make_unique<Twin>(id).release());
 }
 
 TwinPromise::TwinPromise(Twin* parent)

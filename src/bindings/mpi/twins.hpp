@@ -11,6 +11,9 @@
 // 3. If they do take one, the counts differ, and so it fails on all ranks.
 // 4. The host now holds messages that the first rank never received. So the twin is *out of step*,
 //    and fails all later collectives, the host's too.
+//
+// A rank that skipped a collective, or lacked a twin that the others have, would pair each later
+// call with the wrong one. So where a lack of memory cannot be made a refusal, the rank dies.
 #pragma once
 
 #include <map>
@@ -25,6 +28,10 @@ namespace gridcast::mpi {
 // The same on all ranks of a communicator. No other communicator of those ranks has had it.
 using TwinId = std::uint64_t;
 
+struct OnlyFunctionsDiffer : Failed {
+  using Failed::Failed;
+};
+
 class Twin {
  public:
   explicit Twin(TwinId id) : id_(id) {}
@@ -33,18 +40,19 @@ class Twin {
   void bind(MPI_Comm comm);
   Rank rank() const { return rank_; }
   int size() const { return size_; }
-  const char* objection();  // The rule's, to its members.
+  const char* objection() noexcept;  // The rule's, to its members.
 
   // For a constructor that all its ranks call, and for one that only `group` calls.
   TwinId next_child();
-  TwinId next_child(MPI_Group group, int tag);
+  TwinId next_child(MPI_Group group, int tag) noexcept;
 
   // Throws Failed.
   void require_in_step() const;
   void count_call_left_to_host() { ++left_to_host_; }
 
-  // Runs a collective over all ranks, or throws Failed.
-  void complete(Call call);
+  // Runs a collective over all ranks, or throws Failed. The ranks' `function` is compared too, but
+  // if nothing else differs it throws OnlyFunctionsDiffer.
+  void complete(Call call, const std::string& function = {});
   // This thread runs them during its next complete(), and drops them after that.
   std::shared_ptr<Errands> errands();
   // Stands in for a collective that this rank cannot make, so that it fails on all ranks. Throws
@@ -58,6 +66,7 @@ class Twin {
  private:
   Communicator& open();
   Communicator open_subgroup(Communicator& parent);
+  void run_or_fail(const Call& call, const std::string& rest, Errands* errands);
   void check_step();
 
   TwinId id_;
@@ -80,7 +89,7 @@ void close_twins();
 
 // Null if `comm` has none, which is then so on all its ranks.
 Twin* twin_of(MPI_Comm comm);
-void make_twin(MPI_Comm comm, TwinId id);
+void make_twin(MPI_Comm comm, TwinId id) noexcept;
 
 // While it lasts, this thread's duplicate of `parent` gets a twin, as the host copies the
 // attributes. That is the only way for MPI_Comm_idup, whose child may not be touched until it is

@@ -1,6 +1,11 @@
 #include "user_operation.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <cstring>
+
+#include "arithmetic.hpp"
 
 namespace gridcast::mpi {
 namespace {
@@ -8,48 +13,87 @@ namespace {
 // An element travels in one packet, and long ones would leave nothing to pipeline.
 constexpr MPI_Count kLongestElement = 16 << 10;
 
-// Packed elements, laid out and aligned as the program's function expects them.
-class Unpacked {
+// Zeroed memory, whose pages cost nothing until they are touched. A column of a matrix spans the
+// whole matrix, so it is kept from one packet to the next.
+class Room {
  public:
-  Unpacked(const void* packed, int count, const Datatype& type) : count_(count), type_(type) {
-    MPI_Count first_byte = 0;
-    MPI_Count span = 0;
-    PMPI_Type_get_true_extent_x(type.handle, &first_byte, &span);
-    constexpr MPI_Count kAlignment = alignof(std::max_align_t);
-    const MPI_Count last_element = (count - 1) * type.extent;
-    const MPI_Count lowest = (first_byte + std::min<MPI_Count>(last_element, 0)) & -kAlignment;
-    // The function may copy whole structs, with the padding at their ends.
-    memory_.resize(first_byte + std::max<MPI_Count>(last_element, 0) + span - lowest + kAlignment +
-                   std::abs(type.extent));
-    start_ = reinterpret_cast<void*>(reinterpret_cast<std::intptr_t>(memory_.data()) - lowest);
-    int position = 0;
-    PMPI_Unpack(packed, bytes(), &position, start_, count, type.handle, private_world());
-  }
-
-  void* start() const { return start_; }
-
-  void pack(void* packed) const {
-    int position = 0;
-    PMPI_Pack(start_, count_, type_.handle, packed, bytes(), &position, private_world());
+  std::intptr_t at_least(std::size_t bytes) {
+    if (bytes > size_) {
+      memory_.reset(std::calloc(bytes, 1));
+      if (!memory_) throw std::bad_alloc();
+      size_ = bytes;
+    }
+    return reinterpret_cast<std::intptr_t>(memory_.get());
   }
 
  private:
-  int bytes() const { return int(type_.bytes(count_)); }
-
-  int count_;
-  Datatype type_;
-  std::vector<std::byte> memory_;
-  void* start_ = nullptr;
+  std::unique_ptr<void, decltype(&std::free)> memory_{nullptr, &std::free};
+  std::size_t size_ = 0;
 };
 
-// Gridcast could not be told of a failure, and would pass an operand on as the result. So the rank
-// dies if memory runs out here.
-void combine(void* into, const void* from, int count, const Datatype& type, MPI_Op op) noexcept {
-  const Unpacked operand(from, count, type);
-  const Unpacked result(into, count, type);
-  const int code = PMPI_Reduce_local(operand.start(), result.start(), count, type.handle, op);
-  if (code != MPI_SUCCESS) PMPI_Abort(MPI_COMM_WORLD, code);
-  result.pack(into);
+// Lays packed elements out, and aligns them, as the program's function expects them.
+void* unpack(const void* packed, int count, const Datatype& type, Room& room) {
+  MPI_Count first_byte = 0;
+  MPI_Count span = 0;
+  PMPI_Type_get_true_extent_x(type.handle, &first_byte, &span);
+  constexpr MPI_Count kAlignment = alignof(std::max_align_t);
+  const MPI_Count last_element = (count - 1) * type.extent;
+  const MPI_Count lowest = (first_byte + std::min<MPI_Count>(last_element, 0)) & -kAlignment;
+  // The function may copy whole structs, with the padding at their ends.
+  const MPI_Count bytes = first_byte + std::max<MPI_Count>(last_element, 0) + span - lowest +
+                          kAlignment + std::abs(type.extent);
+  auto* const start = reinterpret_cast<void*>(room.at_least(bytes) - lowest);
+  int position = 0;
+  PMPI_Unpack(packed, int(type.bytes(count)), &position, start, count, type.handle, private_self());
+  return start;
+}
+
+struct Combiner {
+  // Gridcast could not be told of a failure, and would pass an operand on as the result. So the
+  // rank dies if memory runs out here.
+  void combine(void* into, const void* from, int count) noexcept {
+    void* const operand = unpack(from, count, type, operands);
+    void* const result = unpack(into, count, type, results);
+    const int code = PMPI_Reduce_local(operand, result, count, type.handle, op);
+    if (code != MPI_SUCCESS) PMPI_Abort(MPI_COMM_WORLD, code);
+    int position = 0;
+    PMPI_Pack(result, count, type.handle, into, int(type.bytes(count)), &position, private_self());
+  }
+
+  Datatype type;
+  MPI_Op op;
+  Room operands = {};
+  Room results = {};
+};
+
+// MPI's type signature: the predefined types in order, however they are laid out or nested. An
+// element is short, so it can be spelled out.
+std::string type_signature(const Datatype& type) {
+  std::string signature;
+  type.for_each_part([&](const Datatype& part, MPI_Count many) {
+    const std::string one = many > 0 ? type_signature(part) : "";
+    for (MPI_Count i = 0; i < many; ++i) signature += one;
+  });
+  return signature.empty() ? arithmetic_of(type) + ',' : signature;
+}
+
+struct Functions {
+  std::mutex mutex;
+  std::map<MPI_Op, std::string> of_operation;  // A handle that is used again is entered again.
+};
+
+// Never destroyed, since an exit handler may still make calls.
+Functions& functions() {
+  static auto* const all = new Functions;
+  return *all;
+}
+
+template <class Function>
+int note_function(int code, Function* function, const MPI_Op* op) noexcept {
+  if (code != MPI_SUCCESS || in_forked_child()) return code;
+  const std::scoped_lock lock(functions().mutex);
+  functions().of_operation[*op] = signature_of(reinterpret_cast<const void*>(function));
+  return code;
 }
 
 }  // namespace
@@ -65,15 +109,58 @@ void require_commutative(MPI_Op op) {
 
 Call user_reduction(Twin& twin, Collective collective, MPI_Op op, const Datatype& type) {
   if (type.size > kLongestElement) throw Declined{"a user-defined operation on long elements"};
+  const auto combiner = std::make_shared<Combiner>(Combiner{type, op});
   return {
       .collective = collective,
       .element_size = std::size_t(type.size),
       .op = Op::custom,
       .combine =
-          [errands = twin.errands(), op, type](void* into, const void* from, std::size_t count) {
-            errands->run([&] { combine(into, from, int(count), type, op); });
+          [errands = twin.errands(), combiner](void* into, const void* from, std::size_t count) {
+            errands->run([&] { combiner->combine(into, from, int(count)); });
           },
-      .signature = "user-defined"};
+      .signature = "user-defined on " + type_signature(type)};
+}
+
+std::string function_of(MPI_Op op) {
+  if (is_predefined(op)) return "";
+  const std::scoped_lock lock(functions().mutex);
+  const auto known = functions().of_operation.find(op);
+  return known == functions().of_operation.end() ? "?" : known->second;
+}
+
+bool functions_agree(Twin& twin, const Call& call, MPI_Op op, const Datatype& type) {
+  // All of a short vector, or else elements from all along it.
+  constexpr std::size_t kSampleBytes = 64 << 10;
+  const std::size_t element = call.element_size;
+  const std::size_t elements = call.input.size() / element;
+  const std::size_t count = std::min(elements, kSampleBytes / element);
+  std::vector<std::byte> first(count * element);
+  for (std::size_t i = 0; i < count; ++i) {
+    std::memcpy(&first[i * element], &call.input[i * elements / count * element], element);
+  }
+  std::vector<std::byte> last = first;
+  twin.complete(Communicator::typed(Collective::broadcast, first, first, 0));
+  twin.complete(Communicator::typed(Collective::broadcast, last, last, twin.size() - 1));
+  Combiner{type, op}.combine(first.data(), last.data(), int(count));
+  const std::string_view result(reinterpret_cast<const char*>(first.data()), first.size());
+  try {
+    twin.complete({.signature = std::string(result)});
+  } catch (const Failed&) {
+    return false;
+  }
+  return true;
 }
 
 }  // namespace gridcast::mpi
+
+using gridcast::mpi::note_function;
+
+GRIDCAST_ENTRY(Op_create)(MPI_User_function* function, int commutes, MPI_Op* op) {
+  return note_function(GRIDCAST_HOST(Op_create)(function, commutes, op), function, op);
+}
+
+#if MPI_VERSION >= 4
+GRIDCAST_ENTRY(Op_create_c)(MPI_User_function_c* function, int commutes, MPI_Op* op) {
+  return note_function(GRIDCAST_HOST(Op_create_c)(function, commutes, op), function, op);
+}
+#endif

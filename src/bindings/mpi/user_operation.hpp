@@ -13,4 +13,11 @@ void require_commutative(MPI_Op op);
 // host: it may use that thread's variables, or call MPI.
 Call user_reduction(Twin& twin, Collective collective, MPI_Op op, const Datatype& type);
 
+// Where the operation's function lies in the program, or "?". Empty for a predefined operation.
+std::string function_of(MPI_Op op);
+
+// For a reduction whose ranks gave different functions. They may be one operation all the same, as
+// in two executables. So all try theirs on the same elements, of two ranks' inputs.
+bool functions_agree(Twin& twin, const Call& call, MPI_Op op, const Datatype& type);
+
 }  // namespace gridcast::mpi

@@ -6,12 +6,13 @@
 
 namespace gridcast::mpi {
 
-// On a communicator of one rank, MPICH would answer without making progress.
+// On a communicator of one rank, MPICH would answer without making progress. So would either host
+// if the message were there, but no program leaves messages to itself under all these tags.
 void poll_host() {
-  constexpr int kTagThatNobodySends = 1;
-  int found = 0;
-  GRIDCAST_HOST(Iprobe)
-  (MPI_ANY_SOURCE, kTagThatNobodySends, private_world(), &found, MPI_STATUS_IGNORE);
+  constexpr int kUnlikelyTag = 32717;
+  for (int tag = kUnlikelyTag, found = 1; found != 0 && tag < kUnlikelyTag + 50; ++tag) {
+    GRIDCAST_HOST(Iprobe)(world_rank(), tag, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+  }
 }
 
 Outcome outcome_of(Communicator& communicator, Call call, Errands* errands) {

@@ -10,6 +10,7 @@
 #include <future>
 #include <mutex>
 #include <optional>
+#include <system_error>
 #include <thread>
 
 #include "gridcast/gridcast.hpp"
@@ -60,7 +61,12 @@ void await(const Future& future) {
 // For what Gridcast offers only as a blocking call.
 template <class Blocking>
 auto run_beside_host(Blocking blocking) {
-  auto future = std::async(std::launch::async, std::move(blocking));
+  std::future<decltype(blocking())> future;
+  try {
+    future = std::async(std::launch::async, blocking);
+  } catch (const std::system_error&) {  // No thread is to be had.
+    return blocking();
+  }
   await(future);
   return future.get();
 }

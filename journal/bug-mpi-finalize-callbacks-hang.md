@@ -1,0 +1,24 @@
+# Calls from the callbacks of MPI_Finalize hung
+
+## How it showed
+
+An independent check: a message or a long sum from a delete callback of `MPI_COMM_SELF` hung or aborted the job.
+
+## Cause
+
+The drop-in left the job before the host ran the callbacks.
+
+## Fix
+
+It leaves in a callback of its own, which is the oldest and so runs last. Where the host's `MPI_Finalize` does not
+wait for all ranks, it adds a barrier there, so that ranks on standby outlast the others' first call. That is tested
+with Open MPI's `async_mpi_finalize`. MPICH from 4.1 gets it too, untested.
+
+## Test
+
+`the_callbacks_of_finalize_may_communicate` and `ranks_stay_on_standby_though_the_hosts_finalize_would_not_wait`, in
+`tests/mpi/drop_in_test.py`.
+
+## Cost
+
+That barrier.

@@ -1,0 +1,26 @@
+# The drop-in compared neither a program's own operation nor its type
+
+## How it showed
+
+An independent check: `MPI_LONG` against `MPI_DOUBLE`, with different operations, was a success.
+
+## Cause
+
+All such calls had one signature.
+
+## Fix
+
+The signature holds the type's predefined parts in order, and the place of the function, which `MPI_Op_create`
+notes. A correct program may have one operation in two places, as in two executables. So if nothing else differs,
+all ranks try their functions on the same 64 KiB of two ranks' inputs. The call fails if the results differ, and
+goes to the host if not.
+
+## Test
+
+`a_programs_own_operation_and_its_type_are_compared`, in `tests/mpi/drop_in_test.py`.
+
+## Cost
+
+One more collective after any mismatch. A program whose ranks use different functions for one operation pays a
+mismatch and five small collectives for each long call, which the host then runs. Operations that share a wrapper,
+as mpi4py's may, are not told apart.
