@@ -22,6 +22,13 @@ extern "C" {
 
 #define GRIDCAST_NODISCARD __attribute__((warn_unused_result))
 
+/* In C an enum holds any number, which the library checks. C++ must be told that it does. */
+#ifdef __cplusplus
+#define GRIDCAST_ANY_NUMBER : unsigned
+#else
+#define GRIDCAST_ANY_NUMBER
+#endif
+
 typedef enum gridcast_status {
   GRIDCAST_OK = 0,
   /* Outcomes: the same on every live rank. */
@@ -44,7 +51,7 @@ typedef enum gridcast_status {
   GRIDCAST_REFUSED = 11
 } gridcast_status;
 
-typedef enum gridcast_collective {
+typedef enum gridcast_collective GRIDCAST_ANY_NUMBER {
   GRIDCAST_BROADCAST = 0,
   GRIDCAST_SCATTER = 1,
   GRIDCAST_GATHER = 2,
@@ -57,7 +64,7 @@ typedef enum gridcast_collective {
   GRIDCAST_SPLIT = 9 /* Only in outcomes. */
 } gridcast_collective;
 
-typedef enum gridcast_type {
+typedef enum gridcast_type GRIDCAST_ANY_NUMBER {
   GRIDCAST_BYTE = 0,
   GRIDCAST_I32 = 1,
   GRIDCAST_I64 = 2,
@@ -69,7 +76,7 @@ typedef enum gridcast_type {
   GRIDCAST_C128 = 8 /* double _Complex */
 } gridcast_type;
 
-typedef enum gridcast_op {
+typedef enum gridcast_op GRIDCAST_ANY_NUMBER {
   GRIDCAST_SUM = 0,
   GRIDCAST_PROD = 1,
   GRIDCAST_MIN = 2,

@@ -66,6 +66,8 @@ class Connector::Desk {
     });
   }
 
+  void stop_taking_ranks() { takes_ranks_ = false; }
+
   void line_broke(Direction direction, ConnectionId number) {
     asio::post(context_, [this, direction, number] {
       Side& side = *sides_.at(direction);
@@ -296,7 +298,7 @@ class Connector::Desk {
   }
 
   Coroutine<> answer(const RankGreeting& call, Handshake& handshake, Socket& socket) {
-    if (!is_local(socket)) co_return;
+    if (!is_local(socket) || !takes_ranks_) co_return;
     const pid_t process = local_peer(socket);
     Welcome welcome{.refusal = refusal(call)};
     welcome.ready = welcome.refusal.empty();
@@ -337,6 +339,7 @@ class Connector::Desk {
   Acceptor call_taker_{[this](auto socket) { return take_call(std::move(socket)); },
                        [this](int error) { note_shortage(error); }};
   std::set<Rank> attached_;
+  std::atomic<bool> takes_ranks_ = true;
   std::uint64_t lines_made_ = 0;
   bool open_ = false;
   asio::io_context context_{1};
@@ -351,6 +354,8 @@ Connector::Connector(JobConfig& job, os::Poller& poller, Listener& listener)
 Connector::~Connector() = default;
 
 void Connector::open_lines() { desk_->open_lines(); }
+
+void Connector::stop_taking_ranks() { desk_->stop_taking_ranks(); }
 
 void Connector::line_broke(Direction side, ConnectionId number) { desk_->line_broke(side, number); }
 

@@ -44,6 +44,9 @@ class Connector {
 
   // From now on, keeps a line to each neighbour, calling again for as long as it takes.
   void open_lines();
+  // A rank that has heard of the node's end may at once call for the next node of this name. From
+  // now on it finds nobody, and so calls again.
+  void stop_taking_ranks();
   void line_broke(Direction side, ConnectionId number);
   // Calls a neighbour whose line is stalled. Either end may. The line stays until another is made.
   void redial(Direction side, ConnectionId number, bool replaces);

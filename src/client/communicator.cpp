@@ -51,11 +51,18 @@ Request post(CommHandle& handle, const Call& call, Prepare prepare,
 CallBuffers buffers_for(const client::CheckedCall& call, CallStyle style,
                         client::Session& session) {
   if (call.input.empty() && call.output.empty()) return {};
+  // A request may stay open for long, and the next large call would then need a second spare.
+  constexpr std::size_t kSmall = 4096;
+  const auto take_spare = [&](std::size_t needed) {
+    return style == CallStyle::blocking ? session.take_spare()
+                                        : session.take_spare(2 * needed + kSmall);
+  };
   if (style == CallStyle::copying_request) {
     return CallBuffers::copied(call.issue.collective, call.input, call.output,
-                               session.take_spare());
+                               take_spare(call.input.size() + call.output.size()));
   }
-  return {call.input, call.output, [&] { return session.take_spare(); }, session.hosts_node()};
+  const std::size_t smaller = std::min(call.input.size(), call.output.size());
+  return {call.input, call.output, [&] { return take_spare(smaller); }, session.hosts_node()};
 }
 
 Request begin(CommHandle& handle, const Call& call, CallStyle style, bool is_awaited_later) {

@@ -22,6 +22,9 @@ class Endpoint {
   virtual std::optional<engine::Notice> receive_within(Duration /*timeout*/) {
     return receive(false);
   }
+  // How many notices have come in all, with every outcome after which the node has touched a later
+  // call's buffers. Nothing if only the node itself can tell.
+  virtual std::optional<std::uint64_t> count_notices() { return std::nullopt; }
   // After the last notice: returns once no thread of the driver runs.
   virtual void hang_up() {}
 

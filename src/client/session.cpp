@@ -102,6 +102,7 @@ bool Session::wait_until(Lock& lock, std::optional<Duration> timeout, Done done)
     if (!receiving_) {
       std::optional<engine::Notice> notice = receive(lock, timeout);
       if (!notice) break;
+      ++notices_heard_;
       on_notice(std::move(*notice));
     } else if (!timeout) {
       news_.wait(lock);
@@ -360,10 +361,10 @@ bool Session::is_helper_thread() const {
          endpoint_->may_lend_buffers();
 }
 
-ScratchBuffer Session::take_spare() {
+ScratchBuffer Session::take_spare(std::size_t largest) {
   if (ProcessMutex::interrupted()) return {};
   const Lock lock(mutex_);
-  return std::exchange(spare_, {});
+  return spare_.size <= largest ? std::exchange(spare_, {}) : ScratchBuffer();
 }
 
 void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
@@ -372,7 +373,10 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
   Lock lock(mutex_);
   // Other threads run on during exit(), but the node takes no call after the rank's last.
   wait_until(lock, std::nullopt, [&] { return !leaving_; });
-  if (!ended_ && !pending.buffers.empty() && !endpoint_->may_lend_buffers()) halt();
+  if (!pending.buffers.empty() && !endpoint_->may_lend_buffers()) {
+    if (!ended_) halt();
+    pending.buffers = {};  // exit() may have destroyed them, so they are not zeroed either.
+  }
   post_closes();
   refuse_if_buffers_are_held(pending, call);
   pending.holds_buffers = pending.style != CallStyle::blocking;
@@ -398,7 +402,7 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
   wait_until(lock, timeout, [&] { return pending.outcome != nullptr; });
   // The node may have sent the outcome and begun a later call, whose bytes the caller could see.
   const bool has_successor = pending.status->next > pending.report.sequence + 1;
-  if (!pending.outcome && has_successor) catch_up(lock);
+  if (!pending.outcome && has_successor) hear_outcomes_so_far(lock);
   hand_back_buffers(pending);
   return pending.outcome;
 }
@@ -474,6 +478,13 @@ void Session::retire(Lock& lock, const CommIdentity& communicator) {
 void Session::retire(const CommIdentity& communicator) {
   Lock lock(mutex_);
   retire(lock, communicator);
+}
+
+// Without a word to the node if it can be helped, since that may be stopped.
+void Session::hear_outcomes_so_far(Lock& lock) {
+  const std::optional<std::uint64_t> count = endpoint_->count_notices();
+  if (!count) return catch_up(lock);
+  wait_until(lock, std::nullopt, [&] { return notices_heard_ >= *count; });
 }
 
 // Notices come in order, so the answer to any question follows all that the node had said before.

@@ -54,7 +54,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool can_copy_buffers() const { return endpoint_->can_copy_buffers(); }
   // Whether this is not the thread that joined, and it may copy a call's buffers.
   bool is_helper_thread() const;
-  ScratchBuffer take_spare();
+  ScratchBuffer take_spare(std::size_t largest = SIZE_MAX);
   void issue(PendingCall& pending, engine::CollectiveArgs call);
   // With no timeout, it always returns a report.
   std::shared_ptr<const OutcomeData> await(PendingCall& pending, std::optional<Duration> timeout);
@@ -73,6 +73,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool wait_until(Lock& lock, std::optional<Duration> timeout, Done done);
   std::optional<engine::Notice> receive(Lock& lock, std::optional<Duration> timeout);
   void catch_up(Lock& lock);
+  void hear_outcomes_so_far(Lock& lock);
   void post_closes();
   bool retire_if_open(Lock& lock, PendingCall& pending);
   bool has_operation_in_doubt() const;
@@ -120,6 +121,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::map<const std::byte*, PendingCall*> held_outputs_;
   std::vector<std::weak_ptr<UncheckedFailure>> unchecked_;  // Those that the program still holds.
   ScratchBuffer spare_;
+  std::uint64_t notices_heard_ = 0;
   std::uint64_t counts_asked_ = 0;
   std::uint64_t counts_heard_ = 0;
   engine::NodeCounters latest_count_;

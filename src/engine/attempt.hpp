@@ -26,7 +26,8 @@
 // - If other communicators share the grid, all data waits. The call root waits for its turn
 //   (see lender.hpp), and then has every member clear its links: clear_links, links_cleared. It
 //   asks only once all members have called, so the borrower depends on no program's next move, and
-//   always gives back. It borrows only its members' links, so the other nodes may go on sending.
+//   always gives back, by a recovery if a custom operation is slow. It borrows only its members'
+//   links, so the other nodes may go on sending.
 //
 // Until its plan is made (see planned.hpp), an attempt only keeps what comes for it. To the other
 // members it is like one whose ranks are late.

@@ -9,6 +9,8 @@ namespace {
 
 using membership::EventKind;
 
+constexpr Duration kLongestOperationOfABorrower = std::chrono::seconds(1);
+
 LocalView view_on(const NodeConfig& config, const Map& map, CommunicatorId id,
                   const RankList& roster) {
   return {id, config.rank_maps->rank_map(config, map, roster), config.node};
@@ -70,8 +72,9 @@ void CommState::issue(Slot slot, CollectiveArgs call) {
   Caller* caller = caller_in(slot);
   GRIDCAST_ASSERT(caller && !caller->closing && call.sequence == caller->issued);
   ++caller->issued;
-  const Time deadline = call.deadline ? context_.now + *call.deadline : kNever;
-  caller->queue.push_back({std::move(call), deadline, context_.now});
+  const Time issued = std::min(call.issued_at, context_.now);
+  const Time deadline = call.deadline ? issued + *call.deadline : kNever;
+  caller->queue.push_back({std::move(call), deadline, issued});
   hand_out_failures();
 }
 
@@ -118,9 +121,11 @@ bool CommState::advance() {
 }
 
 bool CommState::try_to_start() {
-  if (std::ranges::any_of(callers_, [](const Caller& caller) { return caller.queue.empty(); })) {
-    return false;
-  }
+  const auto is_ready = [this](const Caller& caller) {
+    return !caller.queue.empty() &&
+           !context_.host.is_behind(caller.slot, caller.queue.front().call);
+  };
+  if (!std::ranges::all_of(callers_, is_ready)) return false;
   std::vector<LocalCall> calls;
   calls.reserve(callers_.size());
   for (const Caller& caller : callers_) {
@@ -171,7 +176,8 @@ void CommState::fail(const Failure& failure) {
   resumption_.reset();
   ++context_.failures;
   context_.announce(EventKind::failed, id(), next_, static_cast<std::uint32_t>(failure.error));
-  failures_[next_++] = failure;
+  if (failures_.empty() || failures_.rbegin()->second != failure) failures_[next_] = failure;
+  ++next_;
   hand_out_failures();
   // A subgroup whose first call fails never came to be. See CommTable::open_subgroup().
   ended_ = next_ == 1 && split_record_ && split_record_->is_subgroup();
@@ -188,7 +194,8 @@ void CommState::hand_out_failures() {
       }
       const Sequence sequence = caller.queue.front().call.sequence;
       if (sequence == next_) break;
-      const Failure& failure = failures_.at(sequence);
+      GRIDCAST_ASSERT(!failures_.empty() && failures_.begin()->first <= sequence);
+      const Failure& failure = std::prev(failures_.upper_bound(sequence))->second;
       finish(caller, {.error = failure.error,
                       .left = failure.left,
                       .came = failure.came,
@@ -197,7 +204,10 @@ void CommState::hand_out_failures() {
     }
     all_issued = std::min(all_issued, caller.issued);
   }
-  failures_.erase(failures_.begin(), failures_.lower_bound(all_issued));
+  if (all_issued == next_) return failures_.clear();
+  while (failures_.size() > 1 && std::next(failures_.begin())->first <= all_issued) {
+    failures_.erase(failures_.begin());
+  }
 }
 
 void CommState::finish(Caller& caller, Finished outcome) {
@@ -230,6 +240,12 @@ Time CommState::decision_due() const {
   Time first = kNever;
   for (const Caller& caller : callers_) {
     if (!caller.queue.empty()) first = std::min(first, caller.queue.front().deadline);
+  }
+  // A borrower holds up every other communicator, and a custom operation may take any time. A
+  // recovery takes the links back, and the call asks for them again once the operation returns.
+  if (attempt_ && context_.router.lent_to() == static_cast<std::uint64_t>(id())) {
+    const std::optional<Time> began = context_.host.operation_began(callers_.front().slot, id());
+    if (began) first = std::min(first, *began + kLongestOperationOfABorrower);
   }
   return first;
 }

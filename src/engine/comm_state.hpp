@@ -46,7 +46,8 @@ class CommState {
   // With no call queued, advance() has nothing to do, and no deadline can pass.
   bool idle() const;
   bool has_call_from(Slot slot) const;  // Closing is none.
-  // When a deadline passes, or the present if the calls are known to disagree.
+  // When a deadline passes or borrowed links are due back, or the present if the calls are known to
+  // disagree.
   Time decision_due() const;
   bool has_ended() const { return ended_; }
 
@@ -95,7 +96,8 @@ class CommState {
   std::optional<Resumption> resumption_;  // Of `next_`.
   std::optional<Sequence> last_begun_;    // From its first byte.
   std::vector<fabric::Packet> early_;     // At most a window from each channel.
-  std::map<Sequence, Failure> failures_;  // That some rank here has yet to issue.
+  // That some rank here has yet to issue. Each stands for all numbers up to the next one's.
+  std::map<Sequence, Failure> failures_;
   bool ended_ = false;
   bool has_newcomer_;          // Some member came back after the split, and may never reopen this.
   bool said_closing_ = false;  // Under this map. A recovery drops what is on its way.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/codec.hpp"
+#include "base/time.hpp"
 #include "grid/shape.hpp"
 
 namespace gridcast::engine {
@@ -71,6 +72,8 @@ struct CollectiveArgs {
   Address input = 0;
   Address output = 0;
   std::optional<Duration> deadline;
+  // On the node's clock. A rank in another process says so, since the node may read it much later.
+  Time issued_at = kNever;
   std::string name;   // Of a split or a subgroup.
   RankList subgroup;  // Its world ranks, if this is the first call of a subgroup.
   SplitBy split_by = SplitBy::colour;
@@ -81,7 +84,8 @@ struct CollectiveArgs {
 
   auto fields() {
     return std::tie(communicator, sequence, collective, type, element, op, combine, signature, root,
-                    count, counts, input, output, deadline, name, subgroup, split_by, refusal);
+                    count, counts, input, output, deadline, issued_at, name, subgroup, split_by,
+                    refusal);
   }
 };
 

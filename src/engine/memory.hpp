@@ -37,7 +37,7 @@ class Memory {
   virtual Payload combine(Slot slot, const CollectiveArgs& call, Payload left,
                           const Payload& right) = 0;
   // For Op::custom, which is the program's own code and may take any time. A driver with a real
-  // clock runs it elsewhere, and holds back the rank's later notices until it has returned.
+  // clock runs it elsewhere, and holds back the communicator's outcomes until it has returned.
   virtual Combined start_combining(Slot slot, const CollectiveArgs& call,
                                    const Operands& operands) = 0;
   virtual Payload join(std::span<const Payload> parts) = 0;

@@ -44,6 +44,14 @@ struct NodeConfig {
 class Host : public fabric::Wire, public membership::EventSink {
  public:
   virtual void notify(Slot slot, Notice notice) = 0;
+  // Whether the rank may be unable to hear the outcome before `next`, or has yet to return from a
+  // custom operation on its communicator. The call then waits, and the driver advances the node
+  // when that changes.
+  virtual bool is_behind(Slot /*slot*/, const CollectiveArgs& /*next*/) const { return false; }
+  // Of the custom operation that the rank is running for this communicator.
+  virtual std::optional<Time> operation_began(Slot /*slot*/, CommunicatorId /*id*/) const {
+    return std::nullopt;
+  }
   virtual Memory& memory() = 0;
   virtual void warn(std::string_view text) = 0;  // For the job's log.
 

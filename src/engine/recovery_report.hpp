@@ -78,6 +78,8 @@ struct Failure {
   RankList came;
   RankList culprits;
   std::string reason;
+
+  bool operator==(const Failure&) const = default;
 };
 
 // A refusal, a mismatch or a missed deadline, if the verdict shows one.

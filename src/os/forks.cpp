@@ -1,5 +1,6 @@
 #include "os/forks.hpp"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -49,10 +50,19 @@ int close_on_fork(const std::function<int()>& open) {
   Marks& all = marks();
   [[maybe_unused]] static const int registered = ::pthread_atfork(before_fork, in_parent, in_child);
   const std::lock_guard lock(all.mutex);
+  hold_standard_descriptors();
   const int descriptor = open();
   if (descriptor < 0) return descriptor;
   if (const std::optional<Inode> inode = inode_of(descriptor)) all.inodes[descriptor] = *inode;
   return descriptor;
+}
+
+void hold_standard_descriptors() {
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(standard, F_GETFD) >= 0) continue;
+    const int stand_in = ::open("/", O_PATH | O_CLOEXEC);
+    if (stand_in > STDERR_FILENO) ::close(stand_in);  // Another thread took the number first.
+  }
 }
 
 Descriptor open_socket(int family) {

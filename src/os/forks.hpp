@@ -14,6 +14,11 @@ namespace gridcast::os {
 // The mark goes with the descriptor, whoever closes that and however.
 int close_on_fork(const std::function<int()>& open);
 
+// A new file takes the lowest free number, and what the program or the log printed would go into
+// it. So a standard stream that is closed gets a stand-in, on which all reads and writes fail as
+// before.
+void hold_standard_descriptors();
+
 // A stream socket that no child keeps, after fork or exec. Throws std::system_error.
 Descriptor open_socket(int family);
 

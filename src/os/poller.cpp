@@ -1,6 +1,7 @@
 #include "os/poller.hpp"
 
 #include <sys/eventfd.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
@@ -8,6 +9,11 @@
 #include <bit>
 
 namespace gridcast::os {
+
+std::uint64_t clock_identity() {
+  struct stat status {};
+  return ::stat("/proc/thread-self/ns/time", &status) == 0 ? status.st_ino : 0;
+}
 
 Time round_up_wait(Time time, Time now) {
   constexpr Duration kCoarsest(1 << 19);

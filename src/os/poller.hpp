@@ -24,6 +24,9 @@ inline Time clock_now() {
   return Time(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
 }
 
+// The same for those processes of a machine whose steady clocks agree: its time namespace.
+std::uint64_t clock_identity();
+
 // Setting a timer and sleeping on it costs about this much CPU, so shorter waits are spent awake.
 inline constexpr Duration kShortWait = std::chrono::microseconds(25);
 

@@ -28,6 +28,12 @@ Descriptor open_own_memory() {
   return Descriptor(checked(close_on_fork(open), kPath));
 }
 
+// Where nothing is mapped a read fails, and only with no address space does it give nothing.
+bool memory_has_gone(const Descriptor& memory) {
+  std::byte byte{};
+  return ::pread(memory.get(), &byte, 1, 0) == 0;
+}
+
 bool read_memory(const Descriptor& memory, std::uintptr_t address, std::span<std::byte> bytes) {
   return cross(::pread, memory, address, bytes);
 }

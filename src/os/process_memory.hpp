@@ -15,6 +15,9 @@ namespace gridcast::os {
 // Throws std::system_error.
 Descriptor open_own_memory();
 
+// Whether the process has died or called exec().
+bool memory_has_gone(const Descriptor& memory);
+
 // These are false, with errno set, if any byte is out of reach.
 bool read_memory(const Descriptor& memory, std::uintptr_t address, std::span<std::byte> bytes);
 bool write_memory(const Descriptor& memory, std::uintptr_t address,

@@ -7,7 +7,8 @@ namespace gridcast::runtime {
 
 CustomOperation CustomOperation::of(const engine::CollectiveArgs& call,
                                     const engine::Operands& operands) {
-  CustomOperation operation{call.combine, operands.front().front().size / call.element};
+  CustomOperation operation{call.communicator, call.combine,
+                            operands.front().front().size / call.element};
   for (const std::vector<fabric::Payload>& list : operands) {
     std::vector<base::Bytes>& copies = operation.operands.emplace_back();
     for (const auto& payload : list)

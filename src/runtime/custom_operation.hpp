@@ -13,10 +13,11 @@ struct CustomOperation {
   // `rank` is this process, which the operation may fork.
   base::Bytes run(pid_t rank) const;
 
+  engine::CommunicatorId communicator{};
   engine::Address combine = 0;
   std::size_t count = 0;
   std::vector<std::vector<base::Bytes>> operands;
-  auto fields() { return std::tie(combine, count, operands); }
+  auto fields() { return std::tie(communicator, combine, count, operands); }
 };
 
 }  // namespace gridcast::runtime

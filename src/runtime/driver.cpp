@@ -91,14 +91,14 @@ void Driver::work() {
     recorder_.save_last(signal);
     let_termination_proceed();
   }
-  for (auto& [slot, order] : ranks_.take_orders()) command(slot, std::move(order));
   links_.deliver(*node_);
   const Time now = os::clock_now();
+  for (auto& [slot, order] : ranks_.take_orders(now)) command(slot, std::move(order));
   wakes_.woke(next_work_, now);
   links_.watch_delivery(now);
   const Time wanted = node_->advance(now);
   if (std::exchange(wanted_, wanted) != wanted) rounded_ = os::round_up_wait(wanted, now);
-  next_work_ = links_.settle(rounded_);
+  next_work_ = std::min(links_.settle(rounded_), ranks_.next_look());
   if (save_map_at_ <= now) save_map();
 }
 
@@ -124,9 +124,9 @@ bool Driver::gather_ranks() {
                          fmt::join(ranks_.missing(), " and rank ")));
       break;
     }
-    poller_.wait(latest);
+    poller_.wait(std::min(latest, ranks_.next_look()));
     poller_.run_tasks();
-    ranks_.take_orders();
+    ranks_.take_orders(os::clock_now());
     if (ranks_.lacks_descriptors()) out_of_descriptors();
   }
   return !stopping_;
@@ -194,6 +194,7 @@ void Driver::notify(engine::Slot slot, engine::Notice notice) {
   if (auto* const counted = std::get_if<engine::NodeCounters>(&notice)) add_delays(*counted);
   if (auto* const finished = std::get_if<engine::Finished>(&notice)) finished->epoch = epoch_;
   admitted_ = admitted_ || std::holds_alternative<engine::Admitted>(notice);
+  if (is_last(notice)) connector_.stop_taking_ranks();
   recorder_.notice(slot, notice);
   ranks_.notify(slot, std::move(notice));
 }

@@ -51,6 +51,13 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   }
   void observe(const membership::Event& event) override;
   void notify(engine::Slot slot, engine::Notice notice) override;
+  bool is_behind(engine::Slot slot, const engine::CollectiveArgs& next) const override {
+    return ranks_.is_behind(slot, next);
+  }
+  std::optional<Time> operation_began(engine::Slot slot,
+                                      engine::CommunicatorId communicator) const override {
+    return ranks_.operation_began(slot, communicator);
+  }
   engine::Memory& memory() override { return ranks_; }
   void warn(std::string_view text) override { log_.warning(text); }
   void plan_aside(std::function<HandOver()> work) override;

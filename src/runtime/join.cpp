@@ -6,6 +6,8 @@
 #include "bootstrap/mailbox.hpp"
 #include "client/endpoint.hpp"
 #include "config/log.hpp"
+#include "os/forks.hpp"
+#include "os/library_thread.hpp"
 #include "os/machine.hpp"
 #include "os/poller.hpp"
 #include "runtime/departure.hpp"
@@ -56,6 +58,10 @@ class RankEndpoint final : public client::Endpoint {
   std::optional<engine::Notice> receive_within(Duration timeout) override {
     node_->collect_notices();
     return receive_by(os::clock_now() + timeout);
+  }
+  std::optional<std::uint64_t> count_notices() override {
+    node_->collect_notices();
+    return inbox_.count();
   }
   void hang_up() override { node_->hang_up(); }
   bool may_lend_buffers() override { return runtime::may_lend_buffers(); }
@@ -120,6 +126,7 @@ void refuse_to_be_one_of_many_lone_jobs(const JoinOptions& options,
 }
 
 config::Settings settings_to_join_with(const JoinOptions& options) {
+  os::hold_standard_descriptors();
   try {
     config::Settings settings = config::read_settings(options.settings, options.defaults);
     if (settings.mailbox.empty() && settings.rank == 0) {  // Otherwise the launcher has said it.
@@ -187,6 +194,7 @@ void gridcast::abort(int code) {
 }
 
 gridcast::Preview gridcast::preview(const JoinOptions& options) try {
+  const os::StandardArithmetic arithmetic;
   const config::Settings settings = config::read_settings(options.settings, options.defaults);
   const Shape& shape = settings.shape;
   Preview preview{
@@ -205,6 +213,7 @@ gridcast::Preview gridcast::preview(const JoinOptions& options) try {
 }
 
 gridcast::Communicator gridcast::join(const JoinOptions& options) {
+  const os::StandardArithmetic arithmetic;
   using runtime::LauncherKind;
   runtime::finish_departures();
   Communicator world = runtime::open_world(options);
@@ -217,6 +226,7 @@ struct gridcast::Standby::State : runtime::Sleeper {
 };
 
 gridcast::Standby::Standby(const JoinOptions& options) try {
+  const os::StandardArithmetic arithmetic;
   if (!options.exchange) throw std::invalid_argument("a rank on standby needs an `exchange`");
   runtime::finish_departures();
   state_ = std::make_unique<State>(
@@ -228,6 +238,7 @@ gridcast::Standby::Standby(const JoinOptions& options) try {
 gridcast::Standby::~Standby() = default;
 
 std::optional<gridcast::Communicator> gridcast::Standby::join_when_woken() try {
+  const os::StandardArithmetic arithmetic;
   std::optional<bootstrap::JobConfig> job = state_->sleep();
   if (!job) return std::nullopt;
   Communicator world = client::open_world(runtime::open_endpoint(std::move(*job)));

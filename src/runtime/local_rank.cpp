@@ -9,17 +9,24 @@
 #include "os/forks.hpp"
 #include "os/library_thread.hpp"
 #include "os/poller.hpp"
+#include "os/process_handle.hpp"
 #include "os/process_memory.hpp"
 #include "runtime/local_rank_socket.hpp"
 #include "runtime/node_client.hpp"
+#include "runtime/rank_operations.hpp"
 
 namespace gridcast::runtime {
 namespace {
 
 using namespace std::chrono_literals;
 
-// It always gives a line, but Asio needs a result that can be made of nothing.
-bootstrap::Coroutine<std::optional<LocalRankSocket>> call_node(const bootstrap::JobConfig& job) {
+struct Leader {
+  LocalRankSocket line;
+  os::Descriptor process;
+};
+
+// It always gives one, but Asio needs a result that can be made of nothing.
+bootstrap::Coroutine<std::optional<Leader>> call_node(const bootstrap::JobConfig& job) {
   const config::Settings& settings = job.settings;
   os::Descriptor memory;
   std::string trouble;
@@ -40,7 +47,7 @@ bootstrap::Coroutine<std::optional<LocalRankSocket>> call_node(const bootstrap::
   Time last_answer = os::clock_now();
   for (Duration pause = 1ms; os::clock_now() < latest;
        pause = std::min<Duration>(2 * pause, 100ms)) {
-    std::optional<LocalRankSocket> line;
+    std::optional<Leader> leader;
     try {
       const bootstrap::Search search = ++tries % kTriesPerSearch == 0
                                            ? bootstrap::Search::all_names
@@ -48,10 +55,13 @@ bootstrap::Coroutine<std::optional<LocalRankSocket>> call_node(const bootstrap::
       bootstrap::Socket socket =
           co_await bootstrap::connect_to_node_here(job.local_name(settings.node()), search);
       const bootstrap::SocketTimeout deadline(socket, latest - os::clock_now());
+      // Before the handshake, which then shows that the id was still the leader's.
+      os::Descriptor process = os::open_process_handle(bootstrap::local_peer(socket));
       const auto welcome = bootstrap::Handshake::understand<bootstrap::Welcome>(
           co_await bootstrap::greet(socket, job.key, greeting));
       if (!welcome.ready) throw std::runtime_error(welcome.refusal);
-      line.emplace(os::Descriptor(socket.release()), LocalRankSocket::Mode::blocking);
+      LocalRankSocket line(os::Descriptor(socket.release()), LocalRankSocket::Mode::blocking);
+      leader = Leader{std::move(line), std::move(process)};
     } catch (const std::system_error& error) {
       if (os::lacks_descriptors(error.code().value())) throw;
       // Otherwise the node leader has not started yet. One on standby has listened all along.
@@ -62,9 +72,9 @@ bootstrap::Coroutine<std::optional<LocalRankSocket>> call_node(const bootstrap::
                                              settings.rank - settings.slot()));
       }
     }
-    if (line) {
-      line->send_file(memory);
-      co_return line;
+    if (leader) {
+      leader->line.send_file(memory);
+      co_return leader;
     }
     co_await bootstrap::pause_for(pause);
   }
@@ -73,14 +83,21 @@ bootstrap::Coroutine<std::optional<LocalRankSocket>> call_node(const bootstrap::
       settings.rank, settings.rank - settings.slot()));
 }
 
+bool is_answered(const engine::Command& command) {
+  const auto* const request = std::get_if<engine::NodeRequest>(&command);
+  return request != nullptr ? *request != engine::NodeRequest::retire
+                            : !std::holds_alternative<engine::Close>(command);
+}
+
 // A message cannot be sent or had twice. So if memory runs out with one in hand, the rank dies: the
 // others can go on after a death, but not with a rank that has lost a message.
 class LocalRank final : public NodeClient {
  public:
-  LocalRank(config::Settings settings, LocalRankSocket line, Inbox& inbox)
+  LocalRank(config::Settings settings, Leader leader, Inbox& inbox)
       : settings_(std::move(settings)),
-        line_(std::move(line)),
-        inbox_(inbox),
+        line_(std::move(leader.line)),
+        leader_(std::move(leader.process)),
+        operations_(inbox),
         thread_(os::start_library_thread("gridcast-rank", [this] { listen(); })) {}
 
   ~LocalRank() override {
@@ -93,23 +110,20 @@ class LocalRank final : public NodeClient {
   void post(engine::Command command) noexcept override {
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
+    auto* const call = std::get_if<engine::CollectiveArgs>(&command);
+    if (call != nullptr && shares_clock_) call->issued_at = os::clock_now();
+    if (is_answered(command)) ++answers_owed_;
     send(std::move(command));
   }
   void collect_notices() noexcept override {
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
-    // A custom operation may take any time, and may even be waiting for this thread. Whatever the
-    // node said before it asked for the operation is in the inbox already.
-    std::unique_lock lock(hearing_, std::defer_lock);
-    for (; !lock.try_lock(); std::this_thread::yield()) {
-      if (in_operation_) return;
-    }
-    catch_up(lock);
+    catch_up();
   }
 
   bool halt(Time latest) override {
     send(Halt{});
-    return wait_for_halt(latest, [this] { return halted_.load(); });
+    return wait_for_halt(latest, [this] { return halted_ && operations_.idle(); });
   }
 
  private:
@@ -118,49 +132,82 @@ class LocalRank final : public NodeClient {
     line_.send(message);
   }
 
-  bool has_news(int milliseconds) const {
-    pollfd socket{.fd = line_.socket().get(), .events = POLLIN};
-    return ::poll(&socket, 1, milliseconds) > 0;
-  }
-
   // Returns whether the node may say more.
-  bool catch_up(const std::unique_lock<std::mutex>& /*hearing*/) {
-    while (listening_ && has_news(0)) hear();
+  bool catch_up() {
+    const std::lock_guard lock(hearing_);
+    while (listening_) {
+      std::optional<ToRank> message = line_.receive<ToRank>();
+      if (!message) break;
+      silence_ = Duration();
+      hear(std::move(*message));
+    }
+    if (listening_ && line_.closed()) lose_leader();
     return listening_;
   }
 
-  void listen() {
-    while (catch_up(std::unique_lock(hearing_))) has_news(-1);
+  void lose_leader() {
+    if (!closing_) die_with_node(settings_, "its node's leader has ended");
+    listening_ = false;
   }
 
-  void hear() {
-    std::optional<ToRank> message = line_.receive<ToRank>();
-    if (!message) {
-      if (!closing_) die_with_node(settings_, "its node's leader has ended");
-      listening_ = false;
-    } else if (const auto* const operation = std::get_if<CustomOperation>(&*message)) {
-      in_operation_ = true;
-      send(operation->run(process_));
-      in_operation_ = false;
-    } else if (std::holds_alternative<Halt>(*message)) {
+  void listen() {
+    // Silence is counted in such waits, so a pause of this process adds one at most.
+    constexpr std::chrono::milliseconds kWait = 1s;
+    static_assert(kWait > Heartbeat::kPeriod);
+    std::array<pollfd, 2> files = {
+        {{.fd = line_.socket().get(), .events = POLLIN}, {.fd = leader_.get(), .events = POLLIN}}};
+    while (catch_up()) {
+      if (files[1].revents != 0) {
+        const std::lock_guard lock(hearing_);
+        return lose_leader();
+      }
+      if (::poll(files.data(), files.size(), kWait.count()) == 0) bear_silence(kWait);
+    }
+  }
+
+  // A leader that wakes may write to the buffers of any open call, so this rank cannot go on
+  // without it. It waits for as long as a node does for a majority, and then ends.
+  void bear_silence(Duration more) {
+    const membership::Timeouts& timeouts = settings_.timeouts;
+    const std::lock_guard lock(hearing_);
+    const Duration before = std::exchange(silence_, silence_ + more);
+    if (!timeouts.evicts_silent_nodes || answers_owed_ == 0) return;
+    if (before < timeouts.suspicion + timeouts.isolation) return;
+    die_with_node(settings_, "its node's leader has not run for `isolation-timeout`");
+  }
+
+  void hear(ToRank message) {
+    if (const auto* const heartbeat = std::get_if<Heartbeat>(&message)) {
+      shares_clock_ = heartbeat->clock == clock_;
+    } else if (auto* const operation = std::get_if<CustomOperation>(&message)) {
+      const auto answer = [this, communicator = operation->communicator](base::Bytes result) {
+        send(OperationResult{communicator, std::move(result)});
+      };
+      operations_.run(std::move(*operation), answer);
+    } else if (std::holds_alternative<Halt>(message)) {
       listening_ = false;
       halted_ = true;
     } else {
-      auto& notice = std::get<engine::Notice>(*message);
+      auto& notice = std::get<engine::Notice>(message);
+      if (!std::holds_alternative<engine::Closing>(notice)) --answers_owed_;
       listening_ = !is_last(notice);
       halted_ = !listening_;  // A node that has seen this rank off answers no more.
-      inbox_.put(std::move(notice));
+      operations_.notify(std::move(notice));
     }
   }
 
   const pid_t process_ = ::getpid();
+  const std::uint64_t clock_ = os::clock_identity();
   config::Settings settings_;
   LocalRankSocket line_;
-  Inbox& inbox_;
+  os::Descriptor leader_;
   std::mutex sending_;
   std::mutex hearing_;
+  RankOperations operations_;
   bool listening_ = true;
-  std::atomic<bool> in_operation_ = false;
+  Duration silence_{};
+  std::atomic<int> answers_owed_ = 1;  // The first is admission.
+  std::atomic<bool> shares_clock_ = false;
   std::atomic<bool> closing_ = false;
   std::atomic<bool> halted_ = false;
   std::thread thread_;
@@ -170,9 +217,9 @@ class LocalRank final : public NodeClient {
 
 std::unique_ptr<NodeClient> attach_to_node(bootstrap::JobConfig job, Inbox& inbox) {
   asio::io_context context(1);
-  auto line = asio::co_spawn(context, call_node(job), asio::use_future);
+  auto leader = asio::co_spawn(context, call_node(job), asio::use_future);
   context.run();
-  return std::make_unique<LocalRank>(std::move(job.settings), line.get().value(), inbox);
+  return std::make_unique<LocalRank>(std::move(job.settings), leader.get().value(), inbox);
 }
 
 }  // namespace gridcast::runtime

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <csignal>
@@ -52,6 +54,12 @@ bool LocalRankSocket::flush() {
   return outgoing_.empty();
 }
 
+bool LocalRankSocket::all_is_read() const {
+  int unread = 0;
+  ::ioctl(socket_.get(), SIOCOUTQ, &unread);
+  return outgoing_.empty() && unread == 0;
+}
+
 void LocalRankSocket::finish() {
   // The other end may be blocked in sending, and would then never read.
   ::shutdown(socket_.get(), SHUT_RD);
@@ -90,7 +98,7 @@ std::optional<os::Descriptor> LocalRankSocket::receive_file() {
 bool LocalRankSocket::fill(std::size_t size) {
   incoming_.resize(std::max(incoming_.size(), size));
   const bool all = os::move_all(received_, size, [&](std::size_t done) {
-    return ::recv(socket_.get(), &incoming_[done], size - done, flags_);
+    return ::recv(socket_.get(), &incoming_[done], size - done, MSG_DONTWAIT);
   });
   closed_ = closed_ || (!all && errno != EAGAIN);
   return all;

@@ -1,6 +1,6 @@
 // What passes between a node and one of its local ranks, over a unix socket. The rank may block
-// on it. The node never does, since it must go on while the rank is stopped or busy. What it holds
-// back meanwhile is bounded by the rank's open calls.
+// in sending. The node never does, since it must go on while the rank is stopped or busy. What it
+// holds back meanwhile is bounded by the rank's open calls.
 #pragma once
 
 #include <sys/types.h>
@@ -15,8 +15,23 @@ namespace gridcast::runtime {
 // A rank that exits with a call open sends this, and the node sends it back once it has halted.
 enum class Halt : std::uint8_t {};
 
-using ToRank = std::variant<engine::Notice, CustomOperation, Halt>;
-using ToNode = std::variant<engine::Command, base::Bytes, Halt>;
+// From the node, first and then at this period, so that a rank can tell if its leader has stopped.
+struct Heartbeat {
+  static constexpr Duration kPeriod = std::chrono::milliseconds(500);
+
+  std::uint64_t clock = 0;  // The leader's os::clock_identity().
+  auto fields() { return std::tie(clock); }
+};
+
+// The answer to a communicator's oldest CustomOperation.
+struct OperationResult {
+  engine::CommunicatorId communicator{};
+  base::Bytes bytes;
+  auto fields() { return std::tie(communicator, bytes); }
+};
+
+using ToRank = std::variant<engine::Notice, CustomOperation, Halt, Heartbeat>;
+using ToNode = std::variant<engine::Command, OperationResult, Halt>;
 
 class LocalRankSocket {
  public:
@@ -32,6 +47,9 @@ class LocalRankSocket {
   }
   // Sends more of what did not fit into a nonblocking line. Returns whether all has gone.
   bool flush();
+  bool holds_any_back() const { return !outgoing_.empty(); }
+  // Whether the other end has read all that was sent.
+  bool all_is_read() const;
   // Waits until all has gone, and takes nothing more.
   void finish();
 
@@ -40,7 +58,7 @@ class LocalRankSocket {
   // Nothing if the line is closed or the file has not come. An empty one if there was no room.
   std::optional<os::Descriptor> receive_file();
 
-  // Nothing if the line is closed, or if it is nonblocking and no whole message has come.
+  // Nothing if the line is closed, or if no whole message has come.
   template <class T>
   std::optional<T> receive() {
     const std::optional<base::Bytes> bytes = receive_bytes();

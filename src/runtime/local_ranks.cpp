@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/invariant.hpp"
+#include "os/process_handle.hpp"
 #include "os/process_memory.hpp"
 
 namespace gridcast::runtime {
@@ -15,7 +16,14 @@ using engine::Slot;
 using fabric::Payload;
 
 void LocalRanks::attach(Slot slot, pid_t process, os::Descriptor socket) {
-  ranks_.try_emplace(slot, process, std::move(socket), poller_);
+  ranks_.try_emplace(slot, process, std::move(socket), poller_).first->second.send(heartbeat_);
+}
+
+LocalRanks::Attached::Attached(pid_t its_process, os::Descriptor socket, os::Poller& poller)
+    : process(os::open_process_handle(its_process)),
+      line(std::move(socket), LocalRankSocket::Mode::nonblocking),
+      watch(std::in_place, poller, line.socket(), EPOLLIN) {
+  if (process) end_watch.emplace(poller, process, EPOLLIN);
 }
 
 std::vector<Rank> LocalRanks::missing() const {
@@ -35,30 +43,56 @@ void LocalRanks::Attached::send(const ToRank& message) {
 
 void LocalRanks::Attached::flush() { watch->change(line.flush() ? EPOLLIN : EPOLLIN | EPOLLOUT); }
 
-std::vector<LocalRanks::Order> LocalRanks::take_orders() {
+std::vector<LocalRanks::Order> LocalRanks::take_orders(Time now) {
+  // After a pause, the poller's word may be older than what a recovery has brought meanwhile, and a
+  // call that was left in its socket would count as not made.
+  constexpr Duration kPause = std::chrono::milliseconds(10);
+  constexpr int kMostAtOnce = 1024;
+  const bool reads_all = now - last_read_all_ >= kPause;
+  if (reads_all) last_read_all_ = now;
+  const bool looks = now >= next_look_;
+  if (looks) next_look_ = now + Heartbeat::kPeriod;
   std::vector<Order> orders;
   for (auto& [slot, rank] : ranks_) {
-    if (!rank.watch->take_fired()) continue;
+    if (rank.end_watch && rank.end_watch->take_fired()) lose_rank(slot);
+    if (looks) look_after(slot);
+    if (!rank.watch->take_fired() && !reads_all) continue;
     rank.flush();
-    hear(slot, orders);
+    for (int left = reads_all ? kMostAtOnce : 1; left > 0 && hear(slot, orders);) --left;
   }
   return orders;
 }
 
+// Only its memory tells of an exec() whose socket a child keeps open. That goes early in a death
+// too, and the launcher should see the rank end first. So it counts at the second look.
+void LocalRanks::look_after(Slot slot) {
+  Attached& rank = ranks_.at(slot);
+  if (rank.memory_had_gone) lose_rank(slot);
+  rank.memory_had_gone = rank.memory && os::memory_has_gone(rank.memory);
+  if (rank.line.all_is_read()) rank.send(heartbeat_);
+}
+
+bool LocalRanks::is_behind(Slot slot, const engine::CollectiveArgs& next) const {
+  if (combining_.contains({slot, next.communicator})) return true;
+  const auto rank = ranks_.find(slot);
+  return next.output != 0 && rank != ranks_.end() && rank->second.line.holds_any_back();
+}
+
+std::optional<Time> LocalRanks::operation_began(Slot slot,
+                                                engine::CommunicatorId communicator) const {
+  const auto found = combining_.find({slot, communicator});
+  return found == combining_.end() ? std::nullopt : std::optional(found->second.first_began);
+}
+
 void LocalRanks::notify(Slot slot, engine::Notice notice) {
-  if (slot == 0) {
-    if (first_ranks_operations_.idle()) return inbox_.put(std::move(notice));
-    return first_ranks_operations_.post([this, notice = std::move(notice)] {
-      inbox_.put(notice);
-      poller_.post([] {});  // The thread that waits for the notice may be asleep in the poller.
-    });
-  }
+  if (slot == 0) return first_ranks_operations_.notify(std::move(notice));
   const auto rank = ranks_.find(slot);
   if (rank == ranks_.end()) return;
   const bool was_last = is_last(notice);
   rank->second.send(std::move(notice));
   if (!was_last) return;
   rank->second.watch.reset();
+  rank->second.end_watch.reset();
   seen_off_.insert(ranks_.extract(rank));
 }
 
@@ -66,7 +100,7 @@ void LocalRanks::finish_seeing_off() {
   for (auto& [slot, rank] : seen_off_) rank.line.finish();
 }
 
-void LocalRanks::hear(Slot slot, std::vector<Order>& orders) {
+bool LocalRanks::hear(Slot slot, std::vector<Order>& orders) {
   Attached& rank = ranks_.at(slot);
   std::optional<ToNode> message;
   if (rank.memory) {
@@ -75,18 +109,29 @@ void LocalRanks::hear(Slot slot, std::vector<Order>& orders) {
     rank.memory = std::move(*memory);
     lacks_descriptors_ = lacks_descriptors_ || !rank.memory;
   }
-  if (rank.line.closed()) {
-    die_with_node(settings_, fmt::format("rank {} has ended", settings_.rank + slot));
-  }
-  if (!message) return;
+  if (rank.line.closed()) lose_rank(slot);
+  if (!message) return false;
   if (std::holds_alternative<Halt>(*message)) halt_for(slot);
   if (auto* const command = std::get_if<engine::Command>(&*message)) {
     orders.emplace_back(slot, std::move(*command));
-    return;
+  } else {
+    take_result(slot, std::get<OperationResult>(*message));
   }
-  GRIDCAST_ASSERT(!rank.combining.empty());
-  *rank.combining.front() = Payload::copy(std::get<base::Bytes>(*message));
-  rank.combining.pop_front();
+  return true;
+}
+
+void LocalRanks::take_result(Slot slot, const OperationResult& result) {
+  const auto found = combining_.find({slot, result.communicator});
+  GRIDCAST_ASSERT(found != combining_.end());
+  Combining& combining = found->second;
+  *combining.results.front() = Payload::copy(result.bytes);
+  combining.results.pop_front();
+  combining.first_began = os::clock_now();
+  if (combining.results.empty()) combining_.erase(found);
+}
+
+void LocalRanks::lose_rank(Slot slot) const {
+  die_with_node(settings_, fmt::format("rank {} has ended", settings_.rank + slot));
 }
 
 // The rank's process should end first, so that the launcher blames it and lets it finish its exit.
@@ -99,8 +144,10 @@ void LocalRanks::halt_for(Slot slot) {
   for (const Time latest = os::clock_now() + kLongestExit;
        !line.closed() && os::clock_now() < latest;) {
     line.flush();
-    pollfd socket{.fd = line.socket().get(), .events = POLLIN};
-    ::poll(&socket, 1, kMillisecondsPerLook);
+    std::array<pollfd, 2> files = {{{.fd = line.socket().get(), .events = POLLIN},
+                                    {.fd = ranks_.at(slot).process.get(), .events = POLLIN}}};
+    ::poll(files.data(), files.size(), kMillisecondsPerLook);
+    if (files[1].revents != 0) break;
     line.receive<ToNode>();
   }
   die_with_node(settings_,
@@ -129,13 +176,17 @@ engine::Combined LocalRanks::start_combining(Slot slot, const engine::Collective
                                              const engine::Operands& operands) {
   CustomOperation operation = CustomOperation::of(call, operands);
   auto combined = std::make_shared<std::optional<Payload>>();
+  Combining& combining = combining_[{slot, call.communicator}];
+  if (combining.results.empty()) combining.first_began = os::clock_now();
+  combining.results.push_back(combined);
   if (slot == 0) {
-    first_ranks_operations_.post([this, combined, operation = std::move(operation)] {
-      poller_.post(
-          [combined, result = Payload::copy(operation.run(process_))] { *combined = result; });
-    });
+    const auto answer = [this, communicator = call.communicator](base::Bytes bytes) {
+      poller_.post([this, result = OperationResult{communicator, std::move(bytes)}] {
+        take_result(0, result);
+      });
+    };
+    first_ranks_operations_.run(std::move(operation), answer);
   } else {
-    ranks_.at(slot).combining.push_back(combined);
     ranks_.at(slot).send(std::move(operation));
   }
   return combined;

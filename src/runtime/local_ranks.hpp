@@ -5,9 +5,9 @@
 
 #include "engine/memory.hpp"
 #include "os/poller.hpp"
-#include "os/worker.hpp"
 #include "runtime/inbox.hpp"
 #include "runtime/local_rank_socket.hpp"
+#include "runtime/rank_operations.hpp"
 
 namespace gridcast::runtime {
 
@@ -17,17 +17,22 @@ class LocalRanks final : public engine::LocalMemory {
 
   // The node leader's notices go to `inbox`.
   LocalRanks(const config::Settings& settings, os::Poller& poller, Inbox& inbox)
-      : settings_(settings), poller_(poller), inbox_(inbox) {}
+      : settings_(settings), poller_(poller), first_ranks_operations_(inbox) {}
 
   void attach(engine::Slot slot, pid_t process, os::Descriptor socket);
   std::vector<Rank> missing() const;
   // Whether some rank will stay missing, since this process had no descriptor for its memory.
   bool lacks_descriptors() const { return lacks_descriptors_; }
 
-  // The commands that have come. Ends this process if a rank has died.
-  std::vector<Order> take_orders();
-  // A rank hears it only after the custom operations that were started for it have returned.
+  // The commands that had come by `now`. Ends this process if a rank has died.
+  std::vector<Order> take_orders(Time now);
+  // When to call that again, if nothing comes.
+  Time next_look() const { return ranks_.empty() ? kNever : next_look_; }
+  // A rank hears an outcome only after its custom operations for that communicator have returned.
   void notify(engine::Slot slot, engine::Notice notice);
+  // These two are engine::Host's.
+  bool is_behind(engine::Slot slot, const engine::CollectiveArgs& next) const;
+  std::optional<Time> operation_began(engine::Slot slot, engine::CommunicatorId communicator) const;
   // Closes the lines of any ranks that the node has not seen off, which ends them.
   void dismiss() { ranks_.clear(); }
   // Waits until the others have been sent all their notices.
@@ -40,33 +45,43 @@ class LocalRanks final : public engine::LocalMemory {
 
  private:
   struct Attached {
-    Attached(pid_t its_process, os::Descriptor socket, os::Poller& poller)
-        : process(its_process),
-          line(std::move(socket), LocalRankSocket::Mode::nonblocking),
-          watch(std::in_place, poller, line.socket(), EPOLLIN) {}
+    Attached(pid_t its_process, os::Descriptor socket, os::Poller& poller);
 
     void send(const ToRank& message);
     void flush();
 
-    pid_t process;
+    os::Descriptor process;
     os::Descriptor memory;  // The first thing that the rank sends.
     LocalRankSocket line;
-    std::optional<os::Poller::Watch> watch;  // Until the rank has been seen off.
-    std::deque<engine::Combined> combining;  // The rank answers in order.
+    // Both until the rank has been seen off.
+    std::optional<os::Poller::Watch> watch;
+    std::optional<os::Poller::Watch> end_watch;
+    bool memory_had_gone = false;  // At the last look.
+  };
+  // One rank's operations for one communicator, which it answers in order.
+  struct Combining {
+    std::deque<engine::Combined> results;
+    Time first_began;
   };
 
-  void hear(engine::Slot slot, std::vector<Order>& orders);
+  // Returns whether there was anything to hear.
+  bool hear(engine::Slot slot, std::vector<Order>& orders);
+  void look_after(engine::Slot slot);
+  void take_result(engine::Slot slot, const OperationResult& result);
+  [[noreturn]] void lose_rank(engine::Slot slot) const;
   [[noreturn]] void halt_for(engine::Slot slot);
   [[noreturn]] void lose_buffer(engine::Slot slot) const;
 
-  const pid_t process_ = ::getpid();
+  const Heartbeat heartbeat_{os::clock_identity()};
   const config::Settings& settings_;
   os::Poller& poller_;
-  Inbox& inbox_;
   std::map<engine::Slot, Attached> ranks_;
   std::map<engine::Slot, Attached> seen_off_;
   bool lacks_descriptors_ = false;
-  os::Worker first_ranks_operations_{"gridcast-op"};
+  Time next_look_;
+  Time last_read_all_;
+  std::map<std::pair<engine::Slot, engine::CommunicatorId>, Combining> combining_;
+  RankOperations first_ranks_operations_;
 };
 
 }  // namespace gridcast::runtime

@@ -48,7 +48,8 @@ class NodeLeader final : public NodeClient {
   }
 
   void help_until(Time latest) noexcept override {
-    if (!inbox_.empty()) return;
+    // The progress thread holds the lock for as long as it waits for local ranks.
+    if (!has_started_ || !inbox_.empty()) return;
     while (drive_until(latest) == Stop::for_a_signal) {
     }
   }
@@ -101,6 +102,7 @@ class NodeLeader final : public NodeClient {
     const os::ShortSlices short_slices;
     std::unique_lock progress_lock(progress_lock_);
     driver_->start();
+    has_started_ = true;
     while (running()) {
       driver_->set_timer();
       progress_lock.unlock();
@@ -123,6 +125,7 @@ class NodeLeader final : public NodeClient {
   os::Poller idle_;
   os::Poller::Watch news_{idle_, poller_.file(), EPOLLIN};
   std::mutex progress_lock_;
+  std::atomic<bool> has_started_ = false;
   std::atomic<bool> halted_ = false;
   std::unique_ptr<Driver> driver_;
   std::thread thread_;

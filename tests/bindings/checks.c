@@ -114,6 +114,7 @@ static void wrong_calls_on_one_rank_are_refused_on_all(void) {
   EXPECT_REFUSAL(gridcast_allgather(world, &x, &y, 1, GRIDCAST_F64, negative), "negative");
   EXPECT_REFUSAL(gridcast_broadcast(world, &x, 1, GRIDCAST_F64, 6), "root 6");
   EXPECT_REFUSAL(gridcast_broadcast(world, &x, 1, (gridcast_type)9, 0), "gridcast_type");
+  EXPECT_REFUSAL(gridcast_broadcast(world, &x, 1, (gridcast_type)255, 0), "gridcast_type");
   EXPECT_REFUSAL(gridcast_allreduce(world, &x, &x, 1, GRIDCAST_F64, GRIDCAST_CUSTOM), "function");
   EXPECT_REFUSAL(gridcast_allreduce(world, &x, &y, 1, GRIDCAST_F64, (gridcast_op)5), "gridcast_op");
   EXPECT(x == 1 && y == (rank == 3 ? 0 : 1));

@@ -1,0 +1,19 @@
+# A slow custom operation held up calls that did not need it
+
+**How it showed.** Independent checks saw a barrier on another communicator, and a `wait_for(10ms)`, wait for an
+operation of several seconds. Under a plan that borrows links, every rank's other communicators waited. With a lock in
+the operation, that is a deadlock.
+
+**Cause.** A rank ran all operations on one thread, and all its notices queued behind them. A borrower kept every port
+for as long as its call took.
+
+**Fix.** Each communicator's operations have a thread, and only its outcomes wait for them
+(`runtime/rank_operations.hpp`). Its next call begins once they have returned. A borrower whose operation has run for a
+second asks for a recovery, which takes the links back. The call resumes with the same plan, and so the same bits, once
+the operation has returned.
+
+**Test.** `jobs.HeldOperation.*`, whose operations do not return until the other calls have. All five hang without the
+fix.
+
+**Cost.** Operations of different communicators may now run at once. Other communicators can still wait a second for a
+borrower's operation, and each such operation costs a recovery. A local rank's answers name their communicator.

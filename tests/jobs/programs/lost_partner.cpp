@@ -1,0 +1,59 @@
+// One of a node's two ranks dies or stops. They are ranks 2 and 3, and the test gives each cue by
+// making a file.
+//
+//   child-outlives RANK, child-outlives-exec RANK   That rank makes a child with _Fork(), and ends.
+//   barrier, abandon, timed    What rank 3 does once its leader is stopped.
+//   deadline                   The leader calls, and rank 3, and then the others with a deadline.
+#include <unistd.h>
+
+#include <csignal>
+#include <gridcast/gridcast.hpp>
+#include <iostream>
+#include <thread>
+
+namespace {
+
+using namespace std::chrono_literals;
+
+void wait_for_file(const char* name) {
+  while (::access(name, F_OK) != 0) std::this_thread::sleep_for(5ms);
+}
+
+void leave_a_child(bool execs) {
+  if (::_Fork() == 0) {
+    while (::access("job.key", F_OK) == 0) ::usleep(50'000);  // Until the test has ended.
+    ::_exit(0);
+  }
+  if (execs) ::execlp("sleep", "sleep", "1000", nullptr);
+  std::raise(SIGKILL);
+}
+
+}  // namespace
+
+int main(int /*argc*/, char** argv) {
+  const std::string mode = argv[1];
+  gridcast::Communicator world = gridcast::join();
+  std::cout << "joined" << std::endl;
+  if (mode == "deadline") {
+    if (world.rank() != 2) wait_for_file(world.rank() == 3 ? "go" : "others-go");
+    if (world.rank() / 2 != 1) world.set_deadline(500ms);
+    gridcast::Request request = world.start({});
+    if (world.rank() == 2) world.statistics();  // Its node has the call.
+    std::cout << "called" << std::endl;
+    std::cout << request.wait() << "\nreturned" << std::endl;
+    return 0;
+  }
+  wait_for_file("go");
+  if (mode.starts_with("child") && world.rank() == std::stoi(argv[2])) {
+    leave_a_child(mode.ends_with("exec"));
+  }
+  std::array<long, 1> one{};
+  std::array<long, 1> other{};
+  gridcast::Request first = world.start(world.typed(gridcast::Collective::allreduce, one, one));
+  gridcast::Call call = world.typed(gridcast::Collective::allreduce, other, other);
+  call.zero_copy = true;
+  gridcast::Request second = world.start(call);
+  if (world.rank() == 3 && mode == "abandon") first.abandon();
+  if (mode == "timed" && !first.wait_for(10ms)) std::cout << "still open" << std::endl;
+  std::cout << first.wait() << '\n' << second.wait() << "\nreturned" << std::endl;
+}

@@ -1,0 +1,58 @@
+"""A rank's process may be in any state that a program can put it in."""
+import signal
+import time
+
+from harness import JobTest, known_issue, main, unsanitized
+
+PAIRS = ("--grid", "2x2", "--ranks-per-node", 2)
+
+
+class UnusualProcess(JobTest):
+    def play(self, scene, layout=PAIRS):
+        self.assertEnds(self.launch(*layout, "--", self.program("unusual_process"), scene))
+
+    def test_joins_again_on_a_node_of_two_ranks(self):
+        self.play("joins-again")
+
+    @unsanitized  # They write their own files.
+    def test_loses_only_its_output_if_its_streams_are_closed(self):
+        self.play("closed-streams")
+
+    @unsanitized
+    def test_joins_with_all_floating_point_traps_on(self):
+        self.play("traps")
+
+    @unsanitized
+    def test_keeps_small_requests_small(self):
+        self.play("small-requests", ("--grid", "1x1"))
+
+    @unsanitized
+    def test_has_nothing_zeroed_by_another_threads_call_once_it_exits(self):
+        self.play("call-after-leaving")
+
+    @unsanitized
+    def test_costs_its_node_no_memory_for_each_deadline_that_it_sleeps_through(self):
+        self.assertEnds(self.spawn(self.program("very_late_rank")))
+
+
+@unsanitized  # They stand in for the same functions of the C library.
+class WorstSignal(JobTest):
+    def test_is_taken_by_a_leader_that_waits_for_a_local_rank(self):
+        job = self.ranks([self.program("signal_in_a_lock"), "join"], "1x1", ranks_per_node=2,
+                         start_timeout="600s").start([0])
+        job.must_say([0], "joining")
+        time.sleep(1)
+        job[0].signal(signal.SIGUSR1)
+        self.assertEnds(job[0])
+
+    def test_does_not_silence_a_node_whichever_lock_of_the_library_it_finds_held(self):
+        self.assertEnds(self.launch("--grid", "2x2", "--", self.program("signal_in_a_lock"), "locks"))
+
+    @known_issue
+    def test_does_not_silence_a_node_if_it_interrupts_malloc(self):
+        self.assertEnds(self.launch("--grid", "2x2", "--", self.program("signal_in_a_lock"), "malloc",
+                                    variables={"MALLOC_ARENA_MAX": "1", "GLIBC_TUNABLES": "glibc.malloc.tcache_count=0"}))
+
+
+if __name__ == "__main__":
+    main()
