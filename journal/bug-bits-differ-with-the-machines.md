@@ -24,8 +24,9 @@ run on 1, 2, 3 and 4 network namespaces, in nine ways: 4x2, 4x4, 3x5 mesh, 1x6 a
 node, with and without routers, dead nodes, a cut and emulation. Before, all nine differed with the
 machines. Now none does.
 
-**Cost.** Sums spare the columns even where no machines lie between the rows. Six tests of plans held
-only without that, and now give `placement` 1, with the same limits. With no placement they measured: a
+**Cost.** Sums spare the columns even where no machines lie between the rows. The main job's sum keeps its
+algorithm and packets. Six tests of plans held only without that, and now give `placement` 1, with the same
+limits. With no placement they measured: packets of 21 kB and not 38 in the main job's sum on a mesh; a
 reduce on a torus loads a port with 1.03 of the bound and not 1.00; an allreduce on a 16x16 mesh with a
 cut, 2.75 times the vector and not under 2.2; without routers and with a dead node, a reduce-scatter on
 32x32 loads one with 1.38 of the mean and not under 1.07. Machines that hold columns or single nodes should be given
