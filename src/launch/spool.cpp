@@ -8,6 +8,7 @@
 #include <climits>
 #include <condition_variable>
 #include <deque>
+#include <exception>
 #include <list>
 #include <map>
 #include <mutex>
@@ -22,13 +23,11 @@
 namespace gridcast::launch {
 namespace {
 
-using Clock = std::chrono::steady_clock;
 using Lock = std::unique_lock<std::mutex>;
 
 constexpr std::size_t kRoom = 1 << 20;
 constexpr std::size_t kLongestWrite = 1 << 16;  // So that a slow reader is seen to make progress.
 constexpr Duration kLongestStall = std::chrono::seconds(3);
-constexpr Duration kWaitForLastWord = std::chrono::milliseconds(500);
 
 const char* standard_name(int descriptor) {
   return descriptor == STDOUT_FILENO ? "standard output" : "standard error";
@@ -75,8 +74,11 @@ class Spools {
       for (const Queue& queue : queues_) {
         if (queue.bytes > 0) names.push_back(routes_.at(queue.pieces.front().descriptor).name);
       }
+      const Queue& errors = queue_of(STDERR_FILENO, standard_name(STDERR_FILENO));
+      const bool errors_are_read = errors.bytes == 0;
       for (const std::string& name : names) tell_of_loss(name, "nobody read the rest");
-      written_.wait_for(lock, kWaitForLastWord, all_written);
+      if (errors_are_read)
+        written_.wait_for(lock, kLongestStall, [&] { return errors.bytes == 0; });
       break;
     }
     return lost_.empty();
@@ -186,6 +188,12 @@ void flush_standard_output() {
 void spool_standard_streams() {
   if (static bool spooled = false; std::exchange(spooled, true)) return;
   flush_standard_output();
+  // The C++ library's last words would stay in the queue.
+  static std::FILE* const direct = stderr;
+  static const std::terminate_handler usual = std::set_terminate([] {
+    stderr = direct;
+    usual();
+  });
   replace_by_spool<STDOUT_FILENO>(stdout);
   replace_by_spool<STDERR_FILENO>(stderr);
 }

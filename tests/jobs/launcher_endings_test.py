@@ -26,7 +26,7 @@ class FullTemporaryFolder(JobTest):
 
 class Restarts(JobTest):
     def test_a_death_with_code_0_is_restarted_and_so_are_later_ones(self):
-        job = self.launch("--grid", "3x3", "--restarts", 1, "--event-log", "events", "--",
+        job = self.launch("--grid", "3x3", "--restarts", 1, "--evict-silent=false", "--event-log", "events", "--",
                           self.program("dies_with_zero"))
         events = self.folder / "events"
         wait_until(lambda: events.exists() and '"end"' in events.read_text(), "the first death")

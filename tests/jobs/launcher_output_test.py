@@ -196,7 +196,8 @@ class EventLogs(OutputTest):
     def test_a_machine_that_comes_back_adds_to_its_log(self):
         program = [self.program("barriers_until_told")]
         launchers = [self.machine(number, f"log-{number}", *program, machines=3) for number in range(3)]
-        launchers[2].must_say("joined")
+        for launcher in launchers:
+            launcher.must_say("joined")
         launchers[2].signal(signal.SIGTERM)
         launchers[2].exit_code()
         launchers[0].must_say("was interrupted")
