@@ -15,6 +15,8 @@ A rank that is halted by its own exit leaves a note for the launcher, which then
 that calls `_exit(0)` runs none of our code, and still counts as finished: many programs end so, and a restart
 would run them again.
 
+That part is open. The README lists it, and its test is marked as a known issue.
+
 ## Test
 
 `tests/jobs/launcher_endings_test.py`: `a_death_with_code_0_is_restarted_and_so_are_later_ones`.

@@ -2,7 +2,7 @@
 import resource
 import subprocess
 
-from harness import GRIDCAST, CannotRun, JobTest, main, wait_until
+from harness import GRIDCAST, CannotRun, JobTest, known_issue, main, wait_until, within
 
 
 class FullTemporaryFolder(JobTest):
@@ -25,13 +25,22 @@ class FullTemporaryFolder(JobTest):
 
 
 class Restarts(JobTest):
-    def test_a_death_with_code_0_is_restarted_and_so_are_later_ones(self):
+    def after_a_death_with_code_0(self, *arguments):
         job = self.launch("--grid", "3x3", "--restarts", 1, "--evict-silent=false", "--event-log", "events", "--",
-                          self.program("dies_with_zero"))
-        events = self.folder / "events"
-        wait_until(lambda: events.exists() and '"end"' in events.read_text(), "the first death")
+                          self.program("dies_with_zero"), *arguments)
+        self.events = self.folder / "events"
+        wait_until(lambda: self.events.exists() and '"end"' in self.events.read_text(), "the first death")
+        return job
+
+    def test_a_death_with_code_0_is_restarted_and_so_are_later_ones(self):
+        job = self.after_a_death_with_code_0()
         (self.folder / "died").touch()
         self.assertEqual(self.assertEnds(job).count("both are back"), 9)
+
+    @known_issue
+    def test_a_death_that_skips_exit_handlers_with_code_0_is_restarted(self):
+        self.after_a_death_with_code_0("_exit")
+        self.assertTrue(within(3, lambda: '"rank":4,"node":4,"start":1' in self.events.read_text()))
 
 
 class BenchmarkWithANodeThatCannotReturn(JobTest):

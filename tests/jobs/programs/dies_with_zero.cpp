@@ -1,5 +1,7 @@
-// Rank 4 dies once, by exit(0) with a call open. Once it is back, rank 7 crashes once. The job ends
-// when that one is back too.
+// Rank 4 dies once, by exit(0) with a call open, or by _exit(0) if there is an argument. Once it is
+// back, rank 7 crashes once. The job ends when that one is back too.
+#include <unistd.h>
+
 #include <array>
 #include <csignal>
 #include <cstdio>
@@ -7,10 +9,11 @@
 #include <gridcast/gridcast.hpp>
 #include <thread>
 
-int main() {
+int main(int count, char** /*arguments*/) {
   gridcast::Communicator world = gridcast::join();
   if (world.rank() == 4 && !world.rejoined()) {
     const gridcast::Request never_matched = world.start({});
+    if (count > 1) ::_exit(0);
     std::exit(0);
   }
   // Until then nobody calls, so that its call stays open.
