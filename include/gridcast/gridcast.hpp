@@ -319,10 +319,12 @@ class GRIDCAST_API Communicator {
   Split split_columns(std::string_view name = "columns");
   Split duplicate(std::string_view name);
   // A communicator of these ranks, in this order, which only they call for. It takes no number
-  // here. They all give the same name and ranks, or they wait for each other for ever. To use
-  // that name for those ranks again is `refused`. It fails with `membership_changed` if one of them
-  // has ever been absent. Throws std::invalid_argument for ranks that lack the caller, and on the
-  // world itself: only a split tells all nodes to expect other communicators, so use a duplicate.
+  // here, and is the new communicator's call 0. They all give the same name and ranks, or they wait
+  // for each other until this communicator's deadline. To use that name for those ranks again is
+  // `refused`, also after a failure. It fails with `membership_changed` if one of them is absent,
+  // or has left or come since a caller's last outcome here. Throws std::invalid_argument for ranks
+  // that lack the caller, and on the world itself: only a split tells all nodes to expect other
+  // communicators, so use a duplicate.
   Split subgroup(std::string_view name, std::span<const Rank> ranks);
 
   // Later calls from this rank propose `deadline_missed` if still open after this long.

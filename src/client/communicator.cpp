@@ -215,9 +215,11 @@ Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks)
                               .rank = static_cast<Rank>(own - ranks.begin())};
   const auto child =
       std::make_shared<CommHandle>(handle_->session, client::Session::open(opened, parent));
+  child->deadline = handle_->deadline;
   // Made here, since a refusal could not tell the node which communicator it is for.
-  engine::CollectiveArgs first{.name = opened.name, .subgroup = opened.roster};
+  engine::CollectiveArgs first{.name = opened.name, .subgroup = opened.roster, .parent = parent.id};
   Outcome outcome = post(*child, {}, [&](PendingCall&) { return std::move(first); }).wait();
+  child->deadline.reset();
   // A failure opens nothing, and a rank that has come back may yet reopen() one that it had before.
   child->closes = outcome.peek() == Error::none;
   if (!child->closes) return {std::move(outcome)};

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "client/checked_call.hpp"
+#include "engine/recovery_report.hpp"
 
 namespace gridcast::client {
 namespace {
@@ -328,10 +329,20 @@ std::shared_ptr<CommStatus> Session::reopen(const CommIdentity& parent, std::str
   const auto is_wanted = [&](const engine::Opened& opened) {
     return opened.id != parent.id && opened.parent == parent.id && opened.name == name;
   };
-  const auto latest = std::find_if(dormant.rbegin(), dormant.rend(), is_wanted);
+  // The world stands in for a parent that others have let go of, though not all have closed it yet.
+  const auto is_wanted_orphan = [&](const engine::Opened& opened) {
+    const auto own = std::ranges::find(dormant, opened.parent, &engine::Opened::id);
+    return opened.name == name && own != dormant.end() && own->id != parent.id &&
+           (own->is_let_go || unwanted_.contains(own->id));
+  };
+  auto latest = std::find_if(dormant.rbegin(), dormant.rend(), is_wanted);
+  if (latest == dormant.rend() && parent.id == engine::CommunicatorId::world) {
+    latest = std::find_if(dormant.rbegin(), dormant.rend(), is_wanted_orphan);
+  }
   if (latest == dormant.rend()) return nullptr;
   auto status = open(*latest, parent);
   dormant.erase(std::next(latest).base());
+  close_unwanted();
   return status;
 }
 
@@ -341,7 +352,8 @@ void Session::close(const CommIdentity& communicator) {
   if (communicator.id == engine::CommunicatorId::world) return;
   closes_.emplace_back(communicator.incarnation, communicator.id);
   // With a call open there may be no next one until the others have heard.
-  if (!puts_off_closes_ || !open_calls_.empty()) post_closes();
+  if (!puts_off_closes_ || !open_calls_.empty()) return post_closes();
+  if (is_current(communicator) && !halted_) endpoint_->post(engine::Close{communicator.id, true});
 }
 
 void Session::post_closes() {
@@ -390,7 +402,12 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
   if (communicator.incarnation < std::ssize(endings_)) {
     return conclude(pending, {.error = endings_[communicator.incarnation]});
   }
-  open_calls_[{call.communicator, call.sequence}] = &pending;
+  if (!open_calls_.try_emplace({call.communicator, call.sequence}, &pending).second) {
+    // Another thread is opening this very subgroup.
+    const engine::Failure spent = engine::name_is_spent(communicator.size);
+    return conclude(pending,
+                    {.error = spent.error, .culprits = spent.culprits, .reason = spent.reason});
+  }
   if (!halted_) endpoint_->post(std::move(call));
 }
 

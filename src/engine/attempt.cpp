@@ -88,6 +88,8 @@ Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
       started_at_(context.now) {
   announce(resumption && resumption->execution ? EventKind::resumed : EventKind::started,
            static_cast<std::uint32_t>(calls.front().issue->collective));
+  awaits_generation_ = calls.front().issue->collective == Collective::split ||
+                       !calls.front().issue->subgroup.empty();
   differ_ = std::ranges::any_of(calls.subspan(1), [&](const LocalCall& call) {
     return fingerprint(*call.issue) != label_.check;
   });
@@ -169,6 +171,10 @@ void Attempt::on_packet(fabric::Packet packet) {
     case Opcode::resend:
       if (execution_) execution_->on_resend(packet);
       break;
+    case Opcode::dated:
+      generation_ = std::max(generation_, packet.label.tag);
+      ++children_dated_;
+      break;
     case Opcode::root_holds:
       return on_root_holds();
     case Opcode::result_is_held:
@@ -181,7 +187,7 @@ void Attempt::on_packet(fabric::Packet packet) {
     case Opcode::go:
       return on_go();
     case Opcode::matched:
-      return on_matched();
+      return on_matched(packet.label.tag);
     case Opcode::prepared:
       ++children_prepared_;
       break;
@@ -190,6 +196,7 @@ void Attempt::on_packet(fabric::Packet packet) {
       break;
     case Opcode::called:
     case Opcode::closing:
+    case Opcode::inviting:
     case Opcode::turn_wanted:
     case Opcode::turn_granted:
     case Opcode::turn_ended:
@@ -224,6 +231,10 @@ bool Attempt::advance() {
     } else if (!differ_ && channels_hash_ != 0) {
       on_plans_differ("some nodes");
     }
+  }
+  if (awaits_generation_ && children_dated_ == view_.calls.children.size()) {
+    awaits_generation_ = false;
+    if (view_.calls.parent) send(*view_.calls.parent, Opcode::dated, generation_);
   }
   if (lease_ != Lease::held) advance_lease();
   const bool may_send = lease_ == Lease::held || starts_before_go_;
@@ -268,7 +279,8 @@ void Attempt::advance_commit() {
     announce(EventKind::delivered);
     if (is_result_root_) on_root_holds();
   }
-  if (!matched_ && !view_.calls.parent && all_called() && !differ_) on_matched();
+  if (!matched_ && !view_.calls.parent && all_called() && !differ_ && !awaits_generation_)
+    on_matched(generation_);
   if (!prepared_ && matched_ && delivered_ && !awaits_root_) {
     prepared_ = true;
     announce(EventKind::prepared);
@@ -289,10 +301,11 @@ void Attempt::on_result_is_held() {
   if (std::exchange(awaits_root_, false)) send_down(tree_for_result(), Opcode::result_is_held);
 }
 
-void Attempt::on_matched() {
+void Attempt::on_matched(std::uint32_t generation) {
   if (std::exchange(matched_, true)) return;
+  generation_ = generation;
   announce(EventKind::matched);
-  send_down(view_.calls, Opcode::matched);
+  send_down(view_.calls, Opcode::matched, generation);
 }
 
 void Attempt::on_committed() {
@@ -309,10 +322,10 @@ void Attempt::send(const Route& route, Opcode opcode, std::uint32_t tag, std::si
                                 .route = route});
 }
 
-void Attempt::send_down(const plan::Branch& branch, Opcode opcode) {
-  for (const Route& child : branch.children) send(child, opcode);
+void Attempt::send_down(const plan::Branch& branch, Opcode opcode, std::uint32_t tag) {
+  for (const Route& child : branch.children) send(child, opcode, tag);
   if (!takes_shortcuts_) return;
-  for (const Route& shortcut : branch.shortcuts) send(shortcut, opcode);
+  for (const Route& shortcut : branch.shortcuts) send(shortcut, opcode, tag);
 }
 
 void Attempt::announce(EventKind kind, std::uint32_t detail) const {

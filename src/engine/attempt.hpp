@@ -92,6 +92,8 @@ class Attempt {
   // Such a call is committed like any other, so that all fail alike even if their roots differ.
   bool root_gone() const { return root_gone_; }
   std::string algorithm() const { return execution_ ? execution_->program().algorithm : ""; }
+  // The highest on any member's node, once the calls are matched.
+  std::uint32_t generation() const { return generation_; }
   Time started_at() const { return started_at_; }
   void list_working_set(base::WorkingSet& set) const {
     if (execution_) execution_->list_working_set(set);
@@ -122,11 +124,11 @@ class Attempt {
   void on_go();
   void on_root_holds();
   void on_result_is_held();
-  void on_matched();
+  void on_matched(std::uint32_t generation);
   void on_committed();
 
   void send(const Route& route, Opcode opcode, std::uint32_t tag = 0, std::size_t amount = 0);
-  void send_down(const plan::Branch& branch, Opcode opcode);
+  void send_down(const plan::Branch& branch, Opcode opcode, std::uint32_t tag = 0);
   void announce(membership::EventKind kind, std::uint32_t detail = 0) const;
 
   NodeContext& context_;
@@ -140,6 +142,10 @@ class Attempt {
   bool started_afresh_ = false;
   std::uint32_t plan_hash_ = 0;
   std::uint32_t channels_hash_ = 0;  // Of this node, and the subtrees that have called.
+  // Only a call that makes a communicator needs the members' highest.
+  bool awaits_generation_ = false;
+  std::uint32_t generation_ = context_.generation;
+  std::size_t children_dated_ = 0;
   bool differ_ = false;
   bool plans_differ_ = false;
   bool root_gone_ = false;

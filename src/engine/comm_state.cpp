@@ -39,13 +39,47 @@ CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, co
       view_(view_on(context.config, map, start.id, start.roster)),
       next_(start.next),
       successes_(start.successes),
+      is_let_go_(start.is_let_go),
       has_newcomer_(start.is_newcomer) {
   const RankMap& rank_map = *view_.rank_map;
   const auto node_of = [&](Rank rank) { return rank_map.node_of(rank); };
   for (const Rank rank : std::ranges::equal_range(rank_map.by_node, view_.self, {}, node_of)) {
     const Slot slot = rank_map.world_ranks[rank] % rank_map.ranks_per_node;
     callers_.push_back({.slot = slot, .rank = rank, .issued = next_});
+    // It is in step with the others only once it has had an outcome.
+    if (start.is_newcomer) last_changes_[rank_map.world_ranks[rank]] = next_;
   }
+  if (split_record_)
+    context.generation = std::max(context.generation, split_record_->generation + 1);
+}
+
+std::optional<SplitRecord> CommState::split_record() const {
+  if (!split_record_) return std::nullopt;
+  return is_pending_subgroup() && attempt_ ? dated(*split_record_) : *split_record_;
+}
+
+SplitRecord CommState::dated(SplitRecord split_record) const {
+  split_record.generation = attempt_->generation();
+  return split_record;
+}
+
+bool CommState::is_pending_subgroup() const {
+  return next_ == 0 && split_record_ && split_record_->is_subgroup();
+}
+
+std::vector<Rank> CommState::untold_changes(Slot slot, const std::vector<Rank>& world_ranks) const {
+  const auto caller = std::ranges::find(callers_, slot, &Caller::slot);
+  GRIDCAST_ASSERT(caller != callers_.end());
+  const Sequence first_unheard = caller->issued - caller->queue.size();
+  std::vector<Rank> untold;
+  for (Rank place = 0; place < std::ssize(world_ranks); ++place) {
+    const auto change = last_changes_.find(world_ranks[place]);
+    if (!map().live(node_id(world_ranks[place] / context_.config.ranks_per_node)) ||
+        (change != last_changes_.end() && change->second >= first_unheard)) {
+      untold.push_back(place);
+    }
+  }
+  return untold;
 }
 
 std::map<Slot, Opened> CommState::opened() const {
@@ -58,7 +92,8 @@ std::map<Slot, Opened> CommState::opened() const {
                         .members = view_.rank_map->members,
                         .rank = caller.rank,
                         .next = next_,
-                        .successes = successes_};
+                        .successes = successes_,
+                        .is_let_go = is_let_go_};
   }
   return all;
 }
@@ -79,12 +114,13 @@ void CommState::issue(Slot slot, CollectiveArgs call) {
 }
 
 void CommState::close(Slot slot) {
-  if (Caller* caller = caller_in(slot)) caller->closing = true;
+  if (Caller* caller = caller_in(slot)) caller->closing = is_let_go_ = true;
   hand_out_failures();
 }
 
 void CommState::on_packet(fabric::Packet packet) {
   if (opcode_of(packet) == Opcode::closing) return spread_closing();
+  if (opcode_of(packet) == Opcode::inviting) return;
   const std::uint32_t ahead = packet.label.sequence - static_cast<std::uint32_t>(next_);
   if (ahead == 0 && attempt_) return attempt_->on_packet(std::move(packet));
   if (ahead <= 1) early_.push_back(std::move(packet));
@@ -96,11 +132,15 @@ void CommState::spread_closing() {
   for (const Caller& caller : callers_) {
     if (!caller.closing) context_.host.notify(caller.slot, Closing{id()});
   }
+  tell_neighbours_in_tree(Opcode::closing);
+}
+
+void CommState::tell_neighbours_in_tree(Opcode opcode) {
   std::vector<Route> routes = view_.calls.children;
   if (view_.calls.parent) routes.push_back(*view_.calls.parent);
   const fabric::Label label = labelled(
       {.owner = static_cast<std::uint64_t>(id()), .sequence = static_cast<std::uint32_t>(next_)},
-      Opcode::closing);
+      opcode);
   for (const Route& route : routes) {
     context_.router.send_control({.kind = fabric::Kind::control, .label = label, .route = route});
   }
@@ -112,6 +152,10 @@ bool CommState::advance() {
            caller.queue.front().call.collective == Collective::leave;
   };
   if (has_newcomer_ && std::ranges::any_of(callers_, is_leaving)) spread_closing();
+  if (is_pending_subgroup()) {
+    if (!untold_.empty()) return false;
+    if (!idle() && !std::exchange(said_inviting_, true)) tell_neighbours_in_tree(Opcode::inviting);
+  }
   if (!attempt_ && !try_to_start()) return false;
   const bool more = attempt_->advance();
   if (attempt_->take_fresh_start() && std::exchange(last_begun_, next_) == next_) ++context_.reruns;
@@ -148,8 +192,11 @@ void CommState::succeed() {
                          .algorithm = attempt_->algorithm()};
   std::map<Slot, Opened> children;
   if (collective == Collective::split) {
-    children = keeper_.adopt(split_record_of(first_call(), *view_.rank_map, context_.host.memory()),
-                             view_.rank_map->map);
+    children = keeper_.adopt(offspring().value(), view_.rank_map->map);
+  }
+  if (is_pending_subgroup()) {
+    split_record_ = std::make_shared<SplitRecord>(dated(*split_record_));
+    context_.generation = std::max(context_.generation, split_record_->generation + 1);
   }
   attempt_.reset();
   resumption_.reset();
@@ -176,11 +223,23 @@ void CommState::fail(const Failure& failure) {
   resumption_.reset();
   ++context_.failures;
   context_.announce(EventKind::failed, id(), next_, static_cast<std::uint32_t>(failure.error));
+  // A subgroup whose first call fails never came to be.
+  const bool ends = is_pending_subgroup();
+  if (ends) {
+    std::vector<Slot> to_call;
+    for (const Caller& caller : callers_) {
+      if (caller.issued == 0 || caller.closing) to_call.push_back(caller.slot);
+    }
+    keeper_.keep_failure(id(), failure, to_call);
+  }
+  for (const RankList& changed : {failure.left, failure.came}) {
+    for (const Rank rank : changed.expand())
+      last_changes_[view_.rank_map->world_ranks[rank]] = next_;
+  }
   if (failures_.empty() || failures_.rbegin()->second != failure) failures_[next_] = failure;
   ++next_;
   hand_out_failures();
-  // A subgroup whose first call fails never came to be. See CommTable::open_subgroup().
-  ended_ = next_ == 1 && split_record_ && split_record_->is_subgroup();
+  ended_ = ends;
 }
 
 // A number can fail before a rank has issued it. The rank hears of that when it does.
@@ -236,7 +295,7 @@ bool CommState::has_call_from(Slot slot) const {
 }
 
 Time CommState::decision_due() const {
-  if (attempt_ && attempt_->mismatched()) return context_.now;
+  if (!untold_.empty() || (attempt_ && attempt_->mismatched())) return context_.now;
   Time first = kNever;
   for (const Caller& caller : callers_) {
     if (!caller.queue.empty()) first = std::min(first, caller.queue.front().deadline);
@@ -257,6 +316,8 @@ CommProgress CommState::report(Time surveyed) {
                         .all_prepared = attempt_ && attempt_->prepared(),
                         .root_gone = attempt_ && attempt_->root_gone(),
                         .is_last = attempt_ && !busy()};
+  progress.some_let_go = is_let_go_;
+  progress.untold = RankList({untold_.begin(), untold_.end()});
   progress.plans_differ = attempt_ && attempt_->plans_differ();
   std::map<std::uint64_t, std::vector<Rank>> callers;
   for (const Caller& caller : callers_) {
@@ -284,7 +345,7 @@ std::optional<SplitRecord> CommState::offspring() const {
   if (!attempt_ || !attempt_->prepared() || first_call().issue->collective != Collective::split) {
     return std::nullopt;
   }
-  return split_record_of(first_call(), *view_.rank_map, context_.host.memory());
+  return dated(split_record_of(first_call(), *view_.rank_map, context_.host.memory()));
 }
 
 void CommState::settle(const CommProgress* verdict) {
@@ -295,7 +356,7 @@ void CommState::settle(const CommProgress* verdict) {
 }
 
 void CommState::move_to(const Map& map, const std::vector<NodeId>& admitted,
-                        const CommProgress* verdict) {
+                        const CommProgress* verdict, bool is_spent) {
   if (ended_) return;
   if (verdict && verdict->next == next_ && verdict->some_begun) {
     if (!resumption_) resumption_ = {view_.rank_map};
@@ -306,11 +367,39 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& admitted,
 
   std::optional<Failure> failure = change_of_members(*view_.rank_map, map, admitted);
   has_newcomer_ = has_newcomer_ || (failure && !failure->came.empty());
-  said_closing_ = false;
+  said_closing_ = said_inviting_ = false;
+  if (is_pending_subgroup()) failure = fate_of_subgroup(failure, map, verdict, is_spent);
   if (!failure && verdict) failure = failure_in(*verdict, view_.rank_map->members);
   if (map != view_.rank_map->map)
     view_ = view_on(context_.config, map, id(), view_.rank_map->roster);
   if (failure) fail(*failure);
+}
+
+// It goes by the verdict and the map alone, which all members have. A subgroup that was opened
+// after every node had reported is unknown to the others, and so waits for the next decision.
+std::optional<Failure> CommState::fate_of_subgroup(const std::optional<Failure>& change,
+                                                   const Map& map, const CommProgress* verdict,
+                                                   bool is_spent) {
+  std::set<Rank> changed;
+  const auto add = [&](const RankList& ranks) {
+    std::ranges::copy(ranks.expand(), std::inserter(changed, changed.end()));
+  };
+  if (change) add(change->left), add(change->came);
+  if (!verdict) {
+    untold_.merge(changed);
+    return std::nullopt;
+  }
+  add(verdict->untold);
+  const RankMap& rank_map = *view_.rank_map;
+  std::vector<Rank> left;
+  std::vector<Rank> came;
+  for (Rank rank = 0; rank < std::ssize(rank_map.world_ranks); ++rank) {
+    const bool is_live = map.live(rank_map.node_of(rank));
+    if (changed.contains(rank) || !is_live) left.push_back(rank);
+    if (changed.contains(rank) && is_live) came.push_back(rank);
+  }
+  if (!left.empty()) return Failure{Error::membership_changed, RankList(left), RankList(came)};
+  return is_spent ? std::optional(name_is_spent(rank_map.world_ranks.size())) : std::nullopt;
 }
 
 void CommState::evict(Error why) {

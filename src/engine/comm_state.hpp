@@ -17,6 +17,9 @@ class CommState {
     // Opens this node's communicators of a new family, and says which is each slot's.
     virtual std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) = 0;
     virtual void on_outcome(const CommState& comm, Collective collective, Error error) = 0;
+    // A pending subgroup has ended so, before these ranks have called.
+    virtual void keep_failure(CommunicatorId id, const Failure& failure,
+                              const std::vector<Slot>& to_call) = 0;
   };
 
   struct Start {
@@ -26,18 +29,20 @@ class CommState {
     Sequence next = 0;
     std::uint64_t successes = 0;
     bool is_newcomer = false;
+    bool is_let_go = false;
   };
 
   CommState(NodeContext& context, Owner& keeper, const Start& start, const Map& map);
 
   CommunicatorId id() const { return view_.id; }
-  const std::shared_ptr<const SplitRecord>& split_record() const { return split_record_; }
+  std::optional<SplitRecord> split_record() const;
   const Map& map() const { return view_.rank_map->map; }
   std::map<Slot, Opened> opened() const;
 
   void issue(Slot slot, CollectiveArgs call);
   // From now on the rank's calls are all `leave`, until one succeeds.
   void close(Slot slot);
+  void let_go() { is_let_go_ = true; }
   void on_packet(fabric::Packet packet);
   // Returns whether more could be done at once. Not to be called during a recovery.
   bool advance();
@@ -51,11 +56,17 @@ class CommState {
   Time decision_due() const;
   bool has_ended() const { return ended_; }
 
+  // See subgroup_ledger.hpp. The first is asked of the parent, and gives places in `world_ranks`.
+  std::vector<Rank> untold_changes(Slot slot, const std::vector<Rank>& world_ranks) const;
+  bool is_pending_subgroup() const;
+  void add_untold(const std::vector<Rank>& ranks) { untold_.insert(ranks.begin(), ranks.end()); }
+
   // A recovery: report, then settle under the old map, then move to the new one.
   CommProgress report(Time surveyed);
   std::optional<SplitRecord> offspring() const;  // Of a split that is prepared.
   void settle(const CommProgress* verdict);
-  void move_to(const Map& map, const std::vector<NodeId>& admitted, const CommProgress* verdict);
+  void move_to(const Map& map, const std::vector<NodeId>& admitted, const CommProgress* verdict,
+               bool is_spent);
   void evict(Error why);
 
   Status::Open status() const;
@@ -79,6 +90,10 @@ class CommState {
   LocalCall first_call() const;
   bool try_to_start();
   void spread_closing();
+  void tell_neighbours_in_tree(Opcode opcode);
+  SplitRecord dated(SplitRecord split_record) const;
+  std::optional<Failure> fate_of_subgroup(const std::optional<Failure>& change, const Map& map,
+                                          const CommProgress* verdict, bool is_spent);
   void succeed();
   void fail(const Failure& failure);
   void hand_out_failures();
@@ -98,6 +113,11 @@ class CommState {
   std::vector<fabric::Packet> early_;     // At most a window from each channel.
   // That some rank here has yet to issue. Each stands for all numbers up to the next one's.
   std::map<Sequence, Failure> failures_;
+  // By world rank: the last number that failed because it left or came.
+  std::map<Rank, Sequence> last_changes_;
+  std::set<Rank> untold_;
+  bool said_inviting_ = false;  // Under this map.
+  bool is_let_go_;
   bool ended_ = false;
   bool has_newcomer_;          // Some member came back after the split, and may never reopen this.
   bool said_closing_ = false;  // Under this map. A recovery drops what is on its way.

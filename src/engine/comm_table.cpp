@@ -36,6 +36,7 @@ bool catch_up(CommState::Start& start, const membership::Decision& decision,
     start.next = static_cast<Sequence>(decision.epoch) << 32U;
     return !has_survivors;
   }
+  start.is_let_go = verdict->some_let_go;
   start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
   start.successes = verdict->successes + (verdict->all_prepared && !verdict->root_gone ? 1 : 0);
   return !verdict->all_prepared || !verdict->is_last;
@@ -69,8 +70,14 @@ void CommTable::activate(CommState& comm) {
 }
 
 void CommTable::issue(Slot slot, CollectiveArgs call) {
-  if (std::optional<Finished> failure = open_subgroup(slot, call)) {
-    return context_.host.notify(slot, std::move(*failure));
+  if (const std::optional<Failure> failure = open_subgroup(slot, call)) {
+    return context_.host.notify(slot, Finished{.communicator = call.communicator,
+                                               .sequence = call.sequence,
+                                               .error = failure->error,
+                                               .left = failure->left,
+                                               .came = failure->came,
+                                               .culprits = failure->culprits,
+                                               .reason = failure->reason});
   }
   CommState* comm = find(call.communicator);
   if (!comm)
@@ -79,45 +86,54 @@ void CommTable::issue(Slot slot, CollectiveArgs call) {
   comm->issue(slot, std::move(call));
 }
 
-// A subgroup has no split. Each member's node opens it when a rank there makes its first call, a
-// barrier, so a new map may find it open on some nodes and not on others. That is safe because:
-//
-// - The barrier cannot be prepared, or be found a mismatch, until every member has called.
-// - It moves no data, so there is no plan that a late node would have to keep to.
-// - If a member is lost meanwhile, the nodes that had opened the subgroup fail the barrier and
-//   forget it. The others fail it here, since they too have held the map that lacked the member.
-//
-// A rank that has come back fails here too, even if its node was admitted to that very subgroup.
-//
-// Returns the call's outcome if it fails at once.
-std::optional<Finished> CommTable::open_subgroup(Slot slot, const CollectiveArgs& call) {
-  if (call.subgroup.empty()) return std::nullopt;
-  const CommState* world = find(CommunicatorId::world);
-  if (!world) return std::nullopt;
+// See subgroup_ledger.hpp. Returns the call's outcome if it fails at once.
+std::optional<Failure> CommTable::open_subgroup(Slot slot, const CollectiveArgs& call) {
+  const CommState* parent = call.subgroup.empty() ? nullptr : find(call.parent);
+  if (!parent) return std::nullopt;
+  const CommunicatorId id = call.communicator;
   const std::vector<Rank> roster = call.subgroup.expand();
-  std::vector<Rank> absent;
-  for (Rank rank = 0; rank < std::ssize(roster); ++rank) {
-    const NodeId node = node_id(roster[rank] / context_.config.ranks_per_node);
-    if (ever_absent_.contains(node)) absent.push_back(rank);
+  const std::vector<Rank> untold = parent->untold_changes(slot, roster);
+  CommState* comm = find(id);
+  const bool is_new_here = !comm && !subgroups_.is_spent(id);
+  if (!subgroups_.note_call(id, slot)) return name_is_spent(roster.size());
+  if (std::optional<Failure> failure = subgroups_.take_failure(id, slot)) return failure;
+  if (is_new_here) {
+    const auto split_record =
+        std::make_shared<SplitRecord>(SplitRecord::subgroup(call.name, call.subgroup));
+    comm = &open({id, call.subgroup, split_record}, parent->map());
+    replay_for_unborn();
   }
-  if (!absent.empty()) {
-    return Finished{call.communicator, call.sequence, Error::membership_changed, RankList(absent)};
+  if (comm && comm->is_pending_subgroup()) {
+    comm->add_untold(untold);
+    return std::nullopt;
   }
-  if (!subgroups_called_.emplace(call.communicator, slot).second) {
-    std::vector<Rank> all(roster.size());
-    std::iota(all.begin(), all.end(), 0);
-    return Finished{.communicator = call.communicator,
-                    .sequence = call.sequence,
-                    .error = Error::refused,
-                    .culprits = RankList(all),
-                    .reason = "this subgroup was opened before; give a new one another name"};
+  // The others opened it with this rank's earlier self, and are not calling now.
+  if (untold.empty()) return name_is_spent(roster.size());
+  return Failure{Error::membership_changed, RankList(untold)};
+}
+
+// Under the old map, like any communicator whose ranks have yet to call.
+void CommTable::open_pending_subgroups(const RecoveryReport& verdicts) {
+  for (const auto& [id, split_record] : verdicts.pending_subgroups) {
+    if (find(id) || subgroups_.is_spent(id) || !verdict_on(verdicts, id)) continue;
+    for (const CommState::Start& start :
+         own_children(std::make_shared<SplitRecord>(split_record))) {
+      if (start.id == id) open(start, comms_.front()->map());
+    }
   }
-  if (find(call.communicator)) return std::nullopt;
-  const auto split_record =
-      std::make_shared<SplitRecord>(SplitRecord::subgroup(call.name, call.subgroup));
-  open({call.communicator, call.subgroup, split_record}, world->map());
-  replay_for_unborn();
-  return std::nullopt;
+}
+
+bool CommTable::must_decline(CommunicatorId invitation) const {
+  return !by_id_.contains(invitation) && (!leavers_.empty() || subgroups_.is_spent(invitation));
+}
+
+void CommTable::keep_failure(CommunicatorId id, const Failure& failure,
+                             const std::vector<Slot>& to_call) {
+  subgroups_.note_failure(id, failure, to_call);
+}
+
+void CommTable::let_go(CommunicatorId id) {
+  if (CommState* comm = find(id)) comm->let_go();
 }
 
 void CommTable::close(Slot slot, CommunicatorId id) {
@@ -141,6 +157,10 @@ void CommTable::on_packet(fabric::Packet packet) {
   if (CommState* comm = find(static_cast<CommunicatorId>(packet.label.owner))) {
     return comm->on_packet(std::move(packet));
   }
+  if (opcode_of(packet) == Opcode::inviting) {
+    invitations_.insert(static_cast<CommunicatorId>(packet.label.owner));
+    return;
+  }
   if (packet.label.sequence == 0) for_unborn_.push_back(std::move(packet));
 }
 
@@ -155,6 +175,9 @@ CommTable::Needs CommTable::advance() {
     needs.wake_at = std::min(needs.wake_at, comm->advance() ? context_.now : kNever);
     decision_due = std::min(decision_due, comm->decision_due());
     busy = busy || comm->busy();
+  }
+  if (std::ranges::any_of(invitations_, [&](CommunicatorId id) { return must_decline(id); })) {
+    decision_due = context_.now;
   }
   decision_due = std::max(decision_due, cool_down_ends_);
   needs.wake_at = std::min(needs.wake_at, decision_due);
@@ -182,6 +205,7 @@ CommState& CommTable::open(const CommState::Start& start, const Map& map) {
   Owner& keeper = *this;
   CommState& comm = *comms_.emplace_back(std::make_unique<CommState>(context_, keeper, start, map));
   by_id_[start.id] = &comm;
+  invitations_.erase(start.id);
   for (const Slot slot : leavers_) {
     if (comm.opened().contains(slot)) close(slot, start.id);
   }
@@ -228,7 +252,7 @@ base::Bytes CommTable::report() {
   RecoveryReport recovery{.grid_is_shared = context_.grid_is_shared};
   for (const auto& comm : comms_) {
     recovery.communicators[comm->id()] = comm->report(survey_.came);
-    if (const auto& split_record = comm->split_record())
+    if (const std::optional<SplitRecord> split_record = comm->split_record())
       recovery.split_records.emplace(split_record->child(0), *split_record);
     if (std::optional<SplitRecord> split_record = comm->offspring()) {
       const auto unborn = std::make_shared<SplitRecord>(std::move(*split_record));
@@ -236,6 +260,9 @@ base::Bytes CommTable::report() {
         recovery.communicators[child.id] = {};
       recovery.split_records.emplace(unborn->child(0), *unborn);
     }
+  }
+  for (const CommunicatorId id : invitations_) {
+    if (subgroups_.is_spent(id)) recovery.spent_subgroups.push_back(id);
   }
   return base::encode(recovery);
 }
@@ -275,18 +302,17 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   recent_maps_.emplace_back(decision.epoch, context_.now);
   cuts_ = decision.cuts;
   context_.slowdown_reporter.on_map(map, context_.now);
-  ever_absent_.insert(decision.dead.begin(), decision.dead.end());
-  if (decision.epoch != Epoch{1}) {
-    ever_absent_.insert(decision.admitted.begin(), decision.admitted.end());
-  }
+  invitations_.clear();
   if (comms_.empty()) return admit(decision, map, verdicts);
+  open_pending_subgroups(verdicts);
 
   // Communicators that a settled split adds have nothing to settle, but do change maps.
   for (std::size_t i = 0, existing = comms_.size(); i < existing; ++i) {
     comms_[i]->settle(verdict_on(verdicts, comms_[i]->id()));
   }
   for (const auto& comm : comms_) {
-    comm->move_to(map, decision.admitted, verdict_on(verdicts, comm->id()));
+    comm->move_to(map, decision.admitted, verdict_on(verdicts, comm->id()),
+                  std::ranges::count(verdicts.spent_subgroups, comm->id()) > 0);
   }
   drop_ended();
 }
@@ -312,7 +338,7 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
                       std::back_inserter(starts));
   }
   std::ranges::stable_sort(starts, {},
-                           [](const auto& start) { return start.split_record->sequence; });
+                           [](const auto& start) { return start.split_record->generation; });
   starts.insert(starts.begin(), {CommunicatorId::world, RankList(everyone)});
 
   const Slot slots = context_.config.ranks_per_node;
@@ -329,6 +355,8 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
     const bool is_open = !job_was_running || catch_up(start, decision, verdicts, has_survivors);
     if (!is_open && start.split_record) continue;
     start.is_newcomer = job_was_running;
+    if (start.split_record && start.split_record->is_subgroup())
+      subgroups_.note_admission(start.id);
     for (auto& [slot, opened] : open(start, map).opened()) {
       welcomes[slot].communicators.push_back(std::move(opened));
     }
@@ -343,6 +371,8 @@ void CommTable::evict(Error why) {
   by_id_.clear();
   comms_.clear();
   for_unborn_.clear();
+  invitations_.clear();
+  subgroups_ = {};
   frozen_since_.reset();
 }
 

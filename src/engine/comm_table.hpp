@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "engine/comm_state.hpp"
+#include "engine/subgroup_ledger.hpp"
 #include "membership/open_collectives.hpp"
 
 namespace gridcast::engine {
@@ -22,6 +23,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
 
   void issue(Slot slot, CollectiveArgs call);
   void close(Slot slot, CommunicatorId id);
+  void let_go(CommunicatorId id);
   // For good: also those that are opened later, as by an admission that was under way.
   void close_all(Slot slot);
   void on_packet(fabric::Packet packet);
@@ -48,12 +50,16 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
  private:
   std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) override;
   void on_outcome(const CommState& comm, Collective collective, Error error) override;
+  void keep_failure(CommunicatorId id, const Failure& failure,
+                    const std::vector<Slot>& to_call) override;
 
   int world_size() const;
   void share_grid();
   CommState* find(CommunicatorId id);
   void activate(CommState& comm);
-  std::optional<Finished> open_subgroup(Slot slot, const CollectiveArgs& call);
+  std::optional<Failure> open_subgroup(Slot slot, const CollectiveArgs& call);
+  void open_pending_subgroups(const RecoveryReport& verdicts);
+  bool must_decline(CommunicatorId invitation) const;
   void replay_for_unborn();
   CommState& open(const CommState::Start& start, const Map& map);
   std::vector<CommState::Start> own_children(
@@ -67,9 +73,10 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   std::unordered_map<CommunicatorId, CommState*> by_id_;
   // Those that may have a call queued. A program may hold thousands of others, at no cost in time.
   std::vector<CommState*> active_;
-  std::set<NodeId> ever_absent_;            // From a map that this node has held.
   std::vector<fabric::Packet> for_unborn_;  // From nodes that learnt of a split sooner.
-  std::set<std::pair<CommunicatorId, Slot>> subgroups_called_;  // Each may be opened only once.
+  SubgroupLedger subgroups_;
+  // Under this map: subgroups that others wait for, and that this node does not have open.
+  std::set<CommunicatorId> invitations_;
   std::set<Slot> leavers_;
   std::optional<Time> frozen_since_;
   // When the latest survey reached this node, and when the node answered it.

@@ -74,8 +74,9 @@ struct CollectiveArgs {
   std::optional<Duration> deadline;
   // On the node's clock. A rank in another process says so, since the node may read it much later.
   Time issued_at = kNever;
-  std::string name;   // Of a split or a subgroup.
-  RankList subgroup;  // Its world ranks, if this is the first call of a subgroup.
+  std::string name;         // Of a split or a subgroup.
+  RankList subgroup;        // Its world ranks, if this is the first call of a subgroup.
+  CommunicatorId parent{};  // Of that subgroup.
   SplitBy split_by = SplitBy::colour;
   std::string refusal;  // If set, the call has no arguments. It only fails its number everywhere.
   // Set if `input` is a copy that is still to be made. Only a rank in the node's own process may
@@ -84,14 +85,16 @@ struct CollectiveArgs {
 
   auto fields() {
     return std::tie(communicator, sequence, collective, type, element, op, combine, signature, root,
-                    count, counts, input, output, deadline, issued_at, name, subgroup, split_by,
-                    refusal);
+                    count, counts, input, output, deadline, issued_at, name, subgroup, parent,
+                    split_by, refusal);
   }
 };
 
 struct Close {
   CommunicatorId communicator{};
-  auto fields() { return std::tie(communicator); }
+  // The program has let go of it, but may be failing. It is not closed until it says so again.
+  bool is_put_off = false;
+  auto fields() { return std::tie(communicator, is_put_off); }
 };
 
 // NodeRequest::leave is answered by Left, NodeRequest::rejoin by Admitted or Refused, and
@@ -111,8 +114,11 @@ struct Opened {
   Rank rank = 0;
   Sequence next = 0;
   std::uint64_t successes = 0;
+  bool is_let_go = false;  // By some other rank, before this one was admitted.
 
-  auto fields() { return std::tie(id, parent, name, roster, members, rank, next, successes); }
+  auto fields() {
+    return std::tie(id, parent, name, roster, members, rank, next, successes, is_let_go);
+  }
 };
 
 // The first thing that a rank hears. The world comes first, and the rest oldest first.

@@ -127,7 +127,10 @@ void Node::Parts::take_events() {
 void Node::Parts::obey(Slot slot, Command command) {
   if (auto* call = std::get_if<CollectiveArgs>(&command))
     return comms_.issue(slot, std::move(*call));
-  if (auto* close = std::get_if<Close>(&command)) return comms_.close(slot, close->communicator);
+  if (auto* close = std::get_if<Close>(&command)) {
+    return close->is_put_off ? comms_.let_go(close->communicator)
+                             : comms_.close(slot, close->communicator);
+  }
   on_ask(slot, std::get<NodeRequest>(command));
 }
 

@@ -20,6 +20,8 @@ struct NodeContext {
   Epoch epoch{};
   // Whether the world has ever been split. Until then, no other data can be on the grid.
   bool grid_is_shared = false;
+  // Higher than that of any communicator that this node has held. See SplitRecord::generation.
+  std::uint32_t generation = 0;
   std::uint64_t successes = 0;
   std::uint64_t failures = 0;
   std::uint64_t resent_bytes = 0;

@@ -15,18 +15,21 @@ enum class Opcode : std::uint32_t {
   // Up the call tree.
   called,  // `amount` is 1 if any calls in the subtree differ. `tag` is a hash of the sender's
            // plan.
+  dated,   // For a call that makes a communicator: `tag` is the subtree's highest generation.
   root_holds,
   links_cleared,
   // Down the call tree.
   clear_links,
   go,
-  matched,
+  matched,  // `tag` is the highest generation of all.
   result_is_held,
   // Up the commit tree, and down it. A gather or a reduce may swap the trees (see attempt.hpp).
   prepared,
   committed,
   // Both ways along the call tree, to nodes that have made no call too: some rank has closed.
   closing,
+  // One step along it, likewise: the sender waits for a subgroup (see subgroup_ledger.hpp).
+  inviting,
   // Between a call root and the lender (see lender.hpp). These come last.
   turn_wanted,
   turn_granted,

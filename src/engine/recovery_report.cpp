@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <numeric>
 
 namespace gridcast::engine {
 namespace {
@@ -19,6 +20,7 @@ RankList without(const RankList& all, const RankList& some) {
 }
 
 void add_progress(CommProgress& all, CommProgress other) {
+  all.some_let_go = other.some_let_go = all.some_let_go || other.some_let_go;
   if (other.next != all.next) {
     if (other.next > all.next) all = std::move(other);
     all.some_lag = true;
@@ -35,6 +37,7 @@ void add_progress(CommProgress& all, CommProgress other) {
   all.latest_caller = std::min(all.latest_caller, other.latest_caller);
   all.forms.merge(other.forms);
   all.refusals.add(other.refusals);
+  all.untold = united(all.untold, other.untold);
   for (const auto& [call, ranks] : other.callers) {
     all.callers[call] = united(all.callers[call], ranks);
   }
@@ -46,7 +49,7 @@ bool is_sound(const SplitRecord& split_record, int world_size) {
 }
 
 bool is_sound(const CommProgress& progress, int world_size) {
-  return progress.refusals.ranks.within(world_size) &&
+  return progress.refusals.ranks.within(world_size) && progress.untold.within(world_size) &&
          progress.refusals.reason.size() <= kLongestReason &&
          std::ranges::all_of(progress.callers, [&](const auto& call) {
            return call.second.within(world_size) && progress.forms.contains(call.first);
@@ -87,7 +90,8 @@ RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) 
   RecoveryReport recovery = base::decode<RecoveryReport>(bytes).value_or(RecoveryReport{});
   const auto sound = [&](const auto& entry) { return is_sound(entry.second, world_size); };
   if (std::ranges::all_of(recovery.communicators, sound) &&
-      std::ranges::all_of(recovery.split_records, sound)) {
+      std::ranges::all_of(recovery.split_records, sound) &&
+      std::ranges::all_of(recovery.pending_subgroups, sound)) {
     return recovery;
   }
   return {};
@@ -96,6 +100,9 @@ RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) 
 void RecoveryReport::add(RecoveryReport other) {
   grid_is_shared = grid_is_shared || other.grid_is_shared;
   split_records.merge(other.split_records);
+  for (const CommunicatorId id : other.spent_subgroups) {
+    if (std::ranges::count(spent_subgroups, id) == 0) spent_subgroups.push_back(id);
+  }
   communicators.merge(other.communicators);
   for (auto& [id, progress] : other.communicators) {
     add_progress(communicators.at(id), std::move(progress));
@@ -107,8 +114,11 @@ void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
     // The call that makes a family is its parent's split, or a subgroup's own first.
     const auto& [id, split_record] = entry;
     const auto maker = communicators.find(split_record.is_subgroup() ? id : split_record.parent);
-    return maker != communicators.end() && !maker->second.all_prepared &&
-           maker->second.next == (split_record.is_subgroup() ? 0 : split_record.sequence);
+    const bool is_unmade =
+        maker != communicators.end() && !maker->second.all_prepared &&
+        maker->second.next == (split_record.is_subgroup() ? 0 : split_record.sequence);
+    if (is_unmade && split_record.is_subgroup()) pending_subgroups.insert(entry);
+    return is_unmade;
   });
   grid_is_shared = grid_is_shared || !split_records.empty();
   for (auto& [id, progress] : communicators) {
@@ -119,6 +129,14 @@ void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
     progress.forms.clear();
   }
   if (!admits_anyone) split_records.clear();
+}
+
+Failure name_is_spent(std::size_t size) {
+  std::vector<Rank> all(size);
+  std::iota(all.begin(), all.end(), 0);
+  return {.error = Error::refused,
+          .culprits = RankList(all),
+          .reason = "this subgroup was opened before; give a new one another name"};
 }
 
 // A node that lags may have made its call already, so nobody is blamed until it has caught up.

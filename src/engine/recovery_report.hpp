@@ -38,12 +38,16 @@ struct CommProgress {
   std::map<std::uint64_t, CallSummary> forms;  // Likewise.
   // The last of them to call, and how long before the survey reached its node.
   std::pair<Duration, Rank> latest_caller{Duration::max(), 0};
-  Refusals refusals;  // Among the callers.
+  Refusals refusals;         // Among the callers.
+  bool some_let_go = false;  // Some rank has destroyed its last handle.
+  // Of a pending subgroup: the members of whose leaving or coming some caller had not been told.
+  RankList untold;
 
   bool some_called() const { return latest_caller.first != Duration::max(); }
   // A missed deadline, a mismatch or a refusal, though failure_in() may not be able to name it yet.
   bool shows_failure() const {
-    return missed_deadline || callers.size() > 1 || plans_differ || !refusals.ranks.empty();
+    return missed_deadline || callers.size() > 1 || plans_differ || !refusals.ranks.empty() ||
+           !untold.empty();
   }
   // Whether reports that lie up to `survey` apart leave it open if the last call was late. They
   // never do if that is under a quarter of the deadline.
@@ -52,7 +56,7 @@ struct CommProgress {
   auto fields() {
     return std::tie(next, successes, some_lag, some_begun, some_have_not_called, all_prepared,
                     root_gone, is_last, missed_deadline, overdue, all_reported_after_deadline,
-                    callers, forms, latest_caller, refusals, plans_differ);
+                    callers, forms, latest_caller, refusals, plans_differ, some_let_go, untold);
   }
 };
 
@@ -61,6 +65,10 @@ struct RecoveryReport {
   std::map<CommunicatorId, CommProgress> communicators;
   // By their first child. A node that is prepared for a split reports as if it had succeeded.
   std::map<CommunicatorId, SplitRecord> split_records;
+  // Only a verdict has these, which are taken out of the above. See subgroup_ledger.hpp.
+  std::map<CommunicatorId, SplitRecord> pending_subgroups;
+  // Those to which some node was invited that will never open them again.
+  std::vector<CommunicatorId> spent_subgroups;
 
   // Empty if the bytes make no sense in a job of this many ranks.
   static RecoveryReport decode(const base::Bytes& bytes, int world_size);
@@ -69,7 +77,10 @@ struct RecoveryReport {
   // `survey` of each other.
   void conclude(bool admits_anyone, Duration survey);
 
-  auto fields() { return std::tie(grid_is_shared, communicators, split_records); }
+  auto fields() {
+    return std::tie(grid_is_shared, communicators, split_records, pending_subgroups,
+                    spent_subgroups);
+  }
 };
 
 struct Failure {
@@ -81,6 +92,9 @@ struct Failure {
 
   bool operator==(const Failure&) const = default;
 };
+
+// For all of a subgroup's ranks, of which it has this many.
+Failure name_is_spent(std::size_t size);
 
 // A refusal, a mismatch or a missed deadline, if the verdict shows one.
 std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& members);

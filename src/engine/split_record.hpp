@@ -7,7 +7,7 @@
 namespace gridcast::engine {
 
 struct SplitRecord {
-  // A communicator that its own members opened. It counts as the world's, and as its youngest.
+  // A communicator that its own members opened. It counts as the world's.
   static SplitRecord subgroup(std::string name, RankList roster);
   bool is_subgroup() const;
 
@@ -15,9 +15,12 @@ struct SplitRecord {
   Sequence sequence = 0;  // Of the split, in the parent.
   std::string name;
   std::vector<RankList> rosters;
+  // A logical clock: of two communicators that a rank is in, the one that it opened later has the
+  // higher.
+  std::uint32_t generation = 0;
 
   CommunicatorId child(std::size_t roster) const;
-  auto fields() { return std::tie(parent, sequence, name, rosters); }
+  auto fields() { return std::tie(parent, sequence, name, rosters, generation); }
 };
 
 // The node must hold the output of `split`.

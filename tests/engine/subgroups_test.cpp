@@ -114,5 +114,171 @@ TEST(Subgroups, ARestartedMemberThatOpensOneAgainIsToldThatItWasAbsent) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+void await_all(Communicator& all, sim::Process& process) {
+  for (;; process.sleep(100ms)) {
+    const Outcome met = all.barrier();
+    if (met && std::ssize(met.members()) == all.size() && process.now() > sim::kStart + 5s) return;
+  }
+}
+
+Communicator find_or_make_all(Communicator& world) {
+  return (world.rejoined() ? world.reopen("all") : world.duplicate("all").communicator).value();
+}
+
+TEST(Subgroups, OneOpensWithARankThatHasComeBack) {
+  sim::Simulation simulation({.first_map = Map({2, 2}), .ranks_per_node = 2},
+                             [&](sim::Process& process) {
+                               Communicator world = process.join();
+                               Communicator all = find_or_make_all(world);
+                               process.sleep(world.rejoined() ? 0s : 6s);
+                               await_all(all, process);
+                               if (world.rank() > 2) return;
+                               Split split = all.subgroup("new", std::array{0, 1, 2});
+                               ASSERT_TRUE(split.outcome) << split.outcome;
+                               expect_sum_of_ones(split.communicator.value());
+                             });
+  simulation.after(1s, [&] { simulation.restart(node_id(1)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+// Rank 0 calls before it has heard of the restart, and rank 1 afterwards.
+TEST(Subgroups, MembersThatHaveHeardOfDifferentChangesFailAlike) {
+  for (const Duration untold_rank_waits : {5s, 15s}) {
+    std::set<std::string> outcomes;
+    sim::Simulation simulation({.first_map = Map({2, 2})}, [&](sim::Process& process) {
+      Communicator world = process.join();
+      Communicator all = find_or_make_all(world);
+      if (world.rank() < 2) {
+        process.sleep(world.rank() == 0 ? untold_rank_waits : 10s);
+        if (world.rank() == 1) {
+          EXPECT_FALSE(all.barrier());
+        }
+        const Outcome outcome = all.subgroup("part", std::array{0, 1, 3}).outcome;
+        EXPECT_EQ(outcome.error(), Error::membership_changed);
+        outcomes.insert(outcome.message());
+      }
+      process.sleep(30s);
+    });
+    simulation.after(1s, [&] { simulation.kill(node_id(3)); });
+    simulation.after(2s, [&] { simulation.restart(node_id(3)); });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+    EXPECT_EQ(outcomes.size(), 1U);
+  }
+}
+
+TEST(Subgroups, AMemberThatCallsAfterASecondDeathNamesTheSameRanks) {
+  std::set<std::string> outcomes;
+  sim::Simulation simulation({.first_map = Map({3, 3})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator all = find_or_make_all(world);
+    if (world.rank() < 2) {
+      process.sleep(world.rank() * 10s);
+      outcomes.insert(all.subgroup("part", std::array{0, 1, 4, 8}).outcome.message());
+    }
+    process.sleep(30s);
+  });
+  simulation.after(1s, [&] { simulation.kill(node_id(4)); });
+  simulation.after(5s, [&] { simulation.kill(node_id(8)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_EQ(outcomes.size(), 1U);
+}
+
+// Rank 0 asks again before the death and rank 1 after it. Rank 2 comes back and asks for the first
+// time.
+TEST(Subgroups, ANameThatIsUsedAgainIsRefusedOnAllWhoeverHasDiedMeanwhile) {
+  constexpr std::array kRanks = {0, 1, 2};
+  sim::Simulation simulation({.first_map = Map({2, 2})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator all = find_or_make_all(world);
+    const bool is_member = world.rank() < 3;
+    if (is_member && !world.rejoined()) {
+      EXPECT_TRUE(all.subgroup("part", kRanks).outcome);
+    }
+    if (world.rank() == 0) {
+      EXPECT_EQ(all.subgroup("part", kRanks).outcome.error(), Error::refused);
+    }
+    process.sleep(world.rejoined() ? 0s : 6s);
+    await_all(all, process);
+    if (is_member) {
+      EXPECT_EQ(all.subgroup("part", kRanks).outcome.error(), Error::refused);
+    }
+  });
+  simulation.after(1s, [&] { simulation.restart(node_id(2)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+TEST(Subgroups, TheParentsDeadlineFailsItAlikeOnEarlyAndLateMembers) {
+  sim::Simulation simulation({.first_map = Map({2, 2}), .ranks_per_node = 2},
+                             [&](sim::Process& process) {
+                               Communicator world = process.join();
+                               Communicator all = find_or_make_all(world);
+                               all.set_deadline(1s);
+                               const std::array ranks = {0, 1, 6};
+                               if (std::ranges::count(ranks, world.rank()) == 0) return;
+                               process.sleep(world.rank() == 0 ? 0s : 5s);
+                               const Outcome outcome = all.subgroup("part", ranks).outcome;
+                               EXPECT_EQ(outcome.error(), Error::deadline_missed);
+                               EXPECT_THAT(outcome.culprits(), ElementsAre(1, 2));
+                             });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+TEST(Subgroups, MembersThatGiveOtherArgumentsMissTheirDeadline) {
+  simulate({.first_map = Map({1, 2})}, [](Communicator& world) {
+    Communicator all = find_or_make_all(world);
+    all.set_deadline(1s);
+    const std::array ranks = {world.rank(), 1 - world.rank()};
+    EXPECT_EQ(all.subgroup("part", ranks).outcome.error(), Error::deadline_missed);
+    EXPECT_TRUE(world.barrier());
+  });
+}
+
+TEST(Subgroups, AMemberThatLeavesInsteadIsAMismatch) {
+  for (const engine::Slot slots : {1U, 2U}) {
+    for (const Duration leaver_waits : {0s, 5s}) {
+      for (Rank leaver = 0; leaver < 6; ++leaver) {
+        sim::Simulation simulation(
+            {.first_map = Map({2, 3}), .ranks_per_node = slots}, [&](sim::Process& process) {
+              Communicator world = process.join();
+              Communicator all = find_or_make_all(world);
+              if (world.rank() > 5) return;
+              process.sleep(world.rank() == leaver ? leaver_waits : world.rank() * 100ms);
+              if (world.rank() == leaver) return;
+              const Outcome outcome = all.subgroup("part", std::array{0, 1, 2, 3, 4, 5}).outcome;
+              EXPECT_EQ(outcome.error(), Error::mismatch);
+              EXPECT_THAT(outcome.culprits(), ElementsAre(leaver));
+            });
+        EXPECT_EQ(simulation.run(), std::nullopt) << leaver;
+      }
+    }
+  }
+}
+
+// Rank 0 has opened many more than the others, so that no node's own count would do.
+TEST(Subgroups, ReopeningGivesTheLatestOfAName) {
+  constexpr int kNames = 12;
+  sim::Simulation simulation({.first_map = Map({2, 2})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    std::vector<Communicator> held = {find_or_make_all(world)};
+    for (int number = 0; number < kNames; ++number) {
+      const std::string name = "pair" + std::to_string(number);
+      if (world.rejoined()) {
+        EXPECT_EQ(held.emplace_back(world.reopen(name).value()).world_rank(1), 2) << name;
+        continue;
+      }
+      for (int more = 0; more < 3 && world.rank() == 0; ++more) {
+        EXPECT_TRUE(held[0].subgroup(name + std::string(more + 1, '+'), std::array{0}).outcome);
+      }
+      for (const Rank other : {0, 2}) {
+        if (world.rank() != 1 && world.rank() != other) continue;
+        held.push_back(held[0].subgroup(name, std::array{1, other}).communicator.value());
+      }
+    }
+    process.sleep(10s);
+  });
+  simulation.after(1s, [&] { simulation.restart(node_id(1)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
 }  // namespace
 }  // namespace gridcast

@@ -164,16 +164,21 @@ class Life {
   }
 
   // A member that failed while another succeeded would leave that one hanging. A rank that has come
-  // back must fail, and then finds the subgroup if the others still hold it.
+  // back must fail until it has made a call on the parent. After that it may find that the others
+  // opened the subgroup with its earlier self. If it fails, it finds one that they still hold.
   void subgroup(const ClientStep& step, Channel& parent) {
     const std::vector<Rank> ranks = ranks_of_subgroup(step, parent);
     const bool came_back = world().communicator.rejoined();
+    const bool may_be_in_step = parent.reopened_at != parent.communicator.next_sequence();
     if (std::ranges::count(ranks, parent.communicator.rank()) > 0) {
       surroundings_.sleep(recorder_.random().up_to(recorder_.random().percent(10) ? 20ms : 100us));
       const Split result = parent.communicator.subgroup(step.name, ranks);
       const Error error = result.outcome.error();
       if (needs_rejoin(error)) return;  // The next call is told so too.
-      if (error != Error::membership_changed && (error != Error::none || came_back))
+      const bool is_right = error == Error::membership_changed ||
+                            (error == Error::none && may_be_in_step) ||
+                            (error == Error::refused && came_back && may_be_in_step);
+      if (!is_right)
         throw std::logic_error(fmt::format("subgroup {} gave {}", step.name, name(error)));
       if (result.communicator) channels_.at(step.creates) = recorder_.opened(*result.communicator);
     }
@@ -183,6 +188,7 @@ class Life {
   void reopen(const ClientStep& step, Channel& parent) {
     if (const std::optional<Communicator> child = parent.communicator.reopen(step.name)) {
       channels_.at(step.creates) = recorder_.opened(*child);
+      channels_.at(step.creates)->reopened_at = child->next_sequence();
     }
   }
 

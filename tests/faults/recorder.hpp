@@ -14,6 +14,7 @@ struct Channel {
   Communicator communicator;
   std::string name;
   std::vector<Rank> first_members;
+  std::optional<Sequence> reopened_at;
 };
 
 class Recorder {

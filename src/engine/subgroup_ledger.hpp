@@ -1,0 +1,43 @@
+// What a node remembers of subgroups beyond those that it has open.
+//
+// A subgroup has no split. A node opens it when a rank there makes its first call, a barrier, and
+// until that has succeeded it is *pending*. Members may call long after each other, and must still
+// have one outcome. So:
+//
+// 1. A node that opens one tells its neighbours in the call tree (Opcode::inviting). That matters
+//    only to those that will never call: one with a rank that has left the job, or one where the
+//    name is spent. Either asks for a decision.
+// 2. So does a caller that has not been told, by the parent, of some member's leaving or coming. It
+//    cannot know whether that member will make this call.
+// 3. A decision names the pending subgroups, and every member's node opens them then. All therefore
+//    read the same fate from it, as for any other collective.
+// 4. A failure ends the subgroup, and is kept here for the ranks that have yet to call.
+#pragma once
+
+#include <set>
+
+#include "engine/recovery_report.hpp"
+
+namespace gridcast::engine {
+
+class SubgroupLedger {
+ public:
+  // Returns false if that rank has called for it before.
+  bool note_call(CommunicatorId id, Slot slot);
+  void note_failure(CommunicatorId id, const Failure& failure, const std::vector<Slot>& to_call);
+  // The node was admitted to it, so it was opened before these ranks were there.
+  void note_admission(CommunicatorId id) { admitted_to_.insert(id); }
+
+  std::optional<Failure> take_failure(CommunicatorId id, Slot slot);
+  // Whether this node has had it open. It never opens it again.
+  bool is_spent(CommunicatorId id) const;
+
+ private:
+  using Key = std::pair<CommunicatorId, Slot>;
+
+  std::set<Key> called_;
+  std::map<Key, Failure> failures_;
+  std::set<CommunicatorId> admitted_to_;
+};
+
+}  // namespace gridcast::engine

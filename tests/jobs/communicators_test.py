@@ -1,0 +1,32 @@
+"""Opening communicators from several threads, and finding them again after a restart."""
+import signal
+
+from harness import JobTest, known_issue, main, wait_until
+
+
+class Communicators(JobTest):
+    def test_of_two_threads_that_open_one_subgroup_one_is_refused(self):
+        job = self.launch("--grid", "2x2", "--", self.program("finding_communicators"), "two_threads")
+        output = self.assertEnds(job)
+        self.assertEqual((output.count("got none"), output.count("got refused")), (2, 1), output)
+
+    def test_a_child_is_reopened_from_the_world_once_its_parent_is_destroyed(self):
+        job = self.launch("--grid", "2x2", "--restarts", 1, "--", self.program("finding_communicators"),
+                          "closed_parent")
+        self.assertIn("found", self.assertEnds(job))
+
+    @known_issue
+    def test_one_whose_members_all_restart_is_found_again(self):
+        job = self.ranks([self.program("finding_communicators"), "all_members_restart"], "4x2").start()
+        job.must_say(range(8), "ready")
+        for rank in 0, 1:
+            job[rank].signal(signal.SIGKILL)
+        for rank in 0, 1:
+            job[rank].exit_code()
+        job.start([0, 1])
+        wait_until(lambda: "found" in job[0].output() or "lost" in job[0].output(), "rank 0 to come back")
+        self.assertIn("found", job[0].output())
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,84 @@
+// usage: finding_communicators MODE. Each mode is a function below. Its files are in the working
+// folder.
+#include <array>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <future>
+#include <gridcast/gridcast.hpp>
+#include <iostream>
+#include <thread>
+
+namespace {
+
+using namespace std::chrono_literals;
+using gridcast::Communicator;
+
+void await(const std::string& file) {
+  while (!std::filesystem::exists(file)) std::this_thread::sleep_for(5ms);
+}
+
+void make(const std::string& file) { std::ofstream{file}; }
+
+// Rank 1 calls only once one of rank 0's two threads has its answer, so the other is still waiting.
+void two_threads(Communicator& world) {
+  static constexpr std::array kRanks = {0, 1};
+  std::array parents = {world.duplicate("one").communicator.value(),
+                        world.duplicate("other").communicator.value()};
+  const auto open = [](Communicator parent) {
+    const gridcast::Split split = parent.subgroup("part", kRanks);
+    make("answered");
+    std::cout << "got " + std::string(name(split.outcome.error())) + "\n" << std::flush;
+  };
+  if (world.rank() == 0) {
+    const std::jthread first(open, parents[0]);
+    const std::jthread second(open, parents[1]);
+  } else if (world.rank() == 1) {
+    await("answered");
+    open(parents[0]);
+  }
+}
+
+// The others make no call between destroying the parent and the restarted rank's reopen().
+void closed_parent(Communicator& world) {
+  std::optional<Communicator> child;
+  if (world.rejoined()) {
+    child = world.reopen("child");
+    std::cout << (child ? "found" : "lost") << std::endl;
+    make("looked");
+    if (!child) gridcast::abort(3);
+  } else {
+    child = world.duplicate("parent").communicator.value().duplicate("child").communicator;
+    (void)world.statistics();  // The node has then heard all that this rank has said.
+    make("let-go-" + std::to_string(world.rank()));
+    if (world.rank() == 3) {
+      await("let-go-0");
+      std::raise(SIGKILL);
+    }
+    await("looked");
+  }
+  while (!child->barrier()) continue;
+}
+
+// Both members of a communicator die, and come back once the others have gone on without them.
+void all_members_restart(Communicator& world) {
+  if (world.rejoined()) {
+    std::cout << (world.reopen("part") ? "found" : "lost") << std::endl;
+  } else {
+    const gridcast::Split part = world.split("part", world.rank() < 2 ? 0 : -1);
+    if (!part.outcome || !world.barrier()) gridcast::abort(2);
+    std::cout << "ready" << std::endl;
+    await("never");
+  }
+}
+
+}  // namespace
+
+int main(int /*count*/, char** arguments) {
+  const std::map<std::string, void (*)(Communicator&)> modes = {
+      {"two_threads", two_threads},
+      {"closed_parent", closed_parent},
+      {"all_members_restart", all_members_restart}};
+  Communicator world = gridcast::join();
+  modes.at(arguments[1])(world);
+}
