@@ -19,6 +19,9 @@ Still open: arrays of such types. A `type(*)` argument says nothing of component
 without `contiguous`, made gfortran 12 pass the wrong elements for `cells%depth`. Pointer components cannot be seen
 at all, as in C++.
 
+Searching the elements for what looks like an array's descriptor was thought of, and not built. It would miss allocatable
+scalars and strings, and would now and then refuse a correct program whose unset members hold a stale descriptor.
+
 ## Test
 
 `jobs.Fortran.a_scalar_with_an_allocated_component_is_refused`. The open case is
