@@ -144,6 +144,22 @@ TEST_F(Causes, AreFoundWhenEveryTimestepIsSlow) {
                            HasSubstr("timesteps 0-2: stolen CPU, machine 5 (n5)")));
 }
 
+TEST_F(Causes, ASlowPathIsNamedInEveryTimestepInWhichTheRanksHadTheCoresToFillIt) {
+  for (const double seconds : {7.3, 7.3, 7.3, 7.3})
+    add(seconds).paths[{1, 2}].steps[0].backed_up.time = 6500ms;
+  EXPECT_THAT(digest(slow()),
+              ElementsAre(AllOf(HasSubstr("timesteps 0-3: low rate, between machine 1 (n1) and "
+                                          "machine 2 (n2)"),
+                                HasSubstr("where the plan needs 125 MB/s"))));
+  Delays& starved = add(11);
+  starved.paths[{1, 2}].steps[0].backed_up.time = 2s;
+  starved.machines[1].run_queue_wait.time = 9s;
+  starved.machines[1].late.time = 7500ms;
+  starved.machines[1].port_time_lost.time = 5s;
+  EXPECT_THAT(named(slow()), ElementsAre("low_rate 1>2", "low_rate 1>2", "low_rate 1>2",
+                                         "low_rate 1>2", "busy_cores 1"));
+}
+
 TEST_F(Causes, ALastingOneDoesNotExplainASpike) {
   for (const double seconds : {7.0, 7.0, 7.0, 10.0, 10.0})
     add(seconds).machines[5].cores.most_stolen = 2s;

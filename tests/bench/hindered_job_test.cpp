@@ -42,11 +42,25 @@ TEST_F(HinderedJob, NothingIsMadeUpInAHealthyRun) {
                                     ContainsRegex("\n3,[0-9]"), Not(HasSubstr("[low_rate"))));
 }
 
+// Ranks that are starved of cores send too little to fill even the slow path. So in a timestep in
+// which a node ran a third of the time behind, its machine may be named instead.
 TEST_F(HinderedJob, ASlowPathIsNamedAlthoughEveryTimestepIsSlow) {
-  EXPECT_THAT(hinder("path"),
-              AllOf(ContainsRegex("timesteps 0-3: low rate, between machine 1 .* and machine 2 .* "
-                                  "where the plan needs 3.[0-9]* MB/s"),
-                    HasSubstr("[low_rate [1,2]"), Not(ContainsRegex("\\[low_rate \\[(0|2|3)"))));
+  const std::string output = hinder("path");
+  const std::string timesteps = run(R"sh(jq -r '.timesteps as $all | .slow_timesteps[] |
+      $all[.timestep] as {$seconds, machines: {$columns, $rows}} |
+      ([$rows[][$columns | index("late")]] | max) as $late |
+      [if 3 * $late > $seconds then "starved" else "fed" end, (.causes[] |
+       "\(.kind)\([.machine, .to_machine | values] | sort)")] | join(" ")' result.json)sh")
+                                    .output;
+  SCOPED_TRACE(output + timesteps);
+  EXPECT_THAT(output, Not(ContainsRegex("\\[low_rate \\[(0|2|3)")));
+  EXPECT_THAT(timesteps,
+              testing::MatchesRegex("(([^\n]* low_rate\\[1,2\\]|"
+                                    "starved[^\n]* (busy_cores|stolen_cpu|paused))[^\n]*\n){4}"));
+  if (timesteps.find("starved") != std::string::npos) return;
+  EXPECT_THAT(output,
+              ContainsRegex("timesteps 0-3: low rate, between machine 1 .* and machine 2 .* "
+                            "where the plan needs 3.[0-9]* MB/s"));
 }
 
 TEST_F(HinderedJob, ABlackoutIsNamedAsRetransmissionsOnItsPath) {
