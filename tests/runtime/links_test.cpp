@@ -75,8 +75,10 @@ TEST(Links, OneThatResetsEvery20MsDoesNotStopAJobOn8x8) {
   job.start_the_rest();
   job.ask(27, config::Impairment{.link = {node_id(27), node_id(28)}, .flap = 20ms});
   for (int sum = 0; sum < 20; ++sum) EXPECT_THAT(job.all_do("sum 1000"), testing::Each("right"));
-  const Rates rates = job.ask(0).status.value_or(engine::Status()).rates;
-  EXPECT_LT(rates.of(Link(node_id(27), node_id(28))), Share::full);
+  // Starved nodes may get nothing across between two resets, and are then right to cut the link.
+  const engine::Status status = job.ask(0).status.value_or(engine::Status());
+  const Link link(node_id(27), node_id(28));
+  EXPECT_TRUE(status.rates.of(link) < Share::full || std::ranges::count(status.cuts, link) == 1);
 }
 
 // Has the kernel drop all that comes to the process's present connections with that address.
