@@ -15,6 +15,14 @@ void Bottlenecks::called(NodeId node, const TrafficDemand& demand, Time now) {
   call.ranks.push_back({node, demand.input_bytes, demand.output_bytes});
 }
 
+void Bottlenecks::goes_round_a_ring(NodeId node, Sequence sequence) {
+  for (auto& [name, call] : calls_) {
+    call.is_ring_sum |= name.second == sequence && call.collective == Collective::allreduce &&
+                        call.succeeded_at == kNever &&
+                        std::ranges::count(call.ranks, node, &Buffers::node) > 0;
+  }
+}
+
 void Bottlenecks::returned(const std::string& communicator, Sequence sequence, bool succeeded,
                            Time now) {
   const auto call = calls_.find({communicator, sequence});
@@ -32,7 +40,9 @@ std::size_t Bottlenecks::bytes_into(const std::set<NodeId>& side, const Call& ca
   std::size_t needed = 0;
   std::size_t held = 0;
   bool crosses = false;
+  std::set<NodeId> nodes;
   for (const Buffers& rank : call.ranks) {
+    nodes.insert(rank.node);
     if (side.contains(rank.node)) {
       needed = outputs_differ ? needed + rank.output : std::max(needed, rank.output);
       held += rank.input;
@@ -41,6 +51,7 @@ std::size_t Bottlenecks::bytes_into(const std::set<NodeId>& side, const Call& ca
     }
   }
   if (!crosses || call.collective == halo) return 0;
+  if (call.is_ring_sum) return 2 * needed * (nodes.size() - 1) / nodes.size();
   return reduces(call.collective) ? needed : needed - std::min(needed, held);
 }
 

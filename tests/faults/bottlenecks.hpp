@@ -2,7 +2,9 @@
 // A trial's limits must leave the system some time beyond this.
 //
 // It follows from the sizes of the ranks' buffers alone. What the ranks on one side must end with,
-// and cannot make from their own inputs, has to cross the link.
+// and cannot make from their own inputs, has to cross the link. The one exception is a sum whose
+// plan is a ring. A sum's order may not depend on measured rates, so the system must keep that
+// plan, which on p nodes sends 2(p-1)/p of the vector over each of its links.
 #pragma once
 
 #include <map>
@@ -18,10 +20,13 @@ class Bottlenecks {
 
   void slow(Link link, double share, Time now);
   void heal(Link link);
+  bool has_slow_links() const { return !slow_links_.empty(); }
   // Until now, any link may have had a way round.
   void on_new_damage(Time now) { damaged_at_ = now; }
 
   void called(NodeId node, const TrafficDemand& demand, Time now);
+  // The allreduce with this number that the node has open is planned as a ring.
+  void goes_round_a_ring(NodeId node, Sequence sequence);
   // A call that fails need not have moved anything.
   void returned(const std::string& communicator, Sequence sequence, bool succeeded, Time now);
 
@@ -40,6 +45,7 @@ class Bottlenecks {
     std::vector<Buffers> ranks;
     Time called_at;  // By the last rank. Until then only a fixed window of bytes may move.
     Time succeeded_at = kNever;
+    bool is_ring_sum = false;
   };
 
   struct Slowness {

@@ -39,6 +39,17 @@ TEST(Bottlenecks, AllowOnlyForBytesThatMustCross) {
   EXPECT_EQ(SlowRow(false, allreduce, kWhole, kWhole).needs(13s), 5s);
 }
 
+TEST(Bottlenecks, AllowASumThatIsPlannedAsARingTheBytesOfThatPlan) {
+  SlowRow sum(false, Collective::allreduce, kWhole, kWhole);
+  sum.bottlenecks.goes_round_a_ring(node_id(0), 1);
+  EXPECT_EQ(sum.needs(), 8s);
+  sum.bottlenecks.goes_round_a_ring(node_id(0), 0);
+  EXPECT_EQ(sum.needs(), 12s);
+  SlowRow other(false, Collective::allgather, kBlocks, kWhole);
+  other.bottlenecks.goes_round_a_ring(node_id(0), 0);
+  EXPECT_EQ(other.needs(), 5s);
+}
+
 TEST(Bottlenecks, AllowNothingForAWayRoundAHealedLinkOrAFailedCall) {
   EXPECT_EQ(SlowRow(true, Collective::allreduce, kWhole, kWhole).needs(), 0s);
   SlowRow healed(false, Collective::allreduce, kWhole, kWhole);

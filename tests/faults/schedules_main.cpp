@@ -3,6 +3,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "cpu_limit.hpp"
 #include "schedule.hpp"
 
 int main(int count, char** arguments) {
@@ -18,6 +19,7 @@ int main(int count, char** arguments) {
     return verdict.complaints.empty() ? 0 : 1;
   }
   for (std::uint64_t seed = first; seed < first + std::stoull(arguments[2]); ++seed) {
+    const CpuLimit limit;
     const Verdict verdict = run_schedule(seed);
     std::cout << nlohmann::json{{"complaints", verdict.complaints},
                                 {"fingerprint", verdict.fingerprint},

@@ -7,6 +7,7 @@
 #include <ostream>
 
 #include "base/codec.hpp"
+#include "cpu_limit.hpp"
 
 namespace gridcast::faults {
 namespace {
@@ -147,6 +148,7 @@ void Trial::observe(NodeId node, const membership::Event& event) {
                      static_cast<std::uint32_t>(event.epoch), event.subject, event.number,
                      event.detail));
   }
+  count_packets();
   follow_incarnation(node, event.kind);
   if (event.kind == EventKind::started) open_collectives_.emplace(node, event.subject);
   if (event.kind == EventKind::committed || event.kind == EventKind::failed) {
@@ -380,8 +382,30 @@ Duration Trial::rest() const {
   return std::clamp<Duration>(*timers_.begin() - now - 300us, least_rest_, 4s);
 }
 
+// On a grid of one row or column, the algorithms that go by rows and columns are one ring too.
+void Trial::note_rings() {
+  const Shape& shape = setup_.first_map.shape();
+  const bool is_line = shape.rows == 1 || shape.columns == 1;
+  for (const NodeId node : setup_.first_map.live_nodes()) {
+    const engine::Status status = simulation_.status(node).value_or(engine::Status());
+    for (const engine::Status::Open& open : status.communicators) {
+      if (open.collective != Collective::allreduce) continue;
+      if (open.algorithm == "ring" || (is_line && open.algorithm.starts_with("row-column"))) {
+        bottlenecks_.goes_round_a_ring(node, open.sequence);
+      }
+    }
+  }
+}
+
+void Trial::count_packets() {
+  const std::uint64_t carried = simulation_.packets_carried();
+  CpuLimit::count(carried - std::exchange(packets_counted_, carried));
+}
+
 void Trial::watch_for_end() {
   simulation_.after(1s, [this] {
+    count_packets();
+    if (bottlenecks_.has_slow_links()) note_rings();
     const Duration limit = 3 * setup_.patience / 2;
     const Duration overdue = simulation_.now() - last_fault_ - limit;
     if (overdue < 0s) return watch_for_end();

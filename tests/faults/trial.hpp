@@ -78,6 +78,8 @@ class Trial {
   void refused(NodeId node);
   bool may_stop() const;
   Duration rest() const;
+  void note_rings();
+  void count_packets();
   void watch_for_end();
   void heal_in_simulation(Link link);
 
@@ -102,6 +104,7 @@ class Trial {
   std::set<NodeId> recovering_;
   std::multiset<Time> timers_;
   std::vector<gridcast::Rank> last_members_;  // Of the world, at the latest vote.
+  std::uint64_t packets_counted_ = 0;
   std::size_t joins_ = 0;
   std::size_t faults_to_come_ = 0;
   std::size_t phases_ = 0;

@@ -1,5 +1,6 @@
 // The tester must excuse what the promises allow, and nothing more. A fault that is struck on the
 // simulation, behind the trial's back, stands for a mistake of the system.
+#include "cpu_limit.hpp"
 #include "scenario.hpp"
 
 namespace gridcast::faults {
@@ -43,6 +44,19 @@ TEST(Trial, FindsAHangBehindASlowLinkWithNoWayRound) {
     for (int node = 0; node < 3; ++node) job.simulation().pause(node_id(node), 390s);
   });
   EXPECT_THAT(job.run().complaints, Contains(HasSubstr("hung")));
+}
+
+TEST(Trial, FindsASpin) {
+  const auto spin = [] {
+    const CpuLimit limit(500ms);
+    Scenario job({1, 3, false});
+    job.later(2s, [] {
+      for (std::atomic<bool> spins = true; spins;) {
+      }
+    });
+    job.run();
+  };
+  EXPECT_EXIT(spin(), testing::ExitedWithCode(1), "of CPU time for only [0-9]+ packets");
 }
 
 }  // namespace
