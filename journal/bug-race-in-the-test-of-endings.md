@@ -9,6 +9,6 @@ The C and Fortran programs set their buffer before they start the thread.
 **Fix.** The watchdog stores `buffer` itself, before it lets the main thread go on. So its handler now always destroys the buffer that is in
 use, where it could have destroyed the old one.
 
-**Test.** `careless.no_ending_spoils_a_success_in_cpp` under ThreadSanitizer.
+**Test.** `careless.no_ending_spoils_a_success_in_cpp` under ThreadSanitizer. 108 jobs of that ending, twelve at a time on two cores, then had no race.
 
 **Cost.** None. The library is unchanged.

@@ -14,6 +14,8 @@ constexpr double kFirstTrainBytes = 32 << 10;
 constexpr double kLastTrainBytes = 512 << 10;
 constexpr double kMostTrainBytes = 16 << 20;
 constexpr double kFarFaster = 2;
+// A ping around a link that takes longer has waited at a port.
+constexpr Duration kPromptAnswer = std::chrono::milliseconds(40);
 
 }  // namespace
 
@@ -40,7 +42,7 @@ void BacklogTest::on_tick(Time now) {
     return cancel();
   }
   const bool has_old_data = static_cast<std::int32_t>(before.packets - session.acknowledged()) > 0;
-  if (has_old_data || backlog_.shortfall.has_begun()) prober_.send_around(ping);
+  if (has_old_data || backlog_.shortfall.has_begun()) prober_.ping_around_if_due(now);
 }
 
 std::optional<Evidence> BacklogTest::on_pong(const Pong& pong, Share expected, Time now) {
@@ -66,6 +68,7 @@ std::optional<Evidence> BacklogTest::on_pong(const Pong& pong, Share expected, T
       is_port_full(traffic.in / traffic.seconds, prober_.ports().second)) {
     backlog_ = {.last = pong};
   } else if (had_work) {
+    backlog_.slowest_answer = std::max(backlog_.slowest_answer, now - pong.ping.at);
     add(traffic, expected, now);
     return Evidence{Evidence::Cause::slowness, share, port_.full_rate()};
   }
@@ -121,19 +124,15 @@ std::optional<Evidence> BacklogTest::on_train_answered(const Pong& pong, Time no
   const bool ports_had_room =
       has_outrun_link || (rate_out >= kClearRise * usual.out / usual.seconds &&
                           loaded.in / loaded.seconds >= kClearRise * usual.in / usual.seconds);
-  if (ports_had_room) port_.note_loaded(train.bytes / loaded.seconds, rate_out);
+  const bool was_way_clear = backlog_.slowest_answer < kPromptAnswer;
+  if (ports_had_room && was_way_clear) port_.note_loaded(train.bytes / loaded.seconds, rate_out);
   // If the link has sped up too, the rise shows only that some hardship has passed.
   const bool is_still_slow =
       loaded.link - rate * loaded.seconds < std::min(train.bytes / 4, train.backlog_bytes / 2);
-  if (ports_had_room && is_still_slow && port_.is_slow_for_a_link(rate)) {
+  const bool may_be_port =
+      std::min(rate_out, loaded.in / loaded.seconds) < IntakeTest::kSlow * port_.full_rate();
+  if (ports_had_room && !may_be_port && is_still_slow && port_.is_slow_for_a_link(rate)) {
     cancel();
-    const bool was_train_slow = train.bytes < kFarFaster * rate * seconds(now - train.ping.at);
-    const bool may_be_port =
-        std::min(rate_out, loaded.in / loaded.seconds) < IntakeTest::kSlow * port_.full_rate();
-    if (was_train_slow && may_be_port && now >= confirms_until_) {
-      confirms_until_ = now + Timeouts::kMemory;
-      return std::nullopt;
-    }
     return Evidence{Evidence::Cause::slowness, rate / port_.full_rate(), port_.full_rate(), true};
   }
   ++backlog_.way;

@@ -10,8 +10,10 @@
 // 3. The train may instead hold up the job's other data on its way, so that the ports move no more.
 //    But full ports would make the train and the link share their rate. So the link is also slow if
 //    the train was far faster, and took nothing from it.
-// 4. A slow train adds little to the ports, so the rise in step 2 may be only the job's own traffic
-//    changing. If a port is still far under its rate, the whole test must find the same twice.
+// 4. A port that even the train leaves far under its rate may itself be slow. Its traffic then
+//    rises and falls with the job's, and TCP may starve one of its links, so steps 2 and 3 prove
+//    nothing. Such a train may show that ports here are slower than the setting, but only if no
+//    ping around the link waited in a queue.
 //
 // Nothing is sent over the link itself. A train starts short, and is followed by a longer one only
 // if it was quick. So the test costs little however slow the link or the way around may be.
@@ -53,6 +55,7 @@ class BacklogTest {
     Traffic traffic;
     int deliveries = 0;  // Intervals in which data came. A stall has none.
     int dry_spells = 0;  // Intervals in a row in which the link ran out of work.
+    Duration slowest_answer{};
     std::optional<Train> train;
     std::size_t way = 0;  // The way around that trains take.
   };
@@ -69,7 +72,6 @@ class BacklogTest {
   // After trains that found no fault, no more are sent for a while, unless the rate falls by half.
   Time rests_until_;
   double excused_rate_ = 0;
-  Time confirms_until_;  // A second finding by a slow train counts until then.
 };
 
 }  // namespace gridcast::membership

@@ -10,6 +10,10 @@
 // slow, the card then takes in more than before. The test goes by intake because that is counted on
 // the spot, where acknowledgements come in lumps, and late if the card is slow. A host that is
 // short of CPU for a moment looks like a slow card, so the card must fail twice.
+//
+// The intake also rises and falls with the job's own data. So an owner that can tell whether its
+// padding comes back in time says so, and that counts instead. While it does come back, the test
+// goes on for a little longer, until the card is either full or near its rate.
 #pragma once
 
 #include <optional>
@@ -29,6 +33,7 @@ class IntakeTest {
     double expected_rate = 0;
     bool is_pressed = false;  // Bytes are waiting, and the card is not stalled.
     Duration time{};
+    std::optional<bool> keeps_up_with_padding;
   };
   struct Result {
     double rate = 0;  // That the card was brought to.
@@ -51,7 +56,7 @@ class IntakeTest {
   int loaded_beats_ = 0;
   double loaded_rates_ = 0;  // Their sum.
   Time rests_until_;
-  bool failed_last_time_ = false;
+  std::optional<double> failed_with_;  // The rate in a failed test that awaits its second.
 };
 
 }  // namespace gridcast::membership

@@ -102,6 +102,10 @@ void LinkWatch::on_hello(const Hello& hello, Time now) {
   }
   if (has_ended_) return;
   if (ends_one_outage_too_many(hello, now)) new_session(now);
+  // A hello that has waited in a queue says what the neighbour heard long ago, and acknowledgements
+  // wait there too. If the neighbour really hears nothing, it ends the session itself.
+  const bool has_waited = has_late_hellos(now) && hello.number == hellos_heard_ + 1;
+  if (has_waited && hello.hears != Hello::Hears::a_gap && up()) last_excused_ = now;
   last_heard_ = last_hello_ = now;
   their_share_ = hello.is_on_probation != 0 ? Share{} : std::min(hello.share, Share::full);
   port_.hear(hello.peaks);
@@ -134,7 +138,7 @@ bool LinkWatch::misses_hellos(Time now) const {
 }
 
 Hello::Hears LinkWatch::hears(Time now) const {
-  if (misses_hellos(now)) return Hello::Hears::nothing;
+  if (misses_hellos(now) && jammed_at_ != now) return Hello::Hears::nothing;
   return prober_.session().has_gap() ? Hello::Hears::a_gap : Hello::Hears::all_in_order;
 }
 
@@ -179,11 +183,19 @@ void LinkWatch::on_probe(const Probe& probe, Time now) {
 }
 
 void LinkWatch::on_pong(const Pong& pong, Time now) {
+  prober_.on_pong(pong);
   if (up()) rate_.on_pong(pong, now);
+  if (pong.ping.way == Ping::Way::over) port_.on_answer(prober_.link(), pong.ping.at);
   if (pong.ping.way == Ping::Way::over || !silence_.on_pong_around(pong, now)) return;
   // The neighbour cannot hear this end's new name, and a recovery would wait for it to time out.
   prober_.send_around(SessionEnded{prober_.session().id()});
   new_session(now);
+}
+
+void LinkWatch::on_jam(Duration time, Time now) {
+  if (!up()) return;
+  jammed_at_ = now;
+  last_heard_ = std::min(last_heard_ + time, now);
 }
 
 void LinkWatch::on_heartbeat(Time now) {

@@ -75,6 +75,9 @@ class LinkWatch {
   // Returns the message of the current session that this packet completes. A keepalive is none.
   std::optional<Bytes> on_message(const fabric::Packet& piece, Time now);
   void on_heartbeat(Time now);
+  // For so long, what the neighbour sent may only have been waiting in this node's own port.
+  void on_jam(Duration time, Time now);
+  bool has_late_hellos(Time now) const { return now - last_hello_ >= timeouts_.late_hello(); }
   void on_tick(Time now);
   bool needs_ticks() const;
   void on_recovery() { hold_.on_recovery(); }
@@ -156,6 +159,7 @@ class LinkWatch {
   Time last_excused_;  // When a missing acknowledgement was last known to be only in a queue.
   Time last_outage_;
   int outages_ = 0;  // That followed each other closely.
+  Time jammed_at_ = kNever;
   Time greeting_since_;
   int greetings_ = 0;  // Hellos that new connections have called for since then.
 };

@@ -46,10 +46,27 @@ void Neighbours::advance() {
     if (std::ranges::any_of(links, is_slow)) links.clear();
     port_slowed_ |= port_.on_heartbeat({links.data(), links.size()}, awake_);
     machine_.on_heartbeat(awake_);
+    notice_jam();
   }
   for (auto& watch : watches_) {
     if (watch && beats) watch->on_heartbeat(awake_);
     if (watch && ticks) watch->on_tick(awake_);
+  }
+}
+
+// A port that takes in little has one queue for all its links, in which one neighbour's data can
+// hold up every other's hellos for seconds. It shows as bytes that come while the hellos of
+// all links are late. A link that is really silent leaves the others' hellos on time.
+void Neighbours::notice_jam() {
+  const std::uint64_t bytes = router_.bytes_in() - std::exchange(bytes_in_, router_.bytes_in());
+  if (bytes == 0) return;
+  const Duration time = awake_ - std::exchange(took_in_at_, awake_);
+  const auto is_late = [&](Direction link) {
+    return watches_[index(link)]->has_late_hellos(awake_);
+  };
+  if (router_.emulated() || !std::ranges::all_of(up_links(), is_late)) return;
+  for (auto& watch : watches_) {
+    if (watch) watch->on_jam(time, awake_);
   }
 }
 

@@ -71,6 +71,7 @@ class Neighbours {
 
  private:
   void send_bytes(Direction to, std::span<const std::byte> message);
+  void notice_jam();
 
   Shape shape_;
   NodeId self_;
@@ -78,6 +79,8 @@ class Neighbours {
   fabric::Router& router_;
   std::optional<Time> now_;
   Time awake_;
+  std::uint64_t bytes_in_ = 0;  // By the last heartbeat.
+  Time took_in_at_;             // The last heartbeat by which any more had come.
   Time next_beat_;
   Time next_tick_ = kNever;
   bool changed_ = false;

@@ -32,14 +32,22 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
 
   const auto shares_network = [&](Direction link) { return router_.wire().shares_network(link); };
   const double rate = kKilo * latest_.port;
-  // A port that moves next to nothing is stalled or idle.
-  const bool is_pressed = rate * seconds(time) > kLongestPadding && links.size() > 1 &&
+  // A port that moves next to nothing is stalled or idle, or else in the middle of a long packet.
+  quiet_for_ = rate * seconds(time) > kLongestPadding ? Duration() : quiet_for_ + time;
+  const double expected = fraction(share_) * full_rate();
+  // One that sends at its rate, as a broadcast's root does, holds its padding up all the same.
+  const std::int64_t out = router_.bytes_out();
+  const double rate_out = rate_of(out - std::exchange(bytes_out_, out), time);
+  const bool is_pressed = quiet_for_ < timeouts_.late_hello() && links.size() > 1 &&
+                          rate_out < IntakeTest::kSlow * expected &&
                           rate_of(router_.bytes_out_of_sight(), timeouts_.late_answer()) > rate &&
                           std::ranges::none_of(links, shares_network);
-  const auto result =
-      test_.on_heartbeat({rate, fraction(share_) * full_rate(), is_pressed, time}, now);
-  if (test_.wants_padding()) send_padding_over(links, rate);
+  const auto keeps_up = [&](Direction link) { return padding_[index(link)].has_returned(); };
+  const auto result = test_.on_heartbeat(
+      {rate, expected, is_pressed, time, std::ranges::any_of(links, keeps_up)}, now);
+  if (test_.wants_padding()) send_padding_over(links, rate, now);
   if (!result) return false;
+  for (Padding& padding : padding_) padding.bytes = 0;
   // That may show that no port here is any faster.
   note_loaded(0, result->rate);
   const double share = result->rate / full_rate();
@@ -49,13 +57,28 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
   return true;
 }
 
-// The padding grows only with what the port has been seen to take.
-void PortWatch::send_padding_over(std::span<const Direction> links, double rate) {
+void PortWatch::on_answer(Direction link, Time sent_at) {
+  Padding& padding = padding_[index(link)];
+  if (!padding.waiting_since) return;
+  padding.waiting_since = std::max(*padding.waiting_since, sent_at);
+  if (sent_at >= padding.pinged_at) padding.waiting_since.reset();
+}
+
+// The padding grows only with what the port has been seen to take, and on links that keep up.
+void PortWatch::send_padding_over(std::span<const Direction> links, double rate, Time now) {
   const double extra = 0.75 * test_.usual_rate() + 2 * std::max(rate - test_.usual_rate(), 0.0);
+  const double each = extra * seconds(timeouts_.heartbeat) / static_cast<double>(links.size());
   for (const Direction link : links) {
-    send_padding(router_, there_and_back(Route(link)),
-                 extra * seconds(timeouts_.heartbeat) / static_cast<double>(links.size()));
+    Padding& padding = padding_[index(link)];
+    double bytes = padding.bytes > 0 ? padding.bytes : std::max(each, kLongestPadding);
+    if (padding.has_returned()) bytes = std::max(2 * bytes, each);
+    const Time waiting_since = padding.waiting_since.value_or(now);
+    padding = {bytes, now, waiting_since};
+    // A neighbour that crawls would never get through its own data otherwise.
+    if (now - waiting_since >= timeouts_.late_hello()) continue;
+    send_padding(router_, there_and_back(Route(link)), bytes);
   }
+  for (const Direction link : links) send_probe(router_, Ping{.at = now}, Route(link));
 }
 
 // A rate counts once it has lasted for two heartbeats, since a burst follows every stall.

@@ -1,6 +1,7 @@
 #include "membership/prober.hpp"
 
 #include "grid/paths.hpp"
+#include "membership/timeouts.hpp"
 
 namespace gridcast::membership {
 namespace {
@@ -52,6 +53,23 @@ double send_padding(fabric::Router& router, const Route& route, double bytes, do
   return sent;
 }
 
+bool PingPace::allows_ping(Time now) {
+  constexpr int kPingsInAWait = 4;
+  constexpr Duration kLongestPause = std::chrono::seconds(1);
+  const Duration pause = now - sent_at_;
+  if (answered_ >= sent_at_ || pause > 2 * kLongestPause) waiting_since_ = now;
+  const Duration wait = now - std::max(waiting_since_, answered_);
+  if (wait > Timeouts::kWorthAMap && pause < std::min(wait / kPingsInAWait, kLongestPause))
+    return false;
+  sent_at_ = now;
+  return true;
+}
+
+void Prober::on_new_map() {
+  ways_around_.reset();
+  around_ = {};
+}
+
 const std::vector<Route>& Prober::ways_around() {
   if (!ways_around_) ways_around_ = find_ways_around(map_, self_, link_);
   return *ways_around_;
@@ -63,6 +81,18 @@ void Prober::send_around(const Probe& probe) {
 
 void Prober::ping_over(Time now, Duration patience) {
   send_probe(router_, Ping{.at = now}, Route(link_), patience);
+}
+
+void Prober::ping_over_if_due(Time now, Duration patience) {
+  if (over_.allows_ping(now)) ping_over(now, patience);
+}
+
+void Prober::ping_around_if_due(Time now) {
+  if (around_.allows_ping(now)) send_around(ping(Ping::Way::around, now));
+}
+
+void Prober::on_pong(const Pong& pong) {
+  (pong.ping.way == Ping::Way::over ? over_ : around_).on_answer(pong.ping.at);
 }
 
 void Prober::answer(const Ping& ping, Duration patience) {

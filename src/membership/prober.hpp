@@ -76,6 +76,21 @@ inline Route there_and_back(Route way) {
   return way;
 }
 
+// Spaces out the pings of one kind while their answers are long in coming. At one a tick, they
+// alone would fill a port that crawls, and its queue would grow until the hellos in it came too
+// late.
+class PingPace {
+ public:
+  // If so, the ping counts as sent.
+  bool allows_ping(Time now);
+  void on_answer(Time sent_at) { answered_ = std::max(answered_, sent_at); }
+
+ private:
+  Time sent_at_;        // The latest.
+  Time waiting_since_;  // When the first to follow an answer or a long silence was sent.
+  Time answered_;       // When the latest to be answered was sent.
+};
+
 class Prober {
  public:
   // `map` is the node's latest, whichever that is at the time.
@@ -95,10 +110,14 @@ class Prober {
 
   // Empty if the link is the only way to the neighbour.
   const std::vector<Route>& ways_around();
-  void on_new_map() { ways_around_.reset(); }
+  void on_new_map();
 
   void send_around(const Probe& probe);
   void ping_over(Time now, Duration patience);
+  // For the pings that go at every tick.
+  void ping_over_if_due(Time now, Duration patience);
+  void ping_around_if_due(Time now);
+  void on_pong(const Pong& pong);
   Ping ping(Ping::Way way, Time now) const {
     return {way, now, session().sent(), router_.bytes_out()};
   }
@@ -110,6 +129,8 @@ class Prober {
   Direction link_;
   fabric::Router& router_;
   std::optional<std::vector<Route>> ways_around_;
+  PingPace over_;
+  PingPace around_;
 };
 
 }  // namespace gridcast::membership

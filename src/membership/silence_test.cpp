@@ -24,17 +24,18 @@ void SilenceTest::on_tick(Time now) {
     wait_ = Wait{session.id(), session.acknowledged(), now};
     return;
   }
-  prober_.ping_over(now, timeouts_.tick() / 4);
+  prober_.ping_over_if_due(now, timeouts_.tick() / 4);
   if (!std::exchange(wait_->pinged, true)) return;
   if (!wait_->first_asked_around) wait_->first_asked_around = now;
-  prober_.send_around(prober_.ping(Ping::Way::around, now));
+  prober_.ping_around_if_due(now);
 }
 
 bool SilenceTest::on_pong_around(const Pong& pong, Time now) {
   fabric::LinkSession& session = prober_.session();
   session.acknowledge(pong.session, pong.packets);
-  if (!is_still_stuck() || !wait_->first_asked_around) return false;
-  if (pong.ping.at < *wait_->first_asked_around) return false;
+  if (!is_still_stuck()) return false;
+  count(pong, now);
+  if (!wait_->first_asked_around || pong.ping.at < *wait_->first_asked_around) return false;
   redial(now);
   if (wait_->blame_from) {
     return pong.ping.at >= std::max(*wait_->blame_from, wait_->unreachable_from);
@@ -49,6 +50,16 @@ bool SilenceTest::on_pong_around(const Pong& pong, Time now) {
   return false;
 }
 
+void SilenceTest::count(const Pong& pong, Time now) {
+  std::optional<Count>& count = wait_->count;
+  if (!count || pong.bytes_over_link > count->bytes_over_link) {
+    count = {pong.bytes_over_link, now};
+    wait_->is_still = false;
+  } else if (pong.ping.at >= count->heard_at) {
+    wait_->is_still = true;
+  }
+}
+
 void SilenceTest::on_reachable(Time now) {
   reached_at_ = now;
   if (!wait_) return;
@@ -57,7 +68,7 @@ void SilenceTest::on_reachable(Time now) {
 }
 
 bool SilenceTest::note_stall() {
-  if (!is_still_stuck() || !wait_->first_asked_around) return false;
+  if (!is_still_stuck() || !wait_->first_asked_around || !wait_->is_still) return false;
   return !std::exchange(wait_->is_stall, true);
 }
 
@@ -72,7 +83,7 @@ void SilenceTest::redial(Time now) {
   if (++wait_->unanswered_redials == kRedialsToBlame) {
     wait_->unreachable_from = now + 3 * timeouts_.tick() / 2;
   }
-  if (stuck_for(now) >= timeouts_.link && now >= next_replacement_) {
+  if (wait_->is_still && stuck_for(now) >= timeouts_.link && now >= next_replacement_) {
     wait_->replaces_connection = true;
     next_replacement_ = now + timeouts_.between_replacements();
   }

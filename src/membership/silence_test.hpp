@@ -11,6 +11,9 @@
 // 4. The link is at fault once the neighbour has been answering for the link timeout and has
 //    received nothing more, and the last few attempts to dial it got no answer.
 //
+// Behind a slow port a packet may wait long while others still cross. So a connection counts as
+// stalled, and is replaced, only once two answers show that not a byte has come between them.
+//
 // A neighbour that is paused or starved answers nothing, and one that answers has read its links
 // first. So a slow host delays the verdict, and cannot make it wrong.
 #pragma once
@@ -42,6 +45,10 @@ class SilenceTest {
   Duration stuck_for(Time now) const { return is_still_stuck() ? now - wait_->since : Duration(); }
 
  private:
+  struct Count {
+    std::uint64_t bytes_over_link = 0;
+    Time heard_at;
+  };
   struct Wait {
     std::uint32_t session = 0;
     std::uint32_t acknowledged = 0;
@@ -54,9 +61,12 @@ class SilenceTest {
     Time unreachable_from = kNever;  // Nor is an answer to a ping that left before this.
     bool replaces_connection = false;
     bool is_stall = false;
+    std::optional<Count> count;  // The first answer to give the latest count.
+    bool is_still = false;       // Nothing at all has crossed between two answers.
   };
 
   bool is_still_stuck() const;
+  void count(const Pong& pong, Time now);
   void redial(Time now);
 
   Prober& prober_;

@@ -40,7 +40,7 @@ class BackloggedLink : public testing::Test, fabric::Wire {
       const Flow flow = is_train_out ? loaded : usual;
       router_.set_time(now_ += kInterval);
       unacknowledged_ -= bytes_at(flow.out);
-      pong.ping = is_train_out ? train : prober_.ping(Ping::Way::around, now_);
+      pong.ping = is_train_out ? train : prober_.ping(Ping::Way::around, now_ - answers_take);
       pong.at = now_;
       pong.bytes_over_link += bytes_at(flow.link);
       pong.bytes_in += bytes_at(flow.in);
@@ -51,6 +51,8 @@ class BackloggedLink : public testing::Test, fabric::Wire {
     return std::nullopt;
   }
   int trains() const { return trains_; }
+
+  Duration answers_take{};  // To pings around the link.
 
  private:
   static std::size_t bytes_at(double share) {
@@ -108,6 +110,13 @@ TEST_F(BackloggedLink, IsExcusedByAFullSenderThatIsSlowerThanItsSetting) {
 
 TEST_F(BackloggedLink, IsExcusedByAFullReceiverThatIsSlowerThanItsSetting) {
   EXPECT_EQ(verdict({.in = 0.5}, {.link = 0.08, .out = 0.55, .in = 0.55}), std::nullopt);
+  EXPECT_GT(trains(), 0);
+}
+
+// As measured beside a real port at 30%, whose TCP gave the train far more than the link.
+TEST_F(BackloggedLink, IsExcusedIfPortsStayFarUnderTheirRateAndPingsAroundItWait) {
+  answers_take = 200ms;
+  EXPECT_EQ(verdict({0.03, 0.16, 0.12}, {0.03, 0.24, 0.28}), std::nullopt);
   EXPECT_GT(trains(), 0);
 }
 

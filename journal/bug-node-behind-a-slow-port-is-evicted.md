@@ -1,0 +1,20 @@
+# A node behind a very slow port was evicted
+
+**How it showed.** In the simulator, a port at 1% of 100 Mbit/s lost its links again and again, and its node was left out. The port lost nothing and never stopped.
+
+**Cause.** Four things, each seen in the simulator.
+
+1. One neighbour's window filled the port's queue for over 3 s, so the other links seemed silent.
+2. Pings went over and round every waiting link at each tick, however many were unanswered, and the neighbours' tests added padding every 5 s. That alone was more than such a port carries.
+3. Waiting packets were taken for stalls, and their connections were replaced ([as beside any slow port](bug-slow-port-gets-healthy-ones-blamed.md)).
+4. A missing acknowledgement was excused only by a hello that was said just after a packet had come. Behind a queue, those arrived over 3 s apart.
+
+**Fix.** Time does not count as a link's silence while bytes come and the hellos of all links are late, and the node's hellos then do not say that it hears nothing. Pings that have
+waited a quarter of a second are spaced out, up to a second apart. A link gets no more padding while its last is 0.3 s overdue. A hello that has itself waited in a queue excuses a missing acknowledgement.
+
+**Test.** The crawling cases of `tests/faults/slow_ports_test.cpp`. Of 128 simulated jobs with a port or link at 0.01 to 1%, 45 had dropped a link, and 15 still do. None of those with a port of over 40 kB/s does.
+
+**Still open.** Under that, a port that serves four links in turn can leave one without a whole packet for the timeout, since only whole packets count as heard. One job of the 128, at 15 kB/s, still
+evicts its node. Counting the bytes of unfinished packets would need both drivers to report them. I did not try it.
+
+**Cost.** While a node's port is jammed, a neighbour's real silence is noticed later by that long. If pings round a link are lost, the next can be a quarter of the wait later. No message changed.

@@ -1,0 +1,37 @@
+# A slow port got a healthy port or link blamed
+
+**How it showed.** Beside a real port at 30%, 5 of 96 jobs of `tools/slow-host` named a healthy port or link, so `SlowHost.WithOneNode...` failed now and then.
+Of 225 simulated jobs whose port fell to 3 to 70% midway, inward, outward or both, 17 did.
+
+**Cause.** Three tests each took an effect of the slow port for proof.
+
+1. A neighbour's port failed its test if padding did not raise its intake over what it had been before. The job's own data had ebbed meanwhile.
+2. A link was blamed if a train round it raised the ports' traffic, or outran it. At a full port that traffic rises and falls with the job's, and TCP (BBR here) gave one link
+   a tenth of the port. In all 14 such findings that I logged, a port stayed under 40% of its rate.
+3. A packet that waited its turn at the port counted as a stall of its connection, and six made the link lossy.
+
+**Fix.**
+
+1. A ping follows the padding on each link. A full port holds padding up on every link, and a slow neighbour on one, so a port fails only if no link keeps up. Padding doubles on
+   the links that do, until none does or the port is near its rate. A port that sends at its rate is never suspected: without that, my first version blamed a broadcast's root in 17 of 32 jobs.
+   The second test now follows the first by itself. It used to wait until the port was pressed again, often for longer than the first was remembered, which is why a crowded host named nothing.
+2. A link is blamed only if the train brings both ports to 60% of their rate.
+3. A stall needs two answers between which no byte crossed.
+
+**Test.** `tests/faults/slow_ports_test.cpp`, for which a simulated port can now be slow in one direction, and `BackloggedLink.IsExcusedIfPortsStayFar...`.
+
+| | before: named; something healthy blamed | after |
+| --- | --- | --- |
+| real jobs, slow both ways | 31; 3 of 32 | 112; 0 of 112 |
+| real jobs, slow inward | 31; 2 of 32 | 112; 0 of 112 |
+| real jobs, slow outward | 32; 0 of 32 | 112; 0 of 112 |
+| simulated, slowed midway | 127; 17 of 225 | 147; 0 of 225 |
+
+The real jobs ran 16 at a time, at a load of 20 to 500, with a version that still blamed a link if a train far outran it and pings were prompt. A simulated port at 40% then showed that to be unsound too.
+Of the 112 that were slow outward, 2 named the port only after the second slow timestep, and 2 gave it 40%. One that was slow inward named it that late too.
+With the final version `SlowHost.WithOneNode...` passed 100 times of 100, half of them five at a time on six crowded cores. The simulated jobs that name nothing are at 70%, or end within seconds.
+
+**Cost.** A link that is really slow can wait for a later test, 5 s on. In 75 simulated jobs the same 60 links were found, 2 of them that much later. One beside a port under 60% is not
+found at all. A port's test can take six heartbeats, and sends a ping on each link at each. No message changed.
+
+A port that is slow only outward still gets its full share back whenever it takes in fast, and is then named again. That is as it was.
