@@ -11,9 +11,12 @@ for its own.
 
 ## Fix
 
-Once a caller gets one of the process's last 64 descriptors, it pushes out the oldest, beyond eight. When
+Once a caller gets one of the process's last 64 descriptors, all but the newest eight are closed. When
 descriptors run out all the same, callers that have had 100 ms are closed, and the shortage counts only if it
 outlasts them.
+
+At first such a caller pushed out only one. The next then got that low descriptor, so the crowd still grew
+until none was left, which the sanitized build showed.
 
 ## Test
 

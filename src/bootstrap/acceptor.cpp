@@ -65,7 +65,7 @@ void Acceptor::make_room_for(const std::shared_ptr<Socket>& socket) {
   forget_those_gone();
   const std::size_t most =
       is_among_the_last(socket->native_handle()) ? kMostWhenShort : kMostUnprovenCallers;
-  if (unproven_.size() >= most) close_oldest();
+  while (unproven_.size() >= most) close_oldest();
   unproven_.push_back({socket, os::clock_now()});
 }
 

@@ -1,6 +1,7 @@
 """What a stranger, or a mistake in the addresses, does to a node that is starting."""
 import contextlib
 import itertools
+import os
 import resource
 import socket
 
@@ -41,6 +42,7 @@ class Calls(JobTest):
         last = [self.connect(job.addresses[0]) for _ in range(200)][-1]
         with contextlib.suppress(OSError, AttributeError):
             last.recv(1)  # The node has taken them all, or has given up.
+        self.assertLess(len(os.listdir(f"/proc/{job[0].pid}/fd")), 90, "too few are left for the program")
         self.assertTrue(job.start([1]).all_say([0, 1], "joined"), job.output())
 
     @unsanitized
