@@ -23,7 +23,7 @@ run again under the same load.
 
 Plans, reroutings and predictions were made on the thread that sends hellos. The neighbours of a node that was planning dropped
 its links. That made a new map with more damage, which took longer to plan for, and so on. And
-routing had no bound. The simulator charged nothing for planning, and so could not see it.
+[routing had no bound](bug-planning-has-no-bound.md). The simulator charged nothing for planning, and so could not see it.
 
 ## Fix
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "plan/adjacency_table.hpp"
+#include "plan/steps.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -80,6 +81,7 @@ double Congestion::aim_at_least_time(std::size_t packet_bytes) {
 // The ports at its ends were counted at the start.
 void Congestion::add(const Demand::Ends& flow, const FlowRoute& way, double times) {
   if (way.route.empty()) return;
+  take_steps(way.route.hops());
   const double bytes = times * static_cast<double>(flow.bytes);
   load_.add(flow.from, way, bytes);
   load_.add({Kind::port_out, index(flow.from)}, -bytes);

@@ -3,6 +3,7 @@
 #include "plan/relays.hpp"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 
 #include "base/invariant.hpp"
@@ -28,7 +29,8 @@ Route best_route(const AdjacencyTable& adjacency, const Congestion& congestion,
 }  // namespace
 
 std::vector<Route> spread_relays(const AdjacencyTable& adjacency, const Demand& demand,
-                                 std::span<const std::size_t> far, Congestion congestion) {
+                                 std::span<const std::size_t> far, Congestion congestion,
+                                 const StepBudget& budget) {
   const std::vector<Demand::Ends>& flows = demand.flows;
   if (far.empty()) return {};
   std::vector<std::size_t> order(far.size());
@@ -36,6 +38,8 @@ std::vector<Route> spread_relays(const AdjacencyTable& adjacency, const Demand& 
   std::ranges::stable_sort(order, std::greater(),
                            [&](std::size_t i) { return flows[far[i]].bytes; });
 
+  std::map<Link, std::size_t> flows_between;
+  for (const std::size_t flow : far) ++flows_between[{flows[flow].from, flows[flow].to}];
   std::vector<std::size_t> most_hops;
   most_hops.reserve(far.size());
   for (std::size_t i = 0; i < far.size(); ++i) {
@@ -44,20 +48,19 @@ std::vector<Route> spread_relays(const AdjacencyTable& adjacency, const Demand& 
       most_hops.push_back(most_hops.back());
       continue;
     }
+    if (budget.is_spent()) return std::vector<Route>(far.size());
     const auto shortest =
         adjacency.cheapest_route(ends.from, ends.to, [](NodeId, Direction) { return 1; });
     GRIDCAST_ASSERT(shortest);
     // To get past a whole column of busy ports, each part of a split flow needs a row of its own.
-    const auto is_part = [&](std::size_t other) {
-      return flows[other].from == ends.from && flows[other].to == ends.to;
-    };
-    const std::size_t parts = demand.others.empty() ? 1 : std::ranges::count_if(far, is_part);
+    const std::size_t parts = demand.others.empty() ? 1 : flows_between[{ends.from, ends.to}];
     most_hops.push_back(shortest->hops() + std::max(kMostExtraHops, 2 * parts));
   }
 
   std::vector<Route> routes(far.size());
   for (int pass = far.size() <= kMostFlowsToReconsider ? 2 : 1; pass > 0; --pass) {
     for (const std::size_t i : order) {
+      if (budget.is_spent()) return routes;
       const Demand::Ends& ends = flows[far[i]];
       congestion.remove(ends, {routes[i], true});
       routes[i] = best_route(adjacency, congestion, ends, most_hops[i]);

@@ -5,6 +5,7 @@
 
 #include "plan/adjacency_table.hpp"
 #include "plan/congestion.hpp"
+#include "plan/steps.hpp"
 
 namespace gridcast::plan {
 
@@ -14,7 +15,9 @@ inline constexpr std::size_t kMostExtraHops = 6;
 
 // A route for each of the `far` flows, which are indices into Demand::flows. Relays never conflict,
 // so the only aim is to keep the fullest resource's load low. `congestion` knows the other flows.
+// The flows for which the budget does not last get an empty one.
 std::vector<Route> spread_relays(const AdjacencyTable& adjacency, const Demand& demand,
-                                 std::span<const std::size_t> far, Congestion congestion);
+                                 std::span<const std::size_t> far, Congestion congestion,
+                                 const StepBudget& budget);
 
 }  // namespace gridcast::plan

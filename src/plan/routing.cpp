@@ -9,9 +9,11 @@
 #include <map>
 
 #include "base/invariant.hpp"
+#include "grid/paths.hpp"
 #include "plan/adjacency_table.hpp"
 #include "plan/congestion.hpp"
 #include "plan/relays.hpp"
+#include "plan/steps.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -28,6 +30,8 @@ constexpr std::size_t kMostFights = 4;
 // A flow that carries this many times less than the heaviest gives way like a light one, although
 // its plan allows it no forwarder.
 constexpr std::size_t kTimesLessToGiveWay = 4;
+
+constexpr std::size_t kFlowsLookedAtInAStep = 64;
 
 // Of a flow that a slow link holds up. Each is about half a step of a link's rate.
 constexpr std::size_t kParts = 16;
@@ -47,14 +51,16 @@ class LinkUsers {
   }
   void remove(std::size_t link, std::size_t flow) {
     std::uint32_t* use = &latest_[link];
-    while (uses_[*use].flow != flow) use = &uses_[*use].earlier;
+    for (; uses_[*use].flow != flow; take_steps(1)) use = &uses_[*use].earlier;
     *use = uses_[*use].earlier;
   }
 
   template <class Visit>
   void for_each(std::size_t link, Visit visit) const {
-    for (std::uint32_t use = latest_[link]; use != kNone; use = uses_[use].earlier)
+    std::size_t users = 0;
+    for (std::uint32_t use = latest_[link]; use != kNone; use = uses_[use].earlier, ++users)
       visit(uses_[use].flow);
+    take_steps(users / kUsersInAStep);
   }
   // A copy, in the order in which they came.
   boost::container::small_vector<std::size_t, 4> of(std::size_t link) const {
@@ -66,6 +72,7 @@ class LinkUsers {
 
  private:
   static constexpr std::uint32_t kNone = UINT32_MAX;
+  static constexpr std::size_t kUsersInAStep = 8;
   struct Use {
     std::uint32_t flow = 0;
     std::uint32_t earlier = kNone;
@@ -73,6 +80,29 @@ class LinkUsers {
 
   std::vector<std::uint32_t> latest_;  // By link.
   std::vector<Use> uses_;
+};
+
+// The flows that have no way. Those that give way to others come last.
+class Waiting {
+ public:
+  void push(std::size_t flow, bool gives_way) { (gives_way ? light_ : heavy_).push_back(flow); }
+  std::size_t size() const { return heavy_.size() + light_.size(); }
+  bool empty() const { return size() == 0; }
+  std::size_t pop() {
+    std::deque<std::size_t>& first = heavy_.empty() ? light_ : heavy_;
+    const std::size_t flow = first.front();
+    first.pop_front();
+    return flow;
+  }
+  std::vector<std::size_t> pop_all() {
+    std::vector<std::size_t> flows;
+    while (!empty()) flows.push_back(pop());
+    return flows;
+  }
+
+ private:
+  std::deque<std::size_t> heavy_;
+  std::deque<std::size_t> light_;
 };
 
 struct Routes {
@@ -114,10 +144,12 @@ class Router {
 
   // Gives every flow a way, as if no link were slow.
   void negotiate() {
-    if (!rules_.borrow) relay_all();
+    const StepBudget budget(adjacency_.shape().size());
+    if (!rules_.borrow) relay_all(budget);
     std::map<std::size_t, std::size_t> fights;  // By flow.
     while (!waiting_.empty()) {
-      const std::size_t flow = next_waiting();
+      if (budget.is_spent()) return relay_plainly();
+      const std::size_t flow = waiting_.pop();
       const bool may_fight = !gives_way(flow) && fights[flow]++ < rules_.most_fights;
       if (!take_detour(flow, may_fight)) take_relay(flow);
     }
@@ -162,11 +194,13 @@ class Router {
       if (seconds > least) bottlenecks.push_back(link);
       before = std::max(before, seconds);
     }
-    const std::vector<std::size_t> flows = held_up_flows();
-    if (flows.empty()) return {std::move(ways_)};
+    const StepBudget budget(adjacency_.shape().size());
     first_ways_ = ways_;
-    split(flows);
-    while (!waiting_.empty()) take_cheapest_way(next_waiting());
+    const std::vector<std::size_t> flows = held_up_flows(budget);
+    if (flows.empty() && !budget.is_spent()) return {std::move(ways_)};
+    split(flows, budget);
+    while (!waiting_.empty() && !budget.is_spent()) take_cheapest_way(waiting_.pop());
+    if (budget.is_spent()) return {std::move(first_ways_), std::move(bottlenecks)};
 
     const double after = load.fullest().seconds();
     if (std::min(before, after) < kWorthAnotherLayout * least) bottlenecks.clear();
@@ -175,17 +209,20 @@ class Router {
 
   // Those that pay more for a slow link than a way round it could cost, which is three hops and two
   // relays if all have room. The heaviest is first.
-  std::vector<std::size_t> held_up_flows() {
+  std::vector<std::size_t> held_up_flows(const StepBudget& budget) {
     const std::size_t way_round = 3 + 2 * congestion_.price_of_stop();
     std::vector<std::size_t> held_up;
+    std::vector<bool> is_held_up(flows_.size());
     for (const auto& [link, share] : topology_.map.rates().slow_links()) {
       for (const auto& [tail, head] : {link, Link(link.second, link.first)}) {
         const std::optional<Direction> hop = adjacency_.direction(tail, head);
         if (!hop) continue;
         for (const std::size_t flow : users_.of(link_index(tail, *hop))) {
+          if (budget.is_spent()) return {};
+          if (is_held_up[flow]) continue;
           congestion_.remove(flows_[flow], ways_[flow]);
-          if (price(flow, tail, *hop) > way_round && std::ranges::count(held_up, flow) == 0)
-            held_up.push_back(flow);
+          is_held_up[flow] = price(flow, tail, *hop) > way_round;
+          if (is_held_up[flow]) held_up.push_back(flow);
           congestion_.add(flows_[flow], ways_[flow]);
         }
       }
@@ -198,9 +235,10 @@ class Router {
   // Flows with the same ends are split as one, and the first stands for all. Otherwise each might
   // get a slow path to itself. Those would not add up if the flows ran at different times, as sums
   // and their totals may.
-  void split(const std::vector<std::size_t>& flows) {
+  void split(const std::vector<std::size_t>& flows, const StepBudget& budget) {
     std::map<Link, std::size_t> leaders;
     for (const std::size_t flow : flows) {
+      if (budget.is_spent()) return;
       lift(flow);
       const std::size_t leader =
           leaders.try_emplace({flows_[flow].from, flows_[flow].to}, flow).first->second;
@@ -215,15 +253,15 @@ class Router {
 
   // No part is less than a packet.
   void divide(std::size_t flow) {
-    waiting_.push_back(flow);
+    wait(flow);
     const std::size_t count =
         std::clamp<std::size_t>(flows_[flow].bytes / demand_.packet_bytes, 1, kParts);
     flows_[flow].bytes /= count;
     for (Parts& parts = parts_of(flow); parts.flows.size() < count;) {
       parts.flows.push_back(flows_.size());
-      waiting_.push_back(flows_.size());
       flows_.push_back(flows_[flow]);
       wholes_.push_back(flow);
+      wait(parts.flows.back());
     }
     ways_.resize(flows_.size());
   }
@@ -250,6 +288,7 @@ class Router {
     const auto consider = [&](const std::optional<Route>& route, bool relayed) {
       std::size_t price = 0;
       if (!route) return;
+      take_steps(route->hops());
       adjacency_.follow(ends.from, *route, [&](NodeId tail, Direction hop) {
         price = add_prices(price, (relayed ? relay : detour)(tail, hop).value());
       });
@@ -310,23 +349,39 @@ class Router {
     if (hop && rivals_toll(ends.from, ends.from, *hop) == 0) {
       take_hop(flow, *hop);
     } else {
-      waiting_.push_back(flow);
+      wait(flow);
     }
   }
 
-  void relay_all() {
-    const std::vector<std::size_t> far(waiting_.begin(), waiting_.end());
-    std::vector<Route> routes = spread_relays(adjacency_, demand_, far, congestion_);
-    for (std::size_t i = 0; i < far.size(); ++i) take(far[i], std::move(routes[i]), true);
-    waiting_.clear();
+  void wait(std::size_t flow) { waiting_.push(flow, gives_way(flow)); }
+
+  void relay_all(const StepBudget& budget) {
+    const std::vector<std::size_t> far = waiting_.pop_all();
+    std::vector<Route> routes = spread_relays(adjacency_, demand_, far, congestion_, budget);
+    for (std::size_t i = 0; i < far.size(); ++i)
+      routes[i].empty() ? wait(far[i]) : take(far[i], std::move(routes[i]), true);
   }
 
-  std::size_t next_waiting() {
-    const auto next =
-        std::ranges::min_element(waiting_, {}, [&](std::size_t flow) { return gives_way(flow); });
-    const std::size_t flow = *next;
-    waiting_.erase(next);
-    return flow;
+  // Once nobody borrows, every link has only its own node's port to serve. So the flows that have a
+  // way keep it as relays, and the rest take a shortest one without looking at each other.
+  void relay_plainly() {
+    has_evicted_ = false;  // So route() does not pay for all this twice.
+    for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
+      if (ways_[flow].relayed || ways_[flow].route.hops() <= 1) continue;
+      congestion_.remove(flows_[flow], ways_[flow]);
+      ways_.own(flow).relayed = true;
+      congestion_.add(flows_[flow], ways_[flow]);
+    }
+    std::vector<std::size_t> rest = waiting_.pop_all();
+    std::ranges::stable_sort(rest, {}, [&](std::size_t flow) { return flows_[flow].from; });
+    std::optional<Paths> paths;
+    for (const std::size_t flow : rest) {
+      if (!paths || paths->source() != flows_[flow].from) {
+        paths.emplace(topology_.map, flows_[flow].from);
+        take_steps(adjacency_.shape().size() / 2);
+      }
+      take(flow, paths->route(flows_[flow].to), true);
+    }
   }
 
   AdjacencyTable::Toll detour_toll(std::size_t flow, bool may_fight) const {
@@ -377,13 +432,14 @@ class Router {
   // would have to be relayed.
   bool find_forwarder(std::size_t flow) {
     Demand::Ends& ends = flows_[flow];
+    take_steps(flows_.size() / kFlowsLookedAtInAStep);
     const auto heavy = std::ranges::find_if(flows_, [&](const Demand::Ends& other) {
       return !other.light && other.to == ends.to && other.from != ends.from;
     });
     if (!ends.light || ways_[flow].goes_on_with || heavy == flows_.end()) return false;
     ways_.own(flow).goes_on_with = heavy - flows_.begin();
     ends.to = heavy->from;
-    waiting_.push_back(flow);
+    wait(flow);
     return true;
   }
 
@@ -437,7 +493,7 @@ class Router {
 
   void evict(std::size_t flow) {
     lift(flow);
-    waiting_.push_back(flow);
+    wait(flow);
     has_evicted_ = true;
   }
 
@@ -459,7 +515,7 @@ class Router {
   LinkUsers users_;
   std::vector<std::uint32_t> fights_;  // By link.
   Congestion congestion_;
-  std::deque<std::size_t> waiting_;
+  Waiting waiting_;
   bool has_evicted_ = false;
 
   // While slow links are relieved.

@@ -37,6 +37,9 @@ struct Demand {
 // A flow that a slow link would hold up is then routed again, in sixteen parts. Each takes the
 // cheapest way, whether that is the slow link, a detour or a relay. So the same prices decide
 // whether the link is kept, avoided, or shared with other ways.
+//
+// Each of those searches has a StepBudget. If the first runs out, no flow borrows, and all are
+// relayed. If the second does, flows stay whole on their slow links.
 class Routing {
  public:
   Routing(const CommTopology& topology, const Demand& demand, bool borrow);
