@@ -4,6 +4,7 @@
 
 #include <asio/co_spawn.hpp>
 #include <asio/detached.hpp>
+#include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
 #include <asio/redirect_error.hpp>
 #include <asio/use_awaitable.hpp>
@@ -13,6 +14,7 @@
 #include "bootstrap/peer_socket_setup.hpp"
 #include "bootstrap/wake_call.hpp"
 #include "config/log.hpp"
+#include "os/blocked_signals.hpp"
 #include "os/library_thread.hpp"
 #include "os/machine.hpp"
 
@@ -44,6 +46,7 @@ class Connector::Desk {
       : job_(job), settings_(job.settings), poller_(poller), listener_(listener) {
     // Asio opens its own descriptors at their first use. If there are none, this thread must hear.
     const asio::steady_timer first_use(context_);
+    start_resolver_if_needed();
     for (os::Descriptor& socket : std::exchange(job.listeners, {}))
       spawn_for_good(call_taker_.take_calls(std::move(socket)));
     thread_ = os::start_library_thread("gridcast-calls", [this] { context_.run(); });
@@ -93,6 +96,20 @@ class Connector::Desk {
     Duration retry_after = kFirstRetry;
     ConnectionId being_replaced = ConnectionId::none;
   };
+
+  // Asio starts a thread for the first name that it looks up. A node that is only ever called would
+  // come to that after a fault, when the program may have used up its threads.
+  void start_resolver_if_needed() {
+    const auto has_name = [](const auto& neighbour) {
+      std::error_code is_name;
+      asio::ip::make_address(neighbour.second.host, is_name);
+      return static_cast<bool>(is_name);
+    };
+    if (std::ranges::none_of(job_.neighbours, has_name)) return;
+    const os::BlockedSignals blocked;  // The thread inherits this.
+    asio::ip::tcp::resolver(context_).async_resolve(
+        "127.0.0.1", "0", asio::ip::resolver_base::numeric_host, asio::detached);
+  }
 
   void spawn(Coroutine<> task) { asio::co_spawn(context_, std::move(task), asio::detached); }
 
@@ -200,7 +217,7 @@ class Connector::Desk {
         socket.set_option(Socket::linger(true, 0));  // Leaves no port in TIME_WAIT.
       }
     } catch (const std::runtime_error& error) {
-      config::Log(settings_).debug(
+      config::Log::of_node(settings_).debug(
           fmt::format("no second line to the {}: {}", name(side.direction), error.what()));
     }
   }
@@ -250,7 +267,7 @@ class Connector::Desk {
       if (const auto* failed = dynamic_cast<const std::system_error*>(&error)) {
         note_shortage(failed->code().value());
       }
-      config::Log(settings_).debug(fmt::format("dropped a call: {}", error.what()));
+      config::Log::of_node(settings_).debug(fmt::format("dropped a call: {}", error.what()));
     }
   }
 

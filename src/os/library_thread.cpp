@@ -2,11 +2,14 @@
 
 #include <pthread.h>
 
+#include <string>
+#include <system_error>
+
 #include "os/blocked_signals.hpp"
 
 namespace gridcast::os {
 
-std::thread start_library_thread(const char* name, std::function<void()> body) {
+std::thread start_library_thread(const char* name, std::function<void()> body) try {
   // A new thread inherits its maker's mask, so there is no moment at which it has none.
   const BlockedSignals blocked;
   return std::thread([name, body = std::move(body)] {
@@ -14,6 +17,9 @@ std::thread start_library_thread(const char* name, std::function<void()> body) {
     const StandardArithmetic arithmetic;
     body();
   });
+} catch (const std::system_error& error) {
+  throw std::system_error(error.code(), std::string("cannot start the thread ") + name +
+                                            " (see `ulimit -u`, `ulimit -v` and pids.max)");
 }
 
 }  // namespace gridcast::os

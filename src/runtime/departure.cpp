@@ -9,6 +9,7 @@
 
 #include "client/session.hpp"
 #include "os/blocked_signals.hpp"
+#include "os/error_output.hpp"
 #include "os/library_thread.hpp"
 
 namespace gridcast::runtime {
@@ -128,7 +129,10 @@ class Departure {
 };
 
 // Later than any exit handler, since the program's own static objects may still make calls.
-[[gnu::destructor]] void depart_at_exit() { Departure::for_each(&Departure::finish_at_exit); }
+[[gnu::destructor]] void depart_at_exit() {
+  Departure::for_each(&Departure::finish_at_exit);
+  os::flush_error_output();
+}
 
 // quick_exit() runs no destructors. This is the oldest of its handlers, and so the last.
 [[gnu::constructor]] void depart_at_quick_exit_too() { std::at_quick_exit(depart_at_exit); }

@@ -10,6 +10,7 @@
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
 #include "observe/wording.hpp"
+#include "os/error_output.hpp"
 #include "os/kernel_counters.hpp"
 #include "runtime/termination.hpp"
 
@@ -54,13 +55,15 @@ Driver::Driver(bootstrap::JobConfig& job, os::Poller& poller, Inbox& inbox)
     : settings_(job.settings),
       own_wires_(job.own_wires),
       poller_(poller),
-      log_(settings_),
+      log_(config::Log::of_node(settings_)),
       folder_(settings_),
       recorder_(settings_, folder_),
       ranks_(settings_, poller, inbox),
       connector_(job, poller, *this),
       links_(settings_, poller, connector_) {
-  planning_.start();  // Later the program may have used up its threads.
+  // Later the program may have used up its threads.
+  planning_.start();
+  os::start_error_output();
 }
 
 void Driver::start() {

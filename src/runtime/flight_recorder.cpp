@@ -39,7 +39,7 @@ std::string ranks_of(std::uint64_t node, std::uint32_t ranks_per_node) {
 
 FlightRecorder::FlightRecorder(const config::Settings& settings, StateFolder& folder)
     : settings_(settings),
-      log_(settings),
+      log_(config::Log::of_node(settings)),
       folder_(folder),
       shape_(settings.shape),
       ranks_per_node_(settings.ranks_per_node),

@@ -36,7 +36,7 @@ void Links::open(engine::Node& node, Direction direction, bootstrap::ConnectionI
                                       : transport::make_tcp_connection(std::move(line), poller_,
                                                                        std::move(window));
   } catch (const std::system_error& error) {
-    config::Log(settings_).warning(
+    config::Log::of_node(settings_).warning(
         fmt::format("no link to the {}: {}", name(direction), error.what()));
     return connector_.line_broke(direction, number);
   }
@@ -76,7 +76,7 @@ std::unique_ptr<transport::WindowShare> Links::join_window(Direction direction,
   try {
     if (!window_table_) window_table_.emplace(settings_.window_table);
   } catch (const std::system_error& error) {
-    config::Log(settings_).debug(fmt::format("no shared window: {}", error.what()));
+    config::Log::of_node(settings_).debug(fmt::format("no shared window: {}", error.what()));
     return nullptr;
   }
   const std::uint64_t link = 1 + index(settings_.node()) * kDirections.size() + index(direction);

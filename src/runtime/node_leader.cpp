@@ -6,6 +6,7 @@
 // blocked meanwhile, and when one comes the thread puts the progress lock down before it lets the
 // handler run.
 #include "os/blocked_signals.hpp"
+#include "os/error_output.hpp"
 #include "os/forks.hpp"
 #include "os/library_thread.hpp"
 #include "os/short_slice.hpp"
@@ -29,6 +30,7 @@ class NodeLeader final : public NodeClient {
     if (!thread_.joinable()) return;
     poller_.post([this] { driver_->stop(); });
     thread_.join();
+    os::flush_error_output();
   }
 
   void post(engine::Command command) noexcept override {

@@ -17,10 +17,17 @@ namespace fs = std::filesystem;
 struct StateFolder::Shared {
   explicit Shared(const config::Settings& settings)
       : folder(fs::absolute(settings.state) / fmt::format("node-{}", index(settings.node()))),
-        log(settings) {}
+        log(config::Log::of_node(settings)) {}
 
-  void write_all() {
+  void keep_writing() {
     std::unique_lock lock(mutex);
+    while (!closing || writing) {
+      news.wait(lock, [this] { return writing || closing; });
+      write_all(lock);
+    }
+  }
+
+  void write_all(std::unique_lock<std::mutex>& lock) {
     while (!waiting.empty()) {
       const auto next = waiting.extract(waiting.begin());
       lock.unlock();
@@ -43,20 +50,36 @@ struct StateFolder::Shared {
   bool has_complained = false;
 
   std::mutex mutex;
+  std::condition_variable news;
   std::condition_variable idle;
   std::map<std::string, Writer> waiting;
   bool writing = false;
+  bool closing = false;
 };
 
 StateFolder::StateFolder(const config::Settings& settings)
-    : shared_(settings.state.empty() ? nullptr : std::make_shared<Shared>(settings)) {}
+    : shared_(settings.state.empty() ? nullptr : std::make_shared<Shared>(settings)) {
+  if (!shared_) return;
+  // By the time of a fault, the program may have used up its threads.
+  os::start_library_thread("gridcast-disk", [shared = shared_] {
+    shared->keep_writing();
+  }).detach();
+}
+
+StateFolder::~StateFolder() {
+  if (!shared_) return;
+  wait(std::chrono::seconds(2));
+  const std::lock_guard lock(shared_->mutex);
+  shared_->closing = true;
+  shared_->news.notify_one();
+}
 
 void StateFolder::write(const std::string& subject, Writer writer) {
   if (!shared_) return;
   const std::lock_guard lock(shared_->mutex);
   shared_->waiting[subject] = std::move(writer);
-  if (std::exchange(shared_->writing, true)) return;
-  os::start_library_thread("gridcast-disk", [shared = shared_] { shared->write_all(); }).detach();
+  shared_->writing = true;
+  shared_->news.notify_one();
 }
 
 void StateFolder::write_text(const std::string& name, std::string text) {

@@ -15,7 +15,8 @@ class StateFolder {
   using Writer = std::function<void(const std::filesystem::path&)>;
 
   explicit StateFolder(const config::Settings& settings);
-  ~StateFolder() { wait(std::chrono::seconds(2)); }
+  StateFolder(const StateFolder&) = delete;
+  ~StateFolder();
 
   bool kept() const { return shared_ != nullptr; }
   // Soon. A later writer of the same `subject` overtakes one that still waits.

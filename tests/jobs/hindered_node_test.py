@@ -1,0 +1,64 @@
+"""What a program does to its own process must not silence or end its node."""
+import socket
+import subprocess
+from pathlib import Path
+
+from harness import PATIENCE, JobTest, main, unsanitized, within
+
+
+class FullStandardError(JobTest):
+    def warn_unread(self, ending, code):
+        """The ring round a dead node cannot run the algorithm that is asked for, and rank 0 says so."""
+        others = [1, 2, 3, 5, 6, 7, 8]
+        job = self.ranks([self.program("hindered_node"), "full-stderr", ending], "3x3", dead="4",
+                         algorithms="broadcast=fences", suspicion_timeout="30s")
+        job.start(others).start([0], stderr=subprocess.PIPE)
+        unread = job[0].popen.stderr
+        self.addCleanup(unread.close)
+        self.assertTrue(job.all_say([*others, 0], "outcome: ", 120), job.output())
+        self.assertEqual(job.output().count("outcome: success"), 8, job.output())
+
+        (self.folder / "end").touch()
+        self.assertIsNone(job[0].exit_code(3), "it has ended, and its warning is lost")
+        self.assertIn(b"broadcast=fences was asked for", unread.read())
+        self.assertEnds(job[0], code)
+
+    def test_evicts_nobody_and_keeps_the_warning_of_a_rank_that_leaves(self):
+        self.warn_unread("leave", 0)
+
+    def test_keeps_the_warning_of_a_rank_that_fails(self):
+        self.warn_unread("fail", 3)
+
+
+class NoMoreThreads(JobTest):
+    def survive(self, job):
+        """Nobody is evicted for silence, so the rest must find that the dead node's address refuses calls."""
+        others = [0, 2, 3]
+        job.start().must_say(range(4), "ready")
+        (self.folder / "go").touch()
+        self.assertTrue(job.all_say(others, "survived with 3", 120), job.output())
+        saved = self.folder / "state/node-0/map.toml"
+        self.assertTrue(within(PATIENCE, lambda: saved.exists() and 'dead = "1"' in saved.read_text()))
+        (self.folder / "end").touch()
+        for rank in others:
+            self.assertEnds(job[rank])
+
+    def job(self):
+        return self.ranks([self.program("hindered_node"), "no-threads"], "2x2", state=self.folder / "state",
+                          evict_silent="off")
+
+    @unsanitized
+    def test_a_death_is_survived_and_recorded(self):
+        self.survive(self.job())
+
+    @unsanitized
+    def test_a_death_is_survived_where_hosts_have_names(self):
+        job = self.job()
+        # Only a lookup can read an address that is written as one number.
+        Path(job.variables["GRIDCAST_ADDRESSES"]).write_text("".join(
+            f"{int.from_bytes(socket.inet_aton(host), 'big')}:{port}\n" for host, port in job.addresses))
+        self.survive(job)
+
+
+if __name__ == "__main__":
+    main()
