@@ -26,11 +26,12 @@ with different pasts could have stopped at different places.
 ## Test
 
 `Bound` in `tests/plan/bound_test.cpp` draws thin grids with up to 30% of their nodes dead, and up to all of their spare links cut
-and all the rest slow. A plan must take at most 32 budgets, and a rerouting 8. Those limits are lower than what can be proved.
-Without the budgets, at least six of its 64 sites fail. A second case has the verifier prove such plans, made by planners with
+and all the rest slow. A plan must take at most 24 budgets and a rerouting 4, beside 4n² steps for writing plain routes on n nodes.
+Those limits are lower than what can be proved. Without the budgets, the test fails. A second case has the verifier prove such plans, made by planners with
 different pasts, and compares their order of combining with that on sound links.
 
-A longer run found a rerouting of 8.1 budgets. It had run out, and then tried again without fights. It no longer tries again.
+The limits were at first a flat 32 and 8 budgets. A longer run found a rerouting of 8.1, on a 341x3 torus that was cut down to a
+tree. Even its plain routes have millions of hops, so the limits now have a term for them.
 
 ## Cost
 

@@ -365,7 +365,6 @@ class Router {
   // Once nobody borrows, every link has only its own node's port to serve. So the flows that have a
   // way keep it as relays, and the rest take a shortest one without looking at each other.
   void relay_plainly() {
-    has_evicted_ = false;  // So route() does not pay for all this twice.
     for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
       if (ways_[flow].relayed || ways_[flow].route.hops() <= 1) continue;
       congestion_.remove(flows_[flow], ways_[flow]);

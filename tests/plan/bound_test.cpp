@@ -8,9 +8,15 @@
 namespace gridcast::plan::proofs {
 namespace {
 
-// A plan routes each algorithm that may win, on the real map and on one that spares slow links.
-constexpr std::uint64_t kMostBudgetsForAPlan = 32;
-constexpr std::uint64_t kMostBudgetsForARerouting = 8;
+// A routing has three budgets, each of which its last search may overrun. A plan routes each
+// algorithm that may win, on the real map and on one that spares slow links.
+constexpr std::uint64_t kMostBudgetsForARerouting = 4;
+constexpr std::uint64_t kMostBudgetsForAPlan = 24;
+
+// Plain routes must be written too, and a way round each link may pass every node.
+std::uint64_t steps_for_plain_routes(const Shape& shape) {
+  return kDirections.size() * shape.size() * shape.size();
+}
 
 std::uint64_t first_seed() {
   return GTEST_FLAG_GET(shuffle) ? 1000ULL * testing::UnitTest::GetInstance()->random_seed() : 0;
@@ -28,7 +34,7 @@ struct Worst {
     const std::uint64_t before = steps_taken();
     work();
     const std::uint64_t steps = steps_taken() - before;
-    EXPECT_LE(steps, most_budgets * budget);
+    EXPECT_LE(steps, most_budgets * budget + steps_for_plain_routes(shape));
     budgets = std::max(budgets, static_cast<double>(steps) / static_cast<double>(budget));
     seconds = std::max(seconds, static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC);
   }
