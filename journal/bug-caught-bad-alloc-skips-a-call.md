@@ -10,7 +10,7 @@ like in `custom()`, `gridcast_refuse`, `subgroup()` and `reopen()`, and where co
 **Fix.** `typed()` and `custom()` turn an exception into a refusal, which takes the number and fails on all ranks. The C
 calls no longer allocate there. In `subgroup()` and `reopen()` no refusal can reach the others, so the rank dies.
 
-**Test.** `jobs.FailingAllocations.in_a_blocking_call`, `in_c` and `in_a_subgroup`, which all fail without the fix. None
-covers `reopen()`.
+**Test.** `jobs.FailingAllocations.in_a_blocking_call`, `in_c` and `in_a_subgroup`, which all fail without the fix.
+`in_rejoin_and_reopen` covers `reopen()`.
 
 **Cost.** `Reduction` has one more member. One that `custom()` could not make stays refused.

@@ -71,6 +71,16 @@ class Connector::Desk {
 
   void stop_taking_ranks() { takes_ranks_ = false; }
 
+  void confirm_recent_deaths() {
+    asio::post(context_, [this] {
+      for (const auto& [direction, side] : sides_) {
+        if (side->thought_alive || !std::exchange(side->death_needs_confirming, false)) continue;
+        side->thought_alive = true;
+        side->timer.cancel();
+      }
+    });
+  }
+
   void line_broke(Direction direction, ConnectionId number) {
     asio::post(context_, [this, direction, number] {
       Side& side = *sides_.at(direction);
@@ -91,6 +101,7 @@ class Connector::Desk {
     asio::steady_timer timer;
     ConnectionId line = ConnectionId::none;
     bool thought_alive = false;
+    bool death_needs_confirming = false;  // Once for each line that was made.
     bool may_be_asleep = false;
     Time refused_since = kNever;
     Duration retry_after = kFirstRetry;
@@ -149,7 +160,7 @@ class Connector::Desk {
       listener_.line_opened(direction, number, std::move(*line));
     });
     side.line = number;
-    side.thought_alive = true;
+    side.thought_alive = side.death_needs_confirming = true;
     side.may_be_asleep = false;
     side.retry_after = kFirstRetry;
   }
@@ -373,6 +384,8 @@ Connector::~Connector() = default;
 void Connector::open_lines() { desk_->open_lines(); }
 
 void Connector::stop_taking_ranks() { desk_->stop_taking_ranks(); }
+
+void Connector::confirm_recent_deaths() { desk_->confirm_recent_deaths(); }
 
 void Connector::line_broke(Direction side, ConnectionId number) { desk_->line_broke(side, number); }
 

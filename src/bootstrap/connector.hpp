@@ -47,6 +47,9 @@ class Connector {
   // A rank that has heard of the node's end may at once call for the next node of this name. From
   // now on it finds nobody, and so calls again.
   void stop_taking_ranks();
+  // A node forgets the death of a neighbour that a map admits, which may be that very process. So
+  // after a new map, each that has lately been found gone is looked for once more.
+  void confirm_recent_deaths();
   void line_broke(Direction side, ConnectionId number);
   // Calls a neighbour whose line is stalled. Either end may. The line stays until another is made.
   void redial(Direction side, ConnectionId number, bool replaces);

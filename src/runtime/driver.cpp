@@ -167,7 +167,10 @@ void Driver::observe(const membership::Event& event) {
   // What follows a new map is slow: planning, zeroing, or a wait for the disk. The neighbours hear
   // of the map first, or every hop of its way would add that time.
   if (std::exchange(map_is_new_, event.kind == membership::EventKind::installed)) links_.settle({});
-  if (map_is_new_) epoch_ = event.epoch;
+  if (map_is_new_) {
+    epoch_ = event.epoch;
+    connector_.confirm_recent_deaths();
+  }
   if (map_is_new_ && folder_.kept()) {
     save_map_at_ =
         std::min(save_map_at_, os::clock_now() + delay_to_save(event.epoch, settings_.node()));

@@ -12,6 +12,7 @@ OTHER_NODES = (0, 1, 4, 5)
 class FailingAllocations(JobTest):
     def run_with_failure(self, scene, victim, number):
         """Returns whether the victim made that many allocations."""
+        (self.folder / "died").unlink(missing_ok=True)
         job = self.ranks([self.program("failing_allocation"), scene, victim, number], "1x3",
                          ranks_per_node=2, suspicion_timeout="60s").start()
         done = job.all_say(OTHER_NODES, "done") and all(job[rank].exit_code() is not None for rank in range(6))
@@ -44,6 +45,9 @@ class FailingAllocations(JobTest):
 
     def test_in_abandon(self):
         self.sweep("abandon")
+
+    def test_in_rejoin_and_reopen(self):
+        self.sweep("rejoin")
 
     def test_in_c(self):
         self.sweep("c")

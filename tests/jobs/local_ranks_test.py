@@ -3,7 +3,7 @@ import signal
 import time
 from pathlib import Path
 
-from harness import JobTest, main, unsanitized, wait_until
+from harness import JobTest, known_issue, main, unsanitized, wait_until
 
 PAIRS = ("--grid", "2x2", "--ranks-per-node", 2)
 
@@ -68,6 +68,13 @@ class LostPartner(JobTest):
 
     def test_a_raw_child_does_not_hide_a_leaders_death(self):
         self.check_death_behind_a_child("child-outlives", 2)
+
+    @known_issue
+    def test_a_raw_child_does_not_hide_a_leaders_death_if_the_silent_are_waited_for(self):
+        job = self.join("child-outlives", 2, evict_silent="off")
+        self.go()
+        wait_until(lambda: job[2].popen.poll() is not None, "the leader to die")
+        self.assertTrue(job.all_say(self.OTHERS, "left", seconds=6), job.output())
 
     def check_end_of_waiting(self, how):
         job = self.join(how, isolation_timeout="1s")

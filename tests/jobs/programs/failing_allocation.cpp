@@ -3,6 +3,7 @@
 // The Nth allocation that the victim's own thread makes inside the library fails. The program drops
 // a step that throws, and goes on. Each step has other inputs, so a rank that is out of step makes
 // a wrong sum. The victim may die.
+#include <fcntl.h>
 #include <gridcast/gridcast.h>
 #include <unistd.h>
 
@@ -86,7 +87,8 @@ void requests(Communicator& world, int step) {
   for (int i : {0, 1}) {
     fields[i] = input(2 * step + i, parts[i]->rank());
     attempt(step, [&] {
-      open[i] = parts[i]->start(world.typed(Collective::allreduce, fields[i], fields[i], 0, {}, sum));
+      open[i] =
+          parts[i]->start(world.typed(Collective::allreduce, fields[i], fields[i], 0, {}, sum));
     });
   }
   while (open[0] || open[1]) {
@@ -136,6 +138,29 @@ void abandon(Communicator& world, int step) {
   blocking(world, step + 1);
 }
 
+// The victim's node leaves the map and comes back. The others sum until it has, or has died.
+void rejoin(Communicator& world, int step) {
+  if (step > 0) return;
+  std::optional<Communicator> part = world.duplicate("part").communicator.value();
+  const bool returns = world.rank() / 2 == 1;
+  if (returns) {
+    world.abandon();
+    for (part.reset(); !part;) {
+      attempt(step, [&] {
+        world = world.rejoin();
+        part = world.reopen("part");
+        if (!part) std::puts("WRONG: a communicator is lost");
+        if (!part) std::terminate();
+      });
+    }
+  }
+  for (bool is_over = false; !is_over;) {
+    std::array<int, 1> over = {returns || ::access("died", F_OK) == 0 ? 1 : 0};
+    is_over = part->allreduce(over, over, gridcast::Op::max) && over[0] == 1;
+  }
+  blocking(*part, 1);
+}
+
 void add(void* into, const void* from, std::size_t count, void* /*context*/) {
   for (std::size_t i = 0; i < count; ++i) {
     static_cast<long*>(into)[i] += static_cast<const long*>(from)[i];
@@ -176,17 +201,23 @@ void* operator new(std::size_t size) {
   throw std::bad_alloc();
 }
 [[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
-[[gnu::noinline]] void operator delete(void* memory, std::size_t /*size*/) noexcept { std::free(memory); }
+[[gnu::noinline]] void operator delete(void* memory, std::size_t /*size*/) noexcept {
+  std::free(memory);
+}
 
 int main(int /*argc*/, char** argv) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  std::set_terminate([] { ::_exit(3); });  // A death, with no core file.
+  // A death, with no core file.
+  std::set_terminate([] {
+    ::creat("died", 0600);
+    ::_exit(3);
+  });
   const std::string scene = argv[1];
   is_victim = std::string(argv[2]) == std::getenv("GRIDCAST_RANK");
   allocations_until_failure = std::atol(argv[3]);
   const std::map<std::string, void (*)(Communicator&, int)> scenes = {
-      {"blocking", blocking}, {"requests", requests},     {"split", split},
-      {"subgroup", subgroup}, {"statistics", statistics}, {"abandon", abandon}};
+      {"blocking", blocking},     {"requests", requests}, {"split", split},  {"subgroup", subgroup},
+      {"statistics", statistics}, {"abandon", abandon},   {"rejoin", rejoin}};
   if (scene == "c") {
     gridcast_comm* world = nullptr;
     if (gridcast_join(nullptr, &world) != GRIDCAST_OK) return 2;
