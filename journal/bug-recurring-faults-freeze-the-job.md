@@ -14,16 +14,25 @@ throughout. In 42 of its first 100, a node waited for over 95 of the 100 s.
 
 **Fix.** A link that falls again during a recovery is held down until the next map (`membership/hold_down.hpp`), and deaths behind
 it start no wave. If a survey stalls without the neighbour, the link comes back at both ends. Only if the neighbour then falls silent
-for the whole timeout, or ends, is it given up, and never while a majority is lacking or `evict-silent` is off. A pause of 2 s drops
+for the whole timeout, or ends, or the link falls three more times, is it given up, and never while a majority is lacking or `evict-silent` is off. A pause of 2 s drops
 no link, so it meets none of this. To the agreement a held link is down, which the model allows at any moment.
+
+The first version never gave up a link whose neighbour was well. Up to four nodes whose links all flapped in turn then froze the rest
+for over 90 s in 47 of 200 schedules. The family has such nodes since, so its seeds do not mean what they did for the count above.
 
 A link with a way round that loses its hellos for `link-timeout` three times in close succession now falls, so the next map leaves it out.
 
-**Test.** `RecurringFaults.*`, of which the first two failed before, and `RecurringSchedules`.
+**Test.** `RecurringFaults.*`, of which those of four links, of nodes whose links all flap and of stalls failed before, and `RecurringSchedules`.
 
 **Cost.** A hello has a new flag, and `Stalled` lists the nodes that did not answer. A node that keeps stalling may be left out
-at a moment when it runs. A recovery still lasts for two or three periods of the faults.
+at a moment when it runs, and so may one whose links all keep falling, though some link always works. A recovery still lasts for
+several periods of the faults, and the next may follow at once, since evicted nodes come back.
 
 Members that pause for 2 s in every 2.5 s stay, as promised, and every message may wait for them. With four such, one collective
 took 53 s. Their clocks all but stop too, so they are slow to blame a neighbour. Two that paused beside four that stalled, of
-nine nodes, left the other three without an outcome for all 100 s (seed 3,000,000,175).
+nine nodes, left the other three without an outcome for all 100 s. So the family sets no limit on time where a member pauses.
+
+**Still open.** Of the family's first 2,000 seeds, eight have a wait of over 40 s: 91, 560, 561, 924, 1,044, 1,204, 1,468 and 1,484.
+In 924 and 1,204 no recovery is under way: several nodes hang on the map by one flapping link each. Routers keep no data for resending, so
+what must cross two such links gets through only if both work at once. `jobs.FlappingLinks.*` shows that, and is expected to fail.
+The other six were not traced. Those that were looked at have nodes whose links all flap, and maps up to 64 s apart.

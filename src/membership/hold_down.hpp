@@ -8,11 +8,12 @@
 //     +-- a survey stalls without the neighbour --> needed    It comes up whenever it can.
 //                                                    |    ^
 //        the neighbour falls silent for the timeout, |    | a survey finds no majority
-//        or its process ends                         v    |
+//        its process ends, or the link keeps falling v    |
 //                                                    barred    It stays down, and counts as silent.
 //
 // So a link is held only while the survey gets round it. And one that it cannot get round is given
-// up only for what would have had the neighbour left out anyway, had any wave ended meanwhile. The
+// up only for what would have had the neighbour left out anyway, had any wave ended meanwhile, or
+// once it has put out several more waves. A node is lost by that only if all its links fail so. The
 // next map frees every link. To the agreement a held link is one that is down, so no vote changes.
 #pragma once
 
@@ -22,15 +23,26 @@ namespace gridcast::membership {
 
 class HoldDown {
  public:
+  // What a fall says of the neighbour: nothing, or that it is silent or has ended.
+  enum class Fault : std::uint8_t { of_link, of_neighbour };
+
   void on_recovery() { in_recovery_ = true; }
 
-  // `may_leave_out` says that this fall is reason enough for a map without the neighbour.
-  void on_fall(bool may_leave_out) {
+  // A link that had to be kept down is held at its first fall in the next recovery.
+  void on_new_map() {
+    const bool was_kept_down = keeps_down();
+    *this = {};
+    has_fallen_ = was_kept_down;
+  }
+
+  // Where no node may be left out, a link is only ever held, until a survey stalls again.
+  void on_fall(Fault fault, bool may_leave_out) {
     const bool fell_before = has_fallen_;
     has_fallen_ = true;
     if (!in_recovery_) return;
     if (state_ == State::needed || neighbour_needs_) {
-      if (may_leave_out) state_ = State::barred;
+      if (fault == Fault::of_link && ++falls_while_needed_ < kTooManyFalls) return;
+      state_ = may_leave_out ? State::barred : State::held;
     } else if (fell_before) {
       state_ = State::held;
     }
@@ -52,11 +64,13 @@ class HoldDown {
 
  private:
   enum class State : std::uint8_t { free, held, needed, barred };
+  static constexpr int kTooManyFalls = 3;
 
   State state_ = State::free;
   bool in_recovery_ = false;
-  bool has_fallen_ = false;  // Since the last map.
+  bool has_fallen_ = false;
   bool neighbour_needs_ = false;
+  int falls_while_needed_ = 0;
 };
 
 }  // namespace gridcast::membership

@@ -232,7 +232,7 @@ void LinkWatch::on_unreached(bool has_quorum, Time now) {
 void LinkWatch::on_new_map() {
   prober_.on_new_map();
   their_share_ = {};
-  hold_ = {};
+  hold_.on_new_map();
 }
 
 bool LinkWatch::needs_ticks() const {
@@ -287,7 +287,7 @@ void LinkWatch::go_down(Time now, Fault fault) {
   news_.changed = news_.fell = true;
   rate_.cancel_tests();
   back_off_.relapse(Timeouts::kFirstBackOff, now);
-  hold_.on_fall(fault == Fault::of_neighbour && timeouts_.evicts_silent_nodes);
+  hold_.on_fall(fault, timeouts_.evicts_silent_nodes);
 }
 
 // The fall and the losses were the neighbour's end, and no fault of the link.

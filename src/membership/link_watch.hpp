@@ -109,8 +109,7 @@ class LinkWatch {
   Duration silent_for(Time now) const { return now - last_heard_; }
 
  private:
-  // What a fall says of the neighbour: nothing, or that it is silent or has ended.
-  enum class Fault : std::uint8_t { of_link, of_neighbour };
+  using Fault = HoldDown::Fault;
 
   void greet(Time now);
   std::uint64_t echo() const;

@@ -48,6 +48,25 @@ TEST(RecurringFaults, FourFlappingLinksOnlyDelay) {
   expect_successes_every(job, 5s);
 }
 
+TEST(RecurringFaults, NodesWhoseLinksAllFlapDoNotHoldUpTheRest) {
+  Scenario job({6, 6});
+  job.rest_at_least(500ms);
+  Duration first = 1s;
+  for (const int node : {7, 16, 26}) {
+    for (const int other : {node + 1, node + 6, node - 1, node - 6}) {
+      repeat(job, first, 2s, [&job, node, other] {
+        job.excuse(node_id(node));
+        job.cut(link(node, other), false);
+        job.later(1400ms, [&job, node, other] { job.heal(link(node, other)); });
+      });
+      first += 500ms;
+    }
+    first -= 1830ms;
+  }
+  job.play();
+  expect_successes_every(job, 25s);
+}
+
 TEST(RecurringFaults, NodesThatStallInTurnAreEvicted) {
   Scenario job({4, 4});
   pause_in_turn(job, {5, 7, 14}, 5s);

@@ -28,6 +28,7 @@ void Relapses::begin() {
     std::erase(ailments, ailment);
     afflict(ailment);
   }
+  if (random_.percent(20)) afflict(Ailment::loose);
   for (const NodeId node : healthy_.live_nodes()) last_outcome_[node] = now;
   trial_.later(kLasts, [this] {
     for (const NodeId node : healthy_.live_nodes()) note_outcome(node);
@@ -54,6 +55,9 @@ Relapses::Rhythm Relapses::draw_rhythm(Ailment ailment) {
     return {first, 400ms + random_.up_to(random_.percent(70) ? 1s : 4s),
             120ms + random_.up_to(500ms)};
   }
+  if (ailment == Ailment::loose) {
+    return {first, 400ms + random_.up_to(1500ms), 120ms + random_.up_to(2s)};
+  }
   if (ailment == Ailment::stalling) {
     return {first, 3200ms + random_.up_to(4s), 150ms + random_.up_to(1s)};
   }
@@ -70,8 +74,9 @@ bool Relapses::afflict_one(Ailment ailment, const Rhythm& rhythm) {
   if (!other || pausing_.contains(node)) return false;
   Map then = healthy_;
   if (ailment == Ailment::flapping) then.cut(node, direction);
-  if (ailment == Ailment::stalling || ailment == Ailment::rebooting) then.set_live(node, false);
+  if (ailment != Ailment::flapping && ailment != Ailment::pausing) then.set_live(node, false);
   if (!then.connected() || 2 * then.live_count() <= first_count_) return false;
+  if (ailment == Ailment::loose) loosen(node, rhythm);
   healthy_ = then;
 
   if (ailment == Ailment::flapping) {
@@ -83,12 +88,26 @@ bool Relapses::afflict_one(Ailment ailment, const Rhythm& rhythm) {
     const Death death = random_.percent(70) ? Death::power_off : Death::kill;
     repeat(
         rhythm, [=, this] { trial_.kill(node, death); }, [=, this] { trial_.restart(node); });
-  } else {
+  } else if (ailment != Ailment::loose) {
     if (ailment == Ailment::pausing) pausing_.insert(node);
     repeat(
         rhythm, [=, this] { trial_.pause(node, rhythm.bad); }, [] {});
   }
   return true;
+}
+
+// It may be in reach at every moment, and yet over no link that lasts.
+void Relapses::loosen(NodeId node, Rhythm rhythm) {
+  repeat(
+      rhythm, [=, this] { trial_.excuse(node); }, [] {});
+  for (const Direction direction : kDirections) {
+    const std::optional<NodeId> other = healthy_.across(node, direction);
+    if (!other) continue;
+    const Link link(node, *other);
+    repeat(
+        rhythm, [=, this] { trial_.cut(link, false); }, [=, this] { trial_.heal(link); });
+    rhythm.first += (rhythm.bad + rhythm.well) / kDirections.size();
+  }
 }
 
 void Relapses::repeat(const Rhythm& rhythm, const std::function<void()>& strike,

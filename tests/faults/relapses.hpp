@@ -18,7 +18,8 @@ class Relapses {
   void judge(Verdict& verdict) const;
 
  private:
-  enum class Ailment : std::uint8_t { flapping, stalling, pausing, rebooting };
+  // All the links of a loose node flap in turn.
+  enum class Ailment : std::uint8_t { flapping, stalling, pausing, rebooting, loose };
 
   // A fault lasts for `bad`, and comes again after `well`.
   struct Rhythm {
@@ -31,6 +32,7 @@ class Relapses {
   void afflict(Ailment ailment);
   Rhythm draw_rhythm(Ailment ailment);
   bool afflict_one(Ailment ailment, const Rhythm& rhythm);
+  void loosen(NodeId node, Rhythm rhythm);
   void repeat(const Rhythm& rhythm, const std::function<void()>& strike,
               const std::function<void()>& mend);
   void note_outcome(NodeId node);

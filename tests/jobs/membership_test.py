@@ -1,4 +1,4 @@
-"""Nodes that come back, from a pause or a restart, to a job that has gone on without them."""
+"""Nodes and links that come back, from a pause, a restart or a cut."""
 import signal
 
 from harness import CannotRun, JobTest, known_issue, main
@@ -32,6 +32,20 @@ class HalfTheNodes(JobTest):
         if not self.runs_again(3):
             raise CannotRun("the job did not outlive the restart of a minority")
         self.assertTrue(self.runs_again(4), "no collective succeeded once four nodes of eight had restarted")
+
+
+class FlappingLinks(JobTest):
+    def gets_an_outcome(self, lag_in_milliseconds):
+        job = self.spawn(self.program("flapping_ends"), lag_in_milliseconds)
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        return "got an outcome" in job.output()
+
+    @known_issue
+    def test_two_with_no_way_round_that_never_work_together_only_delay(self):
+        if not self.gets_an_outcome(0):
+            raise CannotRun("two links that work at the same times stopped the job")
+        self.assertTrue(self.gets_an_outcome(1000), "the five healthy nodes had no outcome for a minute")
 
 
 if __name__ == "__main__":
