@@ -10,7 +10,7 @@ it to their successors. All then waited for a majority of members, of which none
 `Obituary`, on which such a process forgets that map, and never takes it again. It is then as it would be after a restart, so no vote
 is lost or cast twice. The first map that follows needs every node, as ever.
 
-The model had this first. With six faults on two nodes it found a hang in the first version: a node that still held the map had
+The model has this too. With six faults on two nodes it found a hang in the first version: a node that still held the map had
 ignored a survey for the first one. An obituary now starts that survey again. The model ends where the new job begins, and has not
 been run on three nodes with faults enough to reach this.
 

@@ -2,6 +2,7 @@
 #include <csignal>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
+#include <thread>
 
 int main(int /*count*/, char** arguments) {
   gridcast::Communicator world = gridcast::join();
@@ -12,4 +13,6 @@ int main(int /*count*/, char** arguments) {
   const gridcast::Outcome sum =
       world.allreduce(std::span(ones), std::span(total), gridcast::Op::sum);
   std::cout << "outcome: " << name(sum.error()) << std::endl;
+  // Their hellos meanwhile fill the sleeper's shared memory.
+  if (world.rank() != 1) std::this_thread::sleep_for(std::chrono::seconds(5));
 }
