@@ -1,8 +1,15 @@
 #include "fabric/link_queue.hpp"
 
 namespace gridcast::fabric {
+namespace {
+
+// How long a link that crawls may hold anything else up.
+constexpr Duration kLongestCrawl = std::chrono::seconds(1);
+
+}  // namespace
 
 void LinkQueue::push_data(Packet packet, Time now) {
+  dropped_data_ends_ = kNever;
   count_conflict(packet);
   auto flow = std::ranges::find(flows_, packet.port, &Flow::port);
   if (flow == flows_.end()) flow = flows_.insert(flow, Flow{packet.port});
@@ -41,6 +48,15 @@ void LinkQueue::time_control(Packet& packet, Time now) {
   const Duration length = speed_.transmission(wire_size(packet));
   control_free_at_ = transmit(packet, std::max(now - kSlackPackets * length, control_free_at_));
   if (data_.free_at() > control_free_at_ - length) data_.delay(length);
+  if (data_.free_at() > dropped_data_ends_) break_off_dropped_data();
+}
+
+// A packet that goes on would hold the next links' lanes until its tail has come.
+bool LinkQueue::is_control_lane_full(const Packet& packet, Time now) const {
+  constexpr Duration kSlowestHeader = std::chrono::milliseconds(20);
+  if (speed_.transmission(kHeaderBytes) <= kSlowestHeader) return false;
+  const std::size_t bytes = packet.route.empty() ? kHeaderBytes : wire_size(packet);
+  return std::max(now, control_free_at_) + speed_.transmission(bytes) > now + kLongestCrawl;
 }
 
 // Cut-through: the head goes on as soon as the link is free, and the tail cannot leave before it
@@ -60,9 +76,16 @@ void LinkQueue::count_unqueued(const Packet& packet) {
   counters_.max_flows = 1;
 }
 
-void LinkQueue::drop_data() {
+void LinkQueue::drop_data(Time now) {
   for (Flow& flow : flows_) flow.waiting.clear();
   waiting_ = 0;
+  dropped_data_ends_ = std::min(dropped_data_ends_, now + kLongestCrawl);
+  break_off_dropped_data();
+}
+
+void LinkQueue::break_off_dropped_data() {
+  data_.end_by(dropped_data_ends_);
+  for (Flow& flow : flows_) flow.leaves_at = std::min(flow.leaves_at, dropped_data_ends_);
 }
 
 bool LinkQueue::holds_data_from(NodeId port) const {

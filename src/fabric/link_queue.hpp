@@ -29,9 +29,17 @@ class LinkQueue {
   std::optional<Packet> pop_data(Time now);
   // Control packets have their own lane, and wait only for each other.
   void time_control(Packet& packet, Time now);
+  // Of a link that is too slow even for heartbeats and pings, whose lane would grow without end.
+  // It holds a second's worth, and the link loses what does not fit.
+  bool is_control_lane_full(const Packet& packet, Time now) const;
+  bool is_slower_than(const LinkSpeed& speed) const {
+    return speed_.bytes_per_second < speed.bytes_per_second;
+  }
   // For a real link, which needs no queue of ours.
   void count_unqueued(const Packet& packet);
-  void drop_data();
+  // What is already on the link may go on for a second. A link that crawls would otherwise hold up
+  // the recovery that is to leave it out, for the sake of packets that nobody will take.
+  void drop_data(Time now);
 
   bool holds_data_from(NodeId port) const;
   Time wake_at() const { return waiting_ == 0 ? kNever : data_.needs_more_at(); }
@@ -52,6 +60,7 @@ class LinkQueue {
   };
 
   void count_conflict(const Packet& packet);
+  void break_off_dropped_data();
   Time transmit(Packet& packet, Time earliest);
 
   LinkSpeed speed_;
@@ -59,6 +68,7 @@ class LinkQueue {
   std::size_t turn_ = 0;
   std::size_t waiting_ = 0;
   Transmitter data_;
+  Time dropped_data_ends_ = kNever;  // At the latest. Until there is new data.
   Time control_free_at_;
   Statistics::Link counters_;
   Work work_;

@@ -94,6 +94,7 @@ void Router::resend(Direction link) {
     Packet packet = kept.packet;
     packet.acknowledged = over.session.received();
     packet.head = packet.tail = std::max(now_, packet.tail);
+    if (loses(link, packet)) return;
     if (emulated_) over.out.time_control(packet, now_);
     over.resent_until = packet.tail;
     put_on_wire(link, std::move(packet), {});
@@ -209,8 +210,15 @@ void Router::send_control(Packet packet, Duration patience) {
 
 void Router::pass_control(Packet packet, Duration patience) {
   const Direction hop = take_hop(packet);
+  if (loses(hop, packet)) return links_[index(hop)].session.send(packet);
   if (emulated_) links_[index(hop)].out.time_control(packet, now_);
   transmit(hop, std::move(packet), patience);
+}
+
+// A grid that is that slow by its settings has timeouts to match.
+bool Router::loses(Direction link, const Packet& control) const {
+  const LinkQueue& queue = links_[index(link)].out;
+  return emulated_ && queue.is_slower_than(speed_) && queue.is_control_lane_full(control, now_);
 }
 
 bool Router::port_takes(std::uint64_t owner, Direction first_hop) {
@@ -314,7 +322,7 @@ void Router::close() {
   open_ = false;
   port_was_full_ = false;
   lent_to_.reset();
-  for (Link& link : links_) link.out.drop_data();
+  for (Link& link : links_) link.out.drop_data(now_);
   receiving_port_.drop_all();
   unpaced_.clear();
   relays_.clear();

@@ -118,6 +118,7 @@ class Router {
   void route(Direction from, Packet packet);
   void hold_for_later_epoch(Direction from, Packet packet);
   void resend(Direction link);
+  bool loses(Direction link, const Packet& control) const;
   void pass_control(Packet packet, Duration patience);
   void pass_data(Packet packet);
   bool holds_too_much(Direction link) const;

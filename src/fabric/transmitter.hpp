@@ -25,6 +25,9 @@ class Transmitter {
     ends_.back() = end;
   }
   void delay(Duration by) { ends_.back() += by; }
+  void end_by(Time latest) {
+    for (Time& end : ends_) end = std::min(end, latest);
+  }
 
  private:
   std::array<Time, kSlackPackets + 1> ends_{};
