@@ -17,7 +17,9 @@ class LocalRanks final : public engine::LocalMemory {
 
   // The node leader's notices go to `inbox`.
   LocalRanks(const config::Settings& settings, os::Poller& poller, Inbox& inbox)
-      : settings_(settings), poller_(poller), first_ranks_operations_(inbox) {}
+      : settings_(settings), poller_(poller), first_ranks_operations_(inbox) {
+    first_ranks_operations_.reserve_thread();
+  }
 
   void attach(engine::Slot slot, pid_t process, os::Descriptor socket);
   std::vector<Rank> missing() const;

@@ -20,15 +20,23 @@ void RankOperations::run(CustomOperation operation, std::function<void(base::Byt
 
 // An idle worker changes hands, so there are only as many as were ever needed at once.
 os::Worker& RankOperations::worker_for(engine::CommunicatorId communicator) {
-  if (const auto own = workers_.find(communicator); own != workers_.end()) return own->second;
+  if (const auto own = workers_.find(communicator); own != workers_.end()) return *own->second;
   for (auto& [owner, worker] : workers_) {
-    if (!worker.idle()) continue;
+    if (!worker->idle()) continue;
     auto entry = workers_.extract(owner);
     entry.key() = communicator;
-    return workers_.insert(std::move(entry)).position->second;
+    return *workers_.insert(std::move(entry)).position->second;
   }
-  return workers_.try_emplace(communicator, "gridcast-op").first->second;
+  auto worker = std::make_shared<os::Worker>("gridcast-op");
+  try {
+    worker->start();
+  } catch (const std::system_error&) {
+    if (!workers_.empty()) worker = workers_.begin()->second;
+  }
+  return *workers_.emplace(communicator, std::move(worker)).first->second;
 }
+
+void RankOperations::reserve_thread() { worker_for(engine::CommunicatorId::world).start(); }
 
 void RankOperations::note_return(engine::CommunicatorId communicator) {
   const std::lock_guard lock(mutex_);

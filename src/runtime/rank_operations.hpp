@@ -19,6 +19,10 @@ class RankOperations {
  public:
   explicit RankOperations(Inbox& inbox) : inbox_(inbox) {}
 
+  // For a caller that must never run an operation itself. When there are no more threads to be had,
+  // communicators then share those that there are. Throws std::system_error.
+  void reserve_thread();
+
   // A communicator's answers come in order, on any thread. By its last, all the notices that were
   // held back for it are in the inbox.
   void run(CustomOperation operation, std::function<void(base::Bytes)> answer);
@@ -39,7 +43,7 @@ class RankOperations {
   std::mutex mutex_;
   std::map<engine::CommunicatorId, Busy> busy_;
   std::optional<engine::Notice> last_notice_;  // It ends all calls, so it waits for all operations.
-  std::map<engine::CommunicatorId, os::Worker> workers_;
+  std::map<engine::CommunicatorId, std::shared_ptr<os::Worker>> workers_;
 };
 
 }  // namespace gridcast::runtime

@@ -59,6 +59,12 @@ class NoMoreThreads(JobTest):
             f"{int.from_bytes(socket.inet_aton(host), 'big')}:{port}\n" for host, port in job.addresses))
         self.survive(job)
 
+    @unsanitized
+    def test_a_custom_operation_does_not_hold_up_its_node(self):
+        job = self.ranks([self.program("hindered_node"), "operation"], "2x2", evict_silent="off")
+        job.start().must_say(range(4), "ready")
+        self.assertTrue(job.all_say(range(4), "summed", 60), job.output())
+
 
 if __name__ == "__main__":
     main()

@@ -3,10 +3,12 @@
 //   full-stderr leave|fail   Rank 0 fills its standard error, which nobody reads, and its node then
 //                            has a warning to give. It ends with 0 or with 3.
 //   no-threads               No rank can start another thread. Rank 1 dies, and the rest go on.
+//   operation                Nor can they here, and they sum with an operation that takes its time.
 #include <fcntl.h>
 #include <pthread.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -54,9 +56,31 @@ bool forbid_threads() {
              &thread, nullptr, [](void* nothing) { return nothing; }, nullptr) != 0;
 }
 
-int with_no_threads(gridcast::Communicator& world) {
+// The operation returns only once the node has answered the rank.
+bool node_answers_during_an_operation(gridcast::Communicator& world) {
+  std::atomic<bool> has_begun = false;
+  std::atomic<bool> may_end = false;
+  const auto add = [&](int one, int other) {
+    for (has_begun = true; !may_end;) ::usleep(1000);
+    return one + other;
+  };
+  const gridcast::Reduction operation = gridcast::custom<int>(add);
+  std::vector<int> ones(1, 1);
+  gridcast::Request sum =
+      world.start(world.typed(gridcast::Collective::allreduce, ones, ones, 0, {}, operation));
+  for (;; ::usleep(1000)) {
+    if (const auto outcome = sum.test()) return *outcome && ones.front() == 4;
+    if (has_begun) may_end = world.statistics().reruns == 0;
+  }
+}
+
+int with_no_threads(gridcast::Communicator& world, bool runs_operation) {
   if (!forbid_threads() || !world.barrier()) return 2;
   say("ready");
+  if (runs_operation) {
+    if (node_answers_during_an_operation(world)) say("summed");
+    return 0;
+  }
   wait_for_file("go");
   if (world.rank() == 1) std::raise(SIGKILL);
   if (world.barrier().error() != gridcast::Error::membership_changed) return 1;
@@ -73,5 +97,6 @@ int main(int /*count*/, char** arguments) {
   const std::string mode = arguments[1];
   gridcast::Communicator world = gridcast::join();
   if (!world.barrier()) return 2;
-  return mode == "full-stderr" ? with_full_stderr(world, arguments[2]) : with_no_threads(world);
+  return mode == "full-stderr" ? with_full_stderr(world, arguments[2])
+                               : with_no_threads(world, mode == "operation");
 }
