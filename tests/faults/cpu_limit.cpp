@@ -11,7 +11,7 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-// Schedules on 16x16 and more took 8 to 19 us a packet, on a crowded machine.
+// Schedules on 16x16 and more took 7 to 22 us a packet, on a crowded machine.
 constexpr Seconds kForEachPacket = std::chrono::microseconds(30);
 
 Seconds cpu_time() { return Seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC); }
