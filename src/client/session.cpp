@@ -62,6 +62,8 @@ void Session::leave() noexcept {
   try {
     if (never_leaves_ || halted_ || out_of_reach() || endpoint_->abandoned()) return;
     Lock lock(mutex_);
+    // A join() that throws is a death. Its node may not even have begun to take requests.
+    if (!has_joined_) return;
     // exit() destroys no local variable, so a failure that one holds is logged now.
     for (const auto& known : std::exchange(unchecked_, {})) {
       if (const auto failure = known.lock()) failure->log_once();
@@ -261,7 +263,9 @@ bool Session::is_current(const CommIdentity& communicator) const {
 
 std::shared_ptr<CommHandle> Session::admission() {
   Lock lock(mutex_);
-  return admission(lock);
+  std::shared_ptr<CommHandle> world = admission(lock);
+  has_joined_ = true;
+  return world;
 }
 
 std::shared_ptr<CommHandle> Session::admission(Lock& lock) {

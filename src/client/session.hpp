@@ -111,6 +111,7 @@ class Session : public std::enable_shared_from_this<Session> {
   // Of this incarnation. Its numbers must outlive its handles, since rejoin() may give it again.
   std::shared_ptr<CommStatus> world_;
   std::weak_ptr<CommHandle> world_handle_;
+  bool has_joined_ = false;
   bool leaving_ = false;
   bool ended_ = false;  // The node will say no more.
   std::string refusal_;

@@ -28,6 +28,15 @@ class FailingAllocations(JobTest):
             if number == 1:
                 raise CannotRun("no allocation failed")
 
+    def test_in_a_leaders_join(self):
+        for number in itertools.count(1):
+            job = self.ranks([self.program("failing_allocation"), "join", 0, number], "1x1", ranks_per_node=2).start()
+            self.assertIsNotNone(job[0].exit_code(), f"allocation {number}:\n{job.output()}")
+            job[1].end()
+            self.assertNotIn("WRONG", job.output())
+            if "an allocation failed" not in job[0].output():
+                return self.assertIn("done", job[0].output())
+
     def test_in_a_blocking_call(self):
         self.sweep("blocking")
 

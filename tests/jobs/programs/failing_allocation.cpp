@@ -218,7 +218,17 @@ int main(int /*argc*/, char** argv) {
   const std::map<std::string, void (*)(Communicator&, int)> scenes = {
       {"blocking", blocking},     {"requests", requests}, {"split", split},  {"subgroup", subgroup},
       {"statistics", statistics}, {"abandon", abandon},   {"rejoin", rejoin}};
-  if (scene == "c") {
+  if (scene == "join") {
+    std::optional<Communicator> world;
+    try {
+      attempt(0, [&] { world = gridcast::join(); });
+    } catch (const gridcast::JoinError&) {
+      counts_allocations = false;
+    }
+    if (world) blocking(*world, 1);
+    std::puts("done");
+    ::_exit(0);
+  } else if (scene == "c") {
     gridcast_comm* world = nullptr;
     if (gridcast_join(nullptr, &world) != GRIDCAST_OK) return 2;
     for (int step = 0; step < kSteps; ++step) in_c(world, step);
