@@ -11,14 +11,18 @@ Each node made the failure up by itself, from the maps that it had held so far.
 
 ## Fix
 
-The failure is read from [a decision](bug-subgroup-never-opened-after-a-restart.md), and kept. A name that a rank has used before is always
-`refused`. A rank that came back does not know that the name was used, so the nodes that do tell it, by a decision. Until it has had an
+The failure is read from [a decision](bug-subgroup-never-opened-after-a-restart.md), and kept. A name that was used before is always
+`refused`, or gives again the failure that it gave. A rank that came back does not know that the name was used, so the nodes that do tell it, by a decision. Until it has had an
 outcome on the parent, it gets `membership_changed` instead.
+
+At first a name whose subgroup had failed was `refused` as well. An independent check then found, in about one job of six with restarts,
+that a rank which had come back was `refused` on its first call, where the others had `membership_changed`.
 
 ## Test
 
+`engine.Subgroups.ARankThatComesBackHasTheFailureThatWasDecidedWithoutIt`,
 `engine.Subgroups.AMemberThatCallsAfterASecondDeathNamesTheSameRanks` and `ANameThatIsUsedAgainIsRefusedOnAllWhoeverHasDiedMeanwhile`.
 
 ## Cost
 
-A name whose subgroup failed is now `refused` too, where it used to fail again with `membership_changed`.
+A node keeps the failure of each subgroup that has failed.

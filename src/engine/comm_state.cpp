@@ -225,13 +225,7 @@ void CommState::fail(const Failure& failure) {
   context_.announce(EventKind::failed, id(), next_, static_cast<std::uint32_t>(failure.error));
   // A subgroup whose first call fails never came to be.
   const bool ends = is_pending_subgroup();
-  if (ends) {
-    std::vector<Slot> to_call;
-    for (const Caller& caller : callers_) {
-      if (caller.issued == 0 || caller.closing) to_call.push_back(caller.slot);
-    }
-    keeper_.keep_failure(id(), failure, to_call);
-  }
+  if (ends) keeper_.keep_failure(id(), failure);
   for (const RankList& changed : {failure.left, failure.came}) {
     for (const Rank rank : changed.expand())
       last_changes_[view_.rank_map->world_ranks[rank]] = next_;
@@ -356,7 +350,7 @@ void CommState::settle(const CommProgress* verdict) {
 }
 
 void CommState::move_to(const Map& map, const std::vector<NodeId>& admitted,
-                        const CommProgress* verdict, bool is_spent) {
+                        const CommProgress* verdict, const Failure* spent) {
   if (ended_) return;
   if (verdict && verdict->next == next_ && verdict->some_begun) {
     if (!resumption_) resumption_ = {view_.rank_map};
@@ -368,7 +362,7 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& admitted,
   std::optional<Failure> failure = change_of_members(*view_.rank_map, map, admitted);
   has_newcomer_ = has_newcomer_ || (failure && !failure->came.empty());
   said_closing_ = said_inviting_ = false;
-  if (is_pending_subgroup()) failure = fate_of_subgroup(failure, map, verdict, is_spent);
+  if (is_pending_subgroup()) failure = fate_of_subgroup(failure, map, verdict, spent);
   if (!failure && verdict) failure = failure_in(*verdict, view_.rank_map->members);
   if (map != view_.rank_map->map)
     view_ = view_on(context_.config, map, id(), view_.rank_map->roster);
@@ -379,7 +373,7 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& admitted,
 // after every node had reported is unknown to the others, and so waits for the next decision.
 std::optional<Failure> CommState::fate_of_subgroup(const std::optional<Failure>& change,
                                                    const Map& map, const CommProgress* verdict,
-                                                   bool is_spent) {
+                                                   const Failure* spent) {
   std::set<Rank> changed;
   const auto add = [&](const RankList& ranks) {
     std::ranges::copy(ranks.expand(), std::inserter(changed, changed.end()));
@@ -389,8 +383,14 @@ std::optional<Failure> CommState::fate_of_subgroup(const std::optional<Failure>&
     untold_.merge(changed);
     return std::nullopt;
   }
-  add(verdict->untold);
   const RankMap& rank_map = *view_.rank_map;
+  const auto fits = [&](const RankList& ranks) {
+    return ranks.within(static_cast<int>(rank_map.world_ranks.size()));
+  };
+  if (spent && spent->error != Error::none && fits(spent->left) && fits(spent->came) &&
+      fits(spent->culprits))
+    return *spent;
+  add(verdict->untold);
   std::vector<Rank> left;
   std::vector<Rank> came;
   for (Rank rank = 0; rank < std::ssize(rank_map.world_ranks); ++rank) {
@@ -399,7 +399,7 @@ std::optional<Failure> CommState::fate_of_subgroup(const std::optional<Failure>&
     if (changed.contains(rank) && is_live) came.push_back(rank);
   }
   if (!left.empty()) return Failure{Error::membership_changed, RankList(left), RankList(came)};
-  return is_spent ? std::optional(name_is_spent(rank_map.world_ranks.size())) : std::nullopt;
+  return spent ? std::optional(name_is_spent(rank_map.world_ranks.size())) : std::nullopt;
 }
 
 void CommState::evict(Error why) {

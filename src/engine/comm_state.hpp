@@ -17,9 +17,8 @@ class CommState {
     // Opens this node's communicators of a new family, and says which is each slot's.
     virtual std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) = 0;
     virtual void on_outcome(const CommState& comm, Collective collective, Error error) = 0;
-    // A pending subgroup has ended so, before these ranks have called.
-    virtual void keep_failure(CommunicatorId id, const Failure& failure,
-                              const std::vector<Slot>& to_call) = 0;
+    // A pending subgroup has ended so.
+    virtual void keep_failure(CommunicatorId id, const Failure& failure) = 0;
   };
 
   struct Start {
@@ -66,7 +65,7 @@ class CommState {
   std::optional<SplitRecord> offspring() const;  // Of a split that is prepared.
   void settle(const CommProgress* verdict);
   void move_to(const Map& map, const std::vector<NodeId>& admitted, const CommProgress* verdict,
-               bool is_spent);
+               const Failure* spent);
   void evict(Error why);
 
   Status::Open status() const;
@@ -93,7 +92,7 @@ class CommState {
   void tell_neighbours_in_tree(Opcode opcode);
   SplitRecord dated(SplitRecord split_record) const;
   std::optional<Failure> fate_of_subgroup(const std::optional<Failure>& change, const Map& map,
-                                          const CommProgress* verdict, bool is_spent);
+                                          const CommProgress* verdict, const Failure* spent);
   void succeed();
   void fail(const Failure& failure);
   void hand_out_failures();

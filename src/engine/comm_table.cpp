@@ -95,8 +95,8 @@ std::optional<Failure> CommTable::open_subgroup(Slot slot, const CollectiveArgs&
   const std::vector<Rank> untold = parent->untold_changes(slot, roster);
   CommState* comm = find(id);
   const bool is_new_here = !comm && !subgroups_.is_spent(id);
+  if (std::optional<Failure> failure = subgroups_.failure_of(id)) return failure;
   if (!subgroups_.note_call(id, slot)) return name_is_spent(roster.size());
-  if (std::optional<Failure> failure = subgroups_.take_failure(id, slot)) return failure;
   if (is_new_here) {
     const auto split_record =
         std::make_shared<SplitRecord>(SplitRecord::subgroup(call.name, call.subgroup));
@@ -127,9 +127,8 @@ bool CommTable::must_decline(CommunicatorId invitation) const {
   return !by_id_.contains(invitation) && (!leavers_.empty() || subgroups_.is_spent(invitation));
 }
 
-void CommTable::keep_failure(CommunicatorId id, const Failure& failure,
-                             const std::vector<Slot>& to_call) {
-  subgroups_.note_failure(id, failure, to_call);
+void CommTable::keep_failure(CommunicatorId id, const Failure& failure) {
+  subgroups_.note_failure(id, failure);
 }
 
 void CommTable::let_go(CommunicatorId id) {
@@ -262,7 +261,8 @@ base::Bytes CommTable::report() {
     }
   }
   for (const CommunicatorId id : invitations_) {
-    if (subgroups_.is_spent(id)) recovery.spent_subgroups.push_back(id);
+    if (subgroups_.is_spent(id))
+      recovery.spent_subgroups[id] = subgroups_.failure_of(id).value_or(Failure{});
   }
   return base::encode(recovery);
 }
@@ -311,8 +311,9 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
     comms_[i]->settle(verdict_on(verdicts, comms_[i]->id()));
   }
   for (const auto& comm : comms_) {
+    const auto spent = verdicts.spent_subgroups.find(comm->id());
     comm->move_to(map, decision.admitted, verdict_on(verdicts, comm->id()),
-                  std::ranges::count(verdicts.spent_subgroups, comm->id()) > 0);
+                  spent == verdicts.spent_subgroups.end() ? nullptr : &spent->second);
   }
   drop_ended();
 }

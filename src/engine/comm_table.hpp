@@ -50,8 +50,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
  private:
   std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) override;
   void on_outcome(const CommState& comm, Collective collective, Error error) override;
-  void keep_failure(CommunicatorId id, const Failure& failure,
-                    const std::vector<Slot>& to_call) override;
+  void keep_failure(CommunicatorId id, const Failure& failure) override;
 
   int world_size() const;
   void share_grid();

@@ -100,9 +100,7 @@ RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) 
 void RecoveryReport::add(RecoveryReport other) {
   grid_is_shared = grid_is_shared || other.grid_is_shared;
   split_records.merge(other.split_records);
-  for (const CommunicatorId id : other.spent_subgroups) {
-    if (std::ranges::count(spent_subgroups, id) == 0) spent_subgroups.push_back(id);
-  }
+  spent_subgroups.merge(other.spent_subgroups);
   communicators.merge(other.communicators);
   for (auto& [id, progress] : other.communicators) {
     add_progress(communicators.at(id), std::move(progress));

@@ -60,6 +60,17 @@ struct CommProgress {
   }
 };
 
+struct Failure {
+  Error error = Error::none;
+  RankList left;
+  RankList came;
+  RankList culprits;
+  std::string reason;
+
+  bool operator==(const Failure&) const = default;
+  auto fields() { return std::tie(error, left, came, culprits, reason); }
+};
+
 struct RecoveryReport {
   bool grid_is_shared = false;
   std::map<CommunicatorId, CommProgress> communicators;
@@ -67,8 +78,9 @@ struct RecoveryReport {
   std::map<CommunicatorId, SplitRecord> split_records;
   // Only a verdict has these, which are taken out of the above. See subgroup_ledger.hpp.
   std::map<CommunicatorId, SplitRecord> pending_subgroups;
-  // Those to which some node was invited that will never open them again.
-  std::vector<CommunicatorId> spent_subgroups;
+  // Those to which some node was invited that will never open them again, with how each ended.
+  // The error of one that was opened is `none`.
+  std::map<CommunicatorId, Failure> spent_subgroups;
 
   // Empty if the bytes make no sense in a job of this many ranks.
   static RecoveryReport decode(const base::Bytes& bytes, int world_size);
@@ -81,16 +93,6 @@ struct RecoveryReport {
     return std::tie(grid_is_shared, communicators, split_records, pending_subgroups,
                     spent_subgroups);
   }
-};
-
-struct Failure {
-  Error error = Error::none;
-  RankList left;
-  RankList came;
-  RankList culprits;
-  std::string reason;
-
-  bool operator==(const Failure&) const = default;
 };
 
 // For all of a subgroup's ranks, of which it has this many.

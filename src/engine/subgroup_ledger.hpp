@@ -11,7 +11,8 @@
 //    cannot know whether that member will make this call.
 // 3. A decision names the pending subgroups, and every member's node opens them then. All therefore
 //    read the same fate from it, as for any other collective.
-// 4. A failure ends the subgroup, and is kept here for the ranks that have yet to call.
+// 4. A failure ends the subgroup, and is kept here. It is the outcome of every later call for it.
+//    A rank that comes back cannot tell a first call from a second, and hears of it by step 1.
 #pragma once
 
 #include <set>
@@ -24,11 +25,11 @@ class SubgroupLedger {
  public:
   // Returns false if that rank has called for it before.
   bool note_call(CommunicatorId id, Slot slot);
-  void note_failure(CommunicatorId id, const Failure& failure, const std::vector<Slot>& to_call);
+  void note_failure(CommunicatorId id, const Failure& failure) { failures_.emplace(id, failure); }
   // The node was admitted to it, so it was opened before these ranks were there.
   void note_admission(CommunicatorId id) { admitted_to_.insert(id); }
 
-  std::optional<Failure> take_failure(CommunicatorId id, Slot slot);
+  std::optional<Failure> failure_of(CommunicatorId id) const;
   // Whether this node has had it open. It never opens it again.
   bool is_spent(CommunicatorId id) const;
 
@@ -36,7 +37,7 @@ class SubgroupLedger {
   using Key = std::pair<CommunicatorId, Slot>;
 
   std::set<Key> called_;
-  std::map<Key, Failure> failures_;
+  std::map<CommunicatorId, Failure> failures_;
   std::set<CommunicatorId> admitted_to_;
 };
 

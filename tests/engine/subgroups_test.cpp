@@ -207,6 +207,26 @@ TEST(Subgroups, ANameThatIsUsedAgainIsRefusedOnAllWhoeverHasDiedMeanwhile) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+TEST(Subgroups, ARankThatComesBackHasTheFailureThatWasDecidedWithoutIt) {
+  std::multiset<std::string> outcomes;
+  sim::Simulation simulation({.first_map = Map({2, 2})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator all = find_or_make_all(world);
+    const auto open = [&] {
+      outcomes.insert(all.subgroup("part", std::array{0, 1, 2}).outcome.message());
+    };
+    process.sleep(world.rejoined() ? 0s : 2s);
+    if (world.rank() == 0) open();
+    await_all(all, process);
+    if (world.rank() < 3) open();
+    process.sleep(5s);
+  });
+  simulation.after(1s, [&] { simulation.kill(node_id(2)); });
+  simulation.after(3s, [&] { simulation.restart(node_id(2)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_THAT(outcomes, testing::AllOf(testing::SizeIs(4), testing::Each(*outcomes.begin())));
+}
+
 TEST(Subgroups, TheParentsDeadlineFailsItAlikeOnEarlyAndLateMembers) {
   sim::Simulation simulation({.first_map = Map({2, 2}), .ranks_per_node = 2},
                              [&](sim::Process& process) {
