@@ -18,6 +18,10 @@ absent machines, which `stop` reads, now keeps its room on the disk and is never
 
 `tests/jobs/launcher_endings_test.py`: `FullTemporaryFolder`.
 
+An independent check found that a second command on such a disk reported failure, though it had restarted the
+nodes. The answer is now an empty note if there is no room
+(`jobs.Reruns.the_answer_comes_through_a_full_temporary_folder`).
+
 ## Cost
 
 One more descriptor in a launcher.

@@ -19,6 +19,9 @@ never paused. The node's own machine judges that, and tells the others. A node t
 
 `tests/jobs/launcher_endings_test.py`: `BenchmarkWithANodeThatCannotReturn`.
 
+An independent check read that a machine which came back did not count the faults that it had missed, and
+would have blamed a node that they cut off. It now counts them; no test shows that.
+
 ## Cost
 
 A rank's report has one more field.

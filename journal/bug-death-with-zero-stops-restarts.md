@@ -21,6 +21,8 @@ That part is open. The README lists it, and its test is marked as a known issue.
 
 `tests/jobs/launcher_endings_test.py`: `a_death_with_code_0_is_restarted_and_so_are_later_ones`.
 
+An independent check read the fix and ran the first case again, which held.
+
 ## Cost
 
 None.

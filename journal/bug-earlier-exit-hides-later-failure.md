@@ -18,6 +18,8 @@ Ends carry a logical clock, and only a later success makes a failure good (`rank
 `jobs.Verdicts.an_earlier_exit_with_0_does_not_make_a_later_failure_good`,
 `launch.RankEnds.AreMadeGoodOnlyByALaterSuccess`
 
+An independent check read the fix and ran the first case again, which held.
+
 ## Cost
 
 The lines that `gridcast run` publishes have another format.

@@ -22,6 +22,8 @@ until none was left, which the sanitized build showed.
 
 `jobs.Calls.idle_callers_leave_a_node_the_descriptors_that_it_needs`
 
+An independent check read the fix and ran the first case again, which held.
+
 ## Cost
 
 One `getrlimit` for each call that is taken.

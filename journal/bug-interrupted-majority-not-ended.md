@@ -17,6 +17,8 @@ A machine whose launcher has left, or whose port another launcher holds, has no 
 
 `jobs.Leaving.a_job_whose_majority_was_interrupted_is_ended`
 
+An independent check read the fix and ran the first case again, which held.
+
 ## Cost
 
 The launchers ask one node each, twice a second, while a machine is away.

@@ -18,6 +18,9 @@ has answered, has ended, or has had 15 s.
 
 `jobs.Leaving.a_reset_at_the_end_leaves_the_launchers_with_one_exit_code`
 
+An independent check ran eight jobs back to back on two to six machines, and every launcher had each job's
+code.
+
 ## Cost
 
 One more message each way. A launcher whose peer falls silent just at the end waits up to 15 s, where it

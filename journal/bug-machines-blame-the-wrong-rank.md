@@ -23,6 +23,8 @@ Calls of `abort()` on several machines had the same fault, and go by the same nu
 `jobs.Verdicts.every_launcher_blames_the_rank_that_failed_first`, which stops the failing rank's launcher
 until the others have told theirs, and `launch.RankEnds.*`
 
+An independent check read the fix and ran the first case again, which held.
+
 ## Cost
 
 On several machines, each rank writes one small file for each map under which a call of its fails. An outcome

@@ -28,6 +28,11 @@ alone.
 `jobs.Runs.*`. `launch.Machines.OneThatComesBackRejoinsAndHearsWhatItMissed` came back with another command,
 and now uses one command for both lives.
 
+An independent check lost and brought back one or two of six to nine machines, replaced the first machine as
+the run began, and ran eight jobs back to back. All held. A launcher that was frozen before the first map [did
+not](bug-frozen-launcher-takes-in-the-next-job.md). A command that is handed over to a leftover on its own
+machine still exits with 0, and says that the result will appear elsewhere.
+
 ## Cost
 
 The launchers' protocol has an introduction, an invitation and a refusal. `GRIDCAST_JOB_NAME` ends with the

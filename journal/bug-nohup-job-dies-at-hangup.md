@@ -16,6 +16,8 @@ If SIGHUP is ignored, it stays so, in the launcher and in its ranks.
 
 `tests/jobs/launcher_output_test.py`: `Hangups`.
 
+An independent check read the fix and ran the first case again, which held.
+
 ## Cost
 
 None.

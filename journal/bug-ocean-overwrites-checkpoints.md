@@ -20,6 +20,9 @@ are still survived.
 `tests/jobs/ocean_files_test.py`: `checkpoints_that_cannot_be_used_are_not_overwritten`, and
 `a_damaged_header_is_not_taken_for_another_oceans`.
 
+An independent check gave it the earlier version's files: a shorter run was refused, and a longer one went on
+to a calm run's bits.
+
 ## Cost
 
 The format changed: the digest now covers the shape, so that a damaged header is not taken for another

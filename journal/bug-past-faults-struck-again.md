@@ -19,6 +19,9 @@ put in that state.
 
 `jobs.Verdicts.a_machine_that_comes_back_strikes_no_past_fault_again_but_keeps_its_cuts`
 
+An independent check brought a machine back under `bench`, with a file's faults and with random ones, and that
+held. It found that this fix had [lost the order of faults](bug-faults-due-together-change-order.md).
+
 ## Cost
 
 None.

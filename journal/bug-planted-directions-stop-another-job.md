@@ -18,6 +18,8 @@ folder to a state folder only if it is one of the user's running launchers'.
 
 `jobs.Directions.stop_follows_none_that_another_user_has_planted`
 
+An independent check read the fix and ran the first case again, which held.
+
 ## Cost
 
 Such a job must be named by its launcher's folder, or not at all.

@@ -21,6 +21,8 @@ still fail at once.
 `crossed_addresses_are_named_when_join_gives_up`. `runtime.Strangers.CannotJoinTwoJobsThatShareAKey` now sets
 `start-timeout`, to wait less for the same error.
 
+An independent check read the fix and ran the first case again, which held.
+
 ## Cost
 
 Crossed addresses and differing names are warned of at once, but fail `join()` only after `start-timeout`. The

@@ -19,6 +19,9 @@ launcher that finds no other's lock on the file.
 
 `tests/jobs/launcher_output_test.py`: `EventLogs`, and `machines_may_share_a_history`.
 
+An independent check found that a machine which came back before the first map [still emptied
+it](bug-frozen-launcher-takes-in-the-next-job.md).
+
 ## Cost
 
 A command that starts nothing leaves the earlier log. Appends from several machines are only as safe as the

@@ -18,6 +18,8 @@ It skips only the lines that it published itself.
 
 `jobs.Verdicts.a_machine_that_comes_back_counts_what_it_reported_before`
 
+An independent check read the fix and ran the first case again, which held.
+
 ## Cost
 
 None.

@@ -18,6 +18,8 @@ file's mode are kept. What cannot be replaced, such as a pipe, is written in pla
 
 `tests/jobs/launcher_output_test.py`: `ResultFiles`.
 
+An independent check read the fix and ran the first case again, which held.
+
 ## Cost
 
 An `fsync`, and the whole text in memory. Another hard link to the file keeps the old text. A `check` that

@@ -18,6 +18,8 @@ obeys. For a job that was started by hand, `status` takes `--job-name`.
 
 `jobs.Runs.the_status_of_a_job_that_has_ended_is_not_the_next_ones`
 
+An independent check read the fix and ran the first case again, which held.
+
 ## Cost
 
 The admin greeting and `gridcast-job` each have one more field.

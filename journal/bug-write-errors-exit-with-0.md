@@ -23,6 +23,8 @@ The search left three writes unchecked: warnings to standard error, the noise of
 
 `tests/jobs/launcher_output_test.py`: `FullDisk`.
 
+An independent check read the fix and ran the first case again, which held.
+
 ## Cost
 
 A launcher whose own disk is full exits with 1 where the other machines' exit with 0.

@@ -141,13 +141,22 @@ InjectedFault BenchRunner::injected(const launch::Fault& fault) const {
   return strike;
 }
 
-void BenchRunner::striking(const launch::Fault& fault) {
-  InjectedFault strike = injected(fault);
-  config_.on_strike(strike);
+void BenchRunner::note_harm(const launch::Fault& fault) {
   for (const Link& link : fault.links) unharmed_.cut(link);
   if (fault.kind == launch::FaultKind::pause) {
     for (const NodeId node : fault.nodes) unharmed_.set_live(node, false);
   }
+}
+
+void BenchRunner::missed(const launch::Fault& fault) {
+  note_harm(fault);
+  timeline_.struck(injected(fault));
+}
+
+void BenchRunner::striking(const launch::Fault& fault) {
+  InjectedFault strike = injected(fault);
+  config_.on_strike(strike);
+  note_harm(fault);
   if (fault.kind != launch::FaultKind::pause || fault.duration >= config_.timeouts.suspicion) {
     const std::vector<NodeId> here = controls_.running_nodes();
     for (const NodeId node : fault.nodes) {

@@ -48,12 +48,13 @@ class BenchRunner {
   // join is a problem, unless the faults explain it.
   void judge(RankReport& report) const;
   void striking(const launch::Fault& fault);
-  void missed(const launch::Fault& fault) { timeline_.struck(injected(fault)); }
+  void missed(const launch::Fault& fault);
   bool finishing() const { return results_.reached_the_end(); }
   Result conclude(RunInfo run_info);
 
  private:
   InjectedFault injected(const launch::Fault& fault) const;
+  void note_harm(const launch::Fault& fault);
   void begin(std::uint32_t timestep, Time when);
   void record(const std::string& lines) const;
   bool had_a_way_in(NodeId node) const;

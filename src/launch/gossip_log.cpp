@@ -82,7 +82,8 @@ void GossipLog::drop_closed_peers() {
     if (channel.found_nobody() && finishing_since_) {
       need_no_more_.insert(launcher_statuses_[machine].life);
     }
-    refused_by_.erase(machine);
+    // One that has given up meanwhile is still absent for the same reason.
+    if (!channel.found_nobody()) refused_by_.erase(machine);
     if (channel.greeted() && !channel.proven()) refused_by_.insert(machine);
     return true;
   });
@@ -371,13 +372,35 @@ std::size_t GossipLog::silent_ticks(std::size_t machine) const {
 }
 
 // A launcher holds its port for as long as it has any process.
+bool GossipLog::replaces(const Peer& peer, std::size_t machine) const {
+  return peer.who && peer.who->machine == machine && !of_this_run(peer) && !peer.invited &&
+         !was_there(*peer.who);
+}
+
 bool GossipLog::vacant(std::size_t machine) const {
-  const auto replaces_it = [&](const std::shared_ptr<Peer>& peer) {
-    return peer->who && peer->who->machine == machine && !of_this_run(*peer) && !peer->invited &&
-           !was_there(*peer->who);
-  };
+  const auto replaces_it = [&](const auto& peer) { return replaces(*peer, machine); };
   return launcher_statuses_[machine].left ||
          (silent_ticks(machine) > kReplacedTicks && std::ranges::any_of(peers_, replaces_it));
+}
+
+bool GossipLog::seen_to_go(std::size_t machine) const {
+  const LauncherStatus& former = launcher_statuses_[machine];
+  return former.left || seen_to_go_.contains(former.life);
+}
+
+void GossipLog::note_those_gone() {
+  constexpr std::size_t kSoonTicks = kLostTicks / 3;
+  const Time now = Time::clock::now();
+  if (now - std::exchange(ticked_at_, now) > kTick * kSoonTicks) fresh_from_ = ticks_ + kBeatTicks;
+  const auto note = [this](std::size_t machine) {
+    if (heard_at_[machine] >= fresh_from_ && silent_ticks(machine) <= kSoonTicks) {
+      seen_to_go_.insert(launcher_statuses_[machine].life);
+    }
+  };
+  for (const auto& peer : peers_) {
+    if (peer->called && peer->channel->found_nobody()) note(*peer->called);
+    if (peer->who && replaces(*peer, peer->who->machine)) note(peer->who->machine);
+  }
 }
 
 void GossipLog::spread_launcher_statuses() {
@@ -392,6 +415,7 @@ void GossipLog::tick() {
   for (const auto& peer : peers_) {
     if (peer->channel->tick() > kSilentChannelTicks) peer->channel->close();
   }
+  note_those_gone();
   drop_closed_peers();
   if (finishing_since_ && !hanging_up_) hang_up_once_heard();
   if (hanging_up_) return;

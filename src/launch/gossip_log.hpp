@@ -89,7 +89,10 @@ class GossipLog {
   std::size_t silent_ticks(std::size_t machine) const;
   // Whether the machine is known to have no process of this run: it has left, or been replaced.
   bool vacant(std::size_t machine) const;
-  // The machines whose launcher answered the last call, but hung up on this one's signature.
+  // Whether its launcher has left, or was found gone too soon to have taken this one for lost.
+  // Otherwise it may have ended the run without this one.
+  bool seen_to_go(std::size_t machine) const;
+  // The machines whose launcher hung up on this one's signature, when it last answered.
   const std::set<std::uint32_t>& refused_by() const { return refused_by_; }
 
   RunId run() const { return run_; }
@@ -172,6 +175,8 @@ class GossipLog {
   bool of_this_run(const Peer& peer) const { return peer.who && peer.who->run == run_; }
   bool is_outside(const Peer& peer) const;
   bool was_there(const Introduction& who) const;
+  bool replaces(const Peer& peer, std::size_t machine) const;
+  void note_those_gone();
   void enter(RunId run, Duration age);
   static void start_afresh(Peer& peer);
   std::optional<Message> next_for(Peer& peer);
@@ -210,7 +215,11 @@ class GossipLog {
   std::vector<LauncherStatus> launcher_statuses_;
   std::vector<std::size_t> heard_at_;  // The tick at which each machine's beat last rose.
   std::set<std::uint32_t> refused_by_;
+  std::set<std::uint64_t> seen_to_go_;  // Lives.
   std::size_t ticks_ = 0;
+  Time ticked_at_ = Time::clock::now();
+  std::size_t fresh_from_ =
+      0;  // A tick. Beats before it may have waited while this one was frozen.
   bool accepting_ = false;
   bool news_ = false;
   std::optional<std::size_t> finishing_since_;  // A tick, at which verdicts of loss stand still.

@@ -186,6 +186,16 @@ class Launcher::Parts {
     if (strikes_links(fault.kind) && !passes(fault.kind)) share_.strike(fault);
   }
 
+  // Timers that are due together fire in any order, so each is a nanosecond after the one before.
+  void strike_at(Duration age, const Fault& fault) {
+    after({}, [=, this, place = Duration(faults_timed_++)] {
+      const Time due = run_began() + age;
+      at(due + place, [=, this] {
+        if (phase_ == Phase::running) strike(fault, due);
+      });
+    });
+  }
+
   bool catching_up() const { return gossip_log_.came_back() && phase_ == Phase::gathering; }
   Time run_began() const { return gossip_log_.came_back() ? gossip_log_.began() : started_at_; }
 
@@ -386,7 +396,7 @@ class Launcher::Parts {
     if (rejoins_) tell("this machine rejoins the running job");
     started_at_ = Clock::now();
     gossip_log_.deliver();  // What is heard before the start is old, and the rest is news.
-    observer_.beginning(!rejoins_);
+    observer_.beginning(!rejoins_ && !gossip_log_.came_back());
     phase_ = Phase::running;
     leave_all_directions();
     census_.name_job(run_name());
@@ -548,6 +558,7 @@ class Launcher::Parts {
   std::set<std::size_t> missed_;  // Machines whose loss has been told.
   std::size_t ticks_ = 0;
   std::size_t ticks_in_vain_ = 0;
+  std::size_t faults_timed_ = 0;
   bool children_ended_ = false;
   bool rejoins_ = false;
   bool left_untold_ = false;  // It has left, so a stop order would no longer reach the others.
@@ -593,12 +604,7 @@ void Launcher::strike(const Fault& fault, Time due) { parts_->strike(fault, due)
 bool Launcher::catching_up() const { return parts_->catching_up(); }
 Time Launcher::run_began() const { return parts_->run_began(); }
 
-void Launcher::strike_at(Duration age, const Fault& fault) {
-  after({}, [=, this] {
-    const Time due = run_began() + age;
-    after(due - Clock::now(), [=, this] { strike(fault, due); });
-  });
-}
+void Launcher::strike_at(Duration age, const Fault& fault) { parts_->strike_at(age, fault); }
 
 void Launcher::strike_at_random(const FaultMix& mix, std::size_t count, Duration from_age) {
   after({},

@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 constexpr std::string_view kIdentity = "identity";
 constexpr std::string_view kRequest = "restart";
 constexpr std::string_view kAnswer = "restarted";
+// An empty note needs no room, so this one can be left on a full disk.
+constexpr std::string_view kShortAnswer = "restarted-some";
 
 // The key is no part of it, since the user's file may have been replaced since the job began.
 std::string identity(const JobSpec& job) {
@@ -24,6 +26,10 @@ std::string identity(const JobSpec& job) {
   return fmt::format("{} {} {} {} {}", layout.job_name, layout.self, job.map.shape().describe(),
                      job.terms,
                      job.terms.empty() ? fmt::to_string(fmt::join(job.program, " ")) : "");
+}
+
+std::optional<std::string> take_answer(const bootstrap::Mailbox& mailbox) {
+  return mailbox.take(kShortAnswer) ? "the nodes that had ended" : mailbox.take(kAnswer);
 }
 
 }  // namespace
@@ -36,7 +42,8 @@ void answer_reruns(const bootstrap::Mailbox& mailbox,
                    const std::function<std::vector<NodeId>()>& restart) {
   if (!mailbox.take(kRequest)) return;
   const std::vector<NodeId> nodes = restart();
-  mailbox.leave(kAnswer, nodes.empty() ? "" : observe::listed_nodes(nodes));
+  const std::string answer = nodes.empty() ? "" : observe::listed_nodes(nodes);
+  if (!mailbox.leave(kAnswer, answer) && !nodes.empty()) mailbox.leave(kShortAnswer);
 }
 
 void hand_over_to_earlier_launcher(const JobSpec& job) {
@@ -44,11 +51,13 @@ void hand_over_to_earlier_launcher(const JobSpec& job) {
   const std::string own = identity(job);
   for (const std::filesystem::path& folder : running_launchers()) {
     const bootstrap::Mailbox earlier(folder);
-    if (earlier.read(kIdentity) != own || !earlier.leave(kRequest)) continue;
+    if (earlier.read(kIdentity) != own) continue;
+    take_answer(earlier);  // One that came too late for another command.
+    if (!earlier.leave(kRequest)) continue;
     const Time latest = std::chrono::steady_clock::now() + 10s;
     while (ScratchFolder::in_use(folder) && std::chrono::steady_clock::now() < latest) {
       std::this_thread::sleep_for(20ms);
-      const std::optional<std::string> nodes = earlier.take(kAnswer);
+      const std::optional<std::string> nodes = take_answer(earlier);
       if (!nodes) continue;
       if (nodes->empty()) {
         throw std::invalid_argument(

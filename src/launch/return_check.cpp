@@ -49,10 +49,8 @@ void ReturnCheck::tick() {
       gossip_log_.refuse(newcomer, why);
     } else if (joined) {
       hopeful.push_back(newcomer);
-    } else if (waited > 2 * kStaleTicks && half_heard_within(waited - kStaleTicks)) {
-      gossip_log_.admit(newcomer);
-    } else if (waited > kTicksBetweenAsking) {
-      gossip_log_.refuse(newcomer, "most of its machines are gone");
+    } else if (waited > 2 * kStaleTicks) {
+      judge_by_machines(newcomer, waited);
     }
   }
   if (!hopeful.empty() && ticks_ >= ask_at_) ask_nodes(std::move(hopeful));
@@ -72,12 +70,20 @@ std::string ReturnCheck::objection(const Introduction& newcomer) const {
   return "";
 }
 
-bool ReturnCheck::half_heard_within(std::size_t ticks) const {
+void ReturnCheck::judge_by_machines(const Introduction& newcomer, std::size_t waited) {
+  const std::size_t all = layout_.machines.size();
   std::size_t heard = 0;
-  for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
-    if (!gossip_log_.vacant(machine) && gossip_log_.silent_ticks(machine) <= ticks) ++heard;
+  for (std::size_t machine = 0; machine < all; ++machine) {
+    const bool is_fresh = gossip_log_.silent_ticks(machine) <= waited - kStaleTicks;
+    if (is_fresh && machine != newcomer.machine && !gossip_log_.vacant(machine)) ++heard;
   }
-  return 2 * heard >= layout_.machines.size();
+  if (2 * heard > all || (2 * heard == all && gossip_log_.seen_to_go(newcomer.machine))) {
+    gossip_log_.admit(newcomer);
+  } else if (waited > kTicksBetweenAsking) {
+    gossip_log_.refuse(newcomer, 2 * heard == all
+                                     ? "it may have ended while its machines were out of touch"
+                                     : "most of its machines are gone");
+  }
 }
 
 void ReturnCheck::ask_nodes(std::vector<Introduction> newcomers) {

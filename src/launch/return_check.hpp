@@ -6,8 +6,9 @@
 // 1. It has the grid and the command that its machine had in this run.
 // 2. The run has not been stopped.
 // 3. The run can go on: asked now, enough nodes of its latest map still have their votes, and are
-//    not leaving. Before the first map, no rank may have finished, and half of the machines must
-//    have been heard from since the newcomer called.
+//    not leaving. Before the first map, no rank may have finished, and most of the machines must
+//    have been heard from since the newcomer called. Half will do if its machine's last launcher
+//    was seen to go.
 //
 // A launcher that was frozen or cut off may not know of 2, so 3 rests on nothing that it remembers.
 #pragma once
@@ -27,7 +28,7 @@ class ReturnCheck {
 
  private:
   std::string objection(const Introduction& newcomer) const;
-  bool half_heard_within(std::size_t ticks) const;
+  void judge_by_machines(const Introduction& newcomer, std::size_t waited);
   void ask_nodes(std::vector<Introduction> newcomers);
 
   std::vector<NodeId> nodes_;

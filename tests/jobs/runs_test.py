@@ -1,6 +1,8 @@
 """One job after another, with the same hosts and key, and machines that leave and come back."""
 import json
 import os
+import re
+import resource
 import shutil
 import signal
 import time
@@ -119,6 +121,81 @@ class Runs(OnThreeMachines):
         stale = status("first")
         self.assertNotEqual(stale.exit_code(), 0, stale.output())
         self.assertIn("another job runs there", stale.output())
+
+
+class BeforeTheFirstMap(JobTest):
+    """On two machines, whose ranks do not join until the file `go` exists."""
+
+    def on(self, machine, **options):
+        script = "echo up; until [ -e go ]; do sleep 0.05; done; exec $0"
+        return self.launch("--grid", "2x1", *self.cluster(machine, 2), f"--event-log=events-{machine}",
+                           f"--state=state-{machine}", "--", "sh", "-c", script, self.program("sums_its_input"), **options)
+
+    def both(self):
+        launchers = self.on(0), self.on(1)
+        for launcher in launchers:
+            launcher.must_say("] up")
+        return launchers
+
+    def test_a_launcher_that_was_frozen_while_its_run_ended_takes_in_no_new_machine(self):
+        ends, frozen = self.both()
+        frozen.signal(signal.SIGSTOP)
+        ends.must_say("has fallen silent")
+        self.spawn(GRIDCAST, "stop", "state-0").exit_code()
+        ends.exit_code()
+        new = self.on(0, variables={"INPUT": "100"})
+        frozen.signal(signal.SIGCONT)
+        within(PATIENCE, lambda: "cannot rejoin" in new.output() or "] up" in new.output())
+        self.assertIn("it may have ended", new.output())
+
+    def test_a_machine_that_was_seen_to_die_comes_back_much_later_and_adds_to_its_log(self):
+        stays, dies = self.both()
+        dies.end()
+        stays.must_say("has fallen silent")
+        back = self.on(1)
+        self.assertTrue(back.says("] up"), back.output())
+        (self.folder / "go").touch()
+        (self.folder / "enough").touch()
+        for launcher in stays, back:
+            self.assertIn("the sum is 2\n", self.assertEnds(launcher))
+        self.assertEqual((self.folder / "events-1").read_text().count('"event":"start"'), 2)
+
+
+class Reruns(JobTest):
+    def on(self, machine, *before, **options):
+        script = "[ $GRIDCAST_RANK = 1 ] && mkdir crashed && exit 3; exec sleep 1000"
+        return self.spawn(*before, GRIDCAST, "run", "--grid", "2x1", *self.cluster(machine, 2), "--",
+                          "sh", "-c", script, **options)
+
+    def test_the_answer_comes_through_a_full_temporary_folder(self):
+        first = self.on(1, "sh", "-c", 'trap "" XFSZ; exec "$@"', "sh")
+        self.on(0).must_say("exited with code 3")
+        resource.prlimit(first.pid, resource.RLIMIT_FSIZE, (0, 0))
+        self.assertIn("has restarted", self.assertEnds(self.on(1)))
+        self.assertIn("no node to restart", self.assertEnds(self.on(1), 2))
+
+
+class Gathering(JobTest):
+    def test_a_launcher_with_another_key_is_still_named_once_it_has_given_up(self):
+        ours = self.launch("--grid", "2x1", *self.cluster(0, 2), "--patience", f"{PATIENCE}s", "--", "true")
+        self.key = self.folder / "other.key"
+        self.key.touch(0o600)
+        self.key.write_bytes(os.urandom(32))
+        other = self.launch("--grid", "2x1", *self.cluster(1, 2), "--", "true")
+        ours.must_say("has another key")
+        other.end()
+        said = ours.output().count("\n")
+        wait_until(lambda: ours.output().count("\n") > said, "the next reminder")
+        self.assertIn("has another key", ours.output().splitlines()[-1])
+
+
+class Faults(JobTest):
+    def test_those_that_are_due_together_strike_in_the_files_order(self):
+        faults = [f'{{kind = "pause", after = "100ms", nodes = [{node}], duration = "1ms"}}' for node in range(9)]
+        (self.folder / "faults.toml").write_text(f"fault = [{', '.join(faults)}]")
+        job = self.launch("--grid", "3x3", "--faults", "faults.toml", "--", "sleep", 1000)
+        wait_until(lambda: job.output().count("\n") >= 9, "the faults")
+        self.assertEqual(re.findall(r"node (\d)", job.output()), list("012345678"))
 
 
 class Leaving(OnThreeMachines):
