@@ -41,6 +41,18 @@ planning, and stops it for as long if it plans by itself. With `start_planning` 
 
 A share of the seeded schedules also runs with planning charged for (`SeededSchedule.KeepsEveryPromiseWhenPlanningTakesTime`).
 
+Real jobs after the fix, on a host of 32 cores whose load average, with their own processes, was 100 to 900. None cut a healthy
+link, lost its majority or evicted a node.
+
+| job | result |
+| --- | --- |
+| 1,024 nodes on 4 cores, the links on both sides of a row at 10% | that timestep took 29 s and 7 maps |
+| 1,024 nodes on all cores, a tenth of the links at 10% | 203 s and 38 maps |
+| 256 nodes on 2 cores: a tenth and then a quarter at 10%, all at 50%, then healed | 46, 78 and 271 s, 189 maps, and 4.5 s again at the end |
+
+So such a timestep ends, but is still slow where nodes share cores. Slow links are found a few at a time, and each map has every
+node route again.
+
 ## Cost
 
 One more thread a node. A call whose plan is not among the last 32 of its communicator passes between two threads and back.
