@@ -21,7 +21,12 @@ destructor's object, the table outlives the wait: the program is correct, may ca
 succeed. Declared after it, the table is junk. In both, the library sees the same calls from a thread in the same state. It
 cannot copy or checksum the table, since nothing says what an operation refers to. So it must either break the first program or
 let the second through. The same holds where the thread waits for some other call, or outside the library for a rank that needs
-this request. So the operation goes on whenever the thread waits in the library, and otherwise after 30 s.
+this request. So the operation goes on whenever the thread waits in the library, and after 30 s if another thread does.
+
+An independent check agreed that the library cannot tell the two programs apart. That rules out any fix that runs the operation on
+this rank and lets the correct program succeed. It leaves two others, and neither was tried. Failing the call in both programs
+would evict a correct rank for an unrelated exception. Having another rank run the operation needs a new plan in mid-call, the
+same captured values there, and a rank that is not unwinding itself.
 
 Nor is anything seen of an exception that has been handled to the end before the operation is next needed. The program has then
 gone on with a dangling reference, as it could have with no exception. A `zero_copy` request is not guarded, and nor is a program
@@ -33,7 +38,10 @@ that is linked to a libstdc++ of its own.
 `jobs.Unwinding.a_request_that_outlives_an_exception_goes_on`. What is left is shown by
 `jobs.Unwinding.a_destructor_that_waits_does_not_use_a_destroyed_table`, which is expected to fail.
 
+The same check found [two more bugs](bug-long-handler-gave-a-wrong-sum.md), and added `nor_does_one_of_a_local_rank`, since no
+test had run the guarded operation outside a node's leader.
+
 ## Cost
 
-A request with a custom operation makes no progress on its node while its thread is in a handler and does not wait or test, for
-up to 30 s. A request that is destroyed by an exception at just the moment when it finishes may end its incarnation needlessly.
+A request with a custom operation makes no progress on its node while its thread is in a handler and does not wait or test.
+A request that is destroyed by an exception at just the moment when it finishes may end its incarnation needlessly.

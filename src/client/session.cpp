@@ -89,6 +89,7 @@ void Session::halt_if_a_call_is_open() {
 
 void Session::halt() {
   halted_ = true;
+  UnwindingGuard::call_all_off();
   endpoint_->halt();
 }
 

@@ -2,6 +2,7 @@
 
 #include <cxxabi.h>
 #include <pthread.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <mutex>
@@ -15,6 +16,8 @@ constexpr std::chrono::seconds kLongestUnwinding{30};
 constexpr std::chrono::milliseconds kTimeBetweenLooks{1};
 
 thread_local std::atomic<int> waits_of_this_thread = 0;
+std::atomic<int> waits_of_all_threads = 0;
+std::atomic<pid_t> called_off_in = 0;  // A child that is forked afterwards is not exiting.
 
 }  // namespace
 
@@ -60,6 +63,8 @@ struct UnwindingGuard::Thread {
   }
 };
 
+void UnwindingGuard::call_all_off() { called_off_in = ::getpid(); }
+
 UnwindingGuard::UnwindingGuard() : thread_(Thread::current()) { note_survival(); }
 
 Combine UnwindingGuard::guarded(Combine operation) {
@@ -88,13 +93,25 @@ bool UnwindingGuard::is_in_doubt() {
 }
 
 void UnwindingGuard::wait_out_doubt() {
-  for (auto waited = kTimeBetweenLooks; is_in_doubt(); waited += kTimeBetweenLooks) {
-    if (waited > kLongestUnwinding) return note_survival();
+  if (!is_in_doubt()) return;
+  const auto began = std::chrono::steady_clock::now();
+  while (is_in_doubt()) {
+    const auto waited = std::chrono::steady_clock::now() - began;
+    if (waited > kLongestUnwinding && waits_of_all_threads > 0) return note_survival();
     std::this_thread::sleep_for(kTimeBetweenLooks);
+    // Before another look, since exit() may have destroyed this guard.
+    if (called_off_in == ::getpid()) throw CalledOff{};
   }
 }
 
-UnwindingGuard::Waiting::Waiting() { ++waits_of_this_thread; }
-UnwindingGuard::Waiting::~Waiting() { --waits_of_this_thread; }
+UnwindingGuard::Waiting::Waiting() {
+  ++waits_of_this_thread;
+  ++waits_of_all_threads;
+}
+
+UnwindingGuard::Waiting::~Waiting() {
+  --waits_of_this_thread;
+  --waits_of_all_threads;
+}
 
 }  // namespace gridcast::client

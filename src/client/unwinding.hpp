@@ -7,10 +7,11 @@
 //
 //   the handler ends, or the program asks for the outcome    the request has survived
 //   the program's thread waits in the library                it may need this request to finish
-//   kLongestUnwinding                                        it may need that elsewhere
+//   another thread waits there, after kLongestUnwinding      the first may be waiting for that one
 //
-// A request that is destroyed meanwhile ends its incarnation before it waits, so the result goes
-// nowhere. journal/bug-exception-destroys-a-table.md says why no more can be done.
+// Time alone shows nothing, since a handler may take as long as it likes. A request that is
+// destroyed meanwhile ends its incarnation before it waits, so the result goes nowhere.
+// journal/bug-exception-destroys-a-table.md says why no more can be done.
 #pragma once
 
 #include <memory>
@@ -21,6 +22,12 @@ namespace gridcast::client {
 
 class UnwindingGuard {
  public:
+  // Thrown in place of a result, once call_all_off() has been called.
+  struct CalledOff {};
+
+  // For a process that is exiting: a handler that has called exit() never ends.
+  static void call_all_off();
+
   // Watches the calling thread.
   UnwindingGuard();
 

@@ -1,5 +1,6 @@
 #include "runtime/rank_operations.hpp"
 
+#include "client/unwinding.hpp"
 #include "runtime/local_rank_socket.hpp"
 
 namespace gridcast::runtime {
@@ -12,7 +13,12 @@ void RankOperations::run(CustomOperation operation, std::function<void(base::Byt
   }
   worker_for(communicator)
       .post([this, operation = std::move(operation), answer = std::move(answer)] {
-        base::Bytes result = operation.run(process_);
+        base::Bytes result;
+        try {
+          result = operation.run(process_);
+        } catch (const client::UnwindingGuard::CalledOff&) {
+          return note_return(operation.communicator);  // The node is halting, and needs no answer.
+        }
         note_return(operation.communicator);
         answer(std::move(result));
       });

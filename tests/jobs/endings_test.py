@@ -5,11 +5,12 @@ from harness import BUILD, SOURCE, CannotRun, JobTest, known_issue, main, unsani
 
 
 class Unwinding(JobTest):
-    def sums(self, mode, ranks_per_node=1):
+    def sums(self, mode, ranks_per_node=1, *command):
         """What the ranks say that no exception has passed."""
         for name in "go", "done":
             (self.folder / name).unlink(missing_ok=True)
-        job = self.launch("--grid", "2x2", "--ranks-per-node", ranks_per_node, "--", self.program("unwinding"), mode)
+        job = self.launch("--grid", "2x2", "--ranks-per-node", ranks_per_node, "--", *command,
+                          self.program("unwinding"), mode)
         ended = job.exit_code()
         said = {line.split("it ")[1] for line in job.output().splitlines() if line.split("] ")[-1].startswith("it ")}
         if ended is None or not said:
@@ -20,6 +21,23 @@ class Unwinding(JobTest):
         for mode in "table", "table_and_handler":
             for ranks_per_node in 1, 2:
                 self.assertNotIn("is WRONG", self.sums(mode, ranks_per_node), mode)
+
+    def test_nor_does_one_of_a_local_rank(self):
+        self.assertNotIn("is WRONG", self.sums("table_and_handler", 2, "env", "EVERY_OTHER_RANK=1"))
+
+    def test_nor_does_one_whose_handler_takes_long(self):
+        self.assertNotIn("is WRONG", self.sums("table_and_long_handler"))
+
+    def test_a_helper_thread_that_waits_for_a_request_can_be_joined_by_an_exception(self):
+        self.assertEqual(self.sums("helper_waits"), {"is right"})
+
+    def test_an_operation_that_is_held_up_does_not_cost_an_exit_its_handlers(self):
+        # A rank also skips them if its node takes a second to halt, as on a crowded host it may.
+        for _ in range(5):
+            self.sums("exits_in_handler", 2, "env", "EVERY_OTHER_RANK=1")
+            if (self.folder / "handled").exists():
+                return
+        self.fail("The exit handler never ran.")
 
     def test_a_helper_threads_call_does_not_use_a_buffer_that_an_exception_has_destroyed(self):
         for ranks_per_node in 1, 2:

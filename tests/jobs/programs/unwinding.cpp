@@ -2,6 +2,7 @@
 // below. The other ranks call once rank 1 has made the file "go", and make the file "done"
 // afterwards.
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 #include <fstream>
 #include <gridcast/gridcast.hpp>
@@ -85,6 +86,20 @@ void table_and_handler(Communicator& world) {
   }
 }
 
+// Such as one that writes a checkpoint. Operations were once held up for only 30 s.
+void table_and_long_handler(Communicator& world) {
+  std::optional<gridcast::Request> request;
+  try {
+    const Ones table;
+    request = start_sum(world, table);
+    throw std::runtime_error("the model has failed");
+  } catch (const std::exception&) {
+    let_the_others_call();
+    await("done", 40s);
+    throw;
+  }
+}
+
 void table_and_wait(Communicator& world) {
   std::optional<gridcast::Request> request;
   const AtEnd waits{[&] {
@@ -144,6 +159,35 @@ void polls_in_handler(Communicator& world) {
   }
 }
 
+void helper_waits(Communicator& world) try {
+  const Ones table;
+  gridcast::Request request = start_sum(world, table);
+  std::atomic<bool> is_about_to_wait = false;
+  const std::jthread helper([&] {
+    is_about_to_wait = true;
+    (void)request.wait().error();
+  });
+  const AtEnd go{let_the_others_call};
+  while (!is_about_to_wait) std::this_thread::yield();
+  std::this_thread::sleep_for(200ms);
+  throw std::runtime_error("a file is missing");
+} catch (const std::exception&) {
+}
+
+// Its sum fails, but its exit handlers must run.
+void exits_in_handler(Communicator& world) {
+  std::atexit([] { std::ofstream{"handled"}; });
+  const Ones table;
+  const gridcast::Request request = start_sum(world, table);
+  try {
+    throw std::runtime_error("the model has failed");
+  } catch (const std::exception&) {
+    let_the_others_call();
+    std::this_thread::sleep_for(1s);
+    std::exit(0);
+  }
+}
+
 void waits_in_destructor(Communicator& world) try {
   const Ones table;
   gridcast::Request request = start_sum(world, table);
@@ -161,15 +205,23 @@ int main(int /*count*/, char** arguments) try {
   const std::map<std::string, void (*)(Communicator&)> modes = {
       {"table", table},
       {"table_and_handler", table_and_handler},
+      {"table_and_long_handler", table_and_long_handler},
       {"table_and_wait", table_and_wait},
       {"open_buffer", open_buffer},
       {"buffer_before_the_call", buffer_before_the_call},
       {"unrelated", unrelated},
       {"polls_in_handler", polls_in_handler},
+      {"helper_waits", helper_waits},
+      {"exits_in_handler", exits_in_handler},
       {"waits_in_destructor", waits_in_destructor}};
   Communicator world = gridcast::join();
   if (!world.barrier()) return 2;
-  if (world.rank() == 1) {
+  const bool throws = world.rank() == 1;
+  // Only the first of a node's members runs operations.
+  if (std::getenv("EVERY_OTHER_RANK") != nullptr) {
+    world = world.split("half", world.rank() % 2).communicator.value();
+  }
+  if (throws) {
     modes.at(arguments[1])(world);
     return 0;
   }
