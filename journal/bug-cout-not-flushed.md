@@ -19,6 +19,8 @@ the build need not look for one. A rank that must end without its destructors no
 
 `jobs.ProgramsOwnState.cout_is_flushed_at_exit`.
 
+An independent check read the fix and reran the first case, which held.
+
 ## Cost
 
 None.

@@ -24,6 +24,8 @@ same state. A call of the thread that joined, on a helper's buffer, is not copie
 `jobs.Unwinding.a_helper_threads_call_does_not_use_a_buffer_that_an_exception_has_destroyed`. What is left is shown by
 `jobs.Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`, which is expected to fail.
 
+An independent check read the fix and reran the first case, which held.
+
 ## Cost
 
 Such a call holds a copy of both its buffers, which is a third exception to the fixed window, and takes the time that

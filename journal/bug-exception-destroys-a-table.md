@@ -30,7 +30,8 @@ same captured values there, and a rank that is not unwinding itself.
 
 Nor is anything seen of an exception that has been handled to the end before the operation is next needed. The program has then
 gone on with a dangling reference, as it could have with no exception. A `zero_copy` request is not guarded, and nor is a program
-that is linked to a libstdc++ of its own.
+that is linked to a libstdc++ of its own. By reading, a handler also goes unseen if the request was last seen alive in another handler
+whose exception had the same address.
 
 ## Test
 

@@ -19,6 +19,8 @@ by itself, but a slow failing exit is still taken for leaving. The library also 
 
 `jobs.LeavingOrDying.a_rank_that_joined_before_main_leaves`, `a_rank_that_fails_with_a_slow_exit_handler_dies` and `a_quick_exit_with_0_leaves`.
 
+An independent check read the fix, reran the first case, and ran the tests 15 times on a crowded host. All held.
+
 ## Cost
 
 `quick_exit(0)` now waits for the other ranks, as `exit(0)` does.

@@ -19,6 +19,8 @@ locale would by reading have spoilt.
 `jobs.ProgramsOwnState.ranks_join_through_an_exchange_under_a_global_locale` and
 `jobs.LeavingOrDying.a_global_locale_does_not_turn_a_death_into_leaving`.
 
+An independent check read the fix and reran the first case, which held.
+
 ## Cost
 
 None.

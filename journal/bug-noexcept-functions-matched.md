@@ -20,6 +20,8 @@ is still not compared.
 
 `jobs.ProgramsOwnState.different_functions_of_one_type_are_a_mismatch`, in six forms, each beside a control.
 
+An independent check read the fix and reran the first case, which held.
+
 ## Cost
 
 The library exports one more function, and builds only with libstdc++. Programs must be compiled again to gain from it in `custom()`.

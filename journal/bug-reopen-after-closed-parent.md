@@ -17,6 +17,8 @@ others close later. Its own children still win a clash of names.
 
 `jobs.Communicators.a_child_is_reopened_from_the_world_once_its_parent_is_destroyed`.
 
+An independent check read the fix, reran the first case, and ran the tests 15 times on a crowded host. All held.
+
 ## Cost
 
 One more message from a rank to its node for each communicator that it destroys.

@@ -17,6 +17,8 @@ up the call tree, and down again with `matched`, so every node that is prepared 
 
 `engine.Subgroups.ReopeningGivesTheLatestOfAName`.
 
+An independent check read the fix and reran the first case, which held.
+
 ## Cost
 
 One more control packet a node for each split or subgroup, of a new kind. `matched` and a split's record each carry one more number.

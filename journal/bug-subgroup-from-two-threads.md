@@ -16,6 +16,8 @@ The second is `refused` at once, as the node would have refused it.
 
 `jobs.Communicators.of_two_threads_that_open_one_subgroup_one_is_refused`.
 
+An independent check read the fix, reran the first case, and ran the tests 15 times on a crowded host. All held.
+
 ## Cost
 
 None.

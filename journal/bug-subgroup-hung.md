@@ -19,6 +19,8 @@ another subgroup, and another thread of that rank may yet call for this one. `en
 `engine.Subgroups.TheParentsDeadlineFailsItAlikeOnEarlyAndLateMembers`, `MembersThatGiveOtherArgumentsMissTheirDeadline` and
 `AMemberThatLeavesInsteadIsAMismatch`.
 
+An independent check found nothing wrong in [its random runs](bug-subgroup-never-opened-after-a-restart.md).
+
 ## Cost
 
 Two more control packets a node for each subgroup, of a new kind.

@@ -20,6 +20,12 @@ last outcome on the parent: it cannot know whether that member will call. Otherw
 `engine.Subgroups.OneOpensWithARankThatHasComeBack` and `MembersThatHaveHeardOfDifferentChangesFailAlike`. The random client
 demanded that a rank which came back always fail. It now demands that until the rank has made a call on the parent.
 
+An independent check found nothing wrong in 1,200 fresh schedules of the `communicators` family, nor in 98,000 seeds of its own
+`tests/jobs/simulated/random_subgroups.cpp`, which has restarts, pauses, leavers, deadlines and up to three ranks a node. An earlier form
+of that reported 6 hangs in 90,000: each was a node without a majority, whose `isolation-timeout` outlasted the simulator's patience.
+`jobs.Communicators.subgroups_that_open_amid_random_faults_have_one_outcome` runs 200 seeds. The check also found the random client as strict
+as the new promise allows.
+
 ## Cost
 
 A subgroup that fails costs a recovery, where it used to fail at once. A recovery's report and a rank's call have new fields.

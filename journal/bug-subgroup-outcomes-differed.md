@@ -23,6 +23,8 @@ that a rank which had come back was `refused` on its first call, where the other
 `engine.Subgroups.ARankThatComesBackHasTheFailureThatWasDecidedWithoutIt`,
 `engine.Subgroups.AMemberThatCallsAfterASecondDeathNamesTheSameRanks` and `ANameThatIsUsedAgainIsRefusedOnAllWhoeverHasDiedMeanwhile`.
 
+An independent check found nothing wrong in [its random runs](bug-subgroup-never-opened-after-a-restart.md).
+
 ## Cost
 
 A node keeps the failure of each subgroup that has failed.

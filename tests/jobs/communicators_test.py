@@ -15,6 +15,9 @@ class Communicators(JobTest):
                           "closed_parent")
         self.assertIn("found", self.assertEnds(job))
 
+    def test_subgroups_that_open_amid_random_faults_have_one_outcome(self):
+        self.assertEnds(self.spawn(self.program("random_subgroups"), 0, 200))
+
     @known_issue
     def test_one_whose_members_all_restart_is_found_again(self):
         job = self.ranks([self.program("finding_communicators"), "all_members_restart"], "4x2").start()
