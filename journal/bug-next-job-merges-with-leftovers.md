@@ -38,4 +38,5 @@ machine still exits with 0, and says that the result will appear elsewhere.
 The launchers' protocol has an introduction, an invitation and a refusal. `GRIDCAST_JOB_NAME` ends with the
 run's number. A start takes one more round of gossip. A return takes one question to every node from each
 launcher that is called, and up to 2 s more if some are silent. A machine can no longer come back with another
-command, or to a run that has lost its majority: that run must be stopped first.
+command, or to a run that has lost its majority: that run must be stopped first. That includes a job on two
+machines whose surviving nodes have all been restarted, and wait to begin anew.

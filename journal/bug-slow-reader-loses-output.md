@@ -21,6 +21,10 @@ and says so.
 
 `tests/jobs/launcher_output_test.py`: `Readers`.
 
+An independent check counted every line of 64 ranks that ended behind a slow reader, and ran these tests under
+ThreadSanitizer. Both held. Once the ranks have ended, `stop` finds no job, and only a signal ends a launcher
+that still waits for its reader.
+
 ## Cost
 
 One or two more threads in a launcher. A launcher that is killed loses what it has queued.

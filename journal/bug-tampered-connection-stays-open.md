@@ -21,6 +21,9 @@ would close slow links too.
 
 `runtime.Relay.ThatDropsMostOfALongFrameHasItsConnectionClosed`
 
+An independent check read the fix. The padding goes once for each fall, in pieces that count as being heard,
+so it should not silence a slow link. That was not run.
+
 ## Cost
 
 One packet's worth of padding each time that a link stays down in that way.
