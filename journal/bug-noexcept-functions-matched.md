@@ -11,7 +11,7 @@ the type's name was compared, which all such functions share.
 
 ## Fix
 
-More types would have left the same hole for any prototype that converts, such as one of `long double`. `signature_of_target()`
+More types would have left the same hole for any prototype that converts, such as one of `long double`. `signature_of()`
 reads from the type's name whether the target is a pointer to a function or a member, bare or in `std::ref` or `std::mem_fn`, and
 then takes the pointer from where libstdc++ keeps it. A function that a lambda or `std::bind` has captured is a captured value, and
 is still not compared.

@@ -127,6 +127,9 @@ struct Call {
 
 // Names a function by its place in its executable or library, which is the same in every process.
 GRIDCAST_API std::string signature_of(const void* function);
+// Likewise for a std::function at `wrapper`, whose target has this type. target<T>() would not do,
+// since a function of any prototype that converts may be in there, `noexcept` or not.
+GRIDCAST_API std::string signature_of(const void* wrapper, const std::type_info& type);
 
 // An operation for reductions: one of Op, or a function of the user's own.
 struct Reduction {
@@ -140,13 +143,9 @@ struct Reduction {
 };
 
 namespace client {
-// For a std::function at `wrapper` whose target has this type. target<T>() would not do, since a
-// function of any prototype that converts may be in there, `noexcept` or not.
-GRIDCAST_API std::string signature_of_target(const void* wrapper, const std::type_info& type);
-
 template <class Prototype>
 std::string signature_of_function(const std::function<Prototype>& wrapper) {
-  return signature_of_target(&wrapper, wrapper.target_type());
+  return signature_of(&wrapper, wrapper.target_type());
 }
 
 // Runs `fill`, which prepares a call. An exception would make this rank skip the call's number, and

@@ -56,7 +56,7 @@ std::string signature_of(const void* function) {
 #ifndef __GLIBCXX__
 #error "Find out where this standard library keeps a std::function's target."
 #endif
-std::string client::signature_of_target(const void* wrapper, const std::type_info& type) {
+std::string signature_of(const void* wrapper, const std::type_info& type) {
   if (!begins_with_a_function(type.name())) return type.name();
   const void* function = nullptr;
   std::memcpy(&function, wrapper, sizeof function);

@@ -182,6 +182,10 @@ class Faults(MpiTest):
     def test_a_mismatch_is_fatal_by_default_and_names_the_rank(self):
         self.assertRegex(self.scene("mismatch", succeeds=False), r"gridcast: collective.*rank 2")
 
+    def test_a_fatal_mismatch_is_told_even_if_the_host_loses_its_own_message(self):
+        quiet = ("--mca", "orte_execute_quiet", "1") if HOST == "openmpi" else ()
+        self.assertRegex(self.scene("mismatch", succeeds=False, options=quiet), r"gridcast: collective.*rank 2")
+
     def test_a_call_that_one_rank_refuses_fails_on_all_and_leaves_none_behind(self):
         self.scene("refusals")
 

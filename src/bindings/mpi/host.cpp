@@ -29,12 +29,22 @@ int code_saying(const std::string& text) {
   return code;
 }
 
-int code_of_current_exception() {
+bool errors_are_fatal(MPI_Comm comm) {
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  if (PMPI_Comm_get_errhandler(comm, &handler) != MPI_SUCCESS) return false;
+  const bool is_fatal = handler == MPI_ERRORS_ARE_FATAL;
+  PMPI_Errhandler_free(&handler);
+  return is_fatal;
+}
+
+int code_of_current_exception(MPI_Comm comm) {
   try {
     throw;
   } catch (const StandardError& error) {
     return error.code;
   } catch (const std::exception& error) {
+    // Open MPI sends a fatal error's text to mpirun, which sometimes garbles it as the job ends.
+    if (errors_are_fatal(comm)) std::fprintf(stderr, "gridcast: %s\n", error.what());
     return code_saying(error.what());
   }
 }
@@ -63,7 +73,7 @@ void die_of_current_exception() noexcept {
 }
 
 int raise_current_exception(MPI_Comm comm) {
-  const int code = code_of_current_exception();
+  const int code = code_of_current_exception(comm);
   PMPI_Comm_call_errhandler(comm, code);
   return code;
 }
