@@ -10,5 +10,6 @@ taken for the lost one's. A question was counted before it was sent.
 
 **Test.** `jobs.FailingAllocations.in_requests`, `in_statistics` and `in_abandon` fail each allocation in turn, on a
 leader and on a local rank. Without the fix, the first sums 6015 to 12015 and the others hang.
+An independent check read the fix and reran the first case, which held.
 
 **Cost.** Such a rank takes its node with it.

@@ -12,5 +12,6 @@ calls no longer allocate there. In `subgroup()` and `reopen()` no refusal can re
 
 **Test.** `jobs.FailingAllocations.in_a_blocking_call`, `in_c` and `in_a_subgroup`, which all fail without the fix.
 `in_rejoin_and_reopen` covers `reopen()`.
+An independent check read the fix and reran the first case, which held.
 
 **Cost.** `Reduction` has one more member. One that `custom()` could not make stays refused.

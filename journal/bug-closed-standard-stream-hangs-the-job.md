@@ -8,6 +8,7 @@
 and writes fail with `EBADF`.
 
 **Test.** `jobs.UnusualProcess.loses_only_its_output_if_its_streams_are_closed`, which fails without the fix.
+An independent check read the fix and reran the first case, which held.
 
 **Cost.** Three system calls for each socket. A program that closes a stream before `join()` no longer gets that number
 from its next `open`.

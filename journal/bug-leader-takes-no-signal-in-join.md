@@ -9,5 +9,6 @@ that lock with its signals blocked.
 **Fix.** Until the node has started, the program's thread only waits for a notice.
 
 **Test.** `jobs.WorstSignal.is_taken_by_a_leader_that_waits_for_a_local_rank`, which hangs without the fix.
+An independent check read the fix and reran the first case, which held.
 
 **Cost.** None.

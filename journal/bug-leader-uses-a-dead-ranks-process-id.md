@@ -10,9 +10,11 @@ reading, `join()` also replaced the `PR_SET_PTRACER` that Open MPI had set.
 and gives nothing once that has gone. Nobody needs the right to trace, so the `prctl` is gone.
 
 **Test.** `jobs.LocalRankMemory.*`. All four fail without the fix.
+An independent check reran the first cases, which held, and found that the fix [ignored
+`mprotect`](bug-leader-ignores-protected-memory.md).
 
-**Cost.** The kernel copies a page at a time through a buffer of its own, which is slower. Like a debugger, it ignores
-`mprotect` on private memory. A leader holds one more descriptor for each local rank. A rank's greeting has a text in
+**Cost.** The kernel copies a page at a time through a buffer of its own, which is slower.
+A leader holds one more descriptor for each local rank. A rank's greeting has a text in
 place of an address, and its line begins with the file.
 
 On a busy host, ten sums of 32 MB on 1x2 with two ranks a node took a leader 692 to 698 ms of CPU, against 551 to 590 ms

@@ -9,5 +9,7 @@ others, was named as late.
 all that its ranks have sent before it acts on what came over its links.
 
 **Test.** `jobs.LostPartner.a_punctual_rank_is_not_blamed_for_its_leaders_pause`, which fails without the fix.
+An independent check reran the first case, which held, and found [the same for a leader's own
+call](bug-punctual-leader-blamed.md).
 
 **Cost.** A call's message has one more field. A leader reads each local rank's socket up to 100 more times a second.

@@ -9,5 +9,6 @@ a local rank's address space still exists. To other nodes, a dead leader with su
 
 **Test.** `jobs.LostPartner.a_raw_child_does_not_hide_*`, for a local rank's death and `exec` and for a leader's death.
 All three hang without the fix.
+An independent check read the fix and reran the first case, which held.
 
 **Cost.** One descriptor on each side.

@@ -7,5 +7,6 @@
 **Fix.** A node stops taking ranks before it sends its last notice. A rank that gets no answer calls again.
 
 **Test.** `jobs.UnusualProcess.joins_again_on_a_node_of_two_ranks`, which fails without the fix.
+An independent check read the fix and reran the first case, which held.
 
 **Cost.** None.

@@ -13,5 +13,6 @@ an allocator of the library's own, which was not tried.
 
 **Test.** `jobs.WorstSignal.does_not_silence_a_node_whichever_lock_of_the_library_it_finds_held` takes a signal at each
 lock in turn, and fails without the fix. `does_not_silence_a_node_if_it_interrupts_malloc` is a known issue.
+An independent check read the fix and reran the first case, which held.
 
 **Cost.** Two system calls for each notice.

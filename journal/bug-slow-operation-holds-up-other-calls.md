@@ -14,6 +14,9 @@ the operation has returned.
 
 **Test.** `jobs.HeldOperation.*`, whose operations do not return until the other calls have. All five hang without the
 fix.
+An independent check reran the first cases, and gave borrowers on grids of up to 7x7 an operation that was slow at every
+use. All finished with the right sums. It found that [one operation could run twice at
+once](bug-operation-runs-twice-at-once.md).
 
 **Cost.** Operations of different communicators may now run at once. Other communicators can still wait a second for a
 borrower's operation, and each such operation costs a recovery. A local rank's answers name their communicator.

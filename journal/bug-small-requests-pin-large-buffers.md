@@ -7,5 +7,6 @@
 **Fix.** A request takes the spare only if that is at most twice what it needs. The same check now takes 47 MB.
 
 **Test.** `jobs.UnusualProcess.keeps_small_requests_small`, which fails without the fix.
+An independent check read the fix and reran the first case, which held.
 
 **Cost.** A request of under half the spare's size allocates afresh.

@@ -14,6 +14,9 @@ rank's socket or inbox, so a timed wait only reads what has come.
 **Test.** `jobs.LostPartner.a_call_does_not_wait_for_ever_for_a_stopped_leader`,
 `abandon_does_not_wait_for_ever_for_a_stopped_leader` and
 `a_timed_wait_returns_and_a_stopped_leader_is_waited_for_if_the_silent_are`. All hang without the fix.
+An independent check reran the first case, which held. That `abandon()` waits is still a bug, which the known issue
+`abandon_returns_at_once_though_the_leader_is_stopped` shows. A rank cannot take its memory back from a leader that may
+wake.
 
 **Cost.** Two messages a second to each local rank, of a new kind. A rank whose leader sits in a debugger for over ten
 minutes dies. Until then `abandon()` still waits.

@@ -413,7 +413,11 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
     return conclude(pending,
                     {.error = spent.error, .culprits = spent.culprits, .reason = spent.reason});
   }
-  if (!halted_) endpoint_->post(std::move(call));
+  if (halted_) return;
+  if (call.refusal.empty()) {
+    endpoint_->check_access(pending.buffers.node_input(), pending.buffers.node_output());
+  }
+  endpoint_->post(std::move(call));
 }
 
 std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,

@@ -72,7 +72,7 @@ struct CollectiveArgs {
   Address input = 0;
   Address output = 0;
   std::optional<Duration> deadline;
-  // On the node's clock. A rank in another process says so, since the node may read it much later.
+  // On the node's clock. A real rank says so, since the node may read it much later.
   Time issued_at = kNever;
   std::string name;         // Of a split or a subgroup.
   RankList subgroup;        // Its world ranks, if this is the first call of a subgroup.

@@ -1,6 +1,7 @@
 #include "os/process_memory.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include "os/forks.hpp"
 #include "os/move_all.hpp"
@@ -19,7 +20,29 @@ bool cross(Call call, const Descriptor& memory, std::uintptr_t address, std::spa
   return all;
 }
 
+// The advice brings the pages in as an access would, and is invalid where that would fault. It is
+// also invalid before Linux 5.14, and then even for the stack.
+bool is_invalid(int advice, std::span<const std::byte> bytes) {
+  const auto fails = [advice](const void* start, std::size_t size) {
+    const auto address = reinterpret_cast<std::uintptr_t>(start);
+    const std::size_t offset = address % ::getpagesize();
+    return ::madvise(reinterpret_cast<void*>(address - offset), offset + size, advice) != 0 &&
+           errno == EINVAL;
+  };
+  return !bytes.empty() && fails(bytes.data(), bytes.size()) && !fails(&advice, 1);
+}
+
 }  // namespace
+
+bool is_protected_from_reading(std::span<const std::byte> bytes) {
+  constexpr int kPopulateRead = 22;  // MADV_POPULATE_READ, which older headers lack.
+  return is_invalid(kPopulateRead, bytes);
+}
+
+bool is_protected_from_writing(std::span<std::byte> bytes) {
+  constexpr int kPopulateWrite = 23;
+  return is_invalid(kPopulateWrite, bytes);
+}
 
 Descriptor open_own_memory() {
   // /proc/self is the main thread, which has no memory once it has ended.

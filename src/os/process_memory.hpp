@@ -15,6 +15,11 @@ namespace gridcast::os {
 // Throws std::system_error.
 Descriptor open_own_memory();
 
+// Such a file ignores mprotect(), as a debugger does, so a process asks these before it lends a
+// buffer. They are false if the kernel does not say.
+bool is_protected_from_reading(std::span<const std::byte> bytes);
+bool is_protected_from_writing(std::span<std::byte> bytes);
+
 // Whether the process has died or called exec().
 bool memory_has_gone(const Descriptor& memory);
 

@@ -51,10 +51,12 @@ Duration delay_to_save(Epoch epoch, NodeId node) {
 
 }  // namespace
 
-Driver::Driver(bootstrap::JobConfig& job, os::Poller& poller, Inbox& inbox)
+Driver::Driver(bootstrap::JobConfig& job, os::Poller& poller, LeaderCommands& commands,
+               Inbox& inbox)
     : settings_(job.settings),
       own_wires_(job.own_wires),
       poller_(poller),
+      leaders_commands_(commands),
       log_(config::Log::of_node(settings_)),
       folder_(settings_),
       recorder_(settings_, folder_),
@@ -95,6 +97,8 @@ void Driver::work() {
     let_termination_proceed();
   }
   links_.deliver(*node_);
+  // After the links, so that a call which was made before a survey came is in the report.
+  for (engine::Command& own : leaders_commands_.take()) command(0, std::move(own));
   const Time now = os::clock_now();
   for (auto& [slot, order] : ranks_.take_orders(now)) command(slot, std::move(order));
   wakes_.woke(next_work_, now);

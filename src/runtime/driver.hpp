@@ -5,6 +5,7 @@
 #include "os/worker.hpp"
 #include "runtime/flight_recorder.hpp"
 #include "runtime/inbox.hpp"
+#include "runtime/leader_commands.hpp"
 #include "runtime/links.hpp"
 #include "runtime/local_ranks.hpp"
 #include "runtime/wake_watch.hpp"
@@ -14,7 +15,7 @@ namespace gridcast::runtime {
 class Driver final : private engine::Host, private bootstrap::Connector::Listener {
  public:
   // The node leader's notices go to `inbox`.
-  Driver(bootstrap::JobConfig& job, os::Poller& poller, Inbox& inbox);
+  Driver(bootstrap::JobConfig& job, os::Poller& poller, LeaderCommands& commands, Inbox& inbox);
 
   // Waits for the node's local ranks, and makes the node.
   void start();
@@ -27,11 +28,11 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   void set_timer() { poller_.wake_at(running() ? next_work_ : Time()); }
   void finish();
 
-  void command(engine::Slot slot, engine::Command command);
   void stop() { stopping_ = true; }
 
  private:
   bool gather_ranks();
+  void command(engine::Slot slot, engine::Command command);
   void save_map();
   void refuse(const std::string& why);
   std::string troubles() const;
@@ -76,6 +77,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   const config::Settings& settings_;
   const std::set<Direction>& own_wires_;
   os::Poller& poller_;
+  LeaderCommands& leaders_commands_;
   config::Log log_;
   StateFolder folder_;
   FlightRecorder recorder_;

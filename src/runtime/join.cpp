@@ -66,6 +66,9 @@ class RankEndpoint final : public client::Endpoint {
   }
   void hang_up() override { node_->hang_up(); }
   bool may_lend_buffers() override { return runtime::may_lend_buffers(); }
+  void check_access(std::span<const std::byte> input, std::span<std::byte> output) override {
+    node_->check_access(input, output);
+  }
   void halt() override { exit_halt_->halt(); }
   void warn(std::string_view text) override { log_.warning(text); }
   bool can_copy_buffers() const override { return true; }

@@ -115,6 +115,13 @@ class LocalRank final : public NodeClient {
     if (is_answered(command)) ++answers_owed_;
     send(std::move(command));
   }
+  void check_access(std::span<const std::byte> input,
+                    std::span<std::byte> output) noexcept override {
+    if (os::is_protected_from_reading(input)) die_with_node(settings_, "its input cannot be read");
+    if (os::is_protected_from_writing(output)) {
+      die_with_node(settings_, "its output cannot be written");
+    }
+  }
   void collect_notices() noexcept override {
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);

@@ -14,6 +14,9 @@ class NodeClient {
  public:
   virtual ~NodeClient() = default;
   virtual void post(engine::Command command) = 0;
+  // This is client::Endpoint's.
+  virtual void check_access(std::span<const std::byte> /*input*/, std::span<std::byte> /*output*/) {
+  }
   // The program has nothing to do until a notice comes, or until `latest`.
   virtual void help_until(Time /*latest*/) {}
   // Brings in all that the node has said. It may write a call's output as soon as it has sent the

@@ -21,7 +21,7 @@ class NodeLeader final : public NodeClient {
   NodeLeader(bootstrap::JobConfig job, Inbox& inbox)
       : job_(std::move(job)),
         inbox_(inbox),
-        driver_(std::make_unique<Driver>(job_, poller_, inbox)),
+        driver_(std::make_unique<Driver>(job_, poller_, commands_, inbox)),
         thread_(os::start_library_thread("gridcast-node", [this] { keep_driving(); })) {}
 
   ~NodeLeader() override { hang_up(); }
@@ -36,15 +36,11 @@ class NodeLeader final : public NodeClient {
   void post(engine::Command command) noexcept override {
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
+    commands_.put(std::move(command));
     const std::unique_lock progress_lock(progress_lock_, std::try_to_lock);
-    if (!progress_lock || !running()) {
-      return poller_.post([this, command = std::move(command)]() mutable {
-        driver_->command(0, std::move(command));
-      });
-    }
+    if (!progress_lock || !running()) return poller_.post([] {});
     const os::StandardArithmetic arithmetic;
     poller_.run_tasks();
-    driver_->command(0, std::move(command));
     driver_->work();
     driver_->set_timer();
   }
@@ -120,6 +116,7 @@ class NodeLeader final : public NodeClient {
   const pid_t process_ = ::getpid();
   bootstrap::JobConfig job_;
   Inbox& inbox_;
+  LeaderCommands commands_;
   os::Poller poller_;
   os::Descriptor signals_ = os::make_signalfd();
   os::Poller::Watch signal_watch_{poller_, signals_, os::Poller::Watch::kEachSignal};

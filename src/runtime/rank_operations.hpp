@@ -11,6 +11,7 @@
 #include "os/worker.hpp"
 #include "runtime/custom_operation.hpp"
 #include "runtime/inbox.hpp"
+#include "runtime/operation_turns.hpp"
 
 namespace gridcast::runtime {
 
@@ -36,10 +37,12 @@ class RankOperations {
   };
 
   os::Worker& worker_for(engine::CommunicatorId communicator);
+  base::Bytes run_in_turn(const CustomOperation& operation);
   void note_return(engine::CommunicatorId communicator);
 
   const pid_t process_ = ::getpid();
   Inbox& inbox_;
+  OperationTurns turns_;
   std::mutex mutex_;
   std::map<engine::CommunicatorId, Busy> busy_;
   std::optional<engine::Notice> last_notice_;  // It ends all calls, so it waits for all operations.

@@ -1,4 +1,5 @@
 """What passes between a node's leader and its local ranks."""
+import mmap
 import signal
 import time
 from pathlib import Path
@@ -34,6 +35,25 @@ class LocalRankMemory(JobTest):
     def test_is_lent_without_replacing_the_tracer(self):
         output = self.assertEnds(self.launch(*PAIRS, "--", self.program("local_rank_memory"), "tracer"))
         self.assertNotIn("WRONG", output)
+
+    def check_protection(self, mode):
+        try:
+            mmap.mmap(-1, mmap.PAGESIZE).madvise(22)  # MADV_POPULATE_READ
+        except OSError:
+            self.skipTest("this kernel does not say whether memory is protected")
+        job = self.ranks([self.program("local_rank_memory"), mode], "2x2", ranks_per_node=2,
+                         suspicion_timeout="60s").start()
+        job.must_say(range(8), "summed")
+        (self.folder / "go").touch()
+        self.assertTrue(job.all_say(range(2, 8), "ended"), job.output())
+        self.assertNotIn("WRONG", job.output())
+        self.assertIn("cannot be", self.assertEnds(job[1], -signal.SIGKILL))
+
+    def test_is_not_read_where_the_program_may_not(self):
+        self.check_protection("no-reading")
+
+    def test_is_not_written_where_the_program_may_not(self):
+        self.check_protection("no-writing")
 
 
 class LostPartner(JobTest):
@@ -88,6 +108,14 @@ class LostPartner(JobTest):
     def test_abandon_does_not_wait_for_ever_for_a_stopped_leader(self):
         self.check_end_of_waiting("abandon")
 
+    @known_issue
+    def test_abandon_returns_at_once_though_the_leader_is_stopped(self):
+        job = self.join("abandon")
+        self.stop_leader(job)
+        self.go()
+        job.must_say([3], "abandoning")
+        self.assertTrue(job[3].says("abandoned", seconds=3), job.output())
+
     def test_a_timed_wait_returns_and_a_stopped_leader_is_waited_for_if_the_silent_are(self):
         job = self.join("timed", evict_silent="off", isolation_timeout="1s")
         self.stop_leader(job)
@@ -109,6 +137,19 @@ class LostPartner(JobTest):
         self.assertTrue(job.all_say(range(8), "returned"), job.output())
         self.assertNotIn("3 at (0,1)", job.output())
 
+    @unsanitized  # They stand in for the same functions of the C library.
+    def test_a_punctual_leader_is_not_blamed_for_its_own_pause(self):
+        job = self.ranks([self.program("paused_after_a_call")], "2x2", suspicion_timeout="60s").start()
+        job.must_say(range(4), "joined")
+        self.go("first-go")
+        wait_until(lambda: ") T " in Path(f"/proc/{job[1].pid}/stat").read_text(), "the leader to stop")
+        self.go()
+        job.must_say([0, 2, 3], "called")
+        time.sleep(1)  # The deadline passes.
+        job[1].signal(signal.SIGCONT)
+        self.assertTrue(job.all_say(range(4), "returned"), job.output())
+        self.assertNotIn("1 at (0,1)", job.output())
+
 
 class HeldOperation(JobTest):
     def play(self, layout, *arguments):
@@ -125,6 +166,12 @@ class HeldOperation(JobTest):
 
     def test_on_a_local_rank_holds_back_its_failure_and_the_next_calls_bytes(self):
         self.play(PAIRS, "order", 3)
+
+    def test_on_a_leader_does_not_run_twice_at_once_within_a_second(self):
+        self.play(PAIRS, "again", 2)
+
+    def test_on_a_local_rank_does_not_run_twice_at_once_within_a_second(self):
+        self.play(PAIRS, "again", 3)
 
     def test_gives_borrowed_links_back(self):
         self.play(("--grid", "3x3", "--wrap", "off"), "borrowed")

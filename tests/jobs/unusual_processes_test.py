@@ -23,6 +23,10 @@ class UnusualProcess(JobTest):
         self.play("traps")
 
     @unsanitized
+    def test_sets_a_deadline_in_c_with_all_floating_point_traps_on(self):
+        self.play("traps-in-c")
+
+    @unsanitized
     def test_keeps_small_requests_small(self):
         self.play("small-requests", ("--grid", "1x1"))
 

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cfenv>
 
 #include "boundary.hpp"
 
@@ -87,13 +88,18 @@ gridcast_status gridcast_duplicate(gridcast_comm* comm, const char* name, gridca
 }
 
 gridcast_status gridcast_set_deadline(gridcast_comm* comm, double seconds) {
-  return guarded([&] {
+  // Seconds are seldom whole nanoseconds, and the program may trap inexact results.
+  std::fenv_t programs{};
+  std::feholdexcept(&programs);
+  const gridcast_status status = guarded([&] {
     const bool sensible = seconds >= 0 && seconds <= 1e9;
     if (!sensible) throw std::invalid_argument("a deadline is 0 (none) to 1e9 seconds");
     const auto deadline =
         std::chrono::ceil<std::chrono::nanoseconds>(std::chrono::duration<double>(seconds));
     unwrap(comm).set_deadline(seconds > 0 ? std::optional(deadline) : std::nullopt);
   });
+  std::fesetenv(&programs);
+  return status;
 }
 
 gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world) {

@@ -5,6 +5,8 @@
 //                    first row sums.
 //   order RANK       The call misses a deadline meanwhile. Neither that outcome nor the next call's
 //                    bytes may come before the operation has returned.
+//   again RANK       That rank sums on another communicator with the same operation, which must
+//                    wait for its turn, but not for ever.
 #include <unistd.h>
 
 #include <fstream>
@@ -78,6 +80,23 @@ void on_the_same_rank(Communicator& world, int holder, bool misses_deadline) {
   require(next.wait() && word[0] == 7, "the next call failed");
 }
 
+void with_the_same_operation(Communicator& world, int holder) {
+  const bool is_holder = world.rank() == holder;
+  Communicator held = world.split("held", 0, is_holder ? -1 : 0).communicator.value();
+  Communicator other = world.split("other", 0, is_holder ? -1 : 0).communicator.value();
+  std::vector<long> field(1, 1);
+  std::vector<long> count(1, 1);
+  Request sum = start_held_sum(held, is_holder, field);
+  wait_for_file("held");
+  const auto began = std::chrono::steady_clock::now();
+  require(start_held_sum(other, false, count).wait() && count[0] == world.size(), "the other sum");
+  if (is_holder) {
+    require(std::chrono::steady_clock::now() - began >= 1s, "the operation ran twice at once");
+    make_file("released");
+  }
+  require(sum.wait() && field[0] == world.size(), "the held sum");
+}
+
 void under_borrowed_links(Communicator& world) {
   Communicator row = world.split_rows().communicator.value();
   std::vector<long> field(1 << 17, 1);
@@ -95,6 +114,8 @@ int main(int /*argc*/, char** argv) {
   Communicator world = gridcast::join();
   if (mode == "borrowed") {
     under_borrowed_links(world);
+  } else if (mode == "again") {
+    with_the_same_operation(world, std::stoi(argv[2]));
   } else {
     on_the_same_rank(world, std::stoi(argv[2]), mode == "order");
   }

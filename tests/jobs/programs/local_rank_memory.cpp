@@ -1,9 +1,11 @@
 // What becomes of a local rank's memory while its node's leader has the use of it.
 //
-//   exec-as-root, exec-as-receiver   Rank 1 calls exec() with a broadcast open. Its leader is stopped
+//   exec-as-root, exec-as-receiver   Rank 1 calls exec() with a broadcast open. Its leader is
+//   stopped
 //                                    until the new image has other bytes at the buffer's address.
 //   main-ends                        The main thread ends, and another makes a sum.
 //   tracer                           Says whether the library chooses who may trace the process.
+//   no-reading, no-writing           Rank 1 sums a buffer of which one page is protected so.
 #include <pthread.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -24,9 +26,9 @@ constexpr long kValue = 4711;
 constexpr std::size_t kElements = 256;
 
 std::span<long> field_at_fixed_address() {
-  void* const memory = ::mmap(reinterpret_cast<void*>(0x2000'0000), kElements * sizeof(long),
-                              PROT_READ | PROT_WRITE,
-                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+  void* const memory =
+      ::mmap(reinterpret_cast<void*>(0x2000'0000), kElements * sizeof(long), PROT_READ | PROT_WRITE,
+             MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
   if (memory == MAP_FAILED) std::abort();
   return {static_cast<long*>(memory), kElements};
 }
@@ -73,6 +75,26 @@ int exec_in_broadcast(int root) {
   return 0;
 }
 
+int sum_protected(bool protects_input) {
+  gridcast::Communicator world = gridcast::join();
+  const std::size_t page = ::getpagesize();
+  auto* const memory = static_cast<std::byte*>(
+      ::mmap(nullptr, 6 * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  const std::span input(reinterpret_cast<long*>(memory) + 1, 3 * page / sizeof(long) - 1);
+  const std::span output(reinterpret_cast<long*>(memory + 3 * page) + 1, input.size());
+  ::mprotect(memory, 3 * page, PROT_READ);
+  if (!world.allreduce(input, output, gridcast::Op::sum)) return 2;
+  std::puts("summed");
+  while (::access("go", F_OK) != 0) std::this_thread::sleep_for(10ms);
+  if (world.rank() == 1) {
+    ::mprotect(memory + (protects_input ? 1 : 4) * page, page,
+               protects_input ? PROT_NONE : PROT_READ);
+  }
+  const gridcast::Outcome outcome = world.allreduce(input, output, gridcast::Op::sum);
+  std::printf("%sended: %s\n", outcome ? "WRONG: " : "", outcome.message().c_str());
+  return 0;
+}
+
 [[noreturn]] void sum_after_main_ends() {
   std::thread([world = gridcast::join()]() mutable {
     while (state_of(std::to_string(::getpid())) != 'Z') std::this_thread::sleep_for(1ms);
@@ -96,6 +118,7 @@ int main(int /*argc*/, char** argv) {
   const std::string mode = argv[1];
   if (mode == "successor") return be_successor(argv[2]);
   if (mode == "main-ends") sum_after_main_ends();
+  if (mode.starts_with("no-")) return sum_protected(mode == "no-reading");
   if (mode == "tracer") return gridcast::join().barrier() ? 0 : 1;
   return exec_in_broadcast(mode == "exec-as-root" ? 1 : 2);
 }

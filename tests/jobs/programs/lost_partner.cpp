@@ -53,7 +53,11 @@ int main(int /*argc*/, char** argv) {
   gridcast::Call call = world.typed(gridcast::Collective::allreduce, other, other);
   call.zero_copy = true;
   gridcast::Request second = world.start(call);
-  if (world.rank() == 3 && mode == "abandon") first.abandon();
+  if (world.rank() == 3 && mode == "abandon") {
+    std::cout << "abandoning" << std::endl;
+    first.abandon();
+    std::cout << "abandoned" << std::endl;
+  }
   if (mode == "timed" && !first.wait_for(10ms)) std::cout << "still open" << std::endl;
   std::cout << first.wait() << '\n' << second.wait() << "\nreturned" << std::endl;
 }

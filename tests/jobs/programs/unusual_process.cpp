@@ -1,4 +1,5 @@
 // A rank whose process is in some unusual state. The scene is the argument.
+#include <gridcast/gridcast.h>
 #include <malloc.h>
 #include <unistd.h>
 
@@ -38,6 +39,15 @@ bool join_with_all_traps_on() {
   Communicator world = gridcast::join();
   std::array<long, 1> count = {1};
   return world.allreduce(count, count, gridcast::Op::sum) && ::fegetexcept() == traps;
+}
+
+bool set_a_deadline_in_c_with_all_traps_on() {
+  gridcast_comm* world = nullptr;
+  if (gridcast_join(nullptr, &world) != GRIDCAST_OK) return false;
+  ::feenableexcept(FE_ALL_EXCEPT);
+  const int traps = ::fegetexcept();
+  return gridcast_set_deadline(world, 1000.1) == GRIDCAST_OK && ::fegetexcept() == traps &&
+         gridcast_barrier(world) == GRIDCAST_OK;
 }
 
 bool keep_small_requests_between_large_sums() {
@@ -81,6 +91,7 @@ int main(int /*argc*/, char** argv) {
       {"joins-again", join_again_and_again},
       {"closed-streams", join_with_closed_streams},
       {"traps", join_with_all_traps_on},
+      {"traps-in-c", set_a_deadline_in_c_with_all_traps_on},
       {"small-requests", keep_small_requests_between_large_sums},
       {"call-after-leaving", call_from_another_thread_after_leaving}};
   return scenes.at(argv[1])() ? 0 : 1;

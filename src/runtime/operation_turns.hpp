@@ -1,0 +1,37 @@
+// Keeps a custom operation from running twice at once on one rank, since it may have scratch space
+// of its own, as a Fortran routine's large local arrays are.
+//
+// A turn lasts a second at most. An operation that has not returned by then may be waiting for the
+// very call whose operation is next.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <mutex>
+
+namespace gridcast::runtime {
+
+class OperationTurns {
+ public:
+  class Turn {
+   public:
+    // Waits for those with this signature that came before.
+    Turn(OperationTurns& turns, std::uint64_t signature);
+    Turn(const Turn&) = delete;
+    Turn& operator=(const Turn&) = delete;
+    ~Turn();
+
+   private:
+    OperationTurns& turns_;
+    const std::uint64_t signature_;
+  };
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable news_;
+  std::map<std::uint64_t, std::deque<const Turn*>> queues_;  // The first of each is running.
+};
+
+}  // namespace gridcast::runtime
