@@ -28,6 +28,12 @@ class Fortran(JobTest):
     def test_a_scalar_with_an_allocated_component_is_refused(self):
         self.check("component")
 
+    def test_blocks_with_allocated_components_are_refused(self):
+        self.check("components_in_blocks")
+
+    def test_a_part_of_each_element_is_not_taken_for_another(self):
+        self.check("parts_of_elements")
+
     @known_issue
     def test_an_array_with_allocated_components_is_refused(self):
         self.check_known("components_in_array")

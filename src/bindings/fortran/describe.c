@@ -6,7 +6,7 @@
 #include "gridcast/gridcast.h"
 
 /* Both are mirrored in gridcast_c.f90. */
-enum Flaw { kNone, kStrided, kAssumedSize, kMaybePolymorphic, kMaybeSubstring, kHasAllocations };
+enum Flaw { kNone, kStrided, kAssumedSize, kMaybePolymorphic, kMaybeSubstring };
 
 struct Buffer {
   void* start;
@@ -14,6 +14,7 @@ struct Buffer {
   size_t element_size;
   gridcast_type type;
   enum Flaw flaw;
+  const void* dynamic_type;
 };
 
 static gridcast_type type_of(const CFI_cdesc_t* array) {
@@ -45,7 +46,7 @@ static int is_empty(const CFI_cdesc_t* array) {
 }
 
 struct Buffer gridcast_fortran_buffer(const CFI_cdesc_t* array) {
-  struct Buffer buffer = {array->base_addr, 0, array->elem_len, type_of(array), kNone};
+  struct Buffer buffer = {array->base_addr, 0, array->elem_len, type_of(array), kNone, NULL};
   if (is_empty(array)) return buffer;
   buffer.bytes = array->elem_len;
   for (int i = 0; i < array->rank; ++i) {

@@ -1,4 +1,4 @@
-/* Two things that only gfortran's own records can tell. They have had these layouts since GCC 8. */
+/* Things that only gfortran's own records can tell. They have had these layouts since GCC 8. */
 #include <stddef.h>
 #include <stdlib.h>
 #include <string.h>
@@ -37,16 +37,19 @@ int gridcast_may_be_assumed_size_(const struct Array* array) {
   return array->rank > 0 && array->dimensions[array->rank - 1].upper_bound == -1;
 }
 
-/* Copies of a variable differ only if each has components of its own. Those are then never freed,
+const void* gridcast_dynamic_type_(const struct Polymorphic* variable) { return variable->type; }
+
+/* Copies of an element differ only if each has components of its own. Those are then never freed,
  * since that would run the program's final procedures. */
-int gridcast_holds_allocations_(const struct Polymorphic* variable) {
-  const struct DynamicType* type = variable->type;
-  if (type->finalize == NULL || variable->start == NULL || type->size == 0) return 0;
+int gridcast_holds_allocations(const struct DynamicType* type, const char* start, size_t bytes) {
+  if (type == NULL || type->finalize == NULL || start == NULL || type->size == 0) return 0;
   char* copies = calloc(2, type->size);
-  if (copies == NULL) return 1;
-  type->copy(variable->start, copies);
-  type->copy(variable->start, copies + type->size);
-  const int differ = memcmp(copies, copies + type->size, type->size) != 0;
+  int differ = copies == NULL;
+  for (size_t at = 0; !differ && at + type->size <= bytes; at += type->size) {
+    type->copy(start + at, copies);
+    type->copy(start + at, copies + type->size);
+    differ = memcmp(copies, copies + type->size, type->size) != 0;
+  }
   free(copies);
   return differ;
 }

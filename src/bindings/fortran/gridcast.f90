@@ -236,14 +236,15 @@ contains
       mine, of_root(comm, root, blocks, mine), counts)
   end subroutine
 
-  ! Off the root, a flaw in a buffer that only the root uses does no harm.
+  ! Off the root, a flaw or an allocation in a buffer that only the root uses does no harm.
   type(c_buffer) function of_root(comm, root, buffer, mine)
     class(gridcast_comm), intent(in) :: comm
     integer, intent(in) :: root
     type(c_buffer), intent(in) :: buffer, mine
     of_root = buffer
     if (.not. comm%is_open()) return
-    if (comm%rank() /= root .and. buffer%flaw /= flawless) of_root = emptied(mine)
+    if (comm%rank() == root) return
+    if (buffer%flaw /= flawless .or. c_associated(mine%dynamic_type)) of_root = emptied(mine)
   end function
 
   subroutine reduce(comm, mine, total, op, root, outcome)
@@ -362,9 +363,10 @@ contains
     else if (any([input%flaw, output%flaw] == maybe_polymorphic)) then
       flaw = "a buffer may be polymorphic, and longer than it seems: use select type, or an "// &
         "array of a fixed type"
-    else if (any([input%flaw, output%flaw] == has_allocations)) then
+    else if (holds_allocations(input, output) .or. holds_allocations(output, input)) then
       flaw = "a buffer has an allocated component, whose address would mean nothing to another "// &
         "process: send the components one by one"
+      return
     end if
     ! A refusal zeroes the output, so it must not be given memory that is not one piece.
     if (any([input%flaw, output%flaw] /= flawless)) return

@@ -3,7 +3,7 @@ module gridcast_buffers
   use gridcast_c
   implicit none
   private
-  public :: described, shaped, scalar, emptied
+  public :: described, shaped, scalar, emptied, holds_allocations
 
 #ifdef __GFORTRAN__
   ! In gfortran_layouts.c. Without bind(c), they get the compiler's own records.
@@ -11,8 +11,14 @@ module gridcast_buffers
     logical function gridcast_may_be_assumed_size(array)
       type(*), dimension(..) :: array
     end function
-    logical function gridcast_holds_allocations(variable)
+    type(c_ptr) function gridcast_dynamic_type(variable)
+      import
       class(*) :: variable
+    end function
+    integer(c_int) function gridcast_holds_allocations(dynamic_type, start, bytes) bind(c)
+      import
+      type(c_ptr), value :: dynamic_type, start
+      integer(c_size_t), value :: bytes
     end function
   end interface
 #endif
@@ -61,9 +67,21 @@ contains
     class default
       scalar = bytes_of(variable, storage_size(variable, c_size_t)/8)
 #ifdef __GFORTRAN__
-      if (gridcast_holds_allocations(variable)) scalar%flaw = has_allocations
+      scalar%dynamic_type = gridcast_dynamic_type(variable)
 #endif
     end select
+  end function
+
+  ! Whether an element has an allocated component. Only a scalar knows its type, so `blocks` is
+  ! taken to have that of `mine`.
+  logical function holds_allocations(buffer, other)
+    type(c_buffer), intent(in) :: buffer, other
+    holds_allocations = .false.
+#ifdef __GFORTRAN__
+    holds_allocations = 0 /= gridcast_holds_allocations( &
+      merge(buffer%dynamic_type, other%dynamic_type, c_associated(buffer%dynamic_type)), &
+      buffer%start, buffer%bytes)
+#endif
   end function
 
   type(c_buffer) function bytes_of(variable, bytes)

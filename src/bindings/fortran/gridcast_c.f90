@@ -18,8 +18,7 @@ module gridcast_c
     enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max
   end enum
   enum, bind(c)
-    enumerator :: flawless = 0, strided, assumed_size, maybe_polymorphic, maybe_substring, &
-      has_allocations
+    enumerator :: flawless = 0, strided, assumed_size, maybe_polymorphic, maybe_substring
   end enum
 
   type, bind(c) :: c_ranks
@@ -49,6 +48,7 @@ module gridcast_c
     type(c_ptr) :: start
     integer(c_size_t) :: bytes, element_size
     integer(c_int) :: type, flaw
+    type(c_ptr) :: dynamic_type = c_null_ptr  ! gfortran's record of it, if it is known.
   end type
 
   type, bind(c) :: gridcast_grid

@@ -25,6 +25,8 @@ program buffers
   if (which == "empty") call empty_sections()
   if (which == "component") call component()
   if (which == "components_in_array") call components_in_array()
+  if (which == "components_in_blocks") call components_in_blocks()
+  if (which == "parts_of_elements") call parts_of_elements()
   if (which == "deferred_section") call deferred_section()
   print "(a)", "passed"
 
@@ -126,6 +128,26 @@ contains
     allocate (seas(1)%heights(1000), source=1d0*rank)
     call world%broadcast(seas, 0, outcome)
     call expect(outcome%status == gridcast_refused, "a refusal")
+  end subroutine
+
+  subroutine components_in_blocks()
+    type(state) :: seas(2), mine
+    allocate (seas(2)%heights(1000), source=1d0)
+    call world%scatter(seas, mine, 0, outcome=outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal")
+    call expect(all(seas(2)%heights == 1), "an untouched component")
+    if (rank == 0) deallocate (seas(2)%heights)
+    call world%scatter(seas, mine, 0)
+  end subroutine
+
+  subroutine parts_of_elements()
+    type :: cell
+      real(8) :: salt, depth
+    end type
+    type(cell) :: cells(2)
+    cells = cell(rank, rank)
+    call world%broadcast(cells%depth, 0)
+    call expect(all(cells%depth == 0) .and. all(cells%salt == rank), "only the depths")
   end subroutine
 
   subroutine deferred_section()
