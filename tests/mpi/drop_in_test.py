@@ -124,6 +124,9 @@ class Calls(MpiTest):
     def test_the_callbacks_of_finalize_may_communicate(self):
         self.assertEqual(self.calls(self.scene("calls_from_finalize", **BY_THE_RULE), False), (8, 0))
 
+    def test_a_callback_of_finalize_that_fails_on_one_rank_hangs_nobody(self):
+        self.scene("failing_callback_in_finalize", summary=0, **BY_THE_RULE)
+
     def test_an_error_handler_that_throws_is_called_once(self):
         self.scene("throwing_handler")
 

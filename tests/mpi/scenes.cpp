@@ -558,10 +558,10 @@ MPI_Datatype pair_of(MPI_Datatype first, MPI_Datatype second) {
 void own_operations_that_differ() {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   std::vector<int> values;
-  const auto reduce = [&](MPI_User_function* function, MPI_Datatype type) {
+  const auto reduce = [&](MPI_User_function* function, MPI_Datatype type, int mine = 3) {
     MPI_Op op = MPI_OP_NULL;
     MPI_Op_create(function, 1, &op);
-    values.assign(200, 3);
+    values.assign(200, mine);
     const int code = MPI_Allreduce(MPI_IN_PLACE, values.data(), 100, type, op, MPI_COMM_WORLD);
     MPI_Op_free(&op);
     return code;
@@ -573,6 +573,9 @@ void own_operations_that_differ() {
   expect_failure(reduce(add, differs ? pair_of(MPI_INT, MPI_FLOAT) : pair_of(MPI_FLOAT, MPI_INT)),
                  "rank 3");
   expect_failure(reduce(differs ? combine_as<int, true> : add, two_ints), "rank 3");
+  // Sums and products of zeros agree, as they would on the land at a map's corners.
+  expect_failure(reduce(differs ? combine_as<int, true> : add, two_ints, rank == 1 ? 3 : 0),
+                 "rank 3");
 
   expect(reduce(differs ? combine_as<int, false, 1> : add, two_ints) == MPI_SUCCESS &&
              values == std::vector(200, 3 * size),
@@ -634,6 +637,12 @@ void calls_from_finalize() {
     MPI_Recv(nullptr, 0, MPI_INT, other, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   }
   sum_ones(MPI_COMM_WORLD, kLong / 4);
+}
+
+void failing_callback_in_finalize() {
+  sum_ones(MPI_COMM_WORLD, kLong / 4);
+  sum_ones(split(0), kLong / 4);
+  at_finalize([](MPI_Comm, int, void*, void*) -> int { return rank == 1 ? MPI_ERR_OTHER : 0; });
 }
 
 // It sends nothing. Rank 0 looks for messages for a second longer than the others run.
@@ -771,6 +780,7 @@ int main(int argc, char** argv) {
       {"own_operations_that_differ", own_operations_that_differ},
       {"own_operation_on_columns", own_operation_on_columns},
       {"calls_from_finalize", calls_from_finalize},
+      {"failing_callback_in_finalize", failing_callback_in_finalize},
       {"late_poller", late_poller},
       {"late_first_call_on_a_few_ranks", late_first_call_on_a_few_ranks},
       {"throwing_handler", throwing_handler},

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "host.hpp"
+#include "twins.hpp"
 #include "waiting.hpp"
 
 namespace gridcast::mpi {
@@ -53,7 +54,23 @@ void leave(Job& job, Leaver leaver) {
   (void)(leaver == Leaver::calling_thread ? outcome_of(world, barrier) : world.run(barrier));
 }
 
-// This thread may not call MPI, so it leaves a failure to the calls that need the nodes.
+// If one of the program's callbacks fails, Open MPI skips the one that chooses. It goes on to wait
+// for the other ranks, which are waiting for this one to leave. Any thread may ask if it has.
+Leaver await_leaver(Job& job) {
+  using std::chrono_literals::operator""s;
+  std::future<Leaver> chosen = job.leaver.get_future();
+  for (int finalized = 0;
+       kForOpenMpi && chosen.wait_for(finalized ? 0s : 1s) != std::future_status::ready;) {
+    if (finalized != 0) {
+      close_twins();
+      return Leaver::standby_thread;
+    }
+    PMPI_Finalized(&finalized);
+  }
+  return chosen.get();
+}
+
+// This thread may not use MPI, so it leaves a failure to the calls that need the nodes.
 void run_standby_thread(Job& job) noexcept {
   try {
     job.running = join_when_woken(job.standby);
@@ -64,7 +81,7 @@ void run_standby_thread(Job& job) noexcept {
   }
   if (job.running) {
     job.starts.set_value();
-    if (job.leaver.get_future().get() == Leaver::standby_thread) leave(job, Leaver::standby_thread);
+    if (await_leaver(job) == Leaver::standby_thread) leave(job, Leaver::standby_thread);
   }
   job.standby_thread_ends.set_value();
 }

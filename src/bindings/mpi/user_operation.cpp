@@ -129,20 +129,24 @@ std::string function_of(MPI_Op op) {
 }
 
 bool functions_agree(Twin& twin, const Call& call, MPI_Op op, const Datatype& type) {
-  // All of a short vector, or else elements from all along it.
-  constexpr std::size_t kSampleBytes = 64 << 10;
+  // From each rank, all of a short vector, or else elements from all along it.
+  constexpr std::size_t kSampleBytes = 256 << 10;
   const std::size_t element = call.element_size;
   const std::size_t elements = call.input.size() / element;
-  const std::size_t count = std::min(elements, kSampleBytes / element);
-  std::vector<std::byte> first(count * element);
+  const std::size_t count =
+      std::clamp<std::size_t>(kSampleBytes / element / twin.size(), 1, elements);
+  std::vector<std::byte> mine(count * element);
   for (std::size_t i = 0; i < count; ++i) {
-    std::memcpy(&first[i * element], &call.input[i * elements / count * element], element);
+    std::memcpy(&mine[i * element], &call.input[i * elements / count * element], element);
   }
-  std::vector<std::byte> last = first;
-  twin.complete(Communicator::typed(Collective::broadcast, first, first, 0));
-  twin.complete(Communicator::typed(Collective::broadcast, last, last, twin.size() - 1));
-  Combiner{type, op}.combine(first.data(), last.data(), int(count));
-  const std::string_view result(reinterpret_cast<const char*>(first.data()), first.size());
+  std::vector<std::byte> all(mine.size() * twin.size());
+  twin.complete(Communicator::typed(Collective::allgather, mine, all));
+  // Each step of the reduction is compared, since a later one could hide a difference.
+  Combiner combiner{type, op};
+  for (std::size_t at = mine.size(); at < all.size(); at += mine.size()) {
+    combiner.combine(&all[at], &all[at - mine.size()], int(count));
+  }
+  const std::string_view result(reinterpret_cast<const char*>(all.data()), all.size());
   try {
     twin.complete({.signature = std::string(result)});
   } catch (const Failed&) {

@@ -17,7 +17,7 @@ Call user_reduction(Twin& twin, Collective collective, MPI_Op op, const Datatype
 std::string function_of(MPI_Op op);
 
 // For a reduction whose ranks gave different functions. They may be one operation all the same, as
-// in two executables. So all try theirs on the same elements, of two ranks' inputs.
+// in two executables. So all try theirs on the same elements, of every rank's input.
 bool functions_agree(Twin& twin, const Call& call, MPI_Op op, const Datatype& type);
 
 }  // namespace gridcast::mpi
