@@ -23,6 +23,8 @@ outlasted the old second. Pausing one at five named points of its leaving did no
 `jobs.Standby.a_stranger_wakes_no_rank`. `a_leader_that_is_paused_as_it_leaves_from_standby_is_not_killed`, in
 `tests/mpi/drop_in_test.py`, passed before the fix too.
 
+An independent check read the change and ran the first case again, which held.
+
 ## Cost
 
 A new kind of call between nodes. A sleeper holds about six more descriptors, and the call that wakes it must be

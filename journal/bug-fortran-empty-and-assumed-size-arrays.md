@@ -19,6 +19,8 @@ has the very descriptor of `a(*)`, and stays refused wherever the argument is of
 
 `jobs.Fortran.an_empty_section_is_an_empty_buffer` and `an_assumed_size_array_is_refused_whatever_its_lower_bound`.
 
+An independent check ran the first case again, and it held.
+
 ## Cost
 
 None.

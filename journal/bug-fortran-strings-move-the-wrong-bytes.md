@@ -28,6 +28,11 @@ refusing every array of strings would stop it.
 `jobs.Fortran.a_string_moves_with_its_own_length` and `the_gaps_of_an_unlimited_polymorphic_section_are_left_alone`.
 The open case is `a_section_of_a_deferred_length_array_moves_its_own_elements`.
 
+An independent check gathered 43 kinds of scalar, substring and expression, all rightly. It compared the raw
+descriptors of `names(2:3)` and `names(1:2)` through `type(*)` and `class(*)`, of fixed and of assumed rank: every
+field was the same. The compiler steps by an element length of 0, for a local array or a component. Module variables
+and dummy arguments were right.
+
 ## Cost
 
 A dummy argument of assumed rank or of `type(*)` no longer compiles as `data` or `mine` of those four: it needs

@@ -18,6 +18,8 @@ Promises nest, every constructor hides the outer one, and each is good only for 
 
 `tests/mpi/drop_in_test.py`: `a_copy_callback_may_duplicate_another_communicator`.
 
+An independent check read the change and ran the first case again, which held.
+
 ## Cost
 
 None.

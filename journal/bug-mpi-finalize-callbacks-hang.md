@@ -14,10 +14,18 @@ It leaves in a callback of its own, which is the oldest and so runs last. Where 
 wait for all ranks, it adds a barrier there, so that ranks on standby outlast the others' first call. That is tested
 with Open MPI's `async_mpi_finalize`. MPICH from 4.1 gets it too, untested.
 
+An independent check found that this hung a job which Open MPI alone ends: after a callback that returns an error, it
+skips the rest, ours too, and waits for ranks that wait for this one. So there the standby thread asks `MPI_Finalized`
+once a second, and leaves by itself. With a summary or `async_mpi_finalize`, the others wait in the host instead,
+which by reading still hangs such a program. MPI calls it erroneous.
+
 ## Test
 
 `the_callbacks_of_finalize_may_communicate` and `ranks_stay_on_standby_though_the_hosts_finalize_would_not_wait`, in
 `tests/mpi/drop_in_test.py`.
+
+`a_callback_of_finalize_that_fails_on_one_rank_hangs_nobody` hung before that. The check also finalized from an exit
+handler, with half the ranks on standby, which held.
 
 ## Cost
 

@@ -17,6 +17,8 @@ Then the C function is called, which is all that the host's would do.
 
 `tests/mpi/drop_in_test.py`: `a_library_that_is_opened_at_run_time_may_finalize`.
 
+An independent check read the change and ran the first case again, which held.
+
 ## Cost
 
 None.

@@ -19,6 +19,8 @@ well.
 `tests/mpi/drop_in_test.py`: `the_host_runs_everything_if_a_nodes_ranks_are_on_two_machines`. It gives one
 rank another boot id, and is skipped without a mount namespace.
 
+An independent check read the change and ran the first case again, which held.
+
 ## Cost
 
 None.

@@ -17,11 +17,17 @@ suspicion timeouts, beside a neighbour that is gone, gives up, and is then gone 
 neighbour, leader or local rank that refuses calls for that long has ended, since all listened from the start. The
 nodes then fail to start, and each taken call says why. A failure to start no longer ends the process by itself.
 
+An independent check found that this overrode an `isolation-timeout` that the user gave, and the default of any other
+user of `Standby`. A node now gives up on a majority early only if that timeout is a year or more.
+
 ## Test
 
 `after_half_have_died_calls_fail_whatever_the_isolation_timeout`,
 `the_first_call_fails_if_a_leader_has_died_on_standby` and
 `the_first_call_fails_if_a_local_rank_has_died_on_standby`, in `tests/mpi/drop_in_test.py`.
+
+`an_isolation_timeout_that_is_given_holds_after_a_death` failed before that. The check also stopped a leader on
+standby, a local rank on standby, and half of a running job, each for 22 s with no death. All sums succeeded.
 
 ## Cost
 

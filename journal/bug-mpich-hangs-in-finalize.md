@@ -18,6 +18,8 @@ duplicates the world: it packs on a duplicate of `MPI_COMM_SELF`, and polls the 
 
 `the_drop_in_leaves_nothing_in_the_host_that_hangs_finalize`, in `tests/mpi/drop_in_test.py`.
 
+An independent check read the change and ran the first case again, which held.
+
 ## Cost
 
 Each rank asks its launcher for every rank's string, in each of up to four exchanges. The job's key passes through

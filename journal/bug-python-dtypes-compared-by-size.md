@@ -16,6 +16,8 @@ The call's signature holds the whole dtype, with its fields' names. Plain bytes 
 
 `jobs.Python.dtypes_of_one_size_do_not_match`.
 
+An independent check found that `long` still matches `long long`, and that metadata makes no difference.
+
 ## Cost
 
 A Python rank no longer matches a rank in another language on such elements, unless both give plain bytes.

@@ -17,6 +17,8 @@ of its own in a summed vector. The result is put together in Python.
 
 `jobs.Python.sums_and_products_of_integers_do_not_wrap`.
 
+An independent check tried NumPy's integers, 2**64 - 1, and a product on a reordered split. All were exact.
+
 ## Cost
 
 Such a sum moves 16 bytes, and a product 16 for each rank. It no longer matches another rank's call with an array of

@@ -17,6 +17,9 @@ one goes on, and the next call takes it up.
 
 `jobs.Python.join_can_be_interrupted_and_called_again` and `rejoin_can_be_interrupted_and_called_again`.
 
+An independent check exited, and raised, at six times after an interrupted `join()`, before and after the others came.
+The rank always ended, and none crashed.
+
 ## Cost
 
 A rank that goes on after the interruption may become a member all the same. The others then wait for it until it

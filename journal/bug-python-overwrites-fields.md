@@ -18,6 +18,9 @@ with masked elements is refused.
 
 `jobs.Python.a_view_of_some_fields_leaves_the_others_alone` and `masked_elements_do_not_pass_for_data`.
 
+An independent check tried reordered, overlapping, titled and empty fields, record arrays, ctypes structs and a
+read-only input. All held.
+
 ## Cost
 
 Aligned structs with padding are copied too, since padding looks like any other gap. They travel packed.

@@ -19,6 +19,8 @@ Neither import is left for a call to make. Off the root, an empty buffer that on
 `jobs.Python.a_destructor_may_make_a_call_at_shutdown` and
 `a_buffer_that_only_the_root_uses_may_be_any_empty_array`.
 
+An independent check read the change and ran the first case again, which held.
+
 ## Cost
 
 None.

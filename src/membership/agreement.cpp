@@ -88,8 +88,8 @@ void Agreement::watch_isolation() {
   const Duration waited = neighbours_.awake() - isolation_->since;
   if (waited >= timeouts_.isolation) return retire(Error::isolated);
   // A node that gives up is gone in its turn, so this spreads to all that were waiting.
-  if (timeouts_.deaths_are_final && waited >= timeouts_.give_up() &&
-      std::ranges::any_of(kDirections, [&](Direction link) {
+  if (timeouts_.deaths_are_final && timeouts_.isolation_is_endless() &&
+      waited >= timeouts_.give_up() && std::ranges::any_of(kDirections, [&](Direction link) {
         return neighbours_.report(link).state == LinkState::gone;
       })) {
     return retire(Error::isolated);

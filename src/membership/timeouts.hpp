@@ -20,11 +20,13 @@ struct Timeouts {
   // Without a majority for this long, a node ends its incarnation, and its calls give `isolated`.
   Duration isolation = std::chrono::minutes(10);
   // Nothing restarts this job's processes, and it is lost once one has ended. A node beside one
-  // that is gone then waits for a majority, or for a first map, only for give_up().
+  // that is gone then waits only for give_up(): for a first map, and for a majority if that wait
+  // would otherwise be endless.
   bool deaths_are_final = false;
   // For a map that admits the node.
   Duration start = std::chrono::seconds(120);
 
+  bool isolation_is_endless() const { return isolation >= std::chrono::days(365); }
   // Longer than a first map takes to go round a link whose connections a firewall refuses.
   Duration give_up() const { return 3 * suspicion; }
   // The longest that a healed link or a restarted node waits for an open collective to end.

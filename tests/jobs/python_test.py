@@ -41,6 +41,9 @@ class Python(JobTest):
     def test_a_lack_of_memory_cannot_make_a_call_skip_its_number(self):
         self.check("no_memory_for_a_refusal")
 
+    def test_an_error_with_no_memory_for_its_traceback_is_a_refusal(self):
+        self.check("no_memory_for_a_traceback")
+
     def test_a_signal_handlers_exception_is_not_taken_for_a_wrong_argument(self):
         self.check("handler_raises_before_the_number")
 

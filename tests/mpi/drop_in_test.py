@@ -242,12 +242,20 @@ class Faults(MpiTest):
     def test_after_half_have_died_calls_fail_whatever_the_isolation_timeout(self):
         self.assertEqual(self.results_of_survivors("two_deaths"), ["failed"] * 6)
 
-    def check_early_death(self, scene, ranks):
+    def results_after_one_death(self, scene, ranks, **settings):
         hide = f"""exec 2>/dev/null; "$0" "$1"; touch ended.$$ one.has.ended
                    until [ $(ls ended.* | wc -l) = {ranks} ]; do sleep 0.1; done; sleep 1"""
         output = self.mpirun("sh", "-c", hide, program("scenes"), scene, ranks=ranks, succeeds=None,
-                             suspicion_timeout="1s", **BY_THE_RULE)
-        self.assertEqual(re.findall("^(?:succeeded|failed)$", output, re.M), ["failed"] * (ranks - 1))
+                             suspicion_timeout="1s", **BY_THE_RULE, **settings)
+        return re.findall("^(?:succeeded|failed)$", output, re.M)
+
+    def check_early_death(self, scene, ranks):
+        self.assertEqual(self.results_after_one_death(scene, ranks), ["failed"] * (ranks - 1))
+
+    def test_an_isolation_timeout_that_is_given_holds_after_a_death(self):
+        results = self.results_after_one_death("pause_after_a_death", 6, grid="2x3", threshold=0,
+                                               isolation_timeout="1000s")
+        self.assertEqual(results, ["succeeded"] * 5)
 
     def test_the_first_call_fails_if_a_leader_has_died_on_standby(self):
         self.check_early_death("early_death_of_2", ranks=8)

@@ -519,18 +519,44 @@ int long_sum(MPI_Comm comm, int count = kLong / 4) {
   return MPI_Allreduce(MPI_IN_PLACE, values.data(), count, MPI_INT, MPI_SUM, comm);
 }
 
+void meet_in_files(const std::string& prefix, int ranks) {
+  std::ofstream(prefix + std::to_string(rank));
+  for (int other = 0; other < ranks; ++other) {
+    while (!std::filesystem::exists(prefix + std::to_string(other))) usleep(10'000);
+  }
+}
+
+// By then nobody still needs the victim for an earlier call, and none has begun the next.
+void lose_rank(int victim) {
+  meet_in_files("ready.", size);
+  if (rank == victim) std::raise(SIGKILL);
+  while (!std::filesystem::exists("one.has.ended")) usleep(10'000);
+}
+
 template <int kVictim>
 void death_before_the_nodes_run() {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Barrier(MPI_COMM_WORLD);
-  // Nobody still needs the victim for that barrier, and none has begun to call.
-  std::ofstream("ready." + std::to_string(rank));
-  for (int other = 0; other < size; ++other) {
-    while (!std::filesystem::exists("ready." + std::to_string(other))) usleep(10'000);
-  }
-  if (rank == kVictim) std::raise(SIGKILL);
-  while (!std::filesystem::exists("one.has.ended")) usleep(10'000);
+  lose_rank(kVictim);
   say(long_sum(MPI_COMM_WORLD) == MPI_SUCCESS ? "succeeded\n" : "failed\n");
+  _exit(0);
+}
+
+// On 2x3, the two that are not paused are beside the dead one, and are no majority.
+void pause_after_a_death() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm rest = split(rank == 5 ? 1 : 0);
+  long_sum(rest);
+  lose_rank(5);
+  long_sum(rest);
+  if (rank != 2 && rank != 4) {
+    const std::string me = std::to_string(getpid());
+    const std::string command = "kill -STOP " + me + "; sleep 7; kill -CONT " + me;
+    expect(std::system(command.c_str()) == 0, "to be paused");
+  }
+  say(long_sum(rest) == MPI_SUCCESS ? "succeeded\n" : "failed\n");
+  // An earlier end would be a death in another rank's call.
+  meet_in_files("done.", size - 1);
   _exit(0);
 }
 
@@ -777,6 +803,7 @@ int main(int argc, char** argv) {
       {"two_deaths", death<2>},
       {"early_death_of_2", death_before_the_nodes_run<2>},
       {"early_death_of_3", death_before_the_nodes_run<3>},
+      {"pause_after_a_death", pause_after_a_death},
       {"own_operations_that_differ", own_operations_that_differ},
       {"own_operation_on_columns", own_operation_on_columns},
       {"calls_from_finalize", calls_from_finalize},

@@ -126,6 +126,17 @@ def handler_raises_before_the_number():
     ends_the_incarnation(TimeoutError, lambda: world.broadcast(1, root))
 
 
+def no_memory_for_a_traceback():
+    class Untraced(MemoryError):
+        __traceback__ = None
+
+    def fail():
+        raise Untraced
+
+    with expect.assertRaisesRegex(gridcast.Refused, "Untraced"):
+        world.broadcast(1, Root(fail))
+
+
 def no_memory_for_a_refusal():
     class Unspeakable(Exception):
         def __str__(self):

@@ -116,8 +116,8 @@ class Call:
 
 def _came_from_signal_handler(error):
     """A handler can run at any line. It alone is given the frame from which it is called."""
-    step = error.__traceback__
-    while step.tb_next:
+    step = error.__traceback__  # None if there was no memory for it.
+    while step and step.tb_next:
         caller, step = step.tb_frame, step.tb_next
         for value in step.tb_frame.f_locals.values():
             if any(it is caller for it in (value if type(value) is tuple else [value])):
