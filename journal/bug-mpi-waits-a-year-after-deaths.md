@@ -34,3 +34,7 @@ standby, a local rank on standby, and half of a running job, each for 22 s with 
 After a death, a pause of over 9 s that takes the majority away now fails the calls of communicators that lost
 nobody. A firewall that refuses a link's calls fails the start, if the first map takes over 9 s for another reason
 too.
+
+An independent check saw that on 2x2, with calls to node 1 refused and rank 2 stopped for 14 s: the first sum failed
+on all four ranks, though none had died. Without the pause it succeeded. Node 0 then sees just what it would if node
+1 had died. A node could wait while another of its neighbours is silent, but that would miss a pause further away.
