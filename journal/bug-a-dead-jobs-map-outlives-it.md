@@ -16,5 +16,7 @@ been run on three nodes with faults enough to reach this.
 
 **Test.** `Admission.BeginsANewJobOnceEveryNodeHasRestartedInWhateverOrder`, and
 `model.BeginsANewJobOnceBothOfTwoNodesHaveRestarted`, which catches the planted bug `dead-map-is-kept`.
+An independent check restarted every node of 3,000 simulated jobs of three to nine, with cuts, stalls, pauses and more restarts at the steps of their surveys. No new job began
+beside a member of an old one, and one always began unless some new process had been admitted already.
 
 **Cost.** A new message, and a flag in a survey's findings.

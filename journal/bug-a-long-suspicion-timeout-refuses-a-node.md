@@ -8,5 +8,6 @@
 **Fix.** That wait is at most a quarter of `start-timeout`, or half for the first map.
 
 **Test.** `Admission.*`. Both failed before.
+An independent check read the change, and found nothing.
 
 **Cost.** None with the default timeouts.

@@ -13,6 +13,8 @@ That was enough in the simulator, but not on real processes: a paused neighbour'
 of its 64 slots for the last hello of a node that closes.
 
 **Test.** `Farewell.*`, which both hung before, and `jobs.LastCollective.*`.
+An independent check paused a node in the midst of a last sum of 240 MB, in eight real jobs over TCP and shared memory, and it always heard. It did not manage to fill all of a node's TCP
+connections. Two jobs that each joined and left 40 times, with pauses, were never ended by an earlier farewell.
 
 **Cost.** A hello has a new flag, and the message `Farewell` is gone. Leaving takes one more trip over a link, or
 `suspicion-timeout` if a neighbour falls silent just then. A node that has no connection left when the job ends, as behind a cut,

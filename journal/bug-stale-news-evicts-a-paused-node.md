@@ -9,5 +9,6 @@ admitted the new process. This neighbour was out of the job at that time, and la
 for all its live neighbours.
 
 **Test.** `SilentNodes.AreNotTakenForGoneOnNewsOfAnEarlierProcess`, which failed before.
+An independent check reran the first case. By its reading, a real death is forgotten only by a node that was no member when it saw it.
 
 **Cost.** A node that is coming back may forget a death that is real. If no other neighbour saw it, the dead node counts as silent.

@@ -11,10 +11,10 @@
 //        its process ends, or the link keeps falling v    |
 //                                                    barred    It stays down, and counts as silent.
 //
-// So a link is held only while the survey gets round it. And one that it cannot get round is given
-// up only for what would have had the neighbour left out anyway, had any wave ended meanwhile, or
-// once it has put out several more waves. A node is lost by that only if all its links fail so. The
-// next map frees every link. To the agreement a held link is one that is down, so no vote changes.
+// So a link is held only while the survey gets round it. One that it cannot get round is waited for
+// through any outage that is shorter than the timeout, so it no longer falls for those. A node is
+// lost only if all its links are barred. The next map frees every link. To the agreement a held
+// link is one that is down, so no vote changes.
 #pragma once
 
 #include <cstdint>
@@ -40,7 +40,7 @@ class HoldDown {
     const bool fell_before = has_fallen_;
     has_fallen_ = true;
     if (!in_recovery_) return;
-    if (state_ == State::needed || neighbour_needs_) {
+    if (is_needed_by_either_end()) {
       if (fault == Fault::of_link && ++falls_while_needed_ < kTooManyFalls) return;
       state_ = may_leave_out ? State::barred : State::held;
     } else if (fell_before) {
@@ -60,6 +60,7 @@ class HoldDown {
 
   bool keeps_down() const { return state_ == State::held || is_barred(); }
   bool is_needed() const { return state_ == State::needed; }
+  bool is_needed_by_either_end() const { return in_recovery_ && (is_needed() || neighbour_needs_); }
   bool is_barred() const { return state_ == State::barred; }
 
  private:

@@ -91,7 +91,9 @@ bool LinkWatch::ends_one_outage_too_many(const Hello& hello, Time now) {
     return false;
   }
   if (now - std::exchange(last_outage_, now) > Timeouts::kMemory) outages_ = 0;
-  return ++outages_ >= kTooManyOutages && has_way_around();
+  const bool is_needed =
+      hold_.is_needed_by_either_end() || hello.stance == Hello::Stance::needs_link;
+  return ++outages_ >= kTooManyOutages && has_way_around() && !is_needed;
 }
 
 void LinkWatch::on_hello(const Hello& hello, Time now) {
@@ -187,6 +189,8 @@ void LinkWatch::on_pong(const Pong& pong, Time now) {
   if (up()) rate_.on_pong(pong, now);
   if (pong.ping.way == Ping::Way::over) port_.on_answer(prober_.link(), pong.ping.at);
   if (pong.ping.way == Ping::Way::over || !silence_.on_pong_around(pong, now)) return;
+  // A survey has found no way round that lasts, so only the suspicion timeout may drop it.
+  if (hold_.is_needed_by_either_end()) return;
   // The neighbour cannot hear this end's new name, and a recovery would wait for it to time out.
   prober_.send_around(SessionEnded{prober_.session().id()});
   new_session(now);

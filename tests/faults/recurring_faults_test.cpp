@@ -48,14 +48,13 @@ TEST(RecurringFaults, FourFlappingLinksOnlyDelay) {
   expect_successes_every(job, 5s);
 }
 
-TEST(RecurringFaults, NodesWhoseLinksAllFlapDoNotHoldUpTheRest) {
+TEST(RecurringFaults, NodesWhoseLinksAllFlapStayAndDoNotHoldUpTheRest) {
   Scenario job({6, 6});
   job.rest_at_least(500ms);
   Duration first = 1s;
   for (const int node : {7, 16, 26}) {
     for (const int other : {node + 1, node + 6, node - 1, node - 6}) {
       repeat(job, first, 2s, [&job, node, other] {
-        job.excuse(node_id(node));
         job.cut(link(node, other), false);
         job.later(1400ms, [&job, node, other] { job.heal(link(node, other)); });
       });
@@ -65,6 +64,22 @@ TEST(RecurringFaults, NodesWhoseLinksAllFlapDoNotHoldUpTheRest) {
   }
   job.play();
   expect_successes_every(job, 25s);
+}
+
+// They are out of reach no longer than a harmless pause lasts.
+TEST(RecurringFaults, NodesWhoseLinksAllFlapTogetherStay) {
+  Scenario job({6, 6});
+  Duration first = 1s;
+  for (const int node : {7, 16, 26}) {
+    for (const int other : {node + 1, node + 6, node - 1, node - 6}) {
+      repeat(job, first, 2200ms, [&job, node, other] {
+        job.cut(link(node, other), false);
+        job.later(1800ms, [&job, node, other] { job.heal(link(node, other)); });
+      });
+    }
+    first += 700ms;
+  }
+  EXPECT_FALSE(job.play().contains("outcomes.membership_changed"));
 }
 
 TEST(RecurringFaults, NodesThatStallInTurnAreEvicted) {

@@ -98,8 +98,6 @@ bool Relapses::afflict_one(Ailment ailment, const Rhythm& rhythm) {
 
 // It may be in reach at every moment, and yet over no link that lasts.
 void Relapses::loosen(NodeId node, Rhythm rhythm) {
-  repeat(
-      rhythm, [=, this] { trial_.excuse(node); }, [] {});
   for (const Direction direction : kDirections) {
     const std::optional<NodeId> other = healthy_.across(node, direction);
     if (!other) continue;
@@ -129,10 +127,10 @@ void Relapses::judge(Verdict& verdict) const {
   const auto [wait, node] = longest_wait_;
   verdict.tally[fmt::format("runs.with_{}_and_waits_under_{:03}_s",
                             pausing_.empty() ? "no_pauses" : "pauses", (wait / 10s + 1) * 10)] = 1;
-  // A member that keeps pausing must stay, and every message that passes it may wait for it.
-  if (wait <= kLongestWait || !pausing_.empty()) return;
-  verdict.complaints.push_back(fmt::format(
-      "while faults recurred, node {} waited {} s for an outcome", index(node), wait / 1s));
+  if (wait <= kLongestWait) return;
+  verdict.complaints.push_back(
+      fmt::format("while faults recurred{}, node {} waited {} s for an outcome",
+                  pausing_.empty() ? "" : " and a member kept pausing", index(node), wait / 1s));
 }
 
 }  // namespace gridcast::faults

@@ -43,9 +43,6 @@ class Trial {
   // Keeps the ranks from resting for the next few phases.
   void hurry() { hurry_until_ = phases_ + 2; }
 
-  // For one departure. The faults below excuse by themselves.
-  void excuse(NodeId node);
-
   void kill(NodeId node, Death death);
   void restart(NodeId node);
   void pause(NodeId node, Duration duration);
@@ -76,6 +73,7 @@ class Trial {
   void follow_incarnation(NodeId node, membership::EventKind point);
   void striking(const std::string& kind, const std::string& where);
   void work_during(Duration duration);
+  void excuse(NodeId node);
   void reassess();
   void refused(NodeId node);
   bool may_stop() const;

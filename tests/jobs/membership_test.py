@@ -48,5 +48,24 @@ class FlappingLinks(JobTest):
         self.assertTrue(self.gets_an_outcome(1000), "the five healthy nodes had no outcome for a minute")
 
 
+class FaultsInTurn(JobTest):
+    def rounds(self, scene):
+        for number in range(6):
+            job = self.spawn(self.program("faults_in_turn"), scene, number)
+            if job.exit_code() != 0:
+                raise CannotRun(job.output())
+            yield job.output()
+
+    @known_issue
+    def test_a_node_stays_whose_links_are_each_cut_for_longer_than_the_timeout(self):
+        for output in self.rounds("loose"):
+            self.assertNotIn("was evicted", output)
+
+    @known_issue
+    def test_nodes_that_stall_beside_members_that_keep_pausing_are_soon_left_out(self):
+        for output in self.rounds("stalling"):
+            self.assertLessEqual(int(output.split()[-1]), 40, output)
+
+
 if __name__ == "__main__":
     main()

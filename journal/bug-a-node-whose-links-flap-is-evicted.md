@@ -1,0 +1,20 @@
+# A node whose links flapped was evicted
+
+**How it showed.** An independent check of [the hold-down](bug-recurring-faults-freeze-the-job.md) cut all the links of one or three nodes for under 2 s, again
+and again: together, in turn, or the only one that was left. Up to 19 of 20 simulated jobs evicted a node. Before the hold-down none had. The schedules
+excused such evictions.
+
+**Cause.** A link that a survey could not get round was given up at its third fall. And it kept falling, since it was judged by the ways round
+that the old map had, which were flapping or cut as well.
+
+**Fix.** While either end has found a link needed, only the suspicion timeout drops it. A short outage loses none of its messages, so the wave
+waits for it and need not begin again.
+
+**Test.** `RecurringFaults.NodesWhoseLinksAllFlap*`, which both failed before. The schedules no longer excuse a node that is always in reach. None of
+the check's jobs evicts a node now, nor do the first 750 schedules.
+
+**Cost.** A needed link that is cut for good during a recovery takes the suspicion timeout to drop, where it took under a second. A node that stays
+may delay the others for longer than its eviction did.
+
+**Still open.** If each link in turn is cut for longer than the timeout, the node can still be evicted. Before the hold-down, the whole job froze
+instead. `jobs.FaultsInTurn.*` shows that, and is expected to fail.
