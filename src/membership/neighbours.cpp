@@ -56,15 +56,14 @@ void Neighbours::advance() {
 
 // A port that takes in little has one queue for all its links, in which one neighbour's data can
 // hold up every other's hellos for seconds. It shows as bytes that come while the hellos of
-// all links are late. A link that is really silent leaves the others' hellos on time.
+// all links are late. A link that is really silent leaves the others' hellos on time. Links that
+// are down count too, or the hellos of one that works only inward would pass for a jam for ever.
 void Neighbours::notice_jam() {
   const std::uint64_t bytes = router_.bytes_in() - std::exchange(bytes_in_, router_.bytes_in());
   if (bytes == 0) return;
   const Duration time = awake_ - std::exchange(took_in_at_, awake_);
-  const auto is_late = [&](Direction link) {
-    return watches_[index(link)]->has_late_hellos(awake_);
-  };
-  if (router_.emulated() || !std::ranges::all_of(up_links(), is_late)) return;
+  const auto is_late = [&](const auto& watch) { return !watch || watch->has_late_hellos(awake_); };
+  if (router_.emulated() || !std::ranges::all_of(watches_, is_late)) return;
   for (auto& watch : watches_) {
     if (watch) watch->on_jam(time, awake_);
   }

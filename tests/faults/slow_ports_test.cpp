@@ -102,5 +102,22 @@ INSTANTIATE_TEST_SUITE_P(
     }),
     [](const auto& info) { return info.param.name; });
 
+// The corner's last link falls silent, while hellos still come over one that works only inward.
+TEST(AJammedPort, IsNoExcuseForANodeThatIsCutOff) {
+  std::optional<Error> error;
+  const sim::Setup setup{
+      .first_map = Map({3, 3, false}), .emulated = false, .timeouts = {.isolation = 5s}};
+  sim::Simulation simulation(setup, [&](sim::Process& process) {
+    Communicator world = process.join();
+    process.sleep(process.rank() == 0 ? 10s : 30s);
+    if (process.rank() == 0) error = world.barrier().error();
+  });
+  simulation.after(1s, [&] { simulation.cut(link(0, 1), true); });
+  simulation.after(10s, [&] { simulation.cut(link(0, 3)); });
+  simulation.after(20s, [&] { simulation.stop(); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_EQ(error, Error::isolated);
+}
+
 }  // namespace
 }  // namespace gridcast::faults
