@@ -57,6 +57,8 @@ TEST_F(HinderedJob, ASlowPathIsNamedAlthoughEveryTimestepIsSlow) {
   EXPECT_THAT(timesteps,
               testing::MatchesRegex("(([^\n]* low_rate\\[1,2\\]|"
                                     "starved[^\n]* (busy_cores|stolen_cpu|paused))[^\n]*\n){4}"));
+  if (!HasFailure() && timesteps.find("low_rate") == std::string::npos)
+    GTEST_SKIP() << "the ranks never had the cores to fill the path";
   if (timesteps.find("starved") != std::string::npos) return;
   EXPECT_THAT(output,
               ContainsRegex("timesteps 0-3: low rate, between machine 1 .* and machine 2 .* "

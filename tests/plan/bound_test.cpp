@@ -78,6 +78,8 @@ TEST(Bound, LeavesPlansRightAndAlikeWithTheirOrderOfCombining) {
       planned.push_back(planner.program(problem, member));
       rerouted.push_back(planner.rerouted(problem, member, site.after));
     }
+    EXPECT_TRUE(hashes_agree(planned));
+    EXPECT_TRUE(hashes_agree(rerouted));
     const verifier::Verification first = verifier::verify(site.before, problem, planned);
     const verifier::Verification second = verifier::verify(site.after, problem, rerouted);
     EXPECT_TRUE(first) << first.complaint;

@@ -5,6 +5,9 @@
 #include <linux/filter.h>
 #include <sys/syscall.h>
 
+#include <filesystem>
+#include <fstream>
+
 #include "hand_started_job.hpp"
 #include "transport/shm_ring.hpp"
 
@@ -70,15 +73,35 @@ TEST(Links, HeartbeatsToAStoppedNeighbourDoNotPileUp) {
   EXPECT_THAT(wake_neighbour(), testing::SizeIs(1));
 }
 
+// Of all the process's threads so far.
+Duration wait_for_a_core(const StartedRank& process) {
+  Duration sum{};
+  for (const auto& thread :
+       std::filesystem::directory_iterator("/proc/" + std::to_string(process.pid()) + "/task")) {
+    Duration::rep running = 0;
+    Duration::rep waiting = 0;
+    std::ifstream(thread.path() / "schedstat") >> running >> waiting;
+    sum += Duration(waiting);
+  }
+  return sum;
+}
+
 TEST(Links, OneThatResetsEvery20MsDoesNotStopAJobOn8x8) {
   HandStartedJob job("8x8", {{"latency", "1ms"}});
   job.start_the_rest();
+  const auto waits_of_ends = [&] {
+    return wait_for_a_core(job.ranks.at(27)) + wait_for_a_core(job.ranks.at(28));
+  };
+  const Duration before = waits_of_ends();
   job.ask(27, config::Impairment{.link = {node_id(27), node_id(28)}, .flap = 20ms});
   for (int sum = 0; sum < 20; ++sum) EXPECT_THAT(job.all_do("sum 1000"), testing::Each("right"));
   // Starved nodes may get nothing across between two resets, and are then right to cut the link.
+  // Not so if they have not even waited for the length of one. Some kernels count no waits.
+  const bool may_be_cut = before == Duration() || waits_of_ends() - before > 20ms;
   const engine::Status status = job.ask(0).status.value_or(engine::Status());
   const Link link(node_id(27), node_id(28));
-  EXPECT_TRUE(status.rates.of(link) < Share::full || std::ranges::count(status.cuts, link) == 1);
+  EXPECT_TRUE(status.rates.of(link) < Share::full ||
+              (may_be_cut && std::ranges::count(status.cuts, link) == 1));
 }
 
 // Has the kernel drop all that comes to the process's present connections with that address.
