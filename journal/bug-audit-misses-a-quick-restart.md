@@ -11,4 +11,6 @@ the record can give away. An incarnation that dies as it is admitted leaves no c
 
 **Test.** `audit/silent_change_test.py`, on records made by hand. Three of its four cases fail with the old check. The audit then passed 100 times of 100 on a crowded machine.
 
+An independent check ran the first case again, and found that the new check rejects all that the old one did.
+
 **Cost.** None. The library is unchanged.

@@ -11,6 +11,8 @@ the engine kept that pace on real links too.
 **Test.** `LowBandwidth.*` simulates links that are a thousand times as fast as the setting: for that row, and
 for every algorithm of a broadcast, a reduce and an allreduce.
 
+An independent check ran the first case again, and it held.
+
 **Cost.** Where the setting is right, those lanes may now run ahead on real links, and hold others up. That was
 not measured again. [rows-and-holes.md](rows-and-holes.md) and [damaged-grids.md](damaged-grids.md) say what the
 pace once gained.

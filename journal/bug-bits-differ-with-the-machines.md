@@ -24,6 +24,9 @@ run on 1, 2, 3 and 4 network namespaces, in nine ways: 4x2, 4x4, 3x5 mesh, 1x6 a
 node, with and without routers, dead nodes, a cut and emulation. Before, all nine differed with the
 machines. Now none does.
 
+An independent check gave found placements to 3,000 heavily damaged sites, to the fault schedules that draw a placement (among 4,000), and to 18 real jobs
+under random faults. No order or bit changed.
+
 **Cost.** Sums spare the columns even where no machines lie between the rows. The main job's sum keeps its
 algorithm and packets. Six tests of plans held only without that, and now give `placement` 1, with the same
 limits. With no placement they measured: packets of 21 kB and not 38 in the main job's sum on a mesh; a

@@ -19,4 +19,6 @@ to 256 KiB, on sound maps and with cuts and slow links, within the cap and with 
 `Plans.AreRightForTheLeastAndTheGreatestSettings` does so at the limits of `bandwidth`, `latency` and
 `machine-bandwidth`, for all collectives.
 
+An independent check proved plans with large elements on heavily damaged sites, and sampled the windows on grids as wide as 2x2048. All held.
+
 **Cost.** Sums of elements of tens of kilobytes may take a slower algorithm than before, and so have other bits.

@@ -14,6 +14,9 @@ waited a quarter of a second are spaced out, up to a second apart. A link gets n
 
 **Test.** The crawling cases of `tests/faults/slow_ports_test.cpp`. Of 128 simulated jobs with a port or link at 0.01 to 1%, 45 had dropped a link, and 15 still do. None of those with a port of over 40 kB/s does.
 
+An independent check found a bug in the fix. Only links that were up had to have late hellos, so the hellos of one that worked only inward passed for a jam.
+A node that was cut off then waited for ever, and never got `isolated`. All links now count (`AJammedPort.IsNoExcuse...`).
+
 **Still open.** Under that, a port that serves four links in turn can leave one without a whole packet for the timeout, since only whole packets count as heard. One job of the 128, at 15 kB/s, still
 evicts its node. Counting the bytes of unfinished packets would need both drivers to report them. I did not try it.
 

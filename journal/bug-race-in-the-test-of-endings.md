@@ -11,4 +11,6 @@ use, where it could have destroyed the old one.
 
 **Test.** `careless.no_ending_spoils_a_success_in_cpp` under ThreadSanitizer. 108 jobs of that ending, twelve at a time on two cores, then had no race.
 
+An independent check read the change, and found the test as strict as before.
+
 **Cost.** None. The library is unchanged.

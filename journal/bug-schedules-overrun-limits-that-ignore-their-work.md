@@ -12,4 +12,6 @@ for each packet that it has carried. That is tighter for all but the large ones,
 
 Both seeds now pass, as do all 18 large ones and 2,500 fresh link schedules. A spin planted in the second was ended after 30 s. With all nodes stopped at 100 s, the second fails for a standstill of 30 s, and both for one of 50 s. The first lets 30 s pass, since the system is left a third of the old limit.
 
+An independent check found both limits sound: a ring is left the same slack as any other call. A loop that carries packets without end is now ended only by the campaign's 1,200 s.
+
 **Cost.** None. The library is unchanged.

@@ -31,7 +31,15 @@ The real jobs ran 16 at a time, at a load of 20 to 500, with a version that stil
 Of the 112 that were slow outward, 2 named the port only after the second slow timestep, and 2 gave it 40%. One that was slow inward named it that late too.
 With the final version `SlowHost.WithOneNode...` passed 100 times of 100, half of them five at a time on six crowded cores. The simulated jobs that name nothing are at 70%, or end within seconds.
 
-**Cost.** A link that is really slow can wait for a later test, 5 s on. In 75 simulated jobs the same 60 links were found, 2 of them that much later. One beside a port under 60% is not
-found at all. A port's test can take six heartbeats, and sends a ping on each link at each. No message changed.
+An independent check found that the 60% rule hid slow links beside slow ports. Of about 95 simulated jobs with both, 47 had found the link and 10 still did, and
+some took over ten times as long. A link is now blamed there too if the train outruns it, trebles both ports' traffic, and no ping waited. Then 29 did
+(`AFarSlowerLink.IsFound...`), and 800 jobs with only a slow port had the same three false findings with that rule as without.
+
+**Still open.** The other slow links beside slow ports are not found. And healthy ports are still blamed: in 6 of 452 simulated jobs with starved nodes or delays
+(4 of 433 blamed something before), and in 4 of 644 beside a slow link (none before). All but one had `bandwidth` above the real rate. With delays of up to
+120 ms among the cases, 44 of 400 did (21 before), since no link can then keep up with its padding. Both are known issues.
+
+**Cost.** A link that is really slow can wait for a later test, 5 s on. In 75 simulated jobs the same 60 links were found, 2 of them that much later. One beside a port under 60% is
+found only if it is far slower. A port's test can take six heartbeats, and sends a ping on each link at each. No message changed.
 
 A port that is slow only outward still gets its full share back whenever it takes in fast, and is then named again. That is as it was.

@@ -10,4 +10,6 @@ summary must read as before. No other path may ever be named. The job is unchang
 
 **Test.** That one, which then passed 102 times of 102 on a crowded machine, and `Causes.ASlowPathIsNamedInEveryTimestep...`, which holds the summary's wording on made-up counts, whatever the load.
 
+An independent check starved five jobs. Each still named the path in some timestep. A job that names it in none now counts as skipped, and not as passed.
+
 **Cost.** None. The library is unchanged.

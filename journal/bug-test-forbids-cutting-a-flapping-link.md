@@ -10,4 +10,6 @@ of the same flap in `tests/faults/going_on_test.cpp`: two maps, and the link at 
 
 **Test.** Those two. The first then passed 100 times of 100, half of them on three busy cores.
 
+An independent check found that weaker, since it let nodes cut the link that were never starved. A cut now passes only if the link's ends waited 20 ms for a core.
+
 **Cost.** None. The library is unchanged.

@@ -13,4 +13,6 @@ stop at a ceiling.
 **Test.** `Routing.EndsWithNoLatencyAndNothingToSendOverSlowLinks`, and
 `Plans.AreRightForTheLeastAndTheGreatestSettings`.
 
+An independent check ran the first case again, and it held.
+
 **Cost.** None that was seen.

@@ -14,6 +14,8 @@ constexpr double kFirstTrainBytes = 32 << 10;
 constexpr double kLastTrainBytes = 512 << 10;
 constexpr double kMostTrainBytes = 16 << 20;
 constexpr double kFarFaster = 2;
+// A full port's traffic rises and falls with the job's, but was not seen to by so much.
+constexpr double kRiseFromIdle = 3;
 // A ping around a link that takes longer has waited at a port.
 constexpr Duration kPromptAnswer = std::chrono::milliseconds(40);
 
@@ -121,16 +123,19 @@ std::optional<Evidence> BacklogTest::on_train_answered(const Pong& pong, Time no
   }
   const double rate_out =
       rate_of(prober_.router().bytes_out() - train.ping.bytes_out, now - train.ping.at);
-  const bool ports_had_room =
-      has_outrun_link || (rate_out >= kClearRise * usual.out / usual.seconds &&
-                          loaded.in / loaded.seconds >= kClearRise * usual.in / usual.seconds);
+  const auto have_ports_risen = [&](double times) {
+    return rate_out >= times * usual.out / usual.seconds &&
+           loaded.in / loaded.seconds >= times * usual.in / usual.seconds;
+  };
+  const bool ports_had_room = has_outrun_link || have_ports_risen(kClearRise);
   const bool was_way_clear = backlog_.slowest_answer < kPromptAnswer;
   if (ports_had_room && was_way_clear) port_.note_loaded(train.bytes / loaded.seconds, rate_out);
   // If the link has sped up too, the rise shows only that some hardship has passed.
   const bool is_still_slow =
       loaded.link - rate * loaded.seconds < std::min(train.bytes / 4, train.backlog_bytes / 2);
-  const bool may_be_port =
-      std::min(rate_out, loaded.in / loaded.seconds) < IntakeTest::kSlow * port_.full_rate();
+  const bool were_ports_idle = has_outrun_link && was_way_clear && have_ports_risen(kRiseFromIdle);
+  const bool may_be_port = !were_ports_idle && std::min(rate_out, loaded.in / loaded.seconds) <
+                                                   IntakeTest::kSlow * port_.full_rate();
   if (ports_had_room && !may_be_port && is_still_slow && port_.is_slow_for_a_link(rate)) {
     cancel();
     return Evidence{Evidence::Cause::slowness, rate / port_.full_rate(), port_.full_rate(), true};

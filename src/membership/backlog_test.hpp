@@ -13,7 +13,8 @@
 // 4. A port that even the train leaves far under its rate may itself be slow. Its traffic then
 //    rises and falls with the job's, and TCP may starve one of its links, so steps 2 and 3 prove
 //    nothing. Such a train may show that ports here are slower than the setting, but only if no
-//    ping around the link waited in a queue.
+//    ping around the link waited in a queue. If none did, and the train also outran the link and
+//    trebled both ports' traffic, then they were far from full and the link is slow after all.
 //
 // Nothing is sent over the link itself. A train starts short, and is followed by a longer one only
 // if it was quick. So the test costs little however slow the link or the way around may be.

@@ -102,6 +102,29 @@ INSTANTIATE_TEST_SUITE_P(
     }),
     [](const auto& info) { return info.param.name; });
 
+TEST(AFarSlowerLink, IsFoundBesideASlowPort) {
+  const sim::Setup setup{
+      .first_map = Map({3, 4, false}), .emulated = false, .speed = {.bytes_per_second = 5e6}};
+  sim::Simulation simulation(setup, [](sim::Process& process) {
+    Communicator world = process.join();
+    std::vector<double> forcing(400'000);
+    for (int timestep = 0; timestep < 10; ++timestep)
+      ASSERT_TRUE(world.broadcast(std::span(forcing), 0));
+  });
+  bool is_found = false;
+  simulation.observe([&](NodeId node, const membership::Event& event) {
+    if (event.kind != EventKind::installed) return;
+    is_found |=
+        simulation.status(node).value_or(engine::Status()).rates.of(link(5, 6)) < Share::full;
+  });
+  simulation.after(300ms, [&] {
+    simulation.slow(link(5, 6), 0.03);
+    simulation.slow_port(node_id(6), 0.5);
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_TRUE(is_found);
+}
+
 // The corner's last link falls silent, while hellos still come over one that works only inward.
 TEST(AJammedPort, IsNoExcuseForANodeThatIsCutOff) {
   std::optional<Error> error;

@@ -3,12 +3,23 @@ from harness import CannotRun, JobTest, known_issue, main
 
 
 class SlowPorts(JobTest):
-    @known_issue
-    def test_a_node_whose_port_sends_a_few_kilobytes_a_second_stays(self):
-        job = self.spawn(self.program("crawling_port"))
+    def simulate(self, program, *arguments):
+        job = self.spawn(self.program(program), *arguments)
         if job.exit_code() != 0:
             raise CannotRun(job.output())
-        self.assertIn("all nodes stayed", job.output())
+        return job.output()
+
+    @known_issue
+    def test_a_node_whose_port_sends_a_few_kilobytes_a_second_stays(self):
+        self.assertIn("all nodes stayed", self.simulate("crawling_port"))
+
+    @known_issue
+    def test_a_link_at_half_the_rate_of_its_slow_port_is_found(self):
+        self.assertIn("link 4-5", self.simulate("measured_rates", "both"))
+
+    @known_issue
+    def test_a_healthy_port_is_not_blamed_for_long_round_trips(self):
+        self.assertEqual(self.simulate("measured_rates", "far"), "")
 
 
 if __name__ == "__main__":
