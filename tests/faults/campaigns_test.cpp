@@ -44,6 +44,11 @@ TEST_P(CommunicatorSchedules, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Share, CommunicatorSchedules, testing::Range<std::uint64_t>(0, 4));
 
+// A rank comes back between the making of a parent and a subgroup of it.
+TEST(SeededSchedule, HasAllRanksNameTheSameSubgroup) {
+  EXPECT_THAT(run_schedule(kFirstCommunicatorSchedule + 500'018).complaints, IsEmpty());
+}
+
 // Faults and their maps then often come while nodes wait for their plans.
 TEST(SeededSchedule, KeepsEveryPromiseWhenPlanningTakesTime) {
   for (std::uint64_t seed = 0; seed < 40; ++seed) {

@@ -67,7 +67,7 @@ Split ask_to_split(const ClientStep& step, Communicator& parent) {
 std::vector<Rank> ranks_of_subgroup(const ClientStep& step, const Channel& of) {
   const Communicator& parent = of.communicator;
   sim::Random random(step.draw);
-  std::vector<Rank> ranks = of.first_members;  // Ranks hear of later changes at different times.
+  std::vector<Rank> ranks = of.agreed_members;
   const Rank kept = random.pick(ranks);
   const std::size_t kind = random.below(4);
   std::erase_if(ranks, [&](Rank rank) {
@@ -150,11 +150,14 @@ class Life {
     // A parent that started afresh may have had this child already, and names must stay unique.
     if (parent.communicator.next_sequence() >= kFreshStart) {
       recorder_.call(parent, Recipe(), true, false);
+      if (!recorder_.evicted()) parent.agreed_members = parent.communicator.members();
       return reopen(step, parent);
     }
     recorder_.called(parent, "call=split args=" + step.name);
     Split result = ask_to_split(step, parent.communicator);
     const Outcome& outcome = result.outcome;
+    // A rank that came back is now in step, and must name the same subgroups as the others.
+    if (!needs_rejoin(outcome.error())) parent.agreed_members = parent.communicator.members();
     if (!outcome) {
       return recorder_.returned(parent, outcome, result.communicator ? " output=other" : "");
     }

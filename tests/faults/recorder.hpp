@@ -13,7 +13,8 @@ namespace gridcast::faults {
 struct Channel {
   Communicator communicator;
   std::string name;
-  std::vector<Rank> first_members;
+  // As of its opening or its latest split. Ranks hear of other changes at different times.
+  std::vector<Rank> agreed_members;
   std::optional<Sequence> reopened_at;
 };
 
