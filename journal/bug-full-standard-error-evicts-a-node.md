@@ -19,6 +19,8 @@ many. A process that is killed or calls `_exit` while its standard error is full
 
 `FullStandardError` in `tests/jobs/hindered_node_test.py`. Both cases fail without the fix.
 
+An independent check found that the wait at an exit [could hold up the whole job](bug-last-warning-holds-up-the-job.md).
+
 ## Cost
 
 One more thread in a node's leader.

@@ -48,8 +48,11 @@ class Queue {
     if (is_first) news_.wait_for(lock, patience, [this] { return lines_.empty(); });
   }
 
-  void flush() const {
-    for (const std::uint64_t all = queued_; written_ < all;) ::poll(nullptr, 0, 1);
+  bool flush_by(Time latest) const {
+    for (const std::uint64_t all = queued_; written_ < all; ::poll(nullptr, 0, 1)) {
+      if (std::chrono::steady_clock::now() >= latest) return false;
+    }
+    return true;
   }
 
   [[noreturn]] void keep_writing() {
@@ -116,7 +119,12 @@ void queue_error_output(std::string_view line, Duration patience) {
 }
 
 void flush_error_output() {
-  if (const Queue* const queue = own_queue()) queue->flush();
+  if (const Queue* const queue = own_queue()) queue->flush_by(kNever);
+}
+
+bool flush_error_output_within(Duration patience) {
+  const Queue* const queue = own_queue();
+  return queue == nullptr || queue->flush_by(std::chrono::steady_clock::now() + patience);
 }
 
 }  // namespace gridcast::os

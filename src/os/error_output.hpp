@@ -18,5 +18,7 @@ void queue_error_output(std::string_view line, Duration patience);
 // Returns once all that was queued is written, however long the reader takes, as a write would.
 // It takes no lock, so a signal handler's exit() may come here.
 void flush_error_output();
+// The same, but returns false if that takes longer than `patience`.
+bool flush_error_output_within(Duration patience);
 
 }  // namespace gridcast::os

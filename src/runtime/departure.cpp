@@ -11,6 +11,7 @@
 #include "os/blocked_signals.hpp"
 #include "os/error_output.hpp"
 #include "os/library_thread.hpp"
+#include "runtime/node_client.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -18,6 +19,7 @@ namespace {
 using client::Session;
 
 constexpr Duration kWaitForExit = std::chrono::seconds(1);
+constexpr Duration kWaitForLastLines = std::chrono::seconds(1);
 
 // A process that was forked without an exec, such as a worker of Python's multiprocessing, usually
 // ends well with _exit(0), which runs no handler. The field and its flag are in proc_pid_stat(5).
@@ -83,6 +85,10 @@ class Departure {
     if (const auto session = in_use_.lock()) session->leave();
   }
 
+  void ask_if_it_may_yet_leave(bool* may) {
+    *may = *may || (leaves_at_exit_ && exit_ == Exit::not_yet);
+  }
+
  private:
   enum class Exit : std::uint8_t { not_yet, success, failure };
 
@@ -131,7 +137,9 @@ class Departure {
 // Later than any exit handler, since the program's own static objects may still make calls.
 [[gnu::destructor]] void depart_at_exit() {
   Departure::for_each(&Departure::finish_at_exit);
-  os::flush_error_output();
+  bool may_yet_leave = false;
+  Departure::for_each(&Departure::ask_if_it_may_yet_leave, &may_yet_leave);
+  may_yet_leave ? os::flush_error_output() : write_last_lines();
 }
 
 // quick_exit() runs no destructors. This is the oldest of its handlers, and so the last.
@@ -144,6 +152,12 @@ void arrange_departure(const Communicator& world, LauncherKind launcher) {
 }
 
 void finish_departures() { Departure::for_each(&Departure::finish); }
+
+void write_last_lines() {
+  if (os::flush_error_output_within(kWaitForLastLines)) return;
+  silence_hosted_nodes();
+  os::flush_error_output();
+}
 
 void note_exit_status(int status) { Departure::for_each(&Departure::note_early_status, status); }
 

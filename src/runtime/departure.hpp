@@ -23,6 +23,10 @@ void arrange_departure(const Communicator& world, LauncherKind launcher);
 // Before a join(): the node of an earlier one must give up its addresses.
 void finish_departures();
 
+// For a process that is about to end. It waits until its log is written, which a reader may put off
+// for any time. Its node then falls silent, so that the other ranks go on without it.
+void write_last_lines();
+
 // As exit() begins, and so before the program's own handlers, which may take any time.
 void note_exit_status(int status);
 

@@ -6,7 +6,6 @@
 #include "bootstrap/mailbox.hpp"
 #include "client/endpoint.hpp"
 #include "config/log.hpp"
-#include "os/error_output.hpp"
 #include "os/forks.hpp"
 #include "os/library_thread.hpp"
 #include "os/machine.hpp"
@@ -194,7 +193,7 @@ void gridcast::abort(int code) {
     launcher.order_stop({code, fmt::format("rank {} called abort({})", rank, code),
                          static_cast<std::uint32_t>(std::strtoul(note.c_str(), nullptr, 10))});
   }
-  os::flush_error_output();
+  runtime::write_last_lines();
   ::_exit(code);
 }
 

@@ -40,6 +40,9 @@ class NodeClient {
 
 // A node's leader, which hosts the node on a progress thread.
 std::unique_ptr<NodeClient> host_node(bootstrap::JobConfig job, Inbox& inbox);
+// Stops every node of this process for good at its next heartbeat, as halt() does, but takes no
+// lock.
+void silence_hosted_nodes();
 // Any local rank, which waits for the leader and attaches to it.
 std::unique_ptr<NodeClient> attach_to_node(bootstrap::JobConfig job, Inbox& inbox);
 

@@ -16,6 +16,8 @@
 namespace gridcast::runtime {
 namespace {
 
+std::atomic<pid_t> silenced_in = 0;  // A child that is forked afterwards may have nodes of its own.
+
 class NodeLeader final : public NodeClient {
  public:
   NodeLeader(bootstrap::JobConfig job, Inbox& inbox)
@@ -63,7 +65,8 @@ class NodeLeader final : public NodeClient {
  private:
   enum class Stop : std::uint8_t { done, for_a_signal };
 
-  bool running() const { return !halted_ && driver_ && driver_->running(); }
+  bool is_halted() const { return halted_ || silenced_in == process_; }
+  bool running() const { return !is_halted() && driver_ && driver_->running(); }
 
   void wait_and_work(Time latest) {
     base::WorkingSet set;
@@ -108,7 +111,7 @@ class NodeLeader final : public NodeClient {
       progress_lock.lock();
       if (running()) wait_and_work(Time());
     }
-    if (halted_) return;
+    if (is_halted()) return;
     driver_->finish();
     driver_.reset();
   }
@@ -131,6 +134,8 @@ class NodeLeader final : public NodeClient {
 };
 
 }  // namespace
+
+void silence_hosted_nodes() { silenced_in = ::getpid(); }
 
 std::unique_ptr<NodeClient> host_node(bootstrap::JobConfig job, Inbox& inbox) {
   return std::make_unique<NodeLeader>(std::move(job), inbox);

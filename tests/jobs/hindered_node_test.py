@@ -7,7 +7,7 @@ from harness import PATIENCE, JobTest, main, unsanitized, within
 
 
 class FullStandardError(JobTest):
-    def warn_unread(self, ending, code):
+    def warn_unread(self, ending, code, others_say="outcome: "):
         """The ring round a dead node cannot run the algorithm that is asked for, and rank 0 says so."""
         others = [1, 2, 3, 5, 6, 7, 8]
         job = self.ranks([self.program("hindered_node"), "full-stderr", ending], "3x3", dead="4",
@@ -19,6 +19,7 @@ class FullStandardError(JobTest):
         self.assertEqual(job.output().count("outcome: success"), 8, job.output())
 
         (self.folder / "end").touch()
+        self.assertTrue(job.all_say(others, others_say, 120), job.output())
         self.assertIsNone(job[0].exit_code(3), "it has ended, and its warning is lost")
         self.assertIn(b"broadcast=fences was asked for", unread.read())
         self.assertEnds(job[0], code)
@@ -28,6 +29,31 @@ class FullStandardError(JobTest):
 
     def test_keeps_the_warning_of_a_rank_that_fails(self):
         self.warn_unread("fail", 3)
+
+    def test_does_not_keep_the_others_waiting_for_a_rank_that_has_failed(self):
+        self.warn_unread("fail-alone", 3, "went on without rank 0")
+
+    def test_nor_for_one_that_has_aborted(self):
+        self.warn_unread("abort-alone", 3, "went on without rank 0")
+
+
+class HeldPlanning(JobTest):
+    def go_on(self, mode, survivors):
+        """Nobody is evicted for silence, so rank 0's node must take part in each decision."""
+        job = self.ranks([self.program("held_planning"), mode], "2x2", evict_silent="off").start()
+        self.assertTrue(job.all_say(survivors, f"summed over {len(survivors)}", 120), job.output())
+        for rank in survivors:
+            self.assertEnds(job[rank])
+        return job
+
+    def test_a_deadline_fires_meanwhile(self):
+        self.go_on("deadline", [0, 1, 2, 3])
+
+    def test_a_death_is_agreed_meanwhile(self):
+        self.go_on("death", [0, 1, 2])
+
+    def test_its_rank_can_exit_meanwhile(self):
+        self.assertEnds(self.go_on("exit", [1, 2, 3])[0], 3)
 
 
 class NoMoreThreads(JobTest):

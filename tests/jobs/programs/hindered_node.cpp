@@ -2,6 +2,7 @@
 //
 //   full-stderr leave|fail   Rank 0 fills its standard error, which nobody reads, and its node then
 //                            has a warning to give. It ends with 0 or with 3.
+//     fail-alone|abort-alone The same, but the others go on.
 //   no-threads               No rank can start another thread. Rank 1 dies, and the rest go on.
 //   operation                Nor can they here, and they sum with an operation that takes its time.
 #include <fcntl.h>
@@ -41,7 +42,11 @@ int with_full_stderr(gridcast::Communicator& world, const std::string& ending) {
   const gridcast::Outcome outcome = world.broadcast(data, 1);
   say(outcome ? "outcome: success" : "outcome: " + outcome.message());
   wait_for_file("end");
-  if (world.rank() == 0 && ending == "fail") std::exit(3);
+  if (world.rank() == 0 && ending.starts_with("fail")) std::exit(3);
+  if (world.rank() == 0 && ending.starts_with("abort")) gridcast::abort(3);
+  if (ending.ends_with("alone") && world.barrier().error() == gridcast::Error::membership_changed) {
+    say("went on without rank 0");
+  }
   return 0;
 }
 
