@@ -21,7 +21,12 @@ may be joining it. An exit calls the held operations off, and they give no resul
 `jobs.Unwinding.nor_does_one_whose_handler_takes_long` and `an_operation_that_is_held_up_does_not_cost_an_exit_its_handlers`. For a
 correct program, `a_helper_thread_that_waits_for_a_request_can_be_joined_by_an_exception`.
 
+The test of the exit at first allowed five attempts, since a node that takes a second to halt also costs a rank its handlers. It now has
+one: the exiting thread's clock stands still, and it exits only once it has been given the operation.
+
 ## Cost
 
 A handler that waits outside the library, for a rank that needs this rank's open request with a custom operation, now waits until
-that rank's deadline, or for ever. It used to go on after 30 s. To `test()` the request meanwhile avoids that.
+that rank's deadline, or for ever. It used to go on after 30 s. To `test()` the request meanwhile avoids that. The library sees the
+same from such a handler as from one whose table is gone, and the old bug was a wrong sum. So this stays a known issue, which
+`jobs.Unwinding.a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request` shows.

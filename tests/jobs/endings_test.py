@@ -1,7 +1,7 @@
 """How a rank's end, and what it has set up before, reach the others."""
 import shutil
 
-from harness import BUILD, SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import BUILD, SOURCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until, within
 
 
 class Unwinding(JobTest):
@@ -32,12 +32,12 @@ class Unwinding(JobTest):
         self.assertEqual(self.sums("helper_waits"), {"is right"})
 
     def test_an_operation_that_is_held_up_does_not_cost_an_exit_its_handlers(self):
-        # A rank also skips them if its node takes a second to halt, as on a crowded host it may.
-        for _ in range(5):
-            self.sums("exits_in_handler", 2, "env", "EVERY_OTHER_RANK=1")
-            if (self.folder / "handled").exists():
-                return
-        self.fail("The exit handler never ran.")
+        job = self.launch("--grid", "2x2", "--ranks-per-node", 2, "--", "env", "EVERY_OTHER_RANK=1",
+                          self.program("unwinding"), "exits_in_handler")
+        wait_until((self.folder / "exits").exists, "the rank to exit")
+        self.assertTrue(within(120, (self.folder / "handled").exists), job.output())
+        self.assertIsNotNone(job.exit_code(), job.output())
+        self.assertNotIn("is WRONG", job.output())
 
     def test_a_helper_threads_call_does_not_use_a_buffer_that_an_exception_has_destroyed(self):
         for ranks_per_node in 1, 2:
@@ -54,6 +54,10 @@ class Unwinding(JobTest):
     @known_issue
     def test_a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer(self):
         self.assertNotIn("is WRONG", self.sums("buffer_before_the_call"))
+
+    @known_issue
+    def test_a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request(self):
+        self.assertEqual(self.sums("handler_waits_elsewhere"), {"is right"})
 
 
 class LeavingOrDying(JobTest):

@@ -1,6 +1,9 @@
 // usage: unwinding MODE. An exception passes rank 1 while a sum is open. Each mode is a function
 // below. The other ranks call once rank 1 has made the file "go", and make the file "done"
 // afterwards.
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <atomic>
 #include <filesystem>
@@ -16,6 +19,8 @@ using gridcast::Communicator;
 
 constexpr std::size_t kCount = 1000;
 constexpr auto kForEver = 600s;
+
+thread_local std::optional<timespec> stopped_clock;  // See clock_gettime().
 
 // Stands for any memory that is used again once it has been freed. It is never really freed, so the
 // sanitizers can run this.
@@ -174,16 +179,47 @@ void helper_waits(Communicator& world) try {
 } catch (const std::exception&) {
 }
 
-// Its sum fails, but its exit handlers must run.
+// Says "it waited in vain" if the other ranks cannot finish.
+void handler_waits_elsewhere(Communicator& world) {
+  const Ones table;
+  gridcast::Request request = start_sum(world, table);
+  try {
+    throw std::runtime_error("a file is missing");
+  } catch (const std::exception&) {
+    let_the_others_call();
+    await("done", 40s);
+    if (!std::filesystem::exists("done")) std::cout << "it waited in vain" << std::endl;
+  }
+  (void)request.wait().error();
+}
+
+// A local rank starts this thread for its first operation.
+bool was_given_an_operation() {
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    if (std::ifstream(thread.path() / "comm") >> name && name == "gridcast-op") return true;
+  }
+  return false;
+}
+
+// Its sum fails, but its exit handlers must run. A rank also skips them if its node takes a second
+// to halt, as on a crowded host it may, so no time passes for this thread until they do.
 void exits_in_handler(Communicator& world) {
-  std::atexit([] { std::ofstream{"handled"}; });
+  std::atexit([] {
+    stopped_clock.reset();
+    std::ofstream{"handled"};
+  });
   const Ones table;
   const gridcast::Request request = start_sum(world, table);
   try {
     throw std::runtime_error("the model has failed");
   } catch (const std::exception&) {
     let_the_others_call();
-    std::this_thread::sleep_for(1s);
+    while (!was_given_an_operation()) std::this_thread::sleep_for(5ms);
+    timespec now{};
+    ::clock_gettime(CLOCK_MONOTONIC, &now);
+    stopped_clock = now;
+    std::ofstream{"exits"};
     std::exit(0);
   }
 }
@@ -201,6 +237,16 @@ void waits_in_destructor(Communicator& world) try {
 
 }  // namespace
 
+// Stands in for the C library's, also where Gridcast calls it.
+extern "C" [[gnu::visibility("default")]] int clock_gettime(clockid_t clock,
+                                                            timespec* now) noexcept {
+  if (clock != CLOCK_MONOTONIC || !stopped_clock) {
+    return static_cast<int>(::syscall(SYS_clock_gettime, clock, now));
+  }
+  *now = *stopped_clock;
+  return 0;
+}
+
 int main(int /*count*/, char** arguments) try {
   const std::map<std::string, void (*)(Communicator&)> modes = {
       {"table", table},
@@ -212,6 +258,7 @@ int main(int /*count*/, char** arguments) try {
       {"unrelated", unrelated},
       {"polls_in_handler", polls_in_handler},
       {"helper_waits", helper_waits},
+      {"handler_waits_elsewhere", handler_waits_elsewhere},
       {"exits_in_handler", exits_in_handler},
       {"waits_in_destructor", waits_in_destructor}};
   Communicator world = gridcast::join();
