@@ -25,7 +25,9 @@ node, with and without routers, dead nodes, a cut and emulation. Before, all nin
 machines. Now none does.
 
 An independent check gave found placements to 3,000 heavily damaged sites, to the fault schedules that draw a placement (among 4,000), and to 18 real jobs
-under random faults. No order or bit changed.
+under random faults. No order or bit changed. One of those jobs (`process-faults --grid 4x2 --set placement found:2 --kinds all --faults 12 --seed 916`)
+did not end, and kept no history. Its program was being rebuilt meanwhile. Taking the program away before a restart gives as many complaints, and the same last ones.
+Left alone, it passed 28 times of 28.
 
 **Cost.** Sums spare the columns even where no machines lie between the rows. The main job's sum keeps its
 algorithm and packets. Six tests of plans held only without that, and now give `placement` 1, with the same
