@@ -13,9 +13,13 @@ That was enough in the simulator, but not on real processes: a paused neighbour'
 of its 64 slots for the last hello of a node that closes.
 
 **Test.** `Farewell.*`, which both hung before, and `jobs.LastCollective.*`.
-An independent check paused a node in the midst of a last sum of 240 MB, in eight real jobs over TCP and shared memory, and it always heard. It did not manage to fill all of a node's TCP
-connections. Two jobs that each joined and left 40 times, with pauses, were never ended by an earlier farewell.
+An independent check paused a node in the midst of a last sum of 240 MB, in eight real jobs over TCP and shared memory, and it always heard. But in four of nine whose last call was a halo of 160 MB over TCP, it did not (see below).
+Two jobs that each joined and left 40 times, with pauses, were never ended by an earlier farewell.
 
 **Cost.** A hello has a new flag, and the message `Farewell` is gone. Leaving takes one more trip over a link, or
 `suspicion-timeout` if a neighbour falls silent just then. A node that has no connection left when the job ends, as behind a cut,
-can still be told nothing, and waits as any minority does. Nor can one whose TCP connections are all so full that the kernel takes no more.
+can still be told nothing, and waits as any minority does.
+
+**Still open.** Nor is a node told whose TCP connections are all full. The farewell waits at its sender, and is lost once that has ended and the woken node writes to it.
+To wait for the paused node could take for ever, and the kernel limits how large a buffer may be asked for. No fix was tried.
+`jobs.LastCollective.so_it_does_if_its_tcp_connections_are_full` shows it, and is expected to fail.

@@ -1,15 +1,19 @@
 """Nodes and links that come back, from a pause, a restart or a cut."""
 import signal
 
-from harness import CannotRun, JobTest, known_issue, main
+from harness import CannotRun, JobTest, known_issue, main, wait_until
 
 
 class LastCollective(JobTest):
-    def sleep_through(self, elements, transport):
-        job = self.ranks([self.program("sleeps_through_the_end"), elements], "2x3", transport=transport).start()
+    def wake_after_the_end(self, arguments, **settings):
+        job = self.ranks([self.program("sleeps_through_the_end"), *arguments], "2x3", **settings).start()
         if any(job[rank].exit_code() != 0 for rank in (0, 2, 3, 4, 5)):
             raise CannotRun(f"the others did not finish:\n{job.output()}")
         job[1].signal(signal.SIGCONT)
+        return job
+
+    def sleep_through(self, elements, transport):
+        job = self.wake_after_the_end([elements], transport=transport)
         self.assertTrue(job[1].says("outcome: evicted", 30), job.output())
         self.assertEnds(job[1])
 
@@ -18,6 +22,13 @@ class LastCollective(JobTest):
 
     def test_so_it_does_over_tcp(self):
         self.sleep_through(1_000_000, "tcp")
+
+    @known_issue
+    def test_so_it_does_if_its_tcp_connections_are_full(self):
+        for _ in range(4):  # The kernel may chance to deliver it all as the node wakes.
+            job = self.wake_after_the_end([1000, "full"], transport="tcp")
+            wait_until(lambda: "outcome" in job[1].output() or "wait for a majority" in job[1].output(), "rank 1")
+            self.assertIn("outcome: evicted", job[1].output())
 
 
 class HalfTheNodes(JobTest):
