@@ -1,0 +1,116 @@
+# A verdict for every promise
+
+An independent check, by someone who wrote none of the code, held real jobs to [the list of promises](../audit/PROMISES.md).
+Every rank was a process, and recorded what it sent and got back. Nodes were killed, paused, cut off and restarted with kept,
+empty, old and corrupt disks. Links were slowed, spoiled and reset. The host had 32 cores, and a load of 70 to 1,100.
+
+The code changed while it ran. The counts below are sums over all of these:
+
+| commit | random jobs | besides |
+| --- | --- | --- |
+| `110fdcb` | 84 | 23 set pieces |
+| `7921532` | 132 | 94 reproducers of earlier bugs, of which 91 held |
+| `c9ee46d` | 94 | 3 more reproducers, which held |
+| `fd523ed` | 1, on 32x32: 104 collectives, 51 faults, 9 maps | |
+| `dfe5d80` | 66 | the set pieces; the checker found 26 of 26 forged records |
+| `aa87a10`, the last that was checked | 51: 123,111 collectives, 1,644 faults | the set pieces |
+
+In all that is 428 jobs, 1,195,855 collectives, 10,963 faults and 14,008 maps. 32 jobs had a launcher for each row, each in
+a network namespace of its own. **No job gave a wrong or partial result.** On the last two commits the only breach was M12.
+
+*Held* means that no breach showed in what was tried, and proves no more. *Broken* names the tests of the README's
+[known issues](../README.md#known-issues), without `jobs.`. Unless it says "seen", this check did not itself run that case.
+A *set piece* is one scripted job or a few. A *reproducer* is the case that first showed an earlier bug, and ran once.
+
+| promise | verdict | evidence |
+| --- | --- | --- |
+| A1 | held in C++, but see E3 and B1 | 5,131,461 outputs, byte by byte |
+| A2, A3 | held | 1,195,855 collectives. For subgroups, see C3. |
+| A4, A6, A11, A12, A15 | held | Part of A1. `24e4f93` fails A15 in the same check. |
+| A5 | held | 2,358,710 checks |
+| A7 | held | 385,416 sums |
+| A8 | held | 277,872 repeats in a job and 11,346 across jobs; a reproducer for other numbers of machines |
+| A9, A10 | held | 242,768 failures; guard bytes, and buffers watched after their outcome |
+| A13 | held | 141 orders to take 4.5 s in an operation; 4 reproducers |
+| A14 | held | 392 lossy, corrupt or reset links, and S2 |
+| A16 | held | Elements of 1,200 to 262,140 bytes, as part of A1; 2 reproducers |
+| A17 | held | 2 reproducers only |
+| O1, O2, O3 | held | 1,370,993, 12,777 and 6,065,484 checks |
+| O4, O5 | held | 90,601 communicators, each on its own thread; outputs watched |
+| O6 | held | A set piece |
+| O7 | **broken** | `LostPartner.abandon_returns_at_once_though_the_leader_is_stopped`. Held in 253 other cases. |
+| M1, M2, M3 | held | 1,116,734, 1,203,214 and 12,055 checks |
+| M4 | held | 1,512 pauses, of one node or many |
+| M5, M20 | **broken** | `FlappingLinks.two_with_no_way_round_that_never_work_together_only_delay`, `FaultsInTurn.nodes_that_stall_beside_members_that_keep_pausing_are_soon_left_out`. Held here: no rerun in 10,956 counts, and 29 jobs with recurring stalls kept moving. |
+| M6 | **broken** | `SlowPorts.a_node_whose_port_sends_a_few_kilobytes_a_second_stays`, `FaultsInTurn.a_node_stays_whose_links_are_each_cut_for_longer_than_the_timeout`. Held in 7,214 checks. Jobs with a timeout of 400 ms are not judged. |
+| M7 | **broken** | `LostPartner.a_raw_child_does_not_hide_a_leaders_death_if_the_silent_are_waited_for`. Every job here recovered while it had a majority. The time that it took was not judged. |
+| M8, M10 | held | 227 partitions under A2; a set piece |
+| M9 | held, but see E1 | 72 calls that raced an eviction, and one before and after every `rejoin()` |
+| M11, M18 | **broken**, seen | `Communicators.one_whose_members_all_restart_is_found_again`. Held in 15,042 admissions, and for a lost row. A full disk was not tried. |
+| M12 | **broken**, seen | `HalfTheNodes.restart_and_the_job_runs_again`. Nor does a job outlive the restart of more than half. |
+| M13 | held, but see M11 | 3,322 checks; 3 set pieces |
+| M14, M16 | held | A set piece each |
+| M15 | held, but see O7 | 86 stopped local ranks; a reproducer for the leader |
+| M17 | held, but see M7 | Random jobs with `evict-silent` off evicted no silent node. The warning was not looked for. |
+| M19 | held for nodes | Every node came back. When a link is taken back was not checked. |
+| M21 | **broken** | `WorstSignal.does_not_silence_a_node_if_it_interrupts_malloc`. Held with a fifth of the links slow, on up to 8x8, and in 4 reproducers. Those of planning on 1,024 nodes were not run. |
+| L1, L2 | held | No conflict in 265 and 5,844 ranks' counters |
+| L3 | held | One job on 32x32; the sockets of a 4x4 |
+| L4, L7 | held in part | A set piece. Of L7, only the order within a node was checked. |
+| L5 | held, but see below | 188 ranks |
+| L6 | held | 10,768 ranks |
+| L8 | held | Four jobs in ten forced algorithms. The warning was not looked for. |
+| L9 | **broken**, seen | A node keeps 69 bytes for each subgroup that it has opened. The limits say so, and no test shows it. Descriptors and threads did not grow. No job ran for over 4 minutes. |
+| H1 | **broken** | `Unwinding.a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request`, and M5's. Held in 427 jobs; the other is below. |
+| H2, H3 | held | 4,044 mismatches and 5,950 refusals |
+| H4 | held | 4,227 checks, in which an unnamed late rank is a breach |
+| H5 | held since `dfe5d80` | 7,095 checks, and one breach before |
+| H6, H7 | held | A set piece each |
+| H8 | held | A reproducer only |
+| C1, C4 | held | 66,219 and 432,101 checks |
+| C2 | as for A, O, M and H | Every communicator's record is judged alike. |
+| C3 | held since `c9ee46d` | 49,786 checks, and 4 breaches before. 10,617 subgroups opened with a rank that had come back, and each of 1,746 failures had its cause. |
+| E1 | **broken** | `LastCollective.so_it_does_if_its_tcp_connections_are_full`. Held here, in set pieces and with faults while leaving. |
+| E2, E4 | held | A set piece; 176 exits and `exec`s in mid-job |
+| E3 | **broken** | `Unwinding.a_destructor_that_waits_does_not_use_a_destroyed_table`, `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`. Held for `exit()` and `exec`. AArch64 was not checked. |
+| E5 | held | 24 forks |
+| E6 | not checked | Only 3 reproducers ran, and held. See M21. |
+| E7 | held | 11,415 endings of processes |
+| J1 | **broken** | `Restarts.a_death_that_skips_exit_handlers_with_code_0_is_restarted`. Held otherwise. |
+| J2, J3 | held | 228 launchers' codes; 427 jobs left nothing |
+| J4, J5, J9 | held | Set pieces on one machine; reproducers on several |
+| J6 | held | Two jobs in one network namespace, once |
+| J7 | held | 32 power cuts, 28 killed and 40 stopped launchers, 30 frozen machines and 90 resets. All shared one clock. |
+| J8 | held for settings | A set piece. Differing sources were not tried. |
+| J10 | not checked | Both were used, and their logs were not compared with what was asked. |
+| J11, J12 | held | 5 and 4 reproducers only |
+| J13 | held | 36 such exits, by hand or under the launcher |
+| D1 | held | As A3 and A9 |
+| D2 | held | A set piece with 8 restarts; 3 reproducers. No power was cut. |
+| D3 | held in part | Planted links; an open folder; 1,200 restarts. No other user's folder was tried. |
+| D4 | held | A set piece |
+| S1, S6 | held in part | 3,000 idle and junk connections, a node and a `status` with another key, and 5 reproducers. No recorded call was replayed. |
+| S2, S3 | held | A proxy on every link spoiled 849 reads in 6 jobs. The marker showed only without `encrypt`. |
+| S4 | held | A set piece |
+| S5 | not checked | It was only seen that nodes listen on loopback. |
+| B1 | **broken** | `Fortran.an_array_with_allocated_components_is_refused`, `Fortran.a_section_of_a_deferred_length_array_moves_its_own_elements`. Sums, mismatches and refusals held in 3,615 calls of struck jobs that mixed C, Fortran and Python. |
+| B2, B3 | not checked | Only those jobs ran, and 7 reproducers of Fortran and Python, which held. |
+| B4 | **broken**, seen | `DropIn.a_destructor_may_wait_for_another_threads_long_sum`. 400 seeded calls gave the host's answers, under Open MPI and MPICH. |
+| B5 | held | Those calls' sums had the same bits in 3 runs under each. |
+| B6 | **broken** | `DropIn.a_long_sum_fails_if_the_others_make_a_short_one`, `DropIn.a_new_communicators_first_sum_fails_if_a_rank_finalizes_instead`. Held for a stopped rank, a declared cut and a kill. |
+| B7 | held | 2 reproducers only |
+| T1, T2, T4 | held in part | A struck `bench`, 60 plans of damaged grids and a `check` ran. No error was planted for them to find. |
+| T3 | **broken** | `SlowPorts.a_link_at_half_the_rate_of_its_slow_port_is_found`, `SlowPorts.a_healthy_port_is_not_blamed_for_long_round_trips`. A paused and a dead node were named. |
+| T5, T6 | not checked | No job was calm, and the documents' commands are left to the tests. |
+
+## Every failure that it saw
+
+- **A subgroup's outcome split** (C3, A2), in 4 jobs. A rank that had come back was `refused` on its first call, where the others had
+  `membership_changed`. [It was fixed](bug-subgroup-outcomes-differed.md), and those four seeds then held.
+- **A punctual leader was blamed for a deadline** (H5), once. Its own call was stamped only when the node's thread got to it. `dfe5d80` fixed
+  that, and the seed then held. A seed repeats a job's faults and not their timing, so one run proves little.
+- **Elements of 300,000 bytes were refused**, in 4 jobs, by a limit that no document stated. The API's guide now does, and the check keeps within it.
+- **A leader's peak was over the check's allowance** (L5) of 48 MiB beyond the program's buffers, in 2 of 4 runs of one seed: at most 59. `24e4f93`
+  reached 50, in 1 of 5. A run eight times as long peaked at 46, so it does not seem to grow. What holds that memory was not found.
+- **One job waited for ever** (H1). The check had ended three incarnations of five at once, against its own rule. That is M12's limit.
+- **Three stopped ranks died of SIGHUP** (E7), as the shell that had started the check ended. A stopped `sleep` did the same.
