@@ -142,6 +142,13 @@ class LocalRank final : public NodeClient {
   // Returns whether the node may say more.
   bool catch_up() {
     const std::lock_guard lock(hearing_);
+    hear_all();
+    return listening_;
+  }
+
+  // An exception may lose a message, so it must end the process before another thread hears the
+  // next.
+  void hear_all() noexcept {
     while (listening_) {
       std::optional<ToRank> message = line_.receive<ToRank>();
       if (!message) break;
@@ -149,7 +156,6 @@ class LocalRank final : public NodeClient {
       hear(std::move(*message));
     }
     if (listening_ && line_.closed()) lose_leader();
-    return listening_;
   }
 
   void lose_leader() {

@@ -41,10 +41,7 @@ class NodeLeader final : public NodeClient {
     commands_.put(std::move(command));
     const std::unique_lock progress_lock(progress_lock_, std::try_to_lock);
     if (!progress_lock || !running()) return poller_.post([] {});
-    const os::StandardArithmetic arithmetic;
-    poller_.run_tasks();
-    driver_->work();
-    driver_->set_timer();
+    work();
   }
 
   void help_until(Time latest) noexcept override {
@@ -68,7 +65,16 @@ class NodeLeader final : public NodeClient {
   bool is_halted() const { return halted_ || silenced_in == process_; }
   bool running() const { return !is_halted() && driver_ && driver_->running(); }
 
-  void wait_and_work(Time latest) {
+  // An exception in these two may leave the node half changed. It must end the process before the
+  // progress lock is let go, or the progress thread would drive that node for a moment more.
+  void work() noexcept {
+    const os::StandardArithmetic arithmetic;
+    poller_.run_tasks();
+    driver_->work();
+    driver_->set_timer();
+  }
+
+  void wait_and_work(Time latest) noexcept {
     base::WorkingSet set;
     set.add(inbox_);
     set.add(poller_, driver_);

@@ -10,11 +10,13 @@ OTHER_NODES = (0, 1, 4, 5)
 
 @unsanitized  # They have an operator new of their own.
 class FailingAllocations(JobTest):
+    variables = {}
+
     def run_with_failure(self, scene, victim, number):
         """Returns whether the victim made that many allocations."""
         (self.folder / "died").unlink(missing_ok=True)
         job = self.ranks([self.program("failing_allocation"), scene, victim, number], "1x3",
-                         ranks_per_node=2, suspicion_timeout="60s").start()
+                         ranks_per_node=2, suspicion_timeout="60s").start(variables=self.variables)
         done = job.all_say(OTHER_NODES, "done") and all(job[rank].exit_code() is not None for rank in range(6))
         story = f"allocation {number} of rank {victim}:\n{job.output()}"
         self.assertNotIn("WRONG", story)
@@ -56,6 +58,10 @@ class FailingAllocations(JobTest):
         self.sweep("abandon")
 
     def test_in_rejoin_and_reopen(self):
+        self.sweep("rejoin")
+
+    def test_in_rejoin_on_a_rank_that_dies_slowly(self):
+        self.variables = {"DIES_SLOWLY": "1"}
         self.sweep("rejoin")
 
     def test_in_c(self):

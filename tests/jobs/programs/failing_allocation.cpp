@@ -26,6 +26,7 @@ using Field = std::array<long, 64>;
 thread_local bool counts_allocations = false;
 long allocations_until_failure = 0;
 bool is_victim = false;
+const Communicator* used_while_dying = nullptr;
 
 void* allocate(std::size_t size) {
   if (counts_allocations && --allocations_until_failure == 0) {
@@ -207,8 +208,12 @@ void* operator new(std::size_t size) {
 
 int main(int /*argc*/, char** argv) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  // A death, with no core file.
+  // A death, with no core file. A handler may take its time, while other threads make calls.
   std::set_terminate([] {
+    for (int call = 0; call < 10 && used_while_dying != nullptr; ++call) {
+      std::thread([] { used_while_dying->statistics(); }).detach();
+      ::usleep(3'000);
+    }
     ::creat("died", 0600);
     ::_exit(3);
   });
@@ -234,6 +239,8 @@ int main(int /*argc*/, char** argv) {
     for (int step = 0; step < kSteps; ++step) in_c(world, step);
   } else {
     static Communicator world = gridcast::join();
+    static const Communicator first_world = world;
+    if (std::getenv("DIES_SLOWLY") != nullptr) used_while_dying = &first_world;
     for (int step = 0; step < kSteps; ++step) scenes.at(scene)(world, step);
   }
   std::puts("done");
