@@ -9,5 +9,7 @@ and dropped the request. It was then admitted, with a rank that only waited to h
 **Fix.** A session that has not yet given the program its world does not leave. Its node stops, as in a death.
 
 **Test.** `jobs.FailingAllocations.in_a_leaders_join`, which hangs without the fix.
+In an independent check, ranks that called `join()` again after it had timed out all joined, whether a leader or a
+local rank was late.
 
 **Cost.** None.

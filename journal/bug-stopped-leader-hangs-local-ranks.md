@@ -8,8 +8,8 @@ a question, to be sure of having heard every outcome before that call's bytes.
 
 **Fix.** A leader sends its local ranks a heartbeat. A rank that is owed an answer, and hears nothing for the suspicion
 timeout and `isolation-timeout` of its own running time, dies. It cannot return instead, since a leader that woke would
-use its buffers. With `evict-silent` off it waits. A node now begins a call only once the outcome before it is in the
-rank's socket or inbox, so a timed wait only reads what has come.
+use its buffers. With `evict-silent` off it waits. A timed wait now only reads what has come, unless
+[the node has a backlog for the rank](bug-stopped-rank-holds-up-its-many-requests.md).
 
 **Test.** `jobs.LostPartner.a_call_does_not_wait_for_ever_for_a_stopped_leader`,
 `abandon_does_not_wait_for_ever_for_a_stopped_leader` and

@@ -44,9 +44,8 @@ struct NodeConfig {
 class Host : public fabric::Wire, public membership::EventSink {
  public:
   virtual void notify(Slot slot, Notice notice) = 0;
-  // Whether the rank may be unable to hear the outcome before `next`, or has yet to return from a
-  // custom operation on its communicator. The call then waits, and the driver advances the node
-  // when that changes.
+  // Whether the rank has yet to return from a custom operation on the communicator of `next`. The
+  // call then waits, and the driver advances the node when that changes.
   virtual bool is_behind(Slot /*slot*/, const CollectiveArgs& /*next*/) const { return false; }
   // Of the custom operation that the rank is running for this communicator.
   virtual std::optional<Time> operation_began(Slot /*slot*/, CommunicatorId /*id*/) const {

@@ -53,7 +53,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   void observe(const membership::Event& event) override;
   void notify(engine::Slot slot, engine::Notice notice) override;
   bool is_behind(engine::Slot slot, const engine::CollectiveArgs& next) const override {
-    return ranks_.is_behind(slot, next);
+    return ranks_.is_behind(slot, next.communicator);
   }
   std::optional<Time> operation_began(engine::Slot slot,
                                       engine::CommunicatorId communicator) const override {

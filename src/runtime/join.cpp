@@ -60,6 +60,8 @@ class RankEndpoint final : public client::Endpoint {
     return receive_by(os::clock_now() + timeout);
   }
   std::optional<std::uint64_t> count_notices() override {
+    // In this order, since a backlog that has ended is then in the socket.
+    if (node_->has_backlog()) return std::nullopt;
     node_->collect_notices();
     return inbox_.count();
   }

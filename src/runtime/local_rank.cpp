@@ -89,6 +89,18 @@ bool is_answered(const engine::Command& command) {
                             : !std::holds_alternative<engine::Close>(command);
 }
 
+// Never freed, since a node may set it until it has noticed that the rank has hung up.
+const std::atomic<bool>& make_backlog_flag() {
+  struct Flag {
+    std::atomic<bool> is_on = false;
+    Flag* earlier = nullptr;
+  };
+  static std::atomic<Flag*> latest = nullptr;
+  auto* const flag = new Flag;
+  flag->earlier = latest.exchange(flag);
+  return flag->is_on;
+}
+
 // A message cannot be sent or had twice. So if memory runs out with one in hand, the rank dies: the
 // others can go on after a death, but not with a rank that has lost a message.
 class LocalRank final : public NodeClient {
@@ -98,7 +110,9 @@ class LocalRank final : public NodeClient {
         line_(std::move(leader.line)),
         leader_(std::move(leader.process)),
         operations_(inbox),
-        thread_(os::start_library_thread("gridcast-rank", [this] { listen(); })) {}
+        thread_(os::start_library_thread("gridcast-rank", [this] { listen(); })) {
+    send(BacklogFlag{reinterpret_cast<engine::Address>(&has_backlog_)});
+  }
 
   ~LocalRank() override {
     closing_ = true;
@@ -127,6 +141,8 @@ class LocalRank final : public NodeClient {
     os::end_if_forked_from(process_);
     catch_up();
   }
+
+  bool has_backlog() const override { return has_backlog_; }
 
   bool halt(Time latest) override {
     send(Halt{});
@@ -211,6 +227,7 @@ class LocalRank final : public NodeClient {
 
   const pid_t process_ = ::getpid();
   const std::uint64_t clock_ = os::clock_identity();
+  const std::atomic<bool>& has_backlog_ = make_backlog_flag();
   config::Settings settings_;
   LocalRankSocket line_;
   os::Descriptor leader_;

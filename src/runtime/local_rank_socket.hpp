@@ -30,8 +30,15 @@ struct OperationResult {
   auto fields() { return std::tie(communicator, bytes); }
 };
 
+// From the rank, before its first command. The node keeps this byte of the rank's memory at 1 while
+// it has notices that do not fit into the socket.
+struct BacklogFlag {
+  engine::Address address = 0;
+  auto fields() { return std::tie(address); }
+};
+
 using ToRank = std::variant<engine::Notice, CustomOperation, Halt, Heartbeat>;
-using ToNode = std::variant<engine::Command, OperationResult, Halt>;
+using ToNode = std::variant<engine::Command, OperationResult, Halt, BacklogFlag>;
 
 class LocalRankSocket {
  public:

@@ -39,9 +39,20 @@ std::vector<Rank> LocalRanks::missing() const {
 void LocalRanks::Attached::send(const ToRank& message) {
   line.send(message);
   flush();
+  if (line.holds_any_back() && std::holds_alternative<engine::Notice>(message)) flag_backlog(true);
 }
 
-void LocalRanks::Attached::flush() { watch->change(line.flush() ? EPOLLIN : EPOLLIN | EPOLLOUT); }
+void LocalRanks::Attached::flush() {
+  const bool all_has_gone = line.flush();
+  watch->change(all_has_gone ? EPOLLIN : EPOLLIN | EPOLLOUT);
+  if (all_has_gone) flag_backlog(false);
+}
+
+// If that fails the rank has ended, which is noticed elsewhere.
+void LocalRanks::Attached::flag_backlog(bool is_on) {
+  if (backlog_flag == 0 || std::exchange(has_backlog, is_on) == is_on) return;
+  os::write_memory(memory, backlog_flag, std::as_bytes(std::span(&is_on, 1)));
+}
 
 std::vector<LocalRanks::Order> LocalRanks::take_orders(Time now) {
   // After a pause, the poller's word may be older than what a recovery has brought meanwhile, and a
@@ -72,10 +83,8 @@ void LocalRanks::look_after(Slot slot) {
   if (rank.line.all_is_read()) rank.send(heartbeat_);
 }
 
-bool LocalRanks::is_behind(Slot slot, const engine::CollectiveArgs& next) const {
-  if (combining_.contains({slot, next.communicator})) return true;
-  const auto rank = ranks_.find(slot);
-  return next.output != 0 && rank != ranks_.end() && rank->second.line.holds_any_back();
+bool LocalRanks::is_behind(Slot slot, engine::CommunicatorId communicator) const {
+  return combining_.contains({slot, communicator});
 }
 
 std::optional<Time> LocalRanks::operation_began(Slot slot,
@@ -114,6 +123,8 @@ bool LocalRanks::hear(Slot slot, std::vector<Order>& orders) {
   if (std::holds_alternative<Halt>(*message)) halt_for(slot);
   if (auto* const command = std::get_if<engine::Command>(&*message)) {
     orders.emplace_back(slot, std::move(*command));
+  } else if (const auto* const flag = std::get_if<BacklogFlag>(&*message)) {
+    rank.backlog_flag = flag->address;
   } else {
     take_result(slot, std::get<OperationResult>(*message));
   }

@@ -33,7 +33,7 @@ class LocalRanks final : public engine::LocalMemory {
   // A rank hears an outcome only after its custom operations for that communicator have returned.
   void notify(engine::Slot slot, engine::Notice notice);
   // These two are engine::Host's.
-  bool is_behind(engine::Slot slot, const engine::CollectiveArgs& next) const;
+  bool is_behind(engine::Slot slot, engine::CommunicatorId communicator) const;
   std::optional<Time> operation_began(engine::Slot slot, engine::CommunicatorId communicator) const;
   // Closes the lines of any ranks that the node has not seen off, which ends them.
   void dismiss() { ranks_.clear(); }
@@ -51,6 +51,7 @@ class LocalRanks final : public engine::LocalMemory {
 
     void send(const ToRank& message);
     void flush();
+    void flag_backlog(bool is_on);
 
     os::Descriptor process;
     os::Descriptor memory;  // The first thing that the rank sends.
@@ -58,6 +59,8 @@ class LocalRanks final : public engine::LocalMemory {
     // Both until the rank has been seen off.
     std::optional<os::Poller::Watch> watch;
     std::optional<os::Poller::Watch> end_watch;
+    engine::Address backlog_flag = 0;
+    bool has_backlog = false;
     bool memory_had_gone = false;  // At the last look.
   };
   // One rank's operations for one communicator, which it answers in order.

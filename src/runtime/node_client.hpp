@@ -22,6 +22,8 @@ class NodeClient {
   // Brings in all that the node has said. It may write a call's output as soon as it has sent the
   // outcome before, and a program that has seen those bytes must not hear that it is still open.
   virtual void collect_notices() {}
+  // Whether the node has said more than it could send yet.
+  virtual bool has_backlog() const { return false; }
   // Stops the node, if this rank hosts it, and waits until it has closed its links.
   virtual void hang_up() {}
   // Has the node stop for good, with its links open, so that it dies only when this process does.

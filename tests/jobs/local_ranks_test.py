@@ -66,10 +66,13 @@ class LostPartner(JobTest):
         job.must_say(range(8), "joined")
         return job
 
+    def wait_for_stop(self, rank):
+        wait_until(lambda: all(") T " in stat.read_text() for stat in Path(f"/proc/{rank.pid}").glob("task/*/stat")),
+                   "a rank to stop")
+
     def stop_leader(self, job):
         job[2].signal(signal.SIGSTOP)
-        wait_until(lambda: all(") T " in stat.read_text() for stat in Path(f"/proc/{job[2].pid}").glob("task/*/stat")),
-                   "the leader to stop")
+        self.wait_for_stop(job[2])
 
     def go(self, cue="go"):
         (self.folder / cue).touch()
@@ -123,6 +126,19 @@ class LostPartner(JobTest):
         self.assertTrue(job[3].says("still open"), job.output())
         self.assertIsNone(job[3].exit_code(seconds=7), job.output())
 
+    def test_a_stopped_ranks_many_requests_go_on_without_it_and_are_heard_of_in_order(self):
+        job = self.join("many", suspicion_timeout="60s")
+        self.wait_for_stop(job[3])
+        self.go()
+        self.assertTrue(job.all_say(self.OTHERS, "returned"), job.output())
+        job.must_say([2], "returned")
+        self.stop_leader(job)
+        job[3].signal(signal.SIGCONT)
+        job.must_say([3], "asking")
+        time.sleep(0.5)  # It has read all that its socket holds.
+        job[2].signal(signal.SIGCONT)
+        self.assertTrue(job[3].says("returned"), job.output())
+
     def test_a_punctual_rank_is_not_blamed_for_its_leaders_pause(self):
         job = self.join("deadline", suspicion_timeout="60s")
         job.must_say([2], "called")
@@ -142,7 +158,7 @@ class LostPartner(JobTest):
         job = self.ranks([self.program("paused_after_a_call")], "2x2", suspicion_timeout="60s").start()
         job.must_say(range(4), "joined")
         self.go("first-go")
-        wait_until(lambda: ") T " in Path(f"/proc/{job[1].pid}/stat").read_text(), "the leader to stop")
+        self.wait_for_stop(job[1])
         self.go()
         job.must_say([0, 2, 3], "called")
         time.sleep(1)  # The deadline passes.

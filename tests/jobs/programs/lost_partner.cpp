@@ -4,6 +4,7 @@
 //   child-outlives RANK, child-outlives-exec RANK   That rank makes a child with _Fork(), and ends.
 //   barrier, abandon, timed    What rank 3 does once its leader is stopped.
 //   deadline                   The leader calls, and rank 3, and then the others with a deadline.
+//   many                       Rank 3 starts more sums than its socket holds outcomes, and stops.
 #include <unistd.h>
 
 #include <csignal>
@@ -28,12 +29,35 @@ void leave_a_child(bool execs) {
   std::raise(SIGKILL);
 }
 
+int sum_beside_a_stopped_rank(gridcast::Communicator& world) {
+  std::vector<std::array<long, 1>> counts(1000, {1});
+  std::vector<gridcast::Request> requests;
+  if (world.rank() != 3) wait_for_file("go");
+  for (auto& count : counts) {
+    gridcast::Call call = world.typed(gridcast::Collective::allreduce, count, count);
+    call.zero_copy = true;
+    requests.push_back(world.start(call));
+  }
+  if (world.rank() == 3) {
+    std::raise(SIGSTOP);
+    std::cout << "asking" << std::endl;
+    // The last sum's bytes are there, so the one before it must not seem open.
+    if (counts.back()[0] != world.size() || !requests[counts.size() - 2].test()) return 1;
+  }
+  for (std::size_t i = 0; i < counts.size(); ++i) {
+    if (!requests[i].wait() || counts[i][0] != world.size()) return 1;
+  }
+  std::cout << "returned" << std::endl;
+  return 0;
+}
+
 }  // namespace
 
 int main(int /*argc*/, char** argv) {
   const std::string mode = argv[1];
   gridcast::Communicator world = gridcast::join();
   std::cout << "joined" << std::endl;
+  if (mode == "many") return sum_beside_a_stopped_rank(world);
   if (mode == "deadline") {
     if (world.rank() != 2) wait_for_file(world.rank() == 3 ? "go" : "others-go");
     if (world.rank() / 2 != 1) world.set_deadline(500ms);
