@@ -22,6 +22,9 @@ never paused. The node's own machine judges that, and tells the others. A node t
 An independent check read that a machine which came back did not count the faults that it had missed, and
 would have blamed a node that they cut off. It now counts them; no test shows that.
 
+That a failed `rejoin()` still passes is a known issue, which `it_fails_if_the_node_was_evicted_and_not_restarted` shows. The rule above would
+blame it wrongly where a pause of some other node outlasts `start-timeout`, as it does a restarted one.
+
 ## Cost
 
 A rank's report has one more field.

@@ -29,6 +29,9 @@ under random faults. No order or bit changed. One of those jobs (`process-faults
 did not end, and kept no history. Its program was being rebuilt meanwhile. Taking the program away before a restart gives as many complaints, and the same last ones.
 Left alone, it passed 28 times of 28.
 
+That the machines decide whether the drop-in takes a sum is a known issue, which `jobs.DropIn.a_sum_has_the_same_bits_on_one_machine_as_on_four` shows.
+To take long sums on one machine too would mend it, in place of the host's shared memory. That was not tried.
+
 **Cost.** Sums spare the columns even where no machines lie between the rows. The main job's sum keeps its
 algorithm and packets. Six tests of plans held only without that, and now give `placement` 1, with the same
 limits. With no placement they measured: packets of 21 kB and not 38 in the main job's sum on a mesh; a

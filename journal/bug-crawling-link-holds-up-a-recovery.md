@@ -25,6 +25,9 @@ And with emulation off, a link at 1e-4 was not noticed, and three sums of 1 MB t
 
 `CrawlingLink` in `tests/faults/crawling_link_test.cpp`. Its cases are among those that stalled.
 
+The two that are left were not traced. They are known issues, which `jobs.SlowLinks.one_that_crawls_and_is_the_only_way_only_delays` and
+`a_real_link_that_crawls_is_gone_round` show.
+
 ## Cost
 
 None seen. Only emulated links are affected.

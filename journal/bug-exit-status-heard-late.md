@@ -13,13 +13,17 @@ And if it is registered before `main`, it runs after the library's destructor, w
 ## Fix
 
 The status comes from the hook at the start of `exit()`. With `exit-hook` off, a handler that finds the destructor already past leaves
-by itself, but a slow failing exit is still taken for leaving. The library also has a handler for `quick_exit`.
+by itself, and a rank that destroys its last communicator registers a further handler, which hears of a failure before the program's
+own. Only a `thread_local` destructor of over a second still comes first there: glibc tells no handler the status before those have run.
+The library also has a handler for `quick_exit`.
 
 ## Test
 
 `jobs.LeavingOrDying.a_rank_that_joined_before_main_leaves`, `a_rank_that_fails_with_a_slow_exit_handler_dies` and `a_quick_exit_with_0_leaves`.
 
 An independent check read the fix, reran the first case, and ran the tests 15 times on a crowded host. All held.
+
+`so_it_does_without_the_exit_hook` covers the further handler. With the earlier library, the others of that job got `mismatch`.
 
 ## Cost
 

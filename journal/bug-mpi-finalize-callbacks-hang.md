@@ -27,6 +27,8 @@ which by reading still hangs such a program. MPI calls it erroneous.
 `a_callback_of_finalize_that_fails_on_one_rank_hangs_nobody` hung before that. The check also finalized from an exit
 handler, with half the ranks on standby, which held.
 
+The hang with a summary is a known issue: `jobs.DropIn.with_a_summary_a_callback_of_finalize_may_fail_on_one_rank`.
+
 ## Cost
 
 That barrier.

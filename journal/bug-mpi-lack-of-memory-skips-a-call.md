@@ -19,6 +19,9 @@ communicator its twin. If no thread can be started to open a subgroup, the calli
 
 `a_rank_that_lacks_memory_never_skips_a_call`, in `tests/mpi/drop_in_test.py`.
 
+A thread that opens a subgroup itself does not poll the host meanwhile, which can hang a correct program. That is a known issue:
+`jobs.DropIn.a_new_communicators_first_sum_lets_messages_in_at_the_limit_on_threads`.
+
 ## Cost
 
 Such a rank dies where it used to return an error.

@@ -20,6 +20,8 @@ duplicates the world: it packs on a duplicate of `MPI_COMM_SELF`, and polls the 
 
 An independent check read the change and ran the first case again, which held.
 
+The hang that is left is a known issue: `jobs.DropIn.a_summary_leaves_nothing_in_mpich_that_hangs_finalize`.
+
 ## Cost
 
 Each rank asks its launcher for every rank's string, in each of up to four exchanges. The job's key passes through

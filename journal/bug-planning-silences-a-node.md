@@ -57,6 +57,8 @@ An independent check added `HeldPlanning` in `tests/jobs/hindered_node_test.py`,
 fire, deaths are agreed and its rank can exit meanwhile. Some 460 random faults on real processes, under ThreadSanitizer or
 AddressSanitizer, showed no race but the tester's own look at open outputs, and no use after free.
 
+That many slow links take many maps is a known issue. `jobs.SlowLinks.many_that_slow_down_at_once_take_few_maps` shows it on a simulated 12x12 torus, with 11.
+
 ## Cost
 
 One more thread a node. A call whose plan is not among the last 32 of its communicator passes between two threads and back.

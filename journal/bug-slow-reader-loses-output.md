@@ -25,6 +25,8 @@ An independent check counted every line of 64 ranks that ended behind a slow rea
 ThreadSanitizer. Both held. Once the ranks have ended, `stop` finds no job, and only a signal ends a launcher
 that still waits for its reader.
 
+That last is a known issue, which `stop_ends_a_launcher_that_waits_only_for_its_reader` shows. The launcher has removed its folder by then.
+
 ## Cost
 
 One or two more threads in a launcher. A launcher that is killed loses what it has queued.

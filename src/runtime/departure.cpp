@@ -102,6 +102,10 @@ class Departure {
     if (departure.is_past_destructors_) departure.finish_at_exit();
   }
 
+  static void note_failure(int status, void* own) {
+    if (!is_success(status)) static_cast<Departure*>(own)->exit_ = Exit::failure;
+  }
+
   void release(std::unique_ptr<Session> session) {
     const bool thrown = std::uncaught_exceptions() > exceptions_at_join_;
     if (thrown || exit_ == Exit::failure) session->never_leave();
@@ -109,6 +113,8 @@ class Departure {
     const os::BlockedSignals blocked;  // A handler's exit() would wait for this lock.
     const std::lock_guard lock(mutex_);
     released_ = std::move(session);
+    // Without the exit hook, the status must be heard before any slow handler of the program's.
+    ::on_exit(note_failure, this);
     try {
       os::start_library_thread("gridcast-leave", [this] {
         std::this_thread::sleep_for(kWaitForExit);

@@ -76,6 +76,9 @@ class LeavingOrDying(JobTest):
     def test_a_rank_that_fails_with_a_slow_exit_handler_dies(self):
         self.others_get("membership_changed", "fails_slowly")
 
+    def test_so_it_does_without_the_exit_hook(self):
+        self.others_get("membership_changed", "fails_slowly", flags=("--exit-hook", "off"))
+
     def test_a_quick_exit_with_0_leaves(self):
         self.others_get("mismatch", "quick_exit")
 

@@ -61,6 +61,18 @@ class BenchmarkWithANodeThatCannotReturn(JobTest):
         job = self.bench(600, '{ kind = "restart", timestep = 1, nodes = [3] }', "--wrapper", "sh wrapper")
         self.assertIn("rank 3 could not join", self.assertEnds(job, 1))
 
+    @known_issue
+    def test_it_fails_if_the_node_was_evicted_and_not_restarted(self):
+        # Node 0, which is no neighbour, holds the admission up for longer than node 3 may wait.
+        def exit_code(fault):
+            job = self.bench(100, f'{{ {fault}, timestep = 1, nodes = [3] }}, {{ kind = "pause", timestep = 1, '
+                             'after = "4.9s", duration = "2s", nodes = [0] }', "--simulate", "--start-timeout", "1s")
+            if job.exit_code() is None or "rank 3 could not join" not in job.output():
+                raise CannotRun(f"the node did not give up:\n{job.output()}")
+            return job.exit_code()
+
+        self.assertEqual(exit_code('kind = "pause", duration = "5s"'), exit_code('kind = "restart", after = "5s"'))
+
     def test_it_passes_if_the_faults_have_cut_the_node_off(self):
         job = self.bench(300, '{ kind = "cut", timestep = 1, links = [[1, 3], [2, 3]] }, '
                          '{ kind = "restart", timestep = 1, nodes = [3] }', "--simulate", "--start-timeout", "10s")

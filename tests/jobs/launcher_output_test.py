@@ -8,7 +8,7 @@ import subprocess
 import termios
 from pathlib import Path
 
-from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, main, wait_until, within
+from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, known_issue, main, wait_until, within
 
 WORKLOAD = """
 name = "short"
@@ -87,6 +87,13 @@ class Readers(OutputTest):
         wait_until((self.folder / "written").exists, "more output than the pipe holds")
         self.assertEnds(self.spawn(GRIDCAST, "stop", "state"))
         self.assertIn("cannot write standard output: nobody read the rest", self.assertEnds(job, 143))
+
+    @known_issue
+    def test_stop_ends_a_launcher_that_waits_only_for_its_reader(self):
+        job = self.unread_job("seq 20000", "--state", "state", grid="1x1")
+        wait_until(lambda: not list(self.folder.glob("gridcast-*")), "the launcher to remove its folder")
+        self.spawn(GRIDCAST, "stop", "state").exit_code(20)
+        self.assertIsNotNone(job.exit_code(8), "the launcher still waits")
 
     def test_sigterm_ends_a_job_whose_output_and_errors_nobody_reads(self):
         job = self.unread_job("seq 20000 >&2; touch written; exec yes", errors_too=True, grid="1x1")

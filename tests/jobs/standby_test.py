@@ -1,4 +1,6 @@
 """Ranks on standby, and the MPI drop-in's known issues. tests/mpi has the rest of the drop-in."""
+import re
+
 from harness import BUILD, CannotRun, JobTest, known_issue, main
 
 
@@ -8,12 +10,12 @@ class Standby(JobTest):
 
 
 class DropIn(JobTest):
-    def scene(self, name, drop_in=True):
+    def scene(self, name, *wrapper, drop_in=True):
         variables = ["GRIDCAST_GRID=2x2", "GRIDCAST_PLACEMENT=nodes"]
         if drop_in:
             variables.append(f"LD_PRELOAD={BUILD}/libgridcast_openmpi.so")
         job = self.spawn("mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none",
-                         "--mca", "mpi_yield_when_idle", 1, "-n", 4, "env", *variables,
+                         "--mca", "mpi_yield_when_idle", 1, "-n", 4, "env", *variables, *wrapper,
                          self.built("tests/scenes_openmpi"), name)
         # Its ranks are in groups of their own, so it must end them itself.
         self.addCleanup(lambda: (job.popen.terminate(), job.exit_code(30)))
@@ -38,6 +40,62 @@ class DropIn(JobTest):
     @known_issue
     def test_a_new_communicators_first_sum_fails_if_a_rank_finalizes_instead(self):
         self.assertNoHang("first_sum_on_a_copy_meets_finalize")
+
+    def assertEndsWithASummaryToo(self, start):
+        control = start("GRIDCAST_SUMMARY=0")
+        if control.exit_code() != 0:
+            raise CannotRun(control.output())
+        self.assertIsNotNone(start("GRIDCAST_SUMMARY=1").exit_code(10), "it hangs")
+
+    @known_issue
+    def test_with_a_summary_a_callback_of_finalize_may_fail_on_one_rank(self):
+        self.assertEndsWithASummaryToo(lambda summary: self.scene("failing_callback_in_finalize", "env", summary))
+
+    @known_issue
+    def test_a_summary_leaves_nothing_in_mpich_that_hangs_finalize(self):
+        def start(summary):
+            job = self.spawn("mpirun.mpich", "-n", 4, "env", "UCX_TLS=tcp,self", "UCX_NET_DEVICES=lo",
+                             "MPIR_CVAR_NOLOCAL=1", "GRIDCAST_GRID=2x2", "GRIDCAST_PLACEMENT=nodes", summary,
+                             f"LD_PRELOAD={BUILD}/libgridcast_mpich.so", self.built("tests/scenes_mpich"),
+                             "late_poller_in_finalize")
+            self.addCleanup(lambda: (job.popen.terminate(), job.exit_code(30)))
+            return job
+
+        self.assertEndsWithASummaryToo(start)
+
+    @known_issue
+    def test_a_new_communicators_first_sum_lets_messages_in_at_the_limit_on_threads(self):
+        control = self.scene("no_thread_to_spare", "env", "HAS_THREADS=1")
+        if control.exit_code() != 0:
+            raise CannotRun(control.output())
+        (self.folder / "calling").unlink()
+        job = self.scene("no_thread_to_spare")
+        job.must_say("calling")
+        self.assertTrue(job.says("summed", 10), job.output())
+
+    @known_issue
+    def test_a_stopped_rank_is_named_though_it_is_not_its_nodes_first(self):
+        job = self.scene("late_pause", "env", "GRIDCAST_GRID=1x2", "GRIDCAST_THRESHOLD=0")
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        self.assertRegex(job.output(), r"rank 1\b")
+
+    @known_issue
+    def test_a_sum_has_the_same_bits_on_one_machine_as_on_four(self):
+        # To Gridcast, a process with another boot id is on another machine.
+        for rank in range(4):
+            (self.folder / f"boot-{rank}").write_text(f"12345678-1234-1234-1234-123456789ab{rank}\n")
+        mount = "mount --bind boot-${OMPI_COMM_WORLD_RANK:-0} /proc/sys/kernel/random/boot_id"
+        if self.spawn("unshare", "-m", "sh", "-c", mount).exit_code() != 0:
+            self.skipTest("it needs a mount namespace")
+
+        def digest(*wrapper):
+            job = self.scene("digest", "env", "-u", "GRIDCAST_PLACEMENT", "GRIDCAST_LISTEN=127.0.0.1", *wrapper)
+            if job.exit_code() != 0:
+                raise CannotRun(job.output())
+            return re.search(r"digest (\w+)", job.output())[1]
+
+        self.assertEqual(digest(), digest("unshare", "-m", "sh", "-c", mount + ' && exec "$0" "$1"'))
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 import signal
 import time
 
-from harness import JobTest, known_issue, main, unsanitized
+from harness import CannotRun, JobTest, known_issue, main, unsanitized, wait_until
 
 PAIRS = ("--grid", "2x2", "--ranks-per-node", 2)
 
@@ -38,6 +38,14 @@ class UnusualProcess(JobTest):
     def test_costs_its_node_no_memory_for_each_deadline_that_it_sleeps_through(self):
         self.assertEnds(self.spawn(self.program("very_late_rank")))
 
+    @unsanitized
+    @known_issue
+    def test_nor_does_it_if_those_failures_differ(self):
+        job = self.spawn(self.program("late_in_turn"))
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        self.assertLess(int(job.output()), 16, "bytes for each failure")
+
 
 @unsanitized  # They stand in for the same functions of the C library.
 class WorstSignal(JobTest):
@@ -51,6 +59,22 @@ class WorstSignal(JobTest):
 
     def test_does_not_silence_a_node_whichever_lock_of_the_library_it_finds_held(self):
         self.assertEnds(self.launch("--grid", "2x2", "--", self.program("signal_in_a_lock"), "locks"))
+
+    def throwing_job(self, *arguments):
+        (self.folder / "thrown").unlink(missing_ok=True)
+        job = self.launch(*PAIRS, "--", self.program("throws_from_a_handler"), *arguments)
+        wait_until((self.folder / "thrown").exists, "the handler")
+        return job
+
+    def test_may_throw_out_of_a_call(self):
+        self.assertEqual(self.assertEnds(self.throwing_job(3)).count("through"), 8)
+        leader = self.throwing_job(2)  # It may die of it, and its node with it.
+        self.assertIsNotNone(leader.exit_code(), leader.output())
+        self.assertGreaterEqual(leader.output().count("through"), 6)
+
+    @known_issue
+    def test_may_throw_out_of_a_call_while_another_thread_waits_too(self):
+        self.assertIsNotNone(self.throwing_job(3, "beside").exit_code(8), "a rank hangs")
 
     @known_issue
     def test_does_not_silence_a_node_if_it_interrupts_malloc(self):

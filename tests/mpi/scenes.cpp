@@ -679,6 +679,17 @@ void late_poller() {
   }
 }
 
+// The world's attributes are deleted after the summary has been gathered.
+void late_poller_in_finalize() {
+  const auto poll = [](MPI_Comm, int, void*, void*) {
+    late_poller();
+    return MPI_SUCCESS;
+  };
+  int key = 0;
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, poll, &key, nullptr);
+  MPI_Comm_set_attr(MPI_COMM_WORLD, key, nullptr);
+}
+
 void late_first_call_on_a_few_ranks() {
   const bool takes_part = rank / 2 % 3 != 0;
   MPI_Comm part = split(takes_part ? 1 : 0);
@@ -752,6 +763,39 @@ void say_if_a_sum_fails(MPI_Comm comm, int count) {
 
 void one_long_sum() { say_if_a_sum_fails(MPI_COMM_WORLD, rank == 3 ? kLong / 4 : 1); }
 
+// Rank 1 reaches the copy's first sum only once rank 0, already inside it, has taken its message.
+void first_sum_on_a_copy_with_no_thread_to_spare() {
+  MPI_Comm copy = split(0);
+  long_sum(MPI_COMM_WORLD);
+  pthread_attr_t attributes;  // A stack that cannot be had stops root too, unlike RLIMIT_NPROC.
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, std::size_t{1} << 60U);
+  if (std::getenv("HAS_THREADS") == nullptr) pthread_setattr_default_np(&attributes);
+  int message = 0;
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (rank == 0) {
+    MPI_Irecv(&message, 1, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
+    say("calling\n");
+    std::ofstream{"calling"};
+  }
+  if (rank == 1) {
+    while (!std::filesystem::exists("calling")) usleep(10'000);
+    sleep(2);
+    MPI_Ssend(&message, 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
+  }
+  long_sum(copy);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  say("summed\n");
+}
+
+void digest_of_a_long_sum() {
+  std::vector<float> values(kLong / 4);
+  for (int at = 0; at < kLong / 4; ++at) values[at] = 1.0F / float(1 + (at + rank * 37) % 1009);
+  MPI_Allreduce(MPI_IN_PLACE, values.data(), kLong / 4, MPI_FLOAT, MPI_SUM, MPI_COMM_WORLD);
+  const std::string_view bits(reinterpret_cast<const char*>(values.data()), kLong);
+  if (rank == 0) std::printf("digest %zx\n", std::hash<std::string_view>()(bits));
+}
+
 void first_sum_on_a_copy_meets_finalize() {
   MPI_Comm copy = split(0);
   if (rank != 3) say_if_a_sum_fails(copy, kLong / 4);
@@ -809,10 +853,13 @@ int main(int argc, char** argv) {
       {"calls_from_finalize", calls_from_finalize},
       {"failing_callback_in_finalize", failing_callback_in_finalize},
       {"late_poller", late_poller},
+      {"late_poller_in_finalize", late_poller_in_finalize},
       {"late_first_call_on_a_few_ranks", late_first_call_on_a_few_ranks},
       {"throwing_handler", throwing_handler},
       {"short_of_memory", short_of_memory},
       {"worker_at_exit", worker_at_exit},
+      {"no_thread_to_spare", first_sum_on_a_copy_with_no_thread_to_spare},
+      {"digest", digest_of_a_long_sum},
       {"one_long_sum", one_long_sum},
       {"first_sum_on_a_copy_meets_finalize", first_sum_on_a_copy_meets_finalize},
   };

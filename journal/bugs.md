@@ -1,0 +1,160 @@
+# Bugs
+
+Each file says how a bug showed, its cause, its fix, its test and what the fix cost. One that is marked **open** is so in whole or in part,
+and is among the README's [known issues](../README.md#known-issues). Failures that nothing explains are in [unsettled.md](unsettled.md).
+
+## Plans
+
+- [With emulation off, `bandwidth` held some sums back](bug-bandwidth-limits-real-links.md)
+- [The same command gave other bits on another number of machines](bug-bits-differ-with-the-machines.md) **open**
+- [Members whose plans differed waited for ever, if they noticed at all](bug-differing-plans-wait-for-ever.md)
+- [A reduction of large custom elements hung, or took too much memory](bug-large-elements-hang.md)
+- [Planning had no bound](bug-planning-has-no-bound.md)
+- [Planning silenced a node, and the job stalled by itself](bug-planning-silences-a-node.md) **open**
+- [A halo on a thin torus left its wrap-around sides unwritten](bug-thin-torus-halo-leaves-sides-unwritten.md)
+- [With no latency and two slow links, planning used up all memory](bug-zero-latency-planner-loops.md)
+
+## Agreement and links
+
+- [A dead job's map outlived all its processes](bug-a-dead-jobs-map-outlives-it.md)
+- [A recovery of over 16 MiB never ended](bug-a-large-recovery-never-ends.md)
+- [A late rank went unnamed](bug-a-late-rank-goes-unnamed.md)
+- [A long suspicion timeout had a node refused](bug-a-long-suspicion-timeout-refuses-a-node.md)
+- [A node missed the end of the job, and waited ten minutes](bug-a-node-misses-the-end-of-the-job.md) **open**
+- [A node whose links flapped was evicted](bug-a-node-whose-links-flap-is-evicted.md) **open**
+- [An emulated link that crawled held up the recovery that was to go round it](bug-crawling-link-holds-up-a-recovery.md) **open**
+- [A node that died while it was being admitted counted as silent](bug-death-in-admission-counts-as-silence.md)
+- [A node that an exception had left half changed ran on](bug-half-changed-node-ran-on.md)
+- [A job stops when exactly half of its nodes restart](bug-half-the-nodes-restart.md) **open**
+- [A node behind a very slow port was evicted](bug-node-behind-a-slow-port-is-evicted.md) **open**
+- [Faults that recurred froze the job](bug-recurring-faults-freeze-the-job.md) **open**
+- [A slow port got a healthy port or link blamed](bug-slow-port-gets-healthy-ones-blamed.md) **open**
+- [Stale news of an earlier process evicted a paused node](bug-stale-news-evicts-a-paused-node.md)
+- [A node that was starved of CPU was evicted](bug-starved-node-is-evicted.md) **open**
+
+## Communicators
+
+- [A communicator whose members all restart vanishes](bug-communicator-forgotten.md) **open**
+- [`reopen()` found nothing once the parent was destroyed](bug-reopen-after-closed-parent.md)
+- [`reopen()` gave the older of two subgroups of one name](bug-reopen-gave-older-subgroup.md)
+- [One of two threads that opened the same subgroup hung](bug-subgroup-from-two-threads.md)
+- [`subgroup()` hung on other arguments or a leaver](bug-subgroup-hung.md)
+- [No subgroup opened with a node that had once restarted](bug-subgroup-never-opened-after-a-restart.md)
+- [Members of a subgroup had different failures](bug-subgroup-outcomes-differed.md)
+
+## A rank's process
+
+- [Another thread's call zeroed buffers that exit() may have freed](bug-call-during-leaving-zeroes-freed-buffers.md)
+- [A caught bad_alloc on a local rank gave a wrong sum, or a hang](bug-caught-bad-alloc-loses-a-message.md)
+- [A caught bad_alloc skipped a call's number](bug-caught-bad-alloc-skips-a-call.md)
+- [A closed standard output or error hung the job](bug-closed-standard-stream-hangs-the-job.md)
+- [`std::cout` was never flushed at exit](bug-cout-not-flushed.md)
+- [At the limit on threads, one death aborted every survivor](bug-death-aborts-survivors-at-the-thread-limit.md)
+- [An exception destroyed the buffer of another thread's call](bug-exception-destroys-a-buffer.md) **open**
+- [An exception destroyed a table that an open operation used](bug-exception-destroys-a-table.md) **open**
+- [An exit during `rejoin()` hung the whole job](bug-exit-during-rejoin.md)
+- [On AArch64, `exit()` wrote over 16 bytes of `main`'s arrays](bug-exit-on-aarch64-overwrote-main.md)
+- [A rank's exit status was heard too late](bug-exit-status-heard-late.md)
+- [A join() that ran out of memory could hang the whole job](bug-failed-join-hangs-the-job.md)
+- [A full standard error got a healthy node evicted](bug-full-standard-error-evicts-a-node.md)
+- [The program's locale changed how a rank joined and ended](bug-global-locale.md)
+- [join() raised SIGFPE with floating-point traps on](bug-join-raises-sigfpe.md)
+- [A dying rank's last warning held up the whole job](bug-last-warning-holds-up-the-job.md)
+- [A late rank's node kept each failure that it had missed](bug-late-ranks-failures-pile-up.md) **open**
+- [A leader read and wrote memory that its local rank had protected](bug-leader-ignores-protected-memory.md)
+- [A leader that waited for a local rank took no signal](bug-leader-takes-no-signal-in-join.md)
+- [A leader used whatever was behind a dead local rank's process id](bug-leader-uses-a-dead-ranks-process-id.md)
+- [A long handler gave a wrong sum, and `exit()` in one lost its exit handlers](bug-long-handler-gave-a-wrong-sum.md) **open**
+- [Different `noexcept` functions counted as one operation](bug-noexcept-functions-matched.md)
+- [One custom operation could run twice at once on a rank](bug-operation-runs-twice-at-once.md)
+- [A punctual leader was blamed for a deadline](bug-punctual-leader-blamed.md)
+- [A punctual local rank was blamed when its leader was paused](bug-punctual-local-rank-blamed.md)
+- [A child of _Fork hid a rank's death, and the job hung](bug-raw-child-hides-a-death.md) **open**
+- [A second join() failed on nodes of several ranks](bug-second-join-fails.md)
+- [A long signal handler got its node evicted](bug-signal-handler-silences-node.md) **open**
+- [A slow custom operation held up calls that did not need it](bug-slow-operation-holds-up-other-calls.md)
+- [Small requests pinned large buffers](bug-small-requests-pin-large-buffers.md)
+- [A stopped leader hung its local ranks for ever](bug-stopped-leader-hangs-local-ranks.md) **open**
+- [A signal handler that threw hung its rank](bug-throwing-signal-handler-hangs-a-rank.md) **open**
+
+## C, Fortran and Python
+
+- [A C enum of 255 was undefined behaviour before it was checked](bug-c-enum-out-of-range.md)
+- [A Fortran allocatable component travelled as its address](bug-fortran-component-travels-as-an-address.md) **open**
+- [Fortran refused empty sections, and took some assumed-size arrays for empty or short](bug-fortran-empty-and-assumed-size-arrays.md)
+- [Fortran strings moved the wrong bytes](bug-fortran-strings-move-the-wrong-bytes.md) **open**
+- [Python compared most dtypes only by their size](bug-python-dtypes-compared-by-size.md)
+- [An exception in Python could skip a call's number, or become a refusal](bug-python-exception-skips-a-number.md)
+- [Python's integers wrapped in a sum](bug-python-integers-wrap.md)
+- [Ctrl-C did nothing in Python's join() and rejoin()](bug-python-join-ignores-ctrl-c.md)
+- [Python overwrote fields that it was not given](bug-python-overwrites-fields.md)
+- [Python refused two valid calls](bug-python-refuses-valid-calls.md)
+
+## The MPI drop-in
+
+- [Any connection woke a rank on standby](bug-anyone-wakes-a-rank-on-standby.md)
+- [A fatal error under Open MPI sometimes gave no reason](bug-fatal-mpi-error-lost-its-message.md)
+- [A duplicate inside a copy callback hung an MPI job](bug-mpi-duplicate-in-a-copy-callback.md)
+- [An error handler that throws was called twice](bug-mpi-error-handler-called-twice.md)
+- [Calls from the callbacks of MPI_Finalize hung](bug-mpi-finalize-callbacks-hang.md) **open**
+- [Fortran's `MPI_FINALIZE` crashed in a library that was opened at run time](bug-mpi-fortran-finalize-in-a-plugin.md)
+- [A lack of memory made the drop-in skip a call](bug-mpi-lack-of-memory-skips-a-call.md) **open**
+- [An MPI job hung when a node's ranks were on two machines](bug-mpi-node-on-two-machines.md)
+- [The drop-in compared neither a program's own operation nor its type](bug-mpi-own-operation-not-compared.md)
+- [A program's own operation was very slow on a column type](bug-mpi-own-operation-slow-on-columns.md)
+- [The drop-in names no stopped rank but a node's first](bug-mpi-stopped-second-rank-unnamed.md) **open**
+- [The drop-in waited for a year after deaths](bug-mpi-waits-a-year-after-deaths.md)
+- [A worker thread's sum after exit() has begun kills an MPI job](bug-mpi-worker-dies-at-exit.md) **open**
+- [Two kinds of wrong MPI program hang under the drop-in](bug-mpi-wrong-programs-hang.md) **open**
+- [MPICH over TCP hung in MPI_Finalize](bug-mpich-hangs-in-finalize.md) **open**
+
+## The launcher, the benchmark and the ocean
+
+- [With a full temporary folder, `abort()` and `stop` did not end the job](bug-abort-lost-on-a-full-temporary-folder.md)
+- [Bad input hung the launcher, or crashed its ranks](bug-bad-input-hangs-the-launcher.md)
+- [The benchmark passed though a restarted node could not join](bug-benchmark-passes-without-a-restarted-node.md) **open**
+- [One death with exit code 0 turned off all restarts](bug-death-with-zero-stops-restarts.md) **open**
+- [An earlier exit with 0 erased a later failure](bug-earlier-exit-hides-later-failure.md)
+- [Faults that were due together struck in any order](bug-faults-due-together-change-order.md)
+- [A launcher that was frozen before the first map took in the next job](bug-frozen-launcher-takes-in-the-next-job.md)
+- [A job whose majority had been interrupted was not ended](bug-interrupted-majority-not-ended.md)
+- [One reset at a job's end gave its launchers different exit codes](bug-launchers-last-word-lost.md)
+- [Launchers blamed a rank that only followed, and exited with different codes](bug-machines-blame-the-wrong-rank.md)
+- [A new job merged with what was left of an earlier one](bug-next-job-merges-with-leftovers.md)
+- [A job under `nohup` died at a hangup](bug-nohup-job-dies-at-hangup.md)
+- [The ocean ended without its last result](bug-ocean-ends-without-its-last-result.md)
+- [The ocean overwrote checkpoints that it could not use](bug-ocean-overwrites-checkpoints.md)
+- [The ocean's picture was lost on a full disk](bug-ocean-picture-lost-on-a-full-disk.md)
+- [The ocean waited for ever for a rank](bug-ocean-waits-for-ever.md)
+- [A machine that came back struck all past faults again](bug-past-faults-struck-again.md)
+- [The command that was run again emptied the live event log](bug-rerun-empties-event-log.md)
+- [A machine that came back forgot its own wrong results](bug-returned-machine-forgets-wrong-results.md)
+- [A result on a shared disk was corrupt](bug-shared-result-file-is-corrupt.md)
+- [A slow reader lost lines, and a blocked one defeated `stop`](bug-slow-reader-loses-output.md) **open**
+- [`gridcast status` of a job that had ended reported the next one](bug-status-of-another-job.md)
+- [`gridcast stop` said that a job had ended when its launcher was only leaving](bug-stop-meets-a-leaving-launcher.md)
+- [`gridcast story` mixed in an earlier job's recordings](bug-story-mixes-runs.md)
+- [A stray child that kept writing held the launcher](bug-stray-writer-holds-the-launcher.md)
+- [With `TMP` set and no `TMPDIR`, `status` and `stop` found no job](bug-tmp-hides-the-job.md)
+- [Write errors exited with 0](bug-write-errors-exit-with-0.md)
+- [A launcher with another key was said never to have come](bug-wrong-key-forgotten.md)
+
+## Strangers and keys
+
+- [Idle connections could make `join()` throw](bug-idle-callers-fail-join.md)
+- [A launcher held 16 KiB for a stranger, and not 4](bug-launcher-holds-too-much-for-a-stranger.md)
+- [An exception could end a node's calling for good, unseen](bug-node-stops-calling-for-good.md)
+- [The key `password12345678` was accepted](bug-password-accepted-as-a-key.md)
+- [Another user could make `gridcast stop` end the wrong job](bug-planted-directions-stop-another-job.md)
+- [A stranger could make `join()` throw by passing a call on](bug-relayed-call-fails-join.md)
+- [A connection that had been tampered with stayed open](bug-tampered-connection-stays-open.md)
+
+## Tests and checkers
+
+- [The audit missed a rank that was silently replaced](bug-audit-misses-a-quick-restart.md)
+- [A race in the test of endings](bug-race-in-the-test-of-endings.md)
+- [Schedules overran limits that took no account of their work](bug-schedules-overrun-limits-that-ignore-their-work.md)
+- [The testers' client named a subgroup that nobody else did](bug-test-client-names-differing-subgroups.md)
+- [A test demanded that a slow path be named where it was not the limit](bug-test-demands-a-slow-path-of-starved-ranks.md)
+- [A test forbade cutting a link that resets every 20 ms](bug-test-forbids-cutting-a-flapping-link.md)
+- [The model missed an older vote that outranks a newer](bug-the-model-misses-an-older-vote.md)

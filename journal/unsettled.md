@@ -1,0 +1,15 @@
+# Failures that nothing explains
+
+Each is a bug until it is shown not to be. None has a test, since none can be brought about with certainty.
+
+- **Two real jobs under random faults never ended**, and kept no history: one [on a 4x5 mesh](checking.md), and one [on 4x2](bug-bits-differ-with-the-machines.md).
+  The program of each was being rebuilt at the time, which may explain both. Neither has hung when it was run again. At the time of the first, members whose plans
+  differed [waited for ever](bug-differing-plans-wait-for-ever.md), as those of two builds might.
+- **Nodes on a starved core were evicted.** That has been seen again, and is [explained in part](bug-starved-node-is-evicted.md).
+- **Making communicators on several threads** hung or crashed 3 of 94 jobs under the drop-in, inside Open MPI. That program was not kept. Another has four threads a
+  rank, which make, sum on and free communicators by `dup`, `split`, `idup`, `create` and `create_group`. Of 300 jobs under the drop-in and 300 without it, none hung or crashed.
+  In two on each side, at a load of several hundred, `mpirun` said that a rank had exited improperly. One longer job without the drop-in ran past its 40 s, where the others
+  took most of that. So the host is neither blamed nor cleared.
+- **MPICH from 4.1** may have no barrier in `MPI_Finalize`. The drop-in [adds one](bug-mpi-finalize-callbacks-hang.md), which has run only under Open MPI.
+
+One lead was no bug. A new subgroup's first call has the number 1, on all its members, since opening it takes 0. Nothing promises another, and `next_sequence()` gives it.
