@@ -10,11 +10,12 @@ One launcher gave up a little before the other, whose next call found nobody and
 
 ## Fix
 
-A call that finds nobody changes nothing.
+A call that gets no answer changes nothing. At first that held only if it found nobody.
 
 ## Test
 
-`jobs.Gathering.a_launcher_with_another_key_is_still_named_once_it_has_given_up`
+`jobs.Gathering.a_launcher_with_another_key_is_still_named_once_it_has_given_up`. An independent check found that a call which was under way as the other
+launcher ended still erased the reason, so that this test could fail by chance. It now holds a call up so, and failed before the second fix.
 
 ## Cost
 

@@ -83,7 +83,7 @@ void GossipLog::drop_closed_peers() {
       need_no_more_.insert(launcher_statuses_[machine].life);
     }
     // One that has given up meanwhile is still absent for the same reason.
-    if (!channel.found_nobody()) refused_by_.erase(machine);
+    if (channel.proven()) refused_by_.erase(machine);
     if (channel.greeted() && !channel.proven()) refused_by_.insert(machine);
     return true;
   });

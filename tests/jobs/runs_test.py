@@ -183,6 +183,8 @@ class Gathering(JobTest):
         self.key.write_bytes(os.urandom(32))
         other = self.launch("--grid", "2x1", *self.cluster(1, 2), "--", "true")
         ours.must_say("has another key")
+        other.signal(signal.SIGSTOP)
+        time.sleep(1)  # A call then waits for its answer, as one may on a crowded host.
         other.end()
         said = ours.output().count("\n")
         wait_until(lambda: ours.output().count("\n") > said, "the next reminder")
