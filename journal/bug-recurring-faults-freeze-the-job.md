@@ -34,7 +34,7 @@ Members that pause for 2 s in every 2.5 s stay, as promised, and every message m
 took 53 s. Their clocks all but stop too, so they are slow to blame a neighbour. Two that paused beside four that stalled, of
 nine nodes, left the other three without an outcome for all 100 s. The family's limit was at first dropped wherever a member pauses. But a node that
 stalls must be left out even then, so an independent check put it back. Of the first 750 seeds, 189 have such a member, and 35 of those
-exceed it. That is a known issue, which `jobs.FaultsInTurn.*` shows, and the one complaint that `RecurringSchedules` lets pass.
+exceed it. That is a known issue, which `jobs.FaultsInTurn.*` shows. None of the 40 seeds of `RecurringSchedules` meets it, so that lets no complaint pass.
 To count a member's own pauses as its neighbour's silence would mend some, and was not tried: it is what keeps a suspended job whole.
 
 **Still open.** Of the family's first 2,000 seeds, eight have a wait of over 40 s: 91, 560, 561, 924, 1,044, 1,204, 1,468 and 1,484.

@@ -18,6 +18,11 @@ The code changed while it ran. The counts below are sums over all of these:
 In all that is 428 jobs, 1,195,855 collectives, 10,963 faults and 14,008 maps. 32 jobs had a launcher for each row, each in
 a network namespace of its own. **No job gave a wrong or partial result.** On the last two commits the only breach was M12.
 
+A second check read the 11 changes that this one made to its checker and driver, and found them as strict as before or stricter, with three reservations:
+C3 no longer demands that a rank which came back fail, as the contract no longer does, and does not compare its `left`; the driver now counts a victim as
+gone for longer, which only keeps its own rule of leaving a majority, and M12 stays broken; and elements were cut from 300,000 bytes to the
+256 KiB that A16 names.
+
 *Held* means that no breach showed in what was tried, and proves no more. *Broken* names the tests of the README's
 [known issues](../README.md#known-issues), without `jobs.`. Unless it says "seen", this check did not itself run that case.
 A *set piece* is one scripted job or a few. A *reproducer* is the case that first showed an earlier bug, and ran once.

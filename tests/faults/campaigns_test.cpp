@@ -36,9 +36,7 @@ class CommunicatorSchedules : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(CommunicatorSchedules, KeepEveryPromise) {
   const std::uint64_t first = kFirstCommunicatorSchedule + GetParam() * 10;
   for (std::uint64_t seed = first; seed < first + 10; ++seed) {
-    EXPECT_THAT(run_schedule(seed).complaints,
-                testing::Each(testing::HasSubstr("a member kept pausing")))
-        << "see: fault-schedules " << seed;
+    EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
   }
 }
 
@@ -60,9 +58,7 @@ TEST(SeededSchedule, KeepsEveryPromiseWhenPlanningTakesTime) {
 
 class RecurringSchedules : public testing::TestWithParam<std::uint64_t> {};
 
-// A long wait beside a member that keeps pausing is a known issue, with a test in
-// jobs.FaultsInTurn.
-TEST_P(RecurringSchedules, KeepEveryOtherPromise) {
+TEST_P(RecurringSchedules, KeepEveryPromise) {
   const std::uint64_t first = kFirstRecurringSchedule + GetParam() * 10;
   for (std::uint64_t seed = first; seed < first + 10; ++seed) {
     EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
