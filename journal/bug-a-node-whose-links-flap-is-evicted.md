@@ -13,6 +13,7 @@ waits for it and need not begin again.
 **Test.** `RecurringFaults.NodesWhoseLinksAllFlap*`, which both failed before. The schedules no longer excuse a node that is always in reach. None of
 the check's jobs evicts a node now, nor do the first 750 schedules. Of four real jobs, one did. One of its flapping links ended at a member that kept pausing. The launcher
 gives its orders in turn and waits for such a member, and the recording shows links that stayed cut for 3 s. Three more, with that member elsewhere, evicted nobody.
+A later independent check only read the fix, and found nothing.
 
 **Cost.** A needed link that is cut for good during a recovery takes the suspicion timeout to drop, where it took under a second. A node that stays
 may delay the others for longer than its eviction did.

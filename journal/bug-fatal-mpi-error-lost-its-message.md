@@ -16,6 +16,7 @@ Where errors are fatal, the drop-in first prints the reason on standard error it
 ## Test
 
 `openmpi.Faults.a_fatal_mismatch_is_told_even_if_the_host_loses_its_own_message`, which silences the host's messages.
+A later independent check only read the fix, and found nothing.
 
 ## Cost
 

@@ -16,6 +16,7 @@ Timers are set to the time itself, each a nanosecond after the one before it in 
 ## Test
 
 `jobs.Faults.those_that_are_due_together_strike_in_the_files_order`
+A later independent check only read the fix, and found nothing.
 
 ## Cost
 

@@ -19,6 +19,7 @@ frozen are not fresh.
 
 `jobs.BeforeTheFirstMap.*`. The second also shows that a machine which came back before the first map emptied
 its own event log. It no longer does.
+A later independent check only read the fix, and found nothing.
 
 ## Cost
 

@@ -20,6 +20,10 @@ The exception now ends the process inside the lock. A local rank's reading of it
 ## Test
 
 `jobs.FailingAllocations.in_rejoin_on_a_rank_that_dies_slowly`. Without the fix it shows only by chance. With it, none of 3,551 such jobs failed.
+A later independent check read the library's other handlers and locks, and found no other way to drive a half-changed node. It left two leads, both for
+a lack of memory on the thread that takes calls. `Poller::post()` notes a task before it has room for it, so the next may wait for another wake-up. And the
+answer to `gridcast status` would write to a freed frame if its wait could not begin. With each of that thread's 99 allocations refused in turn during a
+`status`, the rank went on or was ended by `std::terminate()`, and neither lead was seen.
 
 ## Cost
 

@@ -19,6 +19,7 @@ so the warning is kept. Its links stay open, as for any exit with a call open.
 
 `jobs.FullStandardError.does_not_keep_the_others_waiting_for_a_rank_that_has_failed` and `nor_for_one_that_has_aborted`. Both
 fail without the fix.
+A later independent check only read the fix, and found nothing.
 
 ## Cost
 

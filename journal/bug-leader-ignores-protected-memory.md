@@ -11,5 +11,6 @@ kernel says that this would fault, the rank says so and dies. A kernel before 5.
 
 **Test.** `jobs.LocalRankMemory.is_not_read_where_the_program_may_not` and `is_not_written_where_the_program_may_not`.
 Both fail without the fix.
+A later independent check only read the fix, and found nothing.
 
 **Cost.** Two system calls for each call of a local rank, which walk its buffers' pages.

@@ -12,6 +12,7 @@ operation may be waiting for the other call. Different operations, and uses that
 
 **Test.** `jobs.HeldOperation.on_a_leader_does_not_run_twice_at_once_within_a_second`, and likewise on a local rank.
 Both fail without the fix.
+A later independent check only read the fix. An operation that is held up while its caller handles an exception uses up its second too, so the next may then run beside it.
 
 **Cost.** Each use can wait a second for each other communicator that uses the same operation. The message that asks a
 local rank for an operation has one more field.

@@ -10,5 +10,6 @@ read its links, so a call could miss a survey that came after it.
 (`runtime/leader_commands.hpp`).
 
 **Test.** `jobs.LostPartner.a_punctual_leader_is_not_blamed_for_its_own_pause`, which fails without the fix.
+A later independent check only read the fix, and found nothing.
 
 **Cost.** One more lock for each command, and for each time that a node wakes.
