@@ -11,5 +11,6 @@ kB.
 
 Failures that differ take 192 bytes each, a known issue that `nor_does_it_if_those_failures_differ` shows. They could be packed, but the rank is owed every one,
 so only evicting it would set a bound. So it is with the 70 bytes for each subgroup: a name that is used again can be refused only if it is remembered.
+`costs_its_node_no_memory_for_each_subgroup_that_it_has_closed` shows that.
 
 **Cost.** None.

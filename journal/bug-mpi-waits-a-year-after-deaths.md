@@ -38,3 +38,4 @@ too.
 An independent check saw that on 2x2, with calls to node 1 refused and rank 2 stopped for 14 s: the first sum failed
 on all four ranks, though none had died. Without the pause it succeeded. Node 0 then sees just what it would if node
 1 had died. A node could wait while another of its neighbours is silent, but that would miss a pause further away.
+This is a known issue: `jobs.DropIn.a_pause_only_delays_the_first_sum_though_a_links_calls_are_refused`.

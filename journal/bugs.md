@@ -75,6 +75,7 @@ and is among the README's [known issues](../README.md#known-issues). Failures th
 - [A slow custom operation held up calls that did not need it](bug-slow-operation-holds-up-other-calls.md)
 - [Small requests pinned large buffers](bug-small-requests-pin-large-buffers.md)
 - [A stopped leader hung its local ranks for ever](bug-stopped-leader-hangs-local-ranks.md) **open**
+- [A stopped local rank's many requests stopped with it](bug-stopped-rank-holds-up-its-many-requests.md) **open**
 - [A signal handler that threw hung its rank](bug-throwing-signal-handler-hangs-a-rank.md) **open**
 
 ## C, Fortran and Python
@@ -103,7 +104,7 @@ and is among the README's [known issues](../README.md#known-issues). Failures th
 - [The drop-in compared neither a program's own operation nor its type](bug-mpi-own-operation-not-compared.md)
 - [A program's own operation was very slow on a column type](bug-mpi-own-operation-slow-on-columns.md)
 - [The drop-in names no stopped rank but a node's first](bug-mpi-stopped-second-rank-unnamed.md) **open**
-- [The drop-in waited for a year after deaths](bug-mpi-waits-a-year-after-deaths.md)
+- [The drop-in waited for a year after deaths](bug-mpi-waits-a-year-after-deaths.md) **open**
 - [A worker thread's sum after exit() has begun kills an MPI job](bug-mpi-worker-dies-at-exit.md) **open**
 - [Two kinds of wrong MPI program hang under the drop-in](bug-mpi-wrong-programs-hang.md) **open**
 - [MPICH over TCP hung in MPI_Finalize](bug-mpich-hangs-in-finalize.md) **open**

@@ -25,6 +25,7 @@ gone for longer, which only keeps its own rule of leaving a majority, and M12 st
 
 *Held* means that no breach showed in what was tried, and proves no more. *Broken* names the tests of the README's
 [known issues](../README.md#known-issues), without `jobs.`. Unless it says "seen", this check did not itself run that case.
+That list has grown since, and its later entries are not in these verdicts.
 A *set piece* is one scripted job or a few. A *reproducer* is the case that first showed an earlier bug, and ran once.
 
 | promise | verdict | evidence |
@@ -65,7 +66,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | L5 | held, but see below | 188 ranks |
 | L6 | held | 10,768 ranks |
 | L8 | held | Four jobs in ten forced algorithms. The warning was not looked for. |
-| L9 | **broken**, seen | A node keeps 69 bytes for each subgroup that it has opened. The limits say so, and no test shows it. Descriptors and threads did not grow. No job ran for over 4 minutes. |
+| L9 | **broken**, seen | A node keeps 69 bytes for each subgroup that it has opened. `UnusualProcess.costs_its_node_no_memory_for_each_subgroup_that_it_has_closed` has since been added to show it. Descriptors and threads did not grow. No job ran for over 4 minutes. |
 | H1 | **broken** | `Unwinding.a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request`, and M5's. Held in 427 jobs; the other is below. |
 | H2, H3 | held | 4,044 mismatches and 5,950 refusals |
 | H4 | held | 4,227 checks, in which an unnamed late rank is a breach |

@@ -15,7 +15,7 @@ miss. No run had a wrong result or a split outcome, nor a link conflict except u
 | four lossy links; four at half | 5.1; 5.5 | 7.5 to 8.4; 8.8 | 4.87; 4.93 |
 | 8x8 kernel grid, `bandwidth` ten times wrong: the second timestep | within 3% | 10% more | within 1% |
 | a slow link; a cut | as with the right one | | within 2%; the same if too low, **5% more** if too high |
-| A slow port; a slow machine is named | in two timesteps | only by `bench` | both in the first, on network namespaces. With 16 jobs at once, **3 of 32 also blamed a healthy link or port** |
+| A slow port; a slow machine is named | in two timesteps | only by `bench` | both in the first, on network namespaces. With 16 jobs at once, **3 of 32 also blamed a healthy link or port**, and none of 336 [since](bug-slow-port-gets-healthy-ones-blamed.md) |
 | No map while healthy | 300; 20 beside compilers; 100 on 64 machines | | All three before the last changes to the detectors, on machines that **failed `check`**. Since then, **on small grids only**: 300 on 8x8, 197 there beside compilers, and 200 on 4 machines. |
 | Links that damage 1% of packets, on a starved host | about 90% | | **60 to 70%** |
 | Simulated missed windows a day: all failures; slowness alone | | 2.1; 56 | 2.14; 0 |

@@ -74,6 +74,12 @@ class DropIn(JobTest):
         self.assertTrue(job.says("summed", 10), job.output())
 
     @known_issue
+    def test_a_pause_only_delays_the_first_sum_though_a_links_calls_are_refused(self):
+        job = self.scene("refused_link")
+        job.must_say("calling")
+        self.assertFalse(job.says("the call failed", 120), job.output())
+
+    @known_issue
     def test_a_stopped_rank_is_named_though_it_is_not_its_nodes_first(self):
         job = self.scene("late_pause", "env", "GRIDCAST_GRID=1x2", "GRIDCAST_THRESHOLD=0")
         if job.exit_code() != 0:

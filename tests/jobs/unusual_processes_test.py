@@ -46,6 +46,14 @@ class UnusualProcess(JobTest):
             raise CannotRun(job.output())
         self.assertLess(int(job.output()), 16, "bytes for each failure")
 
+    @unsanitized
+    @known_issue
+    def test_costs_its_node_no_memory_for_each_subgroup_that_it_has_closed(self):
+        job = self.spawn(self.program("many_subgroups"))
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        self.assertLess(int(job.output()), 16, "bytes for each subgroup")
+
 
 @unsanitized  # They stand in for the same functions of the C library.
 class WorstSignal(JobTest):

@@ -1,5 +1,6 @@
 // Plain MPI programs that check their own results. usage: scenes NAME
 #include <mpi.h>
+#include <netinet/in.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -788,6 +789,35 @@ void first_sum_on_a_copy_with_no_thread_to_spare() {
   say("summed\n");
 }
 
+// As a firewall might. Each of the process's ports is closed, and another listens in its place.
+void refuse_all_calls() {
+  for (int descriptor = 0; descriptor < 256; ++descriptor) {
+    const auto option = [&](int name) {
+      int value = 0;
+      socklen_t length = sizeof value;
+      getsockopt(descriptor, SOL_SOCKET, name, &value, &length);
+      return value;
+    };
+    if (option(SO_ACCEPTCONN) == 0 || option(SO_DOMAIN) == AF_UNIX) continue;
+    const int other = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
+    const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    expect(bind(other, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
+               listen(other, 1) == 0 && dup2(other, descriptor) >= 0 && close(other) == 0,
+           "another listener");
+  }
+}
+
+void first_sum_beside_a_refused_link() {
+  if (rank == 1) refuse_all_calls();
+  if (rank == 2) std::ofstream("pid") << getpid() << '\n';
+  if (rank == 2) std::raise(SIGSTOP);
+  for (std::string word, state; rank != 2 && state != "T"; usleep(10'000)) {
+    if (!(std::ifstream("pid") >> word)) continue;
+    std::ifstream("/proc/" + word + "/stat") >> word >> word >> state;
+  }
+  say_if_a_sum_fails(MPI_COMM_WORLD, kLong / 4);
+}
+
 void digest_of_a_long_sum() {
   std::vector<float> values(kLong / 4);
   for (int at = 0; at < kLong / 4; ++at) values[at] = 1.0F / float(1 + (at + rank * 37) % 1009);
@@ -859,6 +889,7 @@ int main(int argc, char** argv) {
       {"short_of_memory", short_of_memory},
       {"worker_at_exit", worker_at_exit},
       {"no_thread_to_spare", first_sum_on_a_copy_with_no_thread_to_spare},
+      {"refused_link", first_sum_beside_a_refused_link},
       {"digest", digest_of_a_long_sum},
       {"one_long_sum", one_long_sum},
       {"first_sum_on_a_copy_meets_finalize", first_sum_on_a_copy_meets_finalize},
