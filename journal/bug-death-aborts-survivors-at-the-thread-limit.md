@@ -20,6 +20,9 @@ further thread can be had, communicators share one for their operations, and so 
 
 `NoMoreThreads` in `tests/jobs/hindered_node_test.py`. All three cases fail without the fix, and the second without that for lookups alone.
 
+An independent check reran the first case, which held. The launcher still counts three threads a process when it checks the machine's
+limits, so between three and seven it is `join()` that reports the lack.
+
 ## Cost
 
 The disk's thread now lasts as long as the node. With those for the log, planning and operations, a leader has seven threads where it had three.

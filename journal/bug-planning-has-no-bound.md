@@ -33,6 +33,10 @@ different pasts, and compares their order of combining with that on sound links.
 The limits were at first a flat 32 and 8 budgets. A longer run found a rerouting of 8.1, on a 341x3 torus that was cut down to a
 tree. Even its plain routes have millions of hops, so the limits now have a term for them.
 
+An independent check ran 4,000 fresh sites through the verifier, and then cut the budgets to a few steps a node so that searches ran out
+at all sorts of places. 1,200 more sites and 1,100 fault schedules showed no conflict, differing plan or changed order of combining.
+One schedule hung, [for another reason](bug-test-client-names-differing-subgroups.md).
+
 ## Cost
 
 Milliseconds of CPU to plan the main job's broadcast and sum at `--scale 100`, and the seconds that they are predicted to take.

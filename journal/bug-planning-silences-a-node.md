@@ -59,6 +59,15 @@ AddressSanitizer, showed no race but the tester's own look at open outputs, and 
 
 That many slow links take many maps is a known issue. `jobs.SlowLinks.many_that_slow_down_at_once_take_few_maps` shows it on a simulated 12x12 torus, with 11.
 
+3,400 fresh schedules with planning charged for drew no complaint. The same check reran the first cases, with load averages of 130 to 1,500. All held
+but one, and one had to be begun again since the host was too busy for its healthy start. On 1,024 nodes and 24 cores at `--scale 100`, a tenth and then
+a quarter of the links at 10% gave timesteps of 61 and 112 s, with no false cut, eviction or conflict.
+
+**Not explained: 256 nodes on one core, with 120 slow links.** One run of three had an eviction, while several other large jobs shared the host.
+Its log was not kept. A fourth run shared its core with three busy loops. There one node was silent for about 3 s and a healthy link was
+reported cut, but nobody was evicted and the job recovered. Planning threads compete with the nodes' own as equals, and share locks
+such as the allocator's with them. Which of those held the node up was not traced, and no test shows it with certainty.
+
 ## Cost
 
 One more thread a node. A call whose plan is not among the last 32 of its communicator passes between two threads and back.

@@ -25,6 +25,9 @@ that a rank which had come back was `refused` on its first call, where the other
 
 An independent check found nothing wrong in [its random runs](bug-subgroup-never-opened-after-a-restart.md).
 
+A check of the repeated failure ran 10,000 fresh seeds of `random_subgroups`, and twelve real jobs with restarts, three of which had
+shown the bug. All held.
+
 ## Cost
 
 A node keeps the failure of each subgroup that has failed.
