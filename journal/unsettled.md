@@ -6,6 +6,7 @@ Each is a bug until it is shown not to be. None has a test, since none can be br
   The program of each was being rebuilt at the time, which may explain both. Neither has hung when it was run again. At the time of the first, members whose plans
   differed [waited for ever](bug-differing-plans-wait-for-ever.md), as those of two builds might.
 - **Nodes on a starved core were evicted.** That has been seen again, and is [explained in part](bug-starved-node-is-evicted.md).
+- **A healthy node fell silent** among 256 that were planning on one crowded core, and [was once evicted](bug-planning-silences-a-node.md).
 - **Making communicators on several threads** hung or crashed 3 of 94 jobs under the drop-in, inside Open MPI. That program was not kept. Another has four threads a
   rank, which make, sum on and free communicators by `dup`, `split`, `idup`, `create` and `create_group`. Of 300 jobs under the drop-in and 300 without it, none hung or crashed.
   In two on each side, at a load of several hundred, `mpirun` said that a rank had exited improperly. One longer job without the drop-in ran past its 40 s, where the others
