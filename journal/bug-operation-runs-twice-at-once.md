@@ -6,13 +6,13 @@ a static variable. Sums succeeded with wrong values. Such a function was safe un
 
 **Cause.** Nothing kept those threads apart.
 
-**Fix.** Operations with one signature take turns (`runtime/operation_turns.hpp`). A turn ends after a second, since the
-operation may be waiting for the other call. Different operations, and uses that take longer, may still overlap, as
-`docs/api.md` says.
+**Fix.** Operations with one signature take turns (`runtime/operation_turns.hpp`). At first a turn ended after a second, since the
+operation might be waiting for the other call. But then a slow use, a starved one, or one that was held up while its caller handled an
+exception could still meet the next. A wrong sum is worse than a wait, so a turn now has no limit. Different operations may overlap, as
+`docs/api.md` says, and so must not share scratch space. Otherwise a slow one would hold up calls that do not need it.
 
-**Test.** `jobs.HeldOperation.on_a_leader_does_not_run_twice_at_once_within_a_second`, and likewise on a local rank.
-Both fail without the fix.
-A later independent check only read the fix. An operation that is held up while its caller handles an exception uses up its second too, so the next may then run beside it.
+**Test.** `jobs.HeldOperation.on_a_leader_does_not_run_twice_at_once`, and likewise on a local rank.
+Both fail without turns, and with turns of a second.
 
-**Cost.** Each use can wait a second for each other communicator that uses the same operation. The message that asks a
+**Cost.** A slow operation holds up that rank's other calls with the same operation, as it did before. The message that asks a
 local rank for an operation has one more field.

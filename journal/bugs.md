@@ -1,7 +1,8 @@
 # Bugs
 
 Each file says how a bug showed, its cause, its fix, its test and what the fix cost. One that is marked **open** is so in whole or in part,
-and is among the README's [known issues](../README.md#known-issues). Failures that nothing explains are in [unsettled.md](unsettled.md).
+and is among the README's [known issues](../README.md#known-issues). Failures that nothing explains are in [unsettled.md](unsettled.md),
+and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 
 ## Plans
 

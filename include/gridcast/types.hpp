@@ -45,7 +45,7 @@ enum class Op : std::uint8_t { sum, prod, min, max, custom };
 // Sets into[i] = into[i] (op) from[i] for `count` elements. It must be associative and commutative,
 // and must not throw or call Gridcast. It runs on a thread of the library's, or on any that is
 // inside a call, and may take any time. Those of different communicators may run at once, but those
-// with one signature take turns unless one has run for a second. The data need not be aligned.
+// with one signature take turns. The data need not be aligned.
 using Combine = std::function<void(void* into, const void* from, std::size_t count)>;
 
 // Columns count eastward and rows southward.

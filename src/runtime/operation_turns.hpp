@@ -1,8 +1,7 @@
 // Keeps a custom operation from running twice at once on one rank, since it may have scratch space
 // of its own, as a Fortran routine's large local arrays are.
 //
-// A turn lasts a second at most. An operation that has not returned by then may be waiting for the
-// very call whose operation is next.
+// A turn has no limit. Any would let a slow or a starved use meet the next, and give a wrong sum.
 #pragma once
 
 #include <condition_variable>

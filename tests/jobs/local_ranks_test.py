@@ -183,10 +183,10 @@ class HeldOperation(JobTest):
     def test_on_a_local_rank_holds_back_its_failure_and_the_next_calls_bytes(self):
         self.play(PAIRS, "order", 3)
 
-    def test_on_a_leader_does_not_run_twice_at_once_within_a_second(self):
+    def test_on_a_leader_does_not_run_twice_at_once(self):
         self.play(PAIRS, "again", 2)
 
-    def test_on_a_local_rank_does_not_run_twice_at_once_within_a_second(self):
+    def test_on_a_local_rank_does_not_run_twice_at_once(self):
         self.play(PAIRS, "again", 3)
 
     def test_gives_borrowed_links_back(self):

@@ -6,7 +6,7 @@
 //   order RANK       The call misses a deadline meanwhile. Neither that outcome nor the next call's
 //                    bytes may come before the operation has returned.
 //   again RANK       That rank sums on another communicator with the same operation, which must
-//                    wait for its turn, but not for ever.
+//                    wait for its turn, however long that takes.
 #include <unistd.h>
 
 #include <fstream>
@@ -88,12 +88,12 @@ void with_the_same_operation(Communicator& world, int holder) {
   std::vector<long> count(1, 1);
   Request sum = start_held_sum(held, is_holder, field);
   wait_for_file("held");
-  const auto began = std::chrono::steady_clock::now();
-  require(start_held_sum(other, false, count).wait() && count[0] == world.size(), "the other sum");
+  Request next = start_held_sum(other, false, count);
   if (is_holder) {
-    require(std::chrono::steady_clock::now() - began >= 1s, "the operation ran twice at once");
+    require(!next.wait_for(3s), "the operation ran twice at once");
     make_file("released");
   }
+  require(next.wait() && count[0] == world.size(), "the other sum");
   require(sum.wait() && field[0] == world.size(), "the held sum");
 }
 

@@ -1,0 +1,39 @@
+# What the fixes since `24e4f93` cost
+
+Each figure is the median of three runs, with their range, taken in turn with `24e4f93` on an idle virtual machine of 32 EPYC cores.
+All are 1,024 processes of `gridcast bench WORKLOAD --scale 10`, but for the short sums, which are not scaled. No run had a wrong result
+or a conflict, and neither workload with faults had an eviction. The first three workloads ran at `d442b48`, and the others at `69e8574`.
+
+| | `24e4f93` | with the fixes |
+| --- | --- | --- |
+| Main job: a timestep, in s (6 a run) | 5.028 (5.027 to 5.037) | 5.043 (5.043 to 5.050) |
+| its CPU, in s | 63.5 (61.4 to 63.9) | 69.3 (66.9 to 74.6) |
+| its largest node, in MB | 79.7 | 81.7 |
+| `damaged.toml`: a timestep, in s (3 a run) | 5.32 (5.32 to 5.33) | 5.59 (5.56 to 5.70) |
+| its CPU, in s | 84.8 (80.3 to 88.9) | 97.4 (93.8 to 98.2) |
+| `short-sums.toml`: a timestep, in s (3 a run) | 2.51 (2.41 to 2.52) | 2.41 (2.28 to 2.66) |
+| `faults.toml`: all 10 timesteps, in s | 54.9 (54.7 to 55.0) | 55.1 (55.1 to 55.4) |
+| `worn.toml`: all 13 timesteps, in s | 71.0 (70.6 to 71.6) | 71.3 (70.8 to 73.2) |
+
+So the main job takes 0.3% longer and 9% more CPU, and a damaged grid 5% longer. Those were not traced to single fixes. `link-faults.toml`,
+meshes, real links and several ranks a node were not timed in this way.
+
+## Memory and availability
+
+- A leader has seven threads for three. A blocking call from a thread that did not join [copies its buffers](bug-exception-destroys-a-buffer.md).
+- A node that keeps stalling [may be evicted](bug-recurring-faults-freeze-the-job.md), where it used to freeze the job.
+- A machine cannot come back with another command, or to a run that has lost its majority. The ocean ends once a rank has been missing for 30 s.
+- A slow link beside a slow port [is found less often](bug-slow-port-gets-healthy-ones-blamed.md).
+- Sums have [other bits](bug-bits-differ-with-the-machines.md) than before, unless `placement` is given.
+- Fortran's assumed-rank and `type(*)` arguments need the `_any_rank` calls, and `class(*)` arrays are refused.
+
+## Formats and protocols that changed
+
+Nodes of different versions refuse each other, as before, and C++ programs must be compiled again.
+
+- Between nodes: the handshake, hellos, the farewell, the agreement's messages (now in pieces), a recovery's report, and three new kinds of message.
+- Between a leader and its local ranks: the greeting, heartbeats, calls, and operations.
+- Between launchers: their log, the greeting of `status` and `stop`, and the call that wakes a rank on standby.
+- Files: `gridcast-job`, the note that stops a job, flight recordings (version 3), and the digest of the ocean's checkpoints, whose old form is still read.
+
+Each bug's own file, from [the index](bugs.md), has the rest.
