@@ -24,14 +24,14 @@ meshes, real links and several ranks a node were not timed in this way.
 - A node that keeps stalling [may be evicted](bug-recurring-faults-freeze-the-job.md), where it used to freeze the job.
 - A machine cannot come back with another command, or to a run that has lost its majority. The ocean ends once a rank has been missing for 30 s.
 - A slow link beside a slow port [is found less often](bug-slow-port-gets-healthy-ones-blamed.md).
-- Sums have [other bits](bug-bits-differ-with-the-machines.md) than before, unless `placement` is given.
+- Sums may have [other bits](bug-bits-differ-with-the-machines.md) than before.
 - Fortran's assumed-rank and `type(*)` arguments need the `_any_rank` calls, and `class(*)` arrays are refused.
 
 ## Formats and protocols that changed
 
 Nodes of different versions refuse each other, as before, and C++ programs must be compiled again.
 
-- Between nodes: the handshake, hellos, the farewell, the agreement's messages (now in pieces), a recovery's report, and three new kinds of message.
+- Between nodes: the handshake, hellos, the farewell, the agreement's messages (now in pieces), a recovery's report, and some new kinds of message.
 - Between a leader and its local ranks: the greeting, heartbeats, calls, and operations.
 - Between launchers: their log, the greeting of `status` and `stop`, and the call that wakes a rank on standby.
 - Files: `gridcast-job`, the note that stops a job, flight recordings (version 3), and the digest of the ocean's checkpoints, whose old form is still read.
