@@ -4,7 +4,7 @@ An independent check, by someone who wrote none of the code, held real jobs to [
 Every rank was a process, and recorded what it sent and got back. Nodes were killed, paused, cut off and restarted with kept,
 empty, old and corrupt disks. Links were slowed, spoiled and reset. The host had 32 cores, and a load of 70 to 1,100.
 
-The code changed while it ran. The counts below are sums over all of these:
+The code changed while it ran. The counts beside the verdicts are sums over all of these but the last:
 
 | commit | random jobs | besides |
 | --- | --- | --- |
@@ -13,10 +13,13 @@ The code changed while it ran. The counts below are sums over all of these:
 | `c9ee46d` | 94 | 3 more reproducers, which held |
 | `fd523ed` | 1, on 32x32: 104 collectives, 51 faults, 9 maps | |
 | `dfe5d80` | 66 | the set pieces; the checker found 26 of 26 forged records |
-| `aa87a10`, the last that was checked | 51: 123,111 collectives, 1,644 faults | the set pieces |
+| `aa87a10` | 51: 123,111 collectives, 1,644 faults | the set pieces |
+| `b7074f1`, the last that was checked | 58: 491,571 collectives, 1,462 faults, 2,479 maps | 23 set pieces; 26 of 26 forged records; 98 reproducers, of which 95 held |
 
-In all that is 428 jobs, 1,195,855 collectives, 10,963 faults and 14,008 maps. 32 jobs had a launcher for each row, each in
-a network namespace of its own. **No job gave a wrong or partial result.** On the last two commits the only breach was M12.
+Up to `aa87a10` that is 428 jobs, 1,195,855 collectives, 10,963 faults and 14,008 maps. 32 jobs had a launcher for each row, each in
+a network namespace of its own. **No job gave a wrong or partial result.** On the last three commits the only breach in these jobs and set pieces was M12.
+A second checker ran `b7074f1`, with new seeds from 390000, and also [found a hang](#three-late-changes) by reading it. The three reproducers that
+still showed are the known issues under M11, M12 and B4. Those that need ThreadSanitizer or the whole host were not run.
 
 A second check read the 11 changes that this one made to its checker and driver, and found them as strict as before or stricter, with three reservations:
 C3 no longer demands that a rank which came back fail, as the contract no longer does, and does not compare its `left`; the driver now counts a victim as
@@ -25,7 +28,7 @@ gone for longer, which only keeps its own rule of leaving a majority, and M12 st
 
 *Held* means that no breach showed in what was tried, and proves no more. *Broken* names the tests of the README's
 [known issues](../README.md#known-issues), without `jobs.`. Unless it says "seen", this check did not itself run that case.
-That list has grown since, and its later entries are not in these verdicts.
+Every entry that the list had at `b7074f1` is here.
 A *set piece* is one scripted job or a few. A *reproducer* is the case that first showed an earlier bug, and ran once.
 
 | promise | verdict | evidence |
@@ -37,17 +40,18 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | A7 | held | 385,416 sums |
 | A8 | held | 277,872 repeats in a job and 11,346 across jobs; a reproducer for other numbers of machines |
 | A9, A10 | held | 242,768 failures; guard bytes, and buffers watched after their outcome |
-| A13 | held | 141 orders to take 4.5 s in an operation; 4 reproducers |
+| A13 | held, but see O4 | 141 orders to take 4.5 s in an operation; 4 reproducers |
 | A14 | held | 392 lossy, corrupt or reset links, and S2 |
 | A16 | held | Elements of 1,200 to 262,140 bytes, as part of A1; 2 reproducers |
 | A17 | held | 2 reproducers only |
 | O1, O2, O3 | held | 1,370,993, 12,777 and 6,065,484 checks |
-| O4, O5 | held | 90,601 communicators, each on its own thread; outputs watched |
+| O4 | **broken** at `b7074f1`, seen | [A handler keeps an operation's turn](#three-late-changes). Held for 90,601 communicators, each on its own thread. |
+| O5 | held | Outputs watched |
 | O6 | held | A set piece |
 | O7 | **broken** | `LostPartner.abandon_returns_at_once_though_the_leader_is_stopped`. Held in 253 other cases. |
 | M1, M2, M3 | held | 1,116,734, 1,203,214 and 12,055 checks |
-| M4 | held | 1,512 pauses, of one node or many |
-| M5, M20 | **broken** | `FlappingLinks.two_with_no_way_round_that_never_work_together_only_delay`, `FaultsInTurn.nodes_that_stall_beside_members_that_keep_pausing_are_soon_left_out`. Held here: no rerun in 10,956 counts, and 29 jobs with recurring stalls kept moving. |
+| M4 | held, but see B6 | 1,512 pauses, of one node or many |
+| M5, M20 | **broken** | `FlappingLinks.two_with_no_way_round_that_never_work_together_only_delay`, `FaultsInTurn.nodes_that_stall_beside_members_that_keep_pausing_are_soon_left_out`, `SlowLinks.one_that_crawls_and_is_the_only_way_only_delays`. In time alone: `SlowLinks.many_that_slow_down_at_once_take_few_maps`, `SlowLinks.a_real_link_that_crawls_is_gone_round`. Held here: no rerun in 10,956 counts, and 29 jobs with recurring stalls kept moving. |
 | M6 | **broken** | `SlowPorts.a_node_whose_port_sends_a_few_kilobytes_a_second_stays`, `FaultsInTurn.a_node_stays_whose_links_are_each_cut_for_longer_than_the_timeout`. Held in 7,214 checks. Jobs with a timeout of 400 ms are not judged. |
 | M7 | **broken** | `LostPartner.a_raw_child_does_not_hide_a_leaders_death_if_the_silent_are_waited_for`. Every job here recovered while it had a majority. The time that it took was not judged. |
 | M8, M10 | held | 227 partitions under A2; a set piece |
@@ -66,8 +70,8 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | L5 | held, but see below | 188 ranks |
 | L6 | held | 10,768 ranks |
 | L8 | held | Four jobs in ten forced algorithms. The warning was not looked for. |
-| L9 | **broken**, seen | A node keeps 69 bytes for each subgroup that it has opened. `UnusualProcess.costs_its_node_no_memory_for_each_subgroup_that_it_has_closed` has since been added to show it. Descriptors and threads did not grow. No job ran for over 4 minutes. |
-| H1 | **broken** | `Unwinding.a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request`, and M5's. Held in 427 jobs; the other is below. |
+| L9 | **broken**, seen | A node keeps 69 bytes for each subgroup that it has opened. `UnusualProcess.costs_its_node_no_memory_for_each_subgroup_that_it_has_closed` has since been added to show it. Not seen: `UnusualProcess.nor_does_it_if_those_failures_differ`. Descriptors and threads did not grow. No job ran for over 4 minutes. |
+| H1 | **broken** | `Unwinding.a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request`, and those of M5, O4, E6 and B4. Held in 427 jobs; the other is below. |
 | H2, H3 | held | 4,044 mismatches and 5,950 refusals |
 | H4 | held | 4,227 checks, in which an unnamed late rank is a breach |
 | H5 | held since `dfe5d80` | 7,095 checks, and one breach before |
@@ -80,11 +84,12 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | E2, E4 | held | A set piece; 176 exits and `exec`s in mid-job |
 | E3 | **broken** | `Unwinding.a_destructor_that_waits_does_not_use_a_destroyed_table`, `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`. Held for `exit()` and `exec`. AArch64 was not checked. |
 | E5 | held | 24 forks |
-| E6 | not checked | Only 3 reproducers ran, and held. See M21. |
+| E6 | **broken** | `WorstSignal.may_throw_out_of_a_call_while_another_thread_waits_too`. Here only 3 reproducers ran, and held. See M21. |
 | E7 | held | 11,415 endings of processes |
 | J1 | **broken** | `Restarts.a_death_that_skips_exit_handlers_with_code_0_is_restarted`. Held otherwise. |
 | J2, J3 | held | 228 launchers' codes; 427 jobs left nothing |
-| J4, J5, J9 | held | Set pieces on one machine; reproducers on several |
+| J4 | **broken** | `Readers.stop_ends_a_launcher_that_waits_only_for_its_reader`. Held otherwise, as J5 did. |
+| J5, J9 | held | Set pieces on one machine; reproducers on several |
 | J6 | held | Two jobs in one network namespace, once |
 | J7 | held | 32 power cuts, 28 killed and 40 stopped launchers, 30 frozen machines and 90 resets. All shared one clock. |
 | J8 | held for settings | A set piece. Differing sources were not tried. |
@@ -101,13 +106,30 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | S5 | not checked | It was only seen that nodes listen on loopback. |
 | B1 | **broken** | `Fortran.an_array_with_allocated_components_is_refused`, `Fortran.a_section_of_a_deferred_length_array_moves_its_own_elements`. Sums, mismatches and refusals held in 3,615 calls of struck jobs that mixed C, Fortran and Python. |
 | B2, B3 | not checked | Only those jobs ran, and 7 reproducers of Fortran and Python, which held. |
-| B4 | **broken**, seen | `DropIn.a_destructor_may_wait_for_another_threads_long_sum`. 400 seeded calls gave the host's answers, under Open MPI and MPICH. |
-| B5 | held | Those calls' sums had the same bits in 3 runs under each. |
-| B6 | **broken** | `DropIn.a_long_sum_fails_if_the_others_make_a_short_one`, `DropIn.a_new_communicators_first_sum_fails_if_a_rank_finalizes_instead`. Held for a stopped rank, a declared cut and a kill. |
-| B7 | held | 2 reproducers only |
-| T1, T2, T4 | held in part | A struck `bench`, 60 plans of damaged grids and a `check` ran. No error was planted for them to find. |
-| T3 | **broken** | `SlowPorts.a_link_at_half_the_rate_of_its_slow_port_is_found`, `SlowPorts.a_healthy_port_is_not_blamed_for_long_round_trips`. A paused and a dead node were named. |
+| B4 | **broken**, seen | `DropIn.a_destructor_may_wait_for_another_threads_long_sum`. Not seen: `DropIn.a_summary_leaves_nothing_in_mpich_that_hangs_finalize`, `DropIn.a_new_communicators_first_sum_lets_messages_in_at_the_limit_on_threads`, `DropIn.with_a_summary_a_callback_of_finalize_may_fail_on_one_rank`. 400 seeded calls gave the host's answers, under Open MPI and MPICH. |
+| B5 | **broken** | `DropIn.a_sum_has_the_same_bits_on_one_machine_as_on_four`. On one machine, those calls' sums had the same bits in 3 runs under each. |
+| B6 | **broken** | `DropIn.a_long_sum_fails_if_the_others_make_a_short_one`, `DropIn.a_new_communicators_first_sum_fails_if_a_rank_finalizes_instead`, `DropIn.a_pause_only_delays_the_first_sum_though_a_links_calls_are_refused`. Held for a stopped rank, a declared cut and a kill. |
+| B7 | held, but see B4 | 2 reproducers only |
+| T1 | **broken** | `BenchmarkWithANodeThatCannotReturn.it_fails_if_the_node_was_evicted_and_not_restarted`. A struck `bench` ran, with no error planted. |
+| T2, T4 | held in part | 60 plans of damaged grids and a `check` ran. No error was planted for them to find. |
+| T3 | **broken** | `SlowPorts.a_link_at_half_the_rate_of_its_slow_port_is_found`, `SlowPorts.a_healthy_port_is_not_blamed_for_long_round_trips`, `DropIn.a_stopped_rank_is_named_though_it_is_not_its_nodes_first`. A paused and a dead node were named. |
 | T5, T6 | not checked | No job was calm, and the documents' commands are left to the tests. |
+
+## Three late changes
+
+The second checker read these, and wrote none of them.
+
+- **A turn without a limit (`9bebb99`) hangs a correct program.** A rank starts a custom sum, enters an unrelated `catch`, and there joins a helper thread,
+  which sums on another communicator with the same operation. Nobody needs the first sum. But its operation waits for the handler to end while it holds the turn.
+  If the helper polls with `test()`, the job hung in 3 of 3 runs on `b7074f1`. If it calls `wait()`, the job took 30.5 s. Both took 2 s on `24e4f93`, and 3 s with turns of
+  a second. With another signature it takes 2 s. The turn should be given up during that wait, in which none of the program's code runs.
+  By reading, nothing else is new. `24e4f93` ran all of a rank's operations on one thread, so one that waits for another hung there too. `exit()` calls the
+  wait off, which frees the turn. Python has no custom operations. The drop-in's run on the thread that waits for the call, so a shared signature only delays them.
+  The changed test demands the new rule, and more strictly than the old one did: 3 s without an overlap, where it had 1 s.
+- **The further exit handler (`e5d1a47`) is sound**, by reading. It can only turn a leaving into a death, and only for a failing status. What it points to is never
+  destroyed, and the library is never unloaded. It costs one entry for each `join()`.
+- **The testers' client (`19d0a58`) is as strict**, by reading. No check, seed, limit or fault changed, and the seed that hung became a test. The workload did change a little:
+  a roster no longer names a rank that left before the parent's latest split. It still names those that left later. The old rosters could differ between ranks, which is a wrong program.
 
 ## Every failure that it saw
 
