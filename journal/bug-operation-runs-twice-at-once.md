@@ -11,6 +11,9 @@ operation might be waiting for the other call. But then a slow use, a starved on
 exception could still meet the next. A wrong sum is worse than a wait, so a turn now has no limit. Different operations may overlap, as
 `docs/api.md` says, and so must not share scratch space. Otherwise a slow one would hold up calls that do not need it.
 
+That brought a hang, which an independent check found: an operation kept its turn while it waited for its caller's handler to end, and the handler
+waited for another use. It now gives the turn up meanwhile (`jobs.Unwinding.a_handler_may_join_a_thread_that_uses_the_same_operation`).
+
 **Test.** `jobs.HeldOperation.on_a_leader_does_not_run_twice_at_once`, and likewise on a local rank.
 Both fail without turns, and with turns of a second.
 

@@ -45,7 +45,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | A16 | held | Elements of 1,200 to 262,140 bytes, as part of A1; 2 reproducers |
 | A17 | held | 2 reproducers only |
 | O1, O2, O3 | held | 1,370,993, 12,777 and 6,065,484 checks |
-| O4 | **broken** at `b7074f1`, seen | [A handler keeps an operation's turn](#three-late-changes). Held for 90,601 communicators, each on its own thread. |
+| O4 | **broken** at `b7074f1`, seen, and [fixed since](bug-operation-runs-twice-at-once.md) | [A handler keeps an operation's turn](#three-late-changes). Held for 90,601 communicators, each on its own thread. |
 | O5 | held | Outputs watched |
 | O6 | held | A set piece |
 | O7 | **broken** | `LostPartner.abandon_returns_at_once_though_the_leader_is_stopped`. Held in 253 other cases. |
@@ -122,7 +122,7 @@ The second checker read these, and wrote none of them.
 - **A turn without a limit (`9bebb99`) hangs a correct program.** A rank starts a custom sum, enters an unrelated `catch`, and there joins a helper thread,
   which sums on another communicator with the same operation. Nobody needs the first sum. But its operation waits for the handler to end while it holds the turn.
   If the helper polls with `test()`, the job hung in 3 of 3 runs on `b7074f1`. If it calls `wait()`, the job took 30.5 s. Both took 2 s on `24e4f93`, and 3 s with turns of
-  a second. With another signature it takes 2 s. The turn should be given up during that wait, in which none of the program's code runs.
+  a second. With another signature it takes 2 s. The turn should be given up during that wait, in which none of the program's code runs. **It now is.**
   By reading, nothing else is new. `24e4f93` ran all of a rank's operations on one thread, so one that waits for another hung there too. `exit()` calls the
   wait off, which frees the turn. Python has no custom operations. The drop-in's run on the thread that waits for the call, so a shared signature only delays them.
   The changed test demands the new rule, and more strictly than the old one did: 3 s without an overlap, where it had 1 s.

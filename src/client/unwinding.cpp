@@ -16,6 +16,7 @@ constexpr std::chrono::seconds kLongestUnwinding{30};
 constexpr std::chrono::milliseconds kTimeBetweenLooks{1};
 
 thread_local std::atomic<int> waits_of_this_thread = 0;
+thread_local UnwindingGuard::Exclusion* exclusion = nullptr;
 std::atomic<int> waits_of_all_threads = 0;
 std::atomic<pid_t> called_off_in = 0;  // A child that is forked afterwards is not exiting.
 
@@ -92,8 +93,19 @@ bool UnwindingGuard::is_in_doubt() {
   return false;
 }
 
+void UnwindingGuard::set_exclusion_of_this_thread(Exclusion* held) { exclusion = held; }
+
+// The handler may be waiting for another call with the same operation.
 void UnwindingGuard::wait_out_doubt() {
-  if (!is_in_doubt()) return;
+  while (is_in_doubt()) {
+    if (exclusion != nullptr) exclusion->give_up();
+    sleep_while_in_doubt();
+    if (exclusion != nullptr) exclusion->take();
+    if (called_off_in == ::getpid()) throw CalledOff{};
+  }
+}
+
+void UnwindingGuard::sleep_while_in_doubt() {
   const auto began = std::chrono::steady_clock::now();
   while (is_in_doubt()) {
     const auto waited = std::chrono::steady_clock::now() - began;

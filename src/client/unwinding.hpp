@@ -28,6 +28,16 @@ class UnwindingGuard {
   // For a process that is exiting: a handler that has called exit() never ends.
   static void call_all_off();
 
+  // What keeps other uses of an operation out. The thread that runs one lets go of it while it
+  // waits.
+  class Exclusion {
+   public:
+    virtual ~Exclusion() = default;
+    virtual void take() = 0;
+    virtual void give_up() = 0;
+  };
+  static void set_exclusion_of_this_thread(Exclusion* held);
+
   // Watches the calling thread.
   UnwindingGuard();
 
@@ -50,6 +60,7 @@ class UnwindingGuard {
   struct Exceptions;
   struct Thread;
   void wait_out_doubt();
+  void sleep_while_in_doubt();
 
   std::shared_ptr<Thread> thread_;
   // Its exceptions when the request was last seen to be alive. Guarded by the thread's mutex.

@@ -10,21 +10,27 @@
 #include <map>
 #include <mutex>
 
+#include "client/unwinding.hpp"
+
 namespace gridcast::runtime {
 
 class OperationTurns {
  public:
-  class Turn {
+  class Turn final : private client::UnwindingGuard::Exclusion {
    public:
     // Waits for those with this signature that came before.
     Turn(OperationTurns& turns, std::uint64_t signature);
     Turn(const Turn&) = delete;
     Turn& operator=(const Turn&) = delete;
-    ~Turn();
+    ~Turn() override;
 
    private:
+    void take() override;
+    void give_up() override;
+
     OperationTurns& turns_;
     const std::uint64_t signature_;
+    bool is_taken_ = false;
   };
 
  private:

@@ -43,6 +43,9 @@ class Unwinding(JobTest):
         for ranks_per_node in 1, 2:
             self.assertEqual(self.sums("open_buffer", ranks_per_node), {"is right"})
 
+    def test_a_handler_may_join_a_thread_that_uses_the_same_operation(self):
+        self.assertEnds(self.launch("--grid", "2x2", "--", self.program("handler_joins_a_helper")))
+
     def test_a_request_that_outlives_an_exception_goes_on(self):
         for mode in "unrelated", "polls_in_handler", "waits_in_destructor":
             self.assertEqual(self.sums(mode), {"is right"}, mode)
