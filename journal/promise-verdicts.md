@@ -14,12 +14,17 @@ The code changed while it ran. The counts beside the verdicts are sums over all 
 | `fd523ed` | 1, on 32x32: 104 collectives, 51 faults, 9 maps | |
 | `dfe5d80` | 66 | the set pieces; the checker found 26 of 26 forged records |
 | `aa87a10` | 51: 123,111 collectives, 1,644 faults | the set pieces |
-| `b7074f1`, the last that was checked | 58: 491,571 collectives, 1,462 faults, 2,479 maps | 23 set pieces; 26 of 26 forged records; 98 reproducers, of which 95 held |
+| `b7074f1` | 58: 491,571 collectives, 1,462 faults, 2,479 maps | 23 set pieces; 26 of 26 forged records; 98 reproducers, of which 95 held |
 
 Up to `aa87a10` that is 428 jobs, 1,195,855 collectives, 10,963 faults and 14,008 maps. 32 jobs had a launcher for each row, each in
 a network namespace of its own. **No job gave a wrong or partial result.** On the last three commits the only breach in these jobs and set pieces was M12.
 A second checker ran `b7074f1`, with new seeds from 390000, and also [found a hang](#three-late-changes) by reading it. The three reproducers that
 still showed are the known issues under M11, M12 and B4. Those that need ThreadSanitizer or the whole host were not run.
+
+A third checker then ran `931b28a`, which fixes that hang, with new seeds from 395000: 54 jobs (892,852 collectives, 1,360 faults, 2,379 maps) had no breach,
+23 set pieces had only M12, 26 of 26 forged records were found, and the 6 reproducers of slow operations and exceptions held.
+**The fix held**: the program that hung took 2 s in 11 of 11 runs over its three modes, and 10,800 results of one operation with scratch space, used by six
+communicators at once amid handlers, had no overlap and no wrong sum.
 
 A second check read the 11 changes that this one made to its checker and driver, and found them as strict as before or stricter, with three reservations:
 C3 no longer demands that a rank which came back fail, as the contract no longer does, and does not compare its `left`; the driver now counts a victim as
