@@ -15,8 +15,11 @@ The rest of what reaches a sum's order was read for the same mistake. Cuts, rate
 nodes were already hidden from it, planning calls nothing in libm that may round differently, and a
 node's ranks are combined in the order of their numbers. One more was found: the drop-in folded a
 Cartesian grid only where no nodes shared a machine, though with `threshold` 0 it takes sums everywhere.
-It now folds wherever it may take a call. Whether it takes a sum at all still depends on the machines.
-One that it leaves to the host has the host's bits, and none of these promises.
+It now folds by the settings alone.
+
+The machines also decided whether the drop-in took a sum at all, or left it to the host, whose bits differ. They now decide only for a broadcast, or
+a reduction that is exact in either library. That leaves out two kinds on integers: `MPI_Reduce_local` gave 255 for 200 + 200 in 8 bits under
+Open MPI 4.1.4, and 1 for the greater of 1 and `ULONG_MAX` under both hosts. [A node on two machines](bug-mpi-node-on-two-machines.md) had the same effect.
 
 **Test.** `jobs.SameBits.*`, `Sums.KeepTheirOrderWhateverPlacementIsFound`, and the drop-in's
 `a_cartesian_grid_whose_sums_are_taken_is_placed_alike_on_one_machine`. The first one's program was also
@@ -29,8 +32,7 @@ under random faults. No order or bit changed. One of those jobs (`process-faults
 did not end, and kept no history. Its program was being rebuilt meanwhile. Taking the program away before a restart gives as many complaints, and the same last ones.
 Left alone, it passed 28 times of 28.
 
-That the machines decide whether the drop-in takes a sum is a known issue, which `jobs.DropIn.a_sum_has_the_same_bits_on_one_machine_as_on_four` shows.
-To take long sums on one machine too would mend it, in place of the host's shared memory. That was not tried.
+`jobs.DropIn.a_sum_has_the_same_bits_on_one_machine_as_on_four` and `a_cartesian_grid_is_placed_alike_on_one_machine_by_the_usual_rule` failed before the drop-in's rule was changed.
 
 **Cost.** Sums spare the columns even where no machines lie between the rows. The main job's sum keeps its
 algorithm and packets. Six tests of plans held only without that, and now give `placement` 1, with the same
@@ -40,3 +42,7 @@ cut, 2.75 times the vector and not under 2.2; without routers and with a dead no
 32x32 loads one with 1.38 of the mean and not under 1.07. Machines that hold columns or single nodes should be given
 as `placement`. A sum is also routed twice when it is first planned. Sums' bits differ from the last
 version's, and results and the handshake carry `found:`.
+
+Under the drop-in, nodes that share a machine now run long sums of floats in place of the host's shared memory. On a busy machine, four ranks under Open MPI took 5.3 to 6.7 ms
+for 1 MiB where they took 0.8, and 25 to 32 ms for 16 MiB where they took 9 to 15 (two runs a side). Such jobs also
+stand by from `MPI_Init`, and Cartesian grids are folded there. So the figures over shared memory in [mpi.md](../docs/mpi.md) are stale.

@@ -14,13 +14,19 @@ All ranks already learn each other's machines in `MPI_Init`. If a node is split,
 runs every call. To end the job instead would have stopped programs that make only short calls, which ran
 well.
 
+But that let the machines decide [a sum's bits](bug-bits-differ-with-the-machines.md). No node can start, and the host's bits are not Gridcast's,
+so a reduction that would be taken and is not exact now fails with the same message. Every rank has the same list of machines, so it fails on
+all alike, and nothing is sent. The host still runs the rest.
+
 ## Test
 
 `tests/mpi/drop_in_test.py`: `the_host_runs_everything_if_a_nodes_ranks_are_on_two_machines`. It gives one
 rank another boot id, and is skipped without a mount namespace.
 
-An independent check read the change and ran the first case again, which held.
+`a_sum_whose_bits_would_differ_fails_if_a_nodes_ranks_are_on_two_machines` has the sum that fails, and three calls that do not.
+
+An independent check read the first change and ran the first case again, which held.
 
 ## Cost
 
-None.
+Such a job's long sums of floats fail until its grid or its launcher's mapping is put right.

@@ -7,7 +7,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 ## Plans
 
 - [With emulation off, `bandwidth` held some sums back](bug-bandwidth-limits-real-links.md)
-- [The same command gave other bits on another number of machines](bug-bits-differ-with-the-machines.md) **open**
+- [The same command gave other bits on another number of machines](bug-bits-differ-with-the-machines.md)
 - [Members whose plans differed waited for ever, if they noticed at all](bug-differing-plans-wait-for-ever.md)
 - [A reduction of large custom elements hung, or took too much memory](bug-large-elements-hang.md)
 - [Planning had no bound](bug-planning-has-no-bound.md)

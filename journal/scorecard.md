@@ -181,7 +181,7 @@ Pinning processes to cores is the default on an idle machine, and is a trade. On
 | Soak of 200,000 collectives | flat | Flat on the third run, after two fixes to disk use |
 | MPI drop-in on the 8x8 kernel grid | 5 times | 9.0 |
 | The drop-in under GPAW; Quantum ESPRESSO | 1.5 times | 2.1; 2.3, as hand-tuned Open MPI does |
-| Programs that cannot gain from it | 1.03 | 0.87 to 1.02 in the longest series, but **PETSc over shared memory 1.04**. The host against itself: 0.96 to 1.04 ([mpi.md](../docs/mpi.md)) |
+| Programs that cannot gain from it | 1.03 | 0.87 to 1.02 in the longest series, but **PETSc over shared memory 1.04**, which is stale now that [long sums are taken there](bug-bits-differ-with-the-machines.md). The host against itself: 0.96 to 1.04 ([mpi.md](../docs/mpi.md)) |
 | Each collective through it, on an idle 8x8 | 1.10 | Taken: at most 0.93. Passed on: median 1.00, but **31 of 500 cases over**, as with the host against itself. **Up to 3.0** on an overloaded machine |
 | A message to a rank that waits in it | 2 | 1.2 to 1.6 on 4x4; 1.9 and **2.2** on 8x8 under Open MPI |
 

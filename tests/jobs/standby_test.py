@@ -86,7 +86,6 @@ class DropIn(JobTest):
             raise CannotRun(job.output())
         self.assertRegex(job.output(), r"rank 1\b")
 
-    @known_issue
     def test_a_sum_has_the_same_bits_on_one_machine_as_on_four(self):
         # To Gridcast, a process with another boot id is on another machine.
         for rank in range(4):

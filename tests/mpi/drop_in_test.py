@@ -137,6 +137,9 @@ class Calls(MpiTest):
         self.scene("placed", ranks=8, grid="2x4")
         self.scene("placed", ranks=8, grid="2x2")
 
+    def test_a_cartesian_grid_is_placed_alike_on_one_machine_by_the_usual_rule(self):
+        self.scene("placed", ranks=8, grid="2x4", emulate=None)
+
     def test_a_cartesian_grid_whose_sums_are_taken_is_placed_alike_on_one_machine(self):
         self.scene("placed", ranks=8, grid="2x4", emulate=None, threshold=0)
 
@@ -327,15 +330,21 @@ class Start(MpiTest):
     def test_a_grid_that_does_not_fit_the_job_is_explained(self):
         self.assertIn("needs 9 ranks", self.scene("sums", grid="3x3", succeeds=False))
 
-    def test_the_host_runs_everything_if_a_nodes_ranks_are_on_two_machines(self):
+    def with_rank_3_elsewhere(self, scene, **arguments):
         # To Gridcast, a process with another boot id is on another machine.
         (self.folder / "boot_id").write_text("12345678-1234-1234-1234-123456789abc\n")
         elsewhere = "mount --bind boot_id /proc/sys/kernel/random/boot_id"
         if "can" not in self.execute("sh", "-c", f"unshare -m {elsewhere} && echo can", succeeds=None).split():
             self.skipTest("it needs a mount namespace")
-        own = f"""[ ${{PMI_RANK:-$OMPI_COMM_WORLD_RANK}} = 3 ] || exec "$0" sums
-                  exec unshare -m sh -c '{elsewhere}; exec "$0" sums' "$0" """
-        output = self.mpirun("sh", "-c", own, program("scenes"), grid="1x2")
+        own = f"""[ ${{PMI_RANK:-$OMPI_COMM_WORLD_RANK}} = 3 ] || exec "$0" {scene}
+                  exec unshare -m sh -c '{elsewhere}; exec "$0" {scene}' "$0" """
+        return self.mpirun("sh", "-c", own, program("scenes"), **arguments)
+
+    def test_a_sum_whose_bits_would_differ_fails_if_a_nodes_ranks_are_on_two_machines(self):
+        self.with_rank_3_elsewhere("split_node", ranks=8, emulate=None)
+
+    def test_the_host_runs_everything_if_a_nodes_ranks_are_on_two_machines(self):
+        output = self.with_rank_3_elsewhere("sums", grid="1x2")
         self.assertIn("ranks 2 and 3 are one node of the grid but on two machines", output)
         self.assertRegex(output, "took 0 calls and passed on 40")
 

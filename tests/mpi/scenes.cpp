@@ -826,6 +826,20 @@ void digest_of_a_long_sum() {
   if (rank == 0) std::printf("digest %zx\n", std::hash<std::string_view>()(bits));
 }
 
+// Only the long sum of floats has bits that depend on who runs it.
+void calls_on_a_split_node() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  std::vector<float> values(kLong / 4, 1);
+  const auto sum = [&](int count) {
+    return MPI_Allreduce(MPI_IN_PLACE, values.data(), count, MPI_FLOAT, MPI_SUM, MPI_COMM_WORLD);
+  };
+  expect_failure(sum(kLong / 4), "on two machines");
+  expect(sum(1) == MPI_SUCCESS && values.front() == float(size), "a short sum to work");
+  expect(MPI_Bcast(values.data(), kLong / 4, MPI_FLOAT, 0, MPI_COMM_WORLD) == MPI_SUCCESS,
+         "a long broadcast to work");
+  sum_ones(MPI_COMM_WORLD, kLong / 4);
+}
+
 void first_sum_on_a_copy_meets_finalize() {
   MPI_Comm copy = split(0);
   if (rank != 3) say_if_a_sum_fails(copy, kLong / 4);
@@ -891,6 +905,7 @@ int main(int argc, char** argv) {
       {"no_thread_to_spare", first_sum_on_a_copy_with_no_thread_to_spare},
       {"refused_link", first_sum_beside_a_refused_link},
       {"digest", digest_of_a_long_sum},
+      {"split_node", calls_on_a_split_node},
       {"one_long_sum", one_long_sum},
       {"first_sum_on_a_copy_meets_finalize", first_sum_on_a_copy_meets_finalize},
   };

@@ -87,11 +87,19 @@ struct Row {
   Found (*find)(MPI_Op);
   // The C++ type's name. MPI_INT and MPI_INTEGER share one, and so match each other.
   const char* arithmetic;
+  bool is_integral;
+  bool is_unsigned = false;
 };
 
 template <class T>
 Row row(MPI_Datatype element, Found (*find)(MPI_Op) = integer<T>) {
-  return {element, type_of<T>(), sizeof(T), find, typeid(T).name()};
+  return {element,
+          type_of<T>(),
+          sizeof(T),
+          find,
+          typeid(T).name(),
+          std::is_integral_v<T>,
+          std::is_unsigned_v<T>};
 }
 
 template <class T>
@@ -106,8 +114,12 @@ Row complexes(MPI_Datatype element) {
 
 template <class Value, class Index = int>
 Row pairs(MPI_Datatype element) {
-  return {element, Type::byte, sizeof(Value) + sizeof(Index), located<Value, Index>,
-          typeid(std::pair<Value, Index>).name()};
+  return {element,
+          Type::byte,
+          sizeof(Value) + sizeof(Index),
+          located<Value, Index>,
+          typeid(std::pair<Value, Index>).name(),
+          std::is_integral_v<Value>};
 }
 
 // Fortran's default kinds depend on how the host was built, so a row counts only if its size fits.
@@ -175,6 +187,17 @@ std::span<const Row> table() {
 }  // namespace
 
 bool is_predefined(MPI_Op op) { return number_of(op).has_value(); }
+
+// Even a maximum of floats depends on the order, if it meets a NaN or zeros of both signs. And the
+// hosts have flaws: Open MPI 4.1 saturates sums of short integers, and it and MPICH 4.0 may compare
+// unsigned ones as signed.
+bool is_exact(MPI_Op op, const Datatype& type) {
+  if (!is_predefined(op)) return false;
+  const auto row = std::ranges::find(table(), type.element(), &Row::element);
+  if (row == table().end() || !row->is_integral) return false;
+  if (op == MPI_MIN || op == MPI_MAX) return !row->is_unsigned;
+  return op != MPI_SUM || row->size >= 4;
+}
 
 std::string arithmetic_of(const Datatype& predefined) {
   const auto row = std::ranges::find(table(), predefined.handle, &Row::element);

@@ -7,6 +7,8 @@
 namespace gridcast::mpi {
 
 bool is_predefined(MPI_Op op);
+// Whether a reduction has the same bits in any order, and in either library.
+bool is_exact(MPI_Op op, const Datatype& type);
 // Names a predefined type, alike for those that C++ does not tell apart, such as MPI_INT and
 // MPI_INTEGER. Of a rare type it gives only the size.
 std::string arithmetic_of(const Datatype& predefined);

@@ -144,9 +144,8 @@ std::optional<int> cartesian_rank(MPI_Comm parent, int dimensions, const int* le
   const RankSpread footprint(grid, ranks);
   std::vector<Dimension> model = model_of(dimensions, lengths, wraps, std::ssize(ranks));
   // Where nodes share a machine, hops are not what a message costs. But the places decide the order
-  // of a sum that is taken, so they must be the same on all machines that might take one.
-  const bool hops_count =
-      rule().may_take_anything() || rule().machines_under(footprint) == footprint.nodes.size();
+  // of a sum, so only the settings may say whether they do.
+  const bool hops_count = rule().may_take_anything() || !rule().is_said_to_share_memory(footprint);
   if (model.empty() || !footprint.fills_rectangle || !hops_count) return std::nullopt;
 
   Places present;

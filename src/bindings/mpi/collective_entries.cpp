@@ -20,13 +20,19 @@ struct Offer {
   // The vector of a broadcast or a reduction. Of other calls, only the summary wants a size.
   MPI_Count count;
   MPI_Datatype type;
-  bool is_user_defined = false;  // Of a reduction's operation.
+  std::optional<MPI_Op> op = {};  // Of a reduction.
 };
 
 const char* objection_to(const Offer& offer) {
   if (!offer.collective) return kNoSuchCollective;
   return rule().objection_to(*offer.collective, bytes_in(offer.count, offer.type),
-                             offer.is_user_defined);
+                             offer.op && !is_predefined(*offer.op));
+}
+
+// A rank that threw here would skip the call.
+bool has_one_result_whoever_runs_it(const Offer& offer) noexcept {
+  return !offer.op || bytes_in(offer.count, offer.type) == 0 ||
+         is_exact(*offer.op, Datatype(offer.type));
 }
 
 // Returns null once `take` has run the call on Gridcast, or else why the host is to run it.
@@ -37,7 +43,9 @@ const char* take_or_decline(const Offer& offer, Twin& twin, Take take) try {
     take();
   } catch (const Declined& declined) {
     // Where speed is not the aim, ranks that disagree get an error at once, and can go on after it.
-    if (rule().takes_everything()) twin.agree_to_pass_on(offer.function, declined.reason);
+    if (rule().takes_everything() && rule().split_node().empty()) {
+      twin.agree_to_pass_on(offer.function, declined.reason);
+    }
     return declined.reason;
   } catch (const Failed&) {
     throw;
@@ -65,6 +73,10 @@ int route(const Offer& offer, Host host, Take take, MPI_Comm comm, Arguments... 
         reason = nullptr;
       } else if (reason == nullptr) {
         reason = twin->objection();
+      }
+      if (reason == nullptr && twin->objection_of_machines() != nullptr &&
+          has_one_result_whoever_runs_it(offer)) {
+        reason = twin->objection_of_machines();
       }
       if (reason == nullptr) {
         if (in_forked_child()) return refuse_forked_child();
@@ -108,9 +120,8 @@ using gridcast::Collective;
   route({#function, collective, count, type}, GRIDCAST_HOST(function), take, \
         comm __VA_OPT__(, ) __VA_ARGS__)
 
-#define GRIDCAST_OFFER_SUM(function, collective, take, ...)                                      \
-  route({#function, collective, count, type, !is_predefined(op)}, GRIDCAST_HOST(function), take, \
-        comm, __VA_ARGS__)
+#define GRIDCAST_OFFER_SUM(function, collective, take, ...) \
+  route({#function, collective, count, type, op}, GRIDCAST_HOST(function), take, comm, __VA_ARGS__)
 
 GRIDCAST_ENTRY(Barrier)(MPI_Comm comm) {
   return GRIDCAST_OFFER(Barrier, Collective::barrier, 0, MPI_BYTE, barrier);

@@ -79,37 +79,14 @@ std::vector<std::uint64_t> compare_terms(const Preview& settings) {
   return machines;
 }
 
-// A placement that is given outright counts even if it is not true, since it is there to fix the
-// bits of sums. Emulated nodes stand for machines of their own.
-std::vector<std::uint64_t> machines_of_nodes(const Preview& settings,
-                                             const std::vector<std::uint64_t>& of_ranks) {
-  if (!settings.placement.empty()) return settings.placement;
-  std::vector<std::uint64_t> machines;
-  for (std::size_t rank = 0; rank < of_ranks.size(); rank += settings.grid.ranks_per_node) {
-    machines.push_back(settings.emulated ? rank : of_ranks[rank]);
-  }
-  return machines;
-}
-
-// A node's ranks share memory and a local socket. Apart, they would wait for each other for ever.
-void leave_all_to_the_host_if_a_node_is_split(const Preview& settings,
-                                              const std::vector<std::uint64_t>& machines) {
-  for (std::size_t rank = 0; rank < machines.size() && rule().may_take_anything(); ++rank) {
-    const std::size_t leader = rank - rank % settings.grid.ranks_per_node;
-    if (machines[rank] == machines[leader]) continue;
-    rule() = Rule();
-    if (world_rank() != 0) return;
-    fmt::print(
-        stderr,
-        "gridcast: ranks {} and {} are one node of the grid but on two machines, so the host MPI "
-        "runs every call. Choose a larger GRIDCAST_GRID, or have the launcher keep them together\n",
-        leader, rank);
-  }
-}
-
 void say_how_calls_will_run(const Preview& settings) {
   if (!has_grid()) {
     fmt::print(stderr, "gridcast: GRIDCAST_GRID is not set, so the host MPI runs every call\n");
+  } else if (rule().may_take_anything() && !rule().split_node().empty()) {
+    fmt::print(stderr,
+               "gridcast: {}. Until then a sum fails if its bits would depend on who runs it, and "
+               "the host MPI runs every other call\n",
+               rule().split_node());
   } else if (settings.emulated) {
     fmt::print(stderr, "gridcast: emulation is on, so links are paced to {:g} Mbit/s\n",
                settings.bytes_per_second * 8 / 1e6);
@@ -140,14 +117,16 @@ void join_through_host() {
     const JoinOptions options = options_of_job();
     const Preview settings = preview(options);
     const std::vector<std::uint64_t> machines = compare_terms(settings);
-    if (has_grid()) rule() = Rule(settings, machines_of_nodes(settings, machines));
-    leave_all_to_the_host_if_a_node_is_split(settings, machines);
+    if (has_grid()) rule() = Rule(settings, machines);
     if (world_rank() == 0) say_how_calls_will_run(settings);
     if (!rule().may_take_anything() && !settings.summary) return;
     private_self();
     if (settings.summary) private_world();
-    if (rule().may_take_anything()) stand_by(options);
-    if (rule().takes_everything()) running_job();
+    // A node's ranks share memory and a local socket. Apart, they would wait for each other.
+    if (rule().may_take_anything() && rule().split_node().empty()) {
+      stand_by(options);
+      if (rule().takes_everything()) running_job();
+    }
     open_twins();
     if (settings.summary) start_counting();
   } catch (const std::exception& error) {

@@ -1,5 +1,7 @@
 #include "rule.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -15,6 +17,7 @@ constexpr double kMeasuredBytesPerSecond = 125e6;
 constexpr std::size_t kFewestNodes = 4;
 // A program's own operation is handed to the calling thread and back at every step.
 constexpr double kUserDefinedFactor = 4;
+constexpr const char* kSharesMemory = "its nodes share memory";
 
 // From this length on Gridcast wins. Nothing, for a collective in which it never does reliably.
 //
@@ -36,6 +39,12 @@ std::optional<std::size_t> measured_threshold(Collective collective, const Grid&
     default:
       return std::nullopt;
   }
+}
+
+bool shares_memory(const RankSpread& footprint, const std::vector<std::uint64_t>& machines) {
+  std::set<std::uint64_t> used;
+  for (const int node : footprint.nodes) used.insert(machines[node]);
+  return used.size() < footprint.nodes.size();
 }
 
 }  // namespace
@@ -61,22 +70,36 @@ RankSpread::RankSpread(const Grid& grid, std::span<const Rank> world_ranks) {
       std::ranges::all_of(ranks_on, [&](auto node) { return node.second == ranks_per_node; });
 }
 
-Rule::Rule(const Preview& settings, std::vector<std::uint64_t> machines)
+// A placement that is given outright counts even if it is not true, since it is there to fix the
+// bits of sums. Emulated nodes stand for machines of their own.
+Rule::Rule(const Preview& settings, const std::vector<std::uint64_t>& found)
     : grid_(settings.grid),
-      machines_(std::move(machines)),
       threshold_(settings.threshold),
       speed_(settings.bytes_per_second / kMeasuredBytesPerSecond),
-      takes_everything_(threshold_ ? *threshold_ == 0 : settings.emulated) {}
-
-bool Rule::may_take_anything() const {
-  return takes_everything_ || std::set(machines_.begin(), machines_.end()).size() >= kFewestNodes;
+      takes_everything_(threshold_ ? *threshold_ == 0 : settings.emulated) {
+  const bool is_given = !settings.placement.empty();
+  for (std::size_t rank = 0; rank < found.size(); ++rank) {
+    const std::size_t node = rank / grid_.ranks_per_node;
+    const std::size_t leader = node * grid_.ranks_per_node;
+    if (rank == leader) {
+      said_machines_.push_back(is_given ? settings.placement[node] : node);
+      found_machines_.push_back(is_given || settings.emulated ? said_machines_[node] : found[rank]);
+    } else if (found[rank] != found[leader] && split_node_.empty()) {
+      split_node_ = fmt::format(
+          "ranks {} and {} are one node of the grid but on two machines. Choose a larger "
+          "GRIDCAST_GRID, or have the launcher keep them together",
+          leader, rank);
+    }
+  }
 }
 
-std::size_t Rule::machines_under(const RankSpread& footprint) const {
-  if (machines_.empty()) return 1;
-  std::set<std::uint64_t> machines;
-  for (const int node : footprint.nodes) machines.insert(machines_[node]);
-  return machines.size();
+bool Rule::may_take_anything() const {
+  return takes_everything_ ||
+         std::set(said_machines_.begin(), said_machines_.end()).size() >= kFewestNodes;
+}
+
+bool Rule::is_said_to_share_memory(const RankSpread& footprint) const {
+  return said_machines_.empty() || shares_memory(footprint, said_machines_);
 }
 
 const char* Rule::objection_to(Collective collective, std::size_t bytes,
@@ -91,7 +114,7 @@ const char* Rule::objection_to(Collective collective, std::size_t bytes,
 }
 
 const char* Rule::objection_to(const RankSpread& footprint) const {
-  if (machines_.empty()) return "GRIDCAST_GRID is not set";
+  if (said_machines_.empty()) return "GRIDCAST_GRID is not set";
   if (footprint.nodes.size() < kFewestNodes) return "too few nodes to gain";
   // Long sums go round rings. Where neighbours alone make none, nodes spend their ports on
   // relaying.
@@ -99,8 +122,13 @@ const char* Rule::objection_to(const RankSpread& footprint) const {
                         : footprint.columns == 1 ? footprint.column_wraps
                                                  : true;
   if (!footprint.fills_rectangle || !has_ring) return "its ranks are not a block or a ring";
-  if (machines_under(footprint) < footprint.nodes.size()) return "its nodes share memory";
-  return nullptr;
+  return is_said_to_share_memory(footprint) ? kSharesMemory : nullptr;
+}
+
+const char* Rule::objection_of_machines(const RankSpread& footprint) const {
+  if (!split_node_.empty()) return "a node's ranks are on two machines";
+  if (takes_everything_ || found_machines_.empty()) return nullptr;
+  return shares_memory(footprint, found_machines_) ? kSharesMemory : nullptr;
 }
 
 // Never destroyed, since an exit handler may still make calls.

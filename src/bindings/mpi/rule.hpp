@@ -3,6 +3,9 @@
 //
 // The rule sees only the settings, a communicator's members, and what MPI requires to be the same
 // in all ranks' calls. So all ranks choose alike, and so does every run. It never looks at a clock.
+//
+// A sum has other bits in Gridcast than in the host. So the machines that a job happens to get may
+// decide only for a call whose result is the same whoever runs it.
 #pragma once
 
 #include "gridcast/gridcast.hpp"
@@ -29,24 +32,32 @@ class Rule {
  public:
   // For a job that has no grid.
   Rule() = default;
-  // `machines` has a number for each node, which is the same for nodes that share memory.
-  Rule(const Preview& settings, std::vector<std::uint64_t> machines);
+  // `found` has a number for each rank, which is the same for those that share memory.
+  Rule(const Preview& settings, const std::vector<std::uint64_t>& found);
 
   const Grid& grid() const { return grid_; }
   bool takes_everything() const { return takes_everything_; }
   // If not, the job need not join Gridcast at all.
   bool may_take_anything() const;
-  std::size_t machines_under(const RankSpread& footprint) const;
+  // Whether a given placement has two of its nodes on one machine, or there is no grid.
+  bool is_said_to_share_memory(const RankSpread& footprint) const;
+  // Empty, unless some node's ranks are on two machines. No node can start then.
+  const std::string& split_node() const { return split_node_; }
 
   // A call is taken if neither it nor its communicator meets an objection, which is a literal.
   // `bytes` is the length of the vector. A rule that takes everything still says what it would
   // object to otherwise, for the summary.
   const char* objection_to(Collective collective, std::size_t bytes, bool is_user_defined) const;
   const char* objection_to(const RankSpread& footprint) const;
+  // One more, only for a call whose result is the same whoever runs it.
+  const char* objection_of_machines(const RankSpread& footprint) const;
 
  private:
   Grid grid_;
-  std::vector<std::uint64_t> machines_;
+  // Each node's machine. Without a placement, each is said to have its own.
+  std::vector<std::uint64_t> said_machines_;
+  std::vector<std::uint64_t> found_machines_;
+  std::string split_node_;
   std::optional<std::size_t> threshold_;
   double speed_ = 1;  // As a multiple of the speed at which the thresholds were measured.
   bool takes_everything_ = false;

@@ -69,6 +69,14 @@ const char* Twin::objection() noexcept {
   return *objection_;
 }
 
+const char* Twin::objection_of_machines() noexcept {
+  if (!objection_of_machines_) {
+    objection_of_machines_ =
+        rule().objection_of_machines(RankSpread(rule().grid(), world_ranks(comm_)));
+  }
+  return *objection_of_machines_;
+}
+
 TwinId Twin::next_child() { return mix(id_, ++children_); }
 
 // Threads may make such calls at once, if their tags differ.

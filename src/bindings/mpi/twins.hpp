@@ -40,7 +40,9 @@ class Twin {
   void bind(MPI_Comm comm);
   Rank rank() const { return rank_; }
   int size() const { return size_; }
-  const char* objection() noexcept;  // The rule's, to its members.
+  // The rule's, to its members.
+  const char* objection() noexcept;
+  const char* objection_of_machines() noexcept;
 
   // For a constructor that all its ranks call, and for one that only `group` calls.
   TwinId next_child();
@@ -74,6 +76,7 @@ class Twin {
   Rank rank_ = 0;
   int size_ = 0;
   std::optional<const char*> objection_;
+  std::optional<const char*> objection_of_machines_;
   std::uint64_t children_ = 0;
   std::map<TwinId, std::uint64_t> children_of_groups_;
   std::uint64_t left_to_host_ = 0;
