@@ -1,4 +1,4 @@
-# The benchmark passed though a restarted node could not join
+# The benchmark passed though a restarted or evicted node could not join
 
 ## How it showed
 
@@ -11,9 +11,12 @@ A `JoinError` was always a notice, since faults may well have cut the node off.
 
 ## Fix
 
-While the job runs it is a problem, if the node has a link that no fault ever struck, to a live node that was
-never paused. The node's own machine judges that, and tells the others. A node that is still within its
-`start-timeout` when the job ends is no problem, nor is a failed `rejoin()`, which a real network may explain.
+While the job runs it is a problem, after a restart or an eviction alike, if the node had a link to a live one, and no fault was
+upon that link, nor either node paused, during the last `start-timeout`. The node's own machine judges that, and tells the others. A node that is
+still within its `start-timeout` when the job ends is no problem.
+
+The first fix left out a failed `rejoin()`, and let any fault that had ever struck the link or either node excuse it. So a node that a pause
+had got evicted could never have been blamed.
 
 ## Test
 
@@ -22,9 +25,9 @@ never paused. The node's own machine judges that, and tells the others. A node t
 An independent check read that a machine which came back did not count the faults that it had missed, and
 would have blamed a node that they cut off. It now counts them; no test shows that.
 
-That a failed `rejoin()` still passes is a known issue, which `it_fails_if_the_node_was_evicted_and_not_restarted` shows. The rule above would
-blame it wrongly where a pause of some other node outlasts `start-timeout`, as it does a restarted one.
+`it_fails_if_the_node_was_evicted_and_not_restarted` and `it_fails_though_the_node_and_its_links_had_faults_that_are_over` failed with the first fix.
 
 ## Cost
 
-A rank's report has one more field.
+A rank's report has one more field. A run also fails if a fault elsewhere in the grid, or one of the real network, keeps a node out for
+all of `start-timeout`: it has then lost a node that the workload meant it to have.

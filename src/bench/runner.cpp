@@ -69,8 +69,7 @@ BenchRunner::BenchRunner(const BenchConfig& config, JobControls& controls, std::
       timeline_(config.timeouts),
       results_(config.workload, config.script, machine, timeline_, std::cref(config.progress)),
       patience_(config.patience.value_or(patience_for(config))),
-      last_sign_of_life_(controls.now() + config.timeouts.start),
-      unharmed_(config.workload.map) {
+      last_sign_of_life_(controls.now() + config.timeouts.start) {
   for (const workload::ScheduledFault& scheduled : config.workload.faults)
     unstruck_.insert(&scheduled);
   controls_.after(kWatchPeriod, [this] { watch(); });
@@ -100,11 +99,20 @@ void BenchRunner::judge(RankReport& report) const {
     report.problems.push_back(std::move(why));
 }
 
+// A node gives up after the start timeout, so faults that had ended by then explain nothing.
 bool BenchRunner::had_a_way_in(NodeId node) const {
-  return std::ranges::any_of(kDirections, [&](Direction side) {
-    const std::optional<NodeId> neighbour = unharmed_.across(node, side);
-    return neighbour && results_.map().live(*neighbour);
-  });
+  const Time since = controls_.now() - config_.timeouts.start;
+  const auto was_sound = [since](const auto& harmed_until, auto part) {
+    const auto found = harmed_until.find(part);
+    return found == harmed_until.end() || found->second <= since;
+  };
+  return was_sound(paused_until_, node) && std::ranges::any_of(kDirections, [&](Direction side) {
+           const std::optional<NodeId> neighbour = config_.workload.map.across(node, side);
+           if (!neighbour || !results_.map().live(*neighbour)) return false;
+           const Link link = std::minmax(node, *neighbour);
+           return was_sound(paused_until_, *neighbour) && was_sound(links_harmed_until_, link) &&
+                  !unhealed_.contains(link);
+         });
 }
 
 void BenchRunner::begin(std::uint32_t timestep, Time when) {
@@ -142,9 +150,19 @@ InjectedFault BenchRunner::injected(const launch::Fault& fault) const {
 }
 
 void BenchRunner::note_harm(const launch::Fault& fault) {
-  for (const Link& link : fault.links) unharmed_.cut(link);
-  if (fault.kind == launch::FaultKind::pause) {
-    for (const NodeId node : fault.nodes) unharmed_.set_live(node, false);
+  const Time until = controls_.now() + (launch::passes(fault.kind) ? fault.duration : Duration());
+  for (const NodeId node : fault.nodes) {
+    if (fault.kind == launch::FaultKind::pause)
+      paused_until_[node] = std::max(paused_until_[node], until);
+  }
+  for (const auto& [from, to] : fault.links) {
+    const Link link = std::minmax(from, to);
+    links_harmed_until_[link] = std::max(links_harmed_until_[link], until);
+    if (fault.kind == launch::FaultKind::heal) {
+      unhealed_.erase(link);
+    } else if (!launch::passes(fault.kind)) {
+      unhealed_.insert(link);
+    }
   }
 }
 

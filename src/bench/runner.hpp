@@ -44,8 +44,8 @@ class BenchRunner {
 
   // RankReport::began must be on this machine's clock.
   void hear(RankReport report);
-  // Of this machine's own ranks, before other machines hear of it: a restarted node that could not
-  // join is a problem, unless the faults explain it.
+  // Of this machine's own ranks, before other machines hear of it: a restarted or evicted node that
+  // could not join is a problem, unless the faults explain it.
   void judge(RankReport& report) const;
   void striking(const launch::Fault& fault);
   void missed(const launch::Fault& fault);
@@ -71,7 +71,9 @@ class BenchRunner {
   std::set<std::uint32_t> begun_;
   std::set<const workload::ScheduledFault*> unstruck_;
   const workload::ScheduledFault* being_struck_ = nullptr;
-  Map unharmed_;     // Less the nodes that were ever paused, and the links that ever had a fault.
+  std::map<NodeId, Time> paused_until_;
+  std::map<Link, Time> links_harmed_until_;  // Each has its lower node first.
+  std::set<Link> unhealed_;
   RankReport rest_;  // All but the parts.
 };
 

@@ -61,17 +61,29 @@ class BenchmarkWithANodeThatCannotReturn(JobTest):
         job = self.bench(600, '{ kind = "restart", timestep = 1, nodes = [3] }', "--wrapper", "sh wrapper")
         self.assertIn("rank 3 could not join", self.assertEnds(job, 1))
 
-    @known_issue
-    def test_it_fails_if_the_node_was_evicted_and_not_restarted(self):
+    def exit_code_after(self, faults):
         # Node 0, which is no neighbour, holds the admission up for longer than node 3 may wait.
-        def exit_code(fault):
-            job = self.bench(100, f'{{ {fault}, timestep = 1, nodes = [3] }}, {{ kind = "pause", timestep = 1, '
-                             'after = "4.9s", duration = "2s", nodes = [0] }', "--simulate", "--start-timeout", "1s")
-            if job.exit_code() is None or "rank 3 could not join" not in job.output():
-                raise CannotRun(f"the node did not give up:\n{job.output()}")
-            return job.exit_code()
+        job = self.bench(100, f'{faults}, {{ kind = "pause", timestep = 1, after = "4.9s", '
+                         'duration = "2s", nodes = [0] }', "--simulate", "--start-timeout", "1s")
+        if job.exit_code() is None or "rank 3 could not join" not in job.output():
+            raise CannotRun(f"the node did not give up:\n{job.output()}")
+        return job.exit_code()
 
-        self.assertEqual(exit_code('kind = "pause", duration = "5s"'), exit_code('kind = "restart", after = "5s"'))
+    def test_it_fails_if_the_node_was_evicted_and_not_restarted(self):
+        for fault in 'kind = "pause", duration = "5s"', 'kind = "restart", after = "5s"':
+            self.assertEqual(self.exit_code_after(f"{{ {fault}, timestep = 1, nodes = [3] }}"), 1, fault)
+
+    def test_it_fails_though_the_node_and_its_links_had_faults_that_are_over(self):
+        links = "timestep = 1, links = [[1, 3], [3, 2]]"
+        self.assertEqual(self.exit_code_after(
+            f'{{ kind = "cut", {links} }}, {{ kind = "heal", after = "1s", {links} }}, '
+            '{ kind = "pause", timestep = 1, duration = "1s", nodes = [1, 2, 3] }, '
+            '{ kind = "restart", timestep = 1, after = "5s", nodes = [3] }'), 1)
+
+    def test_it_passes_if_the_faults_have_cut_an_evicted_node_off(self):
+        self.assertEqual(self.exit_code_after(
+            '{ kind = "pause", timestep = 1, duration = "5s", nodes = [3] }, '
+            '{ kind = "cut", timestep = 1, after = "5.5s", links = [[1, 3], [2, 3]] }'), 0)
 
     def test_it_passes_if_the_faults_have_cut_the_node_off(self):
         job = self.bench(300, '{ kind = "cut", timestep = 1, links = [[1, 3], [2, 3]] }, '

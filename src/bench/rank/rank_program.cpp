@@ -288,16 +288,14 @@ class Stay {
 
 void run_rank(const workload::Script& script, RankEnvironment& environment) {
   const Rank rank = environment.rank();
-  std::vector<NodeId> unjoined = {node_id(rank / environment.grid().ranks_per_node)};
   try {
     warm_up(script, environment);
     Gauges gauges;
     Communicator world = environment.join();
-    unjoined.clear();
     while (!Stay(script, environment, gauges, world).play()) world = world.rejoin();
   } catch (const JoinError& error) {
     environment.send({.notices = {fmt::format("rank {} could not join: {}", rank, error.what())},
-                      .unjoined = unjoined});
+                      .unjoined = {node_id(rank / environment.grid().ranks_per_node)}});
   } catch (const std::exception& error) {
     environment.send({.problems = {fmt::format("rank {}: {}", rank, error.what())}});
   }
