@@ -8,8 +8,8 @@ a static variable. Sums succeeded with wrong values. Such a function was safe un
 
 **Fix.** Operations with one signature take turns (`runtime/operation_turns.hpp`). At first a turn ended after a second, since the
 operation might be waiting for the other call. But then a slow use, a starved one, or one that was held up while its caller handled an
-exception could still meet the next. A wrong sum is worse than a wait, so a turn now has no limit. Different operations may overlap, as
-`docs/api.md` says, and so must not share scratch space. Otherwise a slow one would hold up calls that do not need it.
+exception could still meet the next. A wrong sum is worse than a wait, so a turn now has no limit. Different operations could still overlap, which was
+[a bug of its own](bug-operations-share-scratch-space.md).
 
 That brought a hang, which an independent check found: an operation kept its turn while it waited for its caller's handler to end, and the handler
 waited for another use. It now gives the turn up meanwhile (`jobs.Unwinding.a_handler_may_join_a_thread_that_uses_the_same_operation`).

@@ -18,5 +18,5 @@ An independent check reran the first cases, and gave borrowers on grids of up to
 use. All finished with the right sums. It found that [one operation could run twice at
 once](bug-operation-runs-twice-at-once.md).
 
-**Cost.** Operations of different communicators may now run at once. Other communicators can still wait a second for a
+**Cost.** Operations of different communicators could then [run at once](bug-operations-share-scratch-space.md). Other communicators can still wait a second for a
 borrower's operation, and each such operation costs a recovery. A local rank's answers name their communicator.

@@ -45,7 +45,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | A7 | held | 385,416 sums |
 | A8 | held | 277,872 repeats in a job and 11,346 across jobs; a reproducer for other numbers of machines |
 | A9, A10 | held | 242,768 failures; guard bytes, and buffers watched after their outcome |
-| A13 | held, but see O4 | 141 orders to take 4.5 s in an operation; 4 reproducers |
+| A13 | held, but see O4 | 141 orders to take 4.5 s in an operation; 4 reproducers. Since then, [operations take turns](bug-operations-share-scratch-space.md): `SharedScratch.one_that_computes_for_long_does_not_hold_up_another`. |
 | A14 | held | 392 lossy, corrupt or reset links, and S2 |
 | A16 | held | Elements of 1,200 to 262,140 bytes, as part of A1; 2 reproducers |
 | A17 | held | 2 reproducers only |

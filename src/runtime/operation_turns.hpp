@@ -1,42 +1,40 @@
-// Keeps a custom operation from running twice at once on one rank, since it may have scratch space
-// of its own, as a Fortran routine's large local arrays are.
+// A rank's custom operations take turns, since they may share scratch space.
 //
-// A turn has no limit. Any would let a slow or a starved use meet the next, and give a wrong sum.
+// But one may be waiting for another's call, as for a lock that is held across it. So once a use
+// has taken longer than its patience and is asleep, a use of another operation may *overtake* it.
+// Either may then have spoilt the other's scratch space, and a use that may be spoilt is made
+// again:
+//
+//   the one that overtook    if the sleeper has run meanwhile, by its clock
+//   the sleeper              always, and with patience for twice the time that it took. If it is
+//                            overtaken all the same, it stands once two tries have agreed
+//
+// Uses with one signature never meet. journal/bug-operations-share-scratch-space.md has the limits.
 #pragma once
 
 #include <condition_variable>
 #include <cstdint>
-#include <deque>
-#include <map>
+#include <functional>
 #include <mutex>
+#include <vector>
 
-#include "client/unwinding.hpp"
+#include "base/codec.hpp"
+#include "base/time.hpp"
 
 namespace gridcast::runtime {
 
 class OperationTurns {
  public:
-  class Turn final : private client::UnwindingGuard::Exclusion {
-   public:
-    // Waits for those with this signature that came before.
-    Turn(OperationTurns& turns, std::uint64_t signature);
-    Turn(const Turn&) = delete;
-    Turn& operator=(const Turn&) = delete;
-    ~Turn() override;
-
-   private:
-    void take() override;
-    void give_up() override;
-
-    OperationTurns& turns_;
-    const std::uint64_t signature_;
-    bool is_taken_ = false;
-  };
+  // Calls `use` until its result is sound.
+  base::Bytes run(std::uint64_t signature, const std::function<base::Bytes()>& use);
 
  private:
+  class Turn;
+
   std::mutex mutex_;
   std::condition_variable news_;
-  std::map<std::uint64_t, std::deque<const Turn*>> queues_;  // The first of each is running.
+  std::vector<Turn*> waiting_;  // In the order in which they came.
+  std::vector<Turn*> running_;
 };
 
 }  // namespace gridcast::runtime

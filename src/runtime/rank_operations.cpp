@@ -15,18 +15,13 @@ void RankOperations::run(CustomOperation operation, std::function<void(base::Byt
       .post([this, operation = std::move(operation), answer = std::move(answer)] {
         base::Bytes result;
         try {
-          result = run_in_turn(operation);
+          result = turns_.run(operation.signature, [&] { return operation.run(process_); });
         } catch (const client::UnwindingGuard::CalledOff&) {
           return note_return(operation.communicator);  // The node is halting, and needs no answer.
         }
         note_return(operation.communicator);
         answer(std::move(result));
       });
-}
-
-base::Bytes RankOperations::run_in_turn(const CustomOperation& operation) {
-  const OperationTurns::Turn turn(turns_, operation.signature);
-  return operation.run(process_);
 }
 
 // An idle worker changes hands, so there are only as many as were ever needed at once.

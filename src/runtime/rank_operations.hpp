@@ -37,7 +37,6 @@ class RankOperations {
   };
 
   os::Worker& worker_for(engine::CommunicatorId communicator);
-  base::Bytes run_in_turn(const CustomOperation& operation);
   void note_return(engine::CommunicatorId communicator);
 
   const pid_t process_ = ::getpid();

@@ -4,7 +4,7 @@ import signal
 import time
 from pathlib import Path
 
-from harness import JobTest, known_issue, main, unsanitized, wait_until
+from harness import CannotRun, JobTest, known_issue, main, unsanitized, wait_until
 
 PAIRS = ("--grid", "2x2", "--ranks-per-node", 2)
 
@@ -191,6 +191,32 @@ class HeldOperation(JobTest):
 
     def test_gives_borrowed_links_back(self):
         self.play(("--grid", "3x3", "--wrap", "off"), "borrowed")
+
+
+class SharedScratch(JobTest):
+    def said(self, mode):
+        job = self.launch("--grid", "1x2", "--suspicion-timeout", "60s", "--", self.program("shared_scratch"), mode)
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        return job.output()
+
+    def test_two_operations_take_turns(self):
+        self.assertIn("it is right", self.said("computes"))
+
+    def test_one_that_was_overtaken_in_its_sleep_is_run_again(self):
+        for mode in "sleeps", "dozes":
+            self.assertIn("it is right", self.said(mode), mode)
+
+    def test_one_may_wait_for_a_lock_that_is_held_across_the_others_call(self):
+        self.assertIn("it is right", self.said("locks"))
+
+    @known_issue
+    def test_one_that_overtakes_does_not_find_what_a_sleeper_has_left(self):
+        self.assertIn("it is right", self.said("dirties"))
+
+    @known_issue
+    def test_one_that_computes_for_long_does_not_hold_up_another(self):
+        self.assertNotIn("HELD UP", self.said("spins"))
 
 
 if __name__ == "__main__":

@@ -1,0 +1,75 @@
+// usage: shared_scratch MODE. A sum and a maximum are open at once, on two communicators, and their
+// operations keep an operand in the same variable. The mode says what the sum's does meanwhile.
+//
+//   computes   It computes for 2 s.
+//   sleeps     It sleeps for 2 s, once.
+//   dozes      It sleeps for 20 ms at each of 100 elements, and so does the other.
+//   locks      It waits for a lock, which the program holds until the maximum is known.
+//   spins      It computes until the maximum is known.
+//   dirties    It sleeps until the maximum is known, whose operation expects the variable cleared.
+#include <atomic>
+#include <future>
+#include <gridcast/gridcast.hpp>
+#include <iostream>
+#include <mutex>
+#include <thread>
+
+namespace {
+
+using namespace std::chrono_literals;
+using gridcast::Communicator;
+
+std::string mode;
+std::atomic<long> scratch = 0;
+std::promise<void> found_maximum;
+const std::future<void> maximum = found_maximum.get_future();
+std::atomic<bool> has_maximum = false;
+std::mutex program_lock;
+
+void compute_for(std::chrono::seconds longest) {
+  const auto latest = std::chrono::steady_clock::now() + longest;
+  while (std::chrono::steady_clock::now() < latest) {
+    if (has_maximum) return;
+  }
+  if (mode == "spins") std::cout << "HELD UP" << std::endl;
+}
+
+long add(long left, long right) {
+  scratch = left;
+  if (mode == "computes") compute_for(2s);
+  if (mode == "spins") compute_for(8s);
+  if (mode == "sleeps") std::this_thread::sleep_for(2s);
+  if (mode == "dirties") maximum.wait_for(60s);
+  if (mode == "dozes") std::this_thread::sleep_for(20ms);
+  if (mode == "locks") const std::lock_guard lock(program_lock);
+  return scratch.exchange(0) + right;
+}
+
+long larger(long left, long right) {
+  mode == "dirties" ? scratch += left : scratch = left;
+  if (mode == "dozes") std::this_thread::sleep_for(20ms);
+  return std::max(scratch.exchange(0), right);
+}
+
+}  // namespace
+
+int main(int /*count*/, char** arguments) {
+  mode = arguments[1];
+  Communicator world = gridcast::join();
+  Communicator other = world.duplicate("other").communicator.value();
+  const std::size_t count = mode == "dozes" ? 100 : 1;
+  std::vector<long> sums(count, 1000);
+  std::vector<long> maxima(count, 7);
+  std::unique_lock lock(program_lock);
+  gridcast::Request sum = world.start(
+      world.typed(gridcast::Collective::reduce, sums, sums, 0, {}, gridcast::custom<long>(add)));
+  while (world.rank() == 0 && scratch == 0) std::this_thread::sleep_for(1ms);
+  if (!other.reduce(maxima, maxima, gridcast::custom<long>(larger), 0)) return 2;
+  has_maximum = true;
+  found_maximum.set_value();
+  lock.unlock();
+  if (!sum.wait()) return 2;
+  if (world.rank() != 0) return 0;
+  const bool is_right = sums == std::vector(count, 2000L) && maxima == std::vector(count, 7L);
+  std::cout << (is_right ? "it is right" : "it is WRONG") << std::endl;
+}
