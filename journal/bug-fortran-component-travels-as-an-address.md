@@ -15,26 +15,33 @@ A scalar is refused if two copies of it, made by its type's own routine in zeroe
 gfortran marks as needing finalization are copied. A sourced allocation would not do: padding may differ, and
 freeing it runs the program's final procedures.
 
-Still open: arrays of such types. A `type(*)` argument says nothing of components, and a `class(*)` one, with or
-without `contiguous`, made gfortran 12 pass the wrong elements for `cells%depth`. Pointer components cannot be seen
-at all, as in C++.
-
-Searching the elements for what looks like an array's descriptor was thought of, and not built. It would miss allocatable
-scalars and strings, and would now and then refuse a correct program whose unset members hold a stale descriptor.
-
 An independent check found that `scatter` still sent the root's addresses if only `blocks` held them. `blocks` is now
-checked as elements of `mine`'s type, where `mine` is a scalar.
+checked as elements of `mine`'s type. Pointer components cannot be seen at all, as in C++.
 
-It also built `class(*)` forms for arrays. They refused the open case, but `broadcast(cells%depth)` then moved the
-wrong bytes as a success. The caller's descriptor does give that away, by its span, but gfortran overwrites the span
-in every way tried of passing the argument on. Entry points written in C would see it, and would have to refuse
-`cells%depth`, which works now. `start` and `halo` would stay open: a `class(*)` argument of assumed rank has no valid
-span, and some crash the compiler.
+Arrays are checked in `broadcast` and `scatter`. Their forms are `class(*)`, of fixed rank, and have external bodies that read the caller's own
+descriptor and type. Arrays of the common intrinsic types have forms of their own, which come first, so `cells%depth` still works.
+The standard forbids forms that overlap. gfortran lets them pass if the lists of arguments are out of step, and CMake tries that first.
+A compiler that refuses them gets `type(*)` forms, and no check of arrays.
+
+**Still open:** arrays in `gather`, `allgather`, `halo` and `start`, and dummy arguments of assumed rank or `type(*)`. These ways were tried, with gfortran 12:
+
+| way | how it failed |
+| --- | --- |
+| `type(*)`, with or without `bind(c)` | It gives a size, and no type. |
+| `class(*)` of fixed rank, built for all four generic calls | It refused the open case. But `allgather([state], all)` then crashed in the caller's own cleanup, even with nothing allocated. `cells%depth` comes at the address of `cells`, with its offset nowhere, so it cannot be gathered by its span and had to be refused. In `halo` and `gridcast_buffer`, dummy arguments of assumed rank would no longer compile. |
+| Overlapping forms, as in `broadcast` | gfortran takes them only if a scalar such as `root` follows the buffer. Here a second buffer does, which matches anything. `gridcast_buffer` has no second argument. |
+| `class(*)` of assumed rank | The caller never sets the span of a derived type. A pointer to `cells%corner` then looks contiguous, and the wrong bytes would move as a success. A `type(*)` dummy argument would not compile. |
+| Elemental | It gives the type and each address, but no call knows that it is the last, and `outcome` cannot be a scalar. |
+
+Searching the elements for addresses of the heap was not built. A type whose pointer component is allocated has the very bytes and descriptor of one whose
+allocatable component is, and the documents allow the first. So they do a buffer that is partly unset, which often holds stale addresses: correct programs would
+be refused at random. For a `type(*)` dummy argument, which has lost its type before the library is called, that leaves no way at all.
 
 ## Test
 
-`jobs.Fortran.a_scalar_with_an_allocated_component_is_refused`. The open case is
-`an_array_with_allocated_components_is_refused`.
+`jobs.Fortran.a_scalar_with_an_allocated_component_is_refused`, `an_array_with_allocated_components_is_refused` and
+`other_arrays_of_derived_types_move_rightly_or_are_refused`. The open cases are `allocated_components_are_refused_in_a_gather`, `_halo` and `_request`.
+53 kinds of array were scattered and broadcast before and after, with and without optimization, and only the `type(*)` one below differed.
 
 The check added `blocks_with_allocated_components_are_refused`, which failed before, and
 `a_part_of_each_element_is_not_taken_for_another`. Allocatable scalars, strings, polymorphic, inherited and nested
@@ -44,3 +51,6 @@ components were all refused, and no final procedure ran.
 
 A refused call leaks two copies of the components. The check reads gfortran's own record of a type, and other
 compilers go without it.
+
+As `data`, or `mine` of a scatter, a part of each element is now refused unless it is of a common intrinsic type and of rank 7 or less: `cells%corner` is
+not contiguous, and worked only through the compiler's copy. A `type(*)` array as `mine` of a scatter needs `scatter_any_rank`. The module takes about 4 s more to build.

@@ -19,9 +19,18 @@ refused.
 Tried and dropped: a form for characters beside the one for any type does not compile, as it is ambiguous.
 `class(*)` for arrays too gives `cells%depth` at the wrong address.
 
-Still open: a section of a deferred-length array, `names(2:3)`, comes with the description of `names(1:2)`, or with
-a wild address, through `type(*)`, `class(*)` and `bind(c)` alike. `print` shows the wrong elements too. Only
-refusing every array of strings would stop it.
+**Still open, with no fix in the library:** a section of a deferred-length array. The caller steps to its first element by a length of 0, or by one
+that it has not yet set. A call with `run%names(2:3)` compiles to the very same assembly as one with `run%names(1:2)`, and the two need different answers.
+That was compared for each of these dummy arguments: `type(*)`, `class(*)` and `character(*)`, each of assumed shape and of assumed rank; `contiguous`;
+assumed size; `character(*)` and `type(*)` with `bind(c)`; and `NO_ARG_CHECK`. None makes a copy, since the section is contiguous.
+
+- A `character(*), pointer` argument makes the compiler refuse the component. But it takes a local array at the same wrong address, and refuses
+  every array that is no `target`.
+- Only an elemental argument gets the right addresses. No such call knows that it is the last, and its `outcome` cannot be a scalar.
+- Generic forms are chosen by type, kind and rank, and the descriptor is that of any array of strings. So to refuse the section is to refuse them all.
+
+A `class(*)` array stays refused for the same kind of reason. If the program's own `class(*)` dummy argument is given `cells%depth`, it passes on
+the descriptor of a contiguous array at the address of `cells`.
 
 ## Test
 
@@ -35,5 +44,5 @@ and dummy arguments were right.
 
 ## Cost
 
-A dummy argument of assumed rank or of `type(*)` no longer compiles as `data` or `mine` of those four: it needs
-`broadcast_any_rank` and so on. `class(*)` arrays of 8-byte elements, and arrays of `c_ptr`, are now refused.
+A dummy argument of assumed rank or of `type(*)` needs `scatter_any_rank`, `gather_any_rank` or `allgather_any_rank` as `mine`. `broadcast` takes it
+again (`broadcast_takes_a_dummy_argument_of_any_rank_or_type`). `class(*)` arrays of 8-byte elements, and arrays of `c_ptr`, are now refused.

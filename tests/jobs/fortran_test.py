@@ -34,9 +34,26 @@ class Fortran(JobTest):
     def test_a_part_of_each_element_is_not_taken_for_another(self):
         self.check("parts_of_elements")
 
-    @known_issue
     def test_an_array_with_allocated_components_is_refused(self):
-        self.check_known("components_in_array")
+        self.check("components_in_array")
+
+    def test_other_arrays_of_derived_types_move_rightly_or_are_refused(self):
+        self.check("derived_arrays")
+
+    def test_broadcast_takes_a_dummy_argument_of_any_rank_or_type(self):
+        self.check("any_rank")
+
+    @known_issue
+    def test_allocated_components_are_refused_in_a_gather(self):
+        self.check_known("components_in_gather")
+
+    @known_issue
+    def test_allocated_components_are_refused_in_a_halo(self):
+        self.check_known("components_in_halo")
+
+    @known_issue
+    def test_allocated_components_are_refused_in_a_request(self):
+        self.check_known("components_in_request")
 
     @known_issue
     def test_a_section_of_a_deferred_length_array_moves_its_own_elements(self):

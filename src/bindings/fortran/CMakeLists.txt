@@ -3,24 +3,11 @@ if(NOT CMAKE_Fortran_COMPILER)
   return()
 endif()
 
-# Fortran has no templates, and four collectives need a form for each rank of array.
-file(READ of_rank.inc.in form)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS of_rank.inc.in)
-set(shape ":")
-foreach(rank RANGE 1 15)
-  string(CONFIGURE "${form}" of_rank @ONLY)
-  string(APPEND forms "${of_rank}")
-  foreach(collective broadcast scatter gather allgather)
-    string(APPEND bindings "procedure, private :: ${collective}_${rank}\n"
-                           "generic :: ${collective} => ${collective}_${rank}\n")
-  endforeach()
-  string(APPEND shape ", :")
-endforeach()
-file(CONFIGURE OUTPUT forms_of_ranks.inc CONTENT "${forms}" @ONLY)
-file(CONFIGURE OUTPUT bindings_of_ranks.inc CONTENT "${bindings}" @ONLY)
+include(forms.cmake)
 
 add_library(gridcast_fortran STATIC gridcast.f90 gridcast_buffers.F90 gridcast_c.f90
-            gridcast_outcomes.f90 describe.c gfortran_layouts.c)
+            gridcast_outcomes.f90 ${CMAKE_CURRENT_BINARY_DIR}/forms_of_types.f90 describe.c
+            gfortran_layouts.c)
 target_include_directories(gridcast_fortran PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 add_library(gridcast::fortran ALIAS gridcast_fortran)
 set_target_properties(gridcast_fortran PROPERTIES

@@ -6,7 +6,7 @@
 #include "gridcast/gridcast.h"
 
 /* Both are mirrored in gridcast_c.f90. */
-enum Flaw { kNone, kStrided, kAssumedSize, kMaybePolymorphic, kMaybeSubstring };
+enum Flaw { kNone, kStrided, kAssumedSize, kMaybePolymorphic, kMaybeSubstring, kPartOfEach };
 
 struct Buffer {
   void* start;

@@ -39,6 +39,23 @@ int gridcast_may_be_assumed_size_(const struct Array* array) {
 
 const void* gridcast_dynamic_type_(const struct Polymorphic* variable) { return variable->type; }
 
+/* A class(*) array is its descriptor, and then its type. */
+static const struct DynamicType* type_after(const struct Array* array) {
+  return *(const struct DynamicType* const*)(const void*)&array->dimensions[array->rank];
+}
+
+/* Null unless the elements may have allocatable components. */
+const void* gridcast_type_of_elements_(const struct Array* array) {
+  return type_after(array)->finalize == NULL ? NULL : type_after(array);
+}
+
+/* cells%depth has the descriptor of `cells` and the type of `depth`, and waves%im likewise. */
+int gridcast_is_part_of_each_(const struct Array* array) {
+  enum { kComplex = 4, kDerived = 5 };
+  return (array->type == kComplex || array->type == kDerived) &&
+         type_after(array)->size < array->element_size;
+}
+
 /* Copies of an element differ only if each has components of its own. Those are then never freed,
  * since that would run the program's final procedures. */
 int gridcast_holds_allocations(const struct DynamicType* type, const char* start, size_t bytes) {

@@ -9,9 +9,18 @@
 ! fails without an `outcome` argument stops the program with the message.
 !
 ! Strings. To a type(*) argument, gfortran gives name(6:7) with the length of all of `name`, and an
-! allocatable component with none. To a class(*) one it gives those rightly, but not cells%depth. So
-! the collectives that may move a single string are generic: scalars are class(*), and each rank of
-! array has a type(*) form (of_rank.inc.in). The forms for any rank at all refuse a single string.
+! allocatable component with none. To a class(*) one it gives those rightly. So the collectives that
+! may move a single string are generic: scalars are class(*), and each rank of array has its forms
+! (of_rank.inc.in, of_type.inc.in). The forms for any rank at all refuse a single string.
+!
+! Arrays. Only class(*) says whether a type has allocatable components, so broadcast and scatter have
+! such forms. Two things follow.
+! - cells%depth comes to class(*) at the address of `cells`. So the common types have forms of their
+!   own, which come first. The standard forbids that overlap. gfortran lets it pass if `comm` is
+!   optional, and is in another place in each list (overlapping_forms.f90). Callers never see that.
+! - Other parts of elements must be refused, and only the caller's own descriptor gives them away. A
+!   procedure that has a class(*) array can only pass on a new one. So the forms are external, and
+!   their bodies take the same argument as a plain descriptor.
 module gridcast
   use gridcast_buffers
   use gridcast_c
@@ -52,10 +61,15 @@ module gridcast
     generic :: scatter => scatter_scalar
     generic :: gather => gather_scalar
     generic :: allgather => allgather_scalar
-    include "bindings_of_ranks.inc"
+    include "bindings_of_forms.inc"
+    procedure :: move  ! Only for those forms.
     procedure :: split, split_rows, split_columns, duplicate
     procedure :: set_deadline, rejoin, rejoined, reopen, next_sequence, successes
   end type
+
+  interface
+    include "interfaces_of_forms.inc"
+  end interface
 
 contains
 
@@ -151,7 +165,7 @@ contains
     integer, intent(in) :: root
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
-    call scatter_buffers(comm, described(blocks), scalar(mine), root, counts, outcome)
+    call move(comm, gridcast_scatter, described(blocks), scalar(mine), root, counts, outcome)
   end subroutine
 
   subroutine gather_scalar(comm, mine, blocks, root, counts, outcome)
@@ -161,7 +175,7 @@ contains
     integer, intent(in) :: root
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
-    call gather_buffers(comm, scalar(mine), described(blocks), root, counts, outcome)
+    call move(comm, gridcast_gather, scalar(mine), described(blocks), root, counts, outcome)
   end subroutine
 
   subroutine allgather_scalar(comm, mine, blocks, counts, outcome)
@@ -175,6 +189,20 @@ contains
   end subroutine
 
   include "forms_of_ranks.inc"
+
+  ! For what no other form takes. The rank of `root` too is only there to let the forms overlap.
+  subroutine broadcast_the_rest(data, comm, root, outcome)
+    class(gridcast_comm), intent(in), optional :: comm
+    type(*), dimension(..), target, intent(inout) :: data
+    integer, intent(in) :: root(..)
+    type(gridcast_outcome), intent(out), optional :: outcome
+    select rank (root)
+    rank (0)
+      call broadcast_any_rank(comm, data, root, outcome)
+    rank default
+      call issue(comm, c_call(gridcast_broadcast, root=-1), outcome)
+    end select
+  end subroutine
 
   subroutine broadcast_any_rank(comm, data, root, outcome)
     class(gridcast_comm), intent(in) :: comm
@@ -193,7 +221,7 @@ contains
     integer, intent(in) :: root
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
-    call scatter_buffers(comm, described(blocks), described(mine), root, counts, outcome)
+    call move(comm, gridcast_scatter, described(blocks), described(mine), root, counts, outcome)
   end subroutine
 
   subroutine gather_any_rank(comm, mine, blocks, root, counts, outcome)
@@ -203,7 +231,7 @@ contains
     integer, intent(in) :: root
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
-    call gather_buffers(comm, described(mine), described(blocks), root, counts, outcome)
+    call move(comm, gridcast_gather, described(mine), described(blocks), root, counts, outcome)
   end subroutine
 
   subroutine allgather_any_rank(comm, mine, blocks, counts, outcome)
@@ -216,24 +244,19 @@ contains
       described(mine), described(blocks), counts)
   end subroutine
 
-  subroutine scatter_buffers(comm, blocks, mine, root, counts, outcome)
+  ! A broadcast, scatter, gather or allgather.
+  subroutine move(comm, collective, input, output, root, counts, outcome)
     class(gridcast_comm), intent(in) :: comm
-    type(c_buffer), intent(in) :: blocks, mine
-    integer, intent(in) :: root
+    integer, intent(in) :: collective, root
+    type(c_buffer), intent(in) :: input, output
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
-    call issue(comm, c_call(gridcast_scatter, root=root), outcome, &
-      of_root(comm, root, blocks, mine), mine, counts)
-  end subroutine
-
-  subroutine gather_buffers(comm, mine, blocks, root, counts, outcome)
-    class(gridcast_comm), intent(in) :: comm
-    type(c_buffer), intent(in) :: mine, blocks
-    integer, intent(in) :: root
-    integer, intent(in), optional :: counts(:)
-    type(gridcast_outcome), intent(out), optional :: outcome
-    call issue(comm, c_call(gridcast_gather, root=root), outcome, &
-      mine, of_root(comm, root, blocks, mine), counts)
+    type(c_buffer) :: from, to
+    from = input
+    to = output
+    if (collective == gridcast_scatter) from = of_root(comm, root, input, output)
+    if (collective == gridcast_gather) to = of_root(comm, root, output, input)
+    call issue(comm, c_call(collective, root=root), outcome, from, to, counts)
   end subroutine
 
   ! Off the root, a flaw or an allocation in a buffer that only the root uses does no harm.
@@ -353,6 +376,9 @@ contains
     character(:), allocatable, intent(inout) :: flaw
     if (any([input%flaw, output%flaw] == maybe_substring)) then
       flaw = "a single string's length is not known here: pass an array of one, or use start"
+    else if (any([input%flaw, output%flaw] == part_of_each)) then
+      flaw = "a part of each element, such as cells%corner, is not contiguous: copy it into an "// &
+        "array of its own"
     else if (input%type /= output%type .or. input%element_size /= output%element_size) then
       flaw = "the input and the output differ in type or kind"
     else if (any([input%flaw, output%flaw] == assumed_size)) then

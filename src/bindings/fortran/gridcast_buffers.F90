@@ -3,7 +3,7 @@ module gridcast_buffers
   use gridcast_c
   implicit none
   private
-  public :: described, shaped, scalar, emptied, holds_allocations
+  public :: described, shaped, classified, scalar, emptied, holds_allocations
 
 #ifdef __GFORTRAN__
   ! In gfortran_layouts.c. Without bind(c), they get the compiler's own records.
@@ -14,6 +14,13 @@ module gridcast_buffers
     type(c_ptr) function gridcast_dynamic_type(variable)
       import
       class(*) :: variable
+    end function
+    type(c_ptr) function gridcast_type_of_elements(array)
+      import
+      type(*), dimension(..) :: array
+    end function
+    logical function gridcast_is_part_of_each(array)
+      type(*), dimension(..) :: array
     end function
     integer(c_int) function gridcast_holds_allocations(dynamic_type, start, bytes) bind(c)
       import
@@ -41,6 +48,16 @@ contains
     if (shaped%flaw /= assumed_size) return
     shaped%flaw = flawless
     shaped%bytes = 0
+  end function
+
+  ! For an assumed-shape array that its caller has passed as class(*), and for no other.
+  type(c_buffer) function classified(array)
+    type(*), dimension(..), target :: array
+    classified = shaped(array)
+#ifdef __GFORTRAN__
+    if (gridcast_is_part_of_each(array)) classified%flaw = part_of_each
+    if (classified%flaw == flawless) classified%dynamic_type = gridcast_type_of_elements(array)
+#endif
   end function
 
   ! All of its dynamic type.
@@ -72,8 +89,8 @@ contains
     end select
   end function
 
-  ! Whether an element has an allocated component. Only a scalar knows its type, so `blocks` is
-  ! taken to have that of `mine`.
+  ! Whether an element has an allocated component. `blocks` does not know its type, and is taken
+  ! to have that of `mine`.
   logical function holds_allocations(buffer, other)
     type(c_buffer), intent(in) :: buffer, other
     holds_allocations = .false.

@@ -18,7 +18,8 @@ module gridcast_c
     enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max
   end enum
   enum, bind(c)
-    enumerator :: flawless = 0, strided, assumed_size, maybe_polymorphic, maybe_substring
+    enumerator :: flawless = 0, strided, assumed_size, maybe_polymorphic, maybe_substring, &
+      part_of_each
   end enum
 
   type, bind(c) :: c_ranks

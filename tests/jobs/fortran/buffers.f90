@@ -26,6 +26,11 @@ program buffers
   if (which == "component") call component()
   if (which == "components_in_array") call components_in_array()
   if (which == "components_in_blocks") call components_in_blocks()
+  if (which == "components_in_gather") call components_in_gather()
+  if (which == "components_in_halo") call components_in_halo()
+  if (which == "components_in_request") call components_in_request()
+  if (which == "derived_arrays") call derived_arrays()
+  if (which == "any_rank") call any_rank()
   if (which == "parts_of_elements") call parts_of_elements()
   if (which == "deferred_section") call deferred_section()
   print "(a)", "passed"
@@ -124,10 +129,87 @@ contains
   end subroutine
 
   subroutine components_in_array()
-    type(state) :: seas(1)
+    type(state) :: seas(1), grid(2, 2), row(2)
     allocate (seas(1)%heights(1000), source=1d0*rank)
     call world%broadcast(seas, 0, outcome)
     call expect(outcome%status == gridcast_refused, "a refusal")
+    call expect(all(seas(1)%heights == rank), "an untouched component")
+    if (rank == 1) allocate (grid(2, 2)%heights(0))
+    call world%broadcast(grid, 1, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal for the last element")
+    call world%scatter(grid, row, 1, outcome=outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of blocks")
+    call world%scatter(grid, row, 0)
+  end subroutine
+
+  subroutine components_in_gather()
+    type(state) :: mine(1), seas(2)
+    allocate (mine(1)%heights(1000), source=1d0*rank)
+    call world%allgather(mine, seas, outcome=outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal")
+  end subroutine
+
+  subroutine components_in_halo()
+    type(state) :: to(4), from(4)
+    allocate (to(gridcast_east)%heights(1000), source=1d0*rank)
+    call world%halo(to, from, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal")
+  end subroutine
+
+  subroutine components_in_request()
+    type(state), asynchronous :: seas(1)
+    type(gridcast_request) :: request
+    allocate (seas(1)%heights(1000), source=1d0*rank)
+    call world%start(gridcast_broadcast, request, gridcast_buffer(seas), gridcast_buffer(seas))
+    call request%wait(outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal")
+  end subroutine
+
+  subroutine derived_arrays()
+    type :: point
+      integer :: x, y
+    end type
+    type :: cell
+      character(2) :: name
+      type(point) :: corner
+    end type
+    type(cell), target :: cells(4)
+    type(point), pointer :: corners(:)
+    type(state) :: nothing, nothings(2)
+    cells = cell(letter, point(rank, rank))
+    call world%broadcast(cells(:1)%corner, 0, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of a part")
+    corners => cells%corner
+    call world%broadcast(corners, 0, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of a pointer to parts")
+    call world%broadcast(cells(::2), 0, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of a stride")
+    call expect(all(cells%name == letter) .and. all(cells%corner%y == rank), "untouched cells")
+    call world%broadcast(cells(2:3), root=0)
+    call expect(rank == 0 .or. all(cells%corner%y == [1, 0, 0, 1]), "a section")
+    call world%scatter(["wx", "yz"], cells(4:)%name, 1)
+    call expect(cells(4)%name == merge("wx", "yz", rank == 0), "a name")
+    call world%allgather([nothing], nothings)  ! As class(*), this would crash its caller.
+  end subroutine
+
+  subroutine any_rank()
+    integer :: numbers(2, 2)
+    numbers = rank
+    call broadcast_of_any_rank(numbers(:, 1))
+    call broadcast_of_any_type(numbers(:, 2))
+    call expect(all(numbers == 1), "both columns")
+    call world%broadcast(numbers, [0], outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of an array for a root")
+  end subroutine
+
+  subroutine broadcast_of_any_rank(numbers)
+    integer :: numbers(..)
+    call world%broadcast(numbers, 1)
+  end subroutine
+
+  subroutine broadcast_of_any_type(anything)
+    type(*) :: anything(:)
+    call world%broadcast(anything, 1, outcome)
   end subroutine
 
   subroutine components_in_blocks()

@@ -1,0 +1,39 @@
+! Compiles only if the compiler takes forms that overlap, and runs well only if it then prefers the
+! narrower one. See "Arrays" in gridcast.f90.
+module overlapping
+  type :: comm_type
+  contains
+    procedure, pass(comm) :: of_reals, of_class, of_any_rank
+    generic :: take => of_reals
+    generic :: take => of_class
+    generic :: take => of_any_rank
+  end type
+contains
+  integer function of_reals(comm, data, root, outcome)
+    class(comm_type), optional :: comm
+    real :: data(:)
+    integer :: root
+    real, optional :: outcome
+    of_reals = 1
+  end function
+  integer function of_class(data, root, comm, outcome)
+    class(comm_type), optional :: comm
+    class(*) :: data(:)
+    integer :: root
+    real, optional :: outcome
+    of_class = 2
+  end function
+  integer function of_any_rank(data, comm, root, outcome)
+    class(comm_type), optional :: comm
+    type(*) :: data(..)
+    integer :: root(..)
+    real, optional :: outcome
+    of_any_rank = 3
+  end function
+end module
+
+program check
+  use overlapping
+  type(comm_type) :: comm
+  if (any([comm%take([1.0], 0), comm%take([1], 0), comm%take(1, 0)] /= [1, 2, 3])) error stop
+end program
