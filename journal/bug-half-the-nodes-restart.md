@@ -1,19 +1,46 @@
-# A job stops when exactly half of its nodes restart (open)
+# A job stopped when exactly half of its nodes restarted (fixed, unless they come back elsewhere)
 
 **How it showed.** One machine of two was restarted. Every node then ran, and no collective ever did again.
 
 **Cause.** A restarted node has no vote, and the rest are no majority.
 
-**Fix.** None. Half of a map meets every majority of it, so the plan was to let a half decide once each other member has answered
-from a new process. That is safe if the old processes have ended, and also if those of one half are only cut off. It is not safe if
-a partition parts the halves and each side restarts the machines that it has lost, as a cluster's manager may. Each old half then
-sees exactly what it would see after a real restart of the other, and both would go on with one history. This was worked out on
-paper, and not in the model.
+**Fix.** Exactly half of a map may decide once every other node of it answers from the *seat* of its old process
+(`bootstrap/seat.hpp`). A seat is one node of one job on one machine, and the kernel lets one process at a time hold it. So the answer
+shows that the old process has ended. Each map records the sum of its members' seats. A node that has given up and rejoined counts too.
 
-No rule that treats the halves alike can tell those cases apart. Today no safety rests on one process running for each node. Two ways
-remain: to assume that, or to let only the half with the lowest node go on, which helps with one machine of the two. Either also
-changes the launcher's rule for ending a job, and the checkers' rule that only a majority goes on.
+A half meets every majority, so it finds any map that a majority has accepted, even one that only the forgotten half had heard was decided. The
+two halves do not meet. But each accepts only after the other has ended, and that cannot be true of both.
 
-**Test.** `jobs.HalfTheNodes.restart_and_the_job_runs_again` is expected to fail.
+A machine is known by its kernel's boot id, network namespace and addresses. On x86-64 without a hypervisor, it is known by its network cards
+instead, so that a reboot keeps the seats. **No machine was rebooted to try that**: only the reading of the cards has a test. The rule
+trusts that no two running machines are alike in all of those.
 
-**Cost.** None.
+The launcher no longer ends a job at exactly half if the rest have been restarted, if a fault that restarts is still due, or if the job is on
+several machines and the command can be run again. It still does under `mpirun` and `srun`, once a rank has finished or is leaving, and when a machine comes that cannot be let in.
+
+**The rules that were tried.** Each went into the Spin model first. `tools/check-model twins 3` has two nodes, each of which can be started
+on a spare machine while its old process is only cut off.
+
+| half goes on once the rest ... | Spin |
+| --- | --- |
+| answer from new processes, anywhere | two different maps with one number |
+| the same for the half with the lowest node, and from their old seats for the other half | two different maps with one number |
+| the same for the half with the lowest node, and never for the other | the other half stands still after a plain restart |
+| answer from their old seats | no error |
+
+The second fails because the lowest half can go on with replacements, and then really restart. The other half, which was only cut off, then
+holds a true proof, and knows nothing of the map that was made.
+
+**What is left, and why it has no fix.** The job still stops if any of that half comes back where it can show nothing: on another machine, in a new container, or in a
+virtual machine that was rebooted, which looks just like one that was started a second time. Say that a rule lets half A go on when B's nodes come
+back so. A cannot tell that from a run in which the old B is only cut off, so it goes on there too. Now let A's processes end and restart, in
+their seats or not, with disks that are empty or old, as they may be. Let them reach only the old B. To B, this is a run in which A restarted and nothing else
+happened, so B may never go on, whatever it is shown. Thus no rule serves both halves. One can serve a fixed half in every case and the
+other in none, or both wherever there is proof. We chose the second. Waiting does not help, since B may be paused for any time, and nor does asking a launcher, which
+can be cut off with it. Only a third party could tell, and the job has none.
+
+**Test.** `jobs.HalfTheNodes.*` and `jobs.HalfUnderALauncher.*`, `HalfSchedules.KeepEveryPromise`, and the model's `twins`. `tools/plant-bugs` has the first two rules.
+`jobs.HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again` is expected to fail.
+
+**Cost.** A decision is 8 bytes longer, a survey's answer 16, and a launcher's status 24. A node holds one more descriptor. A job on several machines that loses exactly half
+of its nodes for good now waits for `isolation-timeout`, and says so, where it was ended within seconds.

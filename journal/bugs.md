@@ -26,7 +26,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [An emulated link that crawled held up the recovery that was to go round it](bug-crawling-link-holds-up-a-recovery.md) **open**
 - [A node that died while it was being admitted counted as silent](bug-death-in-admission-counts-as-silence.md)
 - [A node that an exception had left half changed ran on](bug-half-changed-node-ran-on.md)
-- [A job stops when exactly half of its nodes restart](bug-half-the-nodes-restart.md) **open**
+- [A job stopped when exactly half of its nodes restarted](bug-half-the-nodes-restart.md) **open**
 - [A node behind a very slow port was evicted](bug-node-behind-a-slow-port-is-evicted.md) **open**
 - [Faults that recurred froze the job](bug-recurring-faults-freeze-the-job.md) **open**
 - [A slow port got a healthy port or link blamed](bug-slow-port-gets-healthy-ones-blamed.md) **open**

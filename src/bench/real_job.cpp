@@ -102,6 +102,7 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
   void beginning(bool job_is_new) override { config_.on_begin(job_is_new); }
   void striking(const launch::Fault& fault) override { runner_.striking(fault); }
   void missed(const launch::Fault& fault) override { runner_.missed(fault); }
+  bool has_restart_due() const override { return runner_.has_restart_due(); }
   void idle() override { publish(true); }
 
   // What ranks write to standard output is reports, which are not passed on.

@@ -139,6 +139,13 @@ void BenchRunner::begin(std::uint32_t timestep, Time when) {
   }
 }
 
+bool BenchRunner::has_restart_due() const {
+  return std::ranges::any_of(unstruck_, [&](const workload::ScheduledFault* scheduled) {
+    return scheduled->fault.kind == launch::FaultKind::restart &&
+           begun_.contains(scheduled->timestep);
+  });
+}
+
 InjectedFault BenchRunner::injected(const launch::Fault& fault) const {
   InjectedFault strike{
       fault, config_.script.timestep(results_.parts_closed()), {}, controls_.now()};

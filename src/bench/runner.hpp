@@ -50,6 +50,7 @@ class BenchRunner {
   void striking(const launch::Fault& fault);
   void missed(const launch::Fault& fault);
   bool finishing() const { return results_.reached_the_end(); }
+  bool has_restart_due() const;
   Result conclude(RunInfo run_info);
 
  private:

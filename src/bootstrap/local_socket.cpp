@@ -15,6 +15,10 @@
 namespace gridcast::bootstrap {
 namespace {
 
+// A restarted node may find its predecessor still dying.
+constexpr int kTries = 150;
+constexpr std::chrono::milliseconds kBetweenTries(20);
+
 // Calls bind() or connect().
 bool apply_name(decltype(::connect)* call, const os::Descriptor& socket, const std::string& name) {
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -49,13 +53,11 @@ std::set<std::string> names_with_endings(const std::string& name) {
 }  // namespace
 
 os::Descriptor listen_locally(const std::string& name) {
-  // A restarted node may find its predecessor still dying.
-  constexpr int kTries = 150;
   for (int tries = 1; connect_to_own(name); ++tries) {
     if (tries == kTries) {
       throw std::runtime_error("the node's local socket is in use; is this rank running twice?");
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    std::this_thread::sleep_for(kBetweenTries);
   }
   os::Descriptor socket = os::open_socket(AF_UNIX);
   if (!apply_name(::bind, socket, name)) {
@@ -65,6 +67,15 @@ os::Descriptor listen_locally(const std::string& name) {
     os::checked(apply_name(::bind, socket, other) ? 0 : -1, "cannot open the node's local socket");
   }
   os::checked(::listen(socket.get(), SOMAXCONN), "listen");
+  return socket;
+}
+
+os::Descriptor hold_name(const std::string& name) {
+  os::Descriptor socket = os::open_socket(AF_UNIX);
+  for (int tries = 1; !apply_name(::bind, socket, name); ++tries) {
+    if (errno != EADDRINUSE || tries == kTries) return {};
+    std::this_thread::sleep_for(kBetweenTries);
+  }
   return socket;
 }
 

@@ -34,7 +34,7 @@ class Node::Parts {
         context_{config_, host, router_, now},
         comms_(context_),
         agreement_(config_.first_map, config_.placement, config_.node, config_.timeouts,
-                   config_.nonce, router_, comms_, host),
+                   config_.seat, config_.nonce, router_, comms_, host),
         asked_(config_.ranks_per_node) {
     agreement_.set_time(now);
     if (config_.merges_wake_ups) router_.merge_wake_ups();

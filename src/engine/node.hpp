@@ -37,6 +37,8 @@ struct NodeConfig {
   std::function<std::string(NodeId)> describe_node;
   // For a driver whose wake-ups cost CPU: what is in no hurry waits for one that is near.
   bool merges_wake_ups = false;
+  // As good as random. A process may have an earlier one's only if that has surely ended.
+  std::uint64_t seat = 0;
   std::uint64_t nonce = 0;  // Random, and new for every process.
   std::shared_ptr<RankMapCache> rank_maps = make_rank_map_cache();
 };

@@ -36,6 +36,14 @@
 
 namespace gridcast::launch {
 
+// See os/machine.hpp.
+struct MachineIdentity {
+  std::uint64_t present = 0;
+  std::uint64_t lasting = 0;
+  auto fields() { return std::tie(present, lasting); }
+  bool operator==(const MachineIdentity&) const = default;
+};
+
 // The first message on a connection. It is sent again once its launcher is of a run.
 struct Introduction {
   std::size_t machine = 0;
@@ -43,7 +51,8 @@ struct Introduction {
   RunId run = RunId::none;
   std::uint64_t job = 0;  // As in its LauncherStatus.
   std::uint64_t command = 0;
-  auto fields() { return std::tie(machine, life, run, job, command); }
+  MachineIdentity identity;
+  auto fields() { return std::tie(machine, life, run, job, command, identity); }
 };
 
 struct LauncherStatus {
@@ -51,9 +60,10 @@ struct LauncherStatus {
   std::uint64_t life = 0;
   std::uint64_t job = 0;      // A fingerprint of what must be the same on every machine.
   std::uint64_t command = 0;  // Another, of the program's arguments.
-  bool joining = false;       // Some rank of its has called join(),
-  bool joined = false;        // and some call has returned.
-  bool left = false;          // It was interrupted.
+  MachineIdentity identity;
+  bool joining = false;  // Some rank of its has called join(),
+  bool joined = false;   // and some call has returned.
+  bool left = false;     // It was interrupted.
   bool idle = false;
   bool finishing = false;
   bool stopped = false;
@@ -64,8 +74,8 @@ struct LauncherStatus {
   // The machines that refuse its key. It calls only a few, and the others would think them absent.
   std::vector<std::uint32_t> refused_by;
   auto fields() {
-    return std::tie(beat, life, job, command, joining, joined, left, idle, finishing, stopped,
-                    any_ended, census, stranded, order, refused_by);
+    return std::tie(beat, life, job, command, identity, joining, joined, left, idle, finishing,
+                    stopped, any_ended, census, stranded, order, refused_by);
   }
   bool operator==(const LauncherStatus&) const = default;
 };

@@ -14,6 +14,7 @@
 #include "launch/rerun.hpp"
 #include "launch/return_check.hpp"
 #include "launch/spool.hpp"
+#include "os/machine.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -123,7 +124,9 @@ class Launcher::Parts {
                     [&observer](std::size_t machine, auto line) { observer.heard(machine, line); }),
         census_(io_, layout_.addresses, config::Key::read(files_.at("key-file"))),
         returns_(io_, job_.map, layout_, config::Key::read(files_.at("key-file")), gossip_log_),
-        launcher_status_{.job = fingerprint(job_), .command = command_fingerprint(job_)} {
+        launcher_status_{.job = fingerprint(job_),
+                         .command = command_fingerprint(job_),
+                         .identity = {os::machine_identity(), os::lasting_machine_identity()}} {
     if (layout_.machines.size() > 1) {
       accept_reruns(job_, mailbox_);
       mailbox_.leave(bootstrap::Mailbox::kSeveralMachines);
@@ -188,9 +191,11 @@ class Launcher::Parts {
 
   // Timers that are due together fire in any order, so each is a nanosecond after the one before.
   void strike_at(Duration age, const Fault& fault) {
+    if (fault.kind == FaultKind::restart) ++restarts_due_;
     after({}, [=, this, place = Duration(faults_timed_++)] {
       const Time due = run_began() + age;
       at(due + place, [=, this] {
+        if (fault.kind == FaultKind::restart) --restarts_due_;
         if (phase_ == Phase::running) strike(fault, due);
       });
     });
@@ -514,6 +519,17 @@ class Launcher::Parts {
     stop();
   }
 
+  // Nobody is at hand to run the command again for a task of mpirun or Slurm.
+  bool takes_reruns() const {
+    return layout_.machines.size() > 1 && !layout_.tasks && !returns_.has_refused_a_half() &&
+           std::ranges::none_of(gossip_log_.launcher_statuses(), &LauncherStatus::finishing);
+  }
+
+  // Those of --restarts are made at once, and so are never awaited.
+  bool expects_restarts() const {
+    return takes_reruns() || restarts_due_ > 0 || observer_.has_restart_due();
+  }
+
   void take_census() {
     std::vector<MajorityReport> reports;
     for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
@@ -522,7 +538,12 @@ class Launcher::Parts {
       if (!launcher_status.idle && !gossip_log_.vacant(machine))
         reports.push_back(gossip_log_.lost(machine) ? MajorityReport() : launcher_status.census);
     }
-    const std::optional<NodeCount> stranded = census_.judge(reports);
+    const std::optional<NodeCount> stranded = census_.judge(reports, expects_restarts());
+    if (census_.awaits_half() && takes_reruns() && !std::exchange(told_of_half_, true)) {
+      tell(
+          "half of the nodes have ended, and the rest wait for them until `isolation-timeout`. "
+          "Run the same command again where they ran, or end the job with `gridcast stop`");
+    }
     if (stranded && stranded->leaving == 0) launcher_status_.stranded = stranded;
     if (stranded) census_.release_those_leaving(share_.running());
     census_.take(share_.running());
@@ -559,8 +580,10 @@ class Launcher::Parts {
   std::size_t ticks_ = 0;
   std::size_t ticks_in_vain_ = 0;
   std::size_t faults_timed_ = 0;
+  std::size_t restarts_due_ = 0;  // Of those.
   bool children_ended_ = false;
   bool rejoins_ = false;
+  bool told_of_half_ = false;
   bool left_untold_ = false;  // It has left, so a stop order would no longer reach the others.
 };
 

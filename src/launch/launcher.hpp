@@ -50,6 +50,8 @@ class LauncherObserver {
   virtual void striking(const Fault& /*fault*/) {}
   // Instead, for one that was due before this machine came back.
   virtual void missed(const Fault& /*fault*/) {}
+  // Whether it has set a time for a restart, other than with Launcher::strike_at().
+  virtual bool has_restart_due() const { return false; }
   // This machine's last process has ended. What is published now still reaches the others.
   virtual void idle() {}
   // What a machine published, this one included: once, and in that machine's order.

@@ -15,11 +15,13 @@ std::optional<NodeCount> count_of(const std::vector<bootstrap::AdminReply>& repl
   for (const bootstrap::AdminReply& reply : replies) {
     const std::optional<engine::Status>& status = reply.status;
     if (!status || !status->needs_majority) return std::nullopt;
+    const bool is_in_map = std::ranges::count(status->dead, status->node) == 0;
     count.add({.epoch = status->epoch,
                .map_size = grid_size - status->dead.size(),
                .nodes = 1,
                .voters = status->member ? 1U : 0U,
-               .leaving = status->leaving ? 1U : 0U});
+               .leaving = status->leaving ? 1U : 0U,
+               .restarted = is_in_map && !status->member ? 1U : 0U});
   }
   return count;
 }
@@ -31,6 +33,13 @@ void NodeCount::add(NodeCount other) {
   nodes += other.nodes;
   voters += other.epoch == epoch ? other.voters : other.nodes;
   leaving += other.leaving;
+  restarted += other.epoch == epoch ? other.restarted : 0;
+}
+
+// A restarted node that cannot get in ends after the start timeout, and then no longer counts.
+bool NodeCount::is_stranded(bool expects_restarts) const {
+  if (!is_half()) return lacks_majority();
+  return voters + restarted < map_size && (!expects_restarts || leaving > 0);
 }
 
 MajorityCheck::MajorityCheck(asio::io_context& io, std::vector<config::NodeAddress> addresses,
@@ -61,7 +70,9 @@ void MajorityCheck::take(const std::vector<NodeId>& running) {
   });
 }
 
-std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>& reports) {
+std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>& reports,
+                                              bool expects_restarts) {
+  awaits_half_ = false;
   NodeCount total;
   for (const MajorityReport& report : reports) total.add(report.count);
   if (!total.lacks_majority() || std::ranges::count(reports, 0U, &MajorityReport::times) > 0) {
@@ -74,7 +85,10 @@ std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>&
     });
   };
   if (!repeated(0)) first_suspicious_ = reports;
-  return repeated(kConfirmations) ? std::optional(total) : std::nullopt;
+  if (!repeated(kConfirmations)) return std::nullopt;
+  if (total.is_stranded(expects_restarts)) return total;
+  awaits_half_ = total.restarted == 0;
+  return std::nullopt;
 }
 
 void MajorityCheck::release_those_leaving(const std::vector<NodeId>& running) {

@@ -6,9 +6,9 @@
 // 1. Every running node answers. One that is paused may hold a later map than all the others, and
 //    one that has left the job may be writing its results.
 // 2. Each says that it needs a majority, so that none of its ranks can end by itself.
-// 3. Those that may have a vote on the latest map that any holds are at most half of that map.
-// Nodes
-//    that start later have none.
+// 3. Those that may have a vote on the latest map that any holds are under half of that map. Nodes
+//    that start later have none. Exactly half are too few as well, unless the rest have been
+//    started again, or may yet be.
 // 4. That stays so while every machine asks afresh, since their answers are of different moments.
 #pragma once
 
@@ -23,12 +23,15 @@ struct NodeCount {
   std::uint64_t nodes = 0;
   std::uint64_t voters = 0;  // With those that have yet to hear of that map.
   std::uint64_t leaving = 0;
+  std::uint64_t restarted = 0;  // That map holds their nodes, but not these incarnations.
 
   void add(NodeCount other);
   // Before the first map there is no majority to lose, and the start timeout names what is missing.
   bool lacks_majority() const { return epoch != Epoch{} && 2 * voters <= map_size; }
+  bool is_half() const { return epoch != Epoch{} && 2 * voters == map_size; }
+  bool is_stranded(bool expects_restarts) const;
 
-  auto fields() { return std::tie(epoch, map_size, nodes, voters, leaving); }
+  auto fields() { return std::tie(epoch, map_size, nodes, voters, leaving, restarted); }
   bool operator==(const NodeCount&) const = default;
 };
 
@@ -53,7 +56,10 @@ class MajorityCheck {
 
   // `reports` has one for each machine that may have a process left. Gives their total once the job
   // is known to be stranded.
-  std::optional<NodeCount> judge(const std::vector<MajorityReport>& reports);
+  std::optional<NodeCount> judge(const std::vector<MajorityReport>& reports,
+                                 bool expects_restarts = false);
+  // Whether, by the reports that were last judged, half of the map waits for the rest to start.
+  bool awaits_half() const { return awaits_half_; }
   // Ranks that only wait to leave can still end well, with all their output written.
   void release_those_leaving(const std::vector<NodeId>& running);
 
@@ -64,6 +70,7 @@ class MajorityCheck {
   std::size_t grid_size_;
   AdminClient errands_;
   bool asking_ = false;
+  bool awaits_half_ = false;
   std::size_t turn_ = 0;
   MajorityReport report_;
   std::vector<MajorityReport> first_suspicious_;

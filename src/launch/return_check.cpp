@@ -9,7 +9,8 @@ constexpr std::size_t kTicksBetweenAsking = 20;
 // A launcher that thaws first reads the beats that were sent while it was frozen.
 constexpr std::size_t kStaleTicks = 5;
 
-bool can_go_on(const std::vector<bootstrap::AdminReply>& replies, std::size_t grid_size) {
+std::optional<NodeCount> those_at_work(const std::vector<bootstrap::AdminReply>& replies,
+                                       std::size_t grid_size) {
   const engine::Status* latest = nullptr;
   for (const bootstrap::AdminReply& reply : replies) {
     const std::optional<engine::Status>& status = reply.status;
@@ -17,7 +18,7 @@ bool can_go_on(const std::vector<bootstrap::AdminReply>& replies, std::size_t gr
       latest = &*status;
     }
   }
-  if (latest == nullptr) return false;
+  if (latest == nullptr) return std::nullopt;
   NodeCount count{.epoch = latest->epoch, .map_size = grid_size - latest->dead.size()};
   for (const bootstrap::AdminReply& reply : replies) {
     const std::optional<engine::Status>& status = reply.status;
@@ -26,7 +27,7 @@ bool can_go_on(const std::vector<bootstrap::AdminReply>& replies, std::size_t gr
       ++count.voters;
     }
   }
-  return !count.lacks_majority();
+  return count;
 }
 
 }  // namespace
@@ -86,6 +87,14 @@ void ReturnCheck::judge_by_machines(const Introduction& newcomer, std::size_t wa
   }
 }
 
+// Otherwise its nodes cannot show that the old ones have ended, or the run may have been stopped
+// while the two halves were out of touch.
+bool ReturnCheck::has_come_back(const Introduction& newcomer) const {
+  const MachineIdentity& former = gossip_log_.launcher_statuses()[newcomer.machine].identity;
+  return newcomer.identity.lasting == former.lasting &&
+         (gossip_log_.seen_to_go(newcomer.machine) || newcomer.identity.present != former.present);
+}
+
 void ReturnCheck::ask_nodes(std::vector<Introduction> newcomers) {
   std::vector<bootstrap::AdminQuestion> questions;
   questions.reserve(nodes_.size());
@@ -93,9 +102,11 @@ void ReturnCheck::ask_nodes(std::vector<Introduction> newcomers) {
   ask_at_ = SIZE_MAX;
   errands_.ask(std::move(questions), [this, newcomers = std::move(newcomers)](const auto& replies) {
     ask_at_ = ticks_ + kTicksBetweenAsking;
-    const bool alive = can_go_on(replies, layout_.addresses.size());
+    const std::optional<NodeCount> count = those_at_work(replies, layout_.addresses.size());
+    const bool is_half = count && count->is_half();
     for (const Introduction& newcomer : newcomers) {
-      if (!alive) {
+      if (is_half ? !has_come_back(newcomer) : !count || count->lacks_majority()) {
+        has_refused_a_half_ = has_refused_a_half_ || is_half;
         gossip_log_.refuse(newcomer, "too few of its nodes are at work for it to go on");
       } else if (objection(newcomer).empty()) {
         gossip_log_.admit(newcomer);

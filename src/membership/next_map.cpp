@@ -62,8 +62,9 @@ Share own_share(Link link, Share measured, const Rates& rates) {
   return port < Share::full && 2 * fraction(measured) >= fraction(port) ? Share::full : measured;
 }
 
-Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
-                  const std::map<NodeId, Time>& lately_left_out, bool evicts_silent_nodes) {
+Assessment assess(const Map& last, Epoch last_epoch, std::uint64_t last_seats,
+                  const Findings& findings, const std::map<NodeId, Time>& lately_left_out,
+                  bool evicts_silent_nodes) {
   const Shape& shape = last.shape();
   const Map answered = those_who_answered(shape, findings);
   const bool is_first = last_epoch == Epoch{};
@@ -87,8 +88,13 @@ Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
   for (const NodeId node : last.live_nodes()) {
     if (!answered.live(node) && (is_first || !given_up(node))) assessment.missing.push_back(node);
   }
-  assessment.has_quorum =
-      is_first ? assessment.missing.empty() : 2 * findings.members.size() > last.live_count();
+  const std::size_t twice_the_voters = 2 * findings.members.size();
+  const bool rest_have_ended =
+      findings.seats_in_last_map == last_seats &&
+      std::ranges::all_of(last.live_nodes(), [&](NodeId node) { return answered.live(node); });
+  assessment.has_quorum = is_first ? assessment.missing.empty()
+                                   : twice_the_voters > last.live_count() ||
+                                         (twice_the_voters == last.live_count() && rest_have_ended);
   return assessment;
 }
 
@@ -99,7 +105,8 @@ Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings) {
   Decision decision{.epoch = static_cast<Epoch>(static_cast<std::uint32_t>(last_epoch) + 1),
                     .dead = map.dead_nodes(),
                     .cuts = map.cuts(),
-                    .rates = map.rates()};
+                    .rates = map.rates(),
+                    .seats = findings.seats};
   if (last_epoch != Epoch{}) {
     decision.admitted = findings.joiners;
     std::ranges::sort(decision.admitted);

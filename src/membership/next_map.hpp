@@ -6,7 +6,7 @@
 namespace gridcast::membership {
 
 struct Assessment {
-  // More than half of the last map answered. The first map needs every node.
+  // See agreement.hpp. The first map needs every node.
   bool has_quorum = false;
   // Nodes of the last map that did not answer, and may yet: nobody saw them end, and not all their
   // links have been silent for the whole timeout.
@@ -15,8 +15,9 @@ struct Assessment {
 };
 
 // A node that was left out within the timeout may have been the way to its neighbours until then.
-Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
-                  const std::map<NodeId, Time>& lately_left_out, bool evicts_silent_nodes);
+Assessment assess(const Map& last, Epoch last_epoch, std::uint64_t last_seats,
+                  const Findings& findings, const std::map<NodeId, Time>& lately_left_out,
+                  bool evicts_silent_nodes);
 
 // Everything of a decision but its origin and its verdicts.
 Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings);

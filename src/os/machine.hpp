@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -21,5 +22,12 @@ std::string clock_name();
 
 // Equal for processes that share a clock and a loopback interface.
 std::uint64_t machine_identity();
+
+// The addresses that were built into the network cards, in order. `devices` is /sys/class/net.
+std::vector<std::string> hardware_addresses(const std::filesystem::path& devices);
+
+// Two processes that run at once with this the same share a network namespace. It outlasts a reboot
+// only on real hardware, since a virtual machine can be started again while it still runs.
+std::uint64_t lasting_machine_identity();
 
 }  // namespace gridcast::os

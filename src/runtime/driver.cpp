@@ -17,7 +17,7 @@
 namespace gridcast::runtime {
 namespace {
 
-engine::NodeConfig config_of(const config::Settings& settings) {
+engine::NodeConfig config_of(const config::Settings& settings, const bootstrap::Seat& seat) {
   engine::NodeConfig config{
       .first_map = settings.first_map(),
       .node = settings.node(),
@@ -29,7 +29,8 @@ engine::NodeConfig config_of(const config::Settings& settings) {
       .algorithms = settings.algorithms,
       .placement = settings.placement,
       .describe_node = [&settings](NodeId node) { return settings.describe(node); },
-      .merges_wake_ups = true};
+      .merges_wake_ups = true,
+      .seat = seat.number()};
   std::memcpy(&config.nonce, config::random_digest().data(), sizeof(config.nonce));
   return config;
 }
@@ -57,6 +58,7 @@ Driver::Driver(bootstrap::JobConfig& job, os::Poller& poller, LeaderCommands& co
       own_wires_(job.own_wires),
       poller_(poller),
       leaders_commands_(commands),
+      seat_(job),
       log_(config::Log::of_node(settings_)),
       folder_(settings_),
       recorder_(settings_, folder_),
@@ -73,7 +75,7 @@ void Driver::start() {
   if (log_.shows(config::LogLevel::info)) {
     log_.info("the placement is " + config::placement_text(settings_.placement, settings_.shape));
   }
-  node_.emplace(config_of(settings_), static_cast<Host&>(*this), os::clock_now());
+  node_.emplace(config_of(settings_, seat_), static_cast<Host&>(*this), os::clock_now());
   connector_.open_lines();
 }
 

@@ -67,6 +67,12 @@ TEST_P(RecurringSchedules, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Share, RecurringSchedules, testing::Range<std::uint64_t>(0, 4));
 
+TEST(HalfSchedules, KeepEveryPromise) {
+  for (std::uint64_t seed = kFirstHalfSchedule; seed < kFirstHalfSchedule + 100; ++seed) {
+    EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
+  }
+}
+
 // Each of these once found a bug. A seed's draws change with the library, and neither meets its bug
 // any longer, so each bug has a test of its own: in found_bugs_test.cpp and emulator_test.cpp.
 TEST(SeededSchedule, ThatOnceFailedKeepsEveryPromise) {

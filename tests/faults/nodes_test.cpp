@@ -96,13 +96,15 @@ TEST(Restarts, ANodeReturnsUnderItsOldRanksWhereverItWasStruck) {
 }
 
 TEST(Restarts, ANewIncarnationHasNoVote) {
-  Scenario job({2, 2});
-  job.at(EventKind::prepared, [&](NodeId) {
-    job.restart(node_id(0));
-    job.restart(node_id(1));
-  });
-  job.play();
-  EXPECT_THAT(job.reached(EventKind::decided), SizeIs(1));
+  for (const auto& [count, machine] : {std::pair(2, sim::RestartOn::another_machine),
+                                       std::pair(3, sim::RestartOn::same_machine)}) {
+    Scenario job({2, 2});
+    job.at(EventKind::prepared, [&job, count = count, machine = machine](NodeId) {
+      for (int node = 0; node < count; ++node) job.restart(node_id(node), machine);
+    });
+    job.play();
+    EXPECT_THAT(job.reached(EventKind::decided), SizeIs(1));
+  }
 }
 
 TEST(Shutdown, NeverLooksLikeACrash) {

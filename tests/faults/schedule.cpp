@@ -6,6 +6,7 @@
 #include <ostream>
 
 #include "config/placement_text.hpp"
+#include "half_restarts.hpp"
 #include "placements.hpp"
 #include "plan/algorithm.hpp"
 #include "relapses.hpp"
@@ -139,9 +140,29 @@ Verdict run_recurring_faults(std::uint64_t seed, std::ostream* story, Duration p
   return verdict;
 }
 
+Verdict run_half_restarts(std::uint64_t seed, std::ostream* story, Duration planning_step) {
+  Random random(seed);
+  sim::Setup setup;
+  do {
+    setup = draw_setup(seed % kFirstLinkSchedule / 100 * 100, random);  // For the smallest grids.
+  } while (setup.first_map.live_count() % 2 != 0 || setup.first_map.live_count() > 24);
+  setup.seed = seed;
+  setup.planning_step = planning_step;
+  setup.timeouts.isolation = 20s;
+  setup.timeouts.start = 20s;
+  if (story) *story << describe(setup);
+  const Communicators communicators = random.percent(15) ? Communicators::many : Communicators::few;
+  Trial trial(setup, ClientScript(seed, 8 << 10, Twists::some, communicators), story);
+  HalfRestarts restarts(trial, setup.first_map, random.next());
+  Verdict verdict = trial.run();
+  restarts.judge(verdict);
+  return verdict;
+}
+
 }  // namespace
 
 Verdict run_schedule(std::uint64_t seed, std::ostream* story, Duration planning_step) {
+  if (seed >= kFirstHalfSchedule) return run_half_restarts(seed, story, planning_step);
   if (seed >= kFirstRecurringSchedule) return run_recurring_faults(seed, story, planning_step);
   Random random(seed);
   sim::Setup setup = draw_setup(seed, random);

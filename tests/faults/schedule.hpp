@@ -12,6 +12,8 @@ inline constexpr std::uint64_t kFirstLinkSchedule = 1'000'000'000;
 inline constexpr std::uint64_t kFirstCommunicatorSchedule = 2'000'000'000;
 // From this one on, a few nodes or links fail again and again, and the rest must go on meanwhile.
 inline constexpr std::uint64_t kFirstRecurringSchedule = 3'000'000'000;
+// From this one on, exactly half of the nodes restart.
+inline constexpr std::uint64_t kFirstHalfSchedule = 9'000'000'000;
 
 // Planning is free unless it has a `planning_step` (see sim::Setup).
 Verdict run_schedule(std::uint64_t seed, std::ostream* story = nullptr,

@@ -233,12 +233,13 @@ void Trial::kill(NodeId node, Death death) {
   reassess();
 }
 
-void Trial::restart(NodeId node) {
+void Trial::restart(NodeId node, sim::RestartOn machine) {
   kill(node, Death::kill);
-  striking("restart", std::to_string(index(node)));
+  striking(machine == sim::RestartOn::same_machine ? "restart" : "restart_elsewhere",
+           std::to_string(index(node)));
   dead_.erase(node);
   in_job_.erase(node);
-  simulation_.restart(node);
+  simulation_.restart(node, machine);
   damage_.set_away(node, false);
   reassess();
 }

@@ -101,6 +101,23 @@ TEST(Checker, ComparesBitsWithAnotherRun) {
   EXPECT_THAT(second.breaches(), Contains(testing::Field(&Breach::promise, Promise::same_bits)));
 }
 
+TEST(Checker, LetsHalfGoOnOnlyIfAllTheRestCameBack) {
+  const auto breaks_one_map = [](const std::string& change) {
+    const std::vector<Breach> breaches =
+        checked(
+            "opened rank=0 life=a comm=world roster=0-3 members=0-3 next=0 successes=0\n"
+            "called rank=0 life=a comm=world seq=0 call=barrier\n"
+            "returned rank=0 life=a comm=world seq=0 error=membership_changed " +
+            change)
+            .breaches();
+    return std::ranges::count(breaches, Promise::one_map, &Breach::promise) > 0;
+  };
+  EXPECT_FALSE(breaks_one_map("members=0-3 left=2-3 came=2-3"));
+  EXPECT_TRUE(breaks_one_map("members=0-2 left=2-3 came=2"));
+  EXPECT_TRUE(breaks_one_map("members=0-1 left=2-3"));
+  EXPECT_TRUE(breaks_one_map("members=0-3 left=1-3 came=1-3"));
+}
+
 struct Edit {
   const char* name;
   Promise broken;

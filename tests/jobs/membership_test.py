@@ -31,20 +31,6 @@ class LastCollective(JobTest):
             self.assertIn("outcome: evicted", job[1].output())
 
 
-class HalfTheNodes(JobTest):
-    def runs_again(self, restarted):
-        job = self.spawn(self.program("some_restart"), restarted)
-        if job.exit_code() != 0:
-            raise CannotRun(job.output())
-        return "ran again" in job.output()
-
-    @known_issue
-    def test_restart_and_the_job_runs_again(self):
-        if not self.runs_again(3):
-            raise CannotRun("the job did not outlive the restart of a minority")
-        self.assertTrue(self.runs_again(4), "no collective succeeded once four nodes of eight had restarted")
-
-
 class FlappingLinks(JobTest):
     def gets_an_outcome(self, lag_in_milliseconds):
         job = self.spawn(self.program("flapping_ends"), lag_in_milliseconds)

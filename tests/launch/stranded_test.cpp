@@ -9,6 +9,12 @@ using testing::HasSubstr;
 using testing::Not;
 
 constexpr const char* kEnded = "no majority can ever form again";
+// Ranks 1 and 2 are both stopped before either dies, so neither votes on the other.
+constexpr const char* kKillTwo = R"sh((await test -s pid0 -a -s pid1 -a -s pid2
+    two="$(cat pid1) $(cat pid2)"; kill -STOP $two
+    for p in $two; do await "! grep -q '^State:.[RSD]' /proc/$p/task/*/status"; done
+    kill -KILL $two) &
+)sh";
 
 class Stranded : public Shell {
  protected:
@@ -38,7 +44,13 @@ TEST_F(Stranded, TwoNodesEndWithTheCodeOfTheOneThatFailed) {
 }
 
 TEST_F(Stranded, ARestartedNodeIsNoVoter) {
-  expect_ended("job --grid 1x2 --restarts 1 -- mm mx", "only 1 of the 2 nodes of map 1");
+  const Result result = run_job(std::string(kKillTwo) + "job --grid 1x3 --restarts 1 -- ml ml ml");
+  EXPECT_EQ(result.code, 137) << result.output;
+  EXPECT_THAT(result.output, AllOf(HasSubstr(kEnded), HasSubstr("only 1 of the 3 nodes of map 1")));
+}
+
+TEST_F(Stranded, HalfThatDieAgainAfterTheirLastRestartAreNotAwaited) {
+  expect_ended("job --grid 1x2 --restarts 1 -- mmm mx", "only 1 of the 2 nodes of map 2");
 }
 
 TEST_F(Stranded, DeathsCountAgainstTheLastMap) {
@@ -46,9 +58,21 @@ TEST_F(Stranded, DeathsCountAgainstTheLastMap) {
 }
 
 TEST_F(Stranded, EveryMachineEndsAlike) {
+  const Result result = run_job(
+      kKillTwo +
+      fmt::format(
+          R"(for m in 0 1 2; do (job --grid 3x1 {} --machine $m -- ml ml ml; echo code $?) & done 2>&1 |
+         grep -o '^code .*\|{}' | sort -u | xargs)",
+          among("$A,$B,$C"), kEnded));
+  EXPECT_EQ(result.output, fmt::format("code 137 {}\n", kEnded));
+}
+
+TEST_F(Stranded, TasksOfMpirunDoNotWaitForHalfToComeBack) {
   const Result result = run_job(fmt::format(
-      R"(for m in 0 1 2; do (job --grid 3x1 {} --machine $m -- mmm mmx mx; echo code $?) & done 2>&1 |
-         grep -o 'code .$\|{}' | grep -v 'with' | sort -u | xargs)",
+      R"(export OMPI_COMM_WORLD_SIZE=3 OMPI_COMM_WORLD_LOCAL_SIZE=1 OMPI_COMM_WORLD_LOCAL_RANK=0
+         for m in 0 1 2; do (export OMPI_COMM_WORLD_RANK=$m
+           job --grid 3x1 {} -- mmm mmx mx; echo code $?) & done 2>&1 |
+         grep -o '^code .*\|{}' | sort -u | xargs)",
       among("$A,$B,$C"), kEnded));
   EXPECT_EQ(result.output, fmt::format("code 7 {}\n", kEnded));
 }

@@ -8,6 +8,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model 1 2 0 5)
   add_test(NAME model.HoldsWhenTwoLeadersAreCutOffWithTheirVotes
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model rivals)
+  add_test(NAME model.HoldsWhenNodesAreStartedAgainWhileTheyStillRun
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model twins 3)
   add_test(NAME model.AStreamSurvivesTwoLossesOrNewMaps
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model stream 3 2 2)
 endif()

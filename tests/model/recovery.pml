@@ -9,7 +9,14 @@
  * heals and deadlines may happen, at any moments. The assertions are the promises.
  *
  * Votes of two ballots meet only after four faults, which have too many states. So -DRIVALS fixes
- * them, though not their moments: a ring of three loses each link in turn, and the first heals. */
+ * them, though not their moments: a ring of three loses each link in turn, and the first heals.
+ *
+ * A number here is a seat: one node on one machine, which holds one process at a time. -DTWINS makes
+ * the four seats of a 2x2 grid into a job of two nodes, each with a spare machine on which it may be
+ * started while its old process runs on. Seats 0 and 3 are one node, and 1 and 2 the other. A cut then
+ * heals at any moment, and each end may find either process of its neighbour.
+ *
+ * With -DREBOOTS, a crash and a restart at once may count as one fault. */
 
 #define N (ROWS * COLUMNS)
 #define EPOCHS (2 * FAULTS + 4)
@@ -22,11 +29,23 @@
    (a) % COLUMNS == (b) % COLUMNS && next_to((a) / COLUMNS, (b) / COLUMNS, ROWS)))
 #define each(i) for (i : 0 .. N - 1)
 #define wire(from, to) wires[(from) * N + (to)]
+#ifdef TWINS
+#define FIRST_MAP 3
+#define nodes_of(seats) (((seats) | has(seats, 3) | has(seats, 2) << 1) & 3)
+#define LASTING_CUTS false
+#define may_link(a, b) (!(working[a] | working[b] | nodes[a].links | nodes[b].links))
+#else
+#define FIRST_MAP (bit_of(N) - 1)
+#define nodes_of(seats) (seats)
+#define LASTING_CUTS true
+#define may_link(a, b) true
+#endif
 
 /* A decision: who is live, who of them is new, which lives answered as joiners, the verdict, and
  * the cuts. */
 #define live_in(decision) ((decision) & 15)
 #define new_in(decision) ((decision) >> 4 & 15)
+#define old_in(decision) (live_in(decision) & ~new_in(decision))
 #define lives_in(decision) ((decision) >> 8 & 255)
 #define SUCCEEDS (1 << 16)
 #define SOME_BEGUN (1 << 25)
@@ -57,7 +76,7 @@ chan wires[N * N] = [4 * FAULTS + 6] of { mtype, byte, byte, int, byte, int };
 byte working[N];
 byte cuts[N];
 byte faults;
-byte lives = N;
+byte lives = count(FIRST_MAP);
 
 /* What only the checks may read. */
 int decided[EPOCHS];
@@ -146,6 +165,8 @@ inline end_life() {
   }
 }
 
+inline begin_life() { me.standing = joiner; me.life = lives; lives++ }
+
 /* It begins, or goes on from where it stood. */
 inline start() {
   if :: !me.planned_on -> me.planned_on = me.epoch :: else fi;
@@ -172,9 +193,11 @@ inline settle(chosen, before) {
 inline install(number, chosen, from) {
   assert(decided[number] == 0 || decided[number] == chosen);  /* One map. */
   decided[number] = chosen;
-  /* A minority never proceeds. */
-  assert(number == 1 ||
-         2 * count(live_in(chosen) & ~new_in(chosen)) > count(live_in(decided[number - 1])));
+  /* A minority never proceeds, and a half only with a new process for each of the other nodes. */
+  voters = live_in(decided[number - 1]);
+  assert(number == 1 || 2 * count(old_in(chosen)) > count(voters) ||
+         2 * count(old_in(chosen)) == count(voters) &&
+         !(nodes_of(voters) & ~nodes_of(live_in(chosen))));
   kind = (number == me.epoch + 1 && has(live_in(chosen) & ~new_in(chosen), self));
   voters = live_in(me.last);
   me.epoch = number; me.last = chosen;
@@ -275,7 +298,10 @@ inline finish_accepting() {
   fi
 }
 
-#define has_quorum (2 * count(live_in(me.found)) > count(live_in(me.last)) && me.epoch > 0)
+#define lead_over_half (2 * count(live_in(me.found)) - count(live_in(me.last)))
+#define unheard (live_in(me.last) & ~live_in(me.found))
+#define rest_have_ended (!(unheard & ~new_in(me.found)))
+#define has_quorum (me.epoch > 0 && (lead_over_half > 0 || lead_over_half == 0 && rest_have_ended))
 #define all_are_new (me.phase == stalled && new_in(me.found) == bit_of(N) - 1)
 #define at_work (me.standing == member && me.phase == calm && me.outcome == open)
 #define all_of(set) (set[me.epoch] == live_in(me.last))
@@ -309,8 +335,10 @@ end:
 
   :: d_step { may_fail && at_work -> faults++; lead(); skip }  /* A deadline passes. */
   :: d_step { may_fail && me.standing != dead -> faults++; end_life(); skip }
-  :: d_step { may_fail && me.standing == dead ->
-              faults++; me.standing = joiner; me.life = lives; lives++ }
+  :: d_step { may_fail && me.standing == dead -> faults++; begin_life() }
+#ifdef REBOOTS
+  :: d_step { may_fail && me.standing != dead -> faults++; end_life(); begin_life() }
+#endif
   od
 }
 
@@ -319,9 +347,10 @@ end:
   do
   :: d_step { len(wire(other, self)) > 0 -> receive(other); skip }
   :: d_step { self < other && !has(cuts[self], other) && sees_down(self, other) &&
-              sees_down(other, self) -> set_link(self, other, link_up); skip }
+              sees_down(other, self) && may_link(self, other) ->
+              set_link(self, other, link_up); skip }
   :: d_step { self < other && may_cut && has(working[self], other) ->
-              faults++; cuts[self] = cuts[self] | bit_of(other);
+              faults++; cuts[self] = cuts[self] | (LASTING_CUTS -> bit_of(other) : 0);
               drain(self, other); drain(other, self); set_link(self, other, link_down); skip }
   :: d_step { may_heal && has(cuts[self], other) ->
               faults++; cuts[self] = cuts[self] ^ bit_of(other) }
@@ -329,8 +358,9 @@ end:
 }
 
 /* Wherever nodes in reach of each other are a majority of the latest map that any of them has heard
- * of, they are all members that have an outcome, and no recovery is left over. If all nodes
- * are in reach and none is a member, a new job has begun. */
+ * of, they are all members that have an outcome, and no recovery is left over. So they are if half
+ * are members, and the rest of its seats are in reach too. If all nodes are in reach and none is a
+ * member, a new job has begun. */
 inline check_for_hangs(origin) {
   reach = bit_of(origin);
   each(i) { each(j) { reach = reach | (has(reach, j) -> working[j] : 0) } };
@@ -343,8 +373,10 @@ inline check_for_hangs(origin) {
   each(i) {
     voters = voters + (has(reach & live_in(decided[epoch]), i) && nodes[i].standing == member)
   };
+  kind = 2 * voters > count(live_in(decided[epoch])) ||
+         2 * voters == count(live_in(decided[epoch])) && !(live_in(decided[epoch]) & ~reach);
   each(i) {
-    assert(2 * voters <= count(live_in(decided[epoch])) || !has(reach, i) ||
+    assert(!kind || !has(reach, i) ||
            nodes[i].standing == member && nodes[i].phase == calm && nodes[i].outcome != open)
   }
 }
@@ -352,14 +384,20 @@ inline check_for_hangs(origin) {
 init {
   byte a, b;
   atomic {
-    decided[1] = bit_of(N) - 1;
+    decided[1] = FIRST_MAP;
     each(a) {
-      nodes[a].standing = member; nodes[a].life = a; nodes[a].epoch = 1; nodes[a].last = decided[1];
-      nodes[a].outcome = open; nodes[a].phase = calm;
+      nodes[a].phase = calm;
+      if
+      :: has(FIRST_MAP, a) ->
+         nodes[a].standing = member; nodes[a].life = a; nodes[a].epoch = 1;
+         nodes[a].last = FIRST_MAP; nodes[a].outcome = open
+      :: else -> nodes[a].standing = dead; nodes[a].outcome = missed_it
+      fi;
       run Life(a);
       each(b) {
+        if :: adjacent(a, b) -> run LinkEnd(a, b) :: else fi;
         if
-        :: adjacent(a, b) -> working[a] = working[a] | bit_of(b); run LinkEnd(a, b)
+        :: has(FIRST_MAP, a) && across(FIRST_MAP, a, b) -> working[a] = working[a] | bit_of(b)
         :: else
         fi
       };

@@ -115,10 +115,10 @@ TEST(Strangers, CannotBlockARestartByTakingItsSocketsName) {
   std::vector<os::Descriptor> squatters;
   for (int restarts = 0; restarts < 2; ++restarts) {
     const std::set<std::string> names = job.ranks.at(2).socket_names();
-    ASSERT_EQ(names.size(), 1);
+    ASSERT_EQ(names.size(), restarts == 0 ? 2 : 1);  // It does without a seat that was taken.
     job.ranks.erase(2);
     job.ranks.erase(3);
-    squatters.push_back(squat(*names.begin()));
+    for (const std::string& name : names) squatters.push_back(squat(name));
     EXPECT_THAT(job.all_do("sum 10"), Each(HasSubstr("left")));
     job.start(3);
     ASSERT_EQ(job.start(2).hear(), "rejoined");

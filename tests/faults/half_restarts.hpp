@@ -1,0 +1,45 @@
+// Exactly half of the nodes restart, up to three times over, and some of them again while they are
+// being admitted. The rest must all stay, and the job must run again on every node.
+//
+// But if any comes back on another machine, its old process might only be cut off, and going on
+// with the rest of its half. Nobody may be admitted then.
+#pragma once
+
+#include "trial.hpp"
+
+namespace gridcast::faults {
+
+class HalfRestarts {
+ public:
+  HalfRestarts(Trial& trial, const Map& first_map, std::uint64_t seed);
+  HalfRestarts(const HalfRestarts&) = delete;
+
+  void judge(Verdict& verdict) const;
+
+ private:
+  struct Ambush {
+    membership::EventKind point{};
+    std::size_t to_let_pass = 0;
+    std::function<void()> strike;
+  };
+
+  void lie_in_wait();
+  void observe(NodeId node, membership::EventKind point);
+  void strike_half();
+  void strike_again();
+  void restart_later(NodeId node, Duration wait, sim::RestartOn machine);
+  void await_return(Time latest);
+
+  Trial& trial_;
+  std::vector<NodeId> nodes_;
+  sim::Random random_;
+  int rounds_left_;
+  std::optional<Ambush> ambush_;
+  std::vector<NodeId> half_;
+  std::set<NodeId> absent_;  // Killed, and not yet admitted again.
+  std::size_t phases_when_whole_ = 0;
+  bool one_has_moved_ = false;
+  std::vector<std::string> complaints_;
+};
+
+}  // namespace gridcast::faults
