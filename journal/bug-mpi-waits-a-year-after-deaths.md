@@ -14,11 +14,16 @@ pause there.
 
 Nothing restarts the ranks of a job that began on standby. So a node of one that lacks a majority for three
 suspicion timeouts, beside a neighbour that is gone, gives up, and is then gone itself. Before the first map, a
-neighbour, leader or local rank that refuses calls for that long has ended, since all listened from the start. The
+leader or local rank that refuses calls for that long has ended, since all listened from the start. The
 nodes then fail to start, and each taken call says why. A failure to start no longer ends the process by itself.
 
 An independent check found that this overrode an `isolation-timeout` that the user gave, and the default of any other
 user of `Standby`. A node now gives up on a majority early only if that timeout is a year or more.
+
+At first a neighbour that refused calls counted as ended too. So a firewall that refused one link, with a pause of over 9 s anywhere,
+failed the start though nobody had died: an independent check saw that on 2x2. One node cannot tell the two apart, but a survey can. The node
+now only reports the link as gone. The leader gives up if every link from those who answered to those who did not is so. While one is merely
+silent, it may lead to a paused node, and by that to the rest.
 
 ## Test
 
@@ -26,16 +31,13 @@ user of `Standby`. A node now gives up on a majority early only if that timeout 
 `the_first_call_fails_if_a_leader_has_died_on_standby` and
 `the_first_call_fails_if_a_local_rank_has_died_on_standby`, in `tests/mpi/drop_in_test.py`.
 
+`jobs.DropIn.a_pause_only_delays_the_first_sum_though_a_links_calls_are_refused` failed before the survey was asked. It now also ends the pause, and
+requires the sum to succeed.
+
 `an_isolation_timeout_that_is_given_holds_after_a_death` failed before that. The check also stopped a leader on
 standby, a local rank on standby, and half of a running job, each for 22 s with no death. All sums succeeded.
 
 ## Cost
 
 After a death, a pause of over 9 s that takes the majority away now fails the calls of communicators that lost
-nobody. A firewall that refuses a link's calls fails the start, if the first map takes over 9 s for another reason
-too.
-
-An independent check saw that on 2x2, with calls to node 1 refused and rank 2 stopped for 14 s: the first sum failed
-on all four ranks, though none had died. Without the pause it succeeded. Node 0 then sees just what it would if node
-1 had died. A node could wait while another of its neighbours is silent, but that would miss a pause further away.
-This is a known issue: `jobs.DropIn.a_pause_only_delays_the_first_sum_though_a_links_calls_are_refused`.
+nobody. A death before the first map is reported only once any pause has ended.

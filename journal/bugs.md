@@ -105,8 +105,8 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [An MPI job hung when a node's ranks were on two machines](bug-mpi-node-on-two-machines.md)
 - [The drop-in compared neither a program's own operation nor its type](bug-mpi-own-operation-not-compared.md)
 - [A program's own operation was very slow on a column type](bug-mpi-own-operation-slow-on-columns.md)
-- [The drop-in names no stopped rank but a node's first](bug-mpi-stopped-second-rank-unnamed.md) **open**
-- [The drop-in waited for a year after deaths](bug-mpi-waits-a-year-after-deaths.md) **open**
+- [The drop-in named no stopped rank but a node's first](bug-mpi-stopped-second-rank-unnamed.md)
+- [The drop-in waited for a year after deaths](bug-mpi-waits-a-year-after-deaths.md)
 - [A worker thread's sum after exit() has begun kills an MPI job](bug-mpi-worker-dies-at-exit.md) **open**
 - [Two kinds of wrong MPI program hang under the drop-in](bug-mpi-wrong-programs-hang.md) **open**
 - [MPICH over TCP hung in MPI_Finalize](bug-mpich-hangs-in-finalize.md) **open**

@@ -180,7 +180,7 @@ class Connector::Desk {
   }
 
   // A neighbour on standby has listened since before any node started.
-  bool has_ended_in_its_sleep(Side& side, std::error_code error) const {
+  bool has_long_refused_calls(Side& side, std::error_code error) const {
     const bool refused = side.may_be_asleep && error == asio::error::connection_refused;
     const Time now = os::clock_now();
     side.refused_since = refused ? std::min(side.refused_since, now) : kNever;
@@ -203,11 +203,13 @@ class Connector::Desk {
           std::exchange(side.thought_alive, false)) {
         poller_.post([this, direction = side.direction] { listener_.neighbour_gone(direction); });
       }
-      if (has_ended_in_its_sleep(side, error.code())) {
-        report(side.direction,
-               fmt::format("{} refuses calls at {}, so it has ended or a firewall is in the way",
-                           settings_.describe(neighbour(side.direction)), side.address.text()),
-               true);
+      if (has_long_refused_calls(side, error.code())) {
+        poller_.post([this, direction = side.direction,
+                      why = fmt::format(
+                          "{} refuses calls at {}, so it has ended or a firewall is in the way",
+                          settings_.describe(neighbour(side.direction)), side.address.text())] {
+          listener_.neighbour_refuses(direction, why);
+        });
         co_return;
       }
       report(side.direction, fmt::format("{}: {}", side.address.text(), error.what()), false);

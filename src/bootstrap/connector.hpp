@@ -24,6 +24,9 @@ class Connector {
     virtual void line_opened(Direction side, ConnectionId number, transport::PeerSocket line) = 0;
     // The neighbour's address has refused a call since its last line broke.
     virtual void neighbour_gone(Direction side) = 0;
+    // A neighbour on standby has refused every call for long. It has ended, or a firewall is in the
+    // way, which only its other neighbours can tell.
+    virtual void neighbour_refuses(Direction side, std::string why) = 0;
     // The neighbour's machine has answered a redial().
     virtual void neighbour_reachable(Direction side) = 0;
     // Why a side has no line. If `hopeless`, the settings differ and waiting cannot help.

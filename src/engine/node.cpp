@@ -154,6 +154,10 @@ void Node::Parts::see_to_life() {
     return finish("");
   }
   const MemberState standing = agreement_.member_state();
+  if (standing == MemberState::joiner && agreement_.first_map_is_impossible()) {
+    return finish(fmt::format("every way to {} refuses calls, after a death or for a firewall",
+                              name_some(agreement_.missing(), config_.first_map.shape())));
+  }
   if (standing == MemberState::joiner &&
       context_.awake - joining_since_ >= config_.timeouts.start) {
     return finish(why_not_admitted());

@@ -330,6 +330,8 @@ void Agreement::report() {
     return forget_dead_map();
   }
   wave_->phase = Phase::stalled;
+  first_map_is_impossible_ =
+      timeouts_.deaths_are_final && !last_ && rest_is_out_of_reach_for_good(map_, wave_->findings);
   std::erase_if(left_out_at_, [&](const auto& node) {
     return neighbours_.awake() - node.second >= timeouts_.suspicion;
   });

@@ -55,6 +55,8 @@ class Agreement {
   MemberState member_state() const { return member_state_; }
   bool recovering() const { return wave_.has_value(); }
   bool lacks_majority() const { return isolation_.has_value(); }
+  // Only the leader of a survey finds that, and only in a job whose deaths are final.
+  bool first_map_is_impossible() const { return first_map_is_impossible_; }
   Epoch epoch() const { return last_ ? last_->epoch : Epoch{}; }
   const Map& map() const { return map_; }
   const Neighbours& neighbours() const { return neighbours_; }
@@ -133,6 +135,7 @@ class Agreement {
   std::optional<Ballot> dead_map_;  // See Obituary.
   std::map<NodeId, Time> left_out_at_;
   bool ended_ = false;
+  bool first_map_is_impossible_ = false;
 
   // These last until the next decision.
   std::optional<Wave> wave_;

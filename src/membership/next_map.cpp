@@ -98,6 +98,19 @@ Assessment assess(const Map& last, Epoch last_epoch, std::uint64_t last_seats,
   return assessment;
 }
 
+bool rest_is_out_of_reach_for_good(const Map& last, const Findings& findings) {
+  const Map answered = those_who_answered(last.shape(), findings);
+  const auto leads_out = [&](const LinkReport& link) {
+    const std::optional<NodeId> other = last.across(link.node, link.direction);
+    return other && !answered.live(*other);
+  };
+  const auto may_yet_lead_out = [&](const LinkReport& link) {
+    return leads_out(link) && link.state != LinkState::gone;
+  };
+  return std::ranges::any_of(findings.links, leads_out) &&
+         std::ranges::none_of(findings.links, may_yet_lead_out);
+}
+
 Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings) {
   const Map answered = those_who_answered(last.shape(), findings);
   const Map map = with_measured_rates(connected_over_best_links(answered, findings), findings);

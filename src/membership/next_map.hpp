@@ -19,6 +19,10 @@ Assessment assess(const Map& last, Epoch last_epoch, std::uint64_t last_seats,
                   const Findings& findings, const std::map<NodeId, Time>& lately_left_out,
                   bool evicts_silent_nodes);
 
+// Whether some nodes did not answer, and every link to them is said to be gone. While one is only
+// silent, a paused node may lie beyond it, and be the way to all the others.
+bool rest_is_out_of_reach_for_good(const Map& last, const Findings& findings);
+
 // Everything of a decision but its origin and its verdicts.
 Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings);
 

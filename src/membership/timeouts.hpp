@@ -20,14 +20,14 @@ struct Timeouts {
   // Without a majority for this long, a node ends its incarnation, and its calls give `isolated`.
   Duration isolation = std::chrono::minutes(10);
   // Nothing restarts this job's processes, and it is lost once one has ended. A node beside one
-  // that is gone then waits only for give_up(): for a first map, and for a majority if that wait
-  // would otherwise be endless.
+  // that is gone then waits only for give_up() for a majority, if that wait would otherwise be
+  // endless. Nobody waits for a first map that lacks only nodes which are gone.
   bool deaths_are_final = false;
   // For a map that admits the node.
   Duration start = std::chrono::seconds(120);
 
   bool isolation_is_endless() const { return isolation >= std::chrono::days(365); }
-  // Longer than a first map takes to go round a link whose connections a firewall refuses.
+  // A neighbour on standby that refuses calls for this long counts as gone.
   Duration give_up() const { return 3 * suspicion; }
   // The longest that a healed link or a restarted node waits for an open collective to end.
   Duration return_wait() const { return std::min<Duration>(std::chrono::seconds(5), start / 4); }

@@ -249,6 +249,15 @@ void Driver::neighbour_gone(Direction side) {
   links_.neighbour_gone(side);
 }
 
+// The first map forgives a neighbour that it reaches by another way. After that, the word would
+// get one that is only paused left out.
+void Driver::neighbour_refuses(Direction side, std::string why) {
+  if (node_ && !admitted_) node_->gone(side);
+  if (troubles_[side] == why) return;
+  log_.warning(fmt::format("no line to the {}: {}", name(side), why));
+  troubles_[side] = std::move(why);
+}
+
 // A running node only complains: it is the newcomer that is wrong.
 void Driver::line_trouble(Direction side, std::string why, bool hopeless) {
   if (hopeless && !admitted_) {

@@ -67,6 +67,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   void line_opened(Direction side, bootstrap::ConnectionId number,
                    transport::PeerSocket line) override;
   void neighbour_gone(Direction side) override;
+  void neighbour_refuses(Direction side, std::string why) override;
   void neighbour_reachable(Direction side) override { node_->reachable(side); }
   void line_trouble(Direction side, std::string why, bool hopeless) override;
   void stray_call(std::string why) override;

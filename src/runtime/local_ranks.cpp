@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/invariant.hpp"
+#include "config/log.hpp"
 #include "os/process_handle.hpp"
 #include "os/process_memory.hpp"
 
@@ -80,7 +81,25 @@ void LocalRanks::look_after(Slot slot) {
   Attached& rank = ranks_.at(slot);
   if (rank.memory_had_gone) lose_rank(slot);
   rank.memory_had_gone = rank.memory && os::memory_has_gone(rank.memory);
-  if (rank.line.all_is_read()) rank.send(heartbeat_);
+  if (!rank.line.all_is_read()) return note_silence(slot);
+  rank.silence = {};
+  rank.send(heartbeat_);
+}
+
+// A thread of the library reads the rank's line, whatever its program does. Silence is counted in
+// looks, so a pause of this process adds one at most.
+void LocalRanks::note_silence(Slot slot) {
+  const membership::Timeouts& timeouts = settings_.timeouts;
+  Duration& silence = ranks_.at(slot).silence;
+  const Duration before = std::exchange(silence, silence + Heartbeat::kPeriod);
+  if (timeouts.evicts_silent_nodes || before > timeouts.suspicion ||
+      silence <= timeouts.suspicion) {
+    return;
+  }
+  config::Log::of_node(settings_).warning(
+      fmt::format("rank {} is silent, and may be stopped; calls that need it wait for as long as "
+                  "it takes",
+                  settings_.rank + slot));
 }
 
 bool LocalRanks::is_behind(Slot slot, engine::CommunicatorId communicator) const {
@@ -120,6 +139,7 @@ bool LocalRanks::hear(Slot slot, std::vector<Order>& orders) {
   }
   if (rank.line.closed()) lose_rank(slot);
   if (!message) return false;
+  rank.silence = {};
   if (std::holds_alternative<Halt>(*message)) halt_for(slot);
   if (auto* const command = std::get_if<engine::Command>(&*message)) {
     orders.emplace_back(slot, std::move(*command));

@@ -62,6 +62,7 @@ class LocalRanks final : public engine::LocalMemory {
     engine::Address backlog_flag = 0;
     bool has_backlog = false;
     bool memory_had_gone = false;  // At the last look.
+    Duration silence{};  // For which it has neither caught up with its line nor said anything.
   };
   // One rank's operations for one communicator, which it answers in order.
   struct Combining {
@@ -72,6 +73,7 @@ class LocalRanks final : public engine::LocalMemory {
   // Returns whether there was anything to hear.
   bool hear(engine::Slot slot, std::vector<Order>& orders);
   void look_after(engine::Slot slot);
+  void note_silence(engine::Slot slot);
   void take_result(engine::Slot slot, const OperationResult& result);
   [[noreturn]] void lose_rank(engine::Slot slot) const;
   [[noreturn]] void halt_for(engine::Slot slot);

@@ -1,5 +1,7 @@
 """Ranks on standby, and the MPI drop-in's known issues. tests/mpi has the rest of the drop-in."""
+import os
 import re
+import signal
 
 from harness import BUILD, CannotRun, JobTest, known_issue, main
 
@@ -73,13 +75,13 @@ class DropIn(JobTest):
         job.must_say("calling")
         self.assertTrue(job.says("summed", 10), job.output())
 
-    @known_issue
     def test_a_pause_only_delays_the_first_sum_though_a_links_calls_are_refused(self):
         job = self.scene("refused_link")
-        job.must_say("calling")
-        self.assertFalse(job.says("the call failed", 120), job.output())
+        job.must_say("refuses calls")  # A node used to give up then.
+        self.assertFalse(job.says("the call failed", 5), job.output())
+        os.kill(int((self.folder / "pid").read_text()), signal.SIGCONT)
+        self.assertNotIn("the call failed", self.assertEnds(job))
 
-    @known_issue
     def test_a_stopped_rank_is_named_though_it_is_not_its_nodes_first(self):
         job = self.scene("late_pause", "env", "GRIDCAST_GRID=1x2", "GRIDCAST_THRESHOLD=0")
         if job.exit_code() != 0:
