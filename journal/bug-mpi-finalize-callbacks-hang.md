@@ -17,7 +17,8 @@ with Open MPI's `async_mpi_finalize`. MPICH from 4.1 gets it too, untested.
 An independent check found that this hung a job which Open MPI alone ends: after a callback that returns an error, it
 skips the rest, ours too, and waits for ranks that wait for this one. So there the standby thread asks `MPI_Finalized`
 once a second, and leaves by itself. With a summary or `async_mpi_finalize`, the others wait in the host instead,
-which by reading still hangs such a program. MPI calls it erroneous.
+and that still hung. So the drop-in now also stands in for Open MPI's `ompi_attr_delete_all`, and ends its service once that has returned for
+`MPI_COMM_SELF`, whatever language the callbacks were in. An Open MPI that is linked with `-Bsymbolic` would not call ours, and has only the first cure.
 
 ## Test
 
@@ -27,8 +28,8 @@ which by reading still hangs such a program. MPI calls it erroneous.
 `a_callback_of_finalize_that_fails_on_one_rank_hangs_nobody` hung before that. The check also finalized from an exit
 handler, with half the ranks on standby, which held.
 
-The hang with a summary is a known issue: `jobs.DropIn.with_a_summary_a_callback_of_finalize_may_fail_on_one_rank`.
+`jobs.DropIn.with_a_summary_a_callback_of_finalize_may_fail_on_one_rank` and `nor_does_it_if_the_hosts_finalize_would_not_wait` hung before the second.
 
 ## Cost
 
-That barrier.
+That barrier, and one name from inside Open MPI.

@@ -13,15 +13,15 @@ number taken. One after the call had run made a refusal that took a second numbe
 ## Fix
 
 Where no refusal can be made, or the number may have been taken, the rank dies. So it does if it cannot give a new
-communicator its twin. If no thread can be started to open a subgroup, the calling thread opens it.
+communicator its twin. Opening a subgroup took a thread, so that the caller could poll the host, and without one a correct program could hang.
+`subgroup()` now lets its caller do the waiting, and no thread is started.
 
 ## Test
 
 `a_rank_that_lacks_memory_never_skips_a_call`, in `tests/mpi/drop_in_test.py`.
 
-A thread that opens a subgroup itself does not poll the host meanwhile, which can hang a correct program. That is a known issue:
-`jobs.DropIn.a_new_communicators_first_sum_lets_messages_in_at_the_limit_on_threads`.
+`jobs.DropIn.a_new_communicators_first_sum_lets_messages_in_at_the_limit_on_threads` hung before.
 
 ## Cost
 
-Such a rank dies where it used to return an error.
+Such a rank dies where it used to return an error. `subgroup()` has a second form.

@@ -99,9 +99,9 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A fatal error under Open MPI sometimes gave no reason](bug-fatal-mpi-error-lost-its-message.md)
 - [A duplicate inside a copy callback hung an MPI job](bug-mpi-duplicate-in-a-copy-callback.md)
 - [An error handler that throws was called twice](bug-mpi-error-handler-called-twice.md)
-- [Calls from the callbacks of MPI_Finalize hung](bug-mpi-finalize-callbacks-hang.md) **open**
+- [Calls from the callbacks of MPI_Finalize hung](bug-mpi-finalize-callbacks-hang.md)
 - [Fortran's `MPI_FINALIZE` crashed in a library that was opened at run time](bug-mpi-fortran-finalize-in-a-plugin.md)
-- [A lack of memory made the drop-in skip a call](bug-mpi-lack-of-memory-skips-a-call.md) **open**
+- [A lack of memory made the drop-in skip a call](bug-mpi-lack-of-memory-skips-a-call.md)
 - [An MPI job hung when a node's ranks were on two machines](bug-mpi-node-on-two-machines.md)
 - [The drop-in compared neither a program's own operation nor its type](bug-mpi-own-operation-not-compared.md)
 - [A program's own operation was very slow on a column type](bug-mpi-own-operation-slow-on-columns.md)

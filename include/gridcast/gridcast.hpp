@@ -325,6 +325,9 @@ class GRIDCAST_API Communicator {
   // for ranks that lack the caller, and on the world itself: only a split tells all nodes to expect
   // other communicators, so use a duplicate.
   Split subgroup(std::string_view name, std::span<const Rank> ranks);
+  // The same, for a thread that has other duties while it waits. `wait` gives the request's
+  // outcome.
+  Split subgroup(std::string_view name, std::span<const Rank> ranks, Outcome (*wait)(Request&));
 
   // Later calls from this rank propose `deadline_missed` if still open after this long.
   void set_deadline(std::optional<std::chrono::nanoseconds> deadline);

@@ -192,7 +192,12 @@ Split Communicator::duplicate(std::string_view name) {
   return split_by(*handle_, SplitBy::nothing, name);
 }
 
-Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks) try {
+Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks) {
+  return subgroup(name, ranks, [](Request& request) { return request.wait(); });
+}
+
+Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks,
+                             Outcome (*wait)(Request&)) try {
   const client::CommIdentity& parent = handle_->identity();
   if (parent.id == engine::CommunicatorId::world) {
     throw std::invalid_argument("subgroup() is not for the world itself: call it on a duplicate");
@@ -218,7 +223,8 @@ Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks)
   child->deadline = handle_->deadline;
   // Made here, since a refusal could not tell the node which communicator it is for.
   engine::CollectiveArgs first{.name = opened.name, .subgroup = opened.roster, .parent = parent.id};
-  Outcome outcome = post(*child, {}, [&](PendingCall&) { return std::move(first); }).wait();
+  Request request = post(*child, {}, [&](PendingCall&) { return std::move(first); });
+  Outcome outcome = wait(request);
   child->deadline.reset();
   // A failure opens nothing, and a rank that has come back may yet reopen() one that it had before.
   child->closes = outcome.peek() == Error::none;

@@ -39,33 +39,42 @@ class DropIn(JobTest):
     def test_a_long_sum_fails_if_the_others_make_a_short_one(self):
         self.assertNoHang("one_long_sum")
 
-    @known_issue
     def test_a_new_communicators_first_sum_fails_if_a_rank_finalizes_instead(self):
-        self.assertNoHang("first_sum_on_a_copy_meets_finalize")
+        self.assertIn("the call failed", self.assertEnds(self.scene("first_sum_on_a_copy_meets_finalize")))
 
     def assertEndsWithASummaryToo(self, start):
         control = start("GRIDCAST_SUMMARY=0")
         if control.exit_code() != 0:
             raise CannotRun(control.output())
-        self.assertIsNotNone(start("GRIDCAST_SUMMARY=1").exit_code(10), "it hangs")
+        self.assertIn("gridcast: took", self.assertEnds(start("GRIDCAST_SUMMARY=1")))
 
-    @known_issue
     def test_with_a_summary_a_callback_of_finalize_may_fail_on_one_rank(self):
         self.assertEndsWithASummaryToo(lambda summary: self.scene("failing_callback_in_finalize", "env", summary))
 
-    @known_issue
+    def late_poller_over_tcp(self, *variables):
+        job = self.spawn("mpirun.mpich", "-n", 4, "env", "UCX_TLS=tcp,self", "UCX_NET_DEVICES=lo",
+                         "MPIR_CVAR_NOLOCAL=1", "GRIDCAST_GRID=2x2", "GRIDCAST_PLACEMENT=nodes",
+                         f"LD_PRELOAD={BUILD}/libgridcast_mpich.so", *variables, self.built("tests/scenes_mpich"),
+                         "late_poller_in_finalize")
+        self.addCleanup(lambda: (job.popen.terminate(), job.exit_code(30)))
+        return job
+
     def test_a_summary_leaves_nothing_in_mpich_that_hangs_finalize(self):
-        def start(summary):
-            job = self.spawn("mpirun.mpich", "-n", 4, "env", "UCX_TLS=tcp,self", "UCX_NET_DEVICES=lo",
-                             "MPIR_CVAR_NOLOCAL=1", "GRIDCAST_GRID=2x2", "GRIDCAST_PLACEMENT=nodes", summary,
-                             f"LD_PRELOAD={BUILD}/libgridcast_mpich.so", self.built("tests/scenes_mpich"),
-                             "late_poller_in_finalize")
-            self.addCleanup(lambda: (job.popen.terminate(), job.exit_code(30)))
-            return job
-
-        self.assertEndsWithASummaryToo(start)
+        self.assertEndsWithASummaryToo(self.late_poller_over_tcp)
 
     @known_issue
+    def test_nothing_hangs_finalize_in_an_mpich_that_was_built_for_another_launcher(self):
+        (self.folder / "version.c").write_text("""#include <stdio.h>
+            int PMPI_Get_library_version(char* text, int* length) {
+              *length = sprintf(text, "MPICH Device: ch4:ucx, configured --with-pmix");
+              return 0;
+            }""")
+        for control in self.spawn("cc", "-shared", "-fPIC", "version.c", "-o", "version.so"), self.late_poller_over_tcp():
+            if control.exit_code() != 0:
+                raise CannotRun(control.output())
+        job = self.late_poller_over_tcp(f"LD_PRELOAD={self.folder}/version.so:{BUILD}/libgridcast_mpich.so")
+        self.assertIsNotNone(job.exit_code(10), "it hangs")
+
     def test_a_new_communicators_first_sum_lets_messages_in_at_the_limit_on_threads(self):
         control = self.scene("no_thread_to_spare", "env", "HAS_THREADS=1")
         if control.exit_code() != 0:
@@ -73,7 +82,7 @@ class DropIn(JobTest):
         (self.folder / "calling").unlink()
         job = self.scene("no_thread_to_spare")
         job.must_say("calling")
-        self.assertTrue(job.says("summed", 10), job.output())
+        self.assertTrue(job.says("summed"), job.output())
 
     def test_a_pause_only_delays_the_first_sum_though_a_links_calls_are_refused(self):
         job = self.scene("refused_link")

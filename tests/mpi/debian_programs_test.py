@@ -42,6 +42,48 @@ class DebianPrograms(MpiTest):
         self.assertGreater(taken, 40)
         self.assertEqual(passed_on, 0)
 
+    def test_operations_of_mpi4py_are_told_apart(self):
+        if not Path("/usr/lib/python3/dist-packages/mpi4py").exists():
+            self.skipTest("python3-mpi4py is not installed")
+        script = """if True:
+            import array, operator
+            from mpi4py import MPI
+            world = MPI.COMM_WORLD
+            def reduce(combine):
+                def function(operand, result, _):
+                    operand, result = memoryview(operand).cast("i"), memoryview(result).cast("i")
+                    result[:] = array.array("i", map(combine, operand, result))
+                values = array.array("i", [3] * 100)
+                try:
+                    world.Allreduce(MPI.IN_PLACE, values, MPI.Op.Create(function, commute=True))
+                except MPI.Exception:
+                    return None
+                return set(values)
+            assert reduce(operator.mul if world.rank == 3 else operator.add) is None
+            assert reduce(operator.add) == {12}
+        """
+        self.mpirun(sys.executable, "-m", "mpi4py", "-c", script)
+
+    def test_operations_of_the_cpp_bindings_are_told_apart(self):
+        (self.folder / "model.cpp").write_text("""#include <mpi.h>
+            void add(const void* from, void* into, int, const MPI::Datatype&) { *(int*)into += *(int*)from; }
+            void multiply(const void* from, void* into, int, const MPI::Datatype&) { *(int*)into *= *(int*)from; }
+            int main() {
+              MPI::Init();
+              MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+              MPI::Op differing, same;
+              differing.Init(MPI::COMM_WORLD.Get_rank() == 3 ? multiply : add, true);
+              same.Init(add, true);
+              int three = 3, total = 0;
+              if (!MPI_Allreduce(&three, &total, 1, MPI_INT, differing, MPI_COMM_WORLD)) return 1;
+              if (MPI_Allreduce(&three, &total, 1, MPI_INT, same, MPI_COMM_WORLD) || total != 12) return 1;
+              MPI::Finalize();
+            }""")
+        if "-lmpi_cxx" not in self.execute("mpicxx.openmpi", "--showme:link"):
+            self.skipTest("this Open MPI has no C++ bindings")
+        self.execute("mpicxx.openmpi", "model.cpp", "-o", "model")
+        self.mpirun("./model")
+
     def test_the_drop_in_for_the_other_mpi_is_refused(self):
         self.built("libgridcast_mpich.so")
         output = self.mpirun(self.hpcc(), drop_in="mpich", succeeds=False)

@@ -116,7 +116,10 @@ class Calls(MpiTest):
         self.assertEqual(self.calls(self.scene("own_operation", grid="1x2")), (4, 0))
 
     def test_a_programs_own_operation_and_its_type_are_compared(self):
-        self.assertIn("another function on some ranks", self.scene("own_operations_that_differ"))
+        self.assertEqual(self.calls(self.scene("own_operations_that_differ"))[1], 0)
+
+    def test_operations_that_differ_on_one_element_of_a_long_vector_are_told_apart(self):
+        self.scene("operations_that_seldom_differ")
 
     def test_a_programs_own_operation_on_columns_does_not_copy_the_matrix(self):
         self.assertEqual(self.calls(self.scene("own_operation_on_columns")), (4, 0))
@@ -126,6 +129,10 @@ class Calls(MpiTest):
 
     def test_a_callback_of_finalize_that_fails_on_one_rank_hangs_nobody(self):
         self.scene("failing_callback_in_finalize", summary=0, **BY_THE_RULE)
+
+    def test_nor_does_it_if_the_hosts_finalize_would_not_wait(self):
+        options = ["--mca", "async_mpi_finalize", "1"] if HOST == "openmpi" else []
+        self.scene("failing_callback_in_finalize", options=options, **BY_THE_RULE)
 
     def test_an_error_handler_that_throws_is_called_once(self):
         self.scene("throwing_handler")
@@ -206,6 +213,13 @@ class Faults(MpiTest):
 
     def test_finalize_on_standby_fails_the_other_ranks_first_call(self):
         self.scene("sum_meets_finalize", summary=0, **BY_THE_RULE)
+
+    def test_finalize_fails_a_new_communicators_first_call_with_or_without_nodes_and_a_summary(self):
+        for summary in 0, 1:
+            for threshold in None, 0:
+                output = self.scene("first_sum_on_a_copy_meets_finalize", summary=summary,
+                                    threshold=threshold, **BY_THE_RULE)
+                self.assertEqual(output.count("the call failed"), 3, output)
 
     def test_a_pause_only_delays(self):
         self.assertEqual(self.calls(self.scene("pause")), (40, 0))
@@ -304,6 +318,12 @@ class Start(MpiTest):
         for grid in "2x2", None:
             self.mpirun(*over_tcp, program("scenes"), "late_poller", grid=grid, summary=0,
                         **BY_THE_RULE)
+
+    def test_nor_does_it_if_the_launcher_gives_a_port_and_no_socket(self):
+        over_tcp = ["env", "UCX_TLS=tcp,self", "UCX_NET_DEVICES=lo", "MPIR_CVAR_NOLOCAL=1"]
+        for grid, summary in ("2x2", 0), ("2x2", 1), (None, 0), (None, 1):
+            self.mpirun(*over_tcp, program("scenes"), "late_poller_in_finalize", grid=grid, summary=summary,
+                        options=["-pmi-port"] if HOST == "mpich" else [], **BY_THE_RULE)
 
     def test_settings_that_differ_end_the_job_before_any_call(self):
         own = ('GRIDCAST_HEARTBEAT=$((100 + ${PMI_RANK:-$OMPI_COMM_WORLD_RANK} / 3))ms '

@@ -615,6 +615,35 @@ void own_operations_that_differ() {
          "one type that is spelled twice to work");
 }
 
+// Rank 3 has a function of its own. At first it multiplies, which shows in only one element.
+void operations_that_seldom_differ() {
+  MPI_Comm world = MPI_COMM_WORLD;
+  MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+  MPI_Op op = MPI_OP_NULL;
+  MPI_Op_create(rank == 3 ? combine_as<int, true> : combine_as<int, false>, 1, &op);
+  constexpr int kCount = 1'200'000;
+  std::vector<int> mine(kCount);
+  std::vector<int> total(kCount);
+  mine[kCount - 2] = 3;
+  expect_failure(MPI_Allreduce(mine.data(), total.data(), kCount, MPI_INT, op, world), "rank 3");
+
+  MPI_Op_create(rank == 3 ? combine_as<int, false, 1> : combine_as<int, false>, 1, &op);
+  for (int at = 0; at < kCount; ++at) mine[at] = at;
+  const auto expect_sums = [&](int code, int first, int count) {
+    expect(code == MPI_SUCCESS, "one operation that is written twice to work");
+    for (int at = 0; at < count; ++at) expect(total[at] == (first + at) * size, "its own sums");
+    total.assign(kCount, -1);
+  };
+  expect_sums(MPI_Allreduce(mine.data(), total.data(), kCount, MPI_INT, op, world), 0, kCount);
+  expect_sums(MPI_Reduce(mine.data(), total.data(), 9, MPI_INT, op, 2, world), 0,
+              rank == 2 ? 9 : 0);
+  expect_sums(MPI_Reduce_scatter_block(mine.data(), total.data(), 5, MPI_INT, op, world), 5 * rank,
+              5);
+  const std::array counts = {0, 1, 2, 3};
+  expect_sums(MPI_Reduce_scatter(mine.data(), total.data(), counts.data(), MPI_INT, op, world),
+              rank * (rank - 1) / 2, rank);
+}
+
 constexpr int kRows = 16;
 constexpr long kColumns = 1 << 23;
 
@@ -893,6 +922,7 @@ int main(int argc, char** argv) {
       {"early_death_of_3", death_before_the_nodes_run<3>},
       {"pause_after_a_death", pause_after_a_death},
       {"own_operations_that_differ", own_operations_that_differ},
+      {"operations_that_seldom_differ", operations_that_seldom_differ},
       {"own_operation_on_columns", own_operation_on_columns},
       {"calls_from_finalize", calls_from_finalize},
       {"failing_callback_in_finalize", failing_callback_in_finalize},

@@ -75,8 +75,7 @@ void carry_reduction(Twin& twin, Call call, MPI_Op op, MPI_Datatype type, Packed
   try {
     twin.complete(call, call.input.empty() ? "" : function_of(op));
   } catch (const OnlyFunctionsDiffer&) {
-    if (!functions_agree(twin, call, op, Datatype(type))) throw;
-    throw Declined{"an operation that is another function on some ranks"};
+    if (!reduce_on_every_rank(twin, call, op, Datatype(type))) throw;
   }
   output.deliver();
 }

@@ -146,6 +146,12 @@ std::vector<std::string> host_allgather(const std::string& mine, MPI_Comm world)
   return strings;
 }
 
+std::vector<std::string> gather_in_finalize(const std::string& mine) {
+  if (!should_exchange_through_launcher()) return host_allgather(mine, private_world());
+  meet_through_launcher();
+  return launcher_allgather(mine, world_rank() == 0);
+}
+
 std::vector<std::string> allgather_in_init(const std::string& mine) {
   return should_exchange_through_launcher() ? launcher_allgather(mine)
                                             : host_allgather(mine, MPI_COMM_WORLD);

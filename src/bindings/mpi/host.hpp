@@ -88,5 +88,7 @@ std::vector<int> world_ranks_of_group(MPI_Group group);
 std::vector<std::string> host_allgather(const std::string& mine, MPI_Comm world);
 // The same in MPI_Init, where the world is still ours.
 std::vector<std::string> allgather_in_init(const std::string& mine);
+// The same in MPI_Finalize, where only rank 0 is sure to get them.
+std::vector<std::string> gather_in_finalize(const std::string& mine);
 
 }  // namespace gridcast::mpi

@@ -6,13 +6,12 @@
 #include <utility>
 
 #include "host.hpp"
+#include "launcher_exchange.hpp"
 #include "twins.hpp"
 #include "waiting.hpp"
 
 namespace gridcast::mpi {
 namespace {
-
-enum class Leaver : std::uint8_t { calling_thread, standby_thread };
 
 struct Job {
   explicit Job(const JoinOptions& options) : standby(options) {}
@@ -27,9 +26,10 @@ struct Job {
   std::string failure;  // Why it could not start.
   std::promise<void> starts;
   std::shared_future<void> started = starts.get_future();
-  std::promise<Leaver> leaver;  // MPI_Finalize chooses.
+  std::promise<void> may_leave;
   bool is_leaving = false;
   std::promise<void> standby_thread_ends;
+  std::future<void> standby_thread_ended = standby_thread_ends.get_future();
 };
 
 // Never destroyed: a rank that exits without MPI_Finalize must not wait for the others.
@@ -43,31 +43,18 @@ std::optional<RunningJob> join_when_woken(Standby& standby) {
   return RunningJob{*world, copy.communicator.value()};
 }
 
-// The rank leaves whatever comes of the barrier. A failure is logged, since nobody looks at it.
-//
-// The host is served until all ranks are here, and not while they leave: MPICH over UCX's TCP hangs
-// if one rank polls while another is already finalizing.
-void leave(Job& job, Leaver leaver) {
-  Communicator world = job.running.value().world;
-  job.running.reset();
-  const Call barrier{.collective = Collective::barrier, .signature = "Finalize"};
-  (void)(leaver == Leaver::calling_thread ? outcome_of(world, barrier) : world.run(barrier));
-}
-
-// If one of the program's callbacks fails, Open MPI skips the one that chooses. It goes on to wait
-// for the other ranks, which are waiting for this one to leave. Any thread may ask if it has.
-Leaver await_leaver(Job& job) {
+// If one of the program's callbacks fails, Open MPI skips ours, and may be built so that we do not
+// hear of that. It goes on to wait for the other ranks, which are waiting for this one to leave.
+// Any thread may ask if it has.
+void await_finalize(Job& job) {
   using std::chrono_literals::operator""s;
-  std::future<Leaver> chosen = job.leaver.get_future();
+  const std::future<void> told = job.may_leave.get_future();
   for (int finalized = 0;
-       kForOpenMpi && chosen.wait_for(finalized ? 0s : 1s) != std::future_status::ready;) {
-    if (finalized != 0) {
-      close_twins();
-      return Leaver::standby_thread;
-    }
+       kForOpenMpi && told.wait_for(finalized ? 0s : 1s) != std::future_status::ready;) {
+    if (finalized != 0) return close_twins();
     PMPI_Finalized(&finalized);
   }
-  return chosen.get();
+  told.wait();
 }
 
 // This thread may not use MPI, so it leaves a failure to the calls that need the nodes.
@@ -81,7 +68,10 @@ void run_standby_thread(Job& job) noexcept {
   }
   if (job.running) {
     job.starts.set_value();
-    if (await_leaver(job) == Leaver::standby_thread) leave(job, Leaver::standby_thread);
+    await_finalize(job);
+    // The rank leaves, which waits for all the others. Any call that needs it fails meanwhile, even
+    // the first on a communicator that it has never opened.
+    job.running.reset();
   }
   job.standby_thread_ends.set_value();
 }
@@ -96,17 +86,15 @@ bool host_waits_in_finalize() {
 #endif
 }
 
-void choose_leaver(Job& job, Leaver leaver) {
-  job.is_leaving = true;
-  job.leaver.set_value(leaver);
-  if (leaver == Leaver::calling_thread) leave(job, leaver);
+void let_standby_thread_leave(Job& job) {
+  if (!std::exchange(job.is_leaving, true)) job.may_leave.set_value();
 }
 
 }  // namespace
 
 void stand_by(JoinOptions options) {
   options.exchange = allgather_in_init;
-  if (!host_waits_in_finalize()) private_world();
+  if (!host_waits_in_finalize() && !should_exchange_through_launcher()) private_world();
   the_job = new Job(options);
   // The thread inherits this mask, and so takes none of the program's signals.
   sigset_t all;
@@ -135,17 +123,20 @@ const Communicator* gridcast_world() {
 // standby until all are in MPI_Finalize.
 void begin_leaving() {
   if (the_job == nullptr) return;
-  choose_leaver(*the_job, the_job->is_running() ? Leaver::calling_thread : Leaver::standby_thread);
+  const bool is_running = the_job->is_running();
+  let_standby_thread_leave(*the_job);
+  if (should_exchange_through_launcher()) return meet_through_launcher();
+  if (is_running) await(the_job->standby_thread_ended);
   if (!host_waits_in_finalize()) GRIDCAST_HOST(Barrier)(private_world());
 }
 
 void finish_leaving() {
   if (the_job == nullptr) return;
   Job& job = *std::exchange(the_job, nullptr);
-  if (!job.is_leaving) choose_leaver(job, Leaver::standby_thread);
+  let_standby_thread_leave(job);
   job.standby.cancel();
   // However long another rank is paused. A rank that ended before it had left would be a death.
-  job.standby_thread_ends.get_future().wait();
+  job.standby_thread_ended.wait();
 }
 
 }  // namespace gridcast::mpi

@@ -19,7 +19,7 @@ void stand_by(JoinOptions options);
 // Starts the nodes if need be, and waits for them. Throws Failed if they cannot start.
 RunningJob& running_job();
 const Communicator* gridcast_world();  // Null unless the nodes are running.
-// Leaves the job, or has the standby thread do so if it ever joins. The host must still work.
+// Has the standby thread leave the job, now or if it ever joins. The host must still work.
 void begin_leaving();
 // After the host's MPI_Finalize.
 void finish_leaving();

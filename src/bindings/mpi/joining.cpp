@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "job.hpp"
+#include "launcher_exchange.hpp"
 #include "summary.hpp"
 #include "twins.hpp"
 
@@ -121,7 +122,7 @@ void join_through_host() {
     if (world_rank() == 0) say_how_calls_will_run(settings);
     if (!rule().may_take_anything() && !settings.summary) return;
     private_self();
-    if (settings.summary) private_world();
+    if (settings.summary && !should_exchange_through_launcher()) private_world();
     // A node's ranks share memory and a local socket. Apart, they would wait for each other.
     if (rule().may_take_anything() && rule().split_node().empty()) {
       stand_by(options);

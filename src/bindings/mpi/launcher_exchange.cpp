@@ -1,13 +1,18 @@
 #include "launcher_exchange.hpp"
 
 #include <fmt/format.h>
+#include <netinet/in.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <cstdlib>
+#include <cstring>
+#include <filesystem>
 #include <system_error>
 
 #include "host.hpp"
+#include "waiting.hpp"
 
 namespace gridcast::mpi {
 namespace {
@@ -15,9 +20,30 @@ namespace {
 // Values are in hexadecimal, and every launcher takes 256 characters. The last piece ends in a dot.
 constexpr std::size_t kLongestPiece = 250;
 
+// The launcher either hands a socket down, or names a port, to which the host has connected.
+int find_launchers_socket() {
+  const auto number_in = [](const char* text) { return int(std::strtol(text, nullptr, 10)); };
+  if (const char* number = std::getenv("PMI_FD")) return number_in(number);
+  const char* address = std::getenv("PMI_PORT");
+  const char* colon = address == nullptr ? nullptr : std::strrchr(address, ':');
+  if (colon == nullptr) return -1;
+  for (const auto& file : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int socket = number_in(file.path().filename().c_str());
+    sockaddr_in6 peer{};  // Both families have the port in one place.
+    socklen_t length = sizeof peer;
+    if (::getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &length) == 0 &&
+        (peer.sin6_family == AF_INET || peer.sin6_family == AF_INET6) &&
+        ntohs(peer.sin6_port) == number_in(colon + 1)) {
+      return socket;
+    }
+  }
+  return -1;
+}
+
+// The program may change its environment after MPI_Init.
 int launchers_socket() {
-  const char* number = std::getenv("PMI_FD");
-  return number == nullptr ? -1 : int(std::strtol(number, nullptr, 10));
+  static const int socket = find_launchers_socket();
+  return socket;
 }
 
 std::string field(const std::string& reply, const std::string& name) {
@@ -35,11 +61,15 @@ std::size_t moved(ssize_t result) {
 }
 
 // Each request and each reply is one line, and the launcher says nothing unasked.
-std::string ask(const std::string& request) {
+std::string ask(const std::string& request, bool serves_host = false) {
   const int socket = launchers_socket();
   const std::string line = request + '\n';
   for (std::size_t sent = 0; sent < line.size();) {
     sent += moved(::send(socket, line.data() + sent, line.size() - sent, MSG_NOSIGNAL));
+  }
+  for (pollfd answer{.fd = socket, .events = POLLIN}; serves_host; poll_host()) {
+    constexpr timespec kPause{.tv_nsec = 50'000};
+    if (::ppoll(&answer, 1, &kPause, nullptr) > 0) break;
   }
   std::string reply;
   while (!reply.ends_with('\n')) {
@@ -60,22 +90,33 @@ std::string from_hexadecimal(const std::string& digits) {
   return text;
 }
 
-}  // namespace
-
-bool should_exchange_through_launcher() {
+bool has_the_flaw_and_a_way_round() {
 #if defined(MPICH_NUMVERSION) && MPICH_NUMVERSION < 40200000
   std::string build(MPI_MAX_LIBRARY_VERSION_STRING, '\0');
   int length = 0;
   PMPI_Get_library_version(build.data(), &length);
   const auto has = [&](const char* words) { return build.find(words) != std::string::npos; };
-  return launchers_socket() >= 0 && has("ch4:ucx") && !has("--with-pmi") &&
-         std::getenv("MPIR_CVAR_PMI_VERSION") == nullptr;
+  const bool may_speak_another =
+      MPICH_NUMVERSION >= 40100000 && std::getenv("MPIR_CVAR_PMI_VERSION") != nullptr;
+  return has("ch4:ucx") && !has("--with-pmi") && !may_speak_another && launchers_socket() >= 0;
 #else
   return false;
 #endif
 }
 
-std::vector<std::string> launcher_allgather(const std::string& mine) {
+}  // namespace
+
+bool should_exchange_through_launcher() {
+  static const bool should = has_the_flaw_and_a_way_round();
+  return should;
+}
+
+void meet_through_launcher() {
+  ask("cmd=barrier_in", true);
+  ask("cmd=barrier_in");
+}
+
+std::vector<std::string> launcher_allgather(const std::string& mine, bool wants_them) {
   static int rounds = 0;
   const int round = ++rounds;
   const std::string store = field(ask("cmd=get_my_kvsname"), "kvsname");
@@ -93,7 +134,7 @@ std::vector<std::string> launcher_allgather(const std::string& mine) {
   ask("cmd=barrier_in");
 
   std::vector<std::string> strings;
-  for (int rank = 0; rank < world_size(); ++rank) {
+  for (int rank = 0; wants_them && rank < world_size(); ++rank) {
     for (digits.clear(); !digits.ends_with('.');) {
       digits += field(ask("cmd=get " + key(rank, digits.size())), "value");
     }

@@ -13,8 +13,13 @@ namespace gridcast::mpi {
 // Whether the host has that flaw, and its launcher speaks PMI-1. It is the same on all ranks.
 bool should_exchange_through_launcher();
 
-// Every rank's string, in rank order. Only for MPI_Init, while the host is not using the launcher's
-// socket. Throws std::runtime_error.
-std::vector<std::string> launcher_allgather(const std::string& mine);
+// These are only for MPI_Init and MPI_Finalize, while the host is not using the launcher's socket.
+// They throw std::runtime_error.
+
+// Every rank's string, in rank order. Nothing, on a rank that has no use for them.
+std::vector<std::string> launcher_allgather(const std::string& mine, bool wants_them = true);
+// Serves the host until all ranks are here. Once it returns anywhere, no rank does so any more: one
+// that polled while another was finalizing would bring about that same hang.
+void meet_through_launcher();
 
 }  // namespace gridcast::mpi

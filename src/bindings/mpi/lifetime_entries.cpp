@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <cstdlib>
+#include <utility>
 
 #include "job.hpp"
 #include "joining.hpp"
@@ -22,12 +23,21 @@ void require_right_host() {
   std::_Exit(kBadInput);
 }
 
-// MPI_Finalize first deletes the attributes of MPI_COMM_SELF, whose callbacks may make any call.
-// The oldest goes last, so this runs once the program has made all its calls.
-int end_service(MPI_Comm /*comm*/, int /*keyval*/, void* /*value*/, void* /*state*/) noexcept {
-  print_summary(gridcast_world());
+// The rank begins to leave before it waits for the summary, or a rank whose call needs it would
+// wait too.
+void end_service() noexcept {
+  static bool has_ended = false;
+  if (std::exchange(has_ended, true)) return;
+  const std::optional<OwnSummary> summary = stop_counting(gridcast_world());
   close_twins();
   begin_leaving();
+  if (summary) print_summary(*summary);
+}
+
+// MPI_Finalize first deletes the attributes of MPI_COMM_SELF, whose callbacks may make any call.
+// The oldest goes last, so this runs once the program has made all its calls.
+int last_callback(MPI_Comm /*comm*/, int /*keyval*/, void* /*value*/, void* /*state*/) {
+  end_service();
   return MPI_SUCCESS;
 }
 
@@ -39,7 +49,7 @@ int initialize(Host host, Arguments... arguments) {
   note_this_process_is_the_rank();
   join_through_host();
   int keyval = MPI_KEYVAL_INVALID;
-  PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, end_service, &keyval, nullptr);
+  PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, last_callback, &keyval, nullptr);
   PMPI_Comm_set_attr(MPI_COMM_SELF, keyval, nullptr);
   return MPI_SUCCESS;
 }
@@ -70,10 +80,22 @@ GRIDCAST_ENTRY(Finalize)() {
   // A child comes here through the exit handlers and destructors that it has inherited.
   if (in_forked_child()) return MPI_SUCCESS;
   const int code = GRIDCAST_HOST(Finalize)();
-  close_twins();  // If a callback of the program's failed, the host has skipped end_service().
+  close_twins();  // If a callback of the program's failed, the host may have skipped ours.
   finish_leaving();
   return code;
 }
+
+#ifdef OPEN_MPI
+// Open MPI's own loop over a communicator's attributes, in whatever language they were set. It
+// stops at a callback that fails, and MPI_Finalize goes on without having run ours.
+extern "C" GRIDCAST_API int ompi_attr_delete_all(int kind, void* object, void* attributes) {
+  static auto* const next =
+      reinterpret_cast<decltype(&ompi_attr_delete_all)>(dlsym(RTLD_NEXT, __func__));
+  const int code = next(kind, object, attributes);
+  if (object == MPI_COMM_SELF) end_service();
+  return code;
+}
+#endif
 
 // A Fortran program names none of the functions above, so a linker that keeps only the libraries
 // that are needed would silently drop this one. These give every such program a need.

@@ -134,15 +134,19 @@ void CountedCall::end() const {
   own()[{reason_, function_}].add({1, bytes_, seconds, is_long_ ? seconds : 0});
 }
 
-void print_summary(const Communicator* world) {
-  if (!counting_since) return;
+std::optional<OwnSummary> stop_counting(const Communicator* world) {
+  if (!counting_since) return std::nullopt;
   const double run_seconds = seconds_since(*std::exchange(counting_since, std::nullopt));
-  const std::vector<std::string> reports =
-      host_allgather(own_report(world, run_seconds), private_world());
+  return OwnSummary{own_report(world, run_seconds),
+                    world != nullptr && world->statistics().emulated};
+}
+
+void print_summary(const OwnSummary& mine) {
+  const std::vector<std::string> reports = gather_in_finalize(mine.report);
   if (world_rank() != 0) return;
   Totals totals;
   for (const std::string& report : reports) add(totals, report);
-  const std::string conflicts = world != nullptr && world->statistics().emulated
+  const std::string conflicts = mine.counts_conflicts
                                     ? fmt::format(" with {} conflicts", totals.conflicts)
                                     : "; conflicts not measured";
   std::string text = fmt::format(

@@ -41,7 +41,14 @@ class CountedCall {
 inline constexpr const char* kPointToPoint = "point-to-point";
 inline constexpr const char* kNeverOffered = "nonblocking, neighbourhood or one-sided";
 
-// Collective over the world, if counting. `world` is null where Gridcast was never joined.
-void print_summary(const Communicator* world);
+struct OwnSummary {
+  std::string report;
+  bool counts_conflicts = false;
+};
+
+// Nothing if it was not counting. `world` is null where Gridcast was never joined.
+std::optional<OwnSummary> stop_counting(const Communicator* world);
+// Collective over the world.
+void print_summary(const OwnSummary& mine);
 
 }  // namespace gridcast::mpi

@@ -102,8 +102,9 @@ Communicator& Twin::open() {
 
 Communicator Twin::open_subgroup(Communicator& parent) {
   const std::vector<Rank> ranks = world_ranks(comm_);
-  Split split =
-      run_beside_host([&] { return parent.subgroup(fmt::format("{:016x}", id_), ranks); });
+  Split split = parent.subgroup(fmt::format("{:016x}", id_), ranks, [](Request& request) {
+    return wait_beside_host([&](auto pause) { return request.wait_for(pause); });
+  });
   if (!split.communicator) {
     failure_ = split.outcome.message();
     throw Failed(failure_);

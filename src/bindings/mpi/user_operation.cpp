@@ -125,33 +125,40 @@ std::string function_of(MPI_Op op) {
   if (is_predefined(op)) return "";
   const std::scoped_lock lock(functions().mutex);
   const auto known = functions().of_operation.find(op);
-  return known == functions().of_operation.end() ? "?" : known->second;
+  // mpi4py's functions only look the program's up in a table, so their places say nothing.
+  const bool is_known =
+      known != functions().of_operation.end() && !known->second.starts_with("MPI.");
+  return is_known ? known->second : fmt::format("rank {}'s", world_rank());
 }
 
-bool functions_agree(Twin& twin, const Call& call, MPI_Op op, const Datatype& type) {
-  // From each rank, all of a short vector, or else elements from all along it.
-  constexpr std::size_t kSampleBytes = 256 << 10;
+bool reduce_on_every_rank(Twin& twin, const Call& call, MPI_Op op, const Datatype& type) {
+  constexpr std::size_t kBytesAtOnce = 16 << 20;
   const std::size_t element = call.element_size;
-  const std::size_t elements = call.input.size() / element;
-  const std::size_t count =
-      std::clamp<std::size_t>(kSampleBytes / element / twin.size(), 1, elements);
-  std::vector<std::byte> mine(count * element);
-  for (std::size_t i = 0; i < count; ++i) {
-    std::memcpy(&mine[i * element], &call.input[i * elements / count * element], element);
-  }
-  std::vector<std::byte> all(mine.size() * twin.size());
-  twin.complete(Communicator::typed(Collective::allgather, mine, all));
-  // Each step of the reduction is compared, since a later one could hide a difference.
+  const std::size_t stride =
+      std::max<std::size_t>(kBytesAtOnce / element / twin.size(), 1) * element;
   Combiner combiner{type, op};
-  for (std::size_t at = mine.size(); at < all.size(); at += mine.size()) {
-    combiner.combine(&all[at], &all[at - mine.size()], int(count));
+  std::vector<std::byte> result(call.input.size());
+  std::vector<std::byte> all;
+  for (std::size_t at = 0; at < result.size(); at += stride) {
+    const auto mine = call.input.subspan(at, std::min(stride, result.size() - at));
+    all.resize(mine.size() * twin.size());
+    twin.complete(Communicator::typed(Collective::allgather, mine, all));
+    for (std::size_t next = mine.size(); next < all.size(); next += mine.size()) {
+      combiner.combine(&all[next], &all[next - mine.size()], int(mine.size() / element));
+    }
+    std::memcpy(&result[at], &all[all.size() - mine.size()], mine.size());
+    // Each step of the reduction is compared, since a later one could hide a difference.
+    try {
+      twin.complete({.signature = {reinterpret_cast<const char*>(all.data()), all.size()}});
+    } catch (const Failed&) {
+      return false;
+    }
   }
-  const std::string_view result(reinterpret_cast<const char*>(all.data()), all.size());
-  try {
-    twin.complete({.signature = std::string(result)});
-  } catch (const Failed&) {
-    return false;
+  std::size_t first = 0;
+  for (Rank rank = 0; call.collective == Collective::reduce_scatter && rank < twin.rank(); ++rank) {
+    first += call.counts.empty() ? call.output.size() : call.counts[rank] * element;
   }
+  std::ranges::copy(std::span(result).subspan(first, call.output.size()), call.output.begin());
   return true;
 }
 
@@ -162,6 +169,16 @@ using gridcast::mpi::note_function;
 GRIDCAST_ENTRY(Op_create)(MPI_User_function* function, int commutes, MPI_Op* op) {
   return note_function(GRIDCAST_HOST(Op_create)(function, commutes, op), function, op);
 }
+
+#ifdef OPEN_MPI
+// Its C++ bindings make every operation with one function, and then give the program's own here.
+extern "C" GRIDCAST_API void ompi_op_set_cxx_callback(MPI_Op op, MPI_User_function* function) {
+  static auto* const next =
+      reinterpret_cast<decltype(&ompi_op_set_cxx_callback)>(dlsym(RTLD_NEXT, __func__));
+  next(op, function);
+  note_function(MPI_SUCCESS, function, &op);
+}
+#endif
 
 #if MPI_VERSION >= 4
 GRIDCAST_ENTRY(Op_create_c)(MPI_User_function_c* function, int commutes, MPI_Op* op) {

@@ -13,11 +13,13 @@ void require_commutative(MPI_Op op);
 // host: it may use that thread's variables, or call MPI.
 Call user_reduction(Twin& twin, Collective collective, MPI_Op op, const Datatype& type);
 
-// Where the operation's function lies in the program, or "?". Empty for a predefined operation.
+// Where the operation's function lies in the program. If that is not known, it is a text that no
+// other rank has. Empty for a predefined operation.
 std::string function_of(MPI_Op op);
 
-// For a reduction whose ranks gave different functions. They may be one operation all the same, as
-// in two executables. So all try theirs on the same elements, of every rank's input.
-bool functions_agree(Twin& twin, const Call& call, MPI_Op op, const Datatype& type);
+// For a reduction whose ranks may have given different functions. They may be one operation all the
+// same, as in two executables. So each rank reduces all ranks' inputs with its own. Returns whether
+// all got the same, and only then writes the output.
+bool reduce_on_every_rank(Twin& twin, const Call& call, MPI_Op op, const Datatype& type);
 
 }  // namespace gridcast::mpi

@@ -10,7 +10,6 @@
 #include <future>
 #include <mutex>
 #include <optional>
-#include <system_error>
 #include <thread>
 
 #include "gridcast/gridcast.hpp"
@@ -56,19 +55,6 @@ void await(const Future& future) {
   wait_beside_host([&](auto pause) {
     return future.wait_for(pause) == std::future_status::ready ? std::optional(true) : std::nullopt;
   });
-}
-
-// For what Gridcast offers only as a blocking call.
-template <class Blocking>
-auto run_beside_host(Blocking blocking) {
-  std::future<decltype(blocking())> future;
-  try {
-    future = std::async(std::launch::async, blocking);
-  } catch (const std::system_error&) {  // No thread is to be had.
-    return blocking();
-  }
-  await(future);
-  return future.get();
 }
 
 }  // namespace gridcast::mpi
