@@ -15,18 +15,25 @@ A blocking call from any thread but the one that joined now works on copies, as 
 them it runs as before, and is not refused. Halting the node when another thread unwinds would have evicted correct programs,
 which join their helpers in just that way and then catch the exception.
 
+The thread that joined was left unprotected at first, on a helper's buffer. Nothing says whose a block of the heap is, so its calls now work on copies too if the
+program has any other thread. The kernel counts those, and the library takes off its own. A program with one thread pays only for the count.
+
 **What is left has no fix.** If the helper begins its call only after the buffer is destroyed, it hands the library valid memory
-with junk in it. A correct program, whose buffer is declared earlier and really holds those bytes, makes the same call in the
-same state. A call of the thread that joined, on a helper's buffer, is not copied either: that would double the main job's memory.
+with junk in it. Take that program, and one whose helper has itself put the same bytes into the same buffer, which outlives it, while the main
+thread unwinds and then joins it. Memory, calls and threads are the same in both, now and at the throw. Running the call gives the first a wrong sum. Failing it evicts the
+second, and so any rank whose workers finish their work while it handles an exception. Holding it until the exception is over deadlocks the second. Sending the bytes
+that [a snapshot](bug-exception-destroys-a-table.md) kept at the throw gives the second a wrong sum. Nor need there be a `free()` to hear of, since the buffer may be on a stack.
 
 ## Test
 
-`jobs.Unwinding.a_helper_threads_call_does_not_use_a_buffer_that_an_exception_has_destroyed`. What is left is shown by
+`jobs.Unwinding.a_helper_threads_call_does_not_use_a_buffer_that_an_exception_has_destroyed` and
+`the_joining_threads_call_does_not_use_a_buffer_that_a_helpers_exception_has_destroyed`, each of which gave a wrong sum before. What is left is shown by
 `jobs.Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`, which is expected to fail.
 
-An independent check read the fix and reran the first case, which held.
+An independent check read the first fix and reran the first case, which held.
 
 ## Cost
 
-Such a call holds a copy of both its buffers, which is a third exception to the fixed window, and takes the time that
-[a request's copies](endings.md) do. `Call::zero_copy` declines both. Python and the drop-in set that, and are unchanged.
+In a program with several threads, even idle ones of OpenMP's, a blocking call holds a copy of both its buffers. The promise of a fixed window did not allow
+that. It also takes the time that [a request's copies](endings.md) do. `Call::zero_copy` declines both, and C and Fortran can start a `zero_copy` request and wait for it.
+Python, the drop-in and the benchmark set that, and are unchanged. Any other blocking call of the thread that joined makes one more system call.

@@ -16,33 +16,41 @@ operation and again before its result is used (`client/unwinding.hpp`). While th
 operation waits. A request that is destroyed meanwhile ends its incarnation first, so nothing made from junk leaves the node. An
 unrelated exception only delays the operation until its handler ends.
 
-**What is left has no fix.** Take a destructor that waits for the request, declared after it, and a table. Declared before that
-destructor's object, the table outlives the wait: the program is correct, may catch the exception and go on, and its sum must
-succeed. Declared after it, the table is junk. In both, the library sees the same calls from a thread in the same state. It
-cannot copy or checksum the table, since nothing says what an operation refers to. So it must either break the first program or
-let the second through. The same holds where the thread waits for some other call, or outside the library for a rank that needs
-this request. So the operation goes on whenever the thread waits in the library, and after 30 s if another thread does.
+That left a destructor that waits for the request. With the table declared before it the program is correct, and with the table after it the sum was wrong. The
+library saw the same calls from both, so it had to look at what the operation gives. Now a hook hears of each throw before anything is destroyed (`os/throw_hook.hpp`), and
+takes a snapshot of the process (`os/snapshot.hpp`). Each later use of the operation is made both there and in the rank. If the bits agree, the result is what it would have been
+with no exception. If not, the node ends its incarnation before the result can leave. That also covers a wait after the handler has ended, a rethrow, and a table of
+another thread's. And it lets an operation go on after 30 s wherever the handler waits, which ends [a hang](bug-long-handler-gave-a-wrong-sum.md).
 
-An independent check agreed that the library cannot tell the two programs apart. That rules out any fix that runs the operation on
-this rank and lets the correct program succeed. It leaves two others, and neither was tried. Failing the call in both programs
-would evict a correct rank for an unrelated exception. Having another rank run the operation needs a new plan in mid-call, the
-same captured values there, and a rank that is not unwinding itself.
+| not chosen | why not |
+| --- | --- |
+| Fail every such call | It evicts the correct program too. That is now done only where the snapshot gives no answer. |
+| Have another rank run the operation | All ranks often throw together, and then there is none. |
+| Replay a sample from before the exception | There is none if the others call late, as in the test, unless `start()` waits for an operation on invented operands. And `free()` spoils only a few entries of a table, which a sample would miss. |
+| Use the snapshot's result alone | Another thread may have been halfway through changing what the operation reads. |
 
-Nor is anything seen of an exception that has been handled to the end before the operation is next needed. The program has then
-gone on with a dangling reference, as it could have with no exception. A `zero_copy` request is not guarded, and nor is a program
-that is linked to a libstdc++ of its own. By reading, a handler also goes unseen if the request was last seen alive in another handler
-whose exception had the same address.
+**What is left.** The snapshot gives no answer if the operation needs a lock that was held at the throw, a file, or another thread. The two programs then look the
+same again, and one outcome must serve both. While the exception is under way the call fails, since a stop is better than a wrong sum: a correct rank is then
+evicted, or hangs if it waits outside the library. Once the exception is over the result stands, since the program has gone on with a dangling reference, as it could have
+with no exception. Breaking the lock in the snapshot would let the operation read what its holder had half changed.
+
+A `zero_copy` call is not guarded, and nor is a program that is linked to a libstdc++ of its own. A table in shared memory is the same in the snapshot.
 
 ## Test
 
 `jobs.Unwinding.an_operation_does_not_use_a_table_that_an_exception_has_destroyed`, and for correct programs
-`jobs.Unwinding.a_request_that_outlives_an_exception_goes_on`. What is left is shown by
-`jobs.Unwinding.a_destructor_that_waits_does_not_use_a_destroyed_table`, which is expected to fail.
+`jobs.Unwinding.a_request_that_outlives_an_exception_goes_on`. `a_destructor_that_waits_does_not_use_a_destroyed_table` and each case of
+`nor_does_a_later_wait_or_a_helper_threads_call` gave wrong sums without the snapshot. What is left is shown by
+`a_handler_may_wait_for_an_operation_that_needs_a_lock_that_was_held_at_the_throw`, which passed before and is now expected to fail.
 
-The same check found [two more bugs](bug-long-handler-gave-a-wrong-sum.md), and added `nor_does_one_of_a_local_rank`, since no
+An independent check of the first fix found [two more bugs](bug-long-handler-gave-a-wrong-sum.md), and added `nor_does_one_of_a_local_rank`, since no
 test had run the guarded operation outside a node's leader.
 
 ## Cost
 
-A request with a custom operation makes no progress on its node while its thread is in a handler and does not wait or test.
+A request with a custom operation makes no progress on its node for 30 s, while its thread is in a handler and does not wait or test.
 A request that is destroyed by an exception at just the moment when it finishes may end its incarnation needlessly.
+
+The first throw during such a call costs a fork, after up to 0.1 s for a use that is running. Until the call ends, each page that the program changes is held twice, and
+each use runs twice, or waits 20 s once if the snapshot hangs. An operation that does not repeat its bits, such as one that rounds at random or leaves junk in a struct's padding, gets its rank
+evicted after any exception. `custom()` now clears padding. After 30 s in a handler, an operation may run on a table that is gone, and crash its rank.

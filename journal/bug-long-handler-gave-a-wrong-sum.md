@@ -26,7 +26,6 @@ one: the exiting thread's clock stands still, and it exits only once it has been
 
 ## Cost
 
-A handler that waits outside the library, for a rank that needs this rank's open request with a custom operation, now waits until
-that rank's deadline, or for ever. It used to go on after 30 s. To `test()` the request meanwhile avoids that. The library sees the
-same from such a handler as from one whose table is gone, and the old bug was a wrong sum. So this stays a known issue, which
-`jobs.Unwinding.a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request` shows.
+A handler that waited outside the library, for a rank that needed this rank's open request with a custom operation, then hung. That is fixed:
+after 30 s the operation goes on, and [a snapshot](bug-exception-destroys-a-table.md) tells whether its table is gone.
+`jobs.Unwinding.a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request` failed before.

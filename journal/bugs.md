@@ -65,7 +65,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A leader read and wrote memory that its local rank had protected](bug-leader-ignores-protected-memory.md)
 - [A leader that waited for a local rank took no signal](bug-leader-takes-no-signal-in-join.md)
 - [A leader used whatever was behind a dead local rank's process id](bug-leader-uses-a-dead-ranks-process-id.md)
-- [A long handler gave a wrong sum, and `exit()` in one lost its exit handlers](bug-long-handler-gave-a-wrong-sum.md) **open**
+- [A long handler gave a wrong sum, and `exit()` in one lost its exit handlers](bug-long-handler-gave-a-wrong-sum.md)
 - [Different `noexcept` functions counted as one operation](bug-noexcept-functions-matched.md)
 - [One custom operation could run twice at once on a rank](bug-operation-runs-twice-at-once.md)
 - [Two operations that shared scratch space gave a wrong sum](bug-operations-share-scratch-space.md) **open**

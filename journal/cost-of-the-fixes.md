@@ -20,7 +20,10 @@ meshes, real links and several ranks a node were not timed in this way.
 
 ## Memory and availability
 
-- A leader has seven threads for three. A blocking call from a thread that did not join [copies its buffers](bug-exception-destroys-a-buffer.md).
+- A leader has seven threads for three.
+- A blocking call [copies both its buffers](bug-exception-destroys-a-buffer.md) if the program has several threads. **The promise of a fixed window (L6) did not allow that.**
+- A throw while a custom operation's call is open [takes a snapshot of the process](bug-exception-destroys-a-table.md), which L6 did not allow either.
+- A rank's custom operations [take turns](bug-operations-share-scratch-space.md).
 - A node that keeps stalling [may be evicted](bug-recurring-faults-freeze-the-job.md), where it used to freeze the job.
 - A machine cannot come back with another command, or to a run that has lost its majority. The ocean ends once a rank has been missing for 30 s.
 - A slow link beside a slow port [is found less often](bug-slow-port-gets-healthy-ones-blamed.md).

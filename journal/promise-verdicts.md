@@ -73,10 +73,10 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | L3 | held | One job on 32x32; the sockets of a 4x4 |
 | L4, L7 | held in part | A set piece. Of L7, only the order within a node was checked. |
 | L5 | held, but see below | 188 ranks |
-| L6 | held | 10,768 ranks |
+| L6 | held | 10,768 ranks. But a blocking call in a program with several threads, and a snapshot after a throw, hold copies that L6 does not allow: [costs of fixes](cost-of-the-fixes.md). |
 | L8 | held | Four jobs in ten forced algorithms. The warning was not looked for. |
 | L9 | **broken**, seen | A node keeps 69 bytes for each subgroup that it has opened. `UnusualProcess.costs_its_node_no_memory_for_each_subgroup_that_it_has_closed` has since been added to show it. Not seen: `UnusualProcess.nor_does_it_if_those_failures_differ`. Descriptors and threads did not grow. No job ran for over 4 minutes. |
-| H1 | **broken** | `Unwinding.a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request`, and those of M5, O4, E6 and B4. Held in 427 jobs; the other is below. |
+| H1 | **broken** | `Unwinding.a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request` ([fixed since](bug-long-handler-gave-a-wrong-sum.md)), and those of M5, O4, E6 and B4. Held in 427 jobs; the other is below. |
 | H2, H3 | held | 4,044 mismatches and 5,950 refusals |
 | H4 | held | 4,227 checks, in which an unnamed late rank is a breach |
 | H5 | held since `dfe5d80` | 7,095 checks, and one breach before |
@@ -87,7 +87,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | C3 | held since `c9ee46d` | 49,786 checks, and 4 breaches before. 10,617 subgroups opened with a rank that had come back, and each of 1,746 failures had its cause. |
 | E1 | **broken** | `LastCollective.so_it_does_if_its_tcp_connections_are_full`. Held here, in set pieces and with faults while leaving. |
 | E2, E4 | held | A set piece; 176 exits and `exec`s in mid-job |
-| E3 | **broken** | `Unwinding.a_destructor_that_waits_does_not_use_a_destroyed_table`, `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`. Held for `exit()` and `exec`. AArch64 was not checked. |
+| E3 | **broken** | `Unwinding.a_destructor_that_waits_does_not_use_a_destroyed_table` ([fixed since](bug-exception-destroys-a-table.md)), `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`. Held for `exit()` and `exec`. AArch64 was not checked. |
 | E5 | held | 24 forks |
 | E6 | **broken** | `WorstSignal.may_throw_out_of_a_call_while_another_thread_waits_too`. Here only 3 reproducers ran, and held. See M21. |
 | E7 | held | 11,415 endings of processes |

@@ -119,9 +119,9 @@ struct Call {
   // Anything else that all ranks' calls must agree on, or the call fails with `mismatch`. If it is
   // empty, the type of `combine` stands in for it, so two different lambdas do not match.
   std::string signature = {};
-  // A request, or a blocking call from a thread that did not join, then uses the buffers where they
-  // lie, which saves memory and time. However the program ends, they must then outlive the call, or
-  // others may get wrong results.
+  // A request, or a blocking call in a program with several threads, then uses the buffers where
+  // they lie, which saves memory and time. However the program ends, they must then outlive the
+  // call, or others may get wrong results.
   bool zero_copy = false;
 };
 
@@ -198,7 +198,10 @@ Reduction custom(Operation operation, std::string signature = {}) {
         T right;
         __builtin_memcpy(&left, static_cast<std::byte*>(into) + at, sizeof(T));
         __builtin_memcpy(&right, static_cast<const std::byte*>(from) + at, sizeof(T));
-        const T result = operation(left, right);
+        T result = operation(left, right);
+#if __has_builtin(__builtin_clear_padding)
+        __builtin_clear_padding(&result);  // The same operands must give the same bits.
+#endif
         __builtin_memcpy(static_cast<std::byte*>(into) + at, &result, sizeof(T));
       }
     };

@@ -120,6 +120,7 @@ class Connector::Desk {
     const os::BlockedSignals blocked;  // The thread inherits this.
     asio::ip::tcp::resolver(context_).async_resolve(
         "127.0.0.1", "0", asio::ip::resolver_base::numeric_host, asio::detached);
+    resolver_thread_.emplace();
   }
 
   void spawn(Coroutine<> task) { asio::co_spawn(context_, std::move(task), asio::detached); }
@@ -375,6 +376,7 @@ class Connector::Desk {
   asio::io_context context_{1};
   asio::executor_work_guard<asio::io_context::executor_type> busy_{context_.get_executor()};
   std::map<Direction, std::shared_ptr<Side>> sides_;  // Their timers must go before the context.
+  std::optional<os::CountedThread> resolver_thread_;
   std::thread thread_;
 };
 

@@ -77,8 +77,10 @@ Request begin(CommHandle& handle, const Call& call, CallStyle style, bool is_awa
       pending.buffers = buffers_for(checked, pending.style, *handle.session);
     }
     pending.combine = call.combine;
-    if (is_awaited_later && style == CallStyle::copying_request && call.combine) {
-      pending.combine = pending.unwinding.emplace().guarded(std::move(pending.combine));
+    if (style == CallStyle::copying_request && call.combine) {
+      pending.combine = pending.unwinding.emplace().guarded(
+          std::move(pending.combine), checked.issue.element,
+          [&pending] { pending.session->retire_for_operation(pending); });
     }
     checked.issue.input = address_of(pending.buffers.node_input().data());
     checked.issue.input_copy = pending.buffers.unfinished_copy();
@@ -171,10 +173,11 @@ Request Communicator::start(const Call& call) {
                true);
 }
 
-// A helper thread's buffers often belong to the thread that joined, where an exception may destroy
-// them before it waits for the helper.
+// The buffers may belong to another thread, where an exception may destroy them in mid-call.
 Outcome Communicator::run(const Call& call) {
-  const bool copies = !call.zero_copy && handle_->session->is_helper_thread();
+  const bool has_buffers = !call.input.empty() || !call.output.empty();
+  const bool copies =
+      has_buffers && !call.zero_copy && handle_->session->buffers_may_be_another_threads();
   return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::blocking, false)
       .wait();
 }

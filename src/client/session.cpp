@@ -8,6 +8,7 @@
 
 #include "client/checked_call.hpp"
 #include "engine/recovery_report.hpp"
+#include "os/library_thread.hpp"
 
 namespace gridcast::client {
 namespace {
@@ -176,6 +177,7 @@ void Session::close_unwanted() {
 void Session::conclude(PendingCall& pending, engine::Finished finished) noexcept {
   OutcomeData& report = pending.report;
   CommStatus& status = *pending.status;
+  if (pending.unwinding) pending.unwinding->dismiss();
   report.error = finished.error;
   report.left = finished.left.expand();
   report.came = finished.came.expand();
@@ -373,8 +375,10 @@ CommStatus Session::snapshot(const CommStatus& status) {
   return status;
 }
 
-bool Session::is_helper_thread() const {
-  return std::this_thread::get_id() != joining_thread_ && can_copy_buffers() && !out_of_reach() &&
+bool Session::buffers_may_be_another_threads() const {
+  return can_copy_buffers() && !out_of_reach() &&
+         (std::this_thread::get_id() != joining_thread_ ||
+          os::program_may_have_several_threads()) &&
          endpoint_->may_lend_buffers();
 }
 
@@ -480,6 +484,7 @@ bool Session::retire_if_open(Lock& lock, PendingCall& pending) {
   }
   if (pending.outcome) return false;
   retire(lock, *pending.status->identity);
+  if (pending.unwinding) pending.unwinding->dismiss();
   wait_until(lock, std::nullopt, [&] { return pending.outcome != nullptr; });
   // This failure is the one that the program asked for.
   const OutcomeData& report = pending.report;
@@ -503,6 +508,17 @@ void Session::retire(Lock& lock, const CommIdentity& communicator) {
 
 void Session::retire(const CommIdentity& communicator) {
   Lock lock(mutex_);
+  retire(lock, communicator);
+}
+
+void Session::retire_for_operation(const PendingCall& pending) {
+  Lock lock(mutex_);
+  if (halted_) throw UnwindingGuard::CalledOff{};
+  const CommIdentity& communicator = *pending.report.identity;
+  endpoint_->warn(fmt::format(
+      "rank {} ends its node's incarnation, since the operation of collective {} of {} cannot be "
+      "shown to give what it gave before an exception: what it refers to must outlive the request",
+      communicator.world_rank(communicator.rank), pending.report.sequence, communicator.name));
   retire(lock, communicator);
 }
 

@@ -52,8 +52,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
   bool hosts_node() const { return endpoint_->hosts_node(); }
   bool can_copy_buffers() const { return endpoint_->can_copy_buffers(); }
-  // Whether this is not the thread that joined, and it may copy a call's buffers.
-  bool is_helper_thread() const;
+  // Of a call that this thread begins now. False if it may not copy them.
+  bool buffers_may_be_another_threads() const;
   ScratchBuffer take_spare(std::size_t largest = SIZE_MAX);
   void issue(PendingCall& pending, engine::CollectiveArgs call);
   // With no timeout, it always returns a report.
@@ -64,6 +64,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void discard(PendingCall& pending) noexcept;
   // Ends the incarnation to which the communicator belongs, unless that is over.
   void retire(const CommIdentity& communicator);
+  // Likewise, since this call's operation may have made junk.
+  void retire_for_operation(const PendingCall& pending);
   Statistics statistics();
 
  private:

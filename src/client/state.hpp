@@ -71,7 +71,7 @@ struct PendingCall {
   // From start() until the program is given an outcome, which may be long after there is one.
   bool holds_buffers = false;
   std::vector<engine::SplitChoice> choices;  // A split's input, and then its output.
-  std::optional<UnwindingGuard> unwinding;   // Of `combine`, in a request that works on copies.
+  std::optional<UnwindingGuard> unwinding;   // Of `combine`, in a call that works on copies.
   Combine combine;
 
   std::shared_ptr<const OutcomeData> outcome;

@@ -4,16 +4,28 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <system_error>
 #include <thread>
+#include <vector>
+
+#include "os/blocked_signals.hpp"
+#include "os/library_thread.hpp"
+#include "os/snapshot.hpp"
+#include "os/throw_hook.hpp"
 
 namespace gridcast::client {
 namespace {
 
 constexpr std::chrono::seconds kLongestUnwinding{30};
 constexpr std::chrono::milliseconds kTimeBetweenLooks{1};
+constexpr int kMostLooksBeforeSnapshot = 100;
+// A snapshot gets this long, and so many times what the use took in the rank itself.
+constexpr std::chrono::seconds kPatienceWithSnapshot{20};
+constexpr int kSlowestSnapshot = 10;
 
 thread_local std::atomic<int> waits_of_this_thread = 0;
 thread_local UnwindingGuard::Exclusion* exclusion = nullptr;
@@ -26,6 +38,55 @@ std::atomic<pid_t> called_off_in = 0;  // A child that is forked afterwards is n
 struct UnwindingGuard::Exceptions {
   const void* handled;
   unsigned uncaught;
+};
+
+// Shared by the calls that have begun between two throws, on whichever threads.
+struct UnwindingGuard::Past {
+  std::atomic<int> uses_running = 0;
+  std::optional<os::Snapshot> snapshot;  // If one could be had. It is set before `has_thrown`.
+  std::atomic<bool> has_thrown = false;
+
+  static inline std::mutex mutex;
+  static inline std::weak_ptr<Past> latest;
+  static inline std::atomic<pid_t> latest_in = 0;  // A forked child must leave these alone.
+  static inline thread_local bool holds_mutex = false;
+
+  // A throw from inside must not come here again.
+  struct Lock {
+    Lock() { holds_mutex = true; }
+    Lock(const Lock&) = delete;
+    ~Lock() { holds_mutex = false; }
+    os::BlockedSignals blocked;
+    std::lock_guard<std::mutex> lock{mutex};
+  };
+
+  static std::shared_ptr<Past> until_next_throw() {
+    const Lock lock;
+    std::shared_ptr<Past> past = latest.lock();
+    if (!past || latest_in != ::getpid()) latest = past = std::make_shared<Past>();
+    latest_in = ::getpid();
+    return past;
+  }
+
+  static void note_throw() noexcept {
+    if (holds_mutex || os::is_library_thread() || latest_in != ::getpid()) return;
+    const int error = errno;  // A handler may look at it.
+    const Lock lock;
+    if (const auto past = std::exchange(latest, {}).lock()) past->preserve();
+    errno = error;
+  }
+
+  void preserve() {
+    // A use that is under way may hold a lock, which nobody would let go of in the snapshot.
+    for (int looks = 0; uses_running > 0 && looks < kMostLooksBeforeSnapshot; ++looks) {
+      std::this_thread::sleep_for(kTimeBetweenLooks);
+    }
+    try {
+      snapshot.emplace();
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): nothing will be confirmed.
+    }
+    has_thrown = true;
+  }
 };
 
 // The pointers are into the thread's own storage, and are null once it has ended.
@@ -66,14 +127,61 @@ struct UnwindingGuard::Thread {
 
 void UnwindingGuard::call_all_off() { called_off_in = ::getpid(); }
 
-UnwindingGuard::UnwindingGuard() : thread_(Thread::current()) { note_survival(); }
+UnwindingGuard::UnwindingGuard() : thread_(Thread::current()), past_(Past::until_next_throw()) {
+  [[maybe_unused]] static const bool hooked = (os::hook_throws(Past::note_throw), true);
+  note_survival();
+}
 
-Combine UnwindingGuard::guarded(Combine operation) {
-  return [this, operation = std::move(operation)](void* into, const void* from, std::size_t count) {
-    wait_out_doubt();
-    operation(into, from, count);
-    wait_out_doubt();
+Combine UnwindingGuard::guarded(Combine operation, std::size_t element_size,
+                                std::function<void()> end_incarnation) {
+  return [this, operation = std::move(operation), element_size, end = std::move(end_incarnation)](
+             void* into, const void* from, std::size_t count) {
+    if (use(operation, {static_cast<std::byte*>(into), count * element_size}, from, count)) return;
+    end();
+    dismiss();
   };
+}
+
+// Returns false if the result may be junk, and the node may yet use it.
+bool UnwindingGuard::use(const Combine& operation, std::span<std::byte> into, const void* from,
+                         std::size_t count) {
+  wait_out_doubt();
+  const std::shared_ptr<Past> before = past();
+  if (!before || into.empty()) return true;
+  std::vector<std::byte> again(into.begin(), into.end());
+  const auto began = std::chrono::steady_clock::now();
+  ++before->uses_running;
+  operation(into.data(), from, count);
+  --before->uses_running;
+  if (!before->has_thrown) {
+    wait_out_doubt();  // For a throw that the hook has missed.
+    return true;
+  }
+  const Duration patience =
+      kPatienceWithSnapshot + kSlowestSnapshot * (std::chrono::steady_clock::now() - began);
+  const bool has_answer =
+      before->snapshot && before->snapshot->run(operation, again, from, count, patience);
+  if (has_answer && std::ranges::equal(again, into)) return true;
+  was_unconfirmed_ = true;
+  wait_out_doubt();
+  return !past() || (!has_answer && !has_exception());
+}
+
+std::shared_ptr<UnwindingGuard::Past> UnwindingGuard::past() {
+  const std::lock_guard lock(thread_->mutex);
+  return past_;
+}
+
+void UnwindingGuard::dismiss() {
+  std::shared_ptr<Past> last;  // Ending a snapshot takes a while.
+  const std::lock_guard lock(thread_->mutex);
+  last.swap(past_);
+}
+
+bool UnwindingGuard::has_exception() {
+  const std::lock_guard lock(thread_->mutex);
+  const Exceptions now = thread_->look(lock);
+  return now.uncaught > 0 || now.handled != nullptr;
 }
 
 void UnwindingGuard::note_survival() {
@@ -85,7 +193,7 @@ void UnwindingGuard::note_survival() {
 
 bool UnwindingGuard::is_in_doubt() {
   const std::lock_guard lock(thread_->mutex);
-  if (thread_->waits == nullptr || *thread_->waits > 0) return false;
+  if (!past_ || thread_->waits == nullptr || *thread_->waits > 0) return false;
   const Exceptions now = thread_->look(lock);
   if (now.uncaught > uncaught_ || (now.handled != nullptr && now.handled != handled_)) return true;
   handled_ = now.handled;
@@ -93,11 +201,17 @@ bool UnwindingGuard::is_in_doubt() {
   return false;
 }
 
+bool UnwindingGuard::relies_on_snapshot() {
+  if (!has_waited_long_ || was_unconfirmed_) return false;
+  const std::shared_ptr<Past> before = past();
+  return before && before->has_thrown && before->snapshot;
+}
+
 void UnwindingGuard::set_exclusion_of_this_thread(Exclusion* held) { exclusion = held; }
 
 // The handler may be waiting for another call with the same operation.
 void UnwindingGuard::wait_out_doubt() {
-  while (is_in_doubt()) {
+  while (!relies_on_snapshot() && is_in_doubt()) {
     if (exclusion != nullptr) exclusion->give_up();
     sleep_while_in_doubt();
     if (exclusion != nullptr) exclusion->take();
@@ -107,9 +221,11 @@ void UnwindingGuard::wait_out_doubt() {
 
 void UnwindingGuard::sleep_while_in_doubt() {
   const auto began = std::chrono::steady_clock::now();
-  while (is_in_doubt()) {
-    const auto waited = std::chrono::steady_clock::now() - began;
-    if (waited > kLongestUnwinding && waits_of_all_threads > 0) return note_survival();
+  while (!relies_on_snapshot() && is_in_doubt()) {
+    if (std::chrono::steady_clock::now() - began > kLongestUnwinding) {
+      has_waited_long_ = true;
+      if (waits_of_all_threads > 0) return note_survival();
+    }
     std::this_thread::sleep_for(kTimeBetweenLooks);
     // Before another look, since exit() may have destroyed this guard.
     if (called_off_in == ::getpid()) throw CalledOff{};

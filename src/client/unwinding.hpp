@@ -1,20 +1,27 @@
-// Keeps a request's custom operation from running while an exception may be destroying what it
-// refers to, such as a table that was declared after the request.
+// Keeps what a request's custom operation makes of junk from leaving the rank. An exception may
+// destroy what the operation refers to, such as a table that was declared after the request.
 //
-// The operation runs on a thread of the library's. Before it begins, and again before its result is
-// used, that thread looks at the one that started the request. If that is unwinding or is in a new
-// `catch`, the operation waits for one of these:
+// 1. When any thread of the program throws, and before anything is destroyed, it takes a
+//    snapshot of the process (os/snapshot.hpp).
+// 2. While the thread that started the request unwinds or is in a new `catch`, the operation waits
+//    for one of these:
 //
-//   the handler ends, or the program asks for the outcome    the request has survived
-//   the program's thread waits in the library                it may need this request to finish
-//   another thread waits there, after kLongestUnwinding      the first may be waiting for that one
+//      the handler ends, or the program asks for the outcome    the request has survived
+//      the program's thread waits in the library                it may need this request to finish
+//      kLongestUnwinding has passed                             so it may, wherever it waits
 //
-// Time alone shows nothing, since a handler may take as long as it likes. A request that is
-// destroyed meanwhile ends its incarnation before it waits, so the result goes nowhere.
+//    A request that is destroyed meanwhile ends its incarnation, and its operation never runs
+//    again.
+// 3. From the throw on, each use is also made in the snapshot, and its result stands if both give
+//    the same bits. If not, it waits as in 2, but time no longer ends that unless some thread waits
+//    in the library. The incarnation is then ended. Only if the snapshot has given no answer at
+//    all, and the exception is over, does the result stand unconfirmed.
+//
 // journal/bug-exception-destroys-a-table.md says why no more can be done.
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "gridcast/types.hpp"
 
@@ -42,7 +49,11 @@ class UnwindingGuard {
   UnwindingGuard();
 
   // The guard must outlive the result.
-  Combine guarded(Combine operation);
+  // `end_incarnation` is called on the operation's thread, and returns once results go nowhere.
+  Combine guarded(Combine operation, std::size_t element_size,
+                  std::function<void()> end_incarnation);
+  // The node will make no use of any more results.
+  void dismiss();
   void note_survival();
   // Whether an exception is under way that was not when the request was last seen to be alive.
   bool is_in_doubt();
@@ -59,6 +70,12 @@ class UnwindingGuard {
  private:
   struct Exceptions;
   struct Thread;
+  struct Past;
+  std::shared_ptr<Past> past();
+  bool use(const Combine& operation, std::span<std::byte> into, const void* from,
+           std::size_t count);
+  bool has_exception();
+  bool relies_on_snapshot();
   void wait_out_doubt();
   void sleep_while_in_doubt();
 
@@ -66,6 +83,10 @@ class UnwindingGuard {
   // Its exceptions when the request was last seen to be alive. Guarded by the thread's mutex.
   const void* handled_ = nullptr;
   unsigned uncaught_ = 0;
+  std::shared_ptr<Past> past_;  // Null once dismissed. Guarded by the thread's mutex.
+  // These two belong to the thread that runs the operation.
+  bool has_waited_long_ = false;
+  bool was_unconfirmed_ = false;
 };
 
 }  // namespace gridcast::client

@@ -1,7 +1,10 @@
 #include "os/library_thread.hpp"
 
 #include <pthread.h>
+#include <sys/stat.h>
 
+#include <algorithm>
+#include <atomic>
 #include <string>
 #include <system_error>
 
@@ -9,17 +12,45 @@
 
 namespace gridcast::os {
 
+namespace {
+
+std::atomic<int> library_threads = 0;
+thread_local bool belongs_to_library = false;
+
+[[gnu::constructor]] void count_afresh_in_forked_children() {
+  ::pthread_atfork(nullptr, nullptr, [] { library_threads = 0; });
+}
+
+}  // namespace
+
 std::thread start_library_thread(const char* name, std::function<void()> body) try {
   // A new thread inherits its maker's mask, so there is no moment at which it has none.
   const BlockedSignals blocked;
-  return std::thread([name, body = std::move(body)] {
+  std::thread thread([name, body = std::move(body)] {
     pthread_setname_np(pthread_self(), name);
+    belongs_to_library = true;
     const StandardArithmetic arithmetic;
     body();
+    --library_threads;
   });
+  ++library_threads;
+  return thread;
 } catch (const std::system_error& error) {
   throw std::system_error(error.code(), std::string("cannot start the thread ") + name +
                                             " (see `ulimit -u`, `ulimit -v` and pids.max)");
+}
+
+bool is_library_thread() { return belongs_to_library; }
+
+CountedThread::CountedThread() { ++library_threads; }
+CountedThread::~CountedThread() { --library_threads; }
+
+// A folder has two links, and one for each folder in it.
+bool program_may_have_several_threads() {
+  const int before = library_threads;
+  struct stat tasks {};
+  if (::stat("/proc/self/task", &tasks) != 0) return true;
+  return static_cast<int>(tasks.st_nlink) - 2 - std::min<int>(before, library_threads) > 1;
 }
 
 }  // namespace gridcast::os

@@ -22,5 +22,18 @@ class StandardArithmetic {
 
 // A thread with standard arithmetic, which takes none of the program's signals.
 std::thread start_library_thread(const char* name, std::function<void()> body);
+bool is_library_thread();
+
+// For a thread that the library has had started in some other way. This must not outlive it.
+class CountedThread {
+ public:
+  CountedThread();
+  CountedThread(const CountedThread&) = delete;
+  CountedThread& operator=(const CountedThread&) = delete;
+  ~CountedThread();
+};
+
+// A thread of the library's that is just starting or ending may be taken for the program's.
+bool program_may_have_several_threads();
 
 }  // namespace gridcast::os

@@ -50,15 +50,32 @@ class Unwinding(JobTest):
         for mode in "unrelated", "polls_in_handler", "waits_in_destructor":
             self.assertEqual(self.sums(mode), {"is right"}, mode)
 
-    @known_issue
     def test_a_destructor_that_waits_does_not_use_a_destroyed_table(self):
         self.assertNotIn("is WRONG", self.sums("table_and_wait"))
+        self.assertNotIn("is WRONG", self.sums("table_and_wait", 2, "env", "EVERY_OTHER_RANK=1"))
+
+    def test_nor_does_a_later_wait_or_a_helper_threads_call(self):
+        for mode in "table_and_later_wait", "table_and_rethrow", "helper_uses_table":
+            self.assertNotIn("is WRONG", self.sums(mode), mode)
+
+    def test_the_joining_threads_call_does_not_use_a_buffer_that_a_helpers_exception_has_destroyed(self):
+        for ranks_per_node in 1, 2:
+            self.assertEqual(self.sums("helpers_buffer", ranks_per_node), {"is right"})
+
+    def test_the_snapshot_is_not_the_programs_child_and_ends_with_the_call(self):
+        self.assertEqual(self.sums("leaves_no_child"), {"is right"})
+
+    def test_an_operation_may_need_a_lock_that_was_held_at_an_exception_that_is_over(self):
+        self.assertEqual(self.sums("lock_and_later_wait"), {"is right"})
+
+    @known_issue
+    def test_a_handler_may_wait_for_an_operation_that_needs_a_lock_that_was_held_at_the_throw(self):
+        self.assertEqual(self.sums("lock_and_wait"), {"is right"})
 
     @known_issue
     def test_a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer(self):
         self.assertNotIn("is WRONG", self.sums("buffer_before_the_call"))
 
-    @known_issue
     def test_a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request(self):
         self.assertEqual(self.sums("handler_waits_elsewhere"), {"is right"})
 

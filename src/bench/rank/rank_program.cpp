@@ -223,7 +223,8 @@ class Stay {
         environment_.sleep(due - computed);
         computed = due;
       }
-      const Call call = fixture.call();
+      Call call = fixture.call();
+      call.zero_copy = true;  // The buffers are this thread's, though it may have helpers.
       const auto make = [&] { return environment_.run(team.communicator(), call); };
       const BenchCommunicator::Settled settled = team.attempt(call, make, turn.index, totals_);
       if (settled.outcome) {

@@ -2,12 +2,14 @@
 // below. The other ranks call once rank 1 has made the file "go", and make the file "done"
 // afterwards.
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
 #include <thread>
@@ -116,6 +118,62 @@ void table_and_wait(Communicator& world) {
   throw std::runtime_error("the model has failed");
 }
 
+void table_and_later_wait(Communicator& world) {
+  std::optional<gridcast::Request> request;
+  try {
+    const Ones table;
+    request = start_sum(world, table);
+    throw std::runtime_error("the model has failed");
+  } catch (const std::exception&) {
+  }
+  let_the_others_call();
+  (void)request->wait().error();
+}
+
+void table_and_rethrow(Communicator& world) try {
+  throw std::runtime_error("the model has failed");
+} catch (const std::exception&) {
+  std::optional<gridcast::Request> request;
+  const AtEnd waits{[&] {
+    let_the_others_call();
+    (void)request->wait().error();
+  }};
+  const Ones table;
+  request = start_sum(world, table);
+  throw;
+}
+
+void helper_uses_table(Communicator& world) {
+  std::jthread helper;
+  const AtEnd go{let_the_others_call};
+  const Ones table;
+  const gridcast::Sequence before = world.next_sequence();
+  helper = std::jthread([&world, sum = weighted_sum(table)] {
+    std::vector<double> mine(kCount, 1);
+    (void)world.allreduce(mine, mine, sum).error();
+  });
+  while (world.next_sequence() == before) std::this_thread::yield();
+  throw std::runtime_error("the model has failed");
+}
+
+void helpers_buffer(Communicator& world) {
+  std::promise<std::span<double>> lent;
+  const std::jthread helper([&, before = world.next_sequence()] {
+    try {
+      const AtEnd go{let_the_others_call};
+      const Ones mine;
+      lent.set_value(mine.values);
+      while (world.next_sequence() == before) std::this_thread::yield();
+      throw std::runtime_error("a file is missing");
+    } catch (const std::exception&) {
+    }
+  });
+  static const Ones table;
+  std::vector<double> total(kCount);
+  const std::span<double> mine = lent.get_future().get();
+  (void)world.allreduce(mine, total, weighted_sum(table)).error();
+}
+
 void open_buffer(Communicator& world) {
   std::jthread helper;
   const AtEnd go{let_the_others_call};
@@ -193,6 +251,40 @@ void handler_waits_elsewhere(Communicator& world) {
   (void)request.wait().error();
 }
 
+// The lock is held as the exception is thrown.
+void with_a_locking_operation(Communicator& world, bool waits_in_handler) {
+  std::mutex mutex;
+  std::vector<double> mine(kCount, 1);
+  const auto add = [&](double left, double right) {
+    const std::lock_guard lock(mutex);
+    return left + right;
+  };
+  gridcast::Request request = world.start(world.typed(gridcast::Collective::allreduce, mine, mine,
+                                                      0, {}, gridcast::custom<double>(add, "sum")));
+  try {
+    const std::lock_guard lock(mutex);
+    throw std::runtime_error("a file is missing");
+  } catch (const std::exception&) {
+    let_the_others_call();
+    if (waits_in_handler) (void)request.wait().error();
+  }
+  (void)request.wait().error();
+}
+
+// Says "it has a child" if one is left that wait() can see, or any once the call is over.
+void leaves_no_child(Communicator& world) {
+  const Ones table;
+  gridcast::Request request = start_sum(world, table);
+  try {
+    throw std::runtime_error("a file is missing");
+  } catch (const std::exception&) {
+  }
+  const bool is_seen = ::waitpid(-1, nullptr, WNOHANG) >= 0;
+  let_the_others_call();
+  (void)request.wait().error();
+  if (is_seen || ::waitpid(-1, nullptr, WNOHANG | __WALL) >= 0) std::cout << "it has a child\n";
+}
+
 // A local rank starts this thread for its first operation.
 bool was_given_an_operation() {
   for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
@@ -253,6 +345,13 @@ int main(int /*count*/, char** arguments) try {
       {"table_and_handler", table_and_handler},
       {"table_and_long_handler", table_and_long_handler},
       {"table_and_wait", table_and_wait},
+      {"table_and_later_wait", table_and_later_wait},
+      {"table_and_rethrow", table_and_rethrow},
+      {"helper_uses_table", helper_uses_table},
+      {"helpers_buffer", helpers_buffer},
+      {"lock_and_later_wait", [](Communicator& on) { with_a_locking_operation(on, false); }},
+      {"lock_and_wait", [](Communicator& on) { with_a_locking_operation(on, true); }},
+      {"leaves_no_child", leaves_no_child},
       {"open_buffer", open_buffer},
       {"buffer_before_the_call", buffer_before_the_call},
       {"unrelated", unrelated},

@@ -1,0 +1,114 @@
+#include "os/snapshot.hpp"
+
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+
+#include "os/blocked_signals.hpp"
+#include "os/forks.hpp"
+#include "os/library_thread.hpp"
+#include "os/move_all.hpp"
+
+namespace gridcast::os {
+namespace {
+
+struct Question {
+  const Snapshot::Function* function;
+  std::size_t count;
+  std::size_t size;  // Of each of the two operands that follow.
+  std::int64_t seconds;
+};
+
+bool send_all(int line, const void* bytes, std::size_t size) {
+  std::size_t done = 0;
+  return move_all(done, size, [&](std::size_t at) {
+    return ::send(line, static_cast<const char*>(bytes) + at, size - at, MSG_NOSIGNAL);
+  });
+}
+
+bool receive_all(int line, void* bytes, std::size_t size) {
+  std::size_t done = 0;
+  return move_all(done, size, [&](std::size_t at) {
+    return ::recv(line, static_cast<char*>(bytes) + at, size - at, 0);
+  });
+}
+
+// Another thread may have held the allocator's lock.
+void* map_pages(std::size_t size) {
+  return ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+}
+
+bool answer_one(int line) {
+  Question question{};
+  if (!receive_all(line, &question, sizeof question)) return false;
+  const std::size_t size = question.size;
+  void* const into = map_pages(size);
+  void* const from = map_pages(size);
+  if (into == MAP_FAILED || from == MAP_FAILED) return false;
+  if (!receive_all(line, into, size) || !receive_all(line, from, size)) return false;
+  ::alarm(static_cast<unsigned>(question.seconds));
+  (*question.function)(into, from, question.count);
+  ::alarm(0);
+  return send_all(line, into, size) && ::munmap(into, size) == 0 && ::munmap(from, size) == 0;
+}
+
+// None of the program's handlers may run here. Other signals are blocked.
+void die_of_alarms_and_faults() {
+  sigset_t deadly{};
+  for (const int signal : {SIGALRM, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP, SIGSYS}) {
+    std::signal(signal, SIG_DFL);
+    ::sigaddset(&deadly, signal);
+  }
+  ::pthread_sigmask(SIG_UNBLOCK, &deadly, nullptr);
+  ::prctl(PR_SET_DUMPABLE, 0);
+}
+
+// The rank's sockets must close when it dies, so none may stay open here.
+[[noreturn]] void serve(int line) noexcept {
+  if (::close_range(0, line - 1, 0) == 0 && ::close_range(line + 1, ~0U, 0) == 0) {
+    ::prctl(PR_SET_NAME, "gridcast-copy");
+    die_of_alarms_and_faults();
+    const StandardArithmetic arithmetic;
+    while (answer_one(line)) {
+    }
+  }
+  for (;;) ::syscall(SYS_exit_group, 0);
+}
+
+}  // namespace
+
+Snapshot::Snapshot() {
+  const BlockedSignals blocked;
+  std::array<int, 2> ends{};
+  const auto open = [&] {
+    return ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0 ? ends[0] : -1;
+  };
+  line_ = Descriptor(checked(close_on_fork(open), "socketpair"));
+  const Descriptor childs_end(ends[1]);
+  child_ = static_cast<pid_t>(checked(::syscall(SYS_clone, 0L, 0L, 0L, 0L, 0L), "clone"));
+  if (child_ == 0) serve(childs_end.get());
+}
+
+Snapshot::~Snapshot() {
+  if (::getpid() != parent_) return;
+  const BlockedSignals blocked;
+  ::kill(child_, SIGKILL);
+  ::waitpid(child_, nullptr, __WALL);
+}
+
+bool Snapshot::run(const Function& function, std::span<std::byte> into, const void* from,
+                   std::size_t count, Duration patience) {
+  const std::lock_guard lock(mutex_);
+  const int line = line_.get();
+  const Question question{&function, count, into.size(),
+                          std::chrono::ceil<std::chrono::seconds>(patience).count()};
+  return send_all(line, &question, sizeof question) && send_all(line, into.data(), into.size()) &&
+         send_all(line, from, into.size()) && receive_all(line, into.data(), into.size());
+}
+
+}  // namespace gridcast::os

@@ -1,0 +1,85 @@
+#include "os/throw_hook.hpp"
+
+#include <link.h>
+#include <sys/mman.h>
+#include <unistd.h>
+#include <unwind.h>
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+namespace gridcast::os {
+namespace {
+
+using Unwinder = _Unwind_Reason_Code(_Unwind_Exception*);
+
+std::atomic<ThrowHook*> the_hook = nullptr;
+
+template <Unwinder* kUnwinder>
+_Unwind_Reason_Code unwind_after_hook(_Unwind_Exception* exception) {
+  the_hook.load()();
+  return kUnwinder(exception);
+}
+
+// The loader has made some whole pages read-only, once it had filled them in.
+void overwrite(const dl_phdr_info& library, std::uintptr_t entry, Unwinder* value) {
+  const auto page_size = static_cast<std::uintptr_t>(::getpagesize());
+  const std::uintptr_t page = entry & -page_size;
+  bool is_read_only = false;
+  for (const Elf64_Phdr& segment : std::span(library.dlpi_phdr, library.dlpi_phnum)) {
+    if (segment.p_type != PT_GNU_RELRO) continue;
+    const std::uintptr_t begin = library.dlpi_addr + segment.p_vaddr;
+    is_read_only = entry >= begin && page + page_size <= begin + segment.p_memsz;
+  }
+  const auto allow = [&](int access) {
+    return !is_read_only || ::mprotect(reinterpret_cast<void*>(page), page_size, access) == 0;
+  };
+  if (!allow(PROT_READ | PROT_WRITE)) return;
+  std::atomic_ref(*reinterpret_cast<Unwinder**>(entry)).store(value);
+  allow(PROT_READ);
+}
+
+// The tables are in elf(5). glibc has already added the library's address to theirs.
+void redirect_imports(const dl_phdr_info& library, const Elf64_Dyn* dynamic) {
+  std::array<std::uintptr_t, DT_NUM> of{};
+  for (; dynamic->d_tag != DT_NULL; ++dynamic) {
+    if (dynamic->d_tag < DT_NUM) of[dynamic->d_tag] = dynamic->d_un.d_val;
+  }
+  const auto* const symbols = reinterpret_cast<const Elf64_Sym*>(of[DT_SYMTAB]);
+  const auto* const names = reinterpret_cast<const char*>(of[DT_STRTAB]);
+  for (const auto& [table, size] : {std::pair(DT_JMPREL, DT_PLTRELSZ), {DT_RELA, DT_RELASZ}}) {
+    const auto* const first = reinterpret_cast<const Elf64_Rela*>(of[table]);
+    for (const Elf64_Rela& import : std::span(first, of[size] / sizeof(Elf64_Rela))) {
+      const std::string_view name = names + symbols[ELF64_R_SYM(import.r_info)].st_name;
+      const std::uintptr_t entry = library.dlpi_addr + import.r_offset;
+      if (name == "_Unwind_RaiseException") {
+        overwrite(library, entry, unwind_after_hook<_Unwind_RaiseException>);
+      } else if (name == "_Unwind_Resume_or_Rethrow") {
+        overwrite(library, entry, unwind_after_hook<_Unwind_Resume_or_Rethrow>);
+      }
+    }
+  }
+}
+
+int redirect_if_cpp_library(dl_phdr_info* library, std::size_t /*size*/, void* /*unused*/) {
+  if (std::string_view(library->dlpi_name).find("/libstdc++.so") == std::string_view::npos)
+    return 0;
+  for (const Elf64_Phdr& segment : std::span(library->dlpi_phdr, library->dlpi_phnum)) {
+    if (segment.p_type != PT_DYNAMIC) continue;
+    redirect_imports(*library,
+                     reinterpret_cast<const Elf64_Dyn*>(library->dlpi_addr + segment.p_vaddr));
+  }
+  return 0;
+}
+
+}  // namespace
+
+void hook_throws(ThrowHook* hook) {
+  the_hook = hook;
+  ::dl_iterate_phdr(redirect_if_cpp_library, nullptr);
+}
+
+}  // namespace gridcast::os
