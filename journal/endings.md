@@ -132,5 +132,5 @@ Once requests worked on copies, 2,064 jobs again had no wrong success and no han
   They are dangling references in the program, and the library can copy neither for free. Both were
   mended later, as far as they can be: [the table](bug-exception-destroys-a-table.md), [the buffer](bug-exception-destroys-a-buffer.md).
 - Throwing from a signal handler, through a local rank's wait, breaks glibc's condition variable, and hangs that node.
-  That was [mended in part](bug-throwing-signal-handler-hangs-a-rank.md).
+  That was [mended](bug-throwing-signal-handler-hangs-a-rank.md).
 - Two copies of the library cannot both hook one process. The second one's `join()` refuses.

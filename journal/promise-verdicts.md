@@ -89,7 +89,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | E2, E4 | held | A set piece; 176 exits and `exec`s in mid-job |
 | E3 | **broken** | `Unwinding.a_destructor_that_waits_does_not_use_a_destroyed_table` ([fixed since](bug-exception-destroys-a-table.md)), `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`. Held for `exit()` and `exec`. AArch64 was not checked. |
 | E5 | held | 24 forks |
-| E6 | **broken** | `WorstSignal.may_throw_out_of_a_call_while_another_thread_waits_too`. Here only 3 reproducers ran, and held. See M21. |
+| E6 | **broken** | `WorstSignal.may_throw_out_of_a_call_while_another_thread_waits_too` ([fixed since](bug-throwing-signal-handler-hangs-a-rank.md)). Here only 3 reproducers ran, and held. See M21. |
 | E7 | held | 11,415 endings of processes |
 | J1 | **broken** | `Restarts.a_death_that_skips_exit_handlers_with_code_0_is_restarted`. Held otherwise. |
 | J2, J3 | held | 228 launchers' codes; 427 jobs left nothing |

@@ -109,9 +109,7 @@ bool Session::wait_until(Lock& lock, std::optional<Duration> timeout, Done done)
       if (!notice) break;
       ++notices_heard_;
       on_notice(std::move(*notice));
-    } else if (!timeout) {
-      news_.wait(lock);
-    } else if (news_.wait_until(lock, until) == std::cv_status::timeout) {
+    } else if (!news_.wait_until(lock, until)) {
       break;
     }
   }

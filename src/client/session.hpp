@@ -1,13 +1,13 @@
 // One rank's conversation with its node. Whichever thread is waiting reads for all of them.
 #pragma once
 
-#include <condition_variable>
 #include <mutex>
 #include <set>
 #include <thread>
 
 #include "client/process_mutex.hpp"
 #include "client/state.hpp"
+#include "client/wait_list.hpp"
 
 namespace gridcast::client {
 
@@ -99,7 +99,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::unique_ptr<Endpoint> endpoint_;
   const std::thread::id joining_thread_ = std::this_thread::get_id();
   ProcessMutex mutex_;
-  std::condition_variable news_;
+  WaitList news_;
   bool receiving_ = false;
   std::atomic<bool> halted_ = false;  // An interrupted thread sets it without the lock.
 

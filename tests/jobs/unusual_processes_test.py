@@ -80,9 +80,9 @@ class WorstSignal(JobTest):
         self.assertIsNotNone(leader.exit_code(), leader.output())
         self.assertGreaterEqual(leader.output().count("through"), 6)
 
-    @known_issue
     def test_may_throw_out_of_a_call_while_another_thread_waits_too(self):
-        self.assertIsNotNone(self.throwing_job(3, "beside").exit_code(8), "a rank hangs")
+        for rank in 3, 2:
+            self.assertIsNotNone(self.throwing_job(rank, "beside").exit_code(8), "a rank hangs")
 
     @known_issue
     def test_does_not_silence_a_node_if_it_interrupts_malloc(self):
