@@ -55,7 +55,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [An exception destroyed a table that an open operation used](bug-exception-destroys-a-table.md) **open**
 - [An exit during `rejoin()` hung the whole job](bug-exit-during-rejoin.md)
 - [On AArch64, `exit()` wrote over 16 bytes of `main`'s arrays](bug-exit-on-aarch64-overwrote-main.md)
-- [A rank's exit status was heard too late](bug-exit-status-heard-late.md)
+- [A rank's exit status was heard too late](bug-exit-status-heard-late.md) **open**
 - [A join() that ran out of memory could hang the whole job](bug-failed-join-hangs-the-job.md)
 - [A full standard error got a healthy node evicted](bug-full-standard-error-evicts-a-node.md)
 - [The program's locale changed how a rank joined and ended](bug-global-locale.md)

@@ -32,6 +32,7 @@ constexpr std::chrono::seconds kLongestInterruptingExit{30};
 std::atomic<pid_t> exiting_process = 0;
 std::atomic<bool> several_threads_exit = false;
 std::atomic<int> exit_status = 0;
+std::atomic<bool> is_hooked = false;
 thread_local bool this_thread_exits = false;
 // Whether a check is registered that has not run yet. One of each kind is enough.
 thread_local bool checks_after_handler = false;
@@ -85,6 +86,7 @@ void guard_exits(const config::Settings& settings) {
   }
   try {
     [[maybe_unused]] static const bool hooked = (os::hook_exit(begin_exit), true);
+    is_hooked = true;
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format(
         "cannot guard open calls against exit(): {}. If the program never exits with a call open, "
@@ -92,6 +94,8 @@ void guard_exits(const config::Settings& settings) {
         error.what()));
   }
 }
+
+bool exit_is_hooked() { return is_hooked; }
 
 bool may_lend_buffers() {
   if (exiting_process == 0 || exiting_process != ::getpid()) return true;

@@ -24,6 +24,7 @@ namespace gridcast::runtime {
 // From now on, all of this process's sessions are asked to halt at the moments 1 and 3. Throws
 // std::runtime_error if exit() cannot be hooked.
 void guard_exits(const config::Settings& settings);
+bool exit_is_hooked();
 
 // For moment 2: whether the node may have the buffers of a call that this thread begins now.
 bool may_lend_buffers();

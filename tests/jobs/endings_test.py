@@ -82,6 +82,7 @@ class Unwinding(JobTest):
 
 class LeavingOrDying(JobTest):
     def others_get(self, error, how, *command, flags=()):
+        (self.folder / "heard").unlink(missing_ok=True)
         job = self.launch("--grid", "2x2", *flags, "--", *command, self.program("last_rank_ends"), how)
         self.assertIsNotNone(job.exit_code(), job.output())
         self.assertEqual(job.output().count(f"got {error}"), 3, job.output())
@@ -98,6 +99,17 @@ class LeavingOrDying(JobTest):
 
     def test_so_it_does_without_the_exit_hook(self):
         self.others_get("membership_changed", "fails_slowly", flags=("--exit-hook", "off"))
+
+    def test_and_with_a_slow_thread_local_destructor(self):
+        for hook in "on", "off":
+            self.others_get("membership_changed", "fails_with_a_slow_thread_local", flags=("--exit-hook", hook))
+
+    def test_a_rank_leaves_though_the_thread_that_let_go_has_ended(self):
+        self.others_get("mismatch", "helper_lets_go", flags=("--exit-hook", "off"))
+
+    @known_issue
+    def test_a_rank_dies_though_another_thread_has_just_let_go_and_exit_is_not_hooked(self):
+        self.others_get("membership_changed", "helper_lets_go_and_main_fails", flags=("--exit-hook", "off"))
 
     def test_a_quick_exit_with_0_leaves(self):
         self.others_get("mismatch", "quick_exit")
