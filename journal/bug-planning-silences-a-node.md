@@ -32,7 +32,8 @@ only keeps its packets, as a late node does. Work that a newer map has overtaken
 program that later uses up its threads cannot put planning back on the node's.
 
 The commit trees are still made on the node's thread, since it needs them to answer. They searched the whole grid once for each
-slow link (`Map::sparing`). That is now one pass with the same result.
+slow link (`Map::sparing`). That is now one pass with the same result. A node with many communicators
+[shows that it is alive](bug-starved-node-is-evicted.md) between one's trees and the next's.
 
 ## Test
 
@@ -57,16 +58,16 @@ An independent check added `HeldPlanning` in `tests/jobs/hindered_node_test.py`,
 fire, deaths are agreed and its rank can exit meanwhile. Some 460 random faults on real processes, under ThreadSanitizer or
 AddressSanitizer, showed no race but the tester's own look at open outputs, and no use after free.
 
-That many slow links take many maps is a known issue. `jobs.SlowLinks.many_that_slow_down_at_once_take_few_maps` shows it on a simulated 12x12 torus, with 11.
+That many slow links took many maps [has since been fixed](bug-slow-links-take-many-maps.md).
 
 3,400 fresh schedules with planning charged for drew no complaint. The same check reran the first cases, with load averages of 130 to 1,500. All held
 but one, and one had to be begun again since the host was too busy for its healthy start. On 1,024 nodes and 24 cores at `--scale 100`, a tenth and then
 a quarter of the links at 10% gave timesteps of 61 and 112 s, with no false cut, eviction or conflict.
 
-**Not explained: 256 nodes on one core, with 120 slow links.** One run of three had an eviction, while several other large jobs shared the host.
+**256 nodes on one core, with 120 slow links.** One run of three had an eviction, while several other large jobs shared the host.
 Its log was not kept. A fourth run shared its core with three busy loops. There one node was silent for about 3 s and a healthy link was
 reported cut, but nobody was evicted and the job recovered. Planning threads compete with the nodes' own as equals, and share locks
-such as the allocator's with them. Which of those held the node up was not traced, and no test shows it with certainty.
+such as the allocator's with them. It was [that lock](bug-node-waits-for-its-planners-lock.md).
 
 ## Cost
 

@@ -11,7 +11,9 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Members whose plans differed waited for ever, if they noticed at all](bug-differing-plans-wait-for-ever.md)
 - [A reduction of large custom elements hung, or took too much memory](bug-large-elements-hang.md)
 - [Planning had no bound](bug-planning-has-no-bound.md)
-- [Planning silenced a node, and the job stalled by itself](bug-planning-silences-a-node.md) **open**
+- [Planning silenced a node, and the job stalled by itself](bug-planning-silences-a-node.md)
+- [A node waited for the lock of its planner's memory](bug-node-waits-for-its-planners-lock.md)
+- [Links that slowed down together took a map for every few](bug-slow-links-take-many-maps.md)
 - [A halo on a thin torus left its wrap-around sides unwritten](bug-thin-torus-halo-leaves-sides-unwritten.md)
 - [With no latency and two slow links, planning used up all memory](bug-zero-latency-planner-loops.md)
 
@@ -31,7 +33,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Faults that recurred froze the job](bug-recurring-faults-freeze-the-job.md) **open**
 - [A slow port got a healthy port or link blamed](bug-slow-port-gets-healthy-ones-blamed.md) **open**
 - [Stale news of an earlier process evicted a paused node](bug-stale-news-evicts-a-paused-node.md)
-- [A node that was starved of CPU was evicted](bug-starved-node-is-evicted.md) **open**
+- [A node that was starved of CPU was evicted](bug-starved-node-is-evicted.md)
 
 ## Communicators
 

@@ -44,8 +44,7 @@ std::uint32_t hash_of(const plan::Program& program, const RankMap& planned_on) {
 PlannedProgram rerouted(const std::shared_ptr<RankMap>& planned_on, const LocalView& view,
                         const plan::Problem& problem, Host& host) {
   return start_planning(host, [planned_on, now = view.rank_map, problem, member = view.self] {
-    return std::make_shared<const plan::Program>(
-        planned_on->planner.rerouted(problem, member, now->planner.topology()));
+    return planned_on->planner.rerouted(problem, member, now->planner.topology());
   });
 }
 
@@ -68,7 +67,7 @@ PlannedProgram LocalView::program(std::uint64_t key, const plan::Problem& proble
   if (found == recent_programs.end()) {
     if (recent_programs.size() == kRecentPrograms) recent_programs.pop_back();
     const auto work = [on = rank_map, problem, member = self] {
-      return std::make_shared<const plan::Program>(on->planner.program(problem, member));
+      return on->planner.program(problem, member);
     };
     recent_programs.emplace_back(key, start_planning(host, work));
     found = recent_programs.end() - 1;
@@ -123,8 +122,9 @@ void Attempt::plan(std::span<const LocalCall> calls, Resumption* resumption) {
 }
 
 void Attempt::begin_if_planned() {
-  const std::shared_ptr<const plan::Program> program = planning_->program->value_or(nullptr);
-  if (!program) return;
+  const std::optional<plan::Program>& made = *planning_->program;
+  if (!made) return;
+  const std::shared_ptr<const plan::Program> program(planning_->program, &*made);
   const std::unique_ptr<Planning> planned = std::move(planning_);
   plan_hash_ = hash_of(*program, *planned->planned_on);
   channels_hash_ = static_cast<std::uint32_t>(program->channels_hash) & ~kDiffer;

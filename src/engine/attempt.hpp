@@ -45,7 +45,7 @@ namespace gridcast::engine {
 
 std::uint64_t fingerprint(const CollectiveArgs& call);
 
-using PlannedProgram = Planned<std::shared_ptr<const plan::Program>>;
+using PlannedProgram = Planned<plan::Program>;
 
 // One node's place in a communicator, under one map.
 struct LocalView {

@@ -11,9 +11,10 @@ using membership::EventKind;
 
 constexpr Duration kLongestOperationOfABorrower = std::chrono::seconds(1);
 
-LocalView view_on(const NodeConfig& config, const Map& map, CommunicatorId id,
-                  const RankList& roster) {
-  return {id, config.rank_maps->rank_map(config, map, roster), config.node};
+LocalView view_on(NodeContext& context, const Map& map, CommunicatorId id, const RankList& roster) {
+  const NodeConfig& config = context.config;
+  return {id, freed_aside(context.host, config.rank_maps->rank_map(config, map, roster)),
+          config.node};
 }
 
 std::optional<Failure> change_of_members(const RankMap& before, const Map& map,
@@ -36,7 +37,7 @@ CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, co
     : context_(context),
       keeper_(keeper),
       split_record_(start.split_record),
-      view_(view_on(context.config, map, start.id, start.roster)),
+      view_(view_on(context, map, start.id, start.roster)),
       next_(start.next),
       successes_(start.successes),
       is_let_go_(start.is_let_go),
@@ -364,8 +365,7 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& admitted,
   said_closing_ = said_inviting_ = false;
   if (is_pending_subgroup()) failure = fate_of_subgroup(failure, map, verdict, spent);
   if (!failure && verdict) failure = failure_in(*verdict, view_.rank_map->members);
-  if (map != view_.rank_map->map)
-    view_ = view_on(context_.config, map, id(), view_.rank_map->roster);
+  if (map != view_.rank_map->map) view_ = view_on(context_, map, id(), view_.rank_map->roster);
   if (failure) fail(*failure);
 }
 

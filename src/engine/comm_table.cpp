@@ -171,6 +171,7 @@ CommTable::Needs CommTable::advance() {
   bool busy = false;
   Time decision_due = kNever;
   for (CommState* comm : active_) {
+    context_.host.keep_in_touch();
     needs.wake_at = std::min(needs.wake_at, comm->advance() ? context_.now : kNever);
     decision_due = std::min(decision_due, comm->decision_due());
     busy = busy || comm->busy();
@@ -201,6 +202,7 @@ void CommTable::on_outcome(const CommState& comm, Collective collective, Error e
 }
 
 CommState& CommTable::open(const CommState::Start& start, const Map& map) {
+  context_.host.keep_in_touch();
   Owner& keeper = *this;
   CommState& comm = *comms_.emplace_back(std::make_unique<CommState>(context_, keeper, start, map));
   by_id_[start.id] = &comm;
@@ -250,6 +252,7 @@ base::Bytes CommTable::report() {
   survey_.answered = context_.now;
   RecoveryReport recovery{.grid_is_shared = context_.grid_is_shared};
   for (const auto& comm : comms_) {
+    context_.host.keep_in_touch();
     recovery.communicators[comm->id()] = comm->report(survey_.came);
     if (const std::optional<SplitRecord> split_record = comm->split_record())
       recovery.split_records.emplace(split_record->child(0), *split_record);
@@ -270,7 +273,9 @@ base::Bytes CommTable::report() {
 base::Bytes CommTable::merge(const base::Bytes& one, const base::Bytes& other) {
   if (one.empty() || other.empty()) return one.empty() ? other : one;
   RecoveryReport recovery = RecoveryReport::decode(one, world_size());
+  context_.host.keep_in_touch();
   recovery.add(RecoveryReport::decode(other, world_size()));
+  context_.host.keep_in_touch();
   return base::encode(recovery);
 }
 
@@ -308,9 +313,11 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
 
   // Communicators that a settled split adds have nothing to settle, but do change maps.
   for (std::size_t i = 0, existing = comms_.size(); i < existing; ++i) {
+    context_.host.keep_in_touch();
     comms_[i]->settle(verdict_on(verdicts, comms_[i]->id()));
   }
   for (const auto& comm : comms_) {
+    context_.host.keep_in_touch();
     const auto spent = verdicts.spent_subgroups.find(comm->id());
     comm->move_to(map, decision.admitted, verdict_on(verdicts, comm->id()),
                   spent == verdicts.spent_subgroups.end() ? nullptr : &spent->second);

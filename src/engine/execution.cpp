@@ -230,6 +230,7 @@ void Execution::take_turn(Index lane) {
 }
 
 void Execution::fire(Index lane) {
+  context_.host.keep_in_touch();
   Cursor& cursor = cursors_[lane];
   const plan::Step& step = step_of(lane);
   const plan::Range range{cursor.rest.offset, std::min(cursor.rest.size, program_->packet_bytes)};

@@ -105,6 +105,7 @@ Time Node::Parts::advance(Time now) {
 
 void Node::Parts::take_events() {
   for (fabric::Arrival& event : inbox_) {
+    context_.host.keep_in_touch();
     if (auto* packet = std::get_if<fabric::Packet>(&event.what)) {
       router_.receive(event.from, std::move(*packet));
     } else {
@@ -112,9 +113,13 @@ void Node::Parts::take_events() {
     }
   }
   inbox_.clear();
-  for (auto& [slot, command] : commands_) obey(slot, std::move(command));
+  for (auto& [slot, command] : commands_) {
+    context_.host.keep_in_touch();
+    obey(slot, std::move(command));
+  }
   commands_.clear();
   while (std::optional<fabric::Arrival> arrival = router_.next_arrival()) {
+    context_.host.keep_in_touch();
     auto* packet = std::get_if<fabric::Packet>(&arrival->what);
     if (packet && packet->kind >= fabric::Kind::control) {
       comms_.on_packet(std::move(*packet));

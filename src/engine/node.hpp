@@ -56,10 +56,17 @@ class Host : public fabric::Wire, public membership::EventSink {
   virtual Memory& memory() = 0;
   virtual void warn(std::string_view text) = 0;  // For the job's log.
 
-  // Runs `work` without holding the node up, and after all work that was given earlier. What that
-  // returns is then run as the node's own code is, and the node is advanced. See planned.hpp.
-  using HandOver = std::function<void()>;
-  virtual void plan_aside(std::function<HandOver()> work) = 0;
+  // Where CPU is scarce, one advance can outlast the suspicion timeout. So each loop of it that
+  // grows with the job calls this, and a driver with a real clock tells the neighbours that the
+  // node is at work.
+  virtual void keep_in_touch() {}
+
+  // Runs `work` without holding the node up, and after all work that was given earlier. Then
+  // `hand_over` is run as the node's own code is, and the node is advanced. See planned.hpp.
+  virtual void plan_aside(std::function<void()> work, std::function<void()> hand_over) = 0;
+  // Lets go of it where that work is done. To free what another thread has allocated takes a lock
+  // which that thread may be holding.
+  virtual void free_aside(std::shared_ptr<const void> memory) { memory.reset(); }
 };
 
 // A driver makes the node once all its ranks are attached, and ends it if any of them dies.

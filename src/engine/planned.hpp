@@ -9,6 +9,15 @@
 
 namespace gridcast::engine {
 
+// For whatever holds memory that planning has allocated. See Host::free_aside().
+template <class T>
+std::shared_ptr<T> freed_aside(Host& host, std::shared_ptr<T> owner) {
+  T* const object = owner.get();
+  return {object, [&host, owner = std::move(owner)](T* /*object*/) mutable {
+            host.free_aside(std::move(owner));
+          }};
+}
+
 // Empty until the driver has the result. It then advances the node.
 template <class Result>
 using Planned = std::shared_ptr<std::optional<Result>>;
@@ -17,12 +26,16 @@ using Planned = std::shared_ptr<std::optional<Result>>;
 // result any longer when its turn comes, so maps that follow each other closely leave no backlog.
 template <class Work, class Result = std::invoke_result_t<Work>>
 Planned<Result> start_planning(Host& host, Work work) {
-  auto planned = std::make_shared<std::optional<Result>>();
-  host.plan_aside([wanted = std::weak_ptr(planned), work = std::move(work)]() -> Host::HandOver {
-    if (wanted.expired()) return [] {};
-    return [wanted, result = work()] {
-      if (const Planned<Result> place = wanted.lock()) *place = result;
-    };
+  Planned<Result> planned = freed_aside(host, std::make_shared<std::optional<Result>>());
+  const std::weak_ptr wanted = planned;
+  auto made = std::make_shared<std::optional<Result>>();
+  auto make = [wanted, made, work = std::move(work)] {
+    if (!wanted.expired()) *made = work();
+  };
+  host.plan_aside(std::move(make), [&host, wanted, made] {
+    if (!made->has_value()) return;
+    if (const Planned<Result> place = wanted.lock()) return place->swap(*made);
+    host.free_aside(std::make_shared<std::optional<Result>>(std::exchange(*made, std::nullopt)));
   });
   return planned;
 }

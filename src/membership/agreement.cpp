@@ -312,6 +312,7 @@ void Agreement::report() {
     own.joiners = {self_};
     answered_as_joiner_.insert(wave_->ballot);
   }
+  neighbours_.on_survey();
   for (const Direction link : kDirections) {
     if (!map_.shape().neighbour(self_, link)) continue;
     const LinkReport found = neighbours_.report(link);

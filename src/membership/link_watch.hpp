@@ -81,6 +81,10 @@ class LinkWatch {
   void on_tick(Time now);
   bool needs_ticks() const;
   void on_recovery() { hold_.on_recovery(); }
+  // This node is about to answer a survey.
+  void on_survey(Time now) {
+    if (up()) rate_.on_survey(now);
+  }
   // A survey has stalled, and did not reach the neighbour.
   void on_unreached(bool has_quorum, Time now);
   void on_new_map();

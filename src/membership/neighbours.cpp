@@ -84,6 +84,13 @@ void Neighbours::on_recovery() {
   }
 }
 
+void Neighbours::on_survey() {
+  changed_ = true;
+  for (auto& watch : watches_) {
+    if (watch) watch->on_survey(awake_);
+  }
+}
+
 void Neighbours::on_stalled(const Stalled& stalled) {
   if (stalled.has_quorum && stalled.missing.empty()) return;
   changed_ = true;

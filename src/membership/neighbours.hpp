@@ -27,6 +27,7 @@ class Neighbours {
   // When to advance again. Ask after the node has sent all that it has to send.
   Time wake_at();
   void on_recovery();
+  void on_survey();
   void on_stalled(const Stalled& stalled);
   void on_new_map();
 

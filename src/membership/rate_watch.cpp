@@ -19,6 +19,15 @@ void RateWatch::on_tick(bool is_stalled, Time now) {
   retest_.reset();
 }
 
+// A link that plans hardly use has lost little time yet. But routes that leave other slow links
+// would find it next, and so a fault of many links would take a map for every few of them.
+void RateWatch::on_survey(Time now) {
+  weigh(read_transmitter(), now);
+  if (!latest_shortfall_) return;
+  of_transmitter_ = {};
+  weigh(std::exchange(latest_shortfall_, std::nullopt), now);
+}
+
 void RateWatch::on_pong(const Pong& pong, Time now) {
   if (pong.ping.way != Ping::Way::over) return weigh(backlog_.on_pong(pong, share_, now), now);
   if (retest_) retest_->on_pong(pong);
@@ -42,6 +51,9 @@ std::optional<Evidence> RateWatch::read_transmitter() {
   if (busy < std::chrono::microseconds(1)) return std::nullopt;
   const double full = prober_.router().speed().bytes_per_second;
   const double share = rate_of(work.bytes - std::exchange(transmitted_, work).bytes, busy) / full;
+  latest_shortfall_.reset();
+  if (of_transmitter_.has_begun() && share < kNearlyAll * fraction(share_))
+    latest_shortfall_ = {Evidence::Cause::slowness, share, full, true};
   of_transmitter_.add(share, busy, share_);
   if (!of_transmitter_.is_worth_a_map()) return Evidence{Evidence::Cause::slowness, share, full};
   return Evidence{Evidence::Cause::slowness, std::exchange(of_transmitter_, {}).share(), full,

@@ -12,8 +12,9 @@
 //   BacklogTest       The job's own backlog, where that waits out of sight.
 //   LossGauge         Resets, damaged packets and stalls.
 //
-// A share goes down only when the link has lost as much time as a map costs, and up only to full
-// and after a growing back-off. So noise, and a rate that flutters, make few maps.
+// A share goes down only when the link has lost as much time as a map costs, or when its
+// transmitter is short of it and a map is being made anyway. It goes up only to full, and after a
+// growing back-off. So noise, and a rate that flutters, make few maps.
 #pragma once
 
 #include "membership/back_off.hpp"
@@ -35,6 +36,8 @@ class RateWatch {
   // While the link is up. Times are on the node's awake clock.
   void on_heartbeat(Time now);
   void on_tick(bool is_stalled, Time now);
+  // A map is being made anyway.
+  void on_survey(Time now);
   void on_pong(const Pong& pong, Time now);
   void on_loss(Loss loss, Time now);
   bool needs_ticks() const { return retest_.has_value(); }
@@ -65,6 +68,7 @@ class RateWatch {
 
   fabric::LinkQueue::Work transmitted_;
   Shortfall of_transmitter_;
+  std::optional<Evidence> latest_shortfall_;  // If its last reading was short, and not the first.
   BacklogTest backlog_;
   LossGauge losses_;
 };

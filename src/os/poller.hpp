@@ -73,6 +73,8 @@ class Poller {
   // From any thread. Tasks run in order, in run_tasks().
   void post(std::function<void()> task);
   void run_tasks();
+  // From any thread. It takes no lock and no memory.
+  void wake() { ring(wake_fd_); }
 
  private:
   Descriptor epoll_{checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};

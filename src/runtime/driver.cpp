@@ -64,9 +64,8 @@ Driver::Driver(bootstrap::JobConfig& job, os::Poller& poller, LeaderCommands& co
       recorder_(settings_, folder_),
       ranks_(settings_, poller, inbox),
       connector_(job, poller, *this),
-      links_(settings_, poller, connector_) {
-  // Later the program may have used up its threads.
-  planning_.start();
+      links_(settings_, poller, connector_),
+      planning_(poller) {
   os::start_error_output();
 }
 
@@ -98,6 +97,8 @@ void Driver::work() {
     recorder_.save_last(signal);
     let_termination_proceed();
   }
+  keep_in_touch();
+  planning_.hand_over_results();
   links_.deliver(*node_);
   // After the links, so that a call which was made before a survey came is in the report.
   for (engine::Command& own : leaders_commands_.take()) command(0, std::move(own));
@@ -108,7 +109,16 @@ void Driver::work() {
   const Time wanted = node_->advance(now);
   if (std::exchange(wanted_, wanted) != wanted) rounded_ = os::round_up_wait(wanted, now);
   next_work_ = std::min(links_.settle(rounded_), ranks_.next_look());
+  in_touch_at_ = std::max(in_touch_at_, now);
   if (save_map_at_ <= now) save_map();
+}
+
+// An idle node works once a heartbeat, so this is seldom due.
+void Driver::keep_in_touch() {
+  const Time now = os::clock_now();
+  if (now - in_touch_at_ < 2 * settings_.timeouts.heartbeat) return;
+  in_touch_at_ = now;
+  links_.show_life();
 }
 
 void Driver::save_map() {
@@ -188,10 +198,6 @@ void Driver::observe(const membership::Event& event) {
   }
   recorder_.observe(event);
   strike(event.kind);
-}
-
-void Driver::plan_aside(std::function<HandOver()> work) {
-  planning_.post([&poller = poller_, work = std::move(work)] { poller.post(work()); });
 }
 
 void Driver::strike(membership::EventKind kind) {

@@ -3,12 +3,12 @@
 
 #include "bootstrap/seat.hpp"
 #include "os/kernel_counters.hpp"
-#include "os/worker.hpp"
 #include "runtime/flight_recorder.hpp"
 #include "runtime/inbox.hpp"
 #include "runtime/leader_commands.hpp"
 #include "runtime/links.hpp"
 #include "runtime/local_ranks.hpp"
+#include "runtime/planning_thread.hpp"
 #include "runtime/wake_watch.hpp"
 
 namespace gridcast::runtime {
@@ -62,7 +62,13 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   }
   engine::Memory& memory() override { return ranks_; }
   void warn(std::string_view text) override { log_.warning(text); }
-  void plan_aside(std::function<HandOver()> work) override;
+  void keep_in_touch() override;
+  void plan_aside(std::function<void()> work, std::function<void()> hand_over) override {
+    planning_.post(std::move(work), std::move(hand_over));
+  }
+  void free_aside(std::shared_ptr<const void> memory) override {
+    planning_.free(std::move(memory));
+  }
 
   void line_opened(Direction side, bootstrap::ConnectionId number,
                    transport::PeerSocket line) override;
@@ -87,13 +93,14 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   LocalRanks ranks_;
   bootstrap::Connector connector_;
   Links links_;
-  os::Worker planning_{"gridcast-plan"};  // It outlives the node, whose plans are then skipped.
+  PlanningThread planning_;  // It outlives the node, whose plans are then skipped.
   std::optional<engine::Node> node_;
   std::map<Direction, std::string> troubles_;
   std::set<std::string> strays_;
   Time wanted_;  // By the node. It is rounded once, so that the alarm stays as it is.
   Time rounded_;
   Time next_work_;
+  Time in_touch_at_;  // The neighbours have been sent every hello that was due by then.
   WakeWatch wakes_;
   os::NetworkMeter network_;
   std::size_t strike_passes_ = 0;

@@ -98,6 +98,17 @@ void Links::send(Direction direction, const fabric::Packet& packet, Time needed_
   last_arrival_ = std::max(last_arrival_, packet.tail);
 }
 
+// A neighbour takes any bytes as a sign of life, and waits for its acknowledgements for as long as
+// those come without hellos. It drops padding, so this changes no link's state at either end.
+void Links::show_life() {
+  for (const Direction direction : kDirections) {
+    fabric::Packet padding = sides_[index(direction)].last_hello;
+    padding.kind = fabric::Kind::padding;
+    send(direction, padding, kNever);
+  }
+  settle({});
+}
+
 void Links::link_changed(Direction direction, bool up) {
   sides_[index(direction)].fill_from = up ? kNever : os::clock_now() + std::chrono::seconds(1);
 }

@@ -23,6 +23,8 @@ class Links {
   // Whether some neighbours are on this machine, and some on others.
   bool cross_machines_in_part() const;
   void send(Direction direction, const fabric::Packet& packet, Time needed_by);
+  // For a node that is in the middle of its work, and so cannot make a hello.
+  void show_life();
   // Passes on all that has come, and the news of lines that broke.
   void deliver(engine::Node& node);
   // Before the thread sleeps `until`. Returns when it must wake, which may be sooner.

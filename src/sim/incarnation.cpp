@@ -124,9 +124,12 @@ Duration Incarnation::planning_since(std::uint64_t steps) const {
   return context_.setup.planning_step * static_cast<std::int64_t>(plan::steps_taken() - steps);
 }
 
-void Incarnation::plan_aside(std::function<HandOver()> work) {
-  if (context_.setup.planning_step == Duration{}) return work()();
-  to_plan_.push_back(std::move(work));
+void Incarnation::plan_aside(std::function<void()> work, std::function<void()> hand_over) {
+  if (context_.setup.planning_step == Duration{}) {
+    work();
+    return hand_over();
+  }
+  to_plan_.push_back({std::move(work), std::move(hand_over)});
   if (to_plan_.size() > 1) return;
   context_.clock.at(context_.clock.now(), node_, [this, life = weak_from_this()] {
     if (!life.expired()) plan_next();
@@ -136,11 +139,11 @@ void Incarnation::plan_aside(std::function<HandOver()> work) {
 void Incarnation::plan_next() {
   if (killed_ || to_plan_.empty()) return;
   const std::uint64_t steps = plan::steps_taken();
-  const HandOver hand_over = to_plan_.front()();
+  to_plan_.front().work();
   const Time done = context_.clock.now() + planning_since(steps);
-  context_.clock.at(done, node_, [this, life = weak_from_this(), hand_over] {
+  context_.clock.at(done, node_, [this, life = weak_from_this()] {
     if (life.expired()) return;
-    hand_over();
+    to_plan_.front().hand_over();
     context_.clock.set_alarm(node_, context_.clock.now());
     to_plan_.pop_front();
     plan_next();

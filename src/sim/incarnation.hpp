@@ -52,7 +52,7 @@ class Incarnation final : public engine::Host,
   void notify(engine::Slot slot, engine::Notice notice) override;
   engine::Memory& memory() override;
   void warn(std::string_view text) override;
-  void plan_aside(std::function<HandOver()> work) override;
+  void plan_aside(std::function<void()> work, std::function<void()> hand_over) override;
 
   NodeId node() const override { return node_; }
   int incarnation() const override { return number_; }
@@ -77,7 +77,11 @@ class Incarnation final : public engine::Host,
   std::vector<std::shared_ptr<RankProcess>> ranks_;
   std::size_t attached_ = 0;
   std::size_t running_;
-  std::deque<std::function<HandOver()>> to_plan_;  // The first stays until it has been charged.
+  struct Planning {
+    std::function<void()> work;
+    std::function<void()> hand_over;
+  };
+  std::deque<Planning> to_plan_;  // The first stays until it has been charged.
 };
 
 }  // namespace gridcast::sim

@@ -56,6 +56,18 @@ class HeldPlanning(JobTest):
         self.assertEnds(self.go_on("exit", [1, 2, 3])[0], 3)
 
 
+class ScarceCpu(JobTest):
+    def test_a_node_stays_whose_work_takes_twice_the_timeout_in_one_go(self):
+        job = self.ranks([self.program("slow_node")], "2x2", ranks_per_node=2).start()
+        for rank in range(8):
+            self.assertEnds(job[rank], seconds=120)
+
+    def test_a_node_frees_nothing_that_would_have_it_wait_for_its_planner(self):
+        job = self.ranks([self.program("planners_memory")], "2x2", evict_silent="off").start()
+        for rank in range(3):
+            self.assertEnds(job[rank], seconds=120)
+
+
 class NoMoreThreads(JobTest):
     def survive(self, job):
         """Nobody is evicted for silence, so the rest must find that the dead node's address refuses calls."""

@@ -28,7 +28,6 @@ class SlowLinks(JobTest):
             raise CannotRun("no sum crossed a link of 12 kB/s")
         self.assertTrue(self.sums("only_way", 2e-6)[0], "no sum of one number crossed a link of 250 B/s")
 
-    @known_issue
     def test_many_that_slow_down_at_once_take_few_maps(self):
         succeeded, _, maps = self.sums("many", 0.1)
         if not succeeded:

@@ -23,7 +23,7 @@ struct Bystanders final : engine::Host, bootstrap::Connector::Listener {
   void notify(engine::Slot /*slot*/, engine::Notice /*notice*/) override {}
   engine::Memory& memory() override { return bytes; }
   void warn(std::string_view /*text*/) override {}
-  void plan_aside(std::function<HandOver()> /*work*/) override {}
+  void plan_aside(std::function<void()> /*work*/, std::function<void()> /*hand_over*/) override {}
   void line_opened(Direction /*side*/, bootstrap::ConnectionId /*number*/,
                    transport::PeerSocket /*line*/) override {}
   void neighbour_gone(Direction /*side*/) override {}
