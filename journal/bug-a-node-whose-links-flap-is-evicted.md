@@ -18,5 +18,6 @@ A later independent check only read the fix, and found nothing.
 **Cost.** A needed link that is cut for good during a recovery takes the suspicion timeout to drop, where it took under a second. A node that stays
 may delay the others for longer than its eviction did.
 
-**Still open.** If each link in turn is cut for longer than the timeout, the node can still be evicted. Before the hold-down, the whole job froze
-instead. `jobs.FaultsInTurn.*` shows that, and is expected to fail.
+**Cuts for longer than the timeout.** The node could still be evicted, since a needed link was given up at its first timeout, as if the neighbour had stalled. A node that stalls now says so
+itself, and a timeout only doubles the link's next one. It is given up only at its third fall in a row without having worked for a whole timeout between, the last of them after 12 s or more.
+That is what ends the wait for a link that passes hellos and nothing longer. `jobs.FaultsInTurn.a_node_stays_*` failed before, and passes.

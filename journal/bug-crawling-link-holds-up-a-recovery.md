@@ -18,15 +18,15 @@ Dropped data is broken off after a second. A slowed link that needs over 20 ms f
 packets, and loses the rest, as a real queue would. It is then cut like any link that loses nearly all. Both are in
 `fabric/link_queue.cpp`. Those sums now end within 3 s, at ten shares from 1e-4 to 1e-8.
 
-Two things are as they were. Where such a link is the only way, and carries under about 400 bytes a second, no sum ended in 200 s.
+Two things were left. Where such a link is the only way, and carries under about 400 bytes a second, no sum ended in 200 s.
 And with emulation off, a link at 1e-4 was not noticed, and three sums of 1 MB took 142 s over it.
 
 ## Test
 
 `CrawlingLink` in `tests/faults/crawling_link_test.cpp`. Its cases are among those that stalled.
 
-The two that are left were not traced. They are known issues, which `jobs.SlowLinks.one_that_crawls_and_is_the_only_way_only_delays` and
-`a_real_link_that_crawls_is_gone_round` show.
+The second that was left is a known issue, which `jobs.SlowLinks.a_real_link_that_crawls_is_gone_round` shows.
+The first has [a file of its own](bug-heartbeats-fill-a-crawling-link.md).
 
 ## Cost
 

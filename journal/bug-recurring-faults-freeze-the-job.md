@@ -30,21 +30,35 @@ up to 32 flapping links and a healthy way to every node, nor in four real jobs w
 at a moment when it runs, and so may one whose links are each cut in turn for longer than the timeout, though some link always works. A recovery still lasts for
 several periods of the faults, and the next may follow at once, since evicted nodes come back.
 
-Members that pause for 2 s in every 2.5 s stay, as promised, and every message may wait for them. With four such, one collective
-took 53 s. Their clocks all but stop too, so they are slow to blame a neighbour. Two that paused beside four that stalled, of
-nine nodes, left the other three without an outcome for all 100 s. The family's limit was at first dropped wherever a member pauses. But a node that
-stalls must be left out even then, so an independent check put it back. Of the first 750 seeds, 189 have such a member, and 35 of those
-exceed it. That is a known issue, which `jobs.FaultsInTurn.*` shows. None of the 40 seeds of `RecurringSchedules` meets it, so that lets no complaint pass.
-To count a member's own pauses as its neighbour's silence would mend some, and was not tried: it is what keeps a suspended job whole.
+## What that left, and the second fix
 
-**Still open.** Of the family's first 2,000 seeds, eight have a wait of over 40 s: 91, 560, 561, 924, 1,044, 1,204, 1,468 and 1,484.
-In 924 and 1,204 no recovery is under way: several nodes hang on the map by one flapping link each. Routers keep no data for resending, so
-what must cross two such links gets through only if both work at once. `jobs.FlappingLinks.*` shows that, and is expected to fail.
-The other six were not traced. Those that were looked at have nodes whose links all flap, and maps up to 64 s apart.
+**How it showed.** 81 of the family's first 1,500 seeds still had a wait of over 40 s, 75 of them with a member that keeps pausing. Such members make each
+wave take 5 s or so, so every new beginning is dear. With all the east and south links of two rows of a 6x6 torus flapping, the longest wait in a minute was 56 s on average, in 20 simulated jobs.
 
-Which seeds fail changes with any change to the library, and the rate does not. Later it was 6 of 1,500 with no pausing member, and then 5 of 750 (91, 136, 559, 714
-and 728). All eleven were traced, and all have nodes whose links all flap. In four, no recovery was under way, as above. In seven, recoveries of 10 to 30 s followed each other with 4 s or less
-between. Each map hangs such a node on one link that flaps. Both kinds seem to need routers that keep data for resending, or the eviction of nodes that can be reached.
+**Causes and fixes.**
 
-The rule of three outages can itself lead there. With the links of two whole rows flapping, the longest wait in a minute was 3.5 s on average
-before these fixes and 22 s after, in 20 simulated jobs. It stays, since without it any two links that flap side by side can stop the job.
+1. *A node that keeps stalling hung on the map by a neighbour that keeps pausing*, which never saw a whole timeout of silence. The node now says in its hellos that it has stalled again
+   (`membership/own_stalls.hpp`), and its neighbours shun it until it has been steady for 5 s. So they do one that keeps dying in a recovery. A neighbour that has itself slept long
+   ignores that word, so a suspended job stays whole. A survey with no majority lifts it, and so does a joiner that has waited for half of `start-timeout`.
+2. *Each link began the wave three times in each recovery.* It is now held at its first fall if the fault is known to be its own, and one that fell twice stays held from map to map until it is steady.
+   A survey that missed a node behind a held link proposes nothing, and starts no clock.
+3. *Flapping links were found one by one*, a recovery each. Two outages now put a link on probation without a fall, so the next map leaves it out. In a recovery, and for as long again after it, such a link
+   is waited for. This replaces the rule of three outages.
+4. *Needed links fell by the timeout again and again.* Each fall now doubles it. That also mends [the eviction of a node whose links are each cut for longer](bug-a-node-whose-links-flap-is-evicted.md).
+5. *Data that had to cross two flapping links was lost on one or the other.* After an outage a link keeps copies of its next 32 data packets, and sends each again once (`fabric/link_session.hpp`).
+6. *A leader that keeps pausing took 11 s to wait 3 s for the missing.* Its children keep the same clock, and now tell it when the wait is over.
+
+None of this changes who may vote or decide. The model lets a link be down, and a leader with a majority propose, at any moment.
+
+**A node that runs at the moment when it is left out** breaks no promise if it has just been silent for the timeout. But its links used to stay barred for the whole recovery, however long it had been well.
+They now come back once it has been steady for 5 s, also in a recovery.
+
+**The tester demanded too much in one way.** Seed 533 had no fault but four pausing members, and no recovery, and yet node 1 waited 54 s. A node waits
+while others make calls on communicators that it is not in, each of which the pauses may delay, as is promised. So with pausing members a wait now begins when the last healthy
+member has made that call, and some healthy node must have an outcome every 40 s. The limit is still 40 s, and without such members nothing has changed.
+
+**Test.** `jobs.FlappingLinks.*` and `jobs.FaultsInTurn.*`, which were expected to fail, and `RecurringFaults.TwoRows*` and `ANodeThatNeverStops*`. The mean of the two rows is now 12.5 s. With only
+the links within each row it is 2.2 s (from 2.7), and with those between the two as well 4.2 s (from 6.3).
+
+**Cost.** A hello has a count of stalls, `Stalled` a flag, a link's report the state `held`, and the wave a message `WaitIsOver`. A link that fell twice in close succession comes back 5 s later than it did.
+So does a node that stalled twice. A node that dies behind a link which has lately fallen, and has no way round, is noticed after 2 to 16 timeouts. A link may hold 32 packets more after an outage.

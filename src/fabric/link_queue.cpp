@@ -55,6 +55,12 @@ void LinkQueue::time_control(Packet& packet, Time now) {
 bool LinkQueue::is_control_lane_full(const Packet& packet, Time now) const {
   constexpr Duration kSlowestHeader = std::chrono::milliseconds(20);
   if (speed_.transmission(kHeaderBytes) <= kSlowestHeader) return false;
+  // Heartbeats and pings come faster than such a link carries them, and would leave no room for
+  // anything else. So they may take only half of the time that is left over.
+  if (!is_numbered(packet) && packet.kind != Kind::nack) {
+    const int gaps = packet.kind == Kind::hello ? 1 : 2;
+    if (now < control_free_at_ + gaps * speed_.transmission(kHeaderBytes)) return true;
+  }
   const std::size_t bytes = packet.route.empty() ? kHeaderBytes : wire_size(packet);
   return std::max(now, control_free_at_) + speed_.transmission(bytes) > now + kLongestCrawl;
 }

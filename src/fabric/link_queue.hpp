@@ -29,6 +29,8 @@ class LinkQueue {
   std::optional<Packet> pop_data(Time now);
   // Control packets have their own lane, and wait only for each other.
   void time_control(Packet& packet, Time now);
+  // It must keep its place among the link's numbered packets, so it cannot queue.
+  void time_resent_data(Packet& packet) { data_.occupy_until(transmit(packet, data_.free_at())); }
   // Of a link that is too slow even for heartbeats and pings, whose lane would grow without end.
   // It holds a second's worth, and the link loses what does not fit.
   bool is_control_lane_full(const Packet& packet, Time now) const;

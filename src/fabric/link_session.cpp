@@ -13,7 +13,18 @@ void LinkSession::send(Packet& packet) {
   Payload data = packet.kind >= Kind::data ? std::exchange(packet.payload, {}) : Payload();
   unacknowledged_.push_back({packet, data.size});
   data_bytes_ += data.size;
+  if (data.size > 0 && copies_to_keep_ > 0) {
+    --copies_to_keep_;
+    // The bytes may be a caller's, or lent by a transport that needs the room back.
+    unacknowledged_.back().packet.payload = data.base ? Payload::copy(data.bytes()) : data;
+  }
   if (packet.kind >= Kind::data) packet.payload = std::move(data);
+}
+
+void LinkSession::drop_copies() {
+  for (Unacknowledged& kept : unacknowledged_) {
+    if (kept.packet.kind >= Kind::data) kept.packet.payload = {};
+  }
 }
 
 // The counts wrap, so they are compared by their differences.

@@ -9,7 +9,11 @@
 //
 // The sender keeps each numbered packet until it is acknowledged, but of a data packet it keeps
 // only the header. If that has to be sent again, it goes on to its reader in the lost packet's
-// place, and the reader asks the writer for the bytes. So routers hold no payload for resending.
+// place, and the reader asks the writer for the bytes. So routers seldom hold a payload for
+// resending.
+//
+// That way data must find all the links of its route working at once, which those that keep having
+// outages may never do. So after an outage a link keeps copies of its next few data packets too.
 #pragma once
 
 #include "base/fifo.hpp"
@@ -37,6 +41,9 @@ class LinkSession {
 
   // Notes that all unacknowledged packets are being sent again.
   void go_back() { resent_ = unacknowledged_.size(); }
+  void on_outage() { copies_to_keep_ = kCopiesAfterOutage; }
+  // A copy is sent only once, since a link may be losing just the long packets.
+  void drop_copies();
   // Whether new data must wait. On a link that keeps failing, data that was sent behind a long row
   // of resent packets would be lost with them every time, and only its headers would ever arrive.
   bool is_catching_up() const { return resent_ > kMostResentAhead; }
@@ -54,6 +61,7 @@ class LinkSession {
 
  private:
   static constexpr std::size_t kMostResentAhead = 16;
+  static constexpr std::size_t kCopiesAfterOutage = 32;
 
   std::uint32_t id_;
   std::uint32_t received_ = 0;
@@ -61,6 +69,7 @@ class LinkSession {
   std::uint32_t acknowledged_ = 0;
   base::Fifo<Unacknowledged> unacknowledged_;  // Numbered from `acknowledged_`.
   std::size_t data_bytes_ = 0;
+  std::size_t copies_to_keep_ = 0;
   std::size_t resent_ = 0;  // How many of them have been sent more than once.
 };
 

@@ -19,6 +19,9 @@ constexpr Duration kLeastInHand = std::chrono::microseconds(2500);
 // membership::BacklogTest).
 constexpr double kMostSecondsOnLink = 0.03;
 
+// A packet that is sent again so long after it first was has met more than a stray loss.
+constexpr Duration kShortestOutage = std::chrono::milliseconds(100);
+
 bool belongs_to_epoch(const Packet& packet) { return packet.kind >= Kind::control; }
 
 // The control lane waits for no port and counts no conflicts, so a collective's bytes must never
@@ -93,12 +96,18 @@ void Router::resend(Direction link) {
   for (const LinkSession::Unacknowledged& kept : over.session.unacknowledged()) {
     Packet packet = kept.packet;
     packet.acknowledged = over.session.received();
+    if (now_ - packet.tail >= kShortestOutage) over.session.on_outage();
     packet.head = packet.tail = std::max(now_, packet.tail);
-    if (loses(link, packet)) return;
-    if (emulated_) over.out.time_control(packet, now_);
-    over.resent_until = packet.tail;
+    if (packet.kind >= Kind::data && packet.payload.size > 0) {
+      if (emulated_) over.out.time_resent_data(packet);
+    } else {
+      if (loses(link, packet)) break;
+      if (emulated_) over.out.time_control(packet, now_);
+      over.resent_until = packet.tail;
+    }
     put_on_wire(link, std::move(packet), {});
   }
+  over.session.drop_copies();
 }
 
 void Router::hold_for_later_epoch(Direction from, Packet packet) {
@@ -322,7 +331,10 @@ void Router::close() {
   open_ = false;
   port_was_full_ = false;
   lent_to_.reset();
-  for (Link& link : links_) link.out.drop_data(now_);
+  for (Link& link : links_) {
+    link.out.drop_data(now_);
+    link.session.drop_copies();
+  }
   receiving_port_.drop_all();
   unpaced_.clear();
   relays_.clear();

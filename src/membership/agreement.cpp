@@ -76,6 +76,8 @@ void Agreement::on_arrival(const fabric::Arrival& arrival) {
 }
 
 void Agreement::advance() {
+  neighbours_.ask_for_pardon(member_state_ == MemberState::joiner &&
+                             neighbours_.awake() - joining_since_ >= timeouts_.start / 2);
   neighbours_.advance();
   if (ended_) return;
   take_link_news();
@@ -219,6 +221,8 @@ void Agreement::on_wave(Direction from, WaveMessage message) {
     on_stalled(*stalled);
   } else if (const auto* proposal = std::get_if<Proposal>(&message.body)) {
     if (wave_->phase == Phase::reported) accept(proposal->decision);
+  } else if (std::holds_alternative<WaitIsOver>(message.body)) {
+    wave_->wait_is_over = true;
   } else {
     wave_->heard.insert(from);
     wave_->awaited.erase(from);
@@ -281,6 +285,10 @@ void Agreement::step() {
   if (wave_->phase == Phase::surveying && wave_->awaited.empty() && router_.quiet()) report();
   if (!wave_) return;
   if (wave_->phase == Phase::stalled) try_to_propose();
+  if (wave_->phase == Phase::reported && wave_->owes_word_of_wait && has_waited_for_missing()) {
+    wave_->owes_word_of_wait = false;
+    send_wave(*wave_->parent, WaitIsOver{});
+  }
   if (wave_->phase != Phase::accepting || !wave_->awaited.empty()) return;
 
   wave_->phase = Phase::accepted;
@@ -341,19 +349,23 @@ void Agreement::report() {
   wave_->has_quorum = assessment.has_quorum;
   if (!assessment.has_quorum || !assessment.missing.empty() || !missing_since_.empty()) {
     on_stalled({assessment.missing, static_cast<std::uint32_t>(wave_->findings.members.size()),
-                assessment.has_quorum, assessment.unreached});
+                assessment.has_quorum, assessment.unreached, assessment.has_held_links});
   }
 }
 
 // Every node keeps these clocks, so that they run on when the leader changes.
 void Agreement::on_stalled(const Stalled& stalled) {
   // Those whom a minority missed may have been with the majority all the while.
-  if (stalled.has_quorum && isolation_) missing_since_.clear();
+  if ((stalled.has_quorum && isolation_) || stalled.tries_held_links) missing_since_.clear();
   std::map<NodeId, Time> since;
   for (const NodeId node : stalled.missing) {
     const auto known = missing_since_.find(node);
     since[node] = known == missing_since_.end() ? neighbours_.awake() : known->second;
   }
+  // Whoever holds such a link lets it come up on hearing this, and begins another survey.
+  wave_->awaits_held_links = stalled.tries_held_links && !stalled.missing.empty();
+  wave_->owes_word_of_wait = !stalled.missing.empty() && wave_->parent &&
+                             map_.shape().neighbour(self_, *wave_->parent) == wave_->ballot.leader;
   missing_since_ = std::move(since);
   if (stalled.has_quorum) {
     isolation_.reset();
@@ -379,12 +391,16 @@ void Agreement::announce_silent_nodes() {
   }
 }
 
-void Agreement::try_to_propose() {
-  const Findings& findings = wave_->findings;
-  const bool waited = std::ranges::all_of(missing_since_, [&](const auto& missing) {
-    return timeouts_.evicts_silent_nodes &&
+bool Agreement::has_waited_for_missing() const {
+  return std::ranges::all_of(missing_since_, [&](const auto& missing) {
+    return timeouts_.evicts_silent_nodes && !wave_->awaits_held_links &&
            neighbours_.awake() - missing.second >= timeouts_.suspicion;
   });
+}
+
+void Agreement::try_to_propose() {
+  const Findings& findings = wave_->findings;
+  const bool waited = wave_->wait_is_over || has_waited_for_missing();
   if (!timeouts_.evicts_silent_nodes) announce_silent_nodes();
   if (!wave_->has_quorum || (!waited && !findings.highest_vote)) return;
   if (!findings.highest_vote && repeated_surveys_ < kMostRepeatedSurveys &&

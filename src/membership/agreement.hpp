@@ -76,6 +76,9 @@ class Agreement {
     std::set<Direction> children;
     Findings findings;
     bool has_quorum = false;
+    bool awaits_held_links = false;
+    bool owes_word_of_wait = false;  // To the leader.
+    bool wait_is_over = false;
   };
 
   // From the first survey that found no majority, until one finds a majority. A node that is merely
@@ -103,6 +106,7 @@ class Agreement {
   void spread_survey();
   void report();
   void announce_silent_nodes();
+  bool has_waited_for_missing() const;
   void try_to_propose();
   void on_stalled(const Stalled& stalled);
   void watch_isolation();

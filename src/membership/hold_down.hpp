@@ -1,77 +1,144 @@
-// Keeps a link that fails again and again from holding a recovery up for ever.
+// Keeps a link or a neighbour that fails again and again from holding the job up for ever.
 //
 // A wave waits on every link that is up, and begins again when one changes. So links or nodes that
 // fail in turn would leave no wave the time to end, however healthy the rest were.
 //
-//   free ---- it falls again ----> held      It stays down.
-//     |                             |
-//     +-- a survey stalls without the neighbour --> needed    It comes up whenever it can.
-//                                                    |    ^
-//        the neighbour falls silent for the timeout, |    | a survey finds no majority
-//        its process ends, or the link keeps falling v    |
-//                                                    barred    It stays down, and counts as silent.
+//   free     It comes up whenever it can. If it falls again before it has been steady, it is held.
+//   held     It stays down until it has been steady between recoveries, or is needed.
+//   needed   A survey has stalled without the neighbour, or the map has no way round. It comes up
+//            whenever it can, and only a timeout drops it. Each fall doubles that timeout, so
+//            outages of any one length soon only delay.
+//   barred   It was needed, and kept falling without ever working for long. It stays down until
+//            the next map, and counts as silent.
+//   shunned  The neighbour itself keeps stalling or dying. The link stays down until it has been
+//            steady, and counts as silent.
 //
-// So a link is held only while the survey gets round it. One that it cannot get round is waited for
-// through any outage that is shorter than the timeout, so it no longer falls for those. A node is
-// lost only if all its links are barred. The next map frees every link. To the agreement a held
-// link is one that is down, so no vote changes.
+// A link is steady once one session's hellos have come for Timeouts::kMemory with no outage.
+// A survey that finds no majority makes any link needed. To the agreement a link that is kept down
+// is one that is down, so no vote changes.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <utility>
 
 namespace gridcast::membership {
 
 class HoldDown {
  public:
-  // What a fall says of the neighbour: nothing, or that it is silent or has ended.
-  enum class Fault : std::uint8_t { of_link, of_neighbour };
+  struct Fall {
+    bool is_links_fault = false;   // The neighbour answered by another way, or it flaps.
+    bool is_only_way = false;      // In the map.
+    bool worked_for_long = false;  // Since it last came up.
+    bool may_leave_out = false;    // If no node may be left out, a link is only ever held.
+  };
 
   void on_recovery() { in_recovery_ = true; }
 
-  // A link that had to be kept down is held at its first fall in the next recovery.
-  void on_new_map() {
-    const bool was_kept_down = keeps_down();
-    *this = {};
-    has_fallen_ = was_kept_down;
+  void on_new_map(bool holds_neighbour) {
+    owes_map_ = holds_neighbour || owes_map_;
+    holds_neighbour_ = holds_neighbour;
+    in_recovery_ = neighbour_needs_ = was_held_ = false;
+    futile_falls_ = pardons_ = relapses_to_ignore_ = 0;
+    if (state_ == State::needed || (is_held() && falls_ < 2)) state_ = State::free;
+    if (state_ == State::barred) state_ = State::held;
   }
 
-  // Where no node may be left out, a link is only ever held, until a survey stalls again.
-  void on_fall(Fault fault, bool may_leave_out) {
-    const bool fell_before = has_fallen_;
-    has_fallen_ = true;
-    if (!in_recovery_) return;
-    if (is_needed_by_either_end()) {
-      if (fault == Fault::of_link && ++falls_while_needed_ < kTooManyFalls) return;
-      state_ = may_leave_out ? State::barred : State::held;
-    } else if (fell_before) {
-      state_ = State::held;
+  void on_fall(Fall fall) {
+    if (counts_as_silent() && !holds_neighbour_) owes_map_ = false;
+    if (is_held() || counts_as_silent()) return;
+    falls_ = std::min(falls_ + 1, kMostFalls);
+    if (!fall.is_only_way && !is_needed_by_either_end()) {
+      if (falls_ > 1 || fall.is_links_fault) hold();
+      return;
     }
+    futile_falls_ = fall.worked_for_long ? 0 : futile_falls_ + 1;
+    if (futile_falls_ < kTooManyFalls) return;
+    fall.may_leave_out ? void(state_ = State::barred) : hold();
   }
 
-  void on_neighbour_unreached(bool has_quorum) {
-    if (state_ != State::barred || !has_quorum) state_ = State::needed;
+  // An outage of a link that is still down counts like another fall.
+  void on_flapping_while_down() {
+    falls_ = std::max(falls_, 2);
+    if (state_ == State::free && !neighbour_needs_) hold();
+  }
+
+  // Returns whether the link is shunned from now on.
+  bool on_neighbour_relapsed() {
+    if (relapses_to_ignore_ > 0) return --relapses_to_ignore_, false;
+    return std::exchange(state_, State::shunned) != State::shunned;
+  }
+
+  // Returns whether the link may come up again from now on.
+  bool on_steady() {
+    if (in_recovery_ && state_ != State::shunned) return false;
+    falls_ = 0;
+    return std::exchange(state_, State::free) != State::free;
+  }
+
+  // Returns whether the survey may have missed the neighbour only because the link was kept down.
+  bool on_neighbour_unreached(bool has_quorum) {
+    if (has_quorum && counts_as_silent()) return false;
+    // This node may only have been cut off for a moment. But if the majority does need the
+    // neighbour, some wave must be left the time to end.
+    if (state_ == State::shunned) relapses_to_ignore_ = pardons_++;
+    const bool was_kept_down = std::exchange(was_held_, false) || keeps_down();
+    state_ = State::needed;
+    return was_kept_down;
   }
 
   // The two ends are in different surveys, and either may be the first to find the link needed.
   void hear(bool neighbour_needs) {
     neighbour_needs_ = neighbour_needs;
-    if (neighbour_needs && state_ == State::held) state_ = State::free;
+    if (!neighbour_needs || !is_held()) return;
+    state_ = State::free;
+    was_held_ = in_recovery_;
   }
 
-  bool keeps_down() const { return state_ == State::held || is_barred(); }
+  // Returns whether the link was shunned until now.
+  bool pardon() {
+    if (state_ != State::shunned) return false;
+    state_ = State::free;
+    return true;
+  }
+
+  void on_neighbour_ended() { owes_map_ = false; }
+
+  // For a new incarnation of the neighbour.
+  void forgive() {
+    if (state_ == State::held) state_ = State::free;
+    falls_ = 0;
+  }
+
+  bool in_recovery() const { return in_recovery_; }
+  // A neighbour that was left out must hear so, whatever it has done.
+  bool keeps_down() const {
+    return is_held() || (counts_as_silent() && (in_recovery_ || holds_neighbour_ || !owes_map_));
+  }
+  bool is_held() const { return state_ == State::held; }
   bool is_needed() const { return state_ == State::needed; }
   bool is_needed_by_either_end() const { return in_recovery_ && (is_needed() || neighbour_needs_); }
-  bool is_barred() const { return state_ == State::barred; }
+  bool counts_as_silent() const { return state_ == State::barred || state_ == State::shunned; }
+  // How many suspicion timeouts the link is waited for, while nothing can take its place.
+  int patience() const { return 1 << falls_; }
 
  private:
-  enum class State : std::uint8_t { free, held, needed, barred };
+  enum class State : std::uint8_t { free, held, needed, barred, shunned };
   static constexpr int kTooManyFalls = 3;
+  static constexpr int kMostFalls = 4;
+
+  void hold() { state_ = State::held; }
 
   State state_ = State::free;
   bool in_recovery_ = false;
-  bool has_fallen_ = false;
+  bool was_held_ = false;  // In this recovery, until the neighbour needed it.
   bool neighbour_needs_ = false;
-  int falls_while_needed_ = 0;
+  bool holds_neighbour_ = false;  // The last map does.
+  bool owes_map_ = false;  // Some map has held the neighbour, which may not know that it is out.
+  int falls_ = 0;          // Since it was last steady.
+  int futile_falls_ = 0;
+  int pardons_ = 0;
+  int relapses_to_ignore_ = 0;
 };
 
 }  // namespace gridcast::membership

@@ -9,7 +9,6 @@ namespace {
 
 constexpr int kMostGreetingsInATick = 4;
 constexpr std::uint32_t kHellosInAnOutage = 2;
-constexpr int kTooManyOutages = 3;
 
 // A process counts its session names up from a random one.
 bool of_one_process(std::uint64_t earlier_name, std::uint64_t later_name) {
@@ -19,9 +18,11 @@ bool of_one_process(std::uint64_t earlier_name, std::uint64_t later_name) {
 }  // namespace
 
 LinkWatch::LinkWatch(const Map& map, NodeId self, Direction direction, const Timeouts& timeouts,
-                     std::uint64_t nonce, fabric::Router& router, PortWatch& port)
+                     std::uint64_t nonce, fabric::Router& router, PortWatch& port,
+                     const OwnStalls& stalls)
     : timeouts_(timeouts),
       port_(port),
+      own_stalls_(stalls),
       prober_(map, self, direction, router),
       silence_(prober_, timeouts),
       rate_(prober_, timeouts, port, back_off_),
@@ -52,7 +53,7 @@ void LinkWatch::on_change(fabric::LinkChange change, Time now) {
     case fabric::LinkChange::broken:
       return new_session(now);
     case fabric::LinkChange::gone:
-      new_session(now, Fault::of_neighbour);
+      new_session(now);
       return set_gone(now);
   }
 }
@@ -82,18 +83,73 @@ void LinkWatch::begin_link_session() {
   pieces_ = Bytes();
 }
 
-// SilenceTest cannot blame a link whose nearest ways round fail along with it, and data that must
-// cross two such links may never find both working. But a sleeping neighbour loses no hellos, so
-// each outage is known to be the link's once it is over.
-bool LinkWatch::ends_one_outage_too_many(const Hello& hello, Time now) {
-  if (!up() || hello.session != their_session_ ||
-      hello.number - hellos_heard_ <= kHellosInAnOutage || now - last_hello_ < timeouts_.link) {
-    return false;
+void LinkWatch::watch_neighbour(const Hello& hello, Time now) {
+  const bool is_replaced =
+      their_last_name_ != 0 && !of_one_process(their_last_name_, hello.session);
+  const bool keeps_dying = is_replaced && hold_.in_recovery() && replaced_at_ &&
+                           now - *replaced_at_ < 2 * Timeouts::kMemory;
+  if (is_replaced) replaced_at_ = now;
+  if (is_replaced || hello.stance == Hello::Stance::retired) hold_.on_neighbour_ended();
+  const bool keeps_stalling = std::exchange(their_relapses_, hello.relapses) != hello.relapses &&
+                              hello.relapses != 0 && !own_stalls_.has_slept_long(now);
+  if (hello.relapses == OwnStalls::kAsksForPardon) {
+    news_.changed |= hold_.pardon();
+  } else if ((keeps_dying || keeps_stalling) && timeouts_.evicts_silent_nodes) {
+    unsettle(now);
+    news_.changed |= hold_.on_neighbour_relapsed();
   }
-  if (now - std::exchange(last_outage_, now) > Timeouts::kMemory) outages_ = 0;
+}
+
+// A sleeping neighbour loses no hellos, so a gap in their numbers is an outage of the link.
+void LinkWatch::watch_steadiness(const Hello& hello, Time now) {
+  const bool ends_outage = of_one_process(their_last_name_, hello.session) &&
+                           hello.number - hellos_heard_ > kHellosInAnOutage;
+  ++steady_hellos_;
+  if (ends_outage || hello.session != their_session_) unsettle(now);
+  if (ends_outage) note_outage();
+  if (!is_steady(now)) return;
+  has_had_outage_ = flaps_ = false;
+  news_.changed |= hold_.on_steady();
+}
+
+void LinkWatch::unsettle(Time now) {
+  steady_since_ = now;
+  steady_hellos_ = 0;
+}
+
+// SilenceTest blames a link only if a way round answers meanwhile, which may take many outages.
+// Each link that it finds late would cost another recovery, so the next map leaves this one out
+// anyway.
+void LinkWatch::note_outage() {
+  if (!std::exchange(has_had_outage_, true)) return;
+  flaps_ = true;
+  if (!up()) return hold_.on_flapping_while_down();
+  state_ = LinkState::on_probation;
+}
+
+// A neighbour that keeps pausing says few hellos, and so takes longer to show an outage.
+bool LinkWatch::is_steady(Time now) const {
+  return now - steady_since_ >= Timeouts::kMemory &&
+         steady_hellos_ >= 3 * (Timeouts::kMemory / timeouts_.heartbeat) / 4;
+}
+
+// A wave that waits for one more outage loses less than one that begins again. And
+// where recoveries are slow, collectives must get their turn between two.
+bool LinkWatch::is_waited_for(Time now) const {
+  const bool flaps = state_ == LinkState::on_probation || they_distrust_;
+  return hold_.is_needed_by_either_end() || (flaps && (hold_.in_recovery() || now < calm_until_));
+}
+
+bool LinkWatch::is_better_left_out(Time now) {
+  return state_ == LinkState::on_probation && !(flaps_ && now < calm_until_) && has_way_around();
+}
+
+bool LinkWatch::is_only_way() { return prober_.is_in_map() && !has_way_around(); }
+
+Duration LinkWatch::timeout() {
   const bool is_needed =
-      hold_.is_needed_by_either_end() || hello.stance == Hello::Stance::needs_link;
-  return ++outages_ >= kTooManyOutages && has_way_around() && !is_needed;
+      hold_.patience() > 1 && up() && (hold_.is_needed_by_either_end() || is_only_way());
+  return timeouts_.suspicion * (is_needed ? hold_.patience() : 1);
 }
 
 void LinkWatch::on_hello(const Hello& hello, Time now) {
@@ -103,18 +159,20 @@ void LinkWatch::on_hello(const Hello& hello, Time now) {
     return;
   }
   if (has_ended_) return;
-  if (ends_one_outage_too_many(hello, now)) new_session(now);
+  watch_neighbour(hello, now);
+  watch_steadiness(hello, now);
+  if (up() && hold_.keeps_down()) new_session(now);
   // A hello that has waited in a queue says what the neighbour heard long ago, and acknowledgements
   // wait there too. If the neighbour really hears nothing, it ends the session itself.
   const bool has_waited = has_late_hellos(now) && hello.number == hellos_heard_ + 1;
   if (has_waited && hello.hears != Hello::Hears::a_gap && up()) last_excused_ = now;
   last_heard_ = last_hello_ = now;
   their_share_ = hello.is_on_probation != 0 ? Share{} : std::min(hello.share, Share::full);
+  they_distrust_ = hello.is_on_probation != 0 && up();
   port_.hear(hello.peaks);
   const bool is_retired = hello.stance == Hello::Stance::retired;
   if (hello.session != their_session_) {
-    const bool has_ended = is_retired || !of_one_process(their_session_, hello.session);
-    go_down(now, has_ended ? Fault::of_neighbour : Fault::of_link);
+    go_down(now);
     their_session_ = their_last_name_ = hello.session;
     begin_link_session();
     say_hello(now, {});
@@ -178,7 +236,7 @@ void LinkWatch::on_probe(const Probe& probe, Time now) {
   } else if (const auto* pong = std::get_if<Pong>(&probe)) {
     on_pong(*pong, now);
   } else if (const auto* ended = std::get_if<SessionEnded>(&probe)) {
-    if (ended->session == prober_.session().id()) new_session(now);
+    if (ended->session == prober_.session().id()) new_session(now, Fault::of_link);
   } else {
     silence_.on_reachable(now);
   }
@@ -189,11 +247,10 @@ void LinkWatch::on_pong(const Pong& pong, Time now) {
   if (up()) rate_.on_pong(pong, now);
   if (pong.ping.way == Ping::Way::over) port_.on_answer(prober_.link(), pong.ping.at);
   if (pong.ping.way == Ping::Way::over || !silence_.on_pong_around(pong, now)) return;
-  // A survey has found no way round that lasts, so only the suspicion timeout may drop it.
-  if (hold_.is_needed_by_either_end()) return;
+  if (is_waited_for(now)) return;
   // The neighbour cannot hear this end's new name, and a recovery would wait for it to time out.
   prober_.send_around(SessionEnded{prober_.session().id()});
-  new_session(now);
+  new_session(now, Fault::of_link);
 }
 
 void LinkWatch::on_jam(Duration time, Time now) {
@@ -214,29 +271,33 @@ void LinkWatch::on_heartbeat(Time now) {
   // The other end counts the link as up for as long as this one echoes it, even if this one does
   // not.
   const Duration useless_for = std::max(silent_for(now), overdue_for);
-  if (their_session_ != 0 && useless_for >= timeouts_.suspicion) {
-    return new_session(now, Fault::of_neighbour);
-  }
-  if (state_ == LinkState::on_probation && now >= trusted_at_) state_ = LinkState::up;
+  if (their_session_ != 0 && useless_for >= timeout()) return new_session(now);
+  if (state_ == LinkState::on_probation && now >= trusted_at_ && !flaps_) state_ = LinkState::up;
   if (up()) rate_.on_heartbeat(now);
   say_hello(now, misses_hellos(now) ? Duration() : timeouts_.heartbeat);
   if (misses_hellos(now)) send_keepalive();
 }
 
+void LinkWatch::on_recovery(Time now) {
+  if (!hold_.in_recovery()) recovery_began_ = now;
+  hold_.on_recovery();
+  if (up() && hold_.keeps_down()) new_session(now);
+}
+
 void LinkWatch::on_unreached(bool has_quorum, Time now) {
-  const bool was_kept_down = hold_.keeps_down();
-  hold_.on_neighbour_unreached(has_quorum);
-  if (!was_kept_down || hold_.keeps_down()) return;
-  news_.changed |= state_ == LinkState::gone;
+  if (!hold_.on_neighbour_unreached(has_quorum)) return;
+  news_.changed = true;
   say_hello(now, {});
 }
 
 // The map may have left this link out or lowered its share on the other end's word, whose hello was
 // then lost. Asking for it back before the next hello would bring the same map again and again.
-void LinkWatch::on_new_map() {
+void LinkWatch::on_new_map(Time now) {
+  if (hold_.in_recovery())
+    calm_until_ = now + std::min(now - recovery_began_, 2 * Timeouts::kMemory);
   prober_.on_new_map();
   their_share_ = {};
-  hold_.on_new_map();
+  hold_.on_new_map(prober_.has_live_neighbour());
 }
 
 bool LinkWatch::needs_ticks() const {
@@ -264,6 +325,8 @@ void LinkWatch::set_retired(bool retired, Time now) {
 }
 
 void LinkWatch::forgive() {
+  hold_.forgive();
+  has_had_outage_ = flaps_ = false;
   back_off_ = {};
   if (state_ == LinkState::gone) state_ = LinkState::down;
   if (state_ == LinkState::on_probation) state_ = LinkState::up;
@@ -281,6 +344,7 @@ void LinkWatch::come_up(Time now) {
   // A link whose first fault was a long one has been mended, and is not flapping.
   const bool was_mended =
       back_off_.wait() == Timeouts::kFirstBackOff && now - back_off_.since() >= Timeouts::kMemory;
+  came_up_at_ = now;
   trusted_at_ = was_mended ? now : now + back_off_.wait();
   news_.changed = true;
 }
@@ -291,7 +355,11 @@ void LinkWatch::go_down(Time now, Fault fault) {
   news_.changed = news_.fell = true;
   rate_.cancel_tests();
   back_off_.relapse(Timeouts::kFirstBackOff, now);
-  hold_.on_fall(fault, timeouts_.evicts_silent_nodes);
+  hold_.on_fall(
+      {.is_links_fault = fault == Fault::of_link || flaps_,
+       .is_only_way = is_only_way(),
+       .worked_for_long = now - came_up_at_ >= timeouts_.suspicion * (hold_.patience() + 1),
+       .may_leave_out = timeouts_.evicts_silent_nodes});
 }
 
 // The fall and the losses were the neighbour's end, and no fault of the link.
@@ -299,13 +367,16 @@ void LinkWatch::set_gone(Time now) {
   go_down(now);
   back_off_ = {};
   rate_.forget_losses();
+  if (!hold_.in_recovery()) hold_.forgive();
   // A neighbour that keeps dying behind a held link must not begin a wave each time.
   news_.changed |= std::exchange(state_, LinkState::gone) != LinkState::gone && !hold_.keeps_down();
 }
 
 LinkState LinkWatch::state(Time now) const {
-  const bool is_silent = hold_.is_barred() || silent_for(now) >= timeouts_.suspicion;
-  return state_ == LinkState::down && is_silent ? LinkState::silent : state_;
+  const bool is_silent = hold_.counts_as_silent() || silent_for(now) >= timeouts_.suspicion;
+  if (state_ != LinkState::down) return state_;
+  if (is_silent) return LinkState::silent;
+  return hold_.is_held() ? LinkState::held : state_;
 }
 
 LinkHealth LinkWatch::health() const {
@@ -328,7 +399,8 @@ void LinkWatch::say_hello(Time now, Duration patience) {
                     .peaks = port_.own_peaks(),
                     .share = rate_.share(),
                     .stance = stance(),
-                    .is_on_probation = static_cast<std::uint8_t>(state_ != LinkState::up),
+                    .is_on_probation = state_ != LinkState::up,
+                    .relapses = own_stalls_.relapses(now),
                     .hears = hears(now)};
   prober_.router().send_control({.kind = fabric::Kind::hello,
                                  .label = std::bit_cast<fabric::Label>(hello),

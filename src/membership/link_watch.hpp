@@ -20,11 +20,12 @@
 // for good, both ends see the link go down.
 //
 // A link on probation carries agreement, but maps leave it out unless it is the only way. One
-// that keeps falling during a recovery is not echoed until that is over (see HoldDown).
+// that keeps falling is not echoed for a while (see HoldDown).
 #pragma once
 
 #include "membership/hold_down.hpp"
 #include "membership/messages.hpp"
+#include "membership/own_stalls.hpp"
 #include "membership/rate_watch.hpp"
 #include "membership/silence_test.hpp"
 
@@ -44,7 +45,8 @@ struct Hello {
   PortWatch::Peaks peaks;
   Share share{};
   Stance stance{};
-  std::uint8_t is_on_probation = 0;
+  std::uint8_t is_on_probation : 1 = 0;
+  std::uint8_t relapses : 7 = 0;  // See OwnStalls.
   Hears hears{};
 };
 
@@ -64,7 +66,7 @@ class LinkWatch {
 
   // `map` is the node's latest, whichever that is at the time.
   LinkWatch(const Map& map, NodeId self, Direction direction, const Timeouts& timeouts,
-            std::uint64_t nonce, fabric::Router& router, PortWatch& port);
+            std::uint64_t nonce, fabric::Router& router, PortWatch& port, const OwnStalls& stalls);
   LinkWatch(const LinkWatch&) = delete;
 
   // Times here are on the node's awake clock.
@@ -80,14 +82,14 @@ class LinkWatch {
   bool has_late_hellos(Time now) const { return now - last_hello_ >= timeouts_.late_hello(); }
   void on_tick(Time now);
   bool needs_ticks() const;
-  void on_recovery() { hold_.on_recovery(); }
+  void on_recovery(Time now);
   // This node is about to answer a survey.
   void on_survey(Time now) {
     if (up()) rate_.on_survey(now);
   }
   // A survey has stalled, and did not reach the neighbour.
   void on_unreached(bool has_quorum, Time now);
-  void on_new_map();
+  void on_new_map(Time now);
   std::optional<News> take_news();
 
   // A node whose incarnation has ended keeps its links down, and says that it is gone.
@@ -109,16 +111,25 @@ class LinkWatch {
   Share share_by_both_ends() const {
     return state_ == LinkState::up ? std::min(rate_.share(), their_share_) : Share{};
   }
+  // Whether the link is on probation, and the map could do without it.
+  bool is_better_left_out(Time now);
   bool has_way_around() { return !prober_.ways_around().empty(); }
   Duration silent_for(Time now) const { return now - last_heard_; }
 
  private:
-  using Fault = HoldDown::Fault;
+  enum class Fault : std::uint8_t { unknown, of_link };
 
   void greet(Time now);
   std::uint64_t echo() const;
   void say_hello(Time now, Duration patience);
-  bool ends_one_outage_too_many(const Hello& hello, Time now);
+  void watch_neighbour(const Hello& hello, Time now);
+  void unsettle(Time now);
+  void watch_steadiness(const Hello& hello, Time now);
+  void note_outage();
+  bool is_steady(Time now) const;
+  bool is_waited_for(Time now) const;
+  bool is_only_way();
+  Duration timeout();
   bool misses_hellos(Time now) const;
   Hello::Hears hears(Time now) const;
   Hello::Stance stance() const;
@@ -126,21 +137,22 @@ class LinkWatch {
   void on_pong(const Pong& pong, Time now);
   void note_loss(Time now);
 
-  void new_session(Time now, Fault fault = Fault::of_link);
+  void new_session(Time now, Fault fault = Fault::unknown);
   void begin_link_session();
   void come_up(Time now);
-  void go_down(Time now, Fault fault = Fault::of_link);
+  void go_down(Time now, Fault fault = Fault::unknown);
   void set_gone(Time now);
 
   const Timeouts& timeouts_;
   PortWatch& port_;
+  const OwnStalls& own_stalls_;
   Prober prober_;
   BackOff back_off_;
   HoldDown hold_;
   SilenceTest silence_;
   RateWatch rate_;
 
-  LinkState state_ = LinkState::down;  // Never `silent`, which is only a matter of time.
+  LinkState state_ = LinkState::down;  // Never `held` or `silent`: see state().
   Time trusted_at_;                    // When probation ends.
   News news_;
   bool retired_ = false;
@@ -160,8 +172,16 @@ class LinkWatch {
   Time last_heard_;
   Time last_hello_;
   Time last_excused_;  // When a missing acknowledgement was last known to be only in a queue.
-  Time last_outage_;
-  int outages_ = 0;  // That followed each other closely.
+  Time came_up_at_;
+  Time recovery_began_;
+  Time calm_until_;
+  Time steady_since_;
+  std::int64_t steady_hellos_ = 0;
+  bool has_had_outage_ = false;      // Since it was last steady.
+  bool flaps_ = false;               // It has had more than one.
+  std::optional<Time> replaced_at_;  // When the neighbour's process last gave way to another.
+  std::uint8_t their_relapses_ = 0;
+  bool they_distrust_ = false;
   Time jammed_at_ = kNever;
   Time greeting_since_;
   int greetings_ = 0;  // Hellos that new connections have called for since then.

@@ -47,6 +47,7 @@ enum class LinkState : std::uint8_t {
   up,
   on_probation,  // Up again, but not trusted with data if there is another way.
   down,
+  held,    // Down because this end keeps it so. It may well work.
   silent,  // For the whole suspicion timeout.
   gone,    // The incarnation at the other end has ended.
 };
@@ -87,7 +88,13 @@ struct Stalled {
   std::uint32_t members = 0;  // Of the last map, that answered.
   bool has_quorum = false;
   std::vector<NodeId> unreached;  // All that did not answer. The way to the missing may lie there.
-  auto fields() { return std::tie(missing, members, has_quorum, unreached); }
+  bool tries_held_links = false;  // So nobody counts as out of reach yet.
+  auto fields() { return std::tie(missing, members, has_quorum, unreached, tries_held_links); }
+};
+// From a child of the leader, which has waited out the timeout for all that are missing. The
+// leader's own clock is slow if it keeps pausing.
+struct WaitIsOver {
+  auto fields() { return std::tie(); }
 };
 // The second phase goes down the same tree, and is answered once a whole subtree has accepted.
 struct Proposal {
@@ -101,7 +108,7 @@ struct Accepted {
 struct WaveMessage {
   Epoch last_map{};
   Ballot ballot;
-  std::variant<Survey, Findings, Stalled, Proposal, Accepted> body;
+  std::variant<Survey, Findings, Stalled, Proposal, Accepted, WaitIsOver> body;
   auto fields() { return std::tie(last_map, ballot, body); }
 };
 

@@ -21,13 +21,15 @@ Neighbours::Neighbours(const Map& map, const Placement& placement, NodeId self,
       machine_(map, placement, self, timeouts_, router) {
   for (const Direction link : kDirections) {
     if (shape_.neighbour(self, link) && !map.is_cut(self, link)) {
-      watches_[index(link)].emplace(map, self, link, timeouts_, nonce, router, port_);
+      watches_[index(link)].emplace(map, self, link, timeouts_, nonce, router, port_, stalls_);
     }
   }
 }
 
 void Neighbours::set_time(Time now) {
-  awake_ += std::min(now - now_.value_or(now), 2 * timeouts_.heartbeat);
+  const Duration passed = now - now_.value_or(now);
+  awake_ += std::min(passed, 2 * timeouts_.heartbeat);
+  stalls_.on_waking(passed, timeouts_.suspicion, awake_);
   now_ = now;
 }
 
@@ -79,8 +81,9 @@ Time Neighbours::wake_at() {
 }
 
 void Neighbours::on_recovery() {
+  changed_ = true;
   for (auto& watch : watches_) {
-    if (watch) watch->on_recovery();
+    if (watch) watch->on_recovery(awake_);
   }
 }
 
@@ -105,7 +108,7 @@ void Neighbours::on_stalled(const Stalled& stalled) {
 void Neighbours::on_new_map() {
   machine_.on_new_map();
   for (auto& watch : watches_) {
-    if (watch) watch->on_new_map();
+    if (watch) watch->on_new_map(awake_);
   }
 }
 
@@ -190,7 +193,7 @@ double Neighbours::slow_rate(Direction link) const {
 
 bool Neighbours::better_left_out(Direction link) {
   auto& watch = watches_[index(link)];
-  return watch && watch->state(awake_) == LinkState::on_probation && watch->has_way_around();
+  return watch && watch->is_better_left_out(awake_);
 }
 
 Duration Neighbours::silent_for(Direction link) const {

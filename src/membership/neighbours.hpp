@@ -61,6 +61,7 @@ class Neighbours {
   // Whether the link is on probation, and the map could do without it.
   bool better_left_out(Direction link);
   Duration silent_for(Direction link) const;
+  void ask_for_pardon(bool asks) { stalls_.ask_for_pardon(asks); }
   void set_retired(bool retired);
   void forgive(Direction link);
   void say_farewell();
@@ -80,6 +81,7 @@ class Neighbours {
   fabric::Router& router_;
   std::optional<Time> now_;
   Time awake_;
+  OwnStalls stalls_;
   std::uint64_t bytes_in_ = 0;  // By the last heartbeat.
   Time took_in_at_;             // The last heartbeat by which any more had come.
   Time next_beat_;

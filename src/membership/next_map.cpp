@@ -85,6 +85,10 @@ Assessment assess(const Map& last, Epoch last_epoch, std::uint64_t last_seats,
   };
 
   Assessment assessment{.unreached = answered.dead_nodes()};
+  assessment.has_held_links = std::ranges::any_of(findings.links, [&](const LinkReport& link) {
+    return link.state == LinkState::held &&
+           !answered.live(*shape.neighbour(link.node, link.direction));
+  });
   for (const NodeId node : last.live_nodes()) {
     if (!answered.live(node) && (is_first || !given_up(node))) assessment.missing.push_back(node);
   }

@@ -12,6 +12,7 @@ struct Assessment {
   // links have been silent for the whole timeout.
   std::vector<NodeId> missing;
   std::vector<NodeId> unreached;  // All of the grid that did not answer.
+  bool has_held_links = false;    // To any of those.
 };
 
 // A node that was left out within the timeout may have been the way to its neighbours until then.

@@ -109,6 +109,10 @@ class Prober {
   }
 
   // Empty if the link is the only way to the neighbour.
+  bool has_live_neighbour() const {
+    return map_.live(map_.shape().neighbour(self_, link_).value());
+  }
+  bool is_in_map() const { return map_.live(self_) && map_.across(self_, link_); }
   const std::vector<Route>& ways_around();
   void on_new_map();
 

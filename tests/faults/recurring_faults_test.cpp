@@ -90,6 +90,36 @@ TEST(RecurringFaults, NodesThatStallInTurnAreEvicted) {
   expect_successes_every(job, 20s);
 }
 
+// It is kept out while it stalls, but not until its rejoin() gives up.
+TEST(RecurringFaults, ANodeThatNeverStopsStallingIsAdmittedInTime) {
+  Scenario job({3, 3});
+  job.rest_at_least(2s);
+  for (Duration wait = 1s; wait < 260s; wait += 7500ms) {
+    job.later(wait, [&] { job.pause(node_id(4), 3500ms); });
+  }
+  job.play();
+  EXPECT_THAT(job.reached(EventKind::admitted, 30s, 250s), Contains(4));
+}
+
+// No link of these rows can be blamed at once, since the ways round it flap too.
+TEST(RecurringFaults, TwoRowsWhoseLinksAllFlapDelayOnlyForSeconds) {
+  for (const Duration lag : {130ms, 270ms, 410ms, 690ms}) {
+    Scenario job({6, 6});
+    Duration first{};
+    for (int node = 12; node < 24; ++node) {
+      for (const int other : {node / 6 * 6 + (node + 1) % 6, node + 6}) {
+        repeat(job, 1s + first % 1100ms, 1100ms, [&job, node, other] {
+          job.cut(link(node, other), false);
+          job.later(900ms, [&job, node, other] { job.heal(link(node, other)); });
+        });
+        first += lag;
+      }
+    }
+    job.play();
+    expect_successes_every(job, 25s);
+  }
+}
+
 TEST(RecurringFaults, PausesOfTwoSecondsEvictNobodyThoughLinksFlapToo) {
   Scenario job({4, 4});
   flap_in_turn(job, {link(0, 1), link(6, 7), link(8, 9), link(14, 15)});

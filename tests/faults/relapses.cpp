@@ -15,7 +15,11 @@ Relapses::Relapses(Trial& trial, Map first_map, std::uint64_t seed)
   trial_.expect_fault();
   trial_.on_start([this] { begin(); });
   trial_.simulation().observe([this](NodeId node, const membership::Event& event) {
-    if (event.kind == EventKind::committed || event.kind == EventKind::failed) note_outcome(node);
+    const Call call{event.subject, event.number};
+    if (event.kind == EventKind::started) note_call(node, call);
+    if (event.kind == EventKind::committed || event.kind == EventKind::failed) {
+      note_outcome(node, call);
+    }
   });
 }
 
@@ -30,9 +34,10 @@ void Relapses::begin() {
   }
   if (random_.percent(20)) afflict(Ailment::loose);
   for (const NodeId node : healthy_.live_nodes()) last_outcome_[node] = now;
+  any_outcome_at_ = now;
+  ends_ = now + kLasts;
   trial_.later(kLasts, [this] {
-    for (const NodeId node : healthy_.live_nodes()) note_outcome(node);
-    last_outcome_.clear();
+    for (const NodeId node : healthy_.live_nodes()) note_outcome(node, std::nullopt);
   });
   trial_.fault_done();
 }
@@ -116,11 +121,27 @@ void Relapses::repeat(const Rhythm& rhythm, const std::function<void()>& strike,
   }
 }
 
-void Relapses::note_outcome(NodeId node) {
+// A call that a recovery has interrupted starts again, which is no new call.
+void Relapses::note_call(NodeId node, Call call) {
+  if (healthy_.live(node) && calls_[call].callers.insert(node).second) {
+    calls_[call].last_made_at = trial_.simulation().now();
+  }
+}
+
+// A member that keeps pausing delays every collective that passes it, as is promised, and a node
+// may wait through any number of those on communicators that it is not in. So then a wait begins
+// only once the last healthy member has made the call, and some healthy node must have outcomes.
+void Relapses::note_outcome(NodeId node, std::optional<Call> call) {
   const auto last = last_outcome_.find(node);
   if (last == last_outcome_.end()) return;
-  const Time now = trial_.simulation().now();
-  longest_wait_ = std::max(longest_wait_, {now - std::exchange(last->second, now), node});
+  const Time now = std::min(trial_.simulation().now(), ends_);
+  Time since = std::exchange(last->second, now);
+  if (!pausing_.empty()) {
+    const auto made = call ? calls_.find(*call) : calls_.end();
+    since = std::exchange(any_outcome_at_, now);
+    if (made != calls_.end()) since = std::min(since, made->second.last_made_at);
+  }
+  longest_wait_ = std::max(longest_wait_, {now - since, node});
 }
 
 void Relapses::judge(Verdict& verdict) const {

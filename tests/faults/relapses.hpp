@@ -28,6 +28,12 @@ class Relapses {
     Duration well{};
   };
 
+  using Call = std::pair<std::uint64_t, std::uint64_t>;  // Its communicator and its number.
+  struct Made {
+    std::set<NodeId> callers;
+    Time last_made_at;
+  };
+
   void begin();
   void afflict(Ailment ailment);
   Rhythm draw_rhythm(Ailment ailment);
@@ -35,7 +41,8 @@ class Relapses {
   void loosen(NodeId node, Rhythm rhythm);
   void repeat(const Rhythm& rhythm, const std::function<void()>& strike,
               const std::function<void()>& mend);
-  void note_outcome(NodeId node);
+  void note_call(NodeId node, Call call);
+  void note_outcome(NodeId node, std::optional<Call> call);
 
   Trial& trial_;
   Map healthy_;  // The first map, less every node and link that is ever out.
@@ -43,6 +50,9 @@ class Relapses {
   sim::Random random_;
   std::set<NodeId> pausing_;
   std::map<NodeId, Time> last_outcome_;  // Of the healthy nodes.
+  std::map<Call, Made> calls_;
+  Time any_outcome_at_;
+  Time ends_;
   std::pair<Duration, NodeId> longest_wait_;
 };
 

@@ -38,7 +38,6 @@ class FlappingLinks(JobTest):
             raise CannotRun(job.output())
         return "got an outcome" in job.output()
 
-    @known_issue
     def test_two_with_no_way_round_that_never_work_together_only_delay(self):
         if not self.gets_an_outcome(0):
             raise CannotRun("two links that work at the same times stopped the job")
@@ -53,12 +52,10 @@ class FaultsInTurn(JobTest):
                 raise CannotRun(job.output())
             yield job.output()
 
-    @known_issue
     def test_a_node_stays_whose_links_are_each_cut_for_longer_than_the_timeout(self):
         for output in self.rounds("loose"):
             self.assertNotIn("was evicted", output)
 
-    @known_issue
     def test_nodes_that_stall_beside_members_that_keep_pausing_are_soon_left_out(self):
         for output in self.rounds("stalling"):
             self.assertLessEqual(int(output.split()[-1]), 40, output)

@@ -22,7 +22,6 @@ class SlowLinks(JobTest):
         self.assertTrue(succeeded)
         self.assertLessEqual(seconds, 10)
 
-    @known_issue
     def test_one_that_crawls_and_is_the_only_way_only_delays(self):
         if not self.sums("only_way", 1e-4)[0]:
             raise CannotRun("no sum crossed a link of 12 kB/s")

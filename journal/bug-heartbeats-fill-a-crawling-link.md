@@ -1,0 +1,11 @@
+# Heartbeats filled an emulated link that crawled and was the only way
+
+**How it showed.** Over a link of 250 bytes a second, a sum of one number had not ended after 200 s.
+
+**Cause.** Hellos alone are 640 bytes a second. They and the pings kept the link's control lane full, so it lost whatever else came.
+
+**Fix.** On a link that needs over 20 ms for a header, a hello goes only once the lane has been idle for as long as it takes, and a ping for twice that (`fabric/link_queue.cpp`).
+
+**Test.** `jobs.SlowLinks.one_that_crawls_and_is_the_only_way_only_delays`, which was expected to fail. Its three sums take 15 s.
+
+**Cost.** None seen. Only emulated links of under 3,200 bytes a second are affected.
