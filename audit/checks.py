@@ -3,6 +3,7 @@ import collections
 import math
 import zlib
 
+import excuses
 import long_checks
 import model
 from record import ENDINGS
@@ -349,5 +350,6 @@ def reached_its_aim(record):
 
 CHECKS = (one_outcome, all_called, exact_result, splits_as_asked, subgroups_agree, nothing_partial,
           buffers_given_back, same_bits, order, no_silent_change, root_gone, mismatch_named,
-          late_named, only_delays, one_map, no_conflicts, no_reruns, majority_needed, admission,
-          refusal_named, few_maps, claims_hold, no_hang, reached_its_aim, *long_checks.CHECKS)
+          late_named, only_delays, excuses.excuses_lapse, one_map,
+          no_conflicts, no_reruns, majority_needed, admission, refusal_named, few_maps,
+          claims_hold, no_hang, reached_its_aim, *long_checks.CHECKS)

@@ -2,6 +2,7 @@
 import dataclasses
 
 import checks
+import excuses
 import long_checks
 
 
@@ -105,6 +106,13 @@ def _go_on_without_a_majority(record):
     record.events.append({"event": "kill", "time_ns": 0})
 
 
+def _evict_long_after_a_restart(record):
+    """Its node has been struck, so `only_delays` takes it to be excused for good."""
+    call = max((call for call in record.returned() if call.life[1] > 0),
+               key=lambda call: call.result["time"])
+    call.result["error"] = "evicted"
+
+
 def _scenario(record, **fields):
     record.scenario = dataclasses.replace(record.scenario, **fields)
 
@@ -150,6 +158,7 @@ FORGERIES = (
     (checks.late_named, lambda r: _miss_a_deadline(r, blames=False)),
     (checks.late_named, lambda r: _miss_a_deadline(r, blames=True)),
     (checks.only_delays, lambda r: _scenario(r, strikes={})),
+    (excuses.excuses_lapse, _evict_long_after_a_restart),
     (checks.one_map, lambda r: _a_result(r).update(cuts=[[7, 8]] * 2)),
     (checks.no_reruns, lambda r: _a_result(r).update(reruns=1)),
     (checks.few_maps, lambda r: _scenario(r, most_maps=1)),

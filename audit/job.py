@@ -155,7 +155,13 @@ def _events(folder):
     return [json.loads(line) for line in lines if line.endswith("\n")]
 
 
-def _wake_sleepers(scenario, events, asleep):
+def _note_stop(folder, node, since):
+    """Of a process that the launcher did not stop, and that is about to go on."""
+    with open(folder / "stops", "a") as stops:
+        print(json.dumps({"node": node, "from": since * 1e9, "until": time.monotonic_ns()}), file=stops)
+
+
+def _wake_sleepers(scenario, events, asleep, folder):
     for event in events:
         if event["event"] == "start" and event["node"] in scenario.strikes:
             try:
@@ -165,14 +171,18 @@ def _wake_sleepers(scenario, events, asleep):
             if stat.rpartition(") ")[2].startswith("T"):
                 since = asleep.setdefault(event["pid"], time.monotonic())
                 if time.monotonic() - since >= scenario.nap_seconds:
+                    _note_stop(folder, event["node"], since)
                     os.kill(event["pid"], signal.SIGCONT)
                     del asleep[event["pid"]]
 
 
-def _send_due_signals(pending, events):
+def _send_due_signals(scenario, pending, events, folder):
     pids = {event["rank"]: event["pid"] for event in events if event["event"] == "start"}
     while pending and events and time.monotonic() > events[0]["time_ns"] / 1e9 + pending[0][0]:
-        _, rank, number = pending.pop(0)
+        due, rank, number = pending.pop(0)
+        if number == signal.SIGCONT:
+            stopped = max(at for at, whom, _ in scenario.signals if whom == rank and at < due)
+            _note_stop(folder, rank // scenario.ranks_per_node, events[0]["time_ns"] / 1e9 + stopped)
         with contextlib.suppress(ProcessLookupError):
             os.kill(pids[rank], number)
 
@@ -183,9 +193,9 @@ def _watch(scenario, launcher, folder):
     while launcher.poll() is None:
         time.sleep(0.1)
         events = _events(folder)
-        _send_due_signals(signals, events)
+        _send_due_signals(scenario, signals, events, folder)
         if scenario.nap_seconds:
-            _wake_sleepers(scenario, events, asleep)
+            _wake_sleepers(scenario, events, asleep, folder)
         struck = sum(event["event"] not in ("start", "end") and "lasts" not in event
                      for event in events)
         starts = collections.Counter(event["rank"] for event in events if event["event"] == "start")
@@ -217,6 +227,7 @@ def _all_end_soon(pids, folder):
 
 def play(scenario, gridcast, clients, folder):
     folder.mkdir(parents=True)
+    (folder / "stops").touch()
     with open(folder / "output", "w") as output:
         launcher = subprocess.Popen(scenario.command(gridcast, clients, folder),
                                     stdin=subprocess.DEVNULL, stdout=output, stderr=output)

@@ -138,7 +138,7 @@ def forced(seed):
 
 
 def evictions(seed):
-    """A job of `chaos`, in which anyone may be evicted at any time, with long calls."""
+    """A job of `chaos`, whose faults can evict any node, with long calls."""
     job = chaos(seed + 100)
     job.settings["forwarding"] = ("port", "router")[seed % 2]
     return dataclasses.replace(job, name=f"long-evictions-{seed}", long_bytes=800_000, calls=16,

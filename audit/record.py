@@ -75,6 +75,7 @@ class Record:
         has_twin = (folder / "calm").exists()
         self.calm = Record(folder / "calm", scenario.without_faults()) if has_twin else None
         self.events = list(_read(folder / "events"))
+        self.stops = list(_read(folder / "stops"))
         self.calls = []
         self.lines = collections.defaultdict(list)  # The other lines, by event.
         for path in sorted(folder.glob("*.jsonl")):
@@ -107,6 +108,15 @@ class Record:
 
     def with_outcome(self, *errors):
         return [each for each in self.decided.values() if each.outcome["error"] in errors]
+
+    @functools.cached_property
+    def world_successes(self):
+        """By node."""
+        calls = collections.defaultdict(list)
+        for call in self.calls:
+            if call.error == "none" and call.issue["comm"] == "world@0":
+                calls[call.life[0] // self.scenario.ranks_per_node].append(call)
+        return calls
 
     def returned(self):
         return [call for call in self.calls if call.result]

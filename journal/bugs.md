@@ -164,3 +164,4 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A test demanded that a slow path be named where it was not the limit](bug-test-demands-a-slow-path-of-starved-ranks.md)
 - [A test forbade cutting a link that resets every 20 ms](bug-test-forbids-cutting-a-flapping-link.md)
 - [The model missed an older vote that outranks a newer](bug-the-model-misses-an-older-vote.md)
+- [The testers' excuses for an eviction never lapsed](bug-excuses-never-lapse.md)

@@ -179,6 +179,7 @@ class AuditCaller {
       call->take_back_counts();
     }
     if (call->is_abandoned() && !request->wait_for(60ms)) {
+      AuditLine{file_, "abandons"};
       request->abandon();
       call->take_back();
     }

@@ -37,7 +37,10 @@ void Checker::read(std::string_view text) {
     expect(!line.find("reruns") || line.number("reruns") == 0, Promise::no_silent_shrinking, line,
            "a collective began again from its first byte");
   } else if (kind == "struck") {
-    for (const int rank : line.list("ranks")) ++record_.excuses[rank];
+    for (const int rank : line.list("ranks")) {
+      ++record_.excuses[rank];
+      record_.deaths[rank] += line.find("by") == "death" ? 1 : 0;
+    }
   } else if (kind == "lost") {
     for (const int rank : line.list("ranks")) record_.lost.insert(rank);
   }
@@ -188,12 +191,17 @@ std::vector<Breach> Checker::breaches() const {
   std::ranges::move(check_collectives(record_), std::back_inserter(all));
 
   std::map<int, int> cut_short;
+  std::map<int, int> evictions;
   for (const auto& [name, one] : lives_) {
     if (one.evicted || !one.ended) ++cut_short[one.world_rank];
+    if (one.evicted) ++evictions[one.world_rank];
   }
   for (const auto& [rank, lives] : cut_short) {
     const auto excuses = record_.excuses.find(rank);
-    if (excuses != record_.excuses.end() && lives <= excuses->second) continue;
+    if (excuses != record_.excuses.end() && lives <= excuses->second &&
+        evictions[rank] <= excuses->second - record_.deaths.at(rank)) {
+      continue;
+    }
     all.push_back({Promise::no_hangs,
                    fmt::format("world rank {} hung, crashed or was evicted for no fault", rank)});
   }

@@ -82,6 +82,7 @@ struct Record {
   std::map<std::string, HistoryCommunicator, std::less<>> communicators;
   // By world rank: how many faults might each have put it out of the map.
   std::map<int, int> excuses;
+  std::map<int, int> deaths;  // Of those. They explain nothing that a running process is told.
   std::set<int> lost;
 };
 

@@ -19,6 +19,7 @@ class Damage {
   std::vector<NodeId> reassess();
 
   bool is_cut(Link link) const { return cuts_.contains(std::minmax(link.first, link.second)); }
+  bool is_repaired() const { return away_.empty() && cuts_.empty(); }
   bool in_main_part(NodeId node) const { return main_part_.contains(node); }
   bool never_out(NodeId node) const { return never_out_.contains(node); }
   // The nodes at and beyond the link's second end. Empty if there is another way to them.

@@ -89,7 +89,8 @@ class Referee final : public launch::LauncherObserver {
       const NodeId node = fault.nodes.front();
       const auto first = static_cast<Rank>(index(node) * trial_.ranks_per_node);
       if (dead_.erase(node) == 0) {
-        record(fmt::format("struck ranks={}-{}", first, first + trial_.ranks_per_node - 1));
+        record(
+            fmt::format("struck ranks={}-{} by=death", first, first + trial_.ranks_per_node - 1));
       } else {
         kind = "restart_of_the_dead";
       }

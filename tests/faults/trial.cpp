@@ -101,6 +101,7 @@ Trial::Trial(const sim::Setup& setup, const ClientScript& script, std::ostream* 
       story_(story),
       random_(setup.seed),
       damage_(setup.first_map),
+      excuses_(setup.first_map, time_to_settle(setup.timeouts)),
       bottlenecks_(setup.speed),
       simulation_(setup_, [this](sim::Process& process) { Rank(*this, process).run(); }) {
   simulation_.observe(
@@ -150,6 +151,11 @@ void Trial::observe(NodeId node, const membership::Event& event) {
   }
   count_packets();
   follow_incarnation(node, event.kind);
+  std::optional<engine::Status> status;
+  if (event.kind == EventKind::installed) status = simulation_.status(node);
+  if (status || event.kind != EventKind::installed) {
+    excuses_.observe(node, event, status ? status->dead : std::vector<NodeId>(), simulation_.now());
+  }
   if (event.kind == EventKind::started) open_collectives_.emplace(node, event.subject);
   if (event.kind == EventKind::committed || event.kind == EventKind::failed) {
     open_collectives_.erase({node, event.subject});
@@ -206,13 +212,19 @@ void Trial::excuse(NodeId node) {
   record(fmt::format("struck ranks={}-{}", first, first + setup_.ranks_per_node - 1));
 }
 
-// Without a sure majority, nothing says who may be left out. All the other promises still hold.
+// Without a sure majority, nothing says who may be left out until all is repaired. All the other
+// promises still hold.
 void Trial::reassess() {
   bottlenecks_.on_new_damage(simulation_.now());
   const std::vector<NodeId> dropped = damage_.reassess();
   for (const NodeId node : damage_.majority_survives() ? dropped : setup_.first_map.live_nodes()) {
     excuse(node);
     excusable_until_.erase(node);
+  }
+  for (const NodeId node : setup_.first_map.live_nodes()) {
+    const bool in_reach =
+        damage_.majority_survives() ? damage_.in_main_part(node) : damage_.is_repaired();
+    excuses_.set_in_reach(node, in_reach, simulation_.now());
   }
   const Time settled = simulation_.now() + time_to_settle(setup_.timeouts);
   for (auto& [node, until] : excusable_until_) {
@@ -227,6 +239,7 @@ void Trial::kill(NodeId node, Death death) {
   if (death == Death::power_off) simulation_.power_off(node);
   if (death == Death::amid_sending) simulation_.kill_after(node, random_.below(4));
   if (!damage_.in_main_part(node)) excuse(node);
+  excuses_.note_death(node);
   wakes_.erase(node);
   excusable_until_.erase(node);
   damage_.set_away(node, true);
@@ -424,6 +437,7 @@ Verdict Trial::run() {
     verdict_.complaints.push_back(*complaint);
   }
   verdict_.add(checker_);
+  std::ranges::copy(excuses_.complaints(), std::back_inserter(verdict_.complaints));
   if (damage_.majority_survives()) {
     verdict_.tally["runs.with_a_sure_majority"] = 1;
     if (!agreed_to_stop_)

@@ -7,6 +7,7 @@
 #include "bottlenecks.hpp"
 #include "client.hpp"
 #include "damage.hpp"
+#include "excuses.hpp"
 #include "sim/random.hpp"
 #include "sim/simulation.hpp"
 #include "verdict.hpp"
@@ -89,6 +90,7 @@ class Trial {
   sim::Random random_;
   history::Checker checker_;
   Damage damage_;
+  Excuses excuses_;
   Bottlenecks bottlenecks_;
   std::set<Link> unbearable_links_;  // They damage more than kBearableCorruption.
   Verdict verdict_;

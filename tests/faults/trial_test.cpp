@@ -36,6 +36,38 @@ TEST(Trial, DoesNotExcuseThatNodeLongAfterItsLinkWasHealed) {
   EXPECT_THAT(job.run().complaints, Contains(HasSubstr("rank 2 was left out for no fault")));
 }
 
+// The cut may excuse an eviction, but is healed before there is one.
+TEST(Trial, DoesNotExcuseAnEvictionLongAfterAFaultThatCausedNone) {
+  Scenario job({1, 3, false});
+  job.later(1s, [&] { job.cut(link(1, 2), false); });
+  job.later(2s, [&] { job.heal(link(1, 2)); });
+  job.later(15s, [&] { job.simulation().pause(node_id(2), 5s); });
+  job.later(25s, [] {});
+  EXPECT_THAT(job.run().complaints, testing::ElementsAre(HasSubstr("left out node 2")));
+}
+
+TEST(Trial, NorLongAfterTheMajorityWasInDoubt) {
+  Scenario job({2, 2});
+  job.later(1s, [&] {
+    for (const int node : {0, 1}) job.pause(node_id(node), 4s);
+  });
+  job.later(20s, [&] { job.simulation().pause(node_id(2), 5s); });
+  job.later(30s, [] {});
+  EXPECT_THAT(job.run().complaints, testing::ElementsAre(HasSubstr("left out node 2")));
+}
+
+// Node 2 is back long before the others wake with their votes against it.
+TEST(Trial, ExcusesAnEvictionThatWasVotedOnInTime) {
+  Scenario job({1, 3, false});
+  job.later(1s, [&] { job.cut(link(1, 2), false); });
+  job.at(EventKind::accepted, [&](NodeId) {
+    for (const int node : {0, 1}) job.simulation().pause(node_id(node), 20s);
+    job.later(1s, [&] { job.heal(link(1, 2)); });
+  });
+  job.play();
+  EXPECT_EQ(job.reached(EventKind::evicted, 20s), (std::multiset{2}));
+}
+
 // A Scenario's patience is 384 s.
 TEST(Trial, FindsAHangBehindASlowLinkWithNoWayRound) {
   Scenario job({1, 3, false});

@@ -118,6 +118,17 @@ TEST(Checker, LetsHalfGoOnOnlyIfAllTheRestCameBack) {
   EXPECT_TRUE(breaks_one_map("members=0-3 left=1-3 came=1-3"));
 }
 
+// The second death was of a process that had not been admitted, so no departure has used it up.
+TEST(Checker, DoesNotLetADeathExcuseALaterEviction) {
+  const std::string eviction =
+      "opened rank=0 life=a comm=world roster=0-2 members=0-2 next=0 successes=0\n"
+      "called rank=0 life=a comm=world seq=0 call=barrier\n"
+      "returned rank=0 life=a comm=world seq=0 error=evicted\n"
+      "struck ranks=0 by=death\n";
+  EXPECT_THAT(checked(eviction + "struck ranks=0").breaches(), IsEmpty());
+  EXPECT_THAT(checked(eviction + "struck ranks=0 by=death").breaches(), testing::SizeIs(1));
+}
+
 struct Edit {
   const char* name;
   Promise broken;
