@@ -119,7 +119,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [With a full temporary folder, `abort()` and `stop` did not end the job](bug-abort-lost-on-a-full-temporary-folder.md)
 - [Bad input hung the launcher, or crashed its ranks](bug-bad-input-hangs-the-launcher.md)
 - [The benchmark passed though a restarted or evicted node could not join](bug-benchmark-passes-without-a-restarted-node.md)
-- [One death with exit code 0 turned off all restarts](bug-death-with-zero-stops-restarts.md) **open**
+- [One death with exit code 0 turned off all restarts](bug-death-with-zero-stops-restarts.md)
 - [An earlier exit with 0 erased a later failure](bug-earlier-exit-hides-later-failure.md)
 - [Faults that were due together struck in any order](bug-faults-due-together-change-order.md)
 - [A launcher that was frozen before the first map took in the next job](bug-frozen-launcher-takes-in-the-next-job.md)

@@ -91,7 +91,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | E5 | held | 24 forks |
 | E6 | **broken** | `WorstSignal.may_throw_out_of_a_call_while_another_thread_waits_too` ([fixed since](bug-throwing-signal-handler-hangs-a-rank.md)). Here only 3 reproducers ran, and held. See M21. |
 | E7 | held | 11,415 endings of processes |
-| J1 | **broken** | `Restarts.a_death_that_skips_exit_handlers_with_code_0_is_restarted`. Held otherwise. |
+| J1 | **broken** | `Restarts.a_death_that_skips_exit_handlers_with_code_0_is_restarted` (fixed since). Held otherwise. |
 | J2, J3 | held | 228 launchers' codes; 427 jobs left nothing |
 | J4 | **broken** | `Readers.stop_ends_a_launcher_that_waits_only_for_its_reader`. Held otherwise, as J5 did. |
 | J5, J9 | held | Set pieces on one machine; reproducers on several |

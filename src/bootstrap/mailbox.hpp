@@ -40,6 +40,10 @@ class Mailbox {
   // With an empty `folder` there is no launcher, and notes go nowhere.
   explicit Mailbox(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
+  // Empty if there is no launcher.
+  std::filesystem::path place_of(std::string_view name) const {
+    return folder_.empty() ? folder_ : folder_ / name;
+  }
   // Returns whether it could.
   bool leave(std::string_view name, std::string_view text = {}) const;
   // Keeps the same file, so that whoever has it open can read the last text after the folder is
@@ -58,6 +62,8 @@ class Mailbox {
   bool any_joining() const;
   // The rank exits with a call open, which is a death whatever its exit code.
   static std::string dying(Rank rank) { return "dying-" + std::to_string(rank); }
+  // The rank has joined, and not begun to leave. So even a death that runs none of our code shows.
+  static std::string member(Rank rank) { return "member-" + std::to_string(rank); }
   // Holds the number of the latest map under which one of the rank's calls has failed.
   static std::string told_of(Rank rank) { return "told-of-" + std::to_string(rank); }
 

@@ -86,6 +86,10 @@ class Run : public launch::LauncherObserver {
       return say(
           fmt::format("rank {} exited with a call open, and is being restarted", process.rank));
     }
+    if (exit.may_restart) {
+      say(fmt::format("rank {} exited without leaving, and will be restarted if the job goes on",
+                      process.rank));
+    }
     const int code = exit.status();
     if (code == 0) ends_.succeeded(process.rank);
     if (code == 0 || exit.expected) return;

@@ -25,6 +25,7 @@ struct Exit {
   int signal = 0;
   bool expected = false;  // The launcher ended it: by a fault, with its node, or with the job.
   bool restarting = false;
+  bool may_restart = false;  // It had code 0 and had not left. It restarts if the job goes on.
   Epoch told_of{};  // On several machines: the latest map under which a call of its had failed.
 
   int status() const;            // As a shell gives it.

@@ -19,6 +19,10 @@ namespace {
 // Linux has 4,096 for all users, and nobody can log in once they are gone.
 constexpr std::size_t kMostTerminals = 256;
 
+// In some programs every rank ends with _exit(0). Those are deaths too, but a restart would run a
+// finished job again. So the others have this long to end as well.
+constexpr Duration kWaitForOthersToEnd = std::chrono::seconds(1);
+
 std::vector<NodeId> nodes_of(const std::vector<Rank>& ranks, int ranks_per_node) {
   std::vector<NodeId> nodes;
   for (const Rank rank : ranks) {
@@ -157,6 +161,7 @@ void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
   ++node.starts;
   node.times_unadmitted = 0;
   node.restart.reset();
+  node.counts_as_dead_at = kNever;
   if (node.paused()) node.signal(SIGSTOP);
   for (const Slot& slot : node.slots) observer_.started(slot.process);
 }
@@ -180,6 +185,7 @@ void LocalProcesses::strike(const Fault& fault) {
     }
     kill(node);
     node.crashed = false;
+    node.counts_as_dead_at = kNever;
     node.restart = fault.kind == FaultKind::restart ? std::optional(fault.disk) : std::nullopt;
     if (node.restart && !node.running()) start(number, node, fault.disk);
   }
@@ -242,12 +248,15 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   if (const auto map = mailbox.take(bootstrap::Mailbox::told_of(slot.process.rank))) {
     exit.told_of = static_cast<Epoch>(std::strtoul(map->c_str(), nullptr, 10));
   }
-  finishing_ = finishing_ || clean;
-  if (!clean && !exit.expected && !finishing_ && node.restarts_left > 0) {
-    --node.restarts_left;
-    node.crashed = true;
-    node.restart = Disk::kept;
-    kill(node);
+  const bool was_a_member = mailbox.take(bootstrap::Mailbox::member(slot.process.rank)).has_value();
+  finishing_ = finishing_ || (clean && !was_a_member);
+  if (!exit.expected && !finishing_ && node.restarts_left > 0) {
+    exit.may_restart = clean;
+    if (clean) {
+      node.counts_as_dead_at = std::chrono::steady_clock::now() + kWaitForOthersToEnd;
+    } else {
+      restart_after_death(node);
+    }
   }
   exit.restarting = node.restart && !ending_;
   const bool for_good = !exit.expected && !exit.restarting;
@@ -258,10 +267,24 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   if (node.restart && !ending_ && !node.running()) start(number, node, *node.restart);
 }
 
+void LocalProcesses::restart_after_death(Node& node) {
+  --node.restarts_left;
+  node.crashed = true;
+  node.restart = Disk::kept;
+  node.counts_as_dead_at = kNever;
+  kill(node);
+}
+
 void LocalProcesses::tend(bool job_finishing) {
   if (std::has_single_bit(++times_tended_)) disks_.note_first_contents();
   link_faults_.tell();
   finishing_ = finishing_ || job_finishing;
+  const Time now = std::chrono::steady_clock::now();
+  for (auto& [number, node] : nodes_) {
+    if (ending_ || finishing_ || now < node.counts_as_dead_at) continue;
+    restart_after_death(node);
+    if (!node.running()) start(number, node, Disk::kept);
+  }
   if (finishing_ && !seeking_latecomers_) end_latecomers();
 }
 

@@ -22,7 +22,7 @@ class LocalProcesses {
   const std::vector<NodeId>& nodes() const { return numbers_; }
   const std::filesystem::path& state() const { return disks_.root(); }
   bool idle() const { return running_ == 0; }
-  // Whether any process has exited with 0, so that the job is coming to its end.
+  // Whether any process has finished, so that the job is coming to its end.
   bool finishing() const { return finishing_; }
   bool any_ended() const { return any_ended_; }
   // The nodes that have any process left.
@@ -59,8 +59,9 @@ class LocalProcesses {
     int restarts_left = 0;
     Time wakes_at{};  // From its longest pause, which a kill ends.
     int times_unadmitted = 0;
-    bool crashed = false;         // Its last death was no fault of the launcher's.
-    std::optional<Disk> restart;  // Due once its processes have ended.
+    bool crashed = false;             // Its last death was no fault of the launcher's.
+    Time counts_as_dead_at = kNever;  // After an exit with 0 of a rank that had not left.
+    std::optional<Disk> restart;      // Due once its processes have ended.
 
     bool running() const;
     bool paused() const { return std::chrono::steady_clock::now() < wakes_at; }
@@ -70,6 +71,7 @@ class LocalProcesses {
   void start(NodeId number, Node& node, Disk disk);
   void kill(Node& node);
   void ended(NodeId number, Node& node, Slot& slot, Exit exit);
+  void restart_after_death(Node& node);
   void end_latecomers();
 
   asio::io_context& io_;

@@ -41,6 +41,7 @@ class RankEndpoint final : public client::Endpoint {
         launcher_(job.settings.mailbox),
         notes_maps_(launcher_.read(bootstrap::Mailbox::kSeveralMachines).has_value()),
         rank_(job.settings.rank),
+        membership_note_(launcher_.place_of(bootstrap::Mailbox::member(rank_))),
         warn_(warn_of_unchecked_failures(job.settings)) {
     const auto start = hosts_node_ ? host_node : attach_to_node;
     const config::Settings settings = job.settings;
@@ -64,6 +65,10 @@ class RankEndpoint final : public client::Endpoint {
     if (node_->has_backlog()) return std::nullopt;
     node_->collect_notices();
     return inbox_.count();
+  }
+  void note_leaving() override {
+    std::error_code ignored;
+    if (!membership_note_.empty()) std::filesystem::remove(membership_note_, ignored);
   }
   void hang_up() override { node_->hang_up(); }
   bool may_lend_buffers() override { return runtime::may_lend_buffers(); }
@@ -102,6 +107,7 @@ class RankEndpoint final : public client::Endpoint {
   bootstrap::Mailbox launcher_;
   bool notes_maps_;
   Rank rank_;
+  std::filesystem::path membership_note_;  // Made early, since leaving must not need memory.
   std::atomic<Epoch> noted_{};
   client::Warn warn_;
   Inbox inbox_;
@@ -171,6 +177,7 @@ Communicator open_world(const JoinOptions& options) {
   launcher.leave(bootstrap::Mailbox::joining(settings.rank));
   try {
     Communicator world = client::open_world(open_endpoint(find_job(options, settings)));
+    launcher.leave(bootstrap::Mailbox::member(settings.rank));
     if (!launcher.read(bootstrap::Mailbox::kJoined)) launcher.leave(bootstrap::Mailbox::kJoined);
     return world;
   } catch (const JoinError&) {

@@ -2,7 +2,7 @@
 import resource
 import subprocess
 
-from harness import GRIDCAST, CannotRun, JobTest, known_issue, main, wait_until, within
+from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, main, wait_until, within
 
 
 class FullTemporaryFolder(JobTest):
@@ -37,10 +37,16 @@ class Restarts(JobTest):
         (self.folder / "died").touch()
         self.assertEqual(self.assertEnds(job).count("both are back"), 9)
 
-    @known_issue
     def test_a_death_that_skips_exit_handlers_with_code_0_is_restarted(self):
-        self.after_a_death_with_code_0("_exit")
-        self.assertTrue(within(3, lambda: '"rank":4,"node":4,"start":1' in self.events.read_text()))
+        job = self.after_a_death_with_code_0("_exit")
+        self.assertTrue(within(PATIENCE, lambda: '"rank":4,"node":4,"start":1' in self.events.read_text()))
+        (self.folder / "died").touch()
+        self.assertEqual(self.assertEnds(job).count("both are back"), 9)
+
+    def test_a_job_that_has_ended_with_code_0_is_not_run_again(self):
+        for grid, ending in ("1x1", "_exit"), ("2x2", "return"), ("2x2", "never_joins"):
+            job = self.launch("--grid", grid, "--restarts", 1, "--", self.program("ends_with_zero"), ending)
+            self.assertEqual(self.assertEnds(job).count("began"), 1 if grid == "1x1" else 4, ending)
 
 
 class BenchmarkWithANodeThatCannotReturn(JobTest):
