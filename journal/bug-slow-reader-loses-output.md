@@ -22,11 +22,13 @@ and says so.
 `tests/jobs/launcher_output_test.py`: `Readers`.
 
 An independent check counted every line of 64 ranks that ended behind a slow reader, and ran these tests under
-ThreadSanitizer. Both held. Once the ranks have ended, `stop` finds no job, and only a signal ends a launcher
-that still waits for its reader.
+ThreadSanitizer. Both held.
 
-That last is a known issue, which `stop_ends_a_launcher_that_waits_only_for_its_reader` shows. The launcher has removed its folder by then.
+It also found that once the ranks had ended, `stop` found no job, since the launcher had removed its folder. The command now keeps that folder, though
+not its ports, until all is written, and looks there for an order while it waits. `stop_ends_a_launcher_that_waits_only_for_its_reader` shows that. It used to
+wait for the folder to go, and now waits for the rank to end.
 
 ## Cost
 
-One or two more threads in a launcher. A launcher that is killed loses what it has queued.
+One or two more threads in a launcher. A launcher that is killed loses what it has queued. One that only waits for its reader still counts as a job,
+so `stop` and `status` then ask for a folder if another job runs too.

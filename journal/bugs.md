@@ -136,7 +136,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [The command that was run again emptied the live event log](bug-rerun-empties-event-log.md)
 - [A machine that came back forgot its own wrong results](bug-returned-machine-forgets-wrong-results.md)
 - [A result on a shared disk was corrupt](bug-shared-result-file-is-corrupt.md)
-- [A slow reader lost lines, and a blocked one defeated `stop`](bug-slow-reader-loses-output.md) **open**
+- [A slow reader lost lines, and a blocked one defeated `stop`](bug-slow-reader-loses-output.md)
 - [`gridcast status` of a job that had ended reported the next one](bug-status-of-another-job.md)
 - [`gridcast stop` said that a job had ended when its launcher was only leaving](bug-stop-meets-a-leaving-launcher.md)
 - [`gridcast story` mixed in an earlier job's recordings](bug-story-mixes-runs.md)

@@ -93,7 +93,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | E7 | held | 11,415 endings of processes |
 | J1 | **broken** | `Restarts.a_death_that_skips_exit_handlers_with_code_0_is_restarted` (fixed since). Held otherwise. |
 | J2, J3 | held | 228 launchers' codes; 427 jobs left nothing |
-| J4 | **broken** | `Readers.stop_ends_a_launcher_that_waits_only_for_its_reader`. Held otherwise, as J5 did. |
+| J4 | **broken** | `Readers.stop_ends_a_launcher_that_waits_only_for_its_reader` (fixed since). Held otherwise, as J5 did. |
 | J5, J9 | held | Set pieces on one machine; reproducers on several |
 | J6 | held | Two jobs in one network namespace, once |
 | J7 | held | 32 power cuts, 28 killed and 40 stopped launchers, 30 frozen machines and 90 resets. All shared one clock. |

@@ -84,6 +84,12 @@ std::optional<StopOrder> Mailbox::stop_order() {
   return StopOrder{code, *rest == ' ' ? rest + 1 : rest, map};
 }
 
+void Mailbox::forget_stop_order() {
+  // Several ranks may have aborted, each with an order in the pipe.
+  while (stop_order() && piped_order_) piped_order_.reset();
+  take(kStop);
+}
+
 bool Mailbox::any_joining() const {
   std::error_code ignored;
   return std::ranges::any_of(

@@ -57,6 +57,7 @@ class Mailbox {
   void open_stop_pipe();
   bool order_stop(const StopOrder& order) const;
   std::optional<StopOrder> stop_order();
+  void forget_stop_order();
 
   static std::string joining(Rank rank) { return std::string(kJoining) + std::to_string(rank); }
   bool any_joining() const;

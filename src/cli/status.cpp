@@ -115,6 +115,7 @@ int stop(fs::path folder) {
       throw std::runtime_error(fmt::format("the launcher of {} does not answer", mailbox.string()));
     }
     std::this_thread::sleep_for(50ms);
+    bootstrap::Mailbox(mailbox).order_stop(order);  // An abort's order may have held its place.
   }
   std::string absent;
   if (!std::getline(absent_note, absent, '\0') || absent.empty()) {

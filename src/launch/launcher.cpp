@@ -83,6 +83,10 @@ std::uint64_t command_fingerprint(const JobSpec& job) {
                   fmt::join(std::span(job.program).subspan(1), " ")));
 }
 
+bool is_stop(const std::optional<bootstrap::StopOrder>& order) {
+  return order && order->code == Exit{.signal = SIGTERM}.status();
+}
+
 std::string first_few(const std::vector<std::string>& names) {
   constexpr std::size_t kMost = 32;
   if (names.size() <= kMost) return fmt::format("{}", fmt::join(names, ", "));
@@ -117,9 +121,9 @@ class Launcher::Parts {
       : job_(std::move(job)),
         observer_(observer),
         layout_(job_),
-        scratch_(checked_size(layout_)),
-        files_(write_files(job_, layout_, scratch_)),
-        share_(io_, job_, layout_, scratch_, files_, observer),
+        scratch_(std::make_shared<ScratchFolder>(checked_size(layout_))),
+        files_(write_files(job_, layout_, *scratch_)),
+        share_(io_, job_, layout_, *scratch_, files_, observer),
         gossip_log_(io_, layout_, launchers_key(files_),
                     [&observer](std::size_t machine, auto line) { observer.heard(machine, line); }),
         census_(io_, layout_.addresses, config::Key::read(files_.at("key-file"))),
@@ -161,9 +165,11 @@ class Launcher::Parts {
     tick();
     io_.run();
     signals_.clear();
-    const bool was_stopped =
-        ending_.order && ending_.order->code == Exit{.signal = SIGTERM}.status();
-    if (was_stopped || ending_.signal != 0) give_up_on_stalled_readers();
+    if (is_stop(ending_.order) || is_stop(mailbox_.stop_order()) || ending_.signal != 0) {
+      give_up_on_stalled_readers();
+    } else if (job_.spools_output) {
+      stay_within_reach_of_stop();
+    }
     if (!refusal_.empty()) throw std::invalid_argument(refusal_);
     return ending_;
   }
@@ -225,8 +231,18 @@ class Launcher::Parts {
 
   std::string run_name() const { return launch::run_name(layout_.job_name, gossip_log_.run()); }
 
+  // The command may yet wait for its reader for ever, and `gridcast stop` finds it by this folder.
+  void stay_within_reach_of_stop() {
+    refuse_reruns(mailbox_);
+    mailbox_.forget_stop_order();  // That of an abort would stand in the way.
+    listen_for_stop_while_finishing(
+        [folder = scratch_, mailbox = std::make_shared<bootstrap::Mailbox>(std::move(mailbox_))] {
+          return mailbox->stop_order().has_value();
+        });
+  }
+
   void leave_all_directions() const {
-    const std::filesystem::path& own = scratch_.folder();
+    const std::filesystem::path& own = scratch_->folder();
     const std::filesystem::path& key = job_.cluster.key_file;
     leave_directions(own, layout_.addresses, files_.at("key-file"), own, run_name());
     leave_directions(share_.state(), layout_.addresses, key.empty() ? key : absolute(key), own,
@@ -343,7 +359,7 @@ class Launcher::Parts {
       return fmt::format(
           "the launcher on {} answers, but has another key, or other --hosts or --port. A running "
           "job keeps the key that it began with, as {}/gridcast-*/key on each machine",
-          first_few(refusing), scratch_.folder().parent_path().string());
+          first_few(refusing), scratch_->folder().parent_path().string());
     }
     return absent.empty() ? "" : not_come(absent);
   }
@@ -558,8 +574,8 @@ class Launcher::Parts {
   JobSpec job_;
   LauncherObserver& observer_;
   JobLayout layout_;
-  ScratchFolder scratch_;
-  bootstrap::Mailbox mailbox_{scratch_.folder()};
+  std::shared_ptr<ScratchFolder> scratch_;
+  bootstrap::Mailbox mailbox_{scratch_->folder()};
   config::SettingTexts files_;
   asio::io_context io_;
   asio::signal_set signals_{io_};
@@ -588,6 +604,7 @@ class Launcher::Parts {
 };
 
 Launcher::Launcher(const JobSpec& job, LauncherObserver& observer) {
+  if (job.spools_output) listen_for_stop_while_finishing(nullptr);  // An earlier job's folder goes.
   try {
     parts_ = std::make_unique<Parts>(job, observer);
   } catch (const config::PortTaken&) {

@@ -38,6 +38,8 @@ void accept_reruns(const JobSpec& job, const bootstrap::Mailbox& mailbox) {
   mailbox.leave(kIdentity, identity(job));
 }
 
+void refuse_reruns(const bootstrap::Mailbox& mailbox) { mailbox.take(kIdentity); }
+
 void answer_reruns(const bootstrap::Mailbox& mailbox,
                    const std::function<std::vector<NodeId>()>& restart) {
   if (!mailbox.take(kRequest)) return;

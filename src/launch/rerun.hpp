@@ -17,6 +17,7 @@ struct HandedOver : std::runtime_error {
 
 // Lets a later launcher of the same job and command find this one.
 void accept_reruns(const JobSpec& job, const bootstrap::Mailbox& mailbox);
+void refuse_reruns(const bootstrap::Mailbox& mailbox);
 // Calls `restart` if one has asked. It returns the nodes that it has restarted.
 void answer_reruns(const bootstrap::Mailbox& mailbox,
                    const std::function<std::vector<NodeId>()>& restart);

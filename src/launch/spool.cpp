@@ -28,6 +28,7 @@ using Lock = std::unique_lock<std::mutex>;
 constexpr std::size_t kRoom = 1 << 20;
 constexpr std::size_t kLongestWrite = 1 << 16;  // So that a slow reader is seen to make progress.
 constexpr Duration kLongestStall = std::chrono::seconds(3);
+constexpr Duration kListeningPeriod = std::chrono::milliseconds(50);
 
 const char* standard_name(int descriptor) {
   return descriptor == STDOUT_FILENO ? "standard output" : "standard error";
@@ -62,11 +63,17 @@ class Spools {
     gives_up_ = true;
   }
 
+  void listen_for_stop(std::function<bool()> is_stopped) { is_stopped_ = std::move(is_stopped); }
+
   bool finish() {
     Lock lock(mutex_);
     const auto all_written = [this] {
       return std::ranges::all_of(queues_, [](const Queue& queue) { return queue.bytes == 0; });
     };
+    while (is_stopped_ && !gives_up_ && !written_.wait_for(lock, kListeningPeriod, all_written)) {
+      gives_up_ = is_stopped_();
+    }
+    is_stopped_ = nullptr;
     while (!all_written()) {
       if (written_.wait_for(lock, kLongestStall) == std::cv_status::no_timeout) continue;
       if (!gives_up_) continue;
@@ -162,6 +169,7 @@ class Spools {
   std::map<int, Route> routes_;  // By descriptor.
   std::set<std::string> lost_;
   bool gives_up_ = false;
+  std::function<bool()> is_stopped_;  // Only the main thread uses it.
 };
 
 template <int descriptor>
@@ -209,6 +217,10 @@ void note_lost_output(const std::string& name, int error) {
 }
 
 void give_up_on_stalled_readers() { Spools::all().give_up_on_stalls(); }
+
+void listen_for_stop_while_finishing(std::function<bool()> is_stopped) {
+  Spools::all().listen_for_stop(std::move(is_stopped));
+}
 
 bool finish_output() {
   flush_standard_output();

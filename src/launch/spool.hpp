@@ -5,6 +5,7 @@
 // share the queue, and so keep their order.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -25,6 +26,10 @@ void note_lost_output(const std::string& name, int error);
 
 // The user has asked for the end, so finish_output() is not to wait for a reader who reads nothing.
 void give_up_on_stalled_readers();
+
+// finish_output() asks this while it waits, and gives up on stalled readers once it says yes. It is
+// destroyed then, or when all is written, or when another takes its place.
+void listen_for_stop_while_finishing(std::function<bool()> is_stopped);
 
 // Waits until all is written, queued or not. Returns false if anything was lost.
 bool finish_output();

@@ -8,7 +8,7 @@ import subprocess
 import termios
 from pathlib import Path
 
-from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, known_issue, main, wait_until, within
+from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, main, wait_until, within
 
 WORKLOAD = """
 name = "short"
@@ -88,12 +88,28 @@ class Readers(OutputTest):
         self.assertEnds(self.spawn(GRIDCAST, "stop", "state"))
         self.assertIn("cannot write standard output: nobody read the rest", self.assertEnds(job, 143))
 
-    @known_issue
+    def waiting_only_for_its_reader(self, script):
+        job = self.unread_job(f"echo $$ > pid; seq 20000; {script}", "--state", "state", grid="1x1")
+        rank = self.pid_in("pid")
+        wait_until(lambda: is_gone(rank), "the rank to end")
+        self.assertIsNone(job.exit_code(3))  # By now it has ended the job.
+        return job
+
     def test_stop_ends_a_launcher_that_waits_only_for_its_reader(self):
-        job = self.unread_job("seq 20000", "--state", "state", grid="1x1")
-        wait_until(lambda: not list(self.folder.glob("gridcast-*")), "the launcher to remove its folder")
-        self.spawn(GRIDCAST, "stop", "state").exit_code(20)
-        self.assertIsNotNone(job.exit_code(8), "the launcher still waits")
+        for folder in ["state"], []:
+            job = self.waiting_only_for_its_reader("true")
+            self.assertEnds(self.spawn(GRIDCAST, "stop", *folder))
+            self.assertIsNotNone(job.exit_code(), "the launcher still waits")
+            self.assertNotEqual(job.exit_code(), 0)
+            self.assertIn("cannot write standard output: nobody read the rest", job.output())
+            self.assertEqual(list(self.folder.glob("gridcast-*")), [])
+            (self.folder / "pid").unlink()
+
+    def test_after_an_abort_it_waits_for_its_reader_until_it_is_stopped(self):
+        job = self.waiting_only_for_its_reader(f"exec {self.program('aborts')}")
+        self.assertIsNone(job.exit_code(2), "it has given up on its reader")
+        self.assertEnds(self.spawn(GRIDCAST, "stop"))
+        self.assertEnds(job, 7)
 
     def test_sigterm_ends_a_job_whose_output_and_errors_nobody_reads(self):
         job = self.unread_job("seq 20000 >&2; touch written; exec yes", errors_too=True, grid="1x1")
