@@ -19,13 +19,24 @@ machine's command, the run is not stopped, and enough of the run's nodes are at 
 for it to go on (`return_check.hpp`). Otherwise it waits for the leftover to end, and says so. If it is let in
 and none of its ranks is ever admitted, it does not succeed. A node drops another job's call.
 
-While a run can go on, the same command on one of its machines still means that the machine comes back.
-Nothing can tell that from a new job. Nodes that are started by hand are kept apart by their key or `job-name`
-alone.
+At first the command was compared without the program's folder, so `v2/ocean` was let into a run of `v1/ocean`. It is now compared whole.
+
+While a run can go on, the same command on one of its machines means that the machine comes back. That is what the documents have always told a
+user to type, and it is no merging of two jobs:
+
+- No second job can begin. It would need a launcher on every machine, and the run's own still holds the port wherever its majority is. There the
+  command fails with 2, or has that launcher restart its dead nodes, and says which it did.
+- The lost machine's launcher says that it rejoins. Its ranks get `rejoined()`, every member gets `membership_changed` with their names, and
+  a sum holds each member's input once.
+- To refuse it would be to refuse a recovery. That may be typed on all machines at once, from another folder, or after an input file has changed,
+  and is then the same in every byte as a new job that forgot `gridcast stop`.
+
+Nothing that the documents allowed is refused for its command: they said only to "run the command there again".
+Nodes that are started by hand are kept apart by their key or `job-name` alone.
 
 ## Test
 
-`jobs.Runs.*`. `launch.Machines.OneThatComesBackRejoinsAndHearsWhatItMissed` came back with another command,
+`jobs.Runs.*`, of which `a_program_of_the_same_name_in_another_folder_is_another_job` failed with the first fix. `launch.Machines.OneThatComesBackRejoinsAndHearsWhatItMissed` came back with another command,
 and now uses one command for both lives.
 
 An independent check lost and brought back one or two of six to nine machines, replaced the first machine as
@@ -35,7 +46,7 @@ machine still exits with 0, and says that the result will appear elsewhere.
 
 ## Cost
 
-The launchers' protocol has an introduction, an invitation and a refusal. `GRIDCAST_JOB_NAME` ends with the
+The launchers' protocol has an introduction, an invitation and a refusal, and a standing has two fingerprints of the command. `GRIDCAST_JOB_NAME` ends with the
 run's number. A start takes one more round of gossip. A return takes one question to every node from each
 launcher that is called, and up to 2 s more if some are silent. A machine can no longer come back with another
 command, or to a run that has lost its majority: that run must be stopped first. That includes a job on two

@@ -59,7 +59,8 @@ struct LauncherStatus {
   std::uint64_t beat = 0;  // Orders one machine's standings. 0: it has not come.
   std::uint64_t life = 0;
   std::uint64_t job = 0;      // A fingerprint of what must be the same on every machine.
-  std::uint64_t command = 0;  // Another, of the program's arguments.
+  std::uint64_t command = 0;  // Another, of the program and its arguments,
+  std::uint64_t command_less_folder = 0;  // and one that machines should share.
   MachineIdentity identity;
   bool joining = false;  // Some rank of its has called join(),
   bool joined = false;   // and some call has returned.
@@ -74,8 +75,8 @@ struct LauncherStatus {
   // The machines that refuse its key. It calls only a few, and the others would think them absent.
   std::vector<std::uint32_t> refused_by;
   auto fields() {
-    return std::tie(beat, life, job, command, identity, joining, joined, left, idle, finishing,
-                    stopped, any_ended, census, stranded, order, refused_by);
+    return std::tie(beat, life, job, command, command_less_folder, identity, joining, joined, left,
+                    idle, finishing, stopped, any_ended, census, stranded, order, refused_by);
   }
   bool operator==(const LauncherStatus&) const = default;
 };

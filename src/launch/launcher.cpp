@@ -75,12 +75,13 @@ std::uint64_t fingerprint(const JobSpec& job) {
       config::links_text(job.map.cuts()), job.ranks_per_node, job.terms));
 }
 
-// The program's folder may differ too.
-std::uint64_t command_fingerprint(const JobSpec& job) {
+// The program's folder may differ from machine to machine too, but not from life to life of one.
+std::uint64_t command_fingerprint(const JobSpec& job, bool with_folder) {
   if (!job.terms.empty()) return 0;  // Those say all that matters.
-  return std::hash<std::string>()(
-      fmt::format("{} {}", std::filesystem::path(job.program.at(0)).filename().string(),
-                  fmt::join(std::span(job.program).subspan(1), " ")));
+  const std::filesystem::path program = job.program.at(0);
+  return std::hash<std::string>()(fmt::format("{}\n{}",
+                                              (with_folder ? program : program.filename()).string(),
+                                              fmt::join(std::span(job.program).subspan(1), "\n")));
 }
 
 bool is_stop(const std::optional<bootstrap::StopOrder>& order) {
@@ -129,7 +130,8 @@ class Launcher::Parts {
         census_(io_, layout_.addresses, config::Key::read(files_.at("key-file"))),
         returns_(io_, job_.map, layout_, config::Key::read(files_.at("key-file")), gossip_log_),
         launcher_status_{.job = fingerprint(job_),
-                         .command = command_fingerprint(job_),
+                         .command = command_fingerprint(job_, true),
+                         .command_less_folder = command_fingerprint(job_, false),
                          .identity = {os::machine_identity(), os::lasting_machine_identity()}} {
     if (layout_.machines.size() > 1) {
       accept_reruns(job_, mailbox_);
@@ -407,8 +409,9 @@ class Launcher::Parts {
   }
 
   void start() {
-    const auto odd =
-        machines_that([&](auto it, auto) { return it.command != launcher_status_.command; });
+    const auto odd = machines_that([&](auto it, auto) {
+      return it.command_less_folder != launcher_status_.command_less_folder;
+    });
     if (!odd.empty() && !layout_.tasks) {
       tell(fmt::format("warning: the program or its arguments differ on {}", first_few(odd)));
     }

@@ -63,6 +63,23 @@ class Runs(OnThreeMachines):
         self.assertTrue(within(PATIENCE, lambda: back.output().count("] joined") == 2), back.output())
         self.finish([*others, back], 6)
 
+    def test_a_program_of_the_same_name_in_another_folder_is_another_job(self):
+        *_, lost = self.running()
+        lost.end()
+        (self.folder / "sums_its_input").symlink_to(self.program("sums_its_input"))
+        stranger = self.launch("--grid", "3x2", *self.cluster(2, 3), "--", self.folder / "sums_its_input")
+        self.assertKeptOut(stranger, "another program or other arguments")
+
+    def test_the_same_command_on_all_machines_of_a_live_run_begins_no_job_and_says_so_on_each(self):
+        *others, lost = self.running()
+        lost.end()
+        for machine in 0, 1:
+            self.assertIn("launcher is already running here", self.assertEnds(self.on(machine), 2))
+        back = self.on(2)
+        self.assertTrue(back.says("this machine rejoins the running job"), back.output())
+        self.assertTrue(within(PATIENCE, lambda: back.output().count("] joined") == 2), back.output())
+        self.finish([*others, back], 6)
+
     def test_a_lost_machine_comes_back_though_one_rank_has_ended_well(self):
         def on(machine):
             script = "[ $GRIDCAST_RANK = 0 ] && export GRIDCAST_STRIKE=kill:prepared:3; $0; exit 0"
