@@ -44,5 +44,9 @@ and dummy arguments were right.
 
 ## Cost
 
-A dummy argument of assumed rank or of `type(*)` needs `scatter_any_rank`, `gather_any_rank` or `allgather_any_rank` as `mine`. `broadcast` takes it
-again (`broadcast_takes_a_dummy_argument_of_any_rank_or_type`). `class(*)` arrays of 8-byte elements, and arrays of `c_ptr`, are now refused.
+`class(*)` arrays of 8-byte elements, and arrays of `c_ptr`, which look the same, are now refused.
+
+A dummy argument of assumed rank needs `scatter_any_rank`, `gather_any_rank` or `allgather_any_rank` as `mine`. That is a known issue
+(`a_gather_takes_a_dummy_argument_of_any_rank`). `broadcast` takes it again (`broadcast_takes_a_dummy_argument_of_any_rank_or_type`), by a form that overlaps the
+others. gfortran allows that only by an argument such as `root` that no array follows, and the other three have `counts`. One `class(*)` form of assumed rank, in place of
+the one for scalars, does compile beside those of `gather` and `allgather`. But a scalar that is a function's polymorphic result then crashed the program.

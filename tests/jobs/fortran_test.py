@@ -1,5 +1,5 @@
 """Buffers that gfortran describes wrongly."""
-from harness import CannotRun, JobTest, known_issue, main
+from harness import BUILD, CannotRun, JobTest, known_issue, main
 
 
 class Fortran(JobTest):
@@ -58,6 +58,24 @@ class Fortran(JobTest):
     @known_issue
     def test_a_section_of_a_deferred_length_array_moves_its_own_elements(self):
         self.check_known("deferred_section")
+
+    @known_issue
+    def test_a_gather_takes_a_dummy_argument_of_any_rank(self):
+        self.built("tests/jobs/buffers_fortran")
+
+        def compiler(call):
+            (self.folder / "wrapper.f90").write_text(f"""
+                subroutine wrapper(world, mine, blocks)
+                  use gridcast
+                  type(gridcast_comm) :: world
+                  real :: mine(..), blocks(..)
+                  call world%{call}(mine, blocks, 0)
+                end""")
+            return self.spawn("gfortran", "-fsyntax-only", "-I", BUILD / "fortran", "wrapper.f90")
+
+        if (other := compiler("gather_any_rank")).exit_code() != 0:
+            raise CannotRun(other.output())
+        self.assertEnds(compiler("gather"))
 
 
 if __name__ == "__main__":

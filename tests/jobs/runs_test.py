@@ -82,7 +82,9 @@ class Runs(OnThreeMachines):
 
     def test_a_lost_machine_comes_back_though_one_rank_has_ended_well(self):
         def on(machine):
-            script = "[ $GRIDCAST_RANK = 0 ] && export GRIDCAST_STRIKE=kill:prepared:3; $0; exit 0"
+            # Without its note, rank 0 counts as finished, though it never left.
+            script = ("[ $GRIDCAST_RANK = 0 ] && export GRIDCAST_STRIKE=kill:prepared:3; $0; "
+                      "rm -f $GRIDCAST_MAILBOX/member-$GRIDCAST_RANK; exit 0")
             return self.launch("--grid", "3x3", *self.cluster(machine, 3), f"--event-log=events-{machine}",
                                "--", "sh", "-c", script, self.program("sums_its_input"))
 
