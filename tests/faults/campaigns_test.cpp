@@ -73,6 +73,15 @@ TEST(HalfSchedules, KeepEveryPromise) {
   }
 }
 
+class BlightSchedules : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(BlightSchedules, KeepEveryPromise) {
+  const std::uint64_t seed = kFirstBlightSchedule + GetParam();
+  EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
+}
+
+INSTANTIATE_TEST_SUITE_P(Share, BlightSchedules, testing::Range<std::uint64_t>(0, 4));
+
 // Each of these once found a bug. A seed's draws change with the library, and neither meets its bug
 // any longer, so each bug has a test of its own: in found_bugs_test.cpp and emulator_test.cpp.
 TEST(SeededSchedule, ThatOnceFailedKeepsEveryPromise) {

@@ -5,6 +5,7 @@
 
 #include <ostream>
 
+#include "blight.hpp"
 #include "config/placement_text.hpp"
 #include "half_restarts.hpp"
 #include "placements.hpp"
@@ -55,9 +56,9 @@ std::map<Collective, std::string> draw_algorithms(Random& random) {
   return algorithms;
 }
 
-sim::Setup draw_setup(std::uint64_t seed, Random& random) {
+sim::Setup draw_setup(std::uint64_t seed, Random& random, std::optional<Shape> shape = {}) {
   sim::Setup setup{
-      .first_map = draw_first_map(draw_shape(seed, random), random),
+      .first_map = draw_first_map(shape ? *shape : draw_shape(seed, random), random),
       .ranks_per_node = random.pick(std::array{1U, 1U, 1U, 1U, 2U, 3U}),
       .emulated = random.percent(90),
       .speed = random.pick(std::array{LinkSpeed(), LinkSpeed{12.5e6}, LinkSpeed{2e6, 2us}}),
@@ -159,9 +160,30 @@ Verdict run_half_restarts(std::uint64_t seed, std::ostream* story, Duration plan
   return verdict;
 }
 
+Verdict run_blight(std::uint64_t seed, std::ostream* story) {
+  Random random(seed);
+  const int rows = random.pick(std::array{3, 4, 8, 12, 12, 16});
+  const Shape shape{rows, random.between(130, 200) / rows, random.percent(70)};
+  sim::Setup setup = draw_setup(seed, random, shape);
+  setup.speed = {random.pick(std::array{250e3, 1.25e6})};
+  setup.placement = draw_placement(seed, shape, setup.speed);
+  setup.planning_step = random.pick(std::array<Duration, 3>{0ns, 100ns, 5us});
+  setup.shares_plans = true;
+  setup.timeouts.isolation = 30s;
+  setup.timeouts.start = 120s;
+  if (story) *story << describe(setup);
+  Trial trial(setup, ClientScript(seed, 32 << 10, Twists::some), story);
+  trial.rest_at_least(500ms);
+  Blight blight(trial, setup.first_map, random.next());
+  Verdict verdict = trial.run();
+  blight.judge(verdict);
+  return verdict;
+}
+
 }  // namespace
 
 Verdict run_schedule(std::uint64_t seed, std::ostream* story, Duration planning_step) {
+  if (seed - kFirstBlightSchedule < 1'000'000'000) return run_blight(seed, story);
   if (seed >= kFirstHalfSchedule) return run_half_restarts(seed, story, planning_step);
   if (seed >= kFirstRecurringSchedule) return run_recurring_faults(seed, story, planning_step);
   Random random(seed);

@@ -1,0 +1,38 @@
+// Hundreds of links that slow down or are cut together, in a few waves, and then all heal. The grid
+// stays connected. No other link may be dropped or blamed, and the map must become whole again.
+#pragma once
+
+#include "trial.hpp"
+
+namespace gridcast::faults {
+
+class Blight {
+ public:
+  // From the heal. It covers the longest back-off, and a retest after it.
+  static constexpr Duration kTimeToMend = std::chrono::seconds(150);
+
+  Blight(Trial& trial, const Map& first_map, std::uint64_t seed);
+  Blight(const Blight&) = delete;
+
+  void judge(Verdict& verdict) const;
+
+ private:
+  void begin();
+  void strike_wave(Duration at);
+  std::vector<Link> shuffled_links();
+  void wait_until_whole(Duration waited);
+  void observe(NodeId node, const membership::Event& event);
+
+  Trial& trial_;
+  Map first_map_;
+  sim::Random random_;
+  std::vector<Link> links_;
+  std::vector<Link> spare_;  // The rest make a tree.
+  std::set<Link> cut_;       // These two are never emptied.
+  std::set<Link> slowed_;
+  bool is_watching_ = false;
+  Epoch last_epoch_{};
+  std::vector<std::string> complaints_;
+};
+
+}  // namespace gridcast::faults
