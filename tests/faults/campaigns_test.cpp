@@ -1,5 +1,6 @@
 // A share of the two campaigns that docs/testing.md describes.
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include "real_trial.hpp"
 #include "schedule.hpp"
@@ -116,6 +117,19 @@ TEST(RealProcesses, KeepEveryPromiseOverTcpWithTwoRanksANode) {
                              .ranks_per_node = 2,
                              .settings = {{"transport", "tcp"}},
                              .mix = {.seed = 2}});
+}
+
+// As when the program is being rebuilt.
+TEST(RealProcesses, EndWithAComplaintIfARankCannotBeStartedAgain) {
+  const std::string started = testing::TempDir() + "started-" + std::to_string(getpid());
+  std::filesystem::create_directory(started);
+  const Verdict verdict =
+      run({.shape = {3, 3},
+           .mix = {.seed = 1, .kinds = {launch::FaultKind::restart}},
+           .faults = 1,
+           .wrapper = {"sh", "-c", R"(mkdir "$0/$GRIDCAST_RANK" && exec "$@")", started}});
+  std::filesystem::remove_all(started);
+  EXPECT_THAT(verdict.complaints, testing::Contains(testing::HasSubstr("ended by itself")));
 }
 
 TEST(RealProcesses, NoTroubledLinkChangesTheMembers) {

@@ -23,8 +23,7 @@ class Referee final : public launch::LauncherObserver {
         faults_(Map(trial.shape), trial.mix, trial.faults),
         launcher_({.map = Map(trial.shape),
                    .ranks_per_node = trial.ranks_per_node,
-                   .program = {GRIDCAST_RANDOM_CLIENT, std::to_string(trial.mix.seed),
-                               std::to_string(trial.most_bytes), stop_file_},
+                   .program = command(),
                    .settings = trial.settings},
                   *this) {
     if (!trial.history.empty()) history_.open(trial.history);
@@ -58,9 +57,17 @@ class Referee final : public launch::LauncherObserver {
     if (exit.expected || (exit.code == 0 && exit.signal == 0)) return;
     verdict_.complaints.push_back(fmt::format("rank {} ended by itself, with code {} and signal {}",
                                               process.rank, exit.code, exit.signal));
+    stop_if_whole();
   }
 
  private:
+  std::vector<std::string> command() const {
+    std::vector<std::string> words = trial_.wrapper;
+    words.insert(words.end(), {GRIDCAST_RANDOM_CLIENT, std::to_string(trial_.mix.seed),
+                               std::to_string(trial_.most_bytes), stop_file_});
+    return words;
+  }
+
   void record(std::string_view line) {
     if (history_.is_open()) history_ << line << '\n';
     if (!line.starts_with('#')) checker_.read(line);
@@ -99,8 +106,10 @@ class Referee final : public launch::LauncherObserver {
     ++verdict_.tally[fmt::format("faults.{}", kind)];
   }
 
+  // A rank that has ended by itself may never be back, and the others would go on for ever.
   void stop_if_whole() {
-    if (faults_over_ && admitted_.size() == ranks_) std::ofstream(stop_file_).put('\n');
+    const bool is_settled = admitted_.size() == ranks_ || !verdict_.complaints.empty();
+    if (faults_over_ && is_settled) std::ofstream(stop_file_).put('\n');
   }
 
   void watch_for_hang() {

@@ -21,7 +21,8 @@ struct RealTrial {
   std::size_t most_bytes = 64 << 10;
   launch::FaultMix mix;  // Its seed is the program's too.
   std::size_t faults = 0;
-  std::filesystem::path history;  // Where to keep it, if anywhere.
+  std::filesystem::path history;     // Where to keep it, if anywhere.
+  std::vector<std::string> wrapper;  // Words to put before each rank's command.
 };
 
 Verdict run(const RealTrial& trial);
