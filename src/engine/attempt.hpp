@@ -78,6 +78,7 @@ class Attempt {
   // Returns whether more could be done at once.
   bool advance();
 
+  bool awaits_plan() const { return planning_ != nullptr; }
   bool moves_data() const { return execution_ || planning_; }
   // True once, after it has begun its data from the first byte.
   bool take_fresh_start() { return std::exchange(started_afresh_, false); }

@@ -47,6 +47,7 @@ class CommState {
   bool advance();
 
   bool busy() const;
+  bool awaits_plan() const { return attempt_ && attempt_->awaits_plan(); }
   // With no call queued, advance() has nothing to do, and no deadline can pass.
   bool idle() const;
   bool has_call_from(Slot slot) const;  // Closing is none.

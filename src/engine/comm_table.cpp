@@ -175,6 +175,7 @@ CommTable::Needs CommTable::advance() {
     needs.wake_at = std::min(needs.wake_at, comm->advance() ? context_.now : kNever);
     decision_due = std::min(decision_due, comm->decision_due());
     busy = busy || comm->busy();
+    needs.awaits_plan = needs.awaits_plan || comm->awaits_plan();
   }
   if (std::ranges::any_of(invitations_, [&](CommunicatorId id) { return must_decline(id); })) {
     decision_due = context_.now;

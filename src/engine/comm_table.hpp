@@ -16,6 +16,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
     Time wake_at = kNever;
     bool decision = false;
     bool is_between_collectives = false;
+    bool awaits_plan = false;
   };
   enum class Ending : std::uint8_t { none, all_left, others_go_on };
 

@@ -90,7 +90,7 @@ Time Node::Parts::advance(Time now) {
   const CommTable::Needs needs = comms_.advance();
   const auto before = std::pair(agreement_.recovering(), agreement_.member_state());
   if (needs.decision) agreement_.recover();
-  agreement_.consider_returns(needs.is_between_collectives);
+  agreement_.consider_changes(needs.is_between_collectives, needs.awaits_plan);
   if (agreement_.member_state() == MemberState::member && !agreement_.recovering())
     context_.slowdown_reporter.advance(measured(), now);
   see_to_life();

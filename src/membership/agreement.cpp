@@ -119,19 +119,23 @@ void Agreement::take_link_news() {
   if (neighbours_.take_port_slowed()) keep_map_true();
 }
 
-// Asks for a new map at once if this one expects more of a link or of the port than it can give.
+// Asks for a new map if this one expects more of a link or of the port than it can give.
 void Agreement::keep_map_true() {
   if (member_state_ != MemberState::member) return;
   for (const Direction link : kDirections) {
     const std::optional<NodeId> neighbour = map_.across(self_, link);
     if (!neighbour) continue;
     const Link ends(self_, *neighbour);
-    if (!neighbours_.up(link) || neighbours_.better_left_out(link) ||
-        own_share(ends, neighbours_.report(link).share, map_.rates()) < map_.rates().of(ends)) {
-      recover();
-    }
+    if (!neighbours_.up(link) || neighbours_.better_left_out(link)) recover();
+    if (own_share(ends, neighbours_.report(link).share, map_.rates()) < map_.rates().of(ends))
+      on_slowness();
   }
-  if (neighbours_.port_share() < map_.rates().of(self_)) recover();
+  if (neighbours_.port_share() < map_.rates().of(self_)) on_slowness();
+}
+
+void Agreement::on_slowness() {
+  slowness_waits_ = true;
+  if (planning_debt_.is_paid()) recover();
 }
 
 bool Agreement::has_healed(Direction link) const {
@@ -239,8 +243,10 @@ void Agreement::recover() {
   if (!wave_ && member_state_ != MemberState::retired && !ended_) lead();
 }
 
-void Agreement::consider_returns(bool is_between_collectives) {
+void Agreement::consider_changes(bool is_between_collectives, bool awaits_plan) {
   if (member_state_ != MemberState::member || wave_) return;
+  planning_debt_.note(awaits_plan, neighbours_.awake());
+  if (slowness_waits_ && (is_between_collectives || planning_debt_.is_paid())) return recover();
   const bool port_has_healed =
       !map_.rates().all_full() && neighbours_.port_share() > map_.rates().of(self_);
   if (join_requests_.empty() && !port_has_healed && !has_healed(Direction::east) &&
@@ -249,7 +255,8 @@ void Agreement::consider_returns(bool is_between_collectives) {
   }
   if (!return_waits_since_) return_waits_since_ = neighbours_.awake();
   const Duration waited = neighbours_.awake() - *return_waits_since_;
-  if (is_between_collectives || waited >= timeouts_.return_wait()) recover();
+  const bool may_interrupt = planning_debt_.is_paid() || !join_requests_.empty();
+  if (is_between_collectives || (may_interrupt && waited >= timeouts_.return_wait())) recover();
 }
 
 void Agreement::lead() { enter({highest_round_ + 1, nonce_, self_}, std::nullopt); }
@@ -475,6 +482,8 @@ void Agreement::begin_epoch() {
   asked_to_admit_.clear();
   join_requests_.clear();
   return_waits_since_.reset();
+  planning_debt_ = {};
+  slowness_waits_ = false;
   neighbours_.on_new_map();
   roll_call_.on_new_map(map_);
 }

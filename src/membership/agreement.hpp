@@ -20,6 +20,7 @@
 #include "membership/event.hpp"
 #include "membership/neighbours.hpp"
 #include "membership/open_collectives.hpp"
+#include "membership/planning_debt.hpp"
 #include "membership/roll_call.hpp"
 
 namespace gridcast::membership {
@@ -45,8 +46,9 @@ class Agreement {
   // Asks for a decision, unless one is being made.
   void recover();
   // Takes back a healed link, its rate or a restarted neighbour: between collectives, when that
-  // costs least, or else once it has waited for Timeouts::return_wait().
-  void consider_returns(bool is_between_collectives);
+  // costs least, or else once it has waited for Timeouts::return_wait(). For a link, or a rate
+  // that has fallen, a collective is interrupted only as PlanningDebt allows.
+  void consider_changes(bool is_between_collectives, bool awaits_plan);
   void retire(Error why = Error::evicted);
   void rejoin();
   // The node must then stay for as long as Neighbours::awaits_farewells().
@@ -96,6 +98,7 @@ class Agreement {
   void on_findings(Direction from, Findings findings);
 
   void keep_map_true();
+  void on_slowness();
   bool has_healed(Direction link) const;
   void seek_admission();
   Time answer_roll();
@@ -152,6 +155,8 @@ class Agreement {
   std::set<Direction> asked_to_admit_;  // The links over which a joiner has sent its request.
   std::set<Direction> join_requests_;   // Those over which a member has had one.
   std::optional<Time> return_waits_since_;
+  PlanningDebt planning_debt_;
+  bool slowness_waits_ = false;
 };
 
 }  // namespace gridcast::membership

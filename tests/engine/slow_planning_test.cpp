@@ -80,5 +80,36 @@ TEST_F(SlowPlanning, MapsThatComeWhileNodesPlanOnlyDelay) {
   EXPECT_THAT(counted.cut_links, testing::IsEmpty());
 }
 
+// Each is back after the wait for the one before has ended, and long before the first plan is made.
+TEST_F(SlowPlanning, LinksThatHealWhileNodesPlanShareOneMap) {
+  setup.planning_step = kStep / 4;
+  run([](sim::Simulation& simulation) {
+    for (const int node : {0, 2, 8, 10, 14}) {
+      const Link link{node_id(node), node_id(node + 1)};
+      simulation.after(1s, [&, link] { simulation.cut(link); });
+      simulation.after(12s + node * 3s, [&, link] { simulation.heal(link); });
+    }
+  });
+  EXPECT_THAT(counted.maps, testing::SizeIs(testing::Le(4)));
+  EXPECT_THAT(counted.cut_links, testing::IsEmpty());
+}
+
+TEST_F(SlowPlanning, ALinkThatCostsLessThanPlanningDidInterruptsNoCollective) {
+  bool has_slowed = false;
+  std::size_t distrusted = 0;
+  std::size_t resumed = 0;
+  run([&](sim::Simulation& simulation) {
+    simulation.observe([&](NodeId /*node*/, const membership::Event& event) {
+      distrusted += event.kind == EventKind::link_distrusted ? 1 : 0;
+      resumed += event.kind == EventKind::resumed && event.number == 0 ? 1 : 0;
+      if (event.kind == EventKind::matched && !std::exchange(has_slowed, true))
+        simulation.slow({node_id(5), node_id(6)}, 0.005);
+    });
+  });
+  EXPECT_GT(distrusted, 0U);
+  EXPECT_EQ(resumed, 0U);
+  EXPECT_THAT(counted.maps, testing::SizeIs(2));
+}
+
 }  // namespace
 }  // namespace gridcast
