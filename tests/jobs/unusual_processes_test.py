@@ -84,6 +84,10 @@ class WorstSignal(JobTest):
         for rank in 3, 2:
             self.assertIsNotNone(self.throwing_job(rank, "beside").exit_code(8), "a rank hangs")
 
+    @unsanitized
+    def test_does_not_silence_a_node_if_it_interrupts_the_main_threads_malloc(self):
+        self.assertEnds(self.launch("--grid", "2x2", "--", self.program("signal_in_a_lock"), "mallocs"))
+
     @known_issue
     def test_does_not_silence_a_node_if_it_interrupts_malloc(self):
         self.assertEnds(self.launch("--grid", "2x2", "--", self.program("signal_in_a_lock"), "malloc",
