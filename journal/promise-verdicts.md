@@ -113,7 +113,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | B2, B3 | not checked | Only those jobs ran, and 7 reproducers of Fortran and Python, which held. |
 | B4 | **broken**, seen | `DropIn.a_destructor_may_wait_for_another_threads_long_sum`. Not seen: `DropIn.a_summary_leaves_nothing_in_mpich_that_hangs_finalize` (fixed since), `DropIn.a_new_communicators_first_sum_lets_messages_in_at_the_limit_on_threads` (fixed since), `DropIn.with_a_summary_a_callback_of_finalize_may_fail_on_one_rank` (fixed since). 400 seeded calls gave the host's answers, under Open MPI and MPICH. |
 | B5 | **broken** | `DropIn.a_sum_has_the_same_bits_on_one_machine_as_on_four`, fixed since. On one machine, those calls' sums had the same bits in 3 runs under each. |
-| B6 | **broken** | `DropIn.a_long_sum_fails_if_the_others_make_a_short_one`, `DropIn.a_new_communicators_first_sum_fails_if_a_rank_finalizes_instead` (fixed since), `DropIn.a_pause_only_delays_the_first_sum_though_a_links_calls_are_refused` (fixed since). Held for a stopped rank, a declared cut and a kill. |
+| B6 | **broken** | `DropIn.a_long_sum_fails_if_the_others_make_a_short_one` (fixed since), `DropIn.a_new_communicators_first_sum_fails_if_a_rank_finalizes_instead` (fixed since), `DropIn.a_pause_only_delays_the_first_sum_though_a_links_calls_are_refused` (fixed since). Held for a stopped rank, a declared cut and a kill. |
 | B7 | held, but see B4 | 2 reproducers only |
 | T1 | **broken** | `BenchmarkWithANodeThatCannotReturn.it_fails_if_the_node_was_evicted_and_not_restarted`. A struck `bench` ran, with no error planted. |
 | T2, T4 | held in part | 60 plans of damaged grids and a `check` ran. No error was planted for them to find. |

@@ -354,6 +354,11 @@ class GRIDCAST_API Communicator {
 
   Statistics statistics() const;
 
+  // A word of up to 128 bytes to all ranks of the job, which need make no call to get it. It can be
+  // lost in a fault. Nodes keep it for a minute, and meanwhile drop any other with the same text.
+  void post_bulletin(std::string_view text);
+  std::vector<std::string> bulletins() const;  // In ascending order.
+
  private:
   friend struct client::Access;
   Communicator() = default;

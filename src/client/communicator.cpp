@@ -267,6 +267,10 @@ std::uint64_t Communicator::successes() const {
   return handle_->session->snapshot(*handle_->status).successes;
 }
 
+void Communicator::post_bulletin(std::string_view text) { handle_->session->post_bulletin(text); }
+
+std::vector<std::string> Communicator::bulletins() const { return handle_->session->bulletins(); }
+
 Statistics Communicator::statistics() const { return handle_->session->statistics(); }
 
 }  // namespace gridcast

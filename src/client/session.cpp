@@ -536,6 +536,20 @@ void Session::catch_up(Lock& lock) {
   wait_until(lock, std::nullopt, [&] { return counts_heard_ >= question; });
 }
 
+void Session::post_bulletin(std::string_view text) {
+  if (text.size() > membership::Bulletin::kLongest) {
+    throw std::invalid_argument("a bulletin has at most 128 bytes");
+  }
+  const Lock lock(mutex_);
+  if (!ended_ && !halted_ && !leaving_) endpoint_->post(membership::Bulletin{std::string(text)});
+}
+
+std::vector<std::string> Session::bulletins() {
+  Lock lock(mutex_);
+  catch_up(lock);
+  return latest_count_.bulletins;
+}
+
 Statistics Session::statistics() {
   Lock lock(mutex_);
   catch_up(lock);

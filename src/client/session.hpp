@@ -67,6 +67,8 @@ class Session : public std::enable_shared_from_this<Session> {
   // Likewise, since this call's operation may have made junk.
   void retire_for_operation(const PendingCall& pending);
   Statistics statistics();
+  void post_bulletin(std::string_view text);
+  std::vector<std::string> bulletins();
 
  private:
   using Lock = ProcessMutex::Lock;

@@ -10,6 +10,7 @@
 #include "base/codec.hpp"
 #include "base/time.hpp"
 #include "grid/shape.hpp"
+#include "membership/messages.hpp"
 
 namespace gridcast::engine {
 
@@ -102,7 +103,7 @@ struct Close {
 // every open call.
 enum class NodeRequest : std::uint8_t { statistics, retire, rejoin, leave };
 
-using Command = std::variant<CollectiveArgs, Close, NodeRequest>;
+using Command = std::variant<CollectiveArgs, Close, NodeRequest, membership::Bulletin>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {
@@ -193,6 +194,7 @@ struct NodeCounters {
   std::vector<std::pair<Epoch, Time>> maps;
   std::vector<std::pair<NodeId, NodeId>> cuts;
   Duration port_time_lost{};
+  std::vector<std::string> bulletins;
   // Only a real driver knows these, and the network's counts in `links`. It adds them on the way.
   Duration late{};
   std::vector<Span> pauses;
@@ -200,7 +202,7 @@ struct NodeCounters {
 
   auto fields() {
     return std::tie(links, emulated, relayed_bytes, resent_bytes, reruns, maps, cuts,
-                    port_time_lost, late, pauses, stalls);
+                    port_time_lost, bulletins, late, pauses, stalls);
   }
 };
 

@@ -136,6 +136,9 @@ void Node::Parts::obey(Slot slot, Command command) {
     return close->is_put_off ? comms_.let_go(close->communicator)
                              : comms_.close(slot, close->communicator);
   }
+  if (const auto* bulletin = std::get_if<membership::Bulletin>(&command)) {
+    return agreement_.spread(*bulletin, std::nullopt);
+  }
   on_ask(slot, std::get<NodeRequest>(command));
 }
 
@@ -249,7 +252,8 @@ NodeCounters Node::Parts::counted() const {
                        .reruns = context_.reruns,
                        .maps = comms_.recent_maps(),
                        .cuts = comms_.cuts(),
-                       .port_time_lost = router_.port_time_lost()};
+                       .port_time_lost = router_.port_time_lost(),
+                       .bulletins = agreement_.bulletins()};
   for (const Direction link : kDirections) counted.links.push_back(count_of(link));
   return counted;
 }

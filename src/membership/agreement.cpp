@@ -206,11 +206,28 @@ void Agreement::on_message(Direction from, Message message) {
     if (!was_member_ && last_ && last_->origin == obituary->origin) return forget_dead_map();
     // Until now the sender held that map, and so ignored any survey for the first.
     if (!last_ && wave_) lead();
+  } else if (const auto* bulletin = std::get_if<Bulletin>(&message)) {
+    spread(*bulletin, from);
   } else if (const auto* request = std::get_if<JoinRequest>(&message)) {
     if (request->last_map == epoch()) join_requests_.insert(from);
   } else if (const auto* answers = std::get_if<RollAnswers>(&message)) {
     if (answers->last_map == epoch()) roll_call_.hear(answers->nodes, neighbours_.awake());
   }
+}
+
+void Agreement::spread(const Bulletin& bulletin, std::optional<Direction> from) {
+  const Time now = neighbours_.awake();
+  std::erase_if(bulletins_, [&](const auto& kept) { return kept.second <= now; });
+  if (ended_ || !bulletins_.try_emplace(bulletin.text, now + Bulletin::kKeptFor).second) return;
+  neighbours_.flood(bulletin, from);
+}
+
+std::vector<std::string> Agreement::bulletins() const {
+  std::vector<std::string> texts;
+  for (const auto& [text, until] : bulletins_) {
+    if (until > neighbours_.awake()) texts.push_back(text);
+  }
+  return texts;
 }
 
 void Agreement::on_wave(Direction from, WaveMessage message) {

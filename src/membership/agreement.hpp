@@ -54,6 +54,9 @@ class Agreement {
   // The node must then stay for as long as Neighbours::awaits_farewells().
   void say_farewell();
 
+  void spread(const Bulletin& bulletin, std::optional<Direction> from);
+  std::vector<std::string> bulletins() const;  // In ascending order.
+
   MemberState member_state() const { return member_state_; }
   bool recovering() const { return wave_.has_value(); }
   bool lacks_majority() const { return isolation_.has_value(); }
@@ -141,6 +144,7 @@ class Agreement {
   std::optional<Decision> last_;
   std::optional<Ballot> dead_map_;  // See Obituary.
   std::map<NodeId, Time> left_out_at_;
+  std::map<std::string, Time> bulletins_;  // With when each is forgotten, on the awake clock.
   bool ended_ = false;
   bool first_map_is_impossible_ = false;
 

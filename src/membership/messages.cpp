@@ -38,6 +38,9 @@ bool fits(const Decision& decision, const Shape& shape) {
 bool fits(const Message& message, const Shape& shape) {
   if (const auto* decision = std::get_if<Decision>(&message)) return fits(*decision, shape);
   if (const auto* answers = std::get_if<RollAnswers>(&message)) return exist(answers->nodes, shape);
+  if (const auto* bulletin = std::get_if<Bulletin>(&message)) {
+    return bulletin->text.size() <= Bulletin::kLongest;
+  }
   const auto* wave = std::get_if<WaveMessage>(&message);
   if (!wave) return true;
   if (const auto* findings = std::get_if<Findings>(&wave->body)) return fits(*findings, shape);

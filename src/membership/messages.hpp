@@ -133,7 +133,16 @@ struct Obituary {
   auto fields() { return std::tie(origin); }
 };
 
-using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary>;
+// A rank's word to all ranks, whatever they are doing. Each node passes a text on once.
+struct Bulletin {
+  static constexpr std::size_t kLongest = 128;
+  static constexpr Duration kKeptFor = std::chrono::seconds(60);
+
+  std::string text;
+  auto fields() { return std::tie(text); }
+};
+
+using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary, Bulletin>;
 
 // Whether every node and link that these name exists.
 bool fits(const Decision& decision, const Shape& shape);

@@ -87,7 +87,7 @@ bootstrap::Coroutine<std::optional<Leader>> call_node(const bootstrap::JobConfig
 bool is_answered(const engine::Command& command) {
   const auto* const request = std::get_if<engine::NodeRequest>(&command);
   return request != nullptr ? *request != engine::NodeRequest::retire
-                            : !std::holds_alternative<engine::Close>(command);
+                            : std::holds_alternative<engine::CollectiveArgs>(command);
 }
 
 // Never freed, since a node may set it until it has noticed that the rank has hung up.

@@ -33,9 +33,8 @@ class DropIn(JobTest):
     def assertNoHang(self, name):
         job = self.scene(name)
         job.must_say("calling")
-        self.assertTrue(job.says("the call failed", 10), job.output())
+        self.assertTrue(job.says("the call failed"), job.output())
 
-    @known_issue
     def test_a_long_sum_fails_if_the_others_make_a_short_one(self):
         self.assertNoHang("one_long_sum")
 

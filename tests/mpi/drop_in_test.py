@@ -181,6 +181,13 @@ class Rule(MpiTest):
     def test_lengths_on_both_sides_of_the_threshold_never_give_a_wrong_success(self):
         self.scene("across_the_threshold", **BY_THE_RULE)
 
+    def test_they_fail_the_taken_call_though_the_others_never_take_one(self):
+        self.scene("one_long_broadcast", **BY_THE_RULE)
+        self.scene("one_long_broadcast", ranks=8, **BY_THE_RULE)
+
+    def test_a_late_rank_is_not_taken_for_one_that_has_left_the_call_to_the_host(self):
+        self.scene("halves", ranks=8, grid="2x4", **BY_THE_RULE)
+
     def test_a_mismatch_of_two_long_calls_leaves_the_communicator_usable(self):
         self.scene("long_mismatch", **BY_THE_RULE)
 

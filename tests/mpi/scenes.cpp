@@ -793,6 +793,30 @@ void say_if_a_sum_fails(MPI_Comm comm, int count) {
 
 void one_long_sum() { say_if_a_sum_fails(MPI_COMM_WORLD, rank == 3 ? kLong / 4 : 1); }
 
+// The others' short broadcast returns. They free the communicator, and wait for rank 3 elsewhere.
+void one_long_broadcast_on_a_copy() {
+  MPI_Comm copy = split(0);
+  MPI_Comm_set_errhandler(copy, MPI_ERRORS_RETURN);
+  std::vector<char> data(kLong);
+  const int code = MPI_Bcast(data.data(), rank == 3 ? kLong : 1, MPI_BYTE, 0, copy);
+  if (rank == 3) {
+    expect_failure(code, "out of step");
+    expect(MPI_Bcast(data.data(), 1, MPI_BYTE, 0, copy) != MPI_SUCCESS, "no stale message");
+  } else {
+    MPI_Comm_free(&copy);
+    expect_in_step();
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
+// Each half has one id. One half waits long in a taken call, which the other leaves to the host.
+void halves_that_choose_differently() {
+  MPI_Comm half = split(rank / 4);
+  if (rank == 0) sleep(7);
+  expect(long_sum(half, rank < 4 ? kLong / 4 : 1) == MPI_SUCCESS, "a late rank to be waited for");
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
 // Rank 1 reaches the copy's first sum only once rank 0, already inside it, has taken its message.
 void first_sum_on_a_copy_with_no_thread_to_spare() {
   MPI_Comm copy = split(0);
@@ -936,6 +960,8 @@ int main(int argc, char** argv) {
       {"refused_link", first_sum_beside_a_refused_link},
       {"digest", digest_of_a_long_sum},
       {"split_node", calls_on_a_split_node},
+      {"one_long_broadcast", one_long_broadcast_on_a_copy},
+      {"halves", halves_that_choose_differently},
       {"one_long_sum", one_long_sum},
       {"first_sum_on_a_copy_meets_finalize", first_sum_on_a_copy_meets_finalize},
   };

@@ -7,6 +7,7 @@
 
 #include "host.hpp"
 #include "launcher_exchange.hpp"
+#include "step_watch.hpp"
 #include "twins.hpp"
 #include "waiting.hpp"
 
@@ -49,12 +50,11 @@ std::optional<RunningJob> join_when_woken(Standby& standby) {
 void await_finalize(Job& job) {
   using std::chrono_literals::operator""s;
   const std::future<void> told = job.may_leave.get_future();
-  for (int finalized = 0;
-       kForOpenMpi && told.wait_for(finalized ? 0s : 1s) != std::future_status::ready;) {
+  for (int finalized = 0; told.wait_for(finalized ? 0s : 1s) != std::future_status::ready;) {
     if (finalized != 0) return close_twins();
-    PMPI_Finalized(&finalized);
+    if (kForOpenMpi) PMPI_Finalized(&finalized);
+    compare_steps(job.running.value().world);
   }
-  told.wait();
 }
 
 // This thread may not use MPI, so it leaves a failure to the calls that need the nodes.

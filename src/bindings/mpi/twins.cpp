@@ -33,6 +33,22 @@ TwinId mix(TwinId id, std::uint64_t more) {
   return word ^ word >> 31U;
 }
 
+Rank first_world_rank(MPI_Comm comm) {
+  MPI_Group group = MPI_GROUP_NULL;
+  MPI_Group world = MPI_GROUP_NULL;
+  PMPI_Comm_group(comm, &group);
+  PMPI_Comm_group(MPI_COMM_WORLD, &world);
+  constexpr Rank kFirst = 0;
+  Rank rank = 0;
+  PMPI_Group_translate_ranks(group, 1, &kFirst, world, &rank);
+  PMPI_Group_free(&group);
+  PMPI_Group_free(&world);
+  return rank;
+}
+
+constexpr const char* kOutOfStep =
+    "ranks disagreed on a length or a call, and the communicator is out of step for good";
+
 thread_local TwinPromise* innermost_promise = nullptr;
 
 // The host calls this wherever it copies attributes. Open MPI does so in MPI_Comm_create_group too,
@@ -56,11 +72,22 @@ int forget(MPI_Comm /*comm*/, int /*keyval*/, void* value, void* /*state*/) {
 
 }  // namespace
 
-void Twin::bind(MPI_Comm comm) {
+Twin::~Twin() {
+  if (watched_as_) retire_steps(*watched_as_);
+}
+
+// Threads may come here at once, by MPI_Comm_create_group. In a forked child the mutexes may have
+// been held at the fork.
+void Twin::bind(MPI_Comm comm) noexcept {
   if (comm_ != MPI_COMM_NULL) return;
-  const std::scoped_lock lock(twins().mutex);
+  const Rank first = first_world_rank(comm);
+  std::unique_lock lock(twins().mutex, std::defer_lock);
+  if (!in_forked_child()) lock.lock();
+  if (comm_ != MPI_COMM_NULL) return;
   PMPI_Comm_rank(comm, &rank_);
   PMPI_Comm_size(comm, &size_);
+  // The parts of one split share an id, but no rank.
+  if (lock) watch_steps(watched_as_.emplace(mix(id_, first)), steps_);
   comm_ = comm;
 }
 
@@ -105,25 +132,26 @@ Communicator Twin::open_subgroup(Communicator& parent) {
   Split split = parent.subgroup(fmt::format("{:016x}", id_), ranks, [](Request& request) {
     return wait_beside_host([&](auto pause) { return request.wait_for(pause); });
   });
-  if (!split.communicator) {
-    failure_ = split.outcome.message();
-    throw Failed(failure_);
-  }
+  if (!split.communicator) fail_for_good(split.outcome.message());
   return std::move(*split.communicator);
 }
 
 void Twin::complete(Call call, const std::string& function) {
   const std::shared_ptr<Errands> errands = std::exchange(errands_, nullptr);
-  call.signature += fmt::format(" after {}", left_to_host_);
+  call.signature += fmt::format(" after {}", steps_->left_to_host.load());
   std::string rest;
   if (!function.empty()) {
     rest = fmt::format("{} to {} of {} in {}: {}", name(call.collective), call.root,
                        call.input.size(), fmt::join(call.counts, ","), call.signature);
     call.signature += function;
   }
+  ++steps_->taken;
+  steps_->is_waiting = true;
   try {
     run_or_fail(call, rest, errands.get());
+    steps_->is_waiting = false;
   } catch (const Failed&) {
+    steps_->is_waiting = false;
     throw;
   } catch (...) {  // The call may have taken its number, so a refusal could take a second.
     die_of_current_exception();
@@ -134,24 +162,33 @@ void Twin::complete(Call call, const std::string& function) {
 void Twin::run_or_fail(const Call& call, const std::string& rest, Errands* errands) {
   const Outcome outcome = outcome_of(open(), call, errands);
   if (errands != nullptr) errands->close();
-  if (outcome.error() == Error::mismatch || outcome.error() == Error::refused) check_step();
+  const bool has_met_all = outcome.error() == Error::mismatch || outcome.error() == Error::refused;
+  if (has_met_all) check_step();
   if (outcome.error() == Error::mismatch && failure_.empty() &&
       outcome_of(open(), {.signature = "but for the function " + rest}) && !rest.empty()) {
     throw OnlyFunctionsDiffer(outcome.message());
   }
   if (!failure_.empty()) throw Failed(fmt::format("{}: {}", failure_, outcome.message()));
-  if (!outcome) throw Failed(outcome.message());
+  if (has_met_all) throw Failed(outcome.message());
+  if (!outcome) fail_for_good(outcome.message());
   // MPI cannot report a result that lacks a rank.
   if (std::ssize(outcome.members()) != size_) {
-    throw Failed(fmt::format("only {} of the communicator's {} ranks are left",
-                             outcome.members().size(), size_));
+    fail_for_good(fmt::format("only {} of the communicator's {} ranks are left",
+                              outcome.members().size(), size_));
   }
 }
 
 // All ranks have had the same failure. If their counts agree, it was about some other argument.
 void Twin::check_step() {
-  if (outcome_of(open(), {.signature = fmt::format("step {}", left_to_host_)})) return;
-  failure_ = "ranks disagreed on a length or a call, and the communicator is out of step for good";
+  if (outcome_of(open(), {.signature = fmt::format("step {}", steps_->left_to_host.load())}))
+    return;
+  failure_ = kOutOfStep;
+}
+
+// The counts can no longer be compared, so the host may hold messages that are meant for this call.
+void Twin::fail_for_good(const std::string& reason) {
+  failure_ = steps_->others_left_it_to_host ? kOutOfStep : reason;
+  throw Failed(failure_);
 }
 
 std::shared_ptr<Errands> Twin::errands() { return errands_ = std::make_shared<Errands>(); }

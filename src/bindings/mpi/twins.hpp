@@ -8,7 +8,8 @@
 //    with that count.
 // 2. The rank that took the call stays in it until all the others take one. It makes no call in the
 //    host meanwhile, so nothing there can be paired with the wrong call.
-// 3. If they do take one, the counts differ, and so it fails on all ranks.
+// 3. If they do take one, the counts differ, and so it fails on all ranks. If they wait in the host
+//    instead, the first rank gives up after some seconds (see step_watch.hpp).
 // 4. The host now holds messages that the first rank never received. So the twin is *out of step*,
 //    and fails all later collectives, the host's too.
 //
@@ -21,6 +22,7 @@
 #include "gridcast/gridcast.hpp"
 #include "host.hpp"
 #include "rule.hpp"
+#include "step_watch.hpp"
 #include "waiting.hpp"
 
 namespace gridcast::mpi {
@@ -35,9 +37,11 @@ struct OnlyFunctionsDiffer : Failed {
 class Twin {
  public:
   explicit Twin(TwinId id) : id_(id) {}
+  Twin(const Twin&) = delete;
+  ~Twin();
 
   // All that follows needs this first. MPI_Comm_idup makes a twin before there is a handle.
-  void bind(MPI_Comm comm);
+  void bind(MPI_Comm comm) noexcept;
   Rank rank() const { return rank_; }
   int size() const { return size_; }
   // The rule's, to its members.
@@ -50,7 +54,7 @@ class Twin {
 
   // Throws Failed.
   void require_in_step() const;
-  void count_call_left_to_host() { ++left_to_host_; }
+  void count_call_left_to_host() { ++steps_->left_to_host; }
 
   // Runs a collective over all ranks, or throws Failed. The ranks' `function` is compared too, but
   // if nothing else differs it throws OnlyFunctionsDiffer.
@@ -70,16 +74,18 @@ class Twin {
   Communicator open_subgroup(Communicator& parent);
   void run_or_fail(const Call& call, const std::string& rest, Errands* errands);
   void check_step();
+  [[noreturn]] void fail_for_good(const std::string& reason);
 
   TwinId id_;
-  MPI_Comm comm_ = MPI_COMM_NULL;
+  std::atomic<MPI_Comm> comm_ = MPI_COMM_NULL;
   Rank rank_ = 0;
   int size_ = 0;
   std::optional<const char*> objection_;
   std::optional<const char*> objection_of_machines_;
   std::uint64_t children_ = 0;
   std::map<TwinId, std::uint64_t> children_of_groups_;
-  std::uint64_t left_to_host_ = 0;
+  std::shared_ptr<Steps> steps_ = std::make_shared<Steps>();
+  std::optional<std::uint64_t> watched_as_;
   std::string failure_;  // Once it is out of step, or has failed to open.
   std::optional<Communicator> open_;
   std::shared_ptr<Errands> errands_;
