@@ -73,9 +73,10 @@ class Exports(ProcessTest):
                           if "::" in name and not re.match(public, name)], [])
 
     def test_the_drop_ins_export_only_mpi(self):
-        for host in "openmpi", "mpich":
+        hosts_own = {"openmpi": ["ompi_attr_delete_all", "ompi_op_set_cxx_callback"], "mpich": []}
+        for host, expected in hosts_own.items():
             names = self.exported(f"libgridcast_{host}.so")
-            self.assertEqual([name for name in names if not re.match("P?MPI_|mpi_", name)], [])
+            self.assertEqual(sorted(name for name in names if not re.match("P?MPI_|mpi_", name)), expected)
 
 
 if __name__ == "__main__":
