@@ -29,7 +29,7 @@ A compiler that refuses them gets `type(*)` forms, and no check of arrays.
 | --- | --- |
 | `type(*)`, with or without `bind(c)` | It gives a size, and no type. |
 | `class(*)` of fixed rank, built for all four generic calls | It refused the open case. But `allgather([state], all)` then crashed in the caller's own cleanup, even with nothing allocated. `cells%depth` comes at the address of `cells`, with its offset nowhere, so it cannot be gathered by its span and had to be refused. In `halo` and `gridcast_buffer`, dummy arguments of assumed rank would no longer compile. |
-| Overlapping forms, as in `broadcast` | gfortran takes them only if a scalar such as `root` follows the buffer. Here a second buffer does, which matches anything. `gridcast_buffer` has no second argument. |
+| Overlapping forms, as in `broadcast` | With `comm` in each place of each list, gfortran took them only for the last buffer of a call, and never beside a form for any rank. So `blocks` or `from_sides` could no longer be a dummy argument of assumed rank. `gridcast_buffer` has no `comm` to move. |
 | `class(*)` of assumed rank | The caller never sets the span of a derived type. A pointer to `cells%corner` then looks contiguous, and the wrong bytes would move as a success. A `type(*)` dummy argument would not compile. |
 | Elemental | It gives the type and each address, but no call knows that it is the last, and `outcome` cannot be a scalar. |
 
