@@ -16,7 +16,9 @@ void PlanningThread::post(std::function<void()> work, std::function<void()> hand
   if (!worker_) return;
   Task& task = tasks_.emplace_back(Task{std::move(work), std::move(hand_over)});
   worker_->post([this, &task] {
+    priority_.begin();
     task.work();
+    priority_.end();
     const bool is_awaited = task.hand_over != nullptr;
     ++done_;
     if (is_awaited) poller_.wake();
@@ -29,6 +31,7 @@ void PlanningThread::free(std::shared_ptr<const void> memory) {
 
 // A task that is destroyed may post another.
 void PlanningThread::hand_over_results() {
+  priority_.check();
   for (; done_ > 0; --done_) {
     Task task;
     std::swap(task, tasks_.front());

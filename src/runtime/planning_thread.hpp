@@ -9,6 +9,7 @@
 #include <deque>
 #include <optional>
 
+#include "os/long_work_gives_way.hpp"
 #include "os/poller.hpp"
 #include "os/worker.hpp"
 
@@ -35,6 +36,7 @@ class PlanningThread {
   os::Poller& poller_;
   std::deque<Task> tasks_;
   std::atomic<std::size_t> done_ = 0;  // So many of the first tasks.
+  os::LongWorkGivesWay priority_;
   std::optional<os::Worker> worker_;
 };
 
