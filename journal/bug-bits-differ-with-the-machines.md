@@ -30,7 +30,7 @@ machines. Now none does.
 An independent check gave found placements to 3,000 heavily damaged sites, to the fault schedules that draw a placement (among 4,000), and to 18 real jobs
 under random faults. No order or bit changed. One of those jobs (`process-faults --grid 4x2 --set placement found:2 --kinds all --faults 12 --seed 916`)
 did not end, and kept no history. Its program was being rebuilt meanwhile. Taking the program away before a restart gives as many complaints, and the same last ones.
-Left alone, it passed 28 times of 28.
+Left alone, it passed 28 times of 28. That was [the tester's fault](bug-tester-waits-for-a-rank-that-cannot-start.md).
 
 `jobs.DropIn.a_sum_has_the_same_bits_on_one_machine_as_on_four` and `a_cartesian_grid_is_placed_alike_on_one_machine_by_the_usual_rule` failed before the drop-in's rule was changed.
 

@@ -13,6 +13,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Planning had no bound](bug-planning-has-no-bound.md)
 - [Planning silenced a node, and the job stalled by itself](bug-planning-silences-a-node.md)
 - [A node waited for the lock of its planner's memory](bug-node-waits-for-its-planners-lock.md)
+- [Hundreds of planners on one core kept a node from its turn](bug-planners-crowd-out-nodes.md)
 - [Links that slowed down together took a map for every few](bug-slow-links-take-many-maps.md)
 - [A halo on a thin torus left its wrap-around sides unwritten](bug-thin-torus-halo-leaves-sides-unwritten.md)
 - [With no latency and two slow links, planning used up all memory](bug-zero-latency-planner-loops.md)
@@ -161,6 +162,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A race in the test of endings](bug-race-in-the-test-of-endings.md)
 - [Schedules overran limits that took no account of their work](bug-schedules-overrun-limits-that-ignore-their-work.md)
 - [The testers' client named a subgroup that nobody else did](bug-test-client-names-differing-subgroups.md)
+- [Two jobs under random faults never ended](bug-tester-waits-for-a-rank-that-cannot-start.md)
 - [A test demanded that a slow path be named where it was not the limit](bug-test-demands-a-slow-path-of-starved-ranks.md)
 - [A test forbade cutting a link that resets every 20 ms](bug-test-forbids-cutting-a-flapping-link.md)
 - [The model missed an older vote that outranks a newer](bug-the-model-misses-an-older-vote.md)

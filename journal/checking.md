@@ -53,7 +53,7 @@ ever returned a wrong byte.
 **One hang is not proved explained.** A real job on a 4x5 mesh stopped for good after its 150 faults,
 and its history had not been kept. The client was relinked, with changed plans, at the time that it
 stopped, so restarted ranks were of another build. Its seed has passed twice since, and 75 short jobs
-like it never hung. A hang now prints each rank's last line.
+like it never hung. A hang now prints each rank's last line. It has since been [brought about in that way](bug-tester-waits-for-a-rank-that-cannot-start.md).
 
 ## Where the tests were wrong
 

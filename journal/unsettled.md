@@ -2,9 +2,6 @@
 
 Each is a bug until it is shown not to be. None has a test, since none can be brought about with certainty.
 
-- **Two real jobs under random faults never ended**, and kept no history: one [on a 4x5 mesh](checking.md), and one [on 4x2](bug-bits-differ-with-the-machines.md).
-  The program of each was being rebuilt at the time, which may explain both. Neither has hung when it was run again. At the time of the first, members whose plans
-  differed [waited for ever](bug-differing-plans-wait-for-ever.md), as those of two builds might.
 - **Making communicators on several threads** hung or crashed 3 of 94 jobs under the drop-in, inside Open MPI. That program was not kept. Another has four threads a
   rank, which make, sum on and free communicators by `dup`, `split`, `idup`, `create` and `create_group`. Of 300 jobs under the drop-in and 300 without it, none hung or crashed.
   In two on each side, at a load of several hundred, `mpirun` said that a rank had exited improperly. One longer job without the drop-in ran past its 40 s, where the others
@@ -16,7 +13,7 @@ Each is a bug until it is shown not to be. None has a test, since none can be br
 - **A leader once peaked at 59 MiB over its buffers**, where the check of promises allows 48 and `24e4f93` reached 50. It did not grow in a longer run.
 - **MPICH from 4.1** may have no barrier in `MPI_Finalize`. The drop-in [adds one](bug-mpi-finalize-callbacks-hang.md), which has run only under Open MPI and, through its launcher, MPICH 4.0. No later MPICH was to be had.
 
-These have since been traced and fixed: [nodes on a starved core that were evicted](bug-starved-node-is-evicted.md), and
+These have since been traced and fixed: [two real jobs that never ended](bug-tester-waits-for-a-rank-that-cannot-start.md), [nodes on a starved core that were evicted](bug-starved-node-is-evicted.md), and
 [a healthy one that fell silent](bug-node-waits-for-its-planners-lock.md) among 256 that were planning on one crowded core.
 
 One lead was no bug. A new subgroup's first call has the number 1, on all its members, since opening it takes 0. Nothing promises another, and `next_sequence()` gives it.
