@@ -358,8 +358,10 @@ class Start(MpiTest):
         self.assertIn("needs 9 ranks", self.scene("sums", grid="3x3", succeeds=False))
 
     def with_rank_3_elsewhere(self, scene, **arguments):
-        # To Gridcast, a process with another boot id is on another machine.
-        (self.folder / "boot_id").write_text("12345678-1234-1234-1234-123456789abc\n")
+        # To Gridcast, a process with another boot id is on another machine. UCX reads only the
+        # digits, and so stays off TCP, over which MPICH 4.0 can hang in MPI_Finalize by itself.
+        with open("/proc/sys/kernel/random/boot_id") as own_id:
+            (self.folder / "boot_id").write_text(own_id.read().strip() + "-elsewhere\n")
         elsewhere = "mount --bind boot_id /proc/sys/kernel/random/boot_id"
         if "can" not in self.execute("sh", "-c", f"unshare -m {elsewhere} && echo can", succeeds=None).split():
             self.skipTest("it needs a mount namespace")
