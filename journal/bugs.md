@@ -14,6 +14,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Planning silenced a node, and the job stalled by itself](bug-planning-silences-a-node.md)
 - [A node waited for the lock of its planner's memory](bug-node-waits-for-its-planners-lock.md)
 - [Hundreds of planners on one core kept a node from its turn](bug-planners-crowd-out-nodes.md)
+- [A port that had healed stayed slow in the map](bug-healed-port-stays-slow.md)
 - [Links that slowed down together took a map for every few](bug-slow-links-take-many-maps.md)
 - [A halo on a thin torus left its wrap-around sides unwritten](bug-thin-torus-halo-leaves-sides-unwritten.md)
 - [With no latency and two slow links, planning used up all memory](bug-zero-latency-planner-loops.md)

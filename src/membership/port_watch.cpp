@@ -29,6 +29,7 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
     share_ = Share::full;
   }
   pace_port();
+  forget_unused_share(lasting_rate, now);
 
   const auto shares_network = [&](Direction link) { return router_.wire().shares_network(link); };
   const double rate = kKilo * latest_.port;
@@ -79,6 +80,14 @@ void PortWatch::send_padding_over(std::span<const Direction> links, double rate,
     send_padding(router_, there_and_back(Route(link)), bytes);
   }
   for (const Direction link : links) send_probe(router_, Ping{.at = now}, Route(link));
+}
+
+// Only the job's traffic can show that a port has healed. One that is never kept full even at its
+// share would keep that for good, though nothing speaks for it any longer.
+void PortWatch::forget_unused_share(double rate, Time now) {
+  if (rate < IntakeTest::kSlow * fraction(share_) * full_rate()) had_room_at_ = now;
+  if (share_ == Share::full || now - had_room_at_ >= Timeouts::kRetest) share_used_at_ = now;
+  if (now - share_used_at_ >= Timeouts::kLongestBackOff) share_ = Share::full;
 }
 
 // A rate counts once it has lasted for two heartbeats, since a burst follows every stall.

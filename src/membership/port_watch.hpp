@@ -59,6 +59,7 @@ class PortWatch {
   }
   double sample_intake(Duration time);
   void pace_port();
+  void forget_unused_share(double rate, Time now);
   void send_padding_over(std::span<const Direction> links, double rate, Time now);
   bool bears_out_setting() const;
 
@@ -78,6 +79,8 @@ class PortWatch {
   IntakeTest test_;
   std::array<Padding, 4> padding_;
   Share share_ = Share::full;
+  Time had_room_at_;
+  Time share_used_at_;
   BackOff back_off_;
 };
 

@@ -128,6 +128,18 @@ TEST(RealPort, GetsItsFullShareBackOnceItCarriesMore) {
   EXPECT_THAT(run.rates, ElementsAre("", "port 5 at 40%", ""));
 }
 
+TEST(RealPort, GetsItBackTooIfTheJobNoLongerFillsIt) {
+  LongSums run(kRealJob);
+  run.at(500ms, [&] { run.simulation.slow_port(node_id(5), 0.4); });
+  run.run([&](Communicator& world, sim::Process& process) {
+    while (world.successes() < 3) run.sum(world);
+    run.simulation.slow_port(node_id(5), 1);
+    process.sleep(70s);
+    EXPECT_TRUE(world.barrier());
+  });
+  EXPECT_THAT(run.rates, ElementsAre("", "port 5 at 40%", ""));
+}
+
 TEST(RealLinks, AreNotBlamedForNodesThatKeepStopping) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     LongSums run(kRealJob);
