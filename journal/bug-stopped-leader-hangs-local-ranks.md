@@ -7,16 +7,24 @@ in a barrier, in `abandon()`, or in `wait_for(100ms)`.
 a question, to be sure of having heard every outcome before that call's bytes.
 
 **Fix.** A leader sends its local ranks a heartbeat. A rank that is owed an answer, and hears nothing for the suspicion
-timeout and `isolation-timeout` of its own running time, dies. It cannot return instead, since a leader that woke would
-use its buffers. With `evict-silent` off it waits. A timed wait now only reads what has come, unless
-[the node has a backlog for the rank](bug-stopped-rank-holds-up-its-many-requests.md).
+timeout and `isolation-timeout` of its own running time, dies.
+With `evict-silent` off it waits. A timed wait now only reads what has come, and
+[any backlog for the rank](bug-stopped-rank-holds-up-its-many-requests.md), which the node copies to a file in memory.
+
+That left `abandon()` waiting, since a leader that woke would use the buffers. It now takes them back if the leader has not answered in 100 ms.
+The two share the offset of the file through which the leader reaches them, so the rank can spoil even a write that the leader is just about to make
+(`runtime/lent_memory.hpp`). The leader goes on with copies until it reads that it is to retire, so the node can rejoin. A rank also no longer
+holds a lock while it waits for room in a stopped leader's socket, which kept its other threads from abandoning.
 
 **Test.** `jobs.LostPartner.a_call_does_not_wait_for_ever_for_a_stopped_leader`,
 `abandon_does_not_wait_for_ever_for_a_stopped_leader` and
 `a_timed_wait_returns_and_a_stopped_leader_is_waited_for_if_the_silent_are`. All hang without the fix.
-An independent check reran the first case, which held. That `abandon()` waits is still a bug, which the known issue
-`abandon_returns_at_once_though_the_leader_is_stopped` shows. A rank cannot take its memory back from a leader that may
-wake.
+An independent check reran the first case, which held.
+The second fix has `abandon_returns_at_once_though_the_leader_is_stopped`,
+`abandon_frees_a_thread_whose_calls_have_filled_a_stopped_leaders_socket` and
+`a_timed_wait_returns_though_the_leader_stopped_with_a_backlog_for_the_rank`, which hang without it. In
+`a_leader_that_was_stopped_just_before_a_write_leaves_abandoned_buffers_alone` and its two fellows, the leader stops after its last look at the gate.
 
 **Cost.** Two messages a second to each local rank, of a new kind. A rank whose leader sits in a debugger for over ten
-minutes dies. Until then `abandon()` still waits.
+minutes dies, if it waits for it. Each access to a local rank's buffer takes three system calls, where it took one. A leader holds one more
+descriptor for each local rank, and the rank two more. A rank that abandons beside a stopped leader holds a copy of its open calls' buffers until that wakes.

@@ -12,5 +12,5 @@ timed wait ask the node.
 **Test.** `jobs.LostPartner.a_stopped_ranks_many_requests_go_on_without_it_and_are_heard_of_in_order`. It hangs without
 the fix, and fails if the byte is ignored.
 
-**Cost.** A local rank sends one more kind of message, once. If the leader is stopped while it has such a backlog,
-`test()` and `wait_for()` wait for it, as they once did with any stopped leader.
+**Cost.** A local rank sends one more kind of message, once. If the leader stopped with such a backlog,
+`test()` and `wait_for()` waited for it. They now [read the backlog from a file](bug-stopped-leader-hangs-local-ranks.md), and do not ask.

@@ -53,7 +53,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | O4 | **broken** at `b7074f1`, seen, and [fixed since](bug-operation-runs-twice-at-once.md) | [A handler keeps an operation's turn](#three-late-changes). Held for 90,601 communicators, each on its own thread. |
 | O5 | held | Outputs watched |
 | O6 | held | A set piece |
-| O7 | **broken** | `LostPartner.abandon_returns_at_once_though_the_leader_is_stopped`. Held in 253 other cases. |
+| O7 | **broken** | `LostPartner.abandon_returns_at_once_though_the_leader_is_stopped`, fixed since. Held in 253 other cases. |
 | M1, M2, M3 | held | 1,116,734, 1,203,214 and 12,055 checks |
 | M4 | held, but see B6 | 1,512 pauses, of one node or many |
 | M5, M20 | **broken** | `FlappingLinks.two_with_no_way_round_that_never_work_together_only_delay` (fixed since), `FaultsInTurn.nodes_that_stall_beside_members_that_keep_pausing_are_soon_left_out` (fixed since), `SlowLinks.one_that_crawls_and_is_the_only_way_only_delays` (fixed since). In time alone: `SlowLinks.many_that_slow_down_at_once_take_few_maps` (fixed since), `SlowLinks.a_real_link_that_crawls_is_gone_round`. Held here: no rerun in 10,956 counts, and 29 jobs with recurring stalls kept moving. |

@@ -16,6 +16,12 @@ class Endpoint {
 
   // Never blocks for long. It may be called while another thread is in receive().
   virtual void post(engine::Command command) = 0;
+  // Waits until the node would get all commands even if this process stopped. It is for a thread
+  // that holds no lock, since the node may be stopped.
+  virtual void finish_posting() {}
+  // For a node that has not answered NodeRequest::retire. If this is true, it never touches the
+  // buffers of an open call again, and all their outcomes come without it.
+  virtual bool take_calls_back() { return false; }
   // Notices come in order, to one thread at a time. With `wait`, one is always returned.
   virtual std::optional<engine::Notice> receive(bool wait) = 0;
   // A driver without real time need not wait.

@@ -421,6 +421,8 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
     endpoint_->check_access(pending.buffers.node_input(), pending.buffers.node_output());
   }
   endpoint_->post(std::move(call));
+  lock.unlock();
+  endpoint_->finish_posting();
 }
 
 std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
@@ -479,7 +481,7 @@ bool Session::retire_if_open(Lock& lock, PendingCall& pending) {
     // Waiting for the node would let that operation go on, so only what has come is heard.
     wait_until(lock, Duration{}, [&] { return pending.outcome != nullptr; });
   } else if (!pending.outcome) {
-    catch_up(lock);
+    hear_outcomes_so_far(lock);
   }
   if (pending.outcome) return false;
   retire(lock, *pending.status->identity);
@@ -500,7 +502,13 @@ bool Session::has_operation_in_doubt() const {
 void Session::retire(Lock& lock, const CommIdentity& communicator) {
   if (!is_current(communicator)) return;
   endpoint_->post(NodeRequest::retire);
-  catch_up(lock);
+  const std::uint64_t question = ask_for_counts();
+  const auto is_answered = [&] { return counts_heard_ >= question; };
+  // A node that runs answers sooner, which saves copying the buffers.
+  constexpr Duration kPatience = std::chrono::milliseconds(100);
+  if (!wait_until(lock, kPatience, is_answered) && !endpoint_->take_calls_back()) {
+    wait_until(lock, std::nullopt, is_answered);
+  }
   // Every call may have finished first, and then no outcome has told of the ending.
   note_ending(communicator, Error::evicted);
 }
@@ -531,8 +539,7 @@ void Session::hear_outcomes_so_far(Lock& lock) {
 // Notices come in order, so the answer to any question follows all that the node had said before.
 void Session::catch_up(Lock& lock) {
   if (ended_) return;
-  const std::uint64_t question = ++counts_asked_;
-  endpoint_->post(NodeRequest::statistics);
+  const std::uint64_t question = ask_for_counts();
   wait_until(lock, std::nullopt, [&] { return counts_heard_ >= question; });
 }
 
@@ -548,6 +555,11 @@ std::vector<std::string> Session::bulletins() {
   Lock lock(mutex_);
   catch_up(lock);
   return latest_count_.bulletins;
+}
+
+std::uint64_t Session::ask_for_counts() {
+  endpoint_->post(NodeRequest::statistics);
+  return ++counts_asked_;
 }
 
 Statistics Session::statistics() {

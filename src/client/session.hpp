@@ -77,6 +77,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool wait_until(Lock& lock, std::optional<Duration> timeout, Done done);
   std::optional<engine::Notice> receive(Lock& lock, std::optional<Duration> timeout);
   void catch_up(Lock& lock);
+  std::uint64_t ask_for_counts();
   void hear_outcomes_so_far(Lock& lock);
   void post_closes();
   bool retire_if_open(Lock& lock, PendingCall& pending);

@@ -62,7 +62,7 @@ class RankEndpoint final : public client::Endpoint {
   }
   std::optional<std::uint64_t> count_notices() override {
     // In this order, since a backlog that has ended is then in the socket.
-    if (node_->has_backlog()) return std::nullopt;
+    if (!node_->collect_backlog()) return std::nullopt;
     node_->collect_notices();
     return inbox_.count();
   }
@@ -70,6 +70,8 @@ class RankEndpoint final : public client::Endpoint {
     std::error_code ignored;
     if (!membership_note_.empty()) std::filesystem::remove(membership_note_, ignored);
   }
+  void finish_posting() override { node_->finish_posting(); }
+  bool take_calls_back() override { return node_->take_calls_back(); }
   void hang_up() override { node_->hang_up(); }
   bool may_lend_buffers() override { return runtime::may_lend_buffers(); }
   void check_access(std::span<const std::byte> input, std::span<std::byte> output) override {

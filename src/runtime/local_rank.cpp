@@ -11,6 +11,7 @@
 #include "os/poller.hpp"
 #include "os/process_handle.hpp"
 #include "os/process_memory.hpp"
+#include "runtime/lent_memory.hpp"
 #include "runtime/local_rank_socket.hpp"
 #include "runtime/main_heap.hpp"
 #include "runtime/node_client.hpp"
@@ -24,11 +25,15 @@ using namespace std::chrono_literals;
 struct Leader {
   LocalRankSocket line;
   os::Descriptor process;
+  // What both hold of this rank.
+  SpillFile spill{os::Descriptor()};
+  os::Descriptor memory;
 };
 
 // It always gives one, but Asio needs a result that can be made of nothing.
 bootstrap::Coroutine<std::optional<Leader>> call_node(const bootstrap::JobConfig& job) {
   const config::Settings& settings = job.settings;
+  SpillFile spill = SpillFile::make();
   os::Descriptor memory;
   std::string trouble;
   try {
@@ -61,7 +66,7 @@ bootstrap::Coroutine<std::optional<Leader>> call_node(const bootstrap::JobConfig
       const auto welcome = bootstrap::Handshake::understand<bootstrap::Welcome>(
           co_await bootstrap::greet(socket, job.key, greeting));
       if (!welcome.ready) throw std::runtime_error(welcome.refusal);
-      LocalRankSocket line(os::Descriptor(socket.release()), LocalRankSocket::Mode::blocking);
+      LocalRankSocket line(os::Descriptor(socket.release()), LocalRankSocket::Mode::nonblocking);
       leader = Leader{std::move(line), std::move(process)};
     } catch (const std::system_error& error) {
       if (os::lacks_descriptors(error.code().value())) throw;
@@ -74,7 +79,10 @@ bootstrap::Coroutine<std::optional<Leader>> call_node(const bootstrap::JobConfig
       }
     }
     if (leader) {
-      leader->line.send_file(memory);
+      leader->spill = std::move(spill);
+      leader->memory = std::move(memory);
+      leader->line.send_file(leader->spill.file());
+      leader->line.send_file(leader->memory);
       co_return leader;
     }
     co_await bootstrap::pause_for(pause);
@@ -90,17 +98,20 @@ bool is_answered(const engine::Command& command) {
                             : std::holds_alternative<engine::CollectiveArgs>(command);
 }
 
-// Never freed, since a node may set it until it has noticed that the rank has hung up.
-const std::atomic<bool>& make_backlog_flag() {
-  struct Flag {
-    std::atomic<bool> is_on = false;
-    Flag* earlier = nullptr;
-  };
-  static std::atomic<Flag*> latest = nullptr;
-  auto* const flag = new Flag;
-  flag->earlier = latest.exchange(flag);
-  return flag->is_on;
-}
+// What the node reaches into. It is never freed, since a node may do so until it has noticed that
+// the rank has hung up.
+struct Exposed {
+  static Exposed& make() {
+    static std::atomic<Exposed*> latest = nullptr;
+    auto* const exposed = new Exposed;
+    exposed->earlier = latest.exchange(exposed);
+    return *exposed;
+  }
+
+  std::atomic<Backlog> backlog = Backlog::none;
+  LentMemory lent;
+  Exposed* earlier = nullptr;
+};
 
 // A message cannot be sent or had twice. So if memory runs out with one in hand, the rank dies: the
 // others can go on after a death, but not with a rank that has lost a message.
@@ -110,9 +121,12 @@ class LocalRank final : public NodeClient {
       : settings_(std::move(settings)),
         line_(std::move(leader.line)),
         leader_(std::move(leader.process)),
+        spill_(std::move(leader.spill)),
+        memory_(std::move(leader.memory)),
+        inbox_(inbox),
         operations_(inbox),
         thread_(os::start_library_thread("gridcast-rank", [this] { listen(); })) {
-    send(BacklogFlag{reinterpret_cast<engine::Address>(&has_backlog_)});
+    send(Addresses{reinterpret_cast<engine::Address>(&exposed_.backlog), exposed_.lent.gate()});
   }
 
   ~LocalRank() override {
@@ -129,7 +143,22 @@ class LocalRank final : public NodeClient {
     auto* const call = std::get_if<engine::CollectiveArgs>(&command);
     if (call != nullptr && shares_clock_) call->issued_at = os::clock_now();
     if (is_answered(command)) ++answers_owed_;
+    if (call != nullptr) {
+      const std::lock_guard lock(sending_);
+      open_calls_[{call->communicator, call->sequence}] = std::exchange(checked_buffers_, {});
+    }
     send(std::move(command));
+  }
+  void finish_posting() noexcept override {
+    if (!holds_any_back_) return;
+    const os::BlockedSignals blocked;
+    while (!flush() && !has_taken_calls_back_) wait_for_room();
+  }
+  void help_until(Time latest) override {
+    while (holds_any_back_ && inbox_.empty() && os::clock_now() < latest) {
+      const os::BlockedSignals blocked;
+      if (!flush()) wait_for_room();
+    }
   }
   void check_access(std::span<const std::byte> input,
                     std::span<std::byte> output) noexcept override {
@@ -137,6 +166,7 @@ class LocalRank final : public NodeClient {
     if (os::is_protected_from_writing(output)) {
       die_with_node(settings_, "its output cannot be written");
     }
+    checked_buffers_ = {input, output};
   }
   void collect_notices() noexcept override {
     const os::BlockedSignals blocked;
@@ -145,17 +175,63 @@ class LocalRank final : public NodeClient {
     catch_up();
   }
 
-  bool has_backlog() const override { return has_backlog_; }
+  bool collect_backlog() noexcept override {
+    const Backlog backlog = exposed_.backlog;
+    if (backlog != Backlog::spilled) return backlog == Backlog::none;
+    const os::BlockedSignals blocked;
+    const std::lock_guard lock(hearing_);
+    for (const SpillFile::Piece& piece : spill_.read()) {
+      hear_all();
+      line_.read_ahead(piece);
+    }
+    hear_all();
+    return true;
+  }
+
+  bool take_calls_back() noexcept override {
+    const os::BlockedSignals blocked;
+    os::end_if_forked_from(process_);
+    const std::lock_guard lock(hearing_);
+    hear_all();
+    if (!listening_) return false;
+    // No call is posted meanwhile, since the session is locked.
+    std::vector<std::span<const std::byte>> buffers;
+    for (const auto& [number, both] : open_calls_)
+      buffers.insert(buffers.end(), both.begin(), both.end());
+    if (!buffers.empty() && !has_taken_calls_back_) {
+      if (!exposed_.lent.take_back(memory_, std::move(buffers))) return false;
+      has_taken_calls_back_ = true;
+      for (const auto& [number, both] : open_calls_) {
+        operations_.notify(engine::Finished{number.first, number.second, Error::evicted});
+      }
+    }
+    answers_forgone_ = answers_owed_;
+    return true;
+  }
 
   bool halt(Time latest) override {
     send(Halt{});
-    return wait_for_halt(latest, [this] { return halted_ && operations_.idle(); });
+    return wait_for_halt(latest, [this] { return flush() && halted_ && operations_.idle(); });
   }
 
  private:
   void send(const ToNode& message) noexcept {
     const std::lock_guard lock(sending_);
     line_.send(message);
+    holds_any_back_ = line_.holds_any_back();
+  }
+
+  // Returns whether all has gone.
+  bool flush() noexcept {
+    const std::lock_guard lock(sending_);
+    holds_any_back_ = !line_.flush();
+    return !holds_any_back_;
+  }
+
+  void wait_for_room() const {
+    constexpr int kMilliseconds = 1;
+    pollfd file{.fd = line_.socket().get(), .events = POLLOUT};
+    ::poll(&file, 1, kMilliseconds);
   }
 
   // Returns whether the node may say more.
@@ -193,17 +269,18 @@ class LocalRank final : public NodeClient {
         const std::lock_guard lock(hearing_);
         return lose_leader();
       }
+      files[0].events = !holds_any_back_ || flush() ? POLLIN : POLLIN | POLLOUT;
       if (::poll(files.data(), files.size(), kWait.count()) == 0) bear_silence(kWait);
     }
   }
 
-  // A leader that wakes may write to the buffers of any open call, so this rank cannot go on
-  // without it. It waits for as long as a node does for a majority, and then ends.
+  // This rank cannot go on without its leader. It waits for as long as a node does for a majority,
+  // and then ends.
   void bear_silence(Duration more) {
     const membership::Timeouts& timeouts = settings_.timeouts;
     const std::lock_guard lock(hearing_);
     const Duration before = std::exchange(silence_, silence_ + more);
-    if (!timeouts.evicts_silent_nodes || answers_owed_ == 0) return;
+    if (!timeouts.evicts_silent_nodes || answers_owed_ == answers_forgone_) return;
     if (before < timeouts.suspicion + timeouts.isolation) return;
     die_with_node(settings_, "its node's leader has not run for `isolation-timeout`");
   }
@@ -214,29 +291,63 @@ class LocalRank final : public NodeClient {
     } else if (auto* const operation = std::get_if<CustomOperation>(&message)) {
       const auto answer = [this, communicator = operation->communicator](base::Bytes result) {
         send(OperationResult{communicator, std::move(result)});
+        finish_posting();
       };
+      if (has_taken_calls_back_) return unanswered_.push_back(operation->communicator);
       operations_.run(std::move(*operation), answer);
     } else if (std::holds_alternative<Halt>(message)) {
       listening_ = false;
       halted_ = true;
     } else {
       auto& notice = std::get<engine::Notice>(message);
-      if (!std::holds_alternative<engine::Closing>(notice)) --answers_owed_;
+      if (!std::holds_alternative<engine::Closing>(notice)) {
+        --answers_owed_;
+        answers_forgone_ = std::max(0, answers_forgone_ - 1);
+      }
+      const auto* const finished = std::get_if<engine::Finished>(&notice);
+      if (finished != nullptr && !note_outcome(*finished)) return;
       listening_ = !is_last(notice);
       halted_ = !listening_;  // A node that has seen this rank off answers no more.
       operations_.notify(std::move(notice));
     }
   }
 
+  // Returns false if the rank has had another, since it took the call back.
+  bool note_outcome(const engine::Finished& finished) {
+    std::unique_lock lock(sending_);
+    open_calls_.erase({finished.communicator, finished.sequence});
+    if (!has_taken_calls_back_) return true;
+    if (!open_calls_.empty()) return false;
+    lock.unlock();
+    exposed_.lent.lend_again();
+    has_taken_calls_back_ = false;
+    // The node counts on an answer to each, and now has no use for the bytes.
+    for (const engine::CommunicatorId id : std::exchange(unanswered_, {}))
+      send(OperationResult{id});
+    return false;
+  }
+
+  using Buffers = std::array<std::span<const std::byte>, 2>;
+
   const pid_t process_ = ::getpid();
   const std::uint64_t clock_ = os::clock_identity();
-  const std::atomic<bool>& has_backlog_ = make_backlog_flag();
+  Exposed& exposed_ = Exposed::make();
   config::Settings settings_;
   LocalRankSocket line_;
   os::Descriptor leader_;
+  SpillFile spill_;
+  os::Descriptor memory_;
+  Inbox& inbox_;
   std::mutex sending_;
   std::mutex hearing_;
   RankOperations operations_;
+  Buffers checked_buffers_;  // Of the call that is posted next.
+  std::map<std::pair<engine::CommunicatorId, Sequence>, Buffers> open_calls_;  // Under `sending_`.
+  std::atomic<bool> holds_any_back_ = false;
+  // Until the node has finished them all. Their custom operations must not run meanwhile.
+  std::atomic<bool> has_taken_calls_back_ = false;
+  std::vector<engine::CommunicatorId> unanswered_;
+  int answers_forgone_ = 0;  // Of those that are owed. Nothing waits for them.
   bool listening_ = true;
   Duration silence_{};
   std::atomic<int> answers_owed_ = 1;  // The first is admission.

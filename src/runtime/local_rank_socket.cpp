@@ -50,8 +50,23 @@ bool LocalRankSocket::flush() {
     return ::send(socket_.get(), &outgoing_[done], outgoing_.size() - done, flags_ | MSG_NOSIGNAL);
   });
   if (!all && errno != EAGAIN) sent = outgoing_.size();
+  sent_to_ += sent;
   outgoing_.erase(outgoing_.begin(), outgoing_.begin() + static_cast<std::ptrdiff_t>(sent));
   return outgoing_.empty();
+}
+
+bool LocalRankSocket::spill(SpillFile& file) {
+  const std::uint64_t from = std::max(spilled_to_, sent_to_);
+  spilled_to_ = sent_to_ + outgoing_.size();
+  return file.append(from, std::span(outgoing_).subspan(from - sent_to_));
+}
+
+void LocalRankSocket::read_ahead(const SpillFile::Piece& piece) {
+  const std::uint64_t end = piece.position + piece.bytes.size();
+  if (piece.position > known_to_ || end <= known_to_) return;
+  ahead_.insert(ahead_.end(), piece.bytes.end() - static_cast<std::ptrdiff_t>(end - known_to_),
+                piece.bytes.end());
+  known_to_ = end;
 }
 
 bool LocalRankSocket::all_is_read() const {
@@ -95,10 +110,30 @@ std::optional<os::Descriptor> LocalRankSocket::receive_file() {
   return count > 0 ? std::optional(std::move(file)) : std::nullopt;
 }
 
+// Returns what recv() would.
+ssize_t LocalRankSocket::take(std::span<std::byte> space) {
+  if (!ahead_.empty()) {
+    const std::ptrdiff_t count = std::min(std::ssize(space), std::ssize(ahead_));
+    std::copy_n(ahead_.begin(), count, space.begin());
+    ahead_.erase(ahead_.begin(), ahead_.begin() + count);
+    return count;
+  }
+  while (socket_read_to_ < known_to_) {
+    std::array<std::byte, 4096> known{};
+    const std::size_t size = std::min<std::size_t>(known.size(), known_to_ - socket_read_to_);
+    const ssize_t count = ::recv(socket_.get(), known.data(), size, MSG_DONTWAIT);
+    if (count <= 0) return count;
+    socket_read_to_ += count;
+  }
+  const ssize_t count = ::recv(socket_.get(), space.data(), space.size(), MSG_DONTWAIT);
+  known_to_ = socket_read_to_ += std::max<ssize_t>(count, 0);
+  return count;
+}
+
 bool LocalRankSocket::fill(std::size_t size) {
   incoming_.resize(std::max(incoming_.size(), size));
   const bool all = os::move_all(received_, size, [&](std::size_t done) {
-    return ::recv(socket_.get(), &incoming_[done], size - done, MSG_DONTWAIT);
+    return take({&incoming_[done], size - done});
   });
   closed_ = closed_ || (!all && errno != EAGAIN);
   return all;

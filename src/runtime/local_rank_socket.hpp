@@ -1,14 +1,17 @@
-// What passes between a node and one of its local ranks, over a unix socket. The rank may block
-// in sending. The node never does, since it must go on while the rank is stopped or busy. What it
-// holds back meanwhile is bounded by the rank's open calls.
+// What passes between a node and one of its local ranks, over a unix socket. Neither blocks in
+// sending, since each must go on while the other is stopped. What they hold back meanwhile is
+// bounded by the rank's open calls.
 #pragma once
 
 #include <sys/types.h>
+
+#include <deque>
 
 #include "config/settings.hpp"
 #include "engine/commands.hpp"
 #include "os/descriptor.hpp"
 #include "runtime/custom_operation.hpp"
+#include "runtime/spill_file.hpp"
 
 namespace gridcast::runtime {
 
@@ -30,15 +33,18 @@ struct OperationResult {
   auto fields() { return std::tie(communicator, bytes); }
 };
 
-// From the rank, before its first command. The node keeps this byte of the rank's memory at 1 while
-// it has notices that do not fit into the socket.
-struct BacklogFlag {
-  engine::Address address = 0;
-  auto fields() { return std::tie(address); }
+// Whether the node has notices that do not fit into the socket, and if the SpillFile has them all.
+enum class Backlog : std::uint8_t { none, spilled, not_spilled };
+
+// From the rank, before its first command. Both are in its memory.
+struct Addresses {
+  engine::Address backlog = 0;  // The node keeps it up to date.
+  engine::Address gate = 0;     // See lent_memory.hpp.
+  auto fields() { return std::tie(backlog, gate); }
 };
 
 using ToRank = std::variant<engine::Notice, CustomOperation, Halt, Heartbeat>;
-using ToNode = std::variant<engine::Command, OperationResult, Halt, BacklogFlag>;
+using ToNode = std::variant<engine::Command, OperationResult, Halt, Addresses>;
 
 class LocalRankSocket {
  public:
@@ -55,12 +61,18 @@ class LocalRankSocket {
   // Sends more of what did not fit into a nonblocking line. Returns whether all has gone.
   bool flush();
   bool holds_any_back() const { return !outgoing_.empty(); }
+  // Adds what is held back to the file, as far as that lacks it. Returns whether there was room.
+  bool spill(SpillFile& file);
+  // Has receive() go on with a piece from the other end's file, and skip those bytes when they
+  // come. Only once it has given nothing.
+  void read_ahead(const SpillFile::Piece& piece);
   // Whether the other end has read all that was sent.
   bool all_is_read() const;
   // Waits until all has gone, and takes nothing more.
   void finish();
 
-  // A line begins with the rank's memory (os/process_memory.hpp). Throws std::system_error.
+  // A line begins with the rank's SpillFile and its memory (os/process_memory.hpp). Throws
+  // std::system_error.
   void send_file(const os::Descriptor& file);
   // Nothing if the line is closed or the file has not come. An empty one if there was no room.
   std::optional<os::Descriptor> receive_file();
@@ -79,6 +91,7 @@ class LocalRankSocket {
   void send_bytes(const base::Bytes& bytes);
   std::optional<base::Bytes> receive_bytes();
   bool fill(std::size_t size);
+  ssize_t take(std::span<std::byte> space);
 
   os::Descriptor socket_;
   int flags_;
@@ -86,6 +99,12 @@ class LocalRankSocket {
   base::Bytes incoming_;  // One message and its length, of which `received_` bytes have come.
   std::size_t received_ = 0;
   bool closed_ = false;
+  // Positions in the two streams.
+  std::uint64_t sent_to_ = 0;
+  std::uint64_t spilled_to_ = 0;
+  std::uint64_t socket_read_to_ = 0;
+  std::uint64_t known_to_ = 0;
+  std::deque<std::byte> ahead_;  // It ends at `known_to_`.
 };
 
 // Whether a node says nothing more after this notice.

@@ -9,6 +9,7 @@
 #include "config/log.hpp"
 #include "os/process_handle.hpp"
 #include "os/process_memory.hpp"
+#include "runtime/lent_memory.hpp"
 
 namespace gridcast::runtime {
 
@@ -40,19 +41,23 @@ std::vector<Rank> LocalRanks::missing() const {
 void LocalRanks::Attached::send(const ToRank& message) {
   line.send(message);
   flush();
-  if (line.holds_any_back() && std::holds_alternative<engine::Notice>(message)) flag_backlog(true);
+  if (!line.holds_any_back() || !std::holds_alternative<engine::Notice>(message)) return;
+  const bool is_spilled = backlog != Backlog::not_spilled && spill && line.spill(*spill);
+  flag_backlog(is_spilled ? Backlog::spilled : Backlog::not_spilled);
 }
 
 void LocalRanks::Attached::flush() {
   const bool all_has_gone = line.flush();
   watch->change(all_has_gone ? EPOLLIN : EPOLLIN | EPOLLOUT);
-  if (all_has_gone) flag_backlog(false);
+  if (!all_has_gone) return;
+  flag_backlog(Backlog::none);
+  if (spill) spill->clear();
 }
 
 // If that fails the rank has ended, which is noticed elsewhere.
-void LocalRanks::Attached::flag_backlog(bool is_on) {
-  if (backlog_flag == 0 || std::exchange(has_backlog, is_on) == is_on) return;
-  os::write_memory(memory, backlog_flag, std::as_bytes(std::span(&is_on, 1)));
+void LocalRanks::Attached::flag_backlog(Backlog state) {
+  if (addresses.backlog == 0 || std::exchange(backlog, state) == state) return;
+  os::write_memory(memory, addresses.backlog, std::as_bytes(std::span(&state, 1)));
 }
 
 std::vector<LocalRanks::Order> LocalRanks::take_orders(Time now) {
@@ -133,9 +138,13 @@ bool LocalRanks::hear(Slot slot, std::vector<Order>& orders) {
   std::optional<ToNode> message;
   if (rank.memory) {
     message = rank.line.receive<ToNode>();
-  } else if (std::optional<os::Descriptor> memory = rank.line.receive_file()) {
-    rank.memory = std::move(*memory);
-    lacks_descriptors_ = lacks_descriptors_ || !rank.memory;
+  } else if (std::optional<os::Descriptor> file = rank.line.receive_file()) {
+    lacks_descriptors_ = lacks_descriptors_ || !*file;
+    if (rank.spill) {
+      rank.memory = std::move(*file);
+    } else {
+      rank.spill.emplace(std::move(*file));
+    }
   }
   if (rank.line.closed()) lose_rank(slot);
   if (!message) return false;
@@ -143,8 +152,8 @@ bool LocalRanks::hear(Slot slot, std::vector<Order>& orders) {
   if (std::holds_alternative<Halt>(*message)) halt_for(slot);
   if (auto* const command = std::get_if<engine::Command>(&*message)) {
     orders.emplace_back(slot, std::move(*command));
-  } else if (const auto* const flag = std::get_if<BacklogFlag>(&*message)) {
-    rank.backlog_flag = flag->address;
+  } else if (const auto* const addresses = std::get_if<Addresses>(&*message)) {
+    rank.addresses = *addresses;
   } else {
     take_result(slot, std::get<OperationResult>(*message));
   }
@@ -194,13 +203,16 @@ Payload LocalRanks::read(Slot slot, Address address, std::size_t size) {
   if (slot == 0) return LocalMemory::read(slot, address, size);
   std::span<std::byte> bytes;
   Payload payload = Payload::allocate(size, bytes);
-  if (!os::read_memory(ranks_.at(slot).memory, address, bytes)) lose_buffer(slot);
+  const Attached& rank = ranks_.at(slot);
+  if (!LentMemory::read(rank.memory, rank.addresses.gate, address, bytes)) lose_buffer(slot);
   return payload;
 }
 
 void LocalRanks::write(Slot slot, Address address, const Payload& payload) {
   if (slot == 0) return LocalMemory::write(slot, address, payload);
-  if (!os::write_memory(ranks_.at(slot).memory, address, payload.bytes())) lose_buffer(slot);
+  const Attached& rank = ranks_.at(slot);
+  if (!LentMemory::write(rank.memory, rank.addresses.gate, address, payload.bytes()))
+    lose_buffer(slot);
 }
 
 engine::Combined LocalRanks::start_combining(Slot slot, const engine::CollectiveArgs& call,

@@ -51,16 +51,18 @@ class LocalRanks final : public engine::LocalMemory {
 
     void send(const ToRank& message);
     void flush();
-    void flag_backlog(bool is_on);
+    void flag_backlog(Backlog state);
 
     os::Descriptor process;
-    os::Descriptor memory;  // The first thing that the rank sends.
+    // The first two things that the rank sends.
+    std::optional<SpillFile> spill;
+    os::Descriptor memory;
     LocalRankSocket line;
     // Both until the rank has been seen off.
     std::optional<os::Poller::Watch> watch;
     std::optional<os::Poller::Watch> end_watch;
-    engine::Address backlog_flag = 0;
-    bool has_backlog = false;
+    Addresses addresses;
+    Backlog backlog = Backlog::none;
     bool memory_had_gone = false;  // At the last look.
     Duration silence{};  // For which it has neither caught up with its line nor said anything.
   };

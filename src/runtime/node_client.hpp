@@ -14,7 +14,9 @@ class NodeClient {
  public:
   virtual ~NodeClient() = default;
   virtual void post(engine::Command command) = 0;
-  // This is client::Endpoint's.
+  // These three are client::Endpoint's.
+  virtual void finish_posting() {}
+  virtual bool take_calls_back() { return false; }
   virtual void check_access(std::span<const std::byte> /*input*/, std::span<std::byte> /*output*/) {
   }
   // The program has nothing to do until a notice comes, or until `latest`.
@@ -22,8 +24,8 @@ class NodeClient {
   // Brings in all that the node has said. It may write a call's output as soon as it has sent the
   // outcome before, and a program that has seen those bytes must not hear that it is still open.
   virtual void collect_notices() {}
-  // Whether the node has said more than it could send yet.
-  virtual bool has_backlog() const { return false; }
+  // Does so with what the node could not send yet, too. Returns false if that cannot be had.
+  virtual bool collect_backlog() { return true; }
   // Stops the node, if this rank hosts it, and waits until it has closed its links.
   virtual void hang_up() {}
   // Has the node stop for good, with its links open, so that it dies only when this process does.

@@ -111,13 +111,53 @@ class LostPartner(JobTest):
     def test_abandon_does_not_wait_for_ever_for_a_stopped_leader(self):
         self.check_end_of_waiting("abandon")
 
-    @known_issue
     def test_abandon_returns_at_once_though_the_leader_is_stopped(self):
         job = self.join("abandon")
         self.stop_leader(job)
         self.go()
         job.must_say([3], "abandoning")
         self.assertTrue(job[3].says("abandoned", seconds=3), job.output())
+
+    def abandon_in_mid_call(self, *arguments):
+        job = self.ranks([self.program("leader_stops_in_a_call"), *arguments], "2x2", ranks_per_node=2,
+                         suspicion_timeout="60s").start()
+        job.must_say(range(8), "joined")
+        self.wait_for_stop(job[2])
+        self.go()
+        self.assertTrue(job[3].says("abandoned"), job.output())
+        job[2].signal(signal.SIGCONT)
+        self.assertTrue(job.all_say(range(8), "returned"), job.output())
+        self.assertNotIn("WRONG", job.output())
+
+    @unsanitized  # They stand in for the same functions of the C library.
+    def test_a_leader_that_was_stopped_just_before_a_write_leaves_abandoned_buffers_alone(self):
+        self.abandon_in_mid_call("write")
+
+    @unsanitized
+    def test_nor_does_it_read_them(self):
+        self.abandon_in_mid_call("read")
+
+    @unsanitized
+    def test_nor_does_it_have_their_custom_operation_run(self):
+        self.abandon_in_mid_call("read", "custom")
+
+    def test_abandon_frees_a_thread_whose_calls_have_filled_a_stopped_leaders_socket(self):
+        job = self.join("flood")
+        self.stop_leader(job)
+        self.go()
+        self.assertTrue(job[3].says("all evicted"), job.output())
+
+    def test_a_timed_wait_returns_though_the_leader_stopped_with_a_backlog_for_the_rank(self):
+        job = self.join("many", suspicion_timeout="60s")
+        self.wait_for_stop(job[3])
+        self.go()
+        job.must_say([2, *self.OTHERS], "returned")
+        self.stop_leader(job)
+        job[3].signal(signal.SIGCONT)
+        self.assertTrue(job[3].says("returned"), job.output())
+        job[2].signal(signal.SIGCONT)
+        for rank in range(8):
+            self.assertEnds(job[rank])
 
     def test_a_timed_wait_returns_and_a_stopped_leader_is_waited_for_if_the_silent_are(self):
         job = self.join("timed", evict_silent="off", isolation_timeout="1s")

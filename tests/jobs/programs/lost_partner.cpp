@@ -5,8 +5,12 @@
 //   barrier, abandon, timed    What rank 3 does once its leader is stopped.
 //   deadline                   The leader calls, and rank 3, and then the others with a deadline.
 //   many                       Rank 3 starts more sums than its socket holds outcomes, and stops.
+//   flood                      Rank 3 starts calls until its socket is full, and another thread
+//   abandons.
 #include <unistd.h>
 
+#include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
@@ -51,6 +55,23 @@ int sum_beside_a_stopped_rank(gridcast::Communicator& world) {
   return 0;
 }
 
+void abandon_a_flood(gridcast::Communicator& world) {
+  wait_for_file(world.rank() == 3 ? "go" : "never");
+  std::atomic<int> started = 0;
+  const std::jthread helper([&] {
+    for (int before = 0; started == 0 || before != started; std::this_thread::sleep_for(200ms)) {
+      before = started;
+    }
+    world.abandon();
+  });
+  std::vector<gridcast::Request> requests;
+  for (; started < 20'000; ++started) requests.push_back(world.start({}));
+  const auto is_evicted = [](auto& call) {
+    return call.wait().error() == gridcast::Error::evicted;
+  };
+  if (std::ranges::all_of(requests, is_evicted)) std::cout << "all evicted" << std::endl;
+}
+
 }  // namespace
 
 int main(int /*argc*/, char** argv) {
@@ -58,6 +79,7 @@ int main(int /*argc*/, char** argv) {
   gridcast::Communicator world = gridcast::join();
   std::cout << "joined" << std::endl;
   if (mode == "many") return sum_beside_a_stopped_rank(world);
+  if (mode == "flood") return abandon_a_flood(world), 0;
   if (mode == "deadline") {
     if (world.rank() != 2) wait_for_file(world.rank() == 3 ? "go" : "others-go");
     if (world.rank() / 2 != 1) world.set_deadline(500ms);

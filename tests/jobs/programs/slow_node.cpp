@@ -17,13 +17,12 @@ std::atomic<bool> is_slow = false;
 
 }  // namespace
 
-extern "C" [[gnu::visibility("default")]] ssize_t pread(int file, void* bytes, std::size_t size,
-                                                        off_t offset) {
+extern "C" [[gnu::visibility("default")]] ssize_t read(int file, void* bytes, std::size_t size) {
   if (is_slow) {
     bytes_read += size;
     ::usleep(3 * size);
   }
-  return ::syscall(SYS_pread64, file, bytes, size, offset);
+  return ::syscall(SYS_read, file, bytes, size);
 }
 
 int main() {
