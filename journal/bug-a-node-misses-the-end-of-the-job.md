@@ -12,14 +12,14 @@ for at most `suspicion-timeout`. A node that hears it before its ranks have aske
 That was enough in the simulator, but not on real processes: a paused neighbour's ring of shared memory is full. So a ring keeps one
 of its 64 slots for the last hello of a node that closes.
 
+Nor was it enough where TCP connections were full. The farewell waited at its sender, and was lost once that had ended. So a neighbour
+that has not answered is called once more, and gets the farewell, signed, in place of a handshake. Its kernel takes that call while it is paused.
+
 **Test.** `Farewell.*`, which both hung before, and `jobs.LastCollective.*`.
-An independent check paused a node in the midst of a last sum of 240 MB, in eight real jobs over TCP and shared memory, and it always heard. But in four of nine whose last call was a halo of 160 MB over TCP, it did not (see below).
+An independent check paused a node in the midst of a last sum of 240 MB, in eight real jobs over TCP and shared memory, and it always heard. But in four of nine whose last call was a halo of 160 MB over TCP, it did not. That was before the last call,
+without which `so_it_does_if_its_tcp_connections_are_full` fails.
 Two jobs that each joined and left 40 times, with pauses, were never ended by an earlier farewell.
 
 **Cost.** A hello has a new flag, and the message `Farewell` is gone. Leaving takes one more trip over a link, or
-`suspicion-timeout` if a neighbour falls silent just then. A node that has no connection left when the job ends, as behind a cut,
-can still be told nothing, and waits as any minority does.
-
-**Still open.** Nor is a node told whose TCP connections are all full. The farewell waits at its sender, and is lost once that has ended and the woken node writes to it.
-To wait for the paused node could take for ever, and the kernel limits how large a buffer may be asked for. No fix was tried.
-`jobs.LastCollective.so_it_does_if_its_tcp_connections_are_full` shows it, and is expected to fail.
+`suspicion-timeout` if a neighbour falls silent just then. The last call is a new kind of opening, and takes up to a second more if a neighbour's
+machine is silent. A node whose machine cannot be reached when the job ends, as behind a cut, can still be told nothing, and waits as any minority does.

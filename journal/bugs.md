@@ -25,7 +25,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A recovery of over 16 MiB never ended](bug-a-large-recovery-never-ends.md)
 - [A late rank went unnamed](bug-a-late-rank-goes-unnamed.md)
 - [A long suspicion timeout had a node refused](bug-a-long-suspicion-timeout-refuses-a-node.md)
-- [A node missed the end of the job, and waited ten minutes](bug-a-node-misses-the-end-of-the-job.md) **open**
+- [A node missed the end of the job, and waited ten minutes](bug-a-node-misses-the-end-of-the-job.md)
 - [A node whose links flapped was evicted](bug-a-node-whose-links-flap-is-evicted.md)
 - [Heartbeats filled an emulated link that crawled and was the only way](bug-heartbeats-fill-a-crawling-link.md)
 - [An emulated link that crawled held up the recovery that was to go round it](bug-crawling-link-holds-up-a-recovery.md) **open**

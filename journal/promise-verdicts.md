@@ -85,7 +85,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | C1, C4 | held | 66,219 and 432,101 checks |
 | C2 | as for A, O, M and H | Every communicator's record is judged alike. |
 | C3 | held since `c9ee46d` | 49,786 checks, and 4 breaches before. 10,617 subgroups opened with a rank that had come back, and each of 1,746 failures had its cause. |
-| E1 | **broken** | `LastCollective.so_it_does_if_its_tcp_connections_are_full`. Held here, in set pieces and with faults while leaving. |
+| E1 | **broken** | `LastCollective.so_it_does_if_its_tcp_connections_are_full`, fixed since. Held here, in set pieces and with faults while leaving. |
 | E2, E4 | held | A set piece; 176 exits and `exec`s in mid-job |
 | E3 | **broken** | `Unwinding.a_destructor_that_waits_does_not_use_a_destroyed_table` ([fixed since](bug-exception-destroys-a-table.md)), `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`. Held for `exit()` and `exec`. AArch64 was not checked. |
 | E5 | held | 24 forks |

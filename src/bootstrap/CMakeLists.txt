@@ -1,4 +1,4 @@
-gridcast_layer(bootstrap USES base os engine observe config transport)
+gridcast_layer(bootstrap USES base os fabric engine observe config transport)
 # Asio 1.22 does not find Clang's coroutines by itself.
 target_compile_definitions(gridcast_bootstrap PUBLIC ASIO_HAS_CO_AWAIT ASIO_HAS_STD_COROUTINE)
 

@@ -8,6 +8,8 @@
 #include <asio/post.hpp>
 #include <asio/redirect_error.hpp>
 #include <asio/use_awaitable.hpp>
+#include <asio/use_future.hpp>
+#include <future>
 #include <set>
 
 #include "bootstrap/acceptor.hpp"
@@ -92,6 +94,16 @@ class Connector::Desk {
 
   void redial(Direction direction, ConnectionId number, bool replaces) {
     asio::post(context_, [=, this] { spawn(call_again(*sides_.at(direction), number, replaces)); });
+  }
+
+  void say_last_words(const std::map<Direction, fabric::Label>& farewells) {
+    const Time latest = os::clock_now() + kConnectTimeout;
+    std::vector<std::future<void>> calls;
+    calls.reserve(farewells.size());
+    for (const auto& [direction, hello] : farewells) {
+      calls.push_back(asio::co_spawn(context_, call_to_say(direction, hello), asio::use_future));
+    }
+    for (const std::future<void>& call : calls) call.wait_until(latest);
   }
 
  private:
@@ -236,6 +248,11 @@ class Connector::Desk {
     }
   }
 
+  Coroutine<> call_to_say(Direction direction, fabric::Label farewell) {
+    Socket socket = co_await connect_to(sides_.at(direction)->address, kConnectTimeout);
+    co_await say_last_word(socket, job_.key, {index(opposite(direction)), farewell});
+  }
+
   // The neighbour's unix socket if it is on this machine, and otherwise the TCP one.
   Coroutine<Socket> nearest_way(Direction direction, Socket tcp) {
     if (!job_.shares_memory()) co_return tcp;
@@ -272,7 +289,12 @@ class Connector::Desk {
     try {
       if (is_local(*socket)) local_peer(*socket);
       Handshake handshake(*socket, job_.key, Handshake::Role::callee);
-      co_await handshake.trade_nonces();
+      const std::optional<LastWord> last = co_await handshake.trade_nonces_or_hear_last_word();
+      if (last) {
+        poller_.post([this, side = kDirections[last->side % kDirections.size()],
+                      hello = last->farewell] { listener_.neighbour_said_farewell(side, hello); });
+        co_return;
+      }
       const auto greeting = Handshake::understand<Greeting>(co_await handshake.receive());
       call_taker_.trust(*socket);
       co_await std::visit([&](const auto& call) { return answer(call, handshake, *socket); },
@@ -392,6 +414,10 @@ void Connector::stop_taking_ranks() { desk_->stop_taking_ranks(); }
 void Connector::confirm_recent_deaths() { desk_->confirm_recent_deaths(); }
 
 void Connector::line_broke(Direction side, ConnectionId number) { desk_->line_broke(side, number); }
+
+void Connector::say_last_words(const std::map<Direction, fabric::Label>& farewells) {
+  desk_->say_last_words(farewells);
+}
 
 void Connector::redial(Direction side, ConnectionId number, bool replaces) {
   desk_->redial(side, number, replaces);

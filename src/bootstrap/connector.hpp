@@ -29,6 +29,8 @@ class Connector {
     virtual void neighbour_refuses(Direction side, std::string why) = 0;
     // The neighbour's machine has answered a redial().
     virtual void neighbour_reachable(Direction side) = 0;
+    // A neighbour has ended with the job, and its line may not have told.
+    virtual void neighbour_said_farewell(Direction side, const fabric::Label& hello) = 0;
     // Why a side has no line. If `hopeless`, the settings differ and waiting cannot help.
     virtual void line_trouble(Direction side, std::string why, bool hopeless) = 0;
     // A well signed call was of another job, or reached another node than it was meant for. It may
@@ -56,6 +58,9 @@ class Connector {
   void line_broke(Direction side, ConnectionId number);
   // Calls a neighbour whose line is stalled. Either end may. The line stays until another is made.
   void redial(Direction side, ConnectionId number, bool replaces);
+  // Leaves each of these neighbours its farewell on a new connection. Waits for about a second at
+  // most.
+  void say_last_words(const std::map<Direction, fabric::Label>& farewells);
 
  private:
   class Desk;

@@ -20,6 +20,11 @@ struct Opening {
   config::Digest nonce{};
 };
 
+// In place of the protocol. The nonce is then the signature of the LastWord that follows.
+constexpr std::array<char, 8> kLastWordFollows = {'g', 'r', 'i', 'd', 'e', 'n', 'd', '1'};
+constexpr std::string_view kLastWords = "last words";
+static_assert(std::has_unique_object_representations_v<LastWord>);
+
 struct Seal {
   std::uint32_t size = 0;
   config::Digest signature{};
@@ -64,14 +69,39 @@ Coroutine<std::vector<asio::ip::tcp::endpoint>> resolve(const config::HostPort& 
 
 }  // namespace
 
+Coroutine<> say_last_word(Socket& socket, const config::Key& key, LastWord word) {
+  Opening opening{kLastWordFollows,
+                  key.subkey(kLastWords).sign(std::as_bytes(std::span(&word, 1)))};
+  const std::array<asio::const_buffer, 2> parts = {buffer_of(opening), buffer_of(word)};
+  co_await asio::async_write(socket, parts, use_awaitable);
+}
+
 Coroutine<> Handshake::trade_nonces() {
+  const std::optional<LastWord> word = co_await trade_nonces_or_hear_last_word();
+  if (word) throw HandshakeError("its job has ended");
+}
+
+Coroutine<std::optional<LastWord>> Handshake::trade_nonces_or_hear_last_word() {
   Opening mine{.nonce = config::random_digest()};
   Opening theirs;
-  co_await asio::async_write(socket_, buffer_of(mine), use_awaitable);
+  std::error_code has_hung_up;  // What it has sent can still be read.
+  co_await asio::async_write(socket_, buffer_of(mine),
+                             asio::redirect_error(use_awaitable, has_hung_up));
   co_await asio::async_read(socket_, buffer_of(theirs), use_awaitable);
+  if (theirs.protocol == kLastWordFollows) {
+    LastWord word;
+    co_await asio::async_read(socket_, buffer_of(word), use_awaitable);
+    if (!key_.subkey(kLastWords)
+             .signed_it(std::as_bytes(std::span(&word, 1)),
+                        std::as_bytes(std::span(theirs.nonce)))) {
+      throw HandshakeError("it holds another key");
+    }
+    co_return word;
+  }
   if (theirs.protocol != mine.protocol) throw HandshakeError("it is not this version of Gridcast");
   nonces_ = {mine.nonce, theirs.nonce};
   if (role_ == Role::callee) std::swap(nonces_[0], nonces_[1]);
+  co_return std::nullopt;
 }
 
 base::Bytes Handshake::transcript(Role signer, std::span<const std::byte> message) const {

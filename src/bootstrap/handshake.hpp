@@ -19,6 +19,7 @@
 #include "bootstrap/admin.hpp"
 #include "bootstrap/job_config.hpp"
 #include "bootstrap/local_socket.hpp"
+#include "fabric/packet.hpp"
 
 namespace gridcast::bootstrap {
 
@@ -62,6 +63,15 @@ struct Welcome {
   auto fields() { return std::tie(ready, refusal, machine, astray); }
 };
 
+// All that a node sends which has ended, and cannot wait for a paused neighbour's nonce. The
+// neighbour's kernel keeps it. To replay it does no harm, since the farewell names the one process
+// that it is meant for.
+struct LastWord {
+  std::uint64_t side = 0;  // Where the sender is, as the receiver sees it.
+  fabric::Label farewell;
+};
+Coroutine<> say_last_word(Socket& socket, const config::Key& key, LastWord word);
+
 // The other end does not hold the key, or speaks something else.
 struct HandshakeError : std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -76,6 +86,8 @@ class Handshake {
       : socket_(socket), key_(key), role_(role) {}
 
   Coroutine<> trade_nonces();
+  // The same, for a callee that may get this instead.
+  Coroutine<std::optional<LastWord>> trade_nonces_or_hear_last_word();
   Coroutine<> send(base::Bytes message);
   Coroutine<base::Bytes> receive();
   // The caller's whole part.

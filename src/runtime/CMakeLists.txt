@@ -1,4 +1,4 @@
-gridcast_layer(runtime USES base os grid fabric engine client observe config transport bootstrap)
+gridcast_layer(runtime USES base os grid fabric membership engine client observe config transport bootstrap)
 target_link_options(gridcast_runtime INTERFACE LINKER:--wrap=__cxa_atexit)  # static_objects.cpp
 
 # What users link. It exports include/gridcast and nothing else.

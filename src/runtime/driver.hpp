@@ -74,6 +74,9 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
                    transport::PeerSocket line) override;
   void neighbour_gone(Direction side) override;
   void neighbour_refuses(Direction side, std::string why) override;
+  void neighbour_said_farewell(Direction side, const fabric::Label& hello) override {
+    if (node_) links_.hear_farewell(*node_, side, hello);
+  }
   void neighbour_reachable(Direction side) override { node_->reachable(side); }
   void line_trouble(Direction side, std::string why, bool hopeless) override;
   void stray_call(std::string why) override;

@@ -3,10 +3,19 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "config/log.hpp"
+#include "membership/link_watch.hpp"
 
 namespace gridcast::runtime {
+namespace {
+
+bool is_farewell(const fabric::Label& hello) {
+  return std::bit_cast<membership::Hello>(hello).stance == membership::Hello::Stance::farewell;
+}
+
+}  // namespace
 
 Links::Links(const config::Settings& settings, os::Poller& poller, bootstrap::Connector& connector)
     : settings_(settings),
@@ -43,6 +52,11 @@ void Links::open(engine::Node& node, Direction direction, bootstrap::ConnectionI
   side.number = number;
   side.delivery.reconnect();
   node.connected(direction);
+}
+
+void Links::hear_farewell(engine::Node& node, Direction direction, const fabric::Label& hello) {
+  if (sides_[index(direction)].loses_incoming) return;
+  node.receive(direction, {.kind = fabric::Kind::hello, .label = hello});
 }
 
 // No call would get through a wire that was really cut.
@@ -85,8 +99,8 @@ std::unique_ptr<transport::WindowShare> Links::join_window(Direction direction,
 
 void Links::send(Direction direction, const fabric::Packet& packet, Time needed_by) {
   Side& side = sides_[index(direction)];
-  if (!side.connection || side.loses_outgoing) return;
   if (packet.kind == fabric::Kind::hello) side.last_hello = packet;
+  if (!side.connection || side.loses_outgoing) return;
   // Nothing else piles up for a stopped neighbour: its link goes down, and credit bounds the rest.
   constexpr std::size_t kMostHellosHeldBack = 2048;
   if (!is_numbered(packet) && side.connection->has_backlog() &&
@@ -144,6 +158,7 @@ bool Links::drain(engine::Node& node, Direction direction) {
   if (side.loses_incoming) arrivals_.clear();
   if (side.fill_from != kNever && sound && !arrivals_.empty()) fill_cut_frame(direction);
   for (fabric::Packet& packet : arrivals_) {
+    if (packet.kind == fabric::Kind::hello) side.has_said_farewell = is_farewell(packet.label);
     if (side.stalled_until == Time()) {
       node.receive(direction, std::move(packet));
     } else {
@@ -248,19 +263,31 @@ void Links::hang_up() {
     for (Side& side : sides_) {
       if (side.connection && now >= last_arrival_) side.connection->finish();
     }
-    if (std::ranges::none_of(sides_, connected)) return;
+    if (std::ranges::none_of(sides_, connected)) break;
     poller_.wait(until);
     for (Side& side : sides_) {
       if (side.connection && !side.connection->receive(arrivals_)) side.connection.reset();
       arrivals_.clear();
     }
   }
-  // A neighbour that is paused has left no room, but must still learn why this node has gone.
-  for (Side& side : sides_) {
-    if (side.connection && side.connection->has_backlog() && !side.loses_outgoing) {
-      side.connection->leave_last_word(side.last_hello);
+  leave_last_words();
+}
+
+// A neighbour that is paused has left no room, but must still learn why this node has gone. Shared
+// memory keeps a place for that. TCP has none, and may have given up on the connection.
+void Links::leave_last_words() {
+  std::map<Direction, fabric::Label> farewells;
+  for (const Direction direction : kDirections) {
+    const Side& side = sides_[index(direction)];
+    if (side.loses_outgoing) continue;
+    if (side.connection && !side.connection->delivery()) {
+      if (side.connection->has_backlog()) side.connection->leave_last_word(side.last_hello);
+    } else if (is_farewell(side.last_hello.label) && !side.has_said_farewell &&
+               side.number != bootstrap::ConnectionId::none) {
+      farewells[direction] = side.last_hello.label;
     }
   }
+  connector_.say_last_words(farewells);
 }
 
 Links::Side* Links::side_of(Link link) {

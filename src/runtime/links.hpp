@@ -17,6 +17,7 @@ class Links {
   void open(engine::Node& node, Direction direction, bootstrap::ConnectionId number,
             transport::PeerSocket line);
   void neighbour_gone(Direction direction) { sides_[index(direction)].gone = true; }
+  void hear_farewell(engine::Node& node, Direction direction, const fabric::Label& hello);
   void redial(Direction direction, fabric::Redial request);
   // The node has dropped the link, or taken it up again.
   void link_changed(Direction direction, bool up);
@@ -54,6 +55,7 @@ class Links {
     bool gone = false;                       // News that the node has not had yet.
     std::size_t hellos_held_back = 0;  // And probes, since anything last came from the neighbour.
     fabric::Packet last_hello;
+    bool has_said_farewell = false;             // The neighbour, in its latest hello.
     std::optional<std::uint32_t> stuck_packet;  // As of the last redial.
     std::uint64_t stuck_before_byte = 0;        // Of the connection's stream.
     std::size_t longest_payload = 0;            // That the connection has been given.
@@ -75,6 +77,7 @@ class Links {
   std::unique_ptr<transport::WindowShare> join_window(Direction direction,
                                                       std::uint64_t other_machine);
   void fill_cut_frame(Direction direction);
+  void leave_last_words();
   bool damages(Side& side, const fabric::Packet& packet);
   // Does what the side's impairment has made due.
   void impair(engine::Node& node, Direction direction);

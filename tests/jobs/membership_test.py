@@ -23,7 +23,6 @@ class LastCollective(JobTest):
     def test_so_it_does_over_tcp(self):
         self.sleep_through(1_000_000, "tcp")
 
-    @known_issue
     def test_so_it_does_if_its_tcp_connections_are_full(self):
         for _ in range(4):  # The kernel may chance to deliver it all as the node wakes.
             job = self.wake_after_the_end([1000, "full"], transport="tcp")

@@ -27,6 +27,7 @@ struct Bystanders final : engine::Host, bootstrap::Connector::Listener {
   void line_opened(Direction /*side*/, bootstrap::ConnectionId /*number*/,
                    transport::PeerSocket /*line*/) override {}
   void neighbour_gone(Direction /*side*/) override {}
+  void neighbour_said_farewell(Direction, const fabric::Label&) override {}
   void neighbour_refuses(Direction /*side*/, std::string /*why*/) override {}
   void neighbour_reachable(Direction /*side*/) override {}
   void line_trouble(Direction /*side*/, std::string /*why*/, bool /*hopeless*/) override {}
