@@ -58,7 +58,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | M4 | held, but see B6 | 1,512 pauses, of one node or many |
 | M5, M20 | **broken** | `FlappingLinks.two_with_no_way_round_that_never_work_together_only_delay` (fixed since), `FaultsInTurn.nodes_that_stall_beside_members_that_keep_pausing_are_soon_left_out` (fixed since), `SlowLinks.one_that_crawls_and_is_the_only_way_only_delays` (fixed since). In time alone: `SlowLinks.many_that_slow_down_at_once_take_few_maps` (fixed since), `SlowLinks.a_real_link_that_crawls_is_gone_round`. Held here: no rerun in 10,956 counts, and 29 jobs with recurring stalls kept moving. |
 | M6 | **broken** | `SlowPorts.a_node_whose_port_sends_a_few_kilobytes_a_second_stays`, `FaultsInTurn.a_node_stays_whose_links_are_each_cut_for_longer_than_the_timeout` (fixed since). Held in 7,214 checks. Jobs with a timeout of 400 ms are not judged. |
-| M7 | **broken** | `LostPartner.a_raw_child_does_not_hide_a_leaders_death_if_the_silent_are_waited_for`. Every job here recovered while it had a majority. The time that it took was not judged. |
+| M7 | **broken** | `LostPartner.a_raw_child_does_not_hide_a_leaders_death_if_the_silent_are_waited_for`, fixed since. Every job here recovered while it had a majority. The time that it took was not judged. |
 | M8, M10 | held | 227 partitions under A2; a set piece |
 | M9 | held, but see E1 | 72 calls that raced an eviction, and one before and after every `rejoin()` |
 | M11, M18 | **broken**, seen | `Communicators.one_whose_members_all_restart_is_found_again`. Held in 15,042 admissions, and for a lost row. A full disk was not tried. |

@@ -19,6 +19,7 @@
 #include "os/blocked_signals.hpp"
 #include "os/library_thread.hpp"
 #include "os/machine.hpp"
+#include "os/socket_keeper.hpp"
 
 namespace gridcast::bootstrap {
 namespace {
@@ -49,6 +50,7 @@ class Connector::Desk {
     // Asio opens its own descriptors at their first use. If there are none, this thread must hear.
     const asio::steady_timer first_use(context_);
     start_resolver_if_needed();
+    if (!settings_.timeouts.evicts_silent_nodes) keeper_ = os::SocketKeeper::make();
     for (os::Descriptor& socket : std::exchange(job.listeners, {}))
       spawn_for_good(call_taker_.take_calls(std::move(socket)));
     thread_ = os::start_library_thread("gridcast-calls", [this] { context_.run(); });
@@ -118,6 +120,7 @@ class Connector::Desk {
     Time refused_since = kNever;
     Duration retry_after = kFirstRetry;
     ConnectionId being_replaced = ConnectionId::none;
+    std::weak_ptr<Socket> lifeline;  // The neighbour's.
   };
 
   // Asio starts a thread for the first name that it looks up. A node that is only ever called would
@@ -266,14 +269,63 @@ class Connector::Desk {
     }
   }
 
+  NeighbourGreeting greeting_for(const Side& side) const {
+    return {job_.terms(), settings_.node(), neighbour(side.direction), side.direction, machine_};
+  }
+
+  // The caller makes both, since a firewall may let only its calls through.
+  Coroutine<> call_for_lifelines(Side& side) {
+    for (const bool is_own : {false, true}) {
+      try {
+        Socket socket = co_await connect_to(side.address, kConnectTimeout);
+        os::reset_on_close(socket.native_handle());
+        const SocketTimeout deadline(socket, kHandshakeTimeout);
+        const Greeting greeting = LifelineGreeting{greeting_for(side), is_own};
+        const auto welcome =
+            Handshake::understand<Welcome>(co_await greet(socket, job_.key, greeting));
+        if (welcome.ready) take_lifeline(side, std::move(socket), is_own);
+      } catch (const std::runtime_error& error) {
+        config::Log::of_node(settings_).debug(
+            fmt::format("no lifeline to the {}: {}", name(side.direction), error.what()));
+      }
+    }
+  }
+
+  void take_lifeline(Side& side, Socket socket, bool is_own) {
+    if (!is_own) return spawn(watch_lifeline(side, std::make_shared<Socket>(std::move(socket))));
+    if (keeper_) keeper_->keep(index(side.direction), os::Descriptor(socket.release()));
+  }
+
+  Coroutine<> watch_lifeline(Side& side, std::shared_ptr<Socket> socket) {
+    std::error_code error;
+    if (const auto earlier = std::exchange(side.lifeline, socket).lock()) earlier->close(error);
+    std::array<std::byte, 1> nothing{};
+    co_await socket->async_read_some(asio::buffer(nothing),
+                                     asio::redirect_error(asio::use_awaitable, error));
+    if (error != asio::error::eof) co_return;
+    // As a rule the line breaks too, and gives up its last packets first.
+    co_await pause_for(2 * kLastRetry);
+    if (side.lifeline.lock() == socket && std::exchange(side.thought_alive, false)) {
+      poller_.post([this, direction = side.direction] { listener_.neighbour_gone(direction); });
+    }
+  }
+
   Coroutine<> call(Side& side, Socket tcp) {
     Socket socket = co_await nearest_way(side.direction, std::move(tcp));
-    const SocketTimeout deadline(socket, kHandshakeTimeout);
-    const Greeting greeting = NeighbourGreeting{
-        job_.terms(), settings_.node(), neighbour(side.direction), side.direction, machine_};
+    std::optional<SocketTimeout> deadline(std::in_place, socket, kHandshakeTimeout);
+    const Greeting greeting = greeting_for(side);
     Handshake handshake(socket, job_.key, Handshake::Role::caller);
     const auto welcome = Handshake::understand<Welcome>(co_await handshake.greet(greeting));
     if (welcome.ready) {
+      // No link comes up without lifelines, but one that has them is not held up for new ones.
+      const bool needs_lifelines = !settings_.timeouts.evicts_silent_nodes;
+      if (needs_lifelines && side.lifeline.expired()) {
+        deadline.reset();
+        co_await call_for_lifelines(side);
+        deadline.emplace(socket, kHandshakeTimeout);
+      } else if (needs_lifelines) {
+        spawn(call_for_lifelines(side));
+      }
       co_await hand_over(side, socket, handshake, welcome.machine);
     } else if (welcome.refusal.empty()) {
       report(side.direction, "it is waiting for its ranks", false);
@@ -339,6 +391,15 @@ class Connector::Desk {
     if (welcome.ready) co_await hand_over(*sides_.at(side), socket, handshake, call.machine);
   }
 
+  Coroutine<> answer(const LifelineGreeting& call, Handshake& handshake, Socket& socket) {
+    os::reset_on_close(socket.native_handle());
+    const Welcome welcome{.ready =
+                              open_ && is_for_this_node(call.link) && refusal(call.link).empty()};
+    co_await handshake.send(base::encode(welcome));
+    if (!welcome.ready) co_return;
+    take_lifeline(*sides_.at(opposite(call.link.direction)), std::move(socket), !call.is_callers);
+  }
+
   std::string refusal(const RankGreeting& call) const {
     const std::string who = fmt::format("rank {}", call.rank);
     if (auto why = job_.disagreement(call.terms, who)) return *why;
@@ -391,6 +452,7 @@ class Connector::Desk {
   const std::uint64_t machine_ = os::machine_identity();
   Acceptor call_taker_{[this](auto socket) { return take_call(std::move(socket)); },
                        [this](int error) { note_shortage(error); }};
+  std::unique_ptr<os::SocketKeeper> keeper_;  // Of this node's own lifelines.
   std::set<Rank> attached_;
   std::atomic<bool> takes_ranks_ = true;
   std::uint64_t lines_made_ = 0;

@@ -52,7 +52,16 @@ struct AdminGreeting {
   auto fields() { return std::tie(to, request, job_name); }
 };
 
-using Greeting = std::variant<NeighbourGreeting, RankGreeting, AdminGreeting>;
+// For a connection that carries nothing, and closes only when one end's process does. A child that
+// was made without fork()'s handlers keeps all other sockets open. With `evict-silent` off, nothing
+// else would then tell of the death.
+struct LifelineGreeting {
+  NeighbourGreeting link;
+  bool is_callers = false;  // Whose end it tells of.
+  auto fields() { return std::tie(link, is_callers); }
+};
+
+using Greeting = std::variant<NeighbourGreeting, RankGreeting, AdminGreeting, LifelineGreeting>;
 
 // The answer to a neighbour or a rank. An AdminGreeting gets an AdminReply.
 struct Welcome {

@@ -92,12 +92,20 @@ class LostPartner(JobTest):
     def test_a_raw_child_does_not_hide_a_leaders_death(self):
         self.check_death_behind_a_child("child-outlives", 2)
 
-    @known_issue
     def test_a_raw_child_does_not_hide_a_leaders_death_if_the_silent_are_waited_for(self):
         job = self.join("child-outlives", 2, evict_silent="off")
         self.go()
         wait_until(lambda: job[2].popen.poll() is not None, "the leader to die")
         self.assertTrue(job.all_say(self.OTHERS, "left", seconds=6), job.output())
+
+    def test_nor_does_it_then_hide_the_end_of_a_nodes_only_rank_over_tcp(self):
+        for how, victim in ("child-outlives", 0), ("child-outlives-exec", 3):
+            (self.folder / "go").unlink(missing_ok=True)
+            job = self.ranks([self.program("lost_partner"), how, victim], "2x2", evict_silent="off",
+                             transport="tcp").start()
+            job.must_say(range(4), "joined")
+            self.go()
+            self.assertTrue(job.all_say({0, 1, 2, 3} - {victim}, "left"), job.output())
 
     def check_end_of_waiting(self, how):
         job = self.join(how, isolation_timeout="1s")

@@ -1,0 +1,105 @@
+#include "os/socket_keeper.hpp"
+
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <cstring>
+#include <future>
+
+#include "os/forks.hpp"
+#include "os/library_thread.hpp"
+
+namespace gridcast::os {
+namespace {
+
+// A place, and the socket for it.
+struct Parcel {
+  std::uint8_t place = 0;
+  iovec vector{&place, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{.msg_iov = &vector,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+};
+
+// The thread's numbers mean other files than everybody else's. So it makes bare system calls, which
+// no sanitizer or other wrapper takes note of.
+bool leave_shared_table(int kept) {
+  constexpr unsigned kUnshare = 2;  // CLOSE_RANGE_UNSHARE, which older headers lack.
+  return ::syscall(SYS_close_range, kept + 1, ~0U, kUnshare) == 0 &&
+         ::syscall(SYS_close_range, 0, kept - 1, 0) == 0;
+}
+
+void give_up(int socket) {
+  if (socket < 0) return;
+  reset_on_close(socket);
+  ::syscall(SYS_close, socket);
+}
+
+void keep_what_comes(int line) {
+  std::array<int, SocketKeeper::kPlaces> kept{};
+  kept.fill(-1);
+  for (;;) {
+    Parcel parcel;
+    const long count = ::syscall(SYS_recvmsg, line, &parcel.message, 0);
+    if (count < 0 && errno == EINTR) continue;
+    if (count <= 0) break;
+    const cmsghdr* const header = CMSG_FIRSTHDR(&parcel.message);
+    if (header == nullptr) continue;
+    give_up(kept.at(parcel.place));
+    std::memcpy(&kept.at(parcel.place), CMSG_DATA(header), sizeof(int));
+  }
+  for (const int socket : kept) give_up(socket);
+}
+
+}  // namespace
+
+void reset_on_close(int socket, bool resets) {
+  const linger option{.l_onoff = resets ? 1 : 0, .l_linger = 0};
+  ::syscall(SYS_setsockopt, socket, SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
+std::unique_ptr<SocketKeeper> SocketKeeper::make() try {
+  std::array<int, 2> ends = {-1, -1};
+  const auto open = [&ends] {
+    ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data());
+    return ends[0];
+  };
+  std::unique_ptr<SocketKeeper> keeper(new SocketKeeper);
+  keeper->line_ = Descriptor(checked(close_on_fork(open), "socketpair"));
+  const Descriptor far_end(ends[1]);
+  const auto has_own_table = std::make_shared<std::promise<bool>>();
+  std::future<bool> answer = has_own_table->get_future();
+  keeper->thread_ = start_library_thread("gridcast-keep", [line = far_end.get(), has_own_table] {
+    const bool has_left = leave_shared_table(line);
+    has_own_table->set_value(has_left);
+    if (has_left) keep_what_comes(line);
+  });
+  return answer.get() ? std::move(keeper) : nullptr;
+} catch (const std::system_error&) {
+  return nullptr;
+}
+
+SocketKeeper::~SocketKeeper() {
+  if (!thread_.joinable()) return;
+  ::shutdown(line_.get(), SHUT_WR);
+  thread_.join();
+}
+
+void SocketKeeper::keep(std::uint8_t place, Descriptor socket) {
+  Parcel parcel;
+  parcel.place = place;
+  const int number = socket.get();
+  cmsghdr* const header = CMSG_FIRSTHDR(&parcel.message);
+  header->cmsg_len = CMSG_LEN(sizeof number);
+  header->cmsg_level = SOL_SOCKET;
+  header->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(header), &number, sizeof number);
+  reset_on_close(number, false);
+  if (::sendmsg(line_.get(), &parcel.message, MSG_NOSIGNAL | MSG_DONTWAIT) < 0)
+    reset_on_close(number);
+}
+
+}  // namespace gridcast::os
