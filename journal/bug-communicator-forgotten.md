@@ -2,26 +2,31 @@
 
 ## How it showed
 
-An independent check restarted both members of a split by colour, and of a subgroup. `reopen()` found neither.
+An independent check restarted both members of a split by colour, and of a subgroup. `reopen()` found neither. The new test showed
+the opposite too: one that had been closed came back, if a sibling from the same split was still open.
 
 ## Cause
 
-Only the nodes that hold a communicator, or a sibling from the same split, keep its record.
+Only the nodes that held a communicator, or a sibling, kept its record, and a sibling's nodes never heard that it was closed.
 
 ## Fix
 
-**None yet.** Other nodes would have to hear of it before it opens, and again when it closes, or their records would grow without bound. Any
-minority of them may be lost with it, so that takes a majority each time. It was not tried.
+Every node keeps a register of all open communicators (`engine/register.hpp`). The call that makes one cannot commit until all live
+nodes have its entry. Its call root tells all when a rank there closes it, ahead of that rank's next call. A recovery keeps the entries
+that all survivors have, so nothing needs to be remembered of a closed one. Numbers start again from the admitting map's, shifted by
+32 bits, as they did beside a sibling.
 
-An independent check weighed two designs, and wrote neither. The parent's other nodes could keep a split's record until a decision shows it
-closed. But that misses subgroups, and brings back a communicator that was closed if all its members restart before the next decision.
-Or every opening and closing could be sent over the world's tree. That costs a packet a node for each communicator, needs records in pieces,
-and makes every node's report in a recovery as long as the whole job's.
+Closing waits for nobody. So if all members die before any other node has heard of it, the communicator is found again, as if they had
+died a moment sooner. That cannot be once a later collective of the world has succeeded.
 
 ## Test
 
-`jobs.Communicators.one_whose_members_all_restart_is_found_again`, which is expected to fail.
+`jobs.Communicators.one_whose_members_all_restart_is_found_again`, and
+`those_of_lost_ranks_are_found_again_amid_random_faults_unless_they_were_closed`. Without the fix, the second's schedules both lose
+communicators and bring closed ones back. With it, 7,500 more of them held, and 4,000 of `random_subgroups`.
 
 ## Cost
 
-None yet.
+A split or a subgroup takes one more round trip over the world's tree, and a node that pauses delays it, member or not. That is two
+messages for each node of the job, and up to two more when a communicator is closed. They are of a new kind, `RegisterNews`. Every node holds every open
+communicator's name and ranks, and every report and decision of a recovery carries them.

@@ -40,7 +40,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 
 ## Communicators
 
-- [A communicator whose members all restart vanishes](bug-communicator-forgotten.md) **open**
+- [A communicator whose members all restart vanishes](bug-communicator-forgotten.md)
 - [`reopen()` found nothing once the parent was destroyed](bug-reopen-after-closed-parent.md)
 - [`reopen()` gave the older of two subgroups of one name](bug-reopen-gave-older-subgroup.md)
 - [One of two threads that opened the same subgroup hung](bug-subgroup-from-two-threads.md)

@@ -61,7 +61,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | M7 | **broken** | `LostPartner.a_raw_child_does_not_hide_a_leaders_death_if_the_silent_are_waited_for`, fixed since. Every job here recovered while it had a majority. The time that it took was not judged. |
 | M8, M10 | held | 227 partitions under A2; a set piece |
 | M9 | held, but see E1 | 72 calls that raced an eviction, and one before and after every `rejoin()` |
-| M11, M18 | **broken**, seen | `Communicators.one_whose_members_all_restart_is_found_again`. Held in 15,042 admissions, and for a lost row. A full disk was not tried. |
+| M11, M18 | **broken**, seen | `Communicators.one_whose_members_all_restart_is_found_again`, fixed since. Held in 15,042 admissions, and for a lost row. A full disk was not tried. |
 | M12 | **broken**, seen | `HalfTheNodes.restart_and_the_job_runs_again`, fixed since, except on other machines. Nor does a job outlive the restart of more than half. |
 | M13 | held, but see M11 | 3,322 checks; 3 set pieces |
 | M14, M16 | held | A set piece each |

@@ -237,7 +237,7 @@ GRIDCAST_NODISCARD gridcast_status gridcast_set_deadline(gridcast_comm* comm, do
 GRIDCAST_NODISCARD gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world);
 /* Whether this rank came into a job that was already running. */
 int gridcast_rejoined(const gridcast_comm* comm);
-/* Finds a split again after a restart. `part` becomes NULL if the others no longer hold it. */
+/* Finds a split again after a restart. `part` becomes NULL if it has been closed. */
 GRIDCAST_NODISCARD gridcast_status gridcast_reopen(gridcast_comm* comm, const char* name,
                                                    gridcast_comm** part);
 uint64_t gridcast_next_sequence(const gridcast_comm* comm);

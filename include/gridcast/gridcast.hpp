@@ -344,8 +344,8 @@ class GRIDCAST_API Communicator {
   Communicator rejoin();
   // Whether this rank came into a job that was already running.
   bool rejoined() const;
-  // The latest communicator that was split from this one under `name`, if the others still hold it.
-  // The world stands in for a parent that they have closed.
+  // The latest communicator that was split from this one under `name`, unless it has been closed.
+  // The world stands in for a parent that others have closed.
   std::optional<Communicator> reopen(std::string_view name);
   // Where this communicator stands: the number of this rank's next call, and how many collectives
   // have succeeded. A program that repeats failed calls catches up by skipping successes() calls.

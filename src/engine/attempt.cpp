@@ -89,6 +89,7 @@ Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
            static_cast<std::uint32_t>(calls.front().issue->collective));
   awaits_generation_ = calls.front().issue->collective == Collective::split ||
                        !calls.front().issue->subgroup.empty();
+  needs_register_ = awaits_generation_ && !view.calls.parent;
   differ_ = std::ranges::any_of(calls.subspan(1), [&](const LocalCall& call) {
     return fingerprint(*call.issue) != label_.check;
   });
@@ -281,7 +282,7 @@ void Attempt::advance_commit() {
   }
   if (!matched_ && !view_.calls.parent && all_called() && !differ_ && !awaits_generation_)
     on_matched(generation_);
-  if (!prepared_ && matched_ && delivered_ && !awaits_root_) {
+  if (!prepared_ && matched_ && delivered_ && !awaits_root_ && !needs_register_) {
     prepared_ = true;
     announce(EventKind::prepared);
   }

@@ -82,6 +82,10 @@ class Attempt {
   bool moves_data() const { return execution_ || planning_; }
   // True once, after it has begun its data from the first byte.
   bool take_fresh_start() { return std::exchange(started_afresh_, false); }
+  // The call root of a call that makes communicators is not prepared until all nodes have heard of
+  // them (see register.hpp).
+  bool awaits_register() const { return needs_register_ && matched_ && delivered_; }
+  void on_registered() { needs_register_ = false; }
   bool matched() const { return matched_; }
   bool delivered() const { return delivered_; }
   bool prepared() const { return prepared_; }
@@ -147,6 +151,7 @@ class Attempt {
   bool awaits_generation_ = false;
   std::uint32_t generation_ = context_.generation;
   std::size_t children_dated_ = 0;
+  bool needs_register_ = false;
   bool differ_ = false;
   bool plans_differ_ = false;
   bool root_gone_ = false;

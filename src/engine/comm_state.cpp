@@ -119,6 +119,16 @@ void CommState::close(Slot slot) {
   hand_out_failures();
 }
 
+bool CommState::some_closed() const { return std::ranges::any_of(callers_, &Caller::closing); }
+
+void CommState::update_register() {
+  Register& known = keeper_.job_register();
+  const std::optional<Family::State> state = known.state_of(id());
+  if (!state || view_.calls.parent) return;
+  if (some_closed()) return known.close(id());
+  if (is_let_go_ && state != Family::State::let_go) known.let_go(id());
+}
+
 void CommState::on_packet(fabric::Packet packet) {
   if (opcode_of(packet) == Opcode::closing) return spread_closing();
   if (opcode_of(packet) == Opcode::inviting) return;
@@ -158,10 +168,25 @@ bool CommState::advance() {
     if (!idle() && !std::exchange(said_inviting_, true)) tell_neighbours_in_tree(Opcode::inviting);
   }
   if (!attempt_ && !try_to_start()) return false;
-  const bool more = attempt_->advance();
+  bool more = attempt_->advance();
+  if (attempt_->awaits_register() && register_offspring()) more = attempt_->advance();
   if (attempt_->take_fresh_start() && std::exchange(last_begun_, next_) == next_) ++context_.reruns;
   if (!attempt_->committed()) return more;
   succeed();
+  return true;
+}
+
+// Returns whether all nodes have heard.
+bool CommState::register_offspring() {
+  Register& known = keeper_.job_register();
+  if (!announced_) {
+    announced_ =
+        known.open(dated(is_pending_subgroup() ? *split_record_
+                                               : split_record_of(first_call(), *view_.rank_map,
+                                                                 context_.host.memory())));
+  }
+  if (!known.is_known_to_all(*announced_)) return false;
+  attempt_->on_registered();
   return true;
 }
 
@@ -176,6 +201,7 @@ bool CommState::try_to_start() {
   for (const Caller& caller : callers_) {
     calls.push_back({caller.slot, caller.rank, &caller.queue.front().call});
   }
+  announced_.reset();
   attempt_.emplace(context_, view_, next_, calls, resumption_ ? &*resumption_ : nullptr);
   for (fabric::Packet& packet : std::exchange(early_, {})) on_packet(std::move(packet));
   return true;
@@ -312,6 +338,7 @@ CommProgress CommState::report(Time surveyed) {
                         .root_gone = attempt_ && attempt_->root_gone(),
                         .is_last = attempt_ && !busy()};
   progress.some_let_go = is_let_go_;
+  progress.some_closed = some_closed();
   progress.untold = RankList({untold_.begin(), untold_.end()});
   progress.plans_differ = attempt_ && attempt_->plans_differ();
   std::map<std::uint64_t, std::vector<Rank>> callers;

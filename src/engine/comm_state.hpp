@@ -17,6 +17,7 @@ class CommState {
     // Opens this node's communicators of a new family, and says which is each slot's.
     virtual std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) = 0;
     virtual void on_outcome(const CommState& comm, Collective collective, Error error) = 0;
+    virtual Register& job_register() = 0;
     // A pending subgroup has ended so.
     virtual void keep_failure(CommunicatorId id, const Failure& failure) = 0;
   };
@@ -36,12 +37,15 @@ class CommState {
   CommunicatorId id() const { return view_.id; }
   std::optional<SplitRecord> split_record() const;
   const Map& map() const { return view_.rank_map->map; }
+  const plan::Branch& call_tree() const { return view_.calls; }
   std::map<Slot, Opened> opened() const;
 
   void issue(Slot slot, CollectiveArgs call);
   // From now on the rank's calls are all `leave`, until one succeeds.
   void close(Slot slot);
   void let_go() { is_let_go_ = true; }
+  // Tells all nodes of those two, if they have not heard. Not to be called during a recovery.
+  void update_register();
   void on_packet(fabric::Packet packet);
   // Returns whether more could be done at once. Not to be called during a recovery.
   bool advance();
@@ -89,6 +93,8 @@ class CommState {
   Caller* caller_in(Slot slot);
   LocalCall first_call() const;
   bool try_to_start();
+  bool register_offspring();
+  bool some_closed() const;
   void spread_closing();
   void tell_neighbours_in_tree(Opcode opcode);
   SplitRecord dated(SplitRecord split_record) const;
@@ -108,9 +114,10 @@ class CommState {
   Sequence next_;
   std::uint64_t successes_;
   std::optional<Attempt> attempt_;
-  std::optional<Resumption> resumption_;  // Of `next_`.
-  std::optional<Sequence> last_begun_;    // From its first byte.
-  std::vector<fabric::Packet> early_;     // At most a window from each channel.
+  std::optional<CommunicatorId> announced_;  // The family that this attempt makes.
+  std::optional<Resumption> resumption_;     // Of `next_`.
+  std::optional<Sequence> last_begun_;       // From its first byte.
+  std::vector<fabric::Packet> early_;        // At most a window from each channel.
   // That some rank here has yet to issue. Each stands for all numbers up to the next one's.
   std::map<Sequence, Failure> failures_;
   // By world rank: the last number that failed because it left or came.

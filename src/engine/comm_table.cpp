@@ -34,7 +34,12 @@ bool catch_up(CommState::Start& start, const membership::Decision& decision,
   if (!verdict) {
     // Nobody knows what numbers were used.
     start.next = static_cast<Sequence>(decision.epoch) << 32U;
-    return !has_survivors;
+    if (has_survivors || !start.split_record) return false;
+    const auto family = verdicts.families.find(start.split_record->child(0));
+    if (family == verdicts.families.end() || !family->second.children.contains(start.id))
+      return false;
+    start.is_let_go = family->second.children.at(start.id) == Family::State::let_go;
+    return true;
   }
   start.is_let_go = verdict->some_let_go;
   start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
@@ -45,7 +50,10 @@ bool catch_up(CommState::Start& start, const membership::Decision& decision,
 }  // namespace
 
 // No call has begun, so the router passes no data yet (see attempt.hpp).
-CommTable::CommTable(NodeContext& context) : context_(context) {
+CommTable::CommTable(NodeContext& context, Register::Send send_register_news)
+    : context_(context),
+      register_(context.config.first_map.shape(), context.config.ranks_per_node,
+                std::move(send_register_news)) {
   context_.router.pass_only(fabric::Label{});
 }
 
@@ -132,7 +140,19 @@ void CommTable::keep_failure(CommunicatorId id, const Failure& failure) {
 }
 
 void CommTable::let_go(CommunicatorId id) {
-  if (CommState* comm = find(id)) comm->let_go();
+  CommState* comm = find(id);
+  if (!comm) return;
+  comm->let_go();
+  update_register(*comm);
+}
+
+// At once, so that the word goes ahead of the rank's next call. A recovery's end makes up for it.
+void CommTable::update_register(CommState& comm) {
+  if (!frozen_since_) comm.update_register();
+}
+
+void CommTable::on_register_news(Direction from, const base::Bytes& bytes) {
+  if (!frozen_since_) register_.on_news(from, bytes);
 }
 
 void CommTable::close(Slot slot, CommunicatorId id) {
@@ -140,6 +160,7 @@ void CommTable::close(Slot slot, CommunicatorId id) {
   if (!comm) return;
   activate(*comm);
   comm->close(slot);
+  update_register(*comm);
 }
 
 void CommTable::close_all(Slot slot) {
@@ -148,6 +169,7 @@ void CommTable::close_all(Slot slot) {
   for (const auto& comm : comms_) {
     active_.push_back(comm.get());
     comm->close(slot);
+    update_register(*comm);
   }
 }
 
@@ -190,6 +212,9 @@ CommTable::Needs CommTable::advance() {
 }
 
 void CommTable::drop_ended() {
+  for (const auto& comm : comms_) {
+    if (comm->has_ended()) register_.forget(comm->id());
+  }
   std::erase_if(active_, [](const CommState* comm) { return comm->has_ended(); });
   std::erase_if(by_id_, [](const auto& entry) { return entry.second->has_ended(); });
   std::erase_if(comms_, [](const auto& comm) { return comm->has_ended(); });
@@ -251,7 +276,8 @@ void CommTable::freeze() {
 
 base::Bytes CommTable::report() {
   survey_.answered = context_.now;
-  RecoveryReport recovery{.grid_is_shared = context_.grid_is_shared};
+  RecoveryReport recovery{.grid_is_shared = context_.grid_is_shared,
+                          .families = register_.families()};
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
     recovery.communicators[comm->id()] = comm->report(survey_.came);
@@ -300,7 +326,6 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   if (ending_ != Ending::none) return;
   const RecoveryReport verdicts = RecoveryReport::decode(decision.verdicts, world_size());
   if (interrupted_a_bystander(verdicts)) start_cool_down();
-  frozen_since_.reset();
   context_.epoch = decision.epoch;
   context_.lender.move_to(map);
   if (verdicts.grid_is_shared) share_grid();
@@ -309,7 +334,17 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   cuts_ = decision.cuts;
   context_.slowdown_reporter.on_map(map, context_.now);
   invitations_.clear();
-  if (comms_.empty()) return admit(decision, map, verdicts);
+  // Nothing is told to the register until it has the new tree.
+  frozen_since_ = context_.awake;
+  comms_.empty() ? admit(decision, map, verdicts) : settle(decision, map, verdicts);
+  frozen_since_.reset();
+  register_.move_to(map, comms_.front()->call_tree(), verdicts.families);
+  drop_ended();
+  for (const auto& comm : comms_) update_register(*comm);
+}
+
+void CommTable::settle(const membership::Decision& decision, const Map& map,
+                       const RecoveryReport& verdicts) {
   open_pending_subgroups(verdicts);
 
   // Communicators that a settled split adds have nothing to settle, but do change maps.
@@ -323,7 +358,6 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
     comm->move_to(map, decision.admitted, verdict_on(verdicts, comm->id()),
                   spent == verdicts.spent_subgroups.end() ? nullptr : &spent->second);
   }
-  drop_ended();
 }
 
 // A recovery stops every communicator and drops its packets, so a program that repeats a failing
@@ -342,7 +376,9 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
   std::vector<Rank> everyone(world_size());
   std::iota(everyone.begin(), everyone.end(), 0);
   std::vector<CommState::Start> starts;
-  for (const auto& [id, split_record] : verdicts.split_records) {
+  std::map<CommunicatorId, SplitRecord> split_records = verdicts.split_records;
+  for (const auto& [id, family] : verdicts.families) split_records.emplace(id, family.split_record);
+  for (const auto& [id, split_record] : split_records) {
     std::ranges::move(own_children(std::make_shared<SplitRecord>(split_record)),
                       std::back_inserter(starts));
   }

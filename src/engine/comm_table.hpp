@@ -20,7 +20,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   };
   enum class Ending : std::uint8_t { none, all_left, others_go_on };
 
-  explicit CommTable(NodeContext& context);
+  CommTable(NodeContext& context, Register::Send send_register_news);
 
   void issue(Slot slot, CollectiveArgs call);
   void close(Slot slot, CommunicatorId id);
@@ -46,11 +46,13 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   base::Bytes judge(const base::Bytes& merged, bool admits_anyone) override;
   void install(const membership::Decision& decision, const Map& map) override;
   void evict(Error why) override;
+  void on_register_news(Direction from, const base::Bytes& bytes) override;
   void job_ended() override { ending_ = Ending::all_left; }
 
  private:
   std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) override;
   void on_outcome(const CommState& comm, Collective collective, Error error) override;
+  Register& job_register() override { return register_; }
   void keep_failure(CommunicatorId id, const Failure& failure) override;
 
   int world_size() const;
@@ -65,7 +67,9 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   std::vector<CommState::Start> own_children(
       const std::shared_ptr<const SplitRecord>& split_record) const;
   void start_cool_down();
+  void settle(const membership::Decision& decision, const Map& map, const RecoveryReport& verdicts);
   void admit(const membership::Decision& decision, const Map& map, const RecoveryReport& verdicts);
+  void update_register(CommState& comm);
   void drop_ended();
 
   NodeContext& context_;
@@ -75,6 +79,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   std::vector<CommState*> active_;
   std::vector<fabric::Packet> for_unborn_;  // From nodes that learnt of a split sooner.
   SubgroupLedger subgroups_;
+  Register register_;
   // Under this map: subgroups that others wait for, and that this node does not have open.
   std::set<CommunicatorId> invitations_;
   std::set<Slot> leavers_;

@@ -32,7 +32,10 @@ class Node::Parts {
         router_(config_.first_map.shape(), config_.node, config_.speed, config_.emulated,
                 config_.forwarding, host),
         context_{config_, host, router_, now},
-        comms_(context_),
+        comms_(context_,
+               [this](Direction to, base::Bytes bytes) {
+                 agreement_.send_register_news(to, std::move(bytes));
+               }),
         agreement_(config_.first_map, config_.placement, config_.node, config_.timeouts,
                    config_.seat, config_.nonce, router_, comms_, host),
         asked_(config_.ranks_per_node) {

@@ -21,6 +21,7 @@ RankList without(const RankList& all, const RankList& some) {
 
 void add_progress(CommProgress& all, CommProgress other) {
   all.some_let_go = other.some_let_go = all.some_let_go || other.some_let_go;
+  all.some_closed = other.some_closed = all.some_closed || other.some_closed;
   if (other.next != all.next) {
     if (other.next > all.next) all = std::move(other);
     all.some_lag = true;
@@ -44,8 +45,37 @@ void add_progress(CommProgress& all, CommProgress other) {
 }
 
 bool is_sound(const SplitRecord& split_record, int world_size) {
-  return std::ranges::all_of(split_record.rosters,
-                             [&](const RankList& roster) { return roster.within(world_size); });
+  return split_record.is_within(world_size);
+}
+
+bool is_sound(const Family& family, int world_size) {
+  return family.split_record.is_within(world_size);
+}
+
+// Of the call that makes a family, if that has yet to commit. It is the parent's split, or a
+// subgroup's own first call.
+const CommProgress* maker_of(const SplitRecord& split_record, const RecoveryReport& report) {
+  const bool is_subgroup = split_record.is_subgroup();
+  const auto maker =
+      report.communicators.find(is_subgroup ? split_record.child(0) : split_record.parent);
+  const bool is_open = maker != report.communicators.end() &&
+                       maker->second.next == (is_subgroup ? 0 : split_record.sequence);
+  return is_open ? &maker->second : nullptr;
+}
+
+// What survivors hold is open, even if a member that has died since had closed it.
+void register_held(const SplitRecord& split_record, RecoveryReport& verdict) {
+  const auto [entry, is_new] = verdict.families.try_emplace(split_record.child(0));
+  Family& family = entry->second;
+  if (is_new)
+    family = maker_of(split_record, verdict) ? Family::of(split_record) : Family{split_record};
+  for (std::size_t i = 0; i < split_record.rosters.size(); ++i) {
+    const auto held = verdict.communicators.find(split_record.child(i));
+    if (held == verdict.communicators.end()) continue;
+    const auto& [id, progress] = *held;
+    family.children[id] = progress.some_let_go ? Family::State::let_go : Family::State::open;
+    if (progress.some_closed) family.children.erase(id);
+  }
 }
 
 bool is_sound(const CommProgress& progress, int world_size) {
@@ -91,6 +121,7 @@ RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) 
   const auto sound = [&](const auto& entry) { return is_sound(entry.second, world_size); };
   if (std::ranges::all_of(recovery.communicators, sound) &&
       std::ranges::all_of(recovery.split_records, sound) &&
+      std::ranges::all_of(recovery.families, sound) &&
       std::ranges::all_of(recovery.pending_subgroups, sound)) {
     return recovery;
   }
@@ -100,6 +131,7 @@ RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) 
 void RecoveryReport::add(RecoveryReport other) {
   grid_is_shared = grid_is_shared || other.grid_is_shared;
   split_records.merge(other.split_records);
+  intersect(families, other.families);
   spent_subgroups.merge(other.spent_subgroups);
   communicators.merge(other.communicators);
   for (auto& [id, progress] : other.communicators) {
@@ -108,17 +140,18 @@ void RecoveryReport::add(RecoveryReport other) {
 }
 
 void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
+  const auto is_unmade = [&](const SplitRecord& split_record) {
+    const CommProgress* const maker = maker_of(split_record, *this);
+    return maker != nullptr && !maker->all_prepared;
+  };
+  std::erase_if(families, [&](const auto& entry) { return is_unmade(entry.second.split_record); });
   std::erase_if(split_records, [&](const auto& entry) {
-    // The call that makes a family is its parent's split, or a subgroup's own first.
-    const auto& [id, split_record] = entry;
-    const auto maker = communicators.find(split_record.is_subgroup() ? id : split_record.parent);
-    const bool is_unmade =
-        maker != communicators.end() && !maker->second.all_prepared &&
-        maker->second.next == (split_record.is_subgroup() ? 0 : split_record.sequence);
-    if (is_unmade && split_record.is_subgroup()) pending_subgroups.insert(entry);
-    return is_unmade;
+    if (!is_unmade(entry.second)) return false;
+    if (entry.second.is_subgroup()) pending_subgroups.insert(entry);
+    return true;
   });
-  grid_is_shared = grid_is_shared || !split_records.empty();
+  for (const auto& [id, split_record] : split_records) register_held(split_record, *this);
+  grid_is_shared = grid_is_shared || !split_records.empty() || !families.empty();
   for (auto& [id, progress] : communicators) {
     progress.all_reported_after_deadline = progress.overdue >= survey;
     if (progress.missed_deadline) *progress.missed_deadline -= survey;

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "engine/call_summary.hpp"
-#include "engine/split_record.hpp"
+#include "engine/register.hpp"
 
 namespace gridcast::engine {
 
@@ -40,6 +40,7 @@ struct CommProgress {
   std::pair<Duration, Rank> latest_caller{Duration::max(), 0};
   Refusals refusals;         // Among the callers.
   bool some_let_go = false;  // Some rank has destroyed its last handle.
+  bool some_closed = false;
   // Of a pending subgroup: the members of whose leaving or coming some caller had not been told.
   RankList untold;
 
@@ -56,7 +57,8 @@ struct CommProgress {
   auto fields() {
     return std::tie(next, successes, some_lag, some_begun, some_have_not_called, all_prepared,
                     root_gone, is_last, missed_deadline, overdue, all_reported_after_deadline,
-                    callers, forms, latest_caller, refusals, plans_differ, some_let_go, untold);
+                    callers, forms, latest_caller, refusals, plans_differ, some_let_go, some_closed,
+                    untold);
   }
 };
 
@@ -76,6 +78,7 @@ struct RecoveryReport {
   std::map<CommunicatorId, CommProgress> communicators;
   // By their first child. A node that is prepared for a split reports as if it had succeeded.
   std::map<CommunicatorId, SplitRecord> split_records;
+  Families families;  // See register.hpp.
   // Only a verdict has these, which are taken out of the above. See subgroup_ledger.hpp.
   std::map<CommunicatorId, SplitRecord> pending_subgroups;
   // Those to which some node was invited that will never open them again, with how each ended.
@@ -90,7 +93,7 @@ struct RecoveryReport {
   void conclude(bool admits_anyone, Duration survey);
 
   auto fields() {
-    return std::tie(grid_is_shared, communicators, split_records, pending_subgroups,
+    return std::tie(grid_is_shared, communicators, split_records, families, pending_subgroups,
                     spent_subgroups);
   }
 };

@@ -53,6 +53,11 @@ SplitRecord SplitRecord::subgroup(std::string name, RankList roster) {
 
 bool SplitRecord::is_subgroup() const { return sequence >= kSubgroupMark; }
 
+bool SplitRecord::is_within(int world_size) const {
+  return std::ranges::all_of(rosters,
+                             [&](const RankList& roster) { return roster.within(world_size); });
+}
+
 CommunicatorId SplitRecord::child(std::size_t roster) const {
   const std::array<std::uint64_t, 3> words = {static_cast<std::uint64_t>(parent), sequence, roster};
   return static_cast<CommunicatorId>(XXH3_64bits(words.data(), sizeof words));

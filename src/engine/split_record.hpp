@@ -1,5 +1,4 @@
-// The communicators that one split made. Every node that holds one of them remembers all, so that
-// it can tell a node that comes back which are its own.
+// The communicators that one split made, from which a node that comes back finds its own.
 #pragma once
 
 #include "engine/buffers.hpp"
@@ -19,6 +18,7 @@ struct SplitRecord {
   // higher.
   std::uint32_t generation = 0;
 
+  bool is_within(int world_size) const;  // Ask of one from the wire.
   CommunicatorId child(std::size_t roster) const;
   auto fields() { return std::tie(parent, sequence, name, rosters, generation); }
 };

@@ -212,6 +212,9 @@ void Agreement::on_message(Direction from, Message message) {
     if (request->last_map == epoch()) join_requests_.insert(from);
   } else if (const auto* answers = std::get_if<RollAnswers>(&message)) {
     if (answers->last_map == epoch()) roll_call_.hear(answers->nodes, neighbours_.awake());
+  } else if (const auto* news = std::get_if<RegisterNews>(&message)) {
+    if (news->last_map == epoch() && member_state_ == MemberState::member)
+      collectives_.on_register_news(from, news->bytes);
   }
 }
 

@@ -51,6 +51,9 @@ class Agreement {
   void consider_changes(bool is_between_collectives, bool awaits_plan);
   void retire(Error why = Error::evicted);
   void rejoin();
+  void send_register_news(Direction to, Bytes bytes) {
+    neighbours_.send(to, RegisterNews{epoch(), std::move(bytes)});
+  }
   // The node must then stay for as long as Neighbours::awaits_farewells().
   void say_farewell();
 

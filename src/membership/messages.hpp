@@ -142,7 +142,16 @@ struct Bulletin {
   auto fields() { return std::tie(text); }
 };
 
-using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary, Bulletin>;
+// Between two members' collectives, whose own control packets hold no bytes. It is lost only if a
+// recovery follows.
+struct RegisterNews {
+  Epoch last_map{};
+  Bytes bytes;
+  auto fields() { return std::tie(last_map, bytes); }
+};
+
+using Message =
+    std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary, Bulletin, RegisterNews>;
 
 // Whether every node and link that these name exists.
 bool fits(const Decision& decision, const Shape& shape);

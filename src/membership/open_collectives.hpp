@@ -21,6 +21,8 @@ class OpenCollectives {
 
   // A map that holds this incarnation, perhaps for the first time.
   virtual void install(const Decision& decision, const Map& map) = 0;
+  // What a neighbour gave to Agreement::send_register_news(), under the present map.
+  virtual void on_register_news(Direction from, const Bytes& bytes) = 0;
   // This incarnation is over. `why` is Error::evicted or Error::isolated.
   virtual void evict(Error why) = 0;
   virtual void job_ended() = 0;

@@ -1,7 +1,7 @@
 """Opening communicators from several threads, and finding them again after a restart."""
 import signal
 
-from harness import JobTest, known_issue, main, wait_until
+from harness import JobTest, main, wait_until
 
 
 class Communicators(JobTest):
@@ -18,7 +18,9 @@ class Communicators(JobTest):
     def test_subgroups_that_open_amid_random_faults_have_one_outcome(self):
         self.assertEnds(self.spawn(self.program("random_subgroups"), 0, 200))
 
-    @known_issue
+    def test_those_of_lost_ranks_are_found_again_amid_random_faults_unless_they_were_closed(self):
+        self.assertEnds(self.spawn(self.program("random_reopenings"), 0, 200))
+
     def test_one_whose_members_all_restart_is_found_again(self):
         job = self.ranks([self.program("finding_communicators"), "all_members_restart"], "4x2").start()
         job.must_say(range(8), "ready")

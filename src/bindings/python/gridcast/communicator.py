@@ -214,7 +214,7 @@ class Communicator:
         return (split_name(name),)
 
     def reopen(self, name):
-        """After a restart: the split of this name, or None if the others no longer hold it."""
+        """After a restart: the split of this name, or None if it has been closed."""
         native = self._handle().reopen(name)
         return native and Communicator(native)
 
