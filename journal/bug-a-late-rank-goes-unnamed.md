@@ -14,3 +14,13 @@ An independent check reran the first case: the rank was named in all of 16 real 
 
 **Cost.** A report has a new flag. A deadline that is shorter than four surveys may cost up to three more of them. After those the
 leader decides all the same, since faults that recur must not keep it from deciding, and may then name nobody.
+
+**What has no fix.** Nodes share no clock, and a message may take any part of its round trip. Say that every round trip between a rank's node and the
+others takes over the deadline D. In one run the rank calls on time, messages to it are quick, and its own are slow. In another, all that its node does
+happens D later, messages to it take D longer, and its own take D less. Every node sees the same in both, by its own clock (Lundelius and Lynch, 1984).
+The first must name nobody, and the second must name the rank. More surveys are more of the same, and to wait for a quick one is to hang.
+
+Where faults hold up the surveys but earlier round trips were quick, offsets between clocks could be kept from those. That assumes that the clocks have
+kept step since, and a suspended machine's does not, so it could blame a punctual rank. It was not written.
+
+`jobs.Communicators.a_late_rank_is_named_though_every_survey_is_slow` shows what is left, and is expected to fail.

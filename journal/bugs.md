@@ -23,7 +23,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 
 - [A dead job's map outlived all its processes](bug-a-dead-jobs-map-outlives-it.md)
 - [A recovery of over 16 MiB never ended](bug-a-large-recovery-never-ends.md)
-- [A late rank went unnamed](bug-a-late-rank-goes-unnamed.md)
+- [A late rank went unnamed](bug-a-late-rank-goes-unnamed.md) **open**
 - [A long suspicion timeout had a node refused](bug-a-long-suspicion-timeout-refuses-a-node.md)
 - [A node missed the end of the job, and waited ten minutes](bug-a-node-misses-the-end-of-the-job.md)
 - [A node whose links flapped was evicted](bug-a-node-whose-links-flap-is-evicted.md)
@@ -44,7 +44,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [`reopen()` found nothing once the parent was destroyed](bug-reopen-after-closed-parent.md)
 - [`reopen()` gave the older of two subgroups of one name](bug-reopen-gave-older-subgroup.md)
 - [One of two threads that opened the same subgroup hung](bug-subgroup-from-two-threads.md)
-- [`subgroup()` hung on other arguments or a leaver](bug-subgroup-hung.md)
+- [`subgroup()` hung on other arguments or a leaver](bug-subgroup-hung.md) **open**
 - [No subgroup opened with a node that had once restarted](bug-subgroup-never-opened-after-a-restart.md)
 - [Members of a subgroup had different failures](bug-subgroup-outcomes-differed.md)
 

@@ -257,7 +257,7 @@ void CommState::fail(const Failure& failure) {
     for (const Rank rank : changed.expand())
       last_changes_[view_.rank_map->world_ranks[rank]] = next_;
   }
-  if (failures_.empty() || failures_.rbegin()->second != failure) failures_[next_] = failure;
+  failures_.add(next_, failure);
   ++next_;
   hand_out_failures();
   ended_ = ends;
@@ -274,8 +274,7 @@ void CommState::hand_out_failures() {
       }
       const Sequence sequence = caller.queue.front().call.sequence;
       if (sequence == next_) break;
-      GRIDCAST_ASSERT(!failures_.empty() && failures_.begin()->first <= sequence);
-      const Failure& failure = std::prev(failures_.upper_bound(sequence))->second;
+      const Failure& failure = failures_.at(sequence);
       finish(caller, {.error = failure.error,
                       .left = failure.left,
                       .came = failure.came,
@@ -284,10 +283,7 @@ void CommState::hand_out_failures() {
     }
     all_issued = std::min(all_issued, caller.issued);
   }
-  if (all_issued == next_) return failures_.clear();
-  while (failures_.size() > 1 && std::next(failures_.begin())->first <= all_issued) {
-    failures_.erase(failures_.begin());
-  }
+  failures_.forget_before(all_issued);
 }
 
 void CommState::finish(Caller& caller, Finished outcome) {

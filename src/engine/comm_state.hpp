@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "engine/attempt.hpp"
-#include "engine/recovery_report.hpp"
+#include "engine/missed_failures.hpp"
 
 namespace gridcast::engine {
 
@@ -118,8 +118,7 @@ class CommState {
   std::optional<Resumption> resumption_;     // Of `next_`.
   std::optional<Sequence> last_begun_;       // From its first byte.
   std::vector<fabric::Packet> early_;        // At most a window from each channel.
-  // That some rank here has yet to issue. Each stands for all numbers up to the next one's.
-  std::map<Sequence, Failure> failures_;
+  MissedFailures failures_;
   // By world rank: the last number that failed because it left or came.
   std::map<Rank, Sequence> last_changes_;
   std::set<Rank> untold_;

@@ -1,9 +1,15 @@
 #include "engine/subgroup_ledger.hpp"
 
+#include <algorithm>
+
 namespace gridcast::engine {
 
 bool SubgroupLedger::note_call(CommunicatorId id, Slot slot) {
-  return called_.emplace(id, slot).second;
+  std::vector<CommunicatorId>& called = called_[slot];
+  const auto place = std::ranges::lower_bound(called, id);
+  if (place != called.end() && *place == id) return false;
+  called.insert(place, id);
+  return true;
 }
 
 std::optional<Failure> SubgroupLedger::failure_of(CommunicatorId id) const {
@@ -12,8 +18,10 @@ std::optional<Failure> SubgroupLedger::failure_of(CommunicatorId id) const {
 }
 
 bool SubgroupLedger::is_spent(CommunicatorId id) const {
-  const auto called = called_.lower_bound({id, 0});
-  return (called != called_.end() && called->first == id) || failures_.contains(id) ||
+  const auto has_called = [&](const auto& slot) {
+    return std::ranges::binary_search(slot.second, id);
+  };
+  return std::ranges::any_of(called_, has_called) || failures_.contains(id) ||
          admitted_to_.contains(id);
 }
 

@@ -34,9 +34,8 @@ class SubgroupLedger {
   bool is_spent(CommunicatorId id) const;
 
  private:
-  using Key = std::pair<CommunicatorId, Slot>;
-
-  std::set<Key> called_;
+  // Each is sorted. They only ever grow, and a set would take six times the room.
+  std::map<Slot, std::vector<CommunicatorId>> called_;
   std::map<CommunicatorId, Failure> failures_;
   std::set<CommunicatorId> admitted_to_;
 };

@@ -1,7 +1,7 @@
 """Opening communicators from several threads, and finding them again after a restart."""
 import signal
 
-from harness import JobTest, main, wait_until
+from harness import CannotRun, JobTest, known_issue, main, wait_until
 
 
 class Communicators(JobTest):
@@ -31,6 +31,22 @@ class Communicators(JobTest):
         job.start([0, 1])
         wait_until(lambda: "found" in job[0].output() or "lost" in job[0].output(), "rank 0 to come back")
         self.assertIn("found", job[0].output())
+
+    def outcome_of(self, *arguments):
+        job = self.spawn(self.program("cannot_tell"), *arguments)
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        return job.output().strip()
+
+    @known_issue
+    def test_members_that_give_a_subgroup_other_names_need_no_deadline_to_hear_of_it(self):
+        self.assertIn("mismatch", self.outcome_of("other-name"))
+
+    @known_issue
+    def test_a_late_rank_is_named_though_every_survey_is_slow(self):
+        if self.outcome_of("late", 1) != "deadline_missed 5":
+            raise CannotRun("the rank was not named even over quick links")
+        self.assertEqual(self.outcome_of("late", 20), "deadline_missed 5")
 
 
 if __name__ == "__main__":

@@ -38,21 +38,29 @@ class UnusualProcess(JobTest):
     def test_costs_its_node_no_memory_for_each_deadline_that_it_sleeps_through(self):
         self.assertEnds(self.spawn(self.program("very_late_rank")))
 
+    def bytes_for_each(self, program):
+        job = self.spawn(self.program(program))
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        return int(job.output())
+
+    @unsanitized
+    def test_costs_its_node_few_bytes_for_each_if_those_failures_differ(self):
+        self.assertLess(self.bytes_for_each("late_in_turn"), 16)
+
+    @unsanitized
+    def test_costs_its_node_few_bytes_for_each_subgroup_that_it_has_closed(self):
+        self.assertLess(self.bytes_for_each("many_subgroups"), 16)
+
     @unsanitized
     @known_issue
     def test_nor_does_it_if_those_failures_differ(self):
-        job = self.spawn(self.program("late_in_turn"))
-        if job.exit_code() != 0:
-            raise CannotRun(job.output())
-        self.assertLess(int(job.output()), 16, "bytes for each failure")
+        self.assertEqual(self.bytes_for_each("late_in_turn"), 0)
 
     @unsanitized
     @known_issue
     def test_costs_its_node_no_memory_for_each_subgroup_that_it_has_closed(self):
-        job = self.spawn(self.program("many_subgroups"))
-        if job.exit_code() != 0:
-            raise CannotRun(job.output())
-        self.assertLess(int(job.output()), 16, "bytes for each subgroup")
+        self.assertEqual(self.bytes_for_each("many_subgroups"), 0)
 
 
 @unsanitized  # They stand in for the same functions of the C library.
