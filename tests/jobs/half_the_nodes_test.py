@@ -45,6 +45,7 @@ class HalfTheNodes(JobTest):
         with socket.create_server((host, 0)) as free:
             Path(self.folder / "moved").write_text(f"{host}:{free.getsockname()[1]}\n{host}:{port}\n")
         job.start([0], {"GRIDCAST_ADDRESSES": str(self.folder / "moved"), "GRIDCAST_START_TIMEOUT": "6s"})
+        self.assertFalse(job[0].says("whole"), job.output())
         self.assertEnds(job[0], 4)
         self.assertNotIn("whole again", job.output())
 
