@@ -1,12 +1,16 @@
 #include "runtime/main_heap.hpp"
 
 #include <sys/auxv.h>
-#include <unistd.h>
 
 #include <atomic>
 #include <cstdint>
 #include <cstdlib>
 #include <utility>
+
+// glibc's note of the break. sbrk(0) is not safe: UCX's stand-in for it sets the break again, and
+// so can undo what another thread's malloc has just added to the heap.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" [[gnu::visibility("default")]] void* __curbrk;
 
 namespace gridcast::runtime {
 namespace {
@@ -22,7 +26,8 @@ const std::uintptr_t program_address = ::getauxval(AT_PHDR);
 
 // It lies between the program and its break. With another allocator, there is nothing there.
 bool is_in_main_heap(const void* block) {
-  return block < ::sbrk(0) && reinterpret_cast<std::uintptr_t>(block) > program_address;
+  return block < __atomic_load_n(&__curbrk, __ATOMIC_RELAXED) &&
+         reinterpret_cast<std::uintptr_t>(block) > program_address;
 }
 
 bool this_thread_allocates_there() {

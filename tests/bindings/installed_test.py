@@ -72,6 +72,10 @@ class Exports(ProcessTest):
         self.assertEqual([name for name in self.exported("libgridcast.so")
                           if "::" in name and not re.match(public, name)], [])
 
+    def test_the_library_never_moves_the_programs_break(self):
+        needed = self.execute("nm", "--dynamic", "--undefined-only", self.built("libgridcast.so"))
+        self.assertNotRegex(needed, r"\bs?brk\b")
+
     def test_the_drop_ins_export_only_mpi(self):
         hosts_own = {"openmpi": ["ompi_attr_delete_all", "ompi_op_set_cxx_callback"], "mpich": []}
         for host, expected in hosts_own.items():
