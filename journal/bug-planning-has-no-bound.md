@@ -37,6 +37,8 @@ An independent check ran 4,000 fresh sites through the verifier, and then cut th
 at all sorts of places. 1,200 more sites and 1,100 fault schedules showed no conflict, differing plan or changed order of combining.
 One schedule hung, [for another reason](bug-test-client-names-differing-subgroups.md).
 
+3,840 more sites (`--gtest_random_seed=7001 --gtest_repeat=60`) were all within the limits. On a very busy host, the worst plan took 21 budgets, and the longest 1.9 s.
+
 ## Cost
 
 Milliseconds of CPU to plan the main job's broadcast and sum at `--scale 100`, and the seconds that they are predicted to take.

@@ -9,8 +9,14 @@ namespace gridcast::faults {
 using membership::EventKind;
 using namespace std::chrono_literals;
 
-Blight::Blight(Trial& trial, const Map& first_map, std::uint64_t seed)
-    : trial_(trial), first_map_(first_map), random_(seed) {
+Blight::Blight(Trial& trial, const sim::Setup& setup, std::uint64_t seed)
+    : trial_(trial),
+      first_map_(setup.first_map),
+      crawling_share_(setup.emulated ? 0
+                                     : kMostBytes / (setup.timeouts.suspicion / 1.0s) /
+                                           setup.speed.bytes_per_second),
+      random_(seed) {
+  const Map& first_map = setup.first_map;
   for (const NodeId node : first_map.live_nodes()) {
     for (const Direction way : {Direction::east, Direction::south}) {
       if (const auto other = first_map.across(node, way))
@@ -50,7 +56,6 @@ void Blight::begin() {
   trial_.fault_done();
 }
 
-// Trial::slow() would keep the ranks at work for seconds, for each link.
 void Blight::strike_wave(Duration at) {
   const Duration spread = random_.pick(std::array<Duration, 3>{0ms, 20ms, 900ms});
   const bool cuts = random_.percent(35);
@@ -69,7 +74,8 @@ void Blight::strike_wave(Duration at) {
       trial_.hurry();
       for (const auto& [link, own_share] : struck) {
         (cuts ? cut_ : slowed_).insert(link);
-        cuts ? trial_.cut(link, one_way) : trial_.simulation().slow(link, own_share);
+        if (!cuts && own_share < crawling_share_) crawling_.insert(link);
+        cuts ? trial_.cut(link, one_way) : trial_.slow_without_work(link, own_share);
       }
     });
   }
@@ -79,7 +85,8 @@ void Blight::wait_until_whole(Duration waited) {
   const std::optional<engine::Status> status =
       trial_.simulation().status(first_map_.live_nodes().front());
   const auto was_struck = [&](Link link) {
-    return cut_.contains(std::minmax(link.first, link.second));
+    const Link ends = std::minmax(link.first, link.second);
+    return cut_.contains(ends) || crawling_.contains(ends);
   };
   const bool is_whole =
       status && std::ranges::none_of(status->cuts, was_struck) && status->rates.all_full();
@@ -97,13 +104,13 @@ void Blight::observe(NodeId node, const membership::Event& event) {
   const bool is_dropped = event.kind == EventKind::link_down;
   if (!is_watching_ || (!is_dropped && event.kind != EventKind::link_distrusted)) return;
   const Link link = std::minmax({node, node_id(event.subject)});
-  if (cut_.contains(link) || (!is_dropped && slowed_.contains(link))) return;
+  if (cut_.contains(link) || crawling_.contains(link) || (!is_dropped && slowed_.contains(link)))
+    return;
   complaints_.push_back(fmt::format("link {}-{} was {} for no reason", index(link.first),
                                     index(link.second), is_dropped ? "dropped" : "blamed"));
 }
 
 void Blight::judge(Verdict& verdict) const {
-  verdict.tally["faults.slow"] += slowed_.size();
   const auto maps = static_cast<std::uint32_t>(last_epoch_);
   verdict.tally[fmt::format("runs.with_under_{:03}_maps", (maps / 10 + 1) * 10)] = 1;
   if (!complaints_.empty()) verdict.complaints.push_back(complaints_.front());

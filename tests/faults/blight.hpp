@@ -10,8 +10,10 @@ class Blight {
  public:
   // From the heal. It covers the longest back-off, and a retest after it.
   static constexpr Duration kTimeToMend = std::chrono::seconds(150);
+  // In one call, and so in one packet.
+  static constexpr std::size_t kMostBytes = 32 << 10;
 
-  Blight(Trial& trial, const Map& first_map, std::uint64_t seed);
+  Blight(Trial& trial, const sim::Setup& setup, std::uint64_t seed);
   Blight(const Blight&) = delete;
 
   void judge(Verdict& verdict) const;
@@ -25,11 +27,13 @@ class Blight {
 
   Trial& trial_;
   Map first_map_;
+  double crawling_share_;  // A real link below it may be taken for cut.
   sim::Random random_;
   std::vector<Link> links_;
   std::vector<Link> spare_;  // The rest make a tree.
-  std::set<Link> cut_;       // These two are never emptied.
+  std::set<Link> cut_;       // These three are never emptied.
   std::set<Link> slowed_;
+  std::set<Link> crawling_;
   bool is_watching_ = false;
   Epoch last_epoch_{};
   std::vector<std::string> complaints_;

@@ -172,9 +172,9 @@ Verdict run_blight(std::uint64_t seed, std::ostream* story) {
   setup.timeouts.isolation = 30s;
   setup.timeouts.start = 120s;
   if (story) *story << describe(setup);
-  Trial trial(setup, ClientScript(seed, 32 << 10, Twists::some), story);
+  Trial trial(setup, ClientScript(seed, Blight::kMostBytes, Twists::some), story);
   trial.rest_at_least(500ms);
-  Blight blight(trial, setup.first_map, random.next());
+  Blight blight(trial, setup, random.next());
   Verdict verdict = trial.run();
   blight.judge(verdict);
   return verdict;

@@ -345,10 +345,14 @@ void Trial::corrupt(Link link, double share, std::optional<Duration> duration) {
   if (duration) later(*duration, [this, link] { heal(link); });
 }
 
-void Trial::slow(Link link, double share, std::optional<Duration> duration) {
+void Trial::slow_without_work(Link link, double share) {
   striking("slow", fmt::format("{} to a share of {}", describe(link), share));
   simulation_.slow(link, share);
   bottlenecks_.slow(link, share, simulation_.now());
+}
+
+void Trial::slow(Link link, double share, std::optional<Duration> duration) {
+  slow_without_work(link, share);
   work_during(duration.value_or(3s));
   if (duration) later(*duration, [this, link] { heal(link); });
 }

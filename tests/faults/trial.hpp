@@ -55,6 +55,8 @@ class Trial {
   // A reset that loses what was on its way.
   void abort(Link link);
   void keep_resetting(Link link, Duration period, Duration duration);
+  // Until it is healed. The ranks may rest through it.
+  void slow_without_work(Link link, double share);
   // Without a duration, these two last until the link is healed, if it ever is.
   void corrupt(Link link, double share, std::optional<Duration> duration);
   void slow(Link link, double share, std::optional<Duration> duration);
