@@ -5,6 +5,8 @@ namespace {
 
 // How long a link that crawls may hold anything else up.
 constexpr Duration kLongestCrawl = std::chrono::seconds(1);
+// The suspicion timeout's default.
+constexpr Duration kSlowestUsefulHeader = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -62,7 +64,10 @@ bool LinkQueue::is_control_lane_full(const Packet& packet, Time now) const {
     if (now < control_free_at_ + gaps * speed_.transmission(kHeaderBytes)) return true;
   }
   const std::size_t bytes = packet.route.empty() ? kHeaderBytes : wire_size(packet);
-  return std::max(now, control_free_at_) + speed_.transmission(bytes) > now + kLongestCrawl;
+  // There must be room behind a nack, or two ends that both see a gap would send nothing else.
+  const Duration header = std::min(speed_.transmission(kHeaderBytes), kSlowestUsefulHeader);
+  const Duration room = std::max(kLongestCrawl, (is_numbered(packet) ? 3 : 1) * header);
+  return std::max(now, control_free_at_) + speed_.transmission(bytes) > now + room;
 }
 
 // Cut-through: the head goes on as soon as the link is free, and the tail cannot leave before it

@@ -26,6 +26,7 @@ class SlowLinks(JobTest):
         if not self.sums("only_way", 1e-4)[0]:
             raise CannotRun("no sum crossed a link of 12 kB/s")
         self.assertTrue(self.sums("only_way", 2e-6)[0], "no sum of one number crossed a link of 250 B/s")
+        self.assertTrue(self.sums("only_way", 5e-7)[0], "no sum of one number crossed a link of 62 B/s")
 
     def test_many_that_slow_down_at_once_take_few_maps(self):
         succeeded, _, maps = self.sums("many", 0.1)
