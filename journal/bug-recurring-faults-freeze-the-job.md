@@ -47,6 +47,7 @@ wave take 5 s or so, so every new beginning is dear. With all the east and south
 4. *Needed links fell by the timeout again and again.* Each fall now doubles it. That also mends [the eviction of a node whose links are each cut for longer](bug-a-node-whose-links-flap-is-evicted.md).
 5. *Data that had to cross two flapping links was lost on one or the other.* After an outage a link keeps copies of its next 32 data packets, and sends each again once (`fabric/link_session.hpp`).
 6. *A leader that keeps pausing took 11 s to wait 3 s for the missing.* Its children keep the same clock, and now tell it when the wait is over.
+7. *Between two members that keep pausing, a link lost every resend and was never dropped*, in one seed of 2,500. Its hellos said that they had lately heard nothing, which hid the gap and so excused the wait. They now name the gap first.
 
 None of this changes who may vote or decide. The model lets a link be down, and a leader with a majority propose, at any moment.
 
@@ -57,8 +58,14 @@ They now come back once it has been steady for 5 s, also in a recovery.
 while others make calls on communicators that it is not in, each of which the pauses may delay, as is promised. So with pausing members a wait now begins when the last healthy
 member has made that call, and some healthy node must have an outcome every 40 s. The limit is still 40 s, and without such members nothing has changed.
 
-**Test.** `jobs.FlappingLinks.*` and `jobs.FaultsInTurn.*`, which were expected to fail, and `RecurringFaults.TwoRows*` and `ANodeThatNeverStops*`. The mean of the two rows is now 12.5 s. With only
+**Test.** `jobs.FlappingLinks.*` and `jobs.FaultsInTurn.*`, which were expected to fail, and `RecurringFaults.TwoRows*` and `ALinkThatLosesEveryResend*`, which failed before. `ANodeThatNeverStops*` guards the joiner's way back. The mean of the two rows is now 12.5 s. With only
 the links within each row it is 2.2 s (from 2.7), and with those between the two as well 4.2 s (from 6.3).
 
 **Cost.** A hello has a count of stalls, `Stalled` a flag, a link's report the state `held`, and the wave a message `WaitIsOver`. A link that fell twice in close succession comes back 5 s later than it did.
 So does a node that stalled twice. A node that dies behind a link which has lately fallen, and has no way round, is noticed after 2 to 16 timeouts. A link may hold 32 packets more after an outage.
+
+**Still open.** Just before the seventh fix, 11 of 2,500 fresh seeds (from 10,000) had a wait of over 40 s, and none of the 1,873 without a pausing member had one of 30 s.
+Those that were traced have two to four members that keep pausing, mostly four, beside other faults. Nothing is stuck in them: a survey and a proposal take 5 to 7 s
+each, and a link that falls late, a missed deadline or a repeated survey calls for several in a row. `jobs.FaultsInTurn.members_that_keep_pausing_*` shows that, and is expected to fail.
+To count a member's own short pauses as the silence of a neighbour that has lately fallen was tried. It shortened one of 17 such waits and mended none, so it was not kept.
+Not tried: to let a wave go on when a link outside its tree falls, which the model would have to show safe.

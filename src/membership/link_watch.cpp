@@ -197,9 +197,11 @@ bool LinkWatch::misses_hellos(Time now) const {
   return up() && silent_for(now) >= timeouts_.heartbeat;
 }
 
+// A gap comes first, since only that tells the neighbour that its packets are not merely queued.
 Hello::Hears LinkWatch::hears(Time now) const {
+  if (prober_.session().has_gap()) return Hello::Hears::a_gap;
   if (misses_hellos(now) && jammed_at_ != now) return Hello::Hears::nothing;
-  return prober_.session().has_gap() ? Hello::Hears::a_gap : Hello::Hears::all_in_order;
+  return Hello::Hears::all_in_order;
 }
 
 std::uint64_t LinkWatch::echo() const {

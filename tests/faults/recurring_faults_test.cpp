@@ -128,6 +128,25 @@ TEST(RecurringFaults, PausesOfTwoSecondsEvictNobodyThoughLinksFlapToo) {
   EXPECT_THAT(job.reached(EventKind::evicted), IsEmpty());
 }
 
+// Node 5 sends again only as it wakes, when its links are always cut. Yet some of its hellos get
+// through, so they never fall silent.
+TEST(RecurringFaults, ALinkThatLosesEveryResendIsLeftOut) {
+  for (Duration lag{}; lag < 1500ms; lag += 100ms) {
+    Scenario job({2, 3});
+    pause_in_turn(job, {0, 4, 2, 5}, 2s);
+    Duration first = 1s + lag;
+    for (const Link& flapping : {link(5, 4), link(4, 3), link(5, 2), link(1, 2)}) {
+      repeat(job, first, 1500ms, [&job, flapping] {
+        job.cut(flapping, flapping.first == node_id(5));
+        job.later(1150ms, [&job, flapping] { job.heal(flapping); });
+      });
+      first += 375ms;
+    }
+    job.play();
+    EXPECT_THAT(job.reached(EventKind::installed, 2s, kLasts), Contains(0)) << lag / 1ms;
+  }
+}
+
 // The corner's one link flaps until it is held down, and then its other is cut for good.
 TEST(RecurringFaults, ALinkThatWasHeldDownComesBackAsTheOnlyWay) {
   for (Duration mended = 3s; mended < 6s; mended += 230ms) {

@@ -1,7 +1,7 @@
 """Nodes and links that come back, from a pause, a restart or a cut."""
 import signal
 
-from harness import CannotRun, JobTest, known_issue, main, wait_until
+from harness import BUILD, CannotRun, JobTest, known_issue, main, wait_until
 
 
 class LastCollective(JobTest):
@@ -58,6 +58,15 @@ class FaultsInTurn(JobTest):
     def test_nodes_that_stall_beside_members_that_keep_pausing_are_soon_left_out(self):
         for output in self.rounds("stalling"):
             self.assertLessEqual(int(output.split()[-1]), 40, output)
+
+    @known_issue
+    def test_members_that_keep_pausing_among_other_faults_delay_nobody_for_over_40_s(self):
+        # A change to the library may mend a few of these by chance, but hardly all.
+        for number in (156, 52, 770, 1219, 1388, 10443, 10476, 10772, 10797, 11077, 11131, 11951):
+            job = self.spawn(BUILD / "fault-schedules", 3_000_000_000 + number, 1)
+            if job.exit_code() != 0:
+                raise CannotRun(job.output())
+            self.assertNotIn("s for an outcome", job.output())
 
 
 if __name__ == "__main__":
