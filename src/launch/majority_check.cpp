@@ -73,6 +73,10 @@ void MajorityCheck::take(const std::vector<NodeId>& running) {
 std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>& reports,
                                               bool expects_restarts) {
   awaits_half_ = false;
+  // What was found before the last restart says nothing of the processes that it started.
+  if (std::exchange(expected_restarts_, expects_restarts) && !expects_restarts) {
+    first_suspicious_.clear();
+  }
   NodeCount total;
   for (const MajorityReport& report : reports) total.add(report.count);
   if (!total.lacks_majority() || std::ranges::count(reports, 0U, &MajorityReport::times) > 0) {

@@ -71,6 +71,7 @@ class MajorityCheck {
   AdminClient errands_;
   bool asking_ = false;
   bool awaits_half_ = false;
+  bool expected_restarts_ = false;
   std::size_t turn_ = 0;
   MajorityReport report_;
   std::vector<MajorityReport> first_suspicious_;

@@ -51,8 +51,10 @@ class HalfTheNodes(JobTest):
 
 
 class HalfUnderALauncher(JobTest):
+    grid = ("--grid", "2x2")
+
     def machine(self, number, *flags):
-        return self.launch("--grid", "2x2", *flags, "--event-log", f"events-{number}", "--",
+        return self.launch(*self.grid, *flags, "--event-log", f"events-{number}", "--",
                            self.program("says_when_whole"))
 
     def two_machines(self):
@@ -88,13 +90,15 @@ class HalfUnderALauncher(JobTest):
         self.assertFinishes(launcher)
 
     def test_are_awaited_until_a_restart_that_is_due(self):
-        (self.folder / "faults.toml").write_text('[[fault]]\nkind = "restart"\nafter = "10s"\nnodes = [2, 3]\n')
+        (self.folder / "faults.toml").write_text("".join(f'[[fault]]\nkind = "{kind}"\nafter = "{after}"\nnodes = [1]\n'
+                                                         for kind, after in (("kill", "3s"), ("restart", "10s"))))
+        self.grid = ("--grid", "1x2")
         launcher = self.machine(0, "--faults", "faults.toml")
-        for rank in range(4):
-            launcher.must_say(f"[{rank}] whole")
-        if "whole again" not in launcher.output():
-            self.kill_ranks(0, (2, 3))
-        self.assertTrue(launcher.says("whole again"), launcher.output())
+        log = self.folder / "events-0"
+        wait_until(lambda: launcher.exit_code(0) is not None or (log.exists() and '"restart"' in log.read_text()),
+                   "the restart")
+        (self.folder / "enough").touch()
+        self.assertIn("[1] whole", self.assertEnds(launcher))
 
     def test_crash_and_the_command_is_run_again(self):
         launchers = self.two_machines()
@@ -104,6 +108,7 @@ class HalfUnderALauncher(JobTest):
         self.assertFinishes(*launchers)
 
     def test_leave_with_their_machine_which_then_comes_back(self):
+        self.grid = ("--grid", "2x1", "--ranks-per-node", 2)  # Two nodes might end a map apart.
         launchers = self.two_machines()
         launchers[0].signal(signal.SIGINT)
         self.assertEnds(launchers[0], 130)

@@ -119,5 +119,16 @@ TEST(MajorityCheck, TrustsNoReportUntilEveryMachineHasAskedAfresh) {
   EXPECT_TRUE(census.judge({{103, one}, {23, one}}));
 }
 
+TEST(MajorityCheck, AsksAfreshOnceTheRestartThatItAwaitedHasCome) {
+  asio::io_context io;
+  const config::Digest secret = config::random_digest();
+  MajorityCheck census(io, {}, config::Key(std::as_bytes(std::span(secret))));
+  const NodeCount half{.epoch = Epoch{1}, .map_size = 2, .nodes = 1, .voters = 1};
+  EXPECT_FALSE(census.judge({{1, half}}, true));
+  EXPECT_FALSE(census.judge({{9, half}}, true));
+  EXPECT_FALSE(census.judge({{10, half}}, false));
+  EXPECT_TRUE(census.judge({{13, half}}, false));
+}
+
 }  // namespace
 }  // namespace gridcast::launch
