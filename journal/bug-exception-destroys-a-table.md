@@ -43,6 +43,9 @@ A `zero_copy` call is not guarded, and nor is a program that is linked to a libs
 `nor_does_a_later_wait_or_a_helper_threads_call` gave wrong sums without the snapshot. What is left is shown by
 `a_handler_may_wait_for_an_operation_that_needs_a_lock_that_was_held_at_the_throw`, which passed before and is now expected to fail.
 
+At first another thread's throw could take the snapshot before the operation was in its place, which evicted a correct rank.
+`another_thread_may_throw_just_as_a_call_begins` showed that in 1 of 3 jobs.
+
 An independent check of the first fix found [two more bugs](bug-long-handler-gave-a-wrong-sum.md), and added `nor_does_one_of_a_local_rank`, since no
 test had run the guarded operation outside a node's leader.
 

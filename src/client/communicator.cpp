@@ -78,9 +78,10 @@ Request begin(CommHandle& handle, const Call& call, CallStyle style, bool is_awa
     }
     pending.combine = call.combine;
     if (style == CallStyle::copying_request && call.combine) {
-      pending.combine = pending.unwinding.emplace().guarded(
-          std::move(pending.combine), checked.issue.element,
-          [&pending] { pending.session->retire_for_operation(pending); });
+      pending.combine = pending.unwinding.emplace(std::move(pending.combine))
+                            .guarded(checked.issue.element, [&pending] {
+                              pending.session->retire_for_operation(pending);
+                            });
     }
     checked.issue.input = address_of(pending.buffers.node_input().data());
     checked.issue.input_copy = pending.buffers.unfinished_copy();

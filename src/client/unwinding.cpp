@@ -127,31 +127,32 @@ struct UnwindingGuard::Thread {
 
 void UnwindingGuard::call_all_off() { called_off_in = ::getpid(); }
 
-UnwindingGuard::UnwindingGuard() : thread_(Thread::current()), past_(Past::until_next_throw()) {
+UnwindingGuard::UnwindingGuard(Combine operation)
+    : operation_(std::move(operation)),
+      thread_(Thread::current()),
+      past_(Past::until_next_throw()) {
   [[maybe_unused]] static const bool hooked = (os::hook_throws(Past::note_throw), true);
   note_survival();
 }
 
-Combine UnwindingGuard::guarded(Combine operation, std::size_t element_size,
-                                std::function<void()> end_incarnation) {
-  return [this, operation = std::move(operation), element_size, end = std::move(end_incarnation)](
-             void* into, const void* from, std::size_t count) {
-    if (use(operation, {static_cast<std::byte*>(into), count * element_size}, from, count)) return;
+Combine UnwindingGuard::guarded(std::size_t element_size, std::function<void()> end_incarnation) {
+  return [this, element_size, end = std::move(end_incarnation)](void* into, const void* from,
+                                                                std::size_t count) {
+    if (use({static_cast<std::byte*>(into), count * element_size}, from, count)) return;
     end();
     dismiss();
   };
 }
 
 // Returns false if the result may be junk, and the node may yet use it.
-bool UnwindingGuard::use(const Combine& operation, std::span<std::byte> into, const void* from,
-                         std::size_t count) {
+bool UnwindingGuard::use(std::span<std::byte> into, const void* from, std::size_t count) {
   wait_out_doubt();
   const std::shared_ptr<Past> before = past();
   if (!before || into.empty()) return true;
   std::vector<std::byte> again(into.begin(), into.end());
   const auto began = std::chrono::steady_clock::now();
   ++before->uses_running;
-  operation(into.data(), from, count);
+  operation_(into.data(), from, count);
   --before->uses_running;
   if (!before->has_thrown) {
     wait_out_doubt();  // For a throw that the hook has missed.
@@ -160,7 +161,7 @@ bool UnwindingGuard::use(const Combine& operation, std::span<std::byte> into, co
   const Duration patience =
       kPatienceWithSnapshot + kSlowestSnapshot * (std::chrono::steady_clock::now() - began);
   const bool has_answer =
-      before->snapshot && before->snapshot->run(operation, again, from, count, patience);
+      before->snapshot && before->snapshot->run(operation_, again, from, count, patience);
   if (has_answer && std::ranges::equal(again, into)) return true;
   was_unconfirmed_ = true;
   wait_out_doubt();

@@ -46,12 +46,11 @@ class UnwindingGuard {
   static void set_exclusion_of_this_thread(Exclusion* held);
 
   // Watches the calling thread.
-  UnwindingGuard();
+  explicit UnwindingGuard(Combine operation);
 
   // The guard must outlive the result.
   // `end_incarnation` is called on the operation's thread, and returns once results go nowhere.
-  Combine guarded(Combine operation, std::size_t element_size,
-                  std::function<void()> end_incarnation);
+  Combine guarded(std::size_t element_size, std::function<void()> end_incarnation);
   // The node will make no use of any more results.
   void dismiss();
   void note_survival();
@@ -72,13 +71,13 @@ class UnwindingGuard {
   struct Thread;
   struct Past;
   std::shared_ptr<Past> past();
-  bool use(const Combine& operation, std::span<std::byte> into, const void* from,
-           std::size_t count);
+  bool use(std::span<std::byte> into, const void* from, std::size_t count);
   bool has_exception();
   bool relies_on_snapshot();
   void wait_out_doubt();
   void sleep_while_in_doubt();
 
+  const Combine operation_;  // Before `past_`, since another thread's throw may copy it at once.
   std::shared_ptr<Thread> thread_;
   // Its exceptions when the request was last seen to be alive. Guarded by the thread's mutex.
   const void* handled_ = nullptr;

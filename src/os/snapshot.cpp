@@ -107,8 +107,17 @@ bool Snapshot::run(const Function& function, std::span<std::byte> into, const vo
   const int line = line_.get();
   const Question question{&function, count, into.size(),
                           std::chrono::ceil<std::chrono::seconds>(patience).count()};
-  return send_all(line, &question, sizeof question) && send_all(line, into.data(), into.size()) &&
-         send_all(line, from, into.size()) && receive_all(line, into.data(), into.size());
+  // The alarm does not help if the child is stopped, or has never come so far.
+  const timeval longest{.tv_sec = 2 * question.seconds};
+  for (const int way : {SO_SNDTIMEO, SO_RCVTIMEO}) {
+    ::setsockopt(line, SOL_SOCKET, way, &longest, sizeof longest);
+  }
+  if (send_all(line, &question, sizeof question) && send_all(line, into.data(), into.size()) &&
+      send_all(line, from, into.size()) && receive_all(line, into.data(), into.size())) {
+    return true;
+  }
+  ::shutdown(line, SHUT_RDWR);
+  return false;
 }
 
 }  // namespace gridcast::os

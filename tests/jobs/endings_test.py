@@ -62,6 +62,9 @@ class Unwinding(JobTest):
         for ranks_per_node in 1, 2:
             self.assertEqual(self.sums("helpers_buffer", ranks_per_node), {"is right"})
 
+    def test_another_thread_may_throw_just_as_a_call_begins(self):
+        self.assertEnds(self.launch("--grid", "1x2", "--suspicion-timeout", "60s", "--", self.program("throws_beside_sums")))
+
     def test_the_snapshot_is_not_the_programs_child_and_ends_with_the_call(self):
         self.assertEqual(self.sums("leaves_no_child"), {"is right"})
 
