@@ -25,7 +25,7 @@ And with emulation off, a link at 1e-4 was not noticed, and three sums of 1 MB t
 
 `CrawlingLink` in `tests/faults/crawling_link_test.cpp`. Its cases are among those that stalled.
 
-The second that was left is a known issue, which `jobs.SlowLinks.a_real_link_that_crawls_is_gone_round` shows.
+The second that was left has [been fixed since](bug-real-link-that-crawls-goes-unnoticed.md).
 The first has [a file of its own](bug-heartbeats-fill-a-crawling-link.md).
 
 ## Cost

@@ -17,7 +17,14 @@ waited a quarter of a second are spaced out, up to a second apart. A link gets n
 An independent check found a bug in the fix. Only links that were up had to have late hellos, so the hellos of one that worked only inward passed for a jam.
 A node that was cut off then waited for ever, and never got `isolated`. All links now count (`AJammedPort.IsNoExcuse...`).
 
-**Still open.** Under that, a port that serves four links in turn can leave one without a whole packet for the timeout, since only whole packets count as heard. One job of the 128, at 15 kB/s, still
-evicts its node. Counting the bytes of unfinished packets would need both drivers to report them. I did not try it.
+**Under 40 kB/s** three more causes showed, and were fixed later.
 
-**Cost.** While a node's port is jammed, a neighbour's real silence is noticed later by that long. If pings round a link are lost, the next can be a quarter of the wait later. No message changed.
+5. Only whole packets counted as heard, and one took seconds. Both drivers now report what has come of the next packet (`Wire::bytes_arriving`).
+6. Hellos and pings round the links were then more than a port of 2.5 kB/s carries, so eight jobs never ended. A link whose bytes have waited a second gets one hello a second, and no pings that go round another.
+7. While such a port sends one long packet, its other links hear nothing at all. The neighbour that gets the packet now tells the others so, by ways that avoid the node.
+
+Of 60 simulated jobs with a port at 2.5 to 40 kB/s, 25 had left the node out, 27 had dropped a link and 2 had hung. Then none left it out or hung, and one dropped a link for a while, at 2.5 kB/s inward
+with `bandwidth` ten times too high. That one was not traced. The tests are `jobs.SlowPorts.a_node_whose_port_sends_a_few_kilobytes_a_second_stays` and
+`TcpConnection.CountsTheBytesOfAFrameThatItSleepsThrough`. No real port was slowed so far.
+
+**Cost.** While a node's port is jammed, a neighbour's real silence is noticed later by that long. If pings round a link are lost, the next can be a quarter of the wait later. The later fixes add a probe (`NodeIsStillSending`), two fields of a pong and a value of a hello. A cut beside a link that crawls can be noticed as late as that link is busy.

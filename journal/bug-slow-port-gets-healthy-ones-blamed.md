@@ -35,11 +35,32 @@ An independent check found that the 60% rule hid slow links beside slow ports. O
 some took over ten times as long. A link is now blamed there too if the train outruns it, trebles both ports' traffic, and no ping waited. Then 29 did
 (`AFarSlowerLink.IsFound...`), and 800 jobs with only a slow port had the same three false findings with that rule as without.
 
-**Still open.** The other slow links beside slow ports are not found. And healthy ports are still blamed: in 6 of 452 simulated jobs with starved nodes or delays
-(4 of 433 blamed something before), and in 4 of 644 beside a slow link (none before). All but one had `bandwidth` above the real rate. With delays of up to
-120 ms among the cases, 44 of 400 did (21 before), since no link can then keep up with its padding. Both are known issues.
+**What that fix brought.** The other slow links beside slow ports were not found. And with delays of up to 120 ms, healthy ports were blamed in 44 of 400
+simulated jobs (21 before). Padding counted as held up if it was not back within a heartbeat, which measured the round trip and not the port.
+
+**The second fix** replaces the first's rules 1 and 2.
+
+- Padding is timed between a ping before it and one behind, and doubles until the port has room or every link has held it for 0.4 s (`port_load.hpp`). Two neighbours whose own
+  ports had room must bear witness. A test against a `bandwidth` that it shows to be wrong does not count, and only 80% of a measured peak is asked of a port.
+- Beside a slow port, a link is judged by the intervals in which pings round it waited in no queue. A rise of the ports counts only if the train could have made it, and the link must
+  be slow again after the train, since a port may heal meanwhile.
+
+| simulated jobs | before | after |
+| --- | --- | --- |
+| long round trips: something healthy blamed | 24 of 60 | 0 of 120 |
+| a slow link beside a slow port: link found | 22 of 60 | 87 of 120 |
+| the same: port named | 38 of 60 | 50 of 120 |
+| a slow port: named | 52 of 60 | 94 of 120 |
+| a slow link: found | 37 of 60 | 74 of 120 |
+
+A port is not tested while one of its links is known to be slow, which is why fewer are named beside one. The tests are in `jobs.SlowPorts`. Every random schedule now complains of a
+healthy link or port that is blamed or dropped, and one family slows a port midway. They found four of the rules above.
+
+At a load of up to 1,100, 300 real jobs of `tools/slow-host` blamed nothing healthy. They named the port in 100 of 100 where it was slow both ways, in 100 of 100 inward, and in 97 of 100 outward, two of those after the
+second slow timestep. The three misses were not traced.
 
 **Cost.** A link that is really slow can wait for a later test, 5 s on. In 75 simulated jobs the same 60 links were found, 2 of them that much later. One beside a port under 60% is
 found only if it is far slower. A port's test can take six heartbeats, and sends a ping on each link at each. No message changed.
+With the second fix a real port is named after about 8 s, from 6, and its test holds it for about a second. Healthy jobs with long round trips took about 4% longer. A pong has two more fields.
 
 A port that is slow only outward still gets its full share back whenever it takes in fast, and is then named again. That is as it was.

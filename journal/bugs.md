@@ -28,13 +28,15 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A node missed the end of the job, and waited ten minutes](bug-a-node-misses-the-end-of-the-job.md)
 - [A node whose links flapped was evicted](bug-a-node-whose-links-flap-is-evicted.md)
 - [Heartbeats filled an emulated link that crawled and was the only way](bug-heartbeats-fill-a-crawling-link.md)
-- [An emulated link that crawled held up the recovery that was to go round it](bug-crawling-link-holds-up-a-recovery.md) **open**
+- [An emulated link that crawled held up the recovery that was to go round it](bug-crawling-link-holds-up-a-recovery.md)
 - [A node that died while it was being admitted counted as silent](bug-death-in-admission-counts-as-silence.md)
 - [A node that an exception had left half changed ran on](bug-half-changed-node-ran-on.md)
 - [A job stopped when exactly half of its nodes restarted](bug-half-the-nodes-restart.md) **open**
-- [A node behind a very slow port was evicted](bug-node-behind-a-slow-port-is-evicted.md) **open**
+- [A node behind a very slow port was evicted](bug-node-behind-a-slow-port-is-evicted.md)
 - [Faults that recurred froze the job](bug-recurring-faults-freeze-the-job.md) **open**
-- [A slow port got a healthy port or link blamed](bug-slow-port-gets-healthy-ones-blamed.md) **open**
+- [A slow port got a healthy port or link blamed](bug-slow-port-gets-healthy-ones-blamed.md)
+- [A real link that crawled went unnoticed](bug-real-link-that-crawls-goes-unnoticed.md)
+- [A machine that kept rebooting got its links called lossy](bug-reboots-make-a-link-lossy.md)
 - [Stale news of an earlier process evicted a paused node](bug-stale-news-evicts-a-paused-node.md)
 - [A node that was starved of CPU was evicted](bug-starved-node-is-evicted.md)
 

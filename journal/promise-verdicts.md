@@ -56,8 +56,8 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | O7 | **broken** | `LostPartner.abandon_returns_at_once_though_the_leader_is_stopped`, fixed since. Held in 253 other cases. |
 | M1, M2, M3 | held | 1,116,734, 1,203,214 and 12,055 checks |
 | M4 | held, but see B6 | 1,512 pauses, of one node or many |
-| M5, M20 | **broken** | `FlappingLinks.two_with_no_way_round_that_never_work_together_only_delay` (fixed since), `FaultsInTurn.nodes_that_stall_beside_members_that_keep_pausing_are_soon_left_out` (fixed since), `SlowLinks.one_that_crawls_and_is_the_only_way_only_delays` (fixed since). In time alone: `SlowLinks.many_that_slow_down_at_once_take_few_maps` (fixed since), `SlowLinks.a_real_link_that_crawls_is_gone_round`. Held here: no rerun in 10,956 counts, and 29 jobs with recurring stalls kept moving. |
-| M6 | **broken** | `SlowPorts.a_node_whose_port_sends_a_few_kilobytes_a_second_stays`, `FaultsInTurn.a_node_stays_whose_links_are_each_cut_for_longer_than_the_timeout` (fixed since). Held in 7,214 checks. Jobs with a timeout of 400 ms are not judged. |
+| M5, M20 | **broken** | `FlappingLinks.two_with_no_way_round_that_never_work_together_only_delay` (fixed since), `FaultsInTurn.nodes_that_stall_beside_members_that_keep_pausing_are_soon_left_out` (fixed since), `SlowLinks.one_that_crawls_and_is_the_only_way_only_delays` (fixed since). In time alone: `SlowLinks.many_that_slow_down_at_once_take_few_maps` (fixed since), `SlowLinks.a_real_link_that_crawls_is_gone_round` (fixed since). Held here: no rerun in 10,956 counts, and 29 jobs with recurring stalls kept moving. |
+| M6 | **broken** | `SlowPorts.a_node_whose_port_sends_a_few_kilobytes_a_second_stays` (fixed since), `FaultsInTurn.a_node_stays_whose_links_are_each_cut_for_longer_than_the_timeout` (fixed since). Held in 7,214 checks. Jobs with a timeout of 400 ms are not judged. |
 | M7 | **broken** | `LostPartner.a_raw_child_does_not_hide_a_leaders_death_if_the_silent_are_waited_for`, fixed since. Every job here recovered while it had a majority. The time that it took was not judged. |
 | M8, M10 | held | 227 partitions under A2; a set piece |
 | M9 | held, but see E1 | 72 calls that raced an eviction, and one before and after every `rejoin()` |
@@ -117,7 +117,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | B7 | held, but see B4 | 2 reproducers only |
 | T1 | **broken** | `BenchmarkWithANodeThatCannotReturn.it_fails_if_the_node_was_evicted_and_not_restarted`. A struck `bench` ran, with no error planted. |
 | T2, T4 | held in part | 60 plans of damaged grids and a `check` ran. No error was planted for them to find. |
-| T3 | **broken** | `SlowPorts.a_link_at_half_the_rate_of_its_slow_port_is_found`, `SlowPorts.a_healthy_port_is_not_blamed_for_long_round_trips`, `DropIn.a_stopped_rank_is_named_though_it_is_not_its_nodes_first`. A paused and a dead node were named. |
+| T3 | **broken** | `SlowPorts.a_link_at_half_the_rate_of_its_slow_port_is_found` (fixed since), `SlowPorts.a_healthy_port_is_not_blamed_for_long_round_trips` (fixed since), `DropIn.a_stopped_rank_is_named_though_it_is_not_its_nodes_first`. A paused and a dead node were named. |
 | T5, T6 | not checked | No job was calm, and the documents' commands are left to the tests. |
 
 ## Three late changes

@@ -80,6 +80,8 @@ class Wire {
   // Of all that has been transmitted, what a real transport may still hold.
   virtual std::size_t unacknowledged_bytes() const { return 0; }
   virtual std::size_t unacknowledged_bytes_on(Direction /*link*/) const { return 0; }
+  // What has come of the link's next packet, which cannot be had until it is whole.
+  virtual std::size_t bytes_arriving(Direction /*link*/) const { return 0; }
   // If the link's connection still holds that packet, tries to make another. Should the neighbour's
   // machine answer, the driver reports LinkChange::reachable.
   virtual void redial(Direction /*link*/, Redial /*request*/) {}

@@ -56,7 +56,9 @@ Router::Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Forward
 
 void Router::receive(Direction from, Packet packet) {
   Link& link = links_[index(from)];
-  link.bytes_in += wire_size(packet);
+  const std::uint64_t size = wire_size(packet);
+  link.bytes_in += size;
+  link.bytes_heard += size - std::min(size, std::exchange(link.heard_of_next, 0));
   const bool had_gap = link.session.has_gap();
   const bool in_order = link.session.receive(packet);
   if (link.session.has_gap()) {
@@ -76,6 +78,31 @@ std::uint64_t Router::bytes_in() const {
   std::uint64_t bytes = 0;
   for (const Link& link : links_) bytes += link.bytes_in;
   return bytes;
+}
+
+// The part of a packet is forgotten if its connection ends, but the count never steps back.
+std::uint64_t Router::bytes_heard(Direction from) {
+  Link& link = links_[index(from)];
+  const std::uint64_t arriving = wire_.bytes_arriving(from);
+  link.bytes_heard += arriving - std::min(arriving, link.heard_of_next);
+  link.heard_of_next = arriving;
+  return link.bytes_heard;
+}
+
+std::uint64_t Router::bytes_heard() {
+  std::uint64_t bytes = 0;
+  for (const Direction link : kDirections) bytes += bytes_heard(link);
+  return bytes;
+}
+
+bool Router::is_backed_up(Direction link) {
+  if (emulated_) return false;
+  Link& over = links_[index(link)];
+  if (over.bytes_given - over.marked_byte >= wire_.unacknowledged_bytes_on(link)) {
+    over.marked_byte = over.bytes_given;
+    over.marked_at = now_;
+  }
+  return now_ - over.marked_at > std::chrono::seconds(1);
 }
 
 bool Router::leads_somewhere(const Route& route) const {
@@ -309,6 +336,7 @@ void Router::put_on_wire(Direction link, Packet packet, Duration patience) {
   const bool cuts_through = packet.kind != Kind::relayed && !packet.route.empty();
   const Time needed_by = cuts_through ? packet.head : packet.tail + patience;
   bytes_given_ += wire_size(packet);
+  links_[index(link)].bytes_given += wire_size(packet);
   wire_.transmit(link, std::move(packet), needed_by);
 }
 

@@ -77,6 +77,9 @@ class Router {
   // What link health is judged by. These count packets of every kind, with their headers.
   std::uint64_t bytes_in(Direction from) const { return links_[index(from)].bytes_in; }
   std::uint64_t bytes_in() const;
+  // Those, and what has come of the next packet. On a link that crawls, one takes seconds.
+  std::uint64_t bytes_heard(Direction from);
+  std::uint64_t bytes_heard();
   // It may step back a little, since a transport adds headers of its own.
   std::int64_t bytes_out() const {
     return static_cast<std::int64_t>(bytes_given_ - bytes_out_of_sight());
@@ -87,6 +90,8 @@ class Router {
     return links_[index(link)].out.work();
   }
   std::size_t bytes_out_of_sight() const { return emulated_ ? 0 : wire_.unacknowledged_bytes(); }
+  // Whether a real link still holds bytes that it was given over a second ago.
+  bool is_backed_up(Direction link);
   Duration time_until_received(std::size_t bytes) const {
     return emulated_ ? Duration() : pacer_.speed().transmission(bytes);
   }
@@ -113,6 +118,11 @@ class Router {
     LinkSession session;
     Time resent_until;  // When the last packet that was sent again reaches the far end.
     std::uint64_t bytes_in = 0;
+    std::uint64_t bytes_given = 0;  // To the wire.
+    std::uint64_t marked_byte = 0;  // Of those. Its wait is being timed.
+    Time marked_at;
+    std::uint64_t bytes_heard = 0;
+    std::uint64_t heard_of_next = 0;  // Of the unfinished packet, when last asked.
   };
 
   void route(Direction from, Packet packet);

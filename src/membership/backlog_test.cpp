@@ -14,10 +14,8 @@ constexpr double kFirstTrainBytes = 32 << 10;
 constexpr double kLastTrainBytes = 512 << 10;
 constexpr double kMostTrainBytes = 16 << 20;
 constexpr double kFarFaster = 2;
-// A full port's traffic rises and falls with the job's, but was not seen to by so much.
-constexpr double kRiseFromIdle = 3;
-// A ping around a link that takes longer has waited at a port.
-constexpr Duration kPromptAnswer = std::chrono::milliseconds(40);
+// Of a port with no queue, whose traffic is then counted exactly.
+constexpr double kRiseFromIdle = 1.5;
 
 }  // namespace
 
@@ -25,8 +23,14 @@ BacklogTest::Traffic BacklogTest::Traffic::between(const Pong& before, const Pon
   const double time = membership::seconds(std::max(after.at - before.at, Duration(1)));
   const double rate_out =
       rate_of(after.ping.bytes_out - before.ping.bytes_out, after.ping.at - before.ping.at);
-  return {time, static_cast<double>(after.bytes_over_link - before.bytes_over_link),
-          rate_out * time, static_cast<double>(after.bytes_in - before.bytes_in)};
+  const auto link = static_cast<double>(after.bytes_over_link - before.bytes_over_link);
+  return {time, link, rate_out * time, static_cast<double>(after.bytes_in - before.bytes_in),
+          link > (after.is_amid_packet ? 0 : kLeastDelivery) ? 1 : 0};
+}
+
+void BacklogTest::Traffic::add(const Traffic& more) {
+  *this = {seconds + more.seconds, link + more.link, out + more.out, in + more.in,
+           deliveries + more.deliveries};
 }
 
 bool BacklogTest::is_port_full(double rate, Share port) const {
@@ -44,7 +48,8 @@ void BacklogTest::on_tick(Time now) {
     return cancel();
   }
   const bool has_old_data = static_cast<std::int32_t>(before.packets - session.acknowledged()) > 0;
-  if (has_old_data || backlog_.shortfall.has_begun()) prober_.ping_around_if_due(now);
+  if (has_old_data || backlog_.shortfall.has_begun() || now < finding_lapses_)
+    prober_.ping_around_if_due(now);
 }
 
 std::optional<Evidence> BacklogTest::on_pong(const Pong& pong, Share expected, Time now) {
@@ -52,7 +57,8 @@ std::optional<Evidence> BacklogTest::on_pong(const Pong& pong, Share expected, T
   if (backlog_.train) {
     const bool is_behind_train =
         pong.ping.way == Ping::Way::behind_train && pong.ping.at == backlog_.train->ping.at;
-    return is_behind_train ? on_train_answered(pong, now) : std::nullopt;
+    if (is_behind_train) on_train_answered(pong, now);
+    return std::nullopt;
   }
   // A ping is answered by both ways around, and a late neighbour answers several at once.
   const std::optional<Pong> before = backlog_.last;
@@ -69,25 +75,28 @@ std::optional<Evidence> BacklogTest::on_pong(const Pong& pong, Share expected, T
       (!had_work && share >= kNearlyAll * fraction(expected)) ||
       is_port_full(traffic.in / traffic.seconds, prober_.ports().second)) {
     backlog_ = {.last = pong};
+  } else if (had_work && now < finding_lapses_ && share < kNearlyAll * fraction(expected)) {
+    finding_lapses_ = {};
+    cancel();
+    return finding_;
   } else if (had_work) {
     backlog_.slowest_answer = std::max(backlog_.slowest_answer, now - pong.ping.at);
-    add(traffic, expected, now);
+    add(traffic, now - pong.ping.at < Timeouts::kPromptAnswer, expected, now);
     return Evidence{Evidence::Cause::slowness, share, port_.full_rate()};
   }
   return std::nullopt;
 }
 
-void BacklogTest::add(const Traffic& traffic, Share expected, Time now) {
+void BacklogTest::add(const Traffic& traffic, bool was_prompt, Share expected, Time now) {
   Traffic& all = backlog_.traffic;
   if (backlog_.shortfall.has_begun()) {
-    all = {all.seconds + traffic.seconds, all.link + traffic.link, all.out + traffic.out,
-           all.in + traffic.in};
-    if (traffic.link > kLeastDelivery) ++backlog_.deliveries;
+    all.add(traffic);
+    if (was_prompt) backlog_.unqueued.add(traffic);
   }
   backlog_.shortfall.add(traffic.link / traffic.seconds / port_.full_rate(),
                          std::chrono::duration<double>(traffic.seconds), expected);
   if (!backlog_.shortfall.has_begun()) backlog_ = {.last = backlog_.last};
-  if (!backlog_.shortfall.is_worth_a_map() || backlog_.deliveries < kLeastDeliveries) return;
+  if (!backlog_.shortfall.is_worth_a_map() || all.deliveries < kLeastDeliveries) return;
   if (now >= rests_until_ || all.link / all.seconds < excused_rate_ / 2) {
     send_train(kFirstTrainBytes, now);
   }
@@ -106,7 +115,7 @@ void BacklogTest::send_train(double bytes, Time now) {
   send_probe(prober_.router(), backlog_.train->ping, ways[backlog_.way]);
 }
 
-std::optional<Evidence> BacklogTest::on_train_answered(const Pong& pong, Time now) {
+void BacklogTest::on_train_answered(const Pong& pong, Time now) {
   const Train train = std::exchange(backlog_.train, std::nullopt).value_or(Train());
   const Traffic loaded = Traffic::between(std::exchange(backlog_.last, pong).value_or(pong), pong);
   const Traffic usual = backlog_.traffic;
@@ -119,30 +128,49 @@ std::optional<Evidence> BacklogTest::on_train_answered(const Pong& pong, Time no
                                kClearRise * loaded.link >= rate * loaded.seconds;
   if (!has_outrun_link && train.bytes < last_bytes && now - train.ping.at < 2 * Timeouts::kTrain) {
     send_train(std::min(4 * train.bytes, last_bytes), now);
-    return std::nullopt;
+    return;
   }
   const double rate_out =
       rate_of(prober_.router().bytes_out() - train.ping.bytes_out, now - train.ping.at);
-  const auto have_ports_risen = [&](double times) {
-    return rate_out >= times * usual.out / usual.seconds &&
-           loaded.in / loaded.seconds >= times * usual.in / usual.seconds;
+  const double rate_in = loaded.in / loaded.seconds;
+  const auto have_ports_risen = [&](const Traffic& from, double out, double times) {
+    return out >= times * from.out / from.seconds && rate_in >= times * from.in / from.seconds;
   };
-  const bool ports_had_room = has_outrun_link || have_ports_risen(kClearRise);
-  const bool was_way_clear = backlog_.slowest_answer < kPromptAnswer;
-  if (ports_had_room && was_way_clear) port_.note_loaded(train.bytes / loaded.seconds, rate_out);
+  // A full port's count of acknowledgements may leap past its rate, and the job's traffic may rise
+  // while the train hardly moves.
+  const bool has_train_counted = train.bytes / loaded.seconds >=
+                                 (kClearRise - 1) * std::max(usual.out, usual.in) / usual.seconds;
+  const bool ports_had_room =
+      has_outrun_link ||
+      (has_train_counted &&
+       have_ports_risen(usual, std::min(rate_out, port_.full_rate()), kClearRise));
+  // Acknowledgements come in lumps behind a queue, so only what has arrived shows the sender's
+  // room.
+  const double arrived = std::min(rate_out, (train.bytes + loaded.link) / loaded.seconds);
+  const Traffic unqueued = backlog_.unqueued;
+  const bool was_seen_unqueued = unqueued.deliveries >= kLeastDeliveries;
+  const bool were_ports_idle =
+      was_seen_unqueued && have_ports_risen(unqueued, arrived, kRiseFromIdle);
+  if (were_ports_idle || (ports_had_room && backlog_.slowest_answer < Timeouts::kPromptAnswer)) {
+    port_.note_loaded(train.bytes / loaded.seconds, rate_out);
+  }
   // If the link has sped up too, the rise shows only that some hardship has passed.
   const bool is_still_slow =
       loaded.link - rate * loaded.seconds < std::min(train.bytes / 4, train.backlog_bytes / 2);
-  const bool were_ports_idle = has_outrun_link && was_way_clear && have_ports_risen(kRiseFromIdle);
-  const bool may_be_port = !were_ports_idle && std::min(rate_out, loaded.in / loaded.seconds) <
-                                                   IntakeTest::kSlow * port_.full_rate();
-  if (ports_had_room && !may_be_port && is_still_slow && port_.is_slow_for_a_link(rate)) {
+  const bool may_be_port = std::min(rate_out, rate_in) < IntakeTest::kSlow * port_.full_rate();
+  const bool is_own_limit = (ports_had_room && !may_be_port) || were_ports_idle;
+  if (is_own_limit && is_still_slow && port_.is_slow_for_a_link(rate)) {
     cancel();
-    return Evidence{Evidence::Cause::slowness, rate / port_.full_rate(), port_.full_rate(), true};
+    const bool is_second = now < std::exchange(suspected_until_, now + Timeouts::kMemory);
+    if (!was_seen_unqueued && !is_second) return;
+    backlog_.last = pong;
+    backlog_.last->ping = prober_.ping(Ping::Way::around, now);
+    finding_ = {Evidence::Cause::slowness, rate / port_.full_rate(), port_.full_rate(), true};
+    finding_lapses_ = now + Timeouts::kMemory / 5;
+    return;
   }
   ++backlog_.way;
   send_train(kFirstTrainBytes, now);
-  return std::nullopt;
 }
 
 }  // namespace gridcast::membership

@@ -12,9 +12,12 @@
 //    the train was far faster, and took nothing from it.
 // 4. A port that even the train leaves far under its rate may itself be slow. Its traffic then
 //    rises and falls with the job's, and TCP may starve one of its links, so steps 2 and 3 prove
-//    nothing. Such a train may show that ports here are slower than the setting, but only if no
-//    ping around the link waited in a queue. If none did, and the train also outran the link and
-//    trebled both ports' traffic, then they were far from full and the link is slow after all.
+//    nothing. There only the intervals count in which the ping around waited in no queue. The link
+//    is slow if it had work in those, while both ports moved far less than they then did with the
+//    train. A link that had no such intervals must be found slow twice.
+// 5. A port may have been slow, and have healed as the train set out. So the link must be seen to
+// be
+//    slow once more afterwards.
 //
 // Nothing is sent over the link itself. A train starts short, and is followed by a longer one only
 // if it was quick. So the test costs little however slow the link or the way around may be.
@@ -39,10 +42,12 @@ class BacklogTest {
   struct Traffic {
     double seconds = 0;
     double link = 0;
-    double out = 0;  // Of this node's port.
-    double in = 0;   // To the neighbour's.
+    double out = 0;      // Of this node's port.
+    double in = 0;       // To the neighbour's.
+    int deliveries = 0;  // Intervals in which data came. A stall has none.
 
     static Traffic between(const Pong& before, const Pong& after);
+    void add(const Traffic& more);
   };
   struct Train {
     Ping ping;  // As of when it set out.
@@ -54,7 +59,7 @@ class BacklogTest {
     std::optional<Pong> last;
     Shortfall shortfall;
     Traffic traffic;
-    int deliveries = 0;  // Intervals in which data came. A stall has none.
+    Traffic unqueued;    // In the intervals whose ping was answered promptly.
     int dry_spells = 0;  // Intervals in a row in which the link ran out of work.
     Duration slowest_answer{};
     std::optional<Train> train;
@@ -62,9 +67,9 @@ class BacklogTest {
   };
 
   bool is_port_full(double rate, Share port) const;
-  void add(const Traffic& traffic, Share expected, Time now);
+  void add(const Traffic& traffic, bool was_prompt, Share expected, Time now);
   void send_train(double bytes, Time now);
-  std::optional<Evidence> on_train_answered(const Pong& pong, Time now);
+  void on_train_answered(const Pong& pong, Time now);
 
   Prober& prober_;
   PortWatch& port_;
@@ -73,6 +78,9 @@ class BacklogTest {
   // After trains that found no fault, no more are sent for a while, unless the rate falls by half.
   Time rests_until_;
   double excused_rate_ = 0;
+  Time suspected_until_;
+  Evidence finding_;  // The last train's. It holds if the link is soon seen to be slow again.
+  Time finding_lapses_;
 };
 
 }  // namespace gridcast::membership

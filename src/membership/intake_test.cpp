@@ -4,31 +4,38 @@
 
 namespace gridcast::membership {
 
-std::optional<IntakeTest::Result> IntakeTest::on_heartbeat(const Beat& beat, Time now) {
-  constexpr int kLoadedBeats = 3;
+std::optional<IntakeTest::Result> IntakeTest::on_heartbeat(const Beat& beat, Time now,
+                                                           std::optional<Load> load) {
+  // A slow card may be pressed in only one phase of a timestep, so the second test does not wait
+  // for that. One that goes by the intake alone must, since it needs the usual rate.
+  const bool confirms = failed_with_ && load.has_value();
   if (state_ != State::loaded) {
-    // A slow card may be pressed in only one phase of a timestep, so the second test does not wait
-    // for that. One that goes by the intake alone must, since it needs the usual rate.
-    const bool confirms = failed_with_ && beat.keeps_up_with_padding.has_value();
     if (now >= rests_until_) state_ = confirms || suspects(beat) ? State::loaded : State::watching;
     return std::nullopt;
   }
-  loaded_rates_ += beat.rate;
-  const bool is_near_rate = beat.rate >= kSlow * beat.expected_rate;
-  const bool takes_more = beat.keeps_up_with_padding.value_or(false) && !is_near_rate;
-  if (++loaded_beats_ < (takes_more ? 2 * kLoadedBeats : kLoadedBeats)) return std::nullopt;
+  const auto [state, loaded] = load ? *load : judge_by_intake(beat);
+  if (state == Load::State::growing) return std::nullopt;
 
-  const double loaded = std::exchange(loaded_rates_, 0) / std::exchange(loaded_beats_, 0);
-  const bool had_room = beat.keeps_up_with_padding ? *beat.keeps_up_with_padding || is_near_rate
-                                                   : loaded >= kClearRise * usual_rate_;
-  const bool fails = !had_room && beat.is_pressed && loaded < kSlow * beat.expected_rate;
+  const bool fails = state == Load::State::full && (load || beat.is_pressed) &&
+                     loaded < kSlow * beat.expected_rate;
   const std::optional<double> before = std::exchange(failed_with_, std::nullopt);
-  const bool is_slow = fails && before && now < rests_until_ + Timeouts::kMemory;
+  const bool is_slow = fails && before && (confirms || now < rests_until_ + Timeouts::kMemory);
+  // A timed load takes seconds by itself.
+  const Duration between_tests = Timeouts::kMemory / (load ? 5 : 2);
   state_ = State::resting;
-  rests_until_ = now + (fails ? Timeouts::kMemory / 2 : Timeouts::kMemory);
+  rests_until_ = now + (fails ? between_tests : Timeouts::kMemory);
   if (is_slow) return Result{(loaded + *before) / 2, true};
   if (fails) failed_with_ = loaded;
-  return Result{had_room ? beat.rate : loaded, false};
+  return Result{loaded, false};
+}
+
+IntakeTest::Load IntakeTest::judge_by_intake(const Beat& beat) {
+  constexpr int kLoadedBeats = 3;
+  loaded_rates_ += beat.rate;
+  if (++loaded_beats_ < kLoadedBeats) return {};
+  const double loaded = std::exchange(loaded_rates_, 0) / std::exchange(loaded_beats_, 0);
+  if (loaded >= kClearRise * usual_rate_) return {Load::State::had_room, beat.rate};
+  return {Load::State::full, loaded};
 }
 
 bool IntakeTest::suspects(const Beat& beat) {

@@ -11,9 +11,8 @@
 // the spot, where acknowledgements come in lumps, and late if the card is slow. A host that is
 // short of CPU for a moment looks like a slow card, so the card must fail twice.
 //
-// The intake also rises and falls with the job's own data. So an owner that can tell whether its
-// padding comes back in time says so, and that counts instead. While it does come back, the test
-// goes on for a little longer, until the card is either full or near its rate.
+// The intake also rises and falls with the job's own data. So an owner that can time its padding
+// (see PortLoad) says itself when the test is over, and whether the card was full.
 #pragma once
 
 #include <optional>
@@ -33,7 +32,11 @@ class IntakeTest {
     double expected_rate = 0;
     bool is_pressed = false;  // Bytes are waiting, and the card is not stalled.
     Duration time{};
-    std::optional<bool> keeps_up_with_padding;
+  };
+  struct Load {
+    enum class State : std::uint8_t { growing, had_room, full };
+    State state{};
+    double rate = 0;
   };
   struct Result {
     double rate = 0;  // That the card was brought to.
@@ -41,7 +44,8 @@ class IntakeTest {
   };
 
   // There is a result at the end of each test.
-  std::optional<Result> on_heartbeat(const Beat& beat, Time now);
+  std::optional<Result> on_heartbeat(const Beat& beat, Time now, std::optional<Load> load = {});
+  void forget_failure() { failed_with_.reset(); }
   bool wants_padding() const { return state_ == State::loaded; }
   double usual_rate() const { return usual_rate_; }  // Before any padding.
 
@@ -49,6 +53,7 @@ class IntakeTest {
   enum class State : std::uint8_t { watching, loaded, resting };
 
   bool suspects(const Beat& beat);
+  Load judge_by_intake(const Beat& beat);
 
   State state_ = State::watching;
   Shortfall shortfall_;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kMostGreetingsInATick = 4;
 constexpr std::uint32_t kHellosInAnOutage = 2;
+constexpr std::size_t kFewHellos = 2 << 10;  // In bytes.
 
 // A process counts its session names up from a random one.
 bool of_one_process(std::uint64_t earlier_name, std::uint64_t later_name) {
@@ -89,6 +90,8 @@ void LinkWatch::watch_neighbour(const Hello& hello, Time now) {
   const bool keeps_dying = is_replaced && hold_.in_recovery() && replaced_at_ &&
                            now - *replaced_at_ < 2 * Timeouts::kMemory;
   if (is_replaced) replaced_at_ = now;
+  // The connections that a rebooting machine lost were no fault of the link.
+  if (is_replaced) rate_.forget_losses();
   if (is_replaced || hello.stance == Hello::Stance::retired) hold_.on_neighbour_ended();
   const bool keeps_stalling = std::exchange(their_relapses_, hello.relapses) != hello.relapses &&
                               hello.relapses != 0 && !own_stalls_.has_slept_long(now);
@@ -189,6 +192,11 @@ void LinkWatch::on_hello(const Hello& hello, Time now) {
   // hears this end and sees no gap, what it has not acknowledged is still queued, perhaps behind
   // seconds of padding or probes.
   if (hello.hears == Hello::Hears::all_in_order && up()) last_excused_ = now;
+  // If someone on the path has taken bytes out of that packet, only hellos are making them up.
+  const bool sends_rest =
+      hello.hears == Hello::Hears::part_of_a_packet &&
+      prober_.router().wire().unacknowledged_bytes_on(prober_.link()) > kFewHellos;
+  if (sends_rest && up()) last_excused_ = now;
 }
 
 // An idle node reads its hellos only at its own heartbeats, so any longer wait would be two. A
@@ -201,7 +209,8 @@ bool LinkWatch::misses_hellos(Time now) const {
 Hello::Hears LinkWatch::hears(Time now) const {
   if (prober_.session().has_gap()) return Hello::Hears::a_gap;
   if (misses_hellos(now) && jammed_at_ != now) return Hello::Hears::nothing;
-  return Hello::Hears::all_in_order;
+  return has_late_hellos(now) && prober_.is_amid_packet() ? Hello::Hears::part_of_a_packet
+                                                          : Hello::Hears::all_in_order;
 }
 
 std::uint64_t LinkWatch::echo() const {
@@ -239,6 +248,8 @@ void LinkWatch::on_probe(const Probe& probe, Time now) {
     on_pong(*pong, now);
   } else if (const auto* ended = std::get_if<SessionEnded>(&probe)) {
     if (ended->session == prober_.session().id()) new_session(now, Fault::of_link);
+  } else if (std::holds_alternative<NodeIsStillSending>(probe)) {
+    if (up()) last_heard_ = now;
   } else {
     silence_.on_reachable(now);
   }
@@ -247,8 +258,21 @@ void LinkWatch::on_probe(const Probe& probe, Time now) {
 void LinkWatch::on_pong(const Pong& pong, Time now) {
   prober_.on_pong(pong);
   if (up()) rate_.on_pong(pong, now);
-  if (pong.ping.way == Ping::Way::over) port_.on_answer(prober_.link(), pong.ping.at);
-  if (pong.ping.way == Ping::Way::over || !silence_.on_pong_around(pong, now)) return;
+  if (pong.ping.way == Ping::Way::over) port_.on_answer(prober_.link(), pong, now);
+  if (pong.ping.way == Ping::Way::over) return;
+  if (silence_.on_pong_around(pong, now) || is_clogged()) give_up(now);
+}
+
+// Nothing can be taken back from a real link's queue, and the recovery that is to go round the link
+// would wait behind all of it.
+bool LinkWatch::is_clogged() {
+  if (!up() || rate_.health() != LinkHealth::slow) return false;
+  const std::size_t bytes = prober_.router().wire().unacknowledged_bytes_on(prober_.link());
+  return !prober_.router().emulated() &&
+         rate_of(bytes, timeouts_.suspicion) > rate_.bytes_per_second();
+}
+
+void LinkWatch::give_up(Time now) {
   if (is_waited_for(now)) return;
   // The neighbour cannot hear this end's new name, and a recovery would wait for it to time out.
   prober_.send_around(SessionEnded{prober_.session().id()});
@@ -263,8 +287,13 @@ void LinkWatch::on_jam(Duration time, Time now) {
 
 void LinkWatch::on_heartbeat(Time now) {
   if (has_ended_) return awaits_farewell(now) ? say_hello(now, {}) : void();
-  const std::uint64_t heard = prober_.router().bytes_in(prober_.link());
-  if (std::exchange(bytes_heard_, heard) != heard) last_heard_ = now;
+  const std::uint64_t heard = prober_.router().bytes_heard(prober_.link());
+  if (std::exchange(bytes_heard_, heard) != heard) {
+    last_heard_ = now;
+    // While a port that crawls sends one long packet, its other links may hear nothing at all.
+    const bool crawls = !prober_.router().emulated() && has_late_hellos(now);
+    if (up() && crawls && prober_.is_amid_packet()) prober_.vouch_for_neighbour();
+  }
   // On a slow real link an acknowledgement waits behind the neighbour's other packets, so it is not
   // overdue while those come and the neighbour's hellos, which wait there too, do not.
   if (last_heard_ - last_hello_ >= timeouts_.late_hello())
@@ -276,6 +305,9 @@ void LinkWatch::on_heartbeat(Time now) {
   if (their_session_ != 0 && useless_for >= timeout()) return new_session(now);
   if (state_ == LinkState::on_probation && now >= trusted_at_ && !flaps_) state_ = LinkState::up;
   if (up()) rate_.on_heartbeat(now);
+  // Hellos alone would fill a port that crawls, and the neighbour has those before still to hear.
+  const bool is_backed_up = prober_.router().is_backed_up(prober_.link());
+  if (is_backed_up && now - said_hello_at_ < timeouts_.suspicion / 3) return;
   say_hello(now, misses_hellos(now) ? Duration() : timeouts_.heartbeat);
   if (misses_hellos(now)) send_keepalive();
 }
@@ -395,6 +427,7 @@ std::optional<LinkWatch::News> LinkWatch::take_news() {
 }
 
 void LinkWatch::say_hello(Time now, Duration patience) {
+  said_hello_at_ = now;
   const Hello hello{.session = session_,
                     .echo = echo(),
                     .number = ++hellos_said_,

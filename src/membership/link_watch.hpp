@@ -34,7 +34,7 @@ namespace gridcast::membership {
 // It travels as a packet's label, so that an idle node allocates nothing.
 struct Hello {
   // What the sender has lately had over this link.
-  enum class Hears : std::uint8_t { all_in_order, nothing, a_gap };
+  enum class Hears : std::uint8_t { all_in_order, nothing, a_gap, part_of_a_packet };
   // A farewell says that every member has left. It needs no session, so it reaches a neighbour
   // whose link is down, and waits for one that is paused.
   enum class Stance : std::uint8_t { usual, needs_link, retired, farewell };
@@ -111,6 +111,9 @@ class LinkWatch {
   Share share_by_both_ends() const {
     return state_ == LinkState::up ? std::min(rate_.share(), their_share_) : Share{};
   }
+  bool is_known_to_be_slow() const {
+    return rate_.share() < Share::full || prober_.share_in_map() < Share::full;
+  }
   // Whether the link is on probation, and the map could do without it.
   bool is_better_left_out(Time now);
   bool has_way_around() { return !prober_.ways_around().empty(); }
@@ -135,6 +138,8 @@ class LinkWatch {
   Hello::Stance stance() const;
   void send_keepalive();
   void on_pong(const Pong& pong, Time now);
+  bool is_clogged();
+  void give_up(Time now);
   void note_loss(Time now);
 
   void new_session(Time now, Fault fault = Fault::unknown);
@@ -171,6 +176,7 @@ class LinkWatch {
   std::uint64_t bytes_heard_ = 0;
   Time last_heard_;
   Time last_hello_;
+  Time said_hello_at_;
   Time last_excused_;  // When a missing acknowledgement was last known to be only in a queue.
   Time came_up_at_;
   Time recovery_began_;

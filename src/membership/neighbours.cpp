@@ -44,7 +44,9 @@ void Neighbours::advance() {
   if (beats) {
     // A link that is known to be slow explains why bytes wait, and could take no padding.
     Directions links = up_links();
-    const auto is_slow = [&](Direction link) { return report(link).share < Share::full; };
+    const auto is_slow = [&](Direction link) {
+      return watches_[index(link)]->is_known_to_be_slow();
+    };
     if (std::ranges::any_of(links, is_slow)) links.clear();
     port_slowed_ |= port_.on_heartbeat({links.data(), links.size()}, awake_);
     machine_.on_heartbeat(awake_);
@@ -61,8 +63,8 @@ void Neighbours::advance() {
 // all links are late. A link that is really silent leaves the others' hellos on time. Links that
 // are down count too, or the hellos of one that works only inward would pass for a jam for ever.
 void Neighbours::notice_jam() {
-  const std::uint64_t bytes = router_.bytes_in() - std::exchange(bytes_in_, router_.bytes_in());
-  if (bytes == 0) return;
+  const std::uint64_t bytes = router_.bytes_heard();
+  if (std::exchange(bytes_in_, bytes) == bytes) return;
   const Duration time = awake_ - std::exchange(took_in_at_, awake_);
   const auto is_late = [&](const auto& watch) { return !watch || watch->has_late_hellos(awake_); };
   if (router_.emulated() || !std::ranges::all_of(watches_, is_late)) return;
@@ -124,11 +126,13 @@ void Neighbours::on_hello(Direction link, const fabric::Label& hello) {
 
 void Neighbours::on_probe(const fabric::Packet& probe) {
   changed_ = true;
-  const std::optional<Direction> link = shape_.direction(self_, probe.source);
   const std::optional<Probe> decoded = base::decode<Probe>(probe.payload.bytes());
   if (const auto* backlog = decoded ? std::get_if<BacklogBetweenMachines>(&*decoded) : nullptr) {
     return machine_.on_backlog(*backlog, awake_);
   }
+  const auto* word = decoded ? std::get_if<NodeIsStillSending>(&*decoded) : nullptr;
+  if (word && index(word->node) >= shape_.size()) return;
+  const std::optional<Direction> link = shape_.direction(self_, word ? word->node : probe.source);
   if (!link || !decoded) return;
   if (auto& watch = watches_[index(*link)]) watch->on_probe(*decoded, awake_);
 }

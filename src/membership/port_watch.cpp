@@ -13,6 +13,9 @@ constexpr double kAlike = 0.7;
 // A peak is a little too high. A pace that is too high lets the queue grow without end, while
 // acknowledgements make up for one that is too low.
 constexpr double kPacedShare = 0.9;
+// Delays make lumps, which raise a peak further. A port is blamed only by this much of one.
+constexpr double kSureShare = 0.8;
+constexpr std::uint64_t kProbesInABeat = 8 << 10;  // In bytes, at most.
 constexpr int kBeatsToBeFull = 4;
 
 std::uint32_t in_kilo(double rate) {
@@ -33,53 +36,36 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
 
   const auto shares_network = [&](Direction link) { return router_.wire().shares_network(link); };
   const double rate = kKilo * latest_.port;
-  // A port that moves next to nothing is stalled or idle, or else in the middle of a long packet.
-  quiet_for_ = rate * seconds(time) > kLongestPadding ? Duration() : quiet_for_ + time;
-  const double expected = fraction(share_) * full_rate();
-  // One that sends at its rate, as a broadcast's root does, holds its padding up all the same.
+  // A port that moves next to nothing is stalled or idle.
+  const std::uint64_t heard = router_.bytes_heard();
+  quiet_for_ =
+      heard - std::exchange(bytes_heard_, heard) > kProbesInABeat ? Duration() : quiet_for_ + time;
+  const bool is_peak = has_been_loaded_ && !bears_out_setting();
+  const double expected = fraction(share_) * (is_peak ? kSureShare : 1) * full_rate();
   const std::int64_t out = router_.bytes_out();
   const double rate_out = rate_of(out - std::exchange(bytes_out_, out), time);
+  const bool was_loaded = test_.wants_padding();
+  const bool has_backlog = rate_out < IntakeTest::kSlow * expected &&
+                           rate_of(router_.bytes_out_of_sight(), timeouts_.late_answer()) > rate;
   const bool is_pressed = quiet_for_ < timeouts_.late_hello() && links.size() > 1 &&
-                          rate_out < IntakeTest::kSlow * expected &&
-                          rate_of(router_.bytes_out_of_sight(), timeouts_.late_answer()) > rate &&
+                          (was_loaded || has_backlog) &&
                           std::ranges::none_of(links, shares_network);
-  const auto keeps_up = [&](Direction link) { return padding_[index(link)].has_returned(); };
-  const auto result = test_.on_heartbeat(
-      {rate, expected, is_pressed, time, std::ranges::any_of(links, keeps_up)}, now);
-  if (test_.wants_padding()) send_padding_over(links, rate, now);
+  const IntakeTest::Beat beat{rate, expected, is_pressed, time};
+  const auto result =
+      test_.on_heartbeat(beat, now,
+                         was_loaded ? load_.on_heartbeat(links, beat, rate_out, full_rate(), now)
+                                    : IntakeTest::Load());
+  if (test_.wants_padding() && !was_loaded) load_.begin(links, test_.usual_rate(), now);
   if (!result) return false;
-  for (Padding& padding : padding_) padding.bytes = 0;
-  // That may show that no port here is any faster.
+  // That may show that no port here is any faster, and then the test asked too much.
+  const double asked = full_rate();
   note_loaded(0, result->rate);
+  if (full_rate() < kAlike * asked) test_.forget_failure();
   const double share = result->rate / full_rate();
   if (!result->is_slow || share >= IntakeTest::kSlow * fraction(share_)) return false;
   back_off_.relapse(Timeouts::kMemory, now);
   share_ = step_below(share);
   return true;
-}
-
-void PortWatch::on_answer(Direction link, Time sent_at) {
-  Padding& padding = padding_[index(link)];
-  if (!padding.waiting_since) return;
-  padding.waiting_since = std::max(*padding.waiting_since, sent_at);
-  if (sent_at >= padding.pinged_at) padding.waiting_since.reset();
-}
-
-// The padding grows only with what the port has been seen to take, and on links that keep up.
-void PortWatch::send_padding_over(std::span<const Direction> links, double rate, Time now) {
-  const double extra = 0.75 * test_.usual_rate() + 2 * std::max(rate - test_.usual_rate(), 0.0);
-  const double each = extra * seconds(timeouts_.heartbeat) / static_cast<double>(links.size());
-  for (const Direction link : links) {
-    Padding& padding = padding_[index(link)];
-    double bytes = padding.bytes > 0 ? padding.bytes : std::max(each, kLongestPadding);
-    if (padding.has_returned()) bytes = std::max(2 * bytes, each);
-    const Time waiting_since = padding.waiting_since.value_or(now);
-    padding = {bytes, now, waiting_since};
-    // A neighbour that crawls would never get through its own data otherwise.
-    if (now - waiting_since >= timeouts_.late_hello()) continue;
-    send_padding(router_, there_and_back(Route(link)), bytes);
-  }
-  for (const Direction link : links) send_probe(router_, Ping{.at = now}, Route(link));
 }
 
 // Only the job's traffic can show that a port has healed. One that is never kept full even at its

@@ -6,15 +6,13 @@
 //
 // Plans go by the setting, but pacing, timeouts and warnings go by what is measured here.
 //
-// The port is put to an IntakeTest while what it sends is long in being acknowledged. Its padding
-// goes to all four neighbours and back, with a ping behind it. A full port holds the padding up on
-// every link, and a slow neighbour only on one. So the port fails only if no link keeps up with its
-// padding.
+// The port is put to an IntakeTest while what it sends is long in being acknowledged. A PortLoad
+// supplies the padding.
 #pragma once
 
 #include "fabric/router.hpp"
 #include "membership/back_off.hpp"
-#include "membership/intake_test.hpp"
+#include "membership/port_load.hpp"
 
 namespace gridcast::membership {
 
@@ -27,13 +25,13 @@ class PortWatch {
   };
 
   PortWatch(fabric::Router& router, const Timeouts& timeouts)
-      : router_(router), timeouts_(timeouts) {}
+      : router_(router), timeouts_(timeouts), load_(router) {}
 
   // `links` are those that are up. Returns whether the port's share was lowered.
   bool on_heartbeat(std::span<const Direction> links, Time now);
   Share share() const { return share_; }
-  // A ping that went over this link at that time has been answered.
-  void on_answer(Direction link, Time sent_at);
+  // To a ping that went over this link.
+  void on_answer(Direction link, const Pong& pong, Time now) { load_.on_answer(link, pong, now); }
 
   const Peaks& own_peaks() const { return own_; }
   void hear(const Peaks& peaks) { known_ = higher(known_, peaks); }
@@ -45,22 +43,12 @@ class PortWatch {
   bool is_slow_for_a_link(double rate) const;
 
  private:
-  // Of one link.
-  struct Padding {
-    double bytes = 0;  // At each heartbeat of the present test.
-    Time pinged_at;
-    std::optional<Time> waiting_since;  // No ping from after then has been answered.
-
-    bool has_returned() const { return bytes > 0 && !waiting_since; }
-  };
-
   static Peaks higher(const Peaks& one, const Peaks& other) {
     return {std::max(one.link, other.link), std::max(one.port, other.port)};
   }
   double sample_intake(Duration time);
   void pace_port();
   void forget_unused_share(double rate, Time now);
-  void send_padding_over(std::span<const Direction> links, double rate, Time now);
   bool bears_out_setting() const;
 
   fabric::Router& router_;
@@ -68,6 +56,7 @@ class PortWatch {
   Time sampled_at_;
   std::array<std::uint64_t, 4> bytes_in_{};
   std::int64_t bytes_out_ = 0;
+  std::uint64_t bytes_heard_ = 0;
   Duration quiet_for_{};
   Peaks latest_;
   Peaks own_;
@@ -77,7 +66,7 @@ class PortWatch {
   bool has_been_full_ = false;
 
   IntakeTest test_;
-  std::array<Padding, 4> padding_;
+  PortLoad load_;
   Share share_ = Share::full;
   Time had_room_at_;
   Time share_used_at_;

@@ -75,8 +75,24 @@ const std::vector<Route>& Prober::ways_around() {
   return *ways_around_;
 }
 
+// One that would wait for seconds is of no use, and a port that crawls has no room for it.
 void Prober::send_around(const Probe& probe) {
-  for (const Route& way : ways_around()) send_probe(router_, probe, way);
+  for (const Route& way : ways_around()) {
+    if (!router_.is_backed_up(way.front())) send_probe(router_, probe, way);
+  }
+}
+
+void Prober::vouch_for_neighbour() {
+  const std::optional<NodeId> neighbour = map_.across(self_, link_);
+  if (!neighbour || !map_.live(self_)) return;
+  Map without = map_;
+  without.set_live(*neighbour, false);
+  const Paths paths(without, self_);
+  for (const Direction onward : kDirections) {
+    const std::optional<NodeId> other = map_.across(*neighbour, onward);
+    if (!other || *other == self_ || !paths.reaches(*other)) continue;
+    send_probe(router_, NodeIsStillSending{*neighbour}, paths.route(*other));
+  }
 }
 
 void Prober::ping_over(Time now, Duration patience) {
@@ -96,9 +112,16 @@ void Prober::on_pong(const Pong& pong) {
 }
 
 void Prober::answer(const Ping& ping, Duration patience) {
-  if (ping.way == Ping::Way::over) return send_probe(router_, Pong{ping}, Route(link_), patience);
-  send_around(Pong{ping, router_.now(), session().id(), session().received(),
-                   router_.bytes_in(link_), router_.bytes_in()});
+  const Pong pong{ping,
+                  router_.now(),
+                  session().id(),
+                  session().received(),
+                  router_.bytes_heard(link_),
+                  router_.bytes_heard(),
+                  router_.bytes_out(),
+                  is_amid_packet()};
+  ping.way == Ping::Way::over ? send_probe(router_, pong, Route(link_), patience)
+                              : send_around(pong);
 }
 
 }  // namespace gridcast::membership

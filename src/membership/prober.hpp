@@ -34,12 +34,17 @@ struct Pong {
   std::uint32_t packets = 0;  // Of that session, that have come in order.
   std::uint64_t bytes_over_link = 0;
   std::uint64_t bytes_in = 0;  // Over all the neighbour's links.
+  std::int64_t bytes_out = 0;
+  bool is_amid_packet = false;  // Of this link.
 
   // Whether some packet that was sent before `earlier` had still not come.
   bool has_overtaken(const Ping& earlier) const {
     return static_cast<std::int32_t>(earlier.packets - packets) > 0;
   }
-  auto fields() { return std::tie(ping, at, session, packets, bytes_over_link, bytes_in); }
+  auto fields() {
+    return std::tie(ping, at, session, packets, bytes_over_link, bytes_in, bytes_out,
+                    is_amid_packet);
+  }
 };
 
 // The sender has ended this session of the link, over which the neighbour could not hear of it.
@@ -59,7 +64,14 @@ struct BacklogBetweenMachines {
   auto fields() { return std::tie(other_machine); }
 };
 
-using Probe = std::variant<Ping, Pong, SessionEnded, ConnectionStalled, BacklogBetweenMachines>;
+// For a node's neighbours, from one of them: its port is busy with a packet that takes seconds.
+struct NodeIsStillSending {
+  NodeId node{};
+  auto fields() { return std::tie(node); }
+};
+
+using Probe = std::variant<Ping, Pong, SessionEnded, ConnectionStalled, BacklogBetweenMachines,
+                           NodeIsStillSending>;
 
 // The receiver may put a probe off for as long as `patience`, to save a wake-up.
 void send_probe(fabric::Router& router, const Probe& probe, const Route& route,
@@ -102,6 +114,10 @@ class Prober {
   fabric::LinkSession& session() const { return router_.session(link_); }
   // Such a link's rate is whatever TCP deals it at the moment, and so would a detour's be.
   bool shares_network() const { return router_.wire().shares_network(link_); }
+  bool is_amid_packet() const { return router_.wire().bytes_arriving(link_) > 0; }
+  Share share_in_map() const {
+    return map_.rates().of(Link(self_, map_.shape().neighbour(self_, link_).value_or(self_)));
+  }
   // The shares of this node's port and of the neighbour's, in the map.
   std::pair<Share, Share> ports() const {
     return {map_.rates().of(self_),
@@ -117,6 +133,8 @@ class Prober {
   void on_new_map();
 
   void send_around(const Probe& probe);
+  // Tells the neighbour's other neighbours, by ways that avoid it.
+  void vouch_for_neighbour();
   void ping_over(Time now, Duration patience);
   // For the pings that go at every tick.
   void ping_over_if_due(Time now, Duration patience);

@@ -36,6 +36,10 @@ bool SilenceTest::on_pong_around(const Pong& pong, Time now) {
   if (!is_still_stuck()) return false;
   count(pong, now);
   if (!wait_->first_asked_around || pong.ping.at < *wait_->first_asked_around) return false;
+  if (pong.ping.at > wait_->last_answered && now - pong.ping.at < Timeouts::kPromptAnswer) {
+    wait_->last_answered = pong.ping.at;
+    if (++wait_->prompt_answers >= timeouts_.suspicion / timeouts_.tick()) return true;
+  }
   redial(now);
   if (wait_->blame_from) {
     return pong.ping.at >= std::max(*wait_->blame_from, wait_->unreachable_from);

@@ -14,6 +14,9 @@
 // Behind a slow port a packet may wait long while others still cross. So a connection counts as
 // stalled, and is replaced, only once two answers show that not a byte has come between them.
 //
+// If those answers come promptly, no port is in the way. Then the link is also at fault once a
+// single packet has taken it the suspicion timeout.
+//
 // A neighbour that is paused or starved answers nothing, and one that answers has read its links
 // first. So a slow host delays the verdict, and cannot make it wrong.
 #pragma once
@@ -61,6 +64,8 @@ class SilenceTest {
     Time unreachable_from = kNever;  // Nor is an answer to a ping that left before this.
     bool replaces_connection = false;
     bool is_stall = false;
+    int prompt_answers = 0;  // To pings around, each counted once.
+    Time last_answered;
     std::optional<Count> count;  // The first answer to give the latest count.
     bool is_still = false;       // Nothing at all has crossed between two answers.
   };

@@ -52,6 +52,8 @@ struct Timeouts {
   // word of a backlog may itself have been held up.
   Duration after_stall() const { return 4 * link; }
 
+  // A ping around a link that takes longer has waited at a port.
+  static constexpr Duration kPromptAnswer = std::chrono::milliseconds(40);
   // A link's share is lowered only once its slowness has cost about as much as a new map does.
   static constexpr Duration kWorthAMap = std::chrono::milliseconds(250);
   // Losses and stalls count together if they fall within this. A link must do without them for as

@@ -46,6 +46,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   std::size_t unacknowledged_bytes_on(Direction link) const override {
     return links_.unacknowledged_bytes(link);
   }
+  std::size_t bytes_arriving(Direction link) const override { return links_.bytes_arriving(link); }
   void redial(Direction link, fabric::Redial request) override { links_.redial(link, request); }
   bool shares_network(Direction link) const override;
   std::array<double, 2> sample_shared_network() override {

@@ -238,6 +238,12 @@ std::size_t Links::unacknowledged_bytes(Direction direction) const {
   return side.connection ? side.connection->unacknowledged_bytes() : 0;
 }
 
+std::size_t Links::bytes_arriving(Direction direction) const {
+  const Side& side = sides_[index(direction)];
+  const bool is_heard = side.connection && !side.loses_incoming && side.stalled_until == Time();
+  return is_heard ? side.connection->bytes_arriving() : 0;
+}
+
 void Links::watch_delivery(Time now) {
   if (now < next_sample_) return;
   next_sample_ = now + transport::DeliveryWatch::kPeriod;

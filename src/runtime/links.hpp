@@ -34,6 +34,7 @@ class Links {
   void hang_up();
   std::size_t unacknowledged_bytes() const;
   std::size_t unacknowledged_bytes(Direction direction) const;
+  std::size_t bytes_arriving(Direction direction) const;
   void list_working_set(base::WorkingSet& set) const;
   // Samples the links' delivery, if that is due.
   void watch_delivery(Time now);

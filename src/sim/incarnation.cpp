@@ -91,6 +91,10 @@ std::size_t Incarnation::unacknowledged_bytes_on(Direction link) const {
   return context_.network.unacknowledged_bytes(node_, link);
 }
 
+std::size_t Incarnation::bytes_arriving(Direction link) const {
+  return context_.network.bytes_arriving(node_, link);
+}
+
 bool Incarnation::shares_network(Direction /*link*/) const {
   return context_.network.shares_network(node_);
 }

@@ -127,6 +127,16 @@ std::size_t Network::unacknowledged_bytes(NodeId from, Direction direction) {
   return real_links_ ? real_links_->unacknowledged_bytes(from, direction) : 0;
 }
 
+// Nothing comes of a packet that is going to be lost or held, or that others are still ahead of.
+std::size_t Network::bytes_arriving(NodeId to, Direction from) {
+  const End& own = end(to, from);
+  if (!real_links_ || !own.neighbour || own.last_arrival > clock_.now()) return 0;
+  const End& far = far_end(to, from);
+  const bool gets_through = !far.loses_sent && far.known == own.connection &&
+                            far.known != far.stalled && far.sent.stalled_until <= clock_.now();
+  return gets_through ? real_links_->bytes_crossed(*own.neighbour, opposite(from)) : 0;
+}
+
 void Network::send(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by) {
   if (end(from, direction).known == Connection::none) return;
   if (!packet.payload.block) packet.payload = packet.payload.owned();

@@ -42,6 +42,7 @@ class Network {
 
   void send(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by);
   std::size_t unacknowledged_bytes(NodeId from, Direction direction);
+  std::size_t bytes_arriving(NodeId to, Direction from);
   // Whether some of the node's neighbours are on its machine, and some on others.
   bool shares_network(NodeId node) const;
   // Gives the node all that has come, and returns when it needs the next thing that has not.

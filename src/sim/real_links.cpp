@@ -58,6 +58,7 @@ void RealLinks::serve_link(NodeId from, Direction link) {
   const std::size_t bytes = wire_size(packet);
   const Duration length = LinkSpeed{speed_.bytes_per_second * out.share}.transmission(bytes);
   const Time tail = std::max(packet.tail, clock_.now() + length);
+  out.passages.push_back({clock_.now(), tail});
   // A packet that trickles in leaves the receiver's port free for others until its last moment.
   const Port& far = ports_[index(*shape_.neighbour(from, link))];
   const Time needs_port = tail - time_in_port(far.inward_share, bytes);
@@ -74,6 +75,10 @@ void RealLinks::take_in(NodeId from, Direction link, std::size_t bytes, Time tai
   Time& received_at = port.has_received_at;
   received_at =
       std::max(tail, std::max(received_at, clock_.now()) + time_in_port(port.inward_share, bytes));
+  Way& out = way(from, link);
+  Passage& passage = out.passages[out.in_far_port++];
+  if (received_at > tail)
+    passage = {received_at - time_in_port(port.inward_share, bytes), received_at};
   on_way_at(received_at + speed_.latency, from, link, [=, this] { hand_over(from, link); });
 }
 
@@ -81,6 +86,8 @@ void RealLinks::hand_over(NodeId from, Direction link) {
   Way& out = way(from, link);
   fabric::Packet packet = std::move(out.packets.front());
   out.packets.pop_front();
+  out.passages.pop_front();
+  --out.in_far_port;
   const std::size_t bytes = wire_size(packet);
   const std::uint32_t connection = out.connection;
   const Time arrives = receiver_(from, link, std::move(packet));
@@ -109,6 +116,20 @@ std::size_t RealLinks::unacknowledged_bytes(NodeId from, Direction link) {
     out.acknowledgements.pop_front();
   }
   return out.unacknowledged_bytes;
+}
+
+// TCP hands a packet over in segments.
+std::size_t RealLinks::bytes_crossed(NodeId from, Direction link) {
+  constexpr std::size_t kSegment = 1448;
+  const Way& out = way(from, link);
+  if (out.passages.empty()) return 0;
+  const auto [head, tail] = out.passages.front();
+  if (clock_.now() <= head || tail <= head) return 0;
+  const double share =
+      std::min(1.0, std::chrono::duration<double>(clock_.now() - head) / (tail - head));
+  const auto bytes =
+      static_cast<std::size_t>(share * static_cast<double>(wire_size(out.packets.front())));
+  return bytes - bytes % kSegment;
 }
 
 }  // namespace gridcast::sim

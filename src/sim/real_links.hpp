@@ -31,13 +31,22 @@ class RealLinks {
   // Empties one direction of a link, whose connection is ending, and returns what it held.
   std::deque<fabric::Packet> take_all(NodeId from, Direction link);
   std::size_t unacknowledged_bytes(NodeId from, Direction link);
+  // Of the oldest packet, which is handed over only when it is whole.
+  std::size_t bytes_crossed(NodeId from, Direction link);
 
  private:
+  // When a packet's first and last bytes leave a queue.
+  struct Passage {
+    Time head;
+    Time tail;
+  };
   struct Way {
     double share = 1;
     std::deque<fabric::Packet> packets;  // Oldest first, in whichever queue each is.
     std::size_t in_socket = 0;           // So many of the newest.
     std::size_t before_link = 0;         // So many of those before them.
+    std::deque<Passage> passages;        // Of the rest, through the last queue that each has met.
+    std::size_t in_far_port = 0;         // So many of the oldest.
     bool link_is_busy = false;
     std::uint32_t connection = 0;  // Events of an earlier one find nothing to move.
     std::size_t unacknowledged_bytes = 0;

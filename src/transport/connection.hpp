@@ -56,6 +56,8 @@ class Connection {
   virtual bool has_backlog() const = 0;
   // What it has been sent, and the neighbour's kernel has not yet acknowledged.
   virtual std::size_t unacknowledged_bytes() const { return 0; }
+  // What has come of a packet that is not yet whole.
+  virtual std::size_t bytes_arriving() const { return 0; }
   // Nothing if no network is involved. It is asked up to 50 times a second.
   virtual std::optional<Delivery> delivery() const { return std::nullopt; }
   // Tells the neighbour that no more will come, if all has been sent. It then closes its end.

@@ -52,6 +52,8 @@ class FrameReader {
   std::size_t missing() const {
     return unfinished_frame_ > 0 ? unfinished_frame_ - (end_ - begin_) : 0;
   }
+  // How many it has of that frame.
+  std::size_t begun() const { return unfinished_frame_ - missing(); }
   // A frame has failed its check. Nothing after it is ever given.
   bool broken() const { return broken_; }
 

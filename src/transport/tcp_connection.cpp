@@ -77,6 +77,14 @@ class TcpConnection final : public Connection {
     return gathered_.size() + backlog_bytes_ + bytes_in_kernel();
   }
 
+  // Most of them wait in the socket, since they are not worth a wake-up.
+  std::size_t bytes_arriving() const override {
+    if (reader_.missing() == 0) return 0;
+    int unread = 0;
+    ::ioctl(line_.socket.get(), SIOCINQ, &unread);
+    return reader_.begun() + std::min<std::size_t>(unread, reader_.missing());
+  }
+
   std::optional<Delivery> delivery() const override { return tcp_delivery(line_.socket); }
 
   void finish() override {

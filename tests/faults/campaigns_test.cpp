@@ -83,11 +83,39 @@ TEST_P(BlightSchedules, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Share, BlightSchedules, testing::Range<std::uint64_t>(0, 4));
 
+class PortSchedules : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(PortSchedules, KeepEveryPromise) {
+  const std::uint64_t first = kFirstPortSchedule + GetParam() * 10;
+  for (std::uint64_t seed = first; seed < first + 10; ++seed) {
+    EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Share, PortSchedules, testing::Range<std::uint64_t>(0, 4));
+
 // Each of these once found a bug. A seed's draws change with the library, and neither meets its bug
 // any longer, so each bug has a test of its own: in found_bugs_test.cpp and emulator_test.cpp.
 TEST(SeededSchedule, ThatOnceFailedKeepsEveryPromise) {
   EXPECT_THAT(run_schedule(kFirstLinkSchedule + 12'234).complaints, IsEmpty());
   EXPECT_THAT(run_schedule(82'973).complaints, IsEmpty());
+}
+
+TEST(Alibis, ComplainOfAHealthyLinkOrPortThatIsBlamedOrDropped) {
+  Alibis alibis(Map({3, 3}));
+  alibis.trouble({NodeId{1}, NodeId{0}});
+  alibis.slow_port(NodeId{2});
+  alibis.take_away(NodeId{8});
+  alibis.observe(NodeId{0}, {.kind = membership::EventKind::link_distrusted, .subject = 1});
+  alibis.observe(NodeId{7}, {.kind = membership::EventKind::link_down, .subject = 8});
+  alibis.observe(NodeId{7}, {.kind = membership::EventKind::link_distrusted, .subject = 8});
+  alibis.observe(NodeId{2}, {.kind = membership::EventKind::link_down, .subject = 5});
+  Rates rates;
+  for (const NodeId node : {NodeId{1}, NodeId{2}}) rates.set(node, Share{50});
+  alibis.judge(rates);
+  EXPECT_THAT(alibis.complaints(), testing::ElementsAre("the healthy link 2-5 was dropped",
+                                                        "the healthy link 7-8 was blamed",
+                                                        "the healthy port of node 1 was blamed"));
 }
 
 TEST(SeededSchedule, ReplaysExactly) {

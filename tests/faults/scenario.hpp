@@ -18,6 +18,7 @@ class Scenario : public Trial {
   explicit Scenario(const Shape& shape, std::uint64_t seed = 0)
       : Trial({.first_map = Map(shape), .timeouts = {.isolation = 30s}, .seed = seed},
               ClientScript(seed, 8 << 10, Twists::none), nullptr) {
+    allow_any_blame();
     simulation().observe([this](NodeId node, const membership::Event& event) {
       events_.push_back({simulation().now() - sim::kStart, node, event.kind});
     });

@@ -95,7 +95,7 @@ void wear_from_the_start(Trial& trial, const sim::Setup& setup, Random random) {
     const double share = random.pick(std::array{0.05, 0.2, 0.5});
     const std::optional<NodeId> other = setup.first_map.across(node, random.pick(kDirections));
     if (!setup.emulated && random.percent(20)) {
-      trial.simulation().slow_port(node, 0.4);
+      trial.slow_port(node, 0.4, 0.4);
     } else if (other) {
       trial.slow({node, *other}, share, std::nullopt);
     }
@@ -180,11 +180,58 @@ Verdict run_blight(std::uint64_t seed, std::ostream* story) {
   return verdict;
 }
 
+// The port is slow inward, outward or both ways. It may heal, and one of its links may be slow too.
+void wear_a_port(Trial& trial, const Map& map, Random random) {
+  constexpr Duration kBusyFor = 12s;
+  const NodeId node = random.pick(map.live_nodes());
+  const double share = random.pick(std::array{0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.7});
+  const auto [inward, outward] = random.pick(
+      std::array{std::pair(share, 1.0), std::pair(1.0, share), std::pair(share, share)});
+  trial.later(random.up_to(2s),
+              [&trial, node, in = inward, out = outward] { trial.slow_port(node, in, out); });
+  if (random.percent(25)) {
+    trial.later(2s + random.up_to(kBusyFor), [&trial, node] { trial.slow_port(node, 1, 1); });
+  }
+  const std::optional<NodeId> other = map.across(node, random.pick(kDirections));
+  if (other && random.percent(25)) {
+    const double of_link = share * random.pick(std::array{0.1, 0.4, 1.0});
+    trial.later(random.up_to(4s), [=, &trial] {
+      trial.slow({node, *other}, of_link, std::nullopt);
+    });
+  }
+  for (Duration wait{}; wait < kBusyFor; wait += 100ms) trial.later(wait, [&] { trial.hurry(); });
+}
+
+Verdict run_slow_port(std::uint64_t seed, std::ostream* story, Duration planning_step) {
+  Random random(seed);
+  const Shape shape{random.between(2, 4), random.between(3, 4), random.percent(50)};
+  const LinkSpeed real{random.pick(std::array{1e6, 2e6})};
+  const sim::Setup setup{.first_map = draw_first_map(shape, random),
+                         .emulated = false,
+                         .speed = {real.bytes_per_second * random.pick(std::array{1, 1, 1, 10})},
+                         .real_speed = real,
+                         .algorithms = draw_algorithms(random),
+                         .planning_step = planning_step,
+                         .merges_wake_ups = random.percent(50),
+                         .seed = seed,
+                         .jitter = random.pick(std::array<Duration, 4>{0us, 200us, 3ms, 20ms}),
+                         .delay = random.pick(std::array<Duration, 5>{0us, 0us, 1ms, 20ms, 120ms})};
+  if (story) *story << describe(setup);
+  Trial trial(setup, ClientScript(seed, 1 << 20, Twists::some), story);
+  trial.expect_fault();
+  trial.on_start([&] {
+    wear_a_port(trial, setup.first_map, Random(random.next()));
+    trial.fault_done();
+  });
+  return trial.run();
+}
+
 }  // namespace
 
 Verdict run_schedule(std::uint64_t seed, std::ostream* story, Duration planning_step) {
   if (seed - kFirstBlightSchedule < 1'000'000'000) return run_blight(seed, story);
   if (seed >= kFirstHalfSchedule) return run_half_restarts(seed, story, planning_step);
+  if (seed >= kFirstPortSchedule) return run_slow_port(seed, story, planning_step);
   if (seed >= kFirstRecurringSchedule) return run_recurring_faults(seed, story, planning_step);
   Random random(seed);
   sim::Setup setup = draw_setup(seed, random);

@@ -12,6 +12,8 @@ inline constexpr std::uint64_t kFirstLinkSchedule = 1'000'000'000;
 inline constexpr std::uint64_t kFirstCommunicatorSchedule = 2'000'000'000;
 // From this one on, a few nodes or links fail again and again, and the rest must go on meanwhile.
 inline constexpr std::uint64_t kFirstRecurringSchedule = 3'000'000'000;
+// From this one on, emulation is off, and a port slows down in the middle of a busy job.
+inline constexpr std::uint64_t kFirstPortSchedule = 5'000'000'000;
 // For a thousand million from this one, hundreds of links slow down or are cut, and then heal.
 inline constexpr std::uint64_t kFirstBlightSchedule = 6'000'000'000;
 // From this one on, exactly half of the nodes restart.

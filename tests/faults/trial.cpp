@@ -102,6 +102,7 @@ Trial::Trial(const sim::Setup& setup, const ClientScript& script, std::ostream* 
       random_(setup.seed),
       damage_(setup.first_map),
       excuses_(setup.first_map, time_to_settle(setup.timeouts)),
+      alibis_(setup.first_map),
       bottlenecks_(setup.speed),
       simulation_(setup_, [this](sim::Process& process) { Rank(*this, process).run(); }) {
   simulation_.observe(
@@ -155,6 +156,11 @@ void Trial::observe(NodeId node, const membership::Event& event) {
   if (event.kind == EventKind::installed) status = simulation_.status(node);
   if (status || event.kind != EventKind::installed) {
     excuses_.observe(node, event, status ? status->dead : std::vector<NodeId>(), simulation_.now());
+  }
+  alibis_.observe(node, event);
+  if (status) {
+    alibis_.judge(status->rates);
+    if (!status->rates.slow_ports().empty()) verdict_.tally["runs.naming_a_port"] = 1;
   }
   if (event.kind == EventKind::started) open_collectives_.emplace(node, event.subject);
   if (event.kind == EventKind::committed || event.kind == EventKind::failed) {
@@ -235,6 +241,7 @@ void Trial::reassess() {
 void Trial::kill(NodeId node, Death death) {
   if (!dead_.insert(node).second) return;
   striking(death == Death::power_off ? "power_off" : "kill", std::to_string(index(node)));
+  alibis_.take_away(node);
   if (death == Death::kill) simulation_.kill(node);
   if (death == Death::power_off) simulation_.power_off(node);
   if (death == Death::amid_sending) simulation_.kill_after(node, random_.below(4));
@@ -265,6 +272,7 @@ void Trial::pause(NodeId node, Duration duration) {
   simulation_.pause(node, duration);
   if (!is_long) return later(duration, [] {});
 
+  alibis_.take_away(node);
   wakes_[node] = simulation_.now() + duration;
   damage_.set_away(node, true);
   reassess();
@@ -280,6 +288,7 @@ void Trial::pause(NodeId node, Duration duration) {
 
 void Trial::cut(Link link, bool one_way) {
   striking(one_way ? "one_way_cut" : "cut", describe(link));
+  alibis_.trouble(link);
   simulation_.cut(link, one_way);
   damage_.set_cut(link, true);
   reassess();
@@ -288,6 +297,7 @@ void Trial::cut(Link link, bool one_way) {
 void Trial::cut_briefly(Link link, bool one_way, Duration duration) {
   if (damage_.is_cut(link)) return;
   striking("brief_cut", fmt::format("{} for {} us", describe(link), duration.count() / 1000));
+  alibis_.trouble(link);
   simulation_.cut(link, one_way);
   later(duration, [this, link] {
     if (!damage_.is_cut(link)) heal_in_simulation(link);
@@ -309,11 +319,13 @@ void Trial::heal_in_simulation(Link link) {
 
 void Trial::reset(Link link) {
   striking("reset", describe(link));
+  alibis_.trouble(link);
   simulation_.reset(link);
 }
 
 void Trial::abort(Link link) {
   striking("lossy_reset", describe(link));
+  alibis_.trouble(link);
   simulation_.abort(link);
 }
 
@@ -326,6 +338,7 @@ void Trial::work_during(Duration duration) {
 void Trial::keep_resetting(Link link, Duration period, Duration duration) {
   striking("flap", fmt::format("{} every {} us for {} us", describe(link), period.count() / 1000,
                                duration.count() / 1000));
+  alibis_.trouble(link);
   for (Duration wait{}; wait <= duration; wait += period) {
     simulation_.after(wait, [this, link] { simulation_.abort(link); });
   }
@@ -335,6 +348,7 @@ void Trial::keep_resetting(Link link, Duration period, Duration duration) {
 
 void Trial::corrupt(Link link, double share, std::optional<Duration> duration) {
   striking("corrupt", fmt::format("{} in a share of {}", describe(link), share));
+  alibis_.trouble(link);
   simulation_.corrupt(link, share);
   work_during(duration.value_or(3s));
   if (share > kBearableCorruption) {
@@ -347,6 +361,7 @@ void Trial::corrupt(Link link, double share, std::optional<Duration> duration) {
 
 void Trial::slow_without_work(Link link, double share) {
   striking("slow", fmt::format("{} to a share of {}", describe(link), share));
+  alibis_.trouble(link);
   simulation_.slow(link, share);
   bottlenecks_.slow(link, share, simulation_.now());
 }
@@ -357,22 +372,34 @@ void Trial::slow(Link link, double share, std::optional<Duration> duration) {
   if (duration) later(*duration, [this, link] { heal(link); });
 }
 
+void Trial::slow_port(NodeId node, double inward, double outward) {
+  striking("slow_port",
+           fmt::format("{} to {} inward and {} outward", index(node), inward, outward));
+  alibis_.slow_port(node);
+  simulation_.slow_port(node, inward, outward);
+}
+
 void Trial::stall(const std::vector<Link>& links, Duration duration) {
   striking(links.size() > 1 ? "stall_between_rows" : "stall",
            fmt::format("{} for {} us", describe(links.front()), duration.count() / 1000));
-  for (const Link& link : links) simulation_.stall(link, duration);
+  for (const Link& link : links) {
+    alibis_.trouble(link);
+    simulation_.stall(link, duration);
+  }
   later(duration, [] {});
 }
 
 void Trial::stall_connection(Link one_way, Duration duration) {
   striking("stalled_connection",
            fmt::format("{} for {} us", describe(one_way), duration.count() / 1000));
+  alibis_.trouble(one_way);
   simulation_.stall_connection(one_way, duration);
   later(duration, [] {});
 }
 
 void Trial::refused(NodeId node) {
   if (!dead_.insert(node).second) return;
+  alibis_.take_away(node);
   const bool had_time = simulation_.now() - last_fault_ > time_to_settle(setup_.timeouts);
   if (damage_.majority_survives() && damage_.in_main_part(node) && had_time && !agreed_to_stop_) {
     verdict_.complaints.push_back(fmt::format("node {} was in reach, and refused", index(node)));
@@ -442,6 +469,8 @@ Verdict Trial::run() {
   }
   verdict_.add(checker_);
   std::ranges::copy(excuses_.complaints(), std::back_inserter(verdict_.complaints));
+  if (!allows_any_blame_)
+    std::ranges::copy(alibis_.complaints(), std::back_inserter(verdict_.complaints));
   if (damage_.majority_survives()) {
     verdict_.tally["runs.with_a_sure_majority"] = 1;
     if (!agreed_to_stop_)

@@ -4,6 +4,7 @@
 
 #include <iosfwd>
 
+#include "alibis.hpp"
 #include "bottlenecks.hpp"
 #include "client.hpp"
 #include "damage.hpp"
@@ -41,6 +42,8 @@ class Trial {
   void run_at_least(std::size_t phases) { least_phases_ = phases; }
   // Between phases, however soon the next fault comes.
   void rest_at_least(Duration rest) { least_rest_ = rest; }
+  // For a test that strikes through simulation(), which leaves no record of what is healthy.
+  void allow_any_blame() { allows_any_blame_ = true; }
   // Keeps the ranks from resting for the next few phases.
   void hurry() { hurry_until_ = phases_ + 2; }
 
@@ -60,6 +63,8 @@ class Trial {
   // Without a duration, these two last until the link is healed, if it ever is.
   void corrupt(Link link, double share, std::optional<Duration> duration);
   void slow(Link link, double share, std::optional<Duration> duration);
+  // With emulation off. It stays so until it is set again.
+  void slow_port(NodeId node, double inward, double outward);
   // For less than the timeout, as cut_briefly().
   void stall(const std::vector<Link>& links, Duration duration);
   void stall_connection(Link one_way, Duration duration);
@@ -93,6 +98,7 @@ class Trial {
   history::Checker checker_;
   Damage damage_;
   Excuses excuses_;
+  Alibis alibis_;
   Bottlenecks bottlenecks_;
   std::set<Link> unbearable_links_;  // They damage more than kBearableCorruption.
   Verdict verdict_;
@@ -117,6 +123,7 @@ class Trial {
   Duration least_rest_ = std::chrono::microseconds(20);
   Time last_fault_ = sim::kStart;
   bool agreed_to_stop_ = false;
+  bool allows_any_blame_ = false;
   sim::Simulation simulation_;  // Last, since its ranks use the rest as they unwind.
 };
 

@@ -13,7 +13,6 @@ class SlowLinks(JobTest):
         seconds, maps = re.search(r"in (\d+) s and (\d+) maps", job.output()).groups()
         return "succeeded" in job.output(), int(seconds), int(maps)
 
-    @known_issue
     def test_a_real_link_that_crawls_is_gone_round(self):
         succeeded, seconds, _ = self.sums("real", 1e-2)
         if not succeeded or seconds > 10:

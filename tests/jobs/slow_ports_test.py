@@ -1,5 +1,5 @@
-"""What is left of the harm that a slow port does. tests/faults/slow_ports_test.cpp has the rest."""
-from harness import CannotRun, JobTest, known_issue, main
+"""Harm that slow ports and long round trips once did. tests/faults/slow_ports_test.cpp has the rest."""
+from harness import CannotRun, JobTest, main
 
 
 class SlowPorts(JobTest):
@@ -9,15 +9,12 @@ class SlowPorts(JobTest):
             raise CannotRun(job.output())
         return job.output()
 
-    @known_issue
     def test_a_node_whose_port_sends_a_few_kilobytes_a_second_stays(self):
         self.assertIn("all nodes stayed", self.simulate("crawling_port"))
 
-    @known_issue
     def test_a_link_at_half_the_rate_of_its_slow_port_is_found(self):
         self.assertIn("link 4-5", self.simulate("measured_rates", "both"))
 
-    @known_issue
     def test_a_healthy_port_is_not_blamed_for_long_round_trips(self):
         self.assertEqual(self.simulate("measured_rates", "far"), "")
 

@@ -265,6 +265,27 @@ TEST(TcpConnection, WakesForAShortFrameAfterALongOne) {
   EXPECT_EQ(received.size(), 2);
 }
 
+// Behind a port that crawls, nothing else shows for seconds that the neighbour is there.
+TEST(TcpConnection, CountsTheBytesOfAFrameThatItSleepsThrough) {
+  const transport::FrameKey key{config::random_digest(), false};
+  transport::FrameWriter writer(key);
+  const base::Bytes frame = frame_of(writer, numbered_packet(0, 30000));
+  const std::string stream(reinterpret_cast<const char*>(frame.data()), frame.size());
+  std::array<int, 2> ends{};
+  socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+  const os::Descriptor sender(ends[0]);
+  os::Poller poller;
+  const auto receiver = transport::make_tcp_connection(
+      {.socket = os::Descriptor(ends[1]), .incoming_key = key}, poller);
+  std::vector<Packet> received;
+  say(sender, stream.substr(0, 1000));
+  poller.wait(os::clock_now() + 5s);
+  ASSERT_TRUE(receiver->receive(received));
+  EXPECT_EQ(receiver->bytes_arriving(), 1000);
+  say(sender, stream.substr(1000, 2000));
+  EXPECT_EQ(receiver->bytes_arriving(), 3000);
+}
+
 INSTANTIATE_TEST_SUITE_P(All, Connections, testing::Values("tcp", "encrypted", "memory"),
                          [](const auto& test) { return test.param; });
 
