@@ -25,6 +25,9 @@ died a moment sooner. That cannot be once a later collective of the world has su
 `those_of_lost_ranks_are_found_again_amid_random_faults_unless_they_were_closed`. Without the fix, the second's schedules both lose
 communicators and bring closed ones back. With it, 7,500 more of them held, and 4,000 of `random_subgroups`.
 
+The change moved the timing of every schedule, and one of the recurring faults' then met [that known issue](bug-recurring-faults-freeze-the-job.md), until
+its own fix. Of 180 other such schedules, 12 failed with the change and 13 without.
+
 ## Cost
 
 A split or a subgroup takes one more round trip over the world's tree, and a node that pauses delays it, member or not. That is two

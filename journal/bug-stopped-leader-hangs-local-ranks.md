@@ -24,6 +24,7 @@ The second fix has `abandon_returns_at_once_though_the_leader_is_stopped`,
 `abandon_frees_a_thread_whose_calls_have_filled_a_stopped_leaders_socket` and
 `a_timed_wait_returns_though_the_leader_stopped_with_a_backlog_for_the_rank`, which hang without it. In
 `a_leader_that_was_stopped_just_before_a_write_leaves_abandoned_buffers_alone` and its two fellows, the leader stops after its last look at the gate.
+The write and the read both reach the abandoned buffers if the rank does not move the offset.
 
 **Cost.** Two messages a second to each local rank, of a new kind. A rank whose leader sits in a debugger for over ten
 minutes dies, if it waits for it. Each access to a local rank's buffer takes three system calls, where it took one. A leader holds one more

@@ -16,15 +16,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr long kOtherUse = 1000;
+
 std::atomic<long> stops_before = -1;  // A system call.
 std::atomic<bool> has_abandoned = false;
 
-void stop_if_due(long call, int file, std::size_t size) {
-  if (stops_before != call || size < 1024) return;
+// Returns whether it has stopped.
+bool stop_if_due(long call, int file, std::size_t size) {
+  if (stops_before != call || size < 1024) return false;
   std::error_code ignored;
   const auto target =
       std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored);
-  if (target.filename() == "mem" && stops_before.exchange(-1) == call) std::raise(SIGSTOP);
+  return target.filename() == "mem" && stops_before.exchange(-1) == call &&
+         std::raise(SIGSTOP) == 0;
 }
 
 void insist(bool is_right, const char* what) {
@@ -38,8 +42,11 @@ bool all_are(const std::vector<long>& numbers, long value) {
 }  // namespace
 
 extern "C" [[gnu::visibility("default")]] ssize_t read(int file, void* bytes, std::size_t size) {
-  stop_if_due(SYS_read, file, size);
-  return ::syscall(SYS_read, file, bytes, size);
+  const bool has_stopped = stop_if_due(SYS_read, file, size);
+  const ssize_t count = ::syscall(SYS_read, file, bytes, size);
+  if (has_stopped && count > 0)
+    insist(*static_cast<long*>(bytes) != kOtherUse, "an abandoned input was read");
+  return count;
 }
 
 extern "C" [[gnu::visibility("default")]] ssize_t write(int file, const void* bytes,
@@ -49,7 +56,6 @@ extern "C" [[gnu::visibility("default")]] ssize_t write(int file, const void* by
 }
 
 int main(int count, char** arguments) {
-  constexpr long kOtherUse = 1000;
   gridcast::Communicator world = gridcast::join();
   std::cout << "joined" << std::endl;
   if (world.rank() == 2) stops_before = std::string(arguments[1]) == "read" ? SYS_read : SYS_write;
