@@ -122,8 +122,11 @@ class Trial {
     }
     use(world.rank(), held);
     process.sleep(std::max(Duration{}, kCalm + 10s - process.now()));
-    for (Outcome last = world.barrier(); !last; last = world.barrier()) {
+    // A rank that was evicted in its sleep hears of it only now, so the others wait for all.
+    for (Outcome last = world.barrier(); !last || std::ssize(last.members()) < world.size();
+         last = world.barrier()) {
       if (needs_rejoin(last.error())) return false;
+      process.sleep(10ms);
     }
     finishers_.insert(world.rank());
     process.sleep(100s);
