@@ -15,6 +15,11 @@ once a majority was in doubt. The audit excused a fixed set of nodes for a whole
 
 **Test.** `Trial.DoesNotExcuseAnEvictionLongAfterAFaultThatCausedNone`, `Trial.NorLongAfterTheMajorityWasInDoubt`, `Trial.ExcusesAnEvictionThatWasVotedOnInTime`,
 `Checker.DoesNotLetADeathExcuseALaterEviction`, and a forgery in the audit. A rank of a real `chaos` job was also stopped behind the audit's back, after
-the job's faults. Only the new check objected.
+the job's faults. Only the new check objected. So it was with a rank
+of `process-faults`, once an unused excuse had been added to its history.
+
+The stricter testers found no needless eviction in about 9,000 general and link schedules, 300 of many communicators, 400 of recurring faults, 100 real faults and over 20 of the
+audit's jobs. Two of the recurring ones overran their limit on waiting, which is another check. The audit's `one-process-stopped` hung: it stopped a leader for longer than its ranks
+now wait for one. Its `isolation-timeout` is longer now, and so is its stop of a local rank.
 
 **Cost.** None. A history's `struck` line may say `by=death`.

@@ -26,6 +26,22 @@ shared memory and TCP, with one to three ranks a node. Only 225 of those were on
 | line of 4 | 2 | 2,788,401 |
 | 2x2 | 2 | 74,624,808 |
 
+Those are of an earlier model. It was run again once [half of a map could go on](bug-half-the-nodes-restart.md), and no run found an error:
+
+| case | faults | states | search |
+| --- | --- | --- | --- |
+| two nodes | 6 | 7,568,316 | whole |
+| line of 3 | 3 | 7,179,636 | whole |
+| ring of 3 | 2 | 43,683,540 | whole |
+| line of 4 | 2 | 4,819,029 | whole |
+| line of 3, `reboots` | 2 | 9,373,094 | whole |
+| `twins` | 3 | 2,528,092 | whole |
+| `twins` | 4 | 103,205,750 | ended, but hashed |
+| 2x2 | 2 | over 176,000,000 | hashed, and **not finished** in an hour |
+| line of 4, `reboots` | 2 | over 155,000,000 | hashed, and **not finished** in an hour |
+
+A hashed search (`-DHC4`) saves memory, and proves less: on the ring of 3 it counted 4% fewer states than the whole one.
+
 The model has one collective, and reduces the commit's waves to what they let a node know.
 
 **libFuzzer**, under ASan and UBSan. The wire parsers survived 10 million inputs, twice, in about 200 s.
