@@ -19,11 +19,15 @@ An independent check found that `scatter` still sent the root's addresses if onl
 checked as elements of `mine`'s type. Pointer components cannot be seen at all, as in C++.
 
 Arrays are checked in `broadcast` and `scatter`. Their forms are `class(*)`, of fixed rank, and have external bodies that read the caller's own
-descriptor and type. Arrays of the common intrinsic types have forms of their own, which come first, so `cells%depth` still works.
+descriptor and type. Arrays of the intrinsic types have forms of their own, which come first, so `cells%depth` still works.
 The standard forbids forms that overlap. gfortran lets them pass if the lists of arguments are out of step, and CMake tries that first.
 A compiler that refuses them gets `type(*)` forms, and no check of arrays.
 
-**Still open:** arrays in `gather`, `allgather`, `halo` and `start`, and dummy arguments of assumed rank or `type(*)`. These ways were tried, with gfortran 12:
+`gather`, `allgather`, `halo` and `start`, and dummy arguments of assumed rank or `type(*)`, do not know the type. There the elements that a rank sends are searched for the
+descriptor of a whole array. That alone could be a pointer's, or stale bytes. So the call is refused only if the program also has records of types of that size, and all of them
+need finalizing. gfortran writes such a record for each public type of a module, and for any other that is used as a class.
+
+**Still open** in those calls: a scalar or a string that is allocated, a type with no record, and one that shares its size with a plain one. These ways to learn the type were tried, with gfortran 12:
 
 | way | how it failed |
 | --- | --- |
@@ -33,24 +37,33 @@ A compiler that refuses them gets `type(*)` forms, and no check of arrays.
 | `class(*)` of assumed rank | The caller never sets the span of a derived type. A pointer to `cells%corner` then looks contiguous, and the wrong bytes would move as a success. A `type(*)` dummy argument would not compile. |
 | Elemental | It gives the type and each address, but no call knows that it is the last, and `outcome` cannot be a scalar. |
 
-Searching the elements for addresses of the heap was not built. A type whose pointer component is allocated has the very bytes and descriptor of one whose
-allocatable component is, and the documents allow the first. So they do a buffer that is partly unset, which often holds stale addresses: correct programs would
-be refused at random. For a `type(*)` dummy argument, which has lost its type before the library is called, that leaves no way at all.
+The search cannot go further. A type whose pointer component is allocated has the very bytes and descriptor of one whose allocatable component is, and the documents allow
+the first. An allocated scalar or string is a bare address, as a `c_ptr` or a stale word is. Even the records mislead: the first type with a pointer that was tried had no record and
+72 bytes, as had another with an allocatable component, and was refused. That is kept, since the address could have meant nothing to the receivers. For a `type(*)` dummy argument,
+which has lost its type before the library is called, no other way is left.
 
 ## Test
 
 `jobs.Fortran.a_scalar_with_an_allocated_component_is_refused`, `an_array_with_allocated_components_is_refused` and
-`other_arrays_of_derived_types_move_rightly_or_are_refused`. The open cases are `allocated_components_are_refused_in_a_gather`, `_halo` and `_request`.
+`other_arrays_of_derived_types_move_rightly_or_are_refused`. `allocated_components_are_refused_in_a_gather`, `_halo` and `_request` failed before the search, and
+`what_only_looks_like_an_allocation_is_moved` bounds it. The README names the open cases.
 53 kinds of array were scattered and broadcast before and after, with and without optimization, and only the `type(*)` one below differed.
 
 The check added `blocks_with_allocated_components_are_refused`, which failed before, and
 `a_part_of_each_element_is_not_taken_for_another`. Allocatable scalars, strings, polymorphic, inherited and nested
 components were all refused, and no final procedure ran.
 
+A later independent check broadcast 44 kinds of array before and after the `class(*)` forms. They moved no wrong bytes, but 15 that had worked were refused. Eleven work again
+(`a_part_of_each_element_moves_whatever_its_kind_and_rank`), and the rest are parts of a derived type. It also added the search, which found components that were assigned, moved, empty,
+nested or polymorphic. `cells%corner` reaches the program's own `class(point)` dummy argument at the wrong address, before any call of ours.
+
 ## Cost
 
 A refused call leaks two copies of the components. The check reads gfortran's own record of a type, and other
 compilers go without it.
 
-As `data`, or `mine` of a scatter, a part of each element is now refused unless it is of a common intrinsic type and of rank 7 or less: `cells%corner` is
-not contiguous, and worked only through the compiler's copy. A `type(*)` array as `mine` of a scatter needs `scatter_any_rank`. The module takes about 4 s more to build.
+As `data`, or `mine` of a scatter, a part of each element is now refused if it is of a derived type. `cells%corner` comes at the address of `cells`, with its offset nowhere,
+even to a `contiguous` argument. It worked through the compiler's copy, and still does in `broadcast_any_rank` and `scatter_any_rank`. A `type(*)` array as `mine` of a scatter
+needs the latter too. The module takes about 12 s more to build.
+
+The search reads the input once, if its elements have 64 bytes or more. If it finds a descriptor, it also reads the program's initialized variables.

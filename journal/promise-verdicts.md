@@ -109,7 +109,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | S2, S3 | held | A proxy on every link spoiled 849 reads in 6 jobs. The marker showed only without `encrypt`. |
 | S4 | held | A set piece |
 | S5 | not checked | It was only seen that nodes listen on loopback. |
-| B1 | **broken** | `Fortran.an_array_with_allocated_components_is_refused` (fixed since in `broadcast` and `scatter`), `Fortran.a_section_of_a_deferred_length_array_moves_its_own_elements`. Sums, mismatches and refusals held in 3,615 calls of struck jobs that mixed C, Fortran and Python. |
+| B1 | **broken** | `Fortran.an_array_with_allocated_components_is_refused` (fixed since in `broadcast` and `scatter`, and in part elsewhere), `Fortran.a_section_of_a_deferred_length_array_moves_its_own_elements`. Sums, mismatches and refusals held in 3,615 calls of struck jobs that mixed C, Fortran and Python. |
 | B2, B3 | not checked | Only those jobs ran, and 7 reproducers of Fortran and Python, which held. |
 | B4 | **broken**, seen | `DropIn.a_destructor_may_wait_for_another_threads_long_sum`. Not seen: `DropIn.a_summary_leaves_nothing_in_mpich_that_hangs_finalize` (fixed since), `DropIn.a_new_communicators_first_sum_lets_messages_in_at_the_limit_on_threads` (fixed since), `DropIn.with_a_summary_a_callback_of_finalize_may_fail_on_one_rank` (fixed since). 400 seeded calls gave the host's answers, under Open MPI and MPICH. |
 | B5 | **broken** | `DropIn.a_sum_has_the_same_bits_on_one_machine_as_on_four`, fixed since. On one machine, those calls' sums had the same bits in 3 runs under each. |

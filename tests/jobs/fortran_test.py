@@ -43,17 +43,36 @@ class Fortran(JobTest):
     def test_broadcast_takes_a_dummy_argument_of_any_rank_or_type(self):
         self.check("any_rank")
 
-    @known_issue
     def test_allocated_components_are_refused_in_a_gather(self):
-        self.check_known("components_in_gather")
+        self.check("components_in_gather")
 
-    @known_issue
     def test_allocated_components_are_refused_in_a_halo(self):
-        self.check_known("components_in_halo")
+        self.check("components_in_halo")
+
+    def test_allocated_components_are_refused_in_a_request(self):
+        self.check("components_in_request")
+
+    def test_what_only_looks_like_an_allocation_is_moved(self):
+        self.check("lookalikes")
+
+    def test_a_part_of_each_element_moves_whatever_its_kind_and_rank(self):
+        self.check("rare_parts")
 
     @known_issue
-    def test_allocated_components_are_refused_in_a_request(self):
-        self.check_known("components_in_request")
+    def test_an_allocated_string_is_refused_in_a_gather(self):
+        self.check_known("string_in_gather")
+
+    @known_issue
+    def test_so_is_an_allocated_array_in_a_type_that_has_no_record(self):
+        self.check_known("unrecorded_type_in_gather")
+
+    @known_issue
+    def test_a_pointer_is_not_taken_for_an_allocation_of_another_type(self):
+        self.check_known("pointer_in_gather")
+
+    @known_issue
+    def test_a_part_that_is_of_a_derived_type_is_broadcast(self):
+        self.check_known("derived_part")
 
     @known_issue
     def test_a_section_of_a_deferred_length_array_moves_its_own_elements(self):

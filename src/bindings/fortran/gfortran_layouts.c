@@ -1,30 +1,8 @@
-/* Things that only gfortran's own records can tell. They have had these layouts since GCC 8. */
-#include <stddef.h>
+/* Things that only gfortran's own records can tell. */
+#include "gfortran_layouts.h"
+
 #include <stdlib.h>
 #include <string.h>
-
-struct Array {
-  void* start;
-  size_t offset;
-  size_t element_size;
-  int version;
-  signed char rank;
-  signed char type;
-  short attribute;
-  ptrdiff_t span;
-  struct {
-    ptrdiff_t stride, lower_bound, upper_bound;
-  } dimensions[];
-};
-
-struct DynamicType {
-  int hash;
-  size_t size;
-  const void* parent;
-  const void* initial_value;
-  void (*copy)(const void* from, void* to);
-  const void* finalize; /* Null unless it has a final procedure or an allocatable component. */
-};
 
 struct Polymorphic {
   void* start;

@@ -14,9 +14,9 @@
 ! (of_rank.inc.in, of_type.inc.in). The forms for any rank at all refuse a single string.
 !
 ! Arrays. Only class(*) says whether a type has allocatable components, so broadcast and scatter have
-! such forms. Two things follow.
-! - cells%depth comes to class(*) at the address of `cells`. So the common types have forms of their
-!   own, which come first. The standard forbids that overlap. gfortran lets it pass if `comm` is
+! such forms. Other calls can only search (allocation_search.c). Two things follow.
+! - cells%depth comes to class(*) at the address of `cells`. So the intrinsic types have their own
+!   forms, which come first. The standard forbids that overlap. gfortran lets it pass if `comm` is
 !   optional, and is in another place in each list (overlapping_forms.f90). Callers never see that.
 ! - Other parts of elements must be refused, and only the caller's own descriptor gives them away. A
 !   procedure that has a class(*) array can only pass on a new one. So the forms are external, and
@@ -348,7 +348,7 @@ contains
     logical :: copies
     copies = .true.
     if (present(zero_copy)) copies = .not. zero_copy
-    if (present(input)) call attach(what, input, output, flaw)
+    if (present(input)) call attach(what, input, output, sends(comm, what), flaw)
     if (present(counts)) then
       wide_counts = counts
       if (size(counts) /= comm%size() .or. any(counts < 0)) then
@@ -370,15 +370,32 @@ contains
     end if
   end subroutine
 
-  subroutine attach(what, input, output, flaw)
+  logical function sends(comm, what)
+    class(gridcast_comm), intent(in) :: comm
+    type(c_call), intent(in) :: what
+    sends = all(what%collective /= [gridcast_broadcast, gridcast_scatter])
+    if (.not. sends .and. comm%is_open()) sends = comm%rank() == what%root
+  end function
+
+  logical function has_allocations(input, output, is_sent)
+    type(c_buffer), intent(in) :: input, output
+    logical, intent(in) :: is_sent
+    has_allocations = holds_allocations(input, output)
+    if (.not. has_allocations) has_allocations = holds_allocations(output, input)
+    if (has_allocations .or. .not. is_sent) return
+    has_allocations = seems_to_hold_allocations(input, output)
+  end function
+
+  subroutine attach(what, input, output, is_sent, flaw)
     type(c_call), intent(inout) :: what
     type(c_buffer), intent(in) :: input, output
+    logical, intent(in) :: is_sent
     character(:), allocatable, intent(inout) :: flaw
     if (any([input%flaw, output%flaw] == maybe_substring)) then
       flaw = "a single string's length is not known here: pass an array of one, or use start"
     else if (any([input%flaw, output%flaw] == part_of_each)) then
       flaw = "a part of each element, such as cells%corner, is not contiguous: copy it into an "// &
-        "array of its own"
+        "array of its own, or call broadcast_any_rank or scatter_any_rank"
     else if (input%type /= output%type .or. input%element_size /= output%element_size) then
       flaw = "the input and the output differ in type or kind"
     else if (any([input%flaw, output%flaw] == assumed_size)) then
@@ -389,7 +406,7 @@ contains
     else if (any([input%flaw, output%flaw] == maybe_polymorphic)) then
       flaw = "a buffer may be polymorphic, and longer than it seems: use select type, or an "// &
         "array of a fixed type"
-    else if (holds_allocations(input, output) .or. holds_allocations(output, input)) then
+    else if (has_allocations(input, output, is_sent)) then
       flaw = "a buffer has an allocated component, whose address would mean nothing to another "// &
         "process: send the components one by one"
       return

@@ -3,7 +3,8 @@ module gridcast_buffers
   use gridcast_c
   implicit none
   private
-  public :: described, shaped, classified, scalar, emptied, holds_allocations
+  public :: described, shaped, classified, scalar, emptied, holds_allocations, &
+    seems_to_hold_allocations
 
 #ifdef __GFORTRAN__
   ! In gfortran_layouts.c. Without bind(c), they get the compiler's own records.
@@ -26,6 +27,11 @@ module gridcast_buffers
       import
       type(c_ptr), value :: dynamic_type, start
       integer(c_size_t), value :: bytes
+    end function
+    integer(c_int) function gridcast_seems_to_hold_allocations(start, bytes, element_size) bind(c)
+      import
+      type(c_ptr), value :: start
+      integer(c_size_t), value :: bytes, element_size
     end function
   end interface
 #endif
@@ -55,7 +61,7 @@ contains
     type(*), dimension(..), target :: array
     classified = shaped(array)
 #ifdef __GFORTRAN__
-    if (gridcast_is_part_of_each(array)) classified%flaw = part_of_each
+    if (gridcast_is_part_of_each(array) .and. classified%bytes > 0) classified%flaw = part_of_each
     if (classified%flaw == flawless) classified%dynamic_type = gridcast_type_of_elements(array)
 #endif
   end function
@@ -98,6 +104,17 @@ contains
     holds_allocations = 0 /= gridcast_holds_allocations( &
       merge(buffer%dynamic_type, other%dynamic_type, c_associated(buffer%dynamic_type)), &
       buffer%start, buffer%bytes)
+#endif
+  end function
+
+  ! The same, as far as can be told where neither knows its type.
+  logical function seems_to_hold_allocations(buffer, other)
+    type(c_buffer), intent(in) :: buffer, other
+    seems_to_hold_allocations = .false.
+#ifdef __GFORTRAN__
+    if (c_associated(buffer%dynamic_type) .or. c_associated(other%dynamic_type)) return
+    seems_to_hold_allocations = &
+      0 /= gridcast_seems_to_hold_allocations(buffer%start, buffer%bytes, buffer%element_size)
 #endif
   end function
 

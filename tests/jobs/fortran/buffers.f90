@@ -29,6 +29,12 @@ program buffers
   if (which == "components_in_gather") call components_in_gather()
   if (which == "components_in_halo") call components_in_halo()
   if (which == "components_in_request") call components_in_request()
+  if (which == "string_in_gather") call string_in_gather()
+  if (which == "unrecorded_type_in_gather") call unrecorded_type_in_gather()
+  if (which == "lookalikes") call lookalikes()
+  if (which == "pointer_in_gather") call pointer_in_gather()
+  if (which == "rare_parts") call rare_parts()
+  if (which == "derived_part") call derived_part()
   if (which == "derived_arrays") call derived_arrays()
   if (which == "any_rank") call any_rank()
   if (which == "parts_of_elements") call parts_of_elements()
@@ -165,6 +171,88 @@ contains
     call expect(outcome%status == gridcast_refused, "a refusal")
   end subroutine
 
+  subroutine string_in_gather()
+    type(settings) :: mine(1), every(2)
+    mine(1)%title = letter
+    call world%allgather(mine, every, outcome=outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal")
+  end subroutine
+
+  subroutine unrecorded_type_in_gather()
+    type :: unrecorded
+      real(8), allocatable :: heights(:)
+      real(8) :: filler(40)
+    end type
+    type(unrecorded) :: mine(1), seas(2)
+    allocate (mine(1)%heights(1000), source=1d0*rank)
+    call world%allgather(mine, seas, outcome=outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal")
+  end subroutine
+
+  ! Each holds a descriptor, but not one of an allocation that travels.
+  subroutine lookalikes()
+    type :: view
+      real(8), pointer :: heights(:)
+      integer(8) :: owner(20)
+    end type
+    type(view) :: mine(1), views(2)
+    type(state) :: freed(1), seas(2)
+    allocate (mine(1)%heights(10), freed(1)%heights(10))
+    mine(1)%owner = rank
+    call world%allgather(mine, views)
+    call expect(all(views%owner(20) == [0, 1]), "elements with pointers")
+    deallocate (mine(1)%heights, freed(1)%heights)
+    call world%allgather(freed, seas)
+    if (rank == 1) allocate (seas(1)%heights(10))
+    call world%scatter_any_rank(seas, freed, 0)
+  end subroutine
+
+  subroutine pointer_in_gather()
+    type :: view  ! As large as `state`.
+      real(8), pointer :: heights(:)
+    end type
+    type(view) :: mine(1), views(2)
+    real(8), target :: heights(10)
+    mine(1)%heights => heights
+    call world%allgather(mine, views, outcome=outcome)
+    call expect(outcome%ok(), "a success")
+  end subroutine
+
+  subroutine rare_parts()
+    type :: cell
+      integer :: guard
+      integer(1) :: flag
+      logical(8) :: wet
+      character(2, 4) :: name
+      real(selected_real_kind(18)) :: depth
+    end type
+    type(cell) :: cells(3), many(1, 1, 1, 1, 1, 1, 1, 2)
+    cells = cell(rank, rank, rank == 0, char(rank, 4), rank)
+    many = cells(1)
+    call world%broadcast(cells%flag, 0)
+    call world%broadcast(cells%wet, 0)
+    call world%broadcast(cells%name, 0)
+    call world%scatter(spread(0*cells(1)%depth, 1, 6), cells%depth, 0)
+    call expect(all(cells%flag == 0 .and. cells%name == char(0, 4) .and. cells%depth == 0), "parts")
+    call expect(logical(all(cells%wet)) .and. all(cells%guard == rank), "the rest of each element")
+    call world%broadcast(many%guard, 0)
+    call expect(all(many%guard == 0 .and. many%flag == rank), "a part in eight dimensions")
+  end subroutine
+
+  subroutine derived_part()
+    type :: point
+      integer :: x, y
+    end type
+    type :: cell
+      integer :: guard
+      type(point) :: corner
+    end type
+    type(cell) :: cells(2)
+    cells = cell(rank, point(rank, rank))
+    call world%broadcast(cells(:1)%corner, 0, outcome)
+    call expect(outcome%ok() .and. all(cells%corner%y == [0, rank]), "a corner")
+  end subroutine
+
   subroutine derived_arrays()
     type :: point
       integer :: x, y
@@ -185,6 +273,10 @@ contains
     call world%broadcast(cells(::2), 0, outcome)
     call expect(outcome%status == gridcast_refused, "a refusal of a stride")
     call expect(all(cells%name == letter) .and. all(cells%corner%y == rank), "untouched cells")
+    call world%broadcast(cells(:0)%corner, 0)
+    call world%broadcast_any_rank(cells(2:3)%corner, 0)
+    call expect(all(cells(2:3)%corner%y == 0) .and. all(cells%name == letter), "two corners")
+    cells%corner%y = rank
     call world%broadcast(cells(2:3), root=0)
     call expect(rank == 0 .or. all(cells%corner%y == [1, 0, 0, 1]), "a section")
     call world%scatter(["wx", "yz"], cells(4:)%name, 1)
