@@ -292,6 +292,8 @@ void CommState::finish(Caller& caller, Finished outcome) {
   outcome.communicator = id();
   outcome.sequence = caller.queue.front().call.sequence;
   caller.queue.pop_front();
+  if (collective != Collective::leave && error != Error::none)
+    context_.called_under = context_.epoch;
   if (collective != Collective::leave) context_.host.notify(caller.slot, std::move(outcome));
   keeper_.on_outcome(*this, collective, error);
 }

@@ -78,6 +78,7 @@ void CommTable::activate(CommState& comm) {
 }
 
 void CommTable::issue(Slot slot, CollectiveArgs call) {
+  context_.called_under = context_.epoch;
   if (const std::optional<Failure> failure = open_subgroup(slot, call)) {
     return context_.host.notify(slot, Finished{.communicator = call.communicator,
                                                .sequence = call.sequence,

@@ -266,6 +266,7 @@ Status Node::Parts::status() const {
   Status status{.node = config_.node,
                 .emulated = config_.emulated,
                 .epoch = agreement_.epoch(),
+                .called_under = context_.called_under,
                 .member = agreement_.member_state() == MemberState::member,
                 .recovering = agreement_.recovering(),
                 .needs_majority = needs_majority(),

@@ -18,6 +18,7 @@ struct NodeContext {
   Time now;
   Time awake;  // See membership::Neighbours::awake().
   Epoch epoch{};
+  Epoch called_under{};  // See Status.
   // Whether the world has ever been split. Until then, no other data can be on the grid.
   bool grid_is_shared = false;
   // Higher than that of any communicator that this node has held. See SplitRecord::generation.

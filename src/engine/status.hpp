@@ -47,6 +47,7 @@ struct Status {
   NodeId node{};
   bool emulated = false;  // Otherwise its links count no conflicts.
   Epoch epoch{};
+  Epoch called_under{};  // The latest map under which a rank here began a call, or one failed.
   bool member = false;
   bool recovering = false;
   // Its last survey found no majority, or it has yet to be admitted; and every one of its ranks has
@@ -70,9 +71,10 @@ struct Status {
   Duration stolen{};          // From each core of its machine, on average, since that started.
 
   auto fields() {
-    return std::tie(node, emulated, epoch, member, recovering, needs_majority, leaving, dead, cuts,
-                    rates, weaknesses, neighbours, communicators, successes, failures,
-                    relayed_bytes, resent_bytes, port_time_lost, late, run_queue_wait, stolen);
+    return std::tie(node, emulated, epoch, called_under, member, recovering, needs_majority,
+                    leaving, dead, cuts, rates, weaknesses, neighbours, communicators, successes,
+                    failures, relayed_bytes, resent_bytes, port_time_lost, late, run_queue_wait,
+                    stolen);
   }
 };
 

@@ -544,9 +544,10 @@ class Launcher::Parts {
            std::ranges::none_of(gossip_log_.launcher_statuses(), &LauncherStatus::finishing);
   }
 
-  // Those of --restarts are made at once, and so are never awaited.
+  // Most of those of --restarts are made at once, and so are never awaited.
   bool expects_restarts() const {
-    return takes_reruns() || restarts_due_ > 0 || observer_.has_restart_due();
+    return takes_reruns() || restarts_due_ > 0 || observer_.has_restart_due() ||
+           share_.may_yet_restart();
   }
 
   void take_census() {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <csignal>
+#include <random>
 #include <set>
 
 #include "bootstrap/job_config.hpp"
@@ -19,9 +20,18 @@ namespace {
 // Linux has 4,096 for all users, and nobody can log in once they are gone.
 constexpr std::size_t kMostTerminals = 256;
 
-// In some programs every rank ends with _exit(0). Those are deaths too, but a restart would run a
-// finished job again. So the others have this long to end as well.
-constexpr Duration kWaitForOthersToEnd = std::chrono::seconds(1);
+// Every launcher may ask for as long as one rank writes the results, so each asks only a few nodes.
+constexpr std::size_t kWitnesses = 16;
+constexpr Duration kBetweenAskingWitnesses = std::chrono::milliseconds(200);
+
+// In some programs every rank ends with _exit(0), and far apart. Those are deaths too, but a
+// restart would run a finished job again. Only a call that has to do without the node shows that it
+// is not.
+bool misses(const engine::Status& witness, NodeId node) {
+  return (witness.needs_majority && !witness.leaving) ||
+         (witness.member && witness.called_under == witness.epoch &&
+          std::ranges::count(witness.dead, node) > 0);
+}
 
 std::vector<NodeId> nodes_of(const std::vector<Rank>& ranks, int ranks_per_node) {
   std::vector<NodeId> nodes;
@@ -79,6 +89,7 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
       scratch_(scratch),
       observer_(observer),
       numbers_(nodes_of(layout.ranks, job.ranks_per_node)),
+      all_nodes_(job.map.live_nodes()),
       disks_(job.state, scratch.folder(), numbers_),
       errands_(io, layout.addresses, config::Key::read(files.at("key-file"))),
       link_faults_(errands_, [this](NodeId number) {
@@ -161,7 +172,7 @@ void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
   ++node.starts;
   node.times_unadmitted = 0;
   node.restart.reset();
-  node.counts_as_dead_at = kNever;
+  node.restarts_if_missed = false;
   if (node.paused()) node.signal(SIGSTOP);
   for (const Slot& slot : node.slots) observer_.started(slot.process);
 }
@@ -185,7 +196,7 @@ void LocalProcesses::strike(const Fault& fault) {
     }
     kill(node);
     node.crashed = false;
-    node.counts_as_dead_at = kNever;
+    node.restarts_if_missed = false;
     node.restart = fault.kind == FaultKind::restart ? std::optional(fault.disk) : std::nullopt;
     if (node.restart && !node.running()) start(number, node, fault.disk);
   }
@@ -252,8 +263,9 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   finishing_ = finishing_ || (clean && !was_a_member);
   if (!exit.expected && !finishing_ && node.restarts_left > 0) {
     exit.may_restart = clean;
-    if (clean) {
-      node.counts_as_dead_at = std::chrono::steady_clock::now() + kWaitForOthersToEnd;
+    // The library kills the other ranks of a dead one's node.
+    if (clean || (node.restarts_if_missed && exit.signal == SIGKILL)) {
+      node.restarts_if_missed = true;
     } else {
       restart_after_death(node);
     }
@@ -271,7 +283,7 @@ void LocalProcesses::restart_after_death(Node& node) {
   --node.restarts_left;
   node.crashed = true;
   node.restart = Disk::kept;
-  node.counts_as_dead_at = kNever;
+  node.restarts_if_missed = false;
   kill(node);
 }
 
@@ -279,13 +291,35 @@ void LocalProcesses::tend(bool job_finishing) {
   if (std::has_single_bit(++times_tended_)) disks_.note_first_contents();
   link_faults_.tell();
   finishing_ = finishing_ || job_finishing;
-  const Time now = std::chrono::steady_clock::now();
-  for (auto& [number, node] : nodes_) {
-    if (ending_ || finishing_ || now < node.counts_as_dead_at) continue;
-    restart_after_death(node);
-    if (!node.running()) start(number, node, Disk::kept);
-  }
+  if (may_yet_restart() && std::chrono::steady_clock::now() >= ask_witnesses_at_) ask_witnesses();
   if (finishing_ && !seeking_latecomers_) end_latecomers();
+}
+
+bool LocalProcesses::may_yet_restart() const {
+  return !ending_ && !finishing_ &&
+         std::ranges::any_of(nodes_, [](const auto& it) { return it.second.restarts_if_missed; });
+}
+
+void LocalProcesses::ask_witnesses() {
+  std::vector<NodeId> witnesses;
+  std::ranges::sample(all_nodes_, std::back_inserter(witnesses), kWitnesses,
+                      std::mt19937(std::random_device()()));
+  std::vector<bootstrap::AdminQuestion> questions;
+  questions.reserve(witnesses.size());
+  for (const NodeId node : witnesses) questions.push_back({node, bootstrap::AskStatus{}});
+  ask_witnesses_at_ = kNever;
+  errands_.ask(std::move(questions), [this](const std::vector<bootstrap::AdminReply>& replies) {
+    ask_witnesses_at_ = std::chrono::steady_clock::now() + kBetweenAskingWitnesses;
+    for (auto& [number, node] : nodes_) {
+      const auto says_so = [dead = number](const bootstrap::AdminReply& reply) {
+        return reply.status && misses(*reply.status, dead);
+      };
+      if (ending_ || finishing_ || !node.restarts_if_missed) continue;
+      if (std::ranges::none_of(replies, says_so)) continue;
+      restart_after_death(node);
+      if (!node.running()) start(number, node, Disk::kept);
+    }
+  });
 }
 
 // A node restarted as the others finish would wait out the start timeout for a job that is over.

@@ -25,6 +25,8 @@ class LocalProcesses {
   // Whether any process has finished, so that the job is coming to its end.
   bool finishing() const { return finishing_; }
   bool any_ended() const { return any_ended_; }
+  // Whether a node that ended with 0, but without leaving, waits for the others to miss it.
+  bool may_yet_restart() const;
   // The nodes that have any process left.
   std::vector<NodeId> running() const;
   Duration isolation_timeout() const { return isolation_timeout_; }
@@ -60,7 +62,7 @@ class LocalProcesses {
     Time wakes_at{};  // From its longest pause, which a kill ends.
     int times_unadmitted = 0;
     bool crashed = false;             // Its last death was no fault of the launcher's.
-    Time counts_as_dead_at = kNever;  // After an exit with 0 of a rank that had not left.
+    bool restarts_if_missed = false;  // After an exit with 0 of a rank that had not left.
     std::optional<Disk> restart;      // Due once its processes have ended.
 
     bool running() const;
@@ -72,12 +74,14 @@ class LocalProcesses {
   void kill(Node& node);
   void ended(NodeId number, Node& node, Slot& slot, Exit exit);
   void restart_after_death(Node& node);
+  void ask_witnesses();
   void end_latecomers();
 
   asio::io_context& io_;
   const ScratchFolder& scratch_;
   LauncherObserver& observer_;
   std::vector<NodeId> numbers_;
+  std::vector<NodeId> all_nodes_;  // Those of other machines too.
   std::map<NodeId, Node> nodes_;
   Disks disks_;
   AdminClient errands_;
@@ -88,6 +92,7 @@ class LocalProcesses {
   std::size_t running_ = 0;
   std::size_t times_tended_ = 0;
   Duration isolation_timeout_{};
+  Time ask_witnesses_at_{};
   std::optional<std::pair<Rank, Exit>> deserter_;
   bool any_ended_ = false;
   bool finishing_ = false;

@@ -39,14 +39,41 @@ class Restarts(JobTest):
 
     def test_a_death_that_skips_exit_handlers_with_code_0_is_restarted(self):
         job = self.after_a_death_with_code_0("_exit")
-        self.assertTrue(within(PATIENCE, lambda: '"rank":4,"node":4,"start":1' in self.events.read_text()))
         (self.folder / "died").touch()
+        self.assertTrue(within(PATIENCE, lambda: '"rank":4,"node":4,"start":1' in self.events.read_text()))
         self.assertEqual(self.assertEnds(job).count("both are back"), 9)
 
     def test_a_job_that_has_ended_with_code_0_is_not_run_again(self):
         for grid, ending in ("1x1", "_exit"), ("2x2", "return"), ("2x2", "never_joins"):
             job = self.launch("--grid", grid, "--restarts", 1, "--", self.program("ends_with_zero"), ending)
             self.assertEqual(self.assertEnds(job).count("began"), 1 if grid == "1x1" else 4, ending)
+
+    def far_apart(self, when, grid="2x2", machines=1):
+        for name in "go", "enough":
+            (self.folder / name).unlink(missing_ok=True)
+        launchers = [self.launch("--grid", grid, "--restarts", 1, "--evict-silent=false", *self.cluster(machine, machines),
+                                 "--", self.program("ends_far_apart"), when) for machine in range(machines)]
+        ranks = int(grid[0]) * int(grid[2])
+        wait_until(lambda: sum(it.output().count("] began") for it in launchers) == ranks, "the job")
+        (self.folder / "go").touch()
+        return launchers
+
+    def test_nor_is_one_whose_ranks_end_so_far_apart(self):
+        for when, machines in ("first", 1), ("last", 1), ("last", 2):
+            launchers = self.far_apart(when, machines=machines)
+            launchers[-1].must_say("exited without leaving")
+            self.assertIsNone(launchers[0].exit_code(2))
+            (self.folder / "enough").touch()
+            said = "".join(map(self.assertEnds, launchers))
+            self.assertEqual((said.count("] began"), said.count("] is back")), (4, 0), said)
+
+    def test_a_rank_that_the_others_miss_is_restarted_on_any_grid(self):
+        for grid, machines in ("2x2", 1), ("1x2", 1), ("3x1", 3):
+            launchers = self.far_apart("too_soon", grid, machines)
+            self.assertTrue(launchers[0].says("[0] is back"), launchers[0].output())
+            for launcher in launchers:
+                launcher.end()
+            self.port += 100
 
 
 class BenchmarkWithANodeThatCannotReturn(JobTest):
