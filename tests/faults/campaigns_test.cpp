@@ -74,6 +74,12 @@ TEST(HalfSchedules, KeepEveryPromise) {
   }
 }
 
+TEST(HalfSchedules, KeepInStepOnASubgroupThatStartsAfresh) {
+  for (const std::uint64_t place : {800565, 800994, 801491}) {
+    EXPECT_THAT(run_schedule(kFirstHalfSchedule + place).complaints, IsEmpty()) << place;
+  }
+}
+
 class BlightSchedules : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(BlightSchedules, KeepEveryPromise) {

@@ -113,6 +113,12 @@ class Life {
   void take(const ClientStep& step) {
     std::optional<Channel>& on = channels_.at(step.communicator);
     if (!on) return;
+    // A subgroup that starts afresh has no call 0 that opened it, and the script counts on one.
+    const Sequence next = on->communicator.next_sequence();
+    if (next >= kFreshStart && next % kFreshStart == 0 && step.position == 1) {
+      recorder_.call(*on, Recipe(), true, false);
+      if (recorder_.evicted()) return;
+    }
     const bool decided = on->communicator.next_sequence() % kFreshStart > step.position;
     if (step.task == Task::subgroup) {
       subgroup(step, *on);
