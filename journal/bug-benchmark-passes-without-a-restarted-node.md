@@ -27,6 +27,10 @@ would have blamed a node that they cut off. It now counts them; no test shows th
 
 `it_fails_if_the_node_was_evicted_and_not_restarted` and `it_fails_though_the_node_and_its_links_had_faults_that_are_over` failed with the first fix.
 
+A later independent check found that the second fix failed a sound run: an evicted node that woke after the job's end could report before its launcher had heard of that end.
+A node that is told that the job has ended is now never a problem (`it_is_no_problem_if_the_node_hears_of_the_jobs_end_before_its_launcher`, which failed before). Of 40
+simulated runs under random faults none failed. With a `start-timeout` of 5 s, under their longest pause, three did, where two had before.
+
 ## Cost
 
 A rank's report has one more field. A run also fails if a fault elsewhere in the grid, or one of the real network, keeps a node out for

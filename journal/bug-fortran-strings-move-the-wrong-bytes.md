@@ -42,6 +42,8 @@ descriptors of `names(2:3)` and `names(1:2)` through `type(*)` and `class(*)`, o
 field was the same. The compiler steps by an element length of 0, for a local array or a component. Module variables
 and dummy arguments were right.
 
+A later independent check broadcast arrays of wide and deferred-length strings, and substrings of each element, all rightly.
+
 ## Cost
 
 `class(*)` arrays of 8-byte elements, and arrays of `c_ptr`, which look the same, are now refused.

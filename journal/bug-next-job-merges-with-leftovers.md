@@ -44,6 +44,9 @@ the run began, and ran eight jobs back to back. All held. A launcher that was fr
 not](bug-frozen-launcher-takes-in-the-next-job.md). A command that is handed over to a leftover on its own
 machine still exits with 0, and says that the result will appear elsewhere.
 
+A later independent check froze one launcher of two, with its ranks and without, and stopped the job on the other machine after 0, 7 or 17 s. It then ran the same command
+there, and thawed the first. In none of 14 runs was the new launcher let in, though half of a map may now go on.
+
 ## Cost
 
 The launchers' protocol has an introduction, an invitation and a refusal, and a standing has two fingerprints of the command. `GRIDCAST_JOB_NAME` ends with the

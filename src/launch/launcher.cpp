@@ -284,8 +284,11 @@ class Launcher::Parts {
     if (std::exchange(children_ended_, false)) share_.collect();
     if (phase_ == Phase::gathering) gather();
     if (phase_ == Phase::running) supervise();
-    note_absent(machines_that([this](const LauncherStatus& it, auto at) {
-      return !it.idle && !it.left && (it.beat == 0 || gossip_log_.lost(at) || left_untold_);
+    // Should this launcher be ended now, only those that have answered are known to have its order.
+    const bool may_end_early = ending_.order && (phase_ == Phase::running || ending_.signal != 0);
+    note_absent(machines_that([&](const LauncherStatus& it, auto at) {
+      const bool is_untold = left_untold_ || (may_end_early && !it.stopped && at != layout_.self);
+      return !it.idle && !it.left && (it.beat == 0 || gossip_log_.lost(at) || is_untold);
     }));
     gossip_log_.tick();
     if (phase_ == Phase::closing && (gossip_log_.finished() || farewell_is_over())) {

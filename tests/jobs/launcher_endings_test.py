@@ -1,6 +1,10 @@
 """A job ends when it is told to, goes on when it should, and is refused if it makes no sense."""
+import json
+import os
 import resource
+import signal
 import subprocess
+from pathlib import Path
 
 from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, main, wait_until, within
 
@@ -112,6 +116,34 @@ class BenchmarkWithANodeThatCannotReturn(JobTest):
             f'{{ kind = "cut", {links} }}, {{ kind = "heal", after = "1s", {links} }}, '
             '{ kind = "pause", timestep = 1, duration = "1s", nodes = [1, 2, 3] }, '
             '{ kind = "restart", timestep = 1, after = "5s", nodes = [3] }'), 1)
+
+    def test_it_is_no_problem_if_the_node_hears_of_the_jobs_end_before_its_launcher(self):
+        (self.folder / "workload.toml").write_text(
+            'name = "late"\nseed = 1\ntimesteps = 30\ngrid = { shape = "3x1" }\n'
+            'step = [{ op = "barrier" }, { op = "compute", time = "100ms" }]\n')
+        (self.folder / "wrapper").write_text(
+            'echo $$ > pid-$GRIDCAST_RANK; [ $GRIDCAST_RANK = 2 ] && export GRIDCAST_STRIKE=stop:prepared:10; exec "$@"')
+        launchers = [self.spawn(GRIDCAST, "bench", "workload.toml", *self.cluster(machine, 3), "--wrapper", "sh wrapper",
+                                "--json", f"result-{machine}.json") for machine in range(3)]
+
+        def pid(rank):
+            return int((self.folder / f"pid-{rank}").read_text())
+
+        def state(rank):
+            try:
+                return Path(f"/proc/{pid(rank)}/stat").read_text().rpartition(") ")[2][0]
+            except (OSError, ValueError):
+                return None
+
+        wait_until(lambda: state(2) == "T", "rank 2 to stop")
+        launchers[2].signal(signal.SIGSTOP)
+        wait_until(lambda: state(0) is None and state(1) is None, "the others to end")
+        os.kill(pid(2), signal.SIGCONT)
+        within(10, lambda: state(2) == "Z")  # Its launcher may have to read before it can end.
+        launchers[2].signal(signal.SIGCONT)
+        self.assertIsNotNone(launchers[2].exit_code())
+        problems = json.loads((self.folder / "result-2.json").read_text())["problems"]
+        self.assertNotIn("the job has ended", str(problems))
 
     def test_it_passes_if_the_faults_have_cut_an_evicted_node_off(self):
         self.assertEqual(self.exit_code_after(

@@ -238,6 +238,21 @@ class Leaving(OnThreeMachines):
         if self.spawn(GRIDCAST, "stop", "state-1").exit_code() == 0:
             self.assertEnds(stays, 143)
 
+    def test_nor_does_it_say_so_if_its_launcher_is_ended_before_a_frozen_one_has_heard(self):
+        for ending in signal.SIGTERM, signal.SIGKILL:
+            self.port += 100
+            script = "trap 'echo told' TERM; echo up; while :; do sleep 0.05; done"
+            frozen, ends = (self.launch("--grid", "2x1", *self.cluster(machine, 2), "--state", f"state-{machine}",
+                                        "--", "sh", "-c", script) for machine in (0, 1))
+            frozen.must_say("] up")
+            ends.must_say("] up")
+            frozen.signal(signal.SIGSTOP)
+            stop = self.spawn(GRIDCAST, "stop", "state-1")
+            ends.says("told")
+            ends.signal(ending)
+            self.assertIn("could not be reached", self.assertEnds(stop, 1))
+            frozen.end()
+
     def test_a_reset_at_the_end_leaves_the_launchers_with_one_exit_code(self):
         net = self.network
         relays = [Relay(self, (f"{net}.1{at + 1}", self.port + at), (f"{net}.{at + 1}", self.port + at))

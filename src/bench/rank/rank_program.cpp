@@ -295,8 +295,12 @@ void run_rank(const workload::Script& script, RankEnvironment& environment) {
     Communicator world = environment.join();
     while (!Stay(script, environment, gauges, world).play()) world = world.rejoin();
   } catch (const JoinError& error) {
-    environment.send({.notices = {fmt::format("rank {} could not join: {}", rank, error.what())},
-                      .unjoined = {node_id(rank / environment.grid().ranks_per_node)}});
+    RankReport report{.notices = {fmt::format("rank {} could not join: {}", rank, error.what())}};
+    // A node may hear of the end before its launcher does.
+    if (std::string_view(error.what()).find("the job has ended") == std::string_view::npos) {
+      report.unjoined = {node_id(rank / environment.grid().ranks_per_node)};
+    }
+    environment.send(std::move(report));
   } catch (const std::exception& error) {
     environment.send({.problems = {fmt::format("rank {}: {}", rank, error.what())}});
   }
