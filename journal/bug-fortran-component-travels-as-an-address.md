@@ -21,7 +21,8 @@ checked as elements of `mine`'s type. Pointer components cannot be seen at all, 
 Arrays are checked in `broadcast` and `scatter`. Their forms are `class(*)`, of fixed rank, and have external bodies that read the caller's own
 descriptor and type. Arrays of the intrinsic types have forms of their own, which come first, so `cells%depth` still works.
 The standard forbids forms that overlap. gfortran lets them pass if the lists of arguments are out of step, and CMake tries that first.
-A compiler that refuses them gets `type(*)` forms, and no check of arrays.
+A compiler that refuses them gets `type(*)` forms, and only the search below. Built so by hand, the module moved those 44 kinds of array that are tested below as it did before.
+But it takes no dummy argument of assumed rank in `broadcast`, so `jobs.Fortran` would not compile, and is left out.
 
 `gather`, `allgather`, `halo` and `start`, and dummy arguments of assumed rank or `type(*)`, do not know the type. There the elements that a rank sends are searched for the
 descriptor of a whole array. That alone could be a pointer's, or stale bytes. So the call is refused only if the program also has records of types of that size, and all of them
