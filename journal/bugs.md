@@ -78,7 +78,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Two operations that shared scratch space gave a wrong sum](bug-operations-share-scratch-space.md) **open**
 - [A punctual leader was blamed for a deadline](bug-punctual-leader-blamed.md)
 - [A punctual local rank was blamed when its leader was paused](bug-punctual-local-rank-blamed.md)
-- [A child of _Fork hid a rank's death, and the job hung](bug-raw-child-hides-a-death.md)
+- [A child of _Fork hid a rank's death, and the job hung](bug-raw-child-hides-a-death.md) **open**
 - [A second join() failed on nodes of several ranks](bug-second-join-fails.md)
 - [A long signal handler got its node evicted](bug-signal-handler-silences-node.md) **open**
 - [A slow custom operation held up calls that did not need it](bug-slow-operation-holds-up-other-calls.md)

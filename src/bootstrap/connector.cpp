@@ -9,6 +9,7 @@
 #include <asio/redirect_error.hpp>
 #include <asio/use_awaitable.hpp>
 #include <asio/use_future.hpp>
+#include <cstring>
 #include <future>
 #include <set>
 
@@ -28,12 +29,20 @@ using namespace std::chrono_literals;
 
 constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kHandshakeTimeout = 5s;
+constexpr Duration kTimeToDenyDeath = 1500ms;
 constexpr Duration kFirstRetry = 2ms;
 constexpr Duration kLastRetry = 200ms;
 
 // One end of each link calls. The other only probes, to learn whether the caller has died, or to
 // wake it from standby.
 bool calls(Direction side) { return side == Direction::east || side == Direction::south; }
+
+// Both families of IP have it in the same place.
+std::uint16_t port_of(const Socket::endpoint_type& place) {
+  sockaddr_in address{};
+  std::memcpy(&address, place.data(), std::min(place.size(), sizeof address));
+  return ntohs(address.sin_port);
+}
 
 Coroutine<> sleep_until_cancelled(asio::steady_timer& timer, Time latest) {
   std::error_code cancelled;
@@ -275,19 +284,26 @@ class Connector::Desk {
 
   // The caller makes both, since a firewall may let only its calls through.
   Coroutine<> call_for_lifelines(Side& side) {
-    for (const bool is_own : {false, true}) {
-      try {
-        Socket socket = co_await connect_to(side.address, kConnectTimeout);
-        os::reset_on_close(socket.native_handle());
-        const SocketTimeout deadline(socket, kHandshakeTimeout);
-        const Greeting greeting = LifelineGreeting{greeting_for(side), is_own};
-        const auto welcome =
-            Handshake::understand<Welcome>(co_await greet(socket, job_.key, greeting));
-        if (welcome.ready) take_lifeline(side, std::move(socket), is_own);
-      } catch (const std::runtime_error& error) {
-        config::Log::of_node(settings_).debug(
-            fmt::format("no lifeline to the {}: {}", name(side.direction), error.what()));
-      }
+    for (const bool is_own : {false, true})
+      co_await call_for_lifeline(side, is_own, kHandshakeTimeout);
+  }
+
+  // Returns whether the neighbour has answered.
+  Coroutine<bool> call_for_lifeline(Side& side, bool is_own, Duration timeout) {
+    try {
+      Socket socket = co_await connect_to(side.address, kConnectTimeout);
+      os::reset_on_close(socket.native_handle());
+      const SocketTimeout deadline(socket, timeout);
+      const Greeting greeting =
+          LifelineGreeting{greeting_for(side), is_own, port_of(socket.local_endpoint())};
+      const auto welcome =
+          Handshake::understand<Welcome>(co_await greet(socket, job_.key, greeting));
+      if (welcome.ready) take_lifeline(side, std::move(socket), is_own);
+      co_return true;
+    } catch (const std::runtime_error& error) {
+      config::Log::of_node(settings_).debug(
+          fmt::format("no lifeline to the {}: {}", name(side.direction), error.what()));
+      co_return false;
     }
   }
 
@@ -305,7 +321,13 @@ class Connector::Desk {
     if (error != asio::error::eof) co_return;
     // As a rule the line breaks too, and gives up its last packets first.
     co_await pause_for(2 * kLastRetry);
-    if (side.lifeline.lock() == socket && std::exchange(side.thought_alive, false)) {
+    if (side.lifeline.lock() != socket || !side.thought_alive) co_return;
+    // Something on the way may have closed it, so the neighbour is asked for another.
+    const ConnectionId line = side.line;
+    const bool has_answered = co_await call_for_lifeline(side, false, kTimeToDenyDeath);
+    const bool has_called =
+        side.lifeline.lock() != socket || (side.line != line && side.line != ConnectionId::none);
+    if (!has_answered && !has_called && std::exchange(side.thought_alive, false)) {
       poller_.post([this, direction = side.direction] { listener_.neighbour_gone(direction); });
     }
   }
@@ -393,8 +415,10 @@ class Connector::Desk {
 
   Coroutine<> answer(const LifelineGreeting& call, Handshake& handshake, Socket& socket) {
     os::reset_on_close(socket.native_handle());
-    const Welcome welcome{.ready =
-                              open_ && is_for_this_node(call.link) && refusal(call.link).empty()};
+    // A proxy closes what is idle, and a neighbour that is paused could not deny its death.
+    const bool is_direct = call.port == port_of(socket.remote_endpoint());
+    const Welcome welcome{.ready = open_ && is_direct && is_for_this_node(call.link) &&
+                                   refusal(call.link).empty()};
     co_await handshake.send(base::encode(welcome));
     if (!welcome.ready) co_return;
     take_lifeline(*sides_.at(opposite(call.link.direction)), std::move(socket), !call.is_callers);

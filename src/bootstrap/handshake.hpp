@@ -58,7 +58,8 @@ struct AdminGreeting {
 struct LifelineGreeting {
   NeighbourGreeting link;
   bool is_callers = false;  // Whose end it tells of.
-  auto fields() { return std::tie(link, is_callers); }
+  std::uint16_t port = 0;   // The caller's. Through a proxy, the callee sees another.
+  auto fields() { return std::tie(link, is_callers, port); }
 };
 
 using Greeting = std::variant<NeighbourGreeting, RankGreeting, AdminGreeting, LifelineGreeting>;

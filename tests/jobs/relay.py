@@ -2,11 +2,14 @@
 import contextlib
 import socket
 import threading
+import time
 
 
 class Relay:
-    def __init__(self, test, own, far):
+    def __init__(self, test, own, far, keeps_ports=False):
+        """With `keeps_ports`, each call goes on from the port that it came from."""
         self.far, self.sockets, self.losing = far, [], set()
+        self.keeps_ports, self.last_used = keeps_ports, {}
         self.listener = socket.create_server(own)
         test.addCleanup(self.close)
         threading.Thread(target=self._serve, daemon=True).start()
@@ -17,6 +20,10 @@ class Relay:
 
     def break_those(self):
         self._shut(self.losing)
+
+    def close_the_idle(self, seconds):
+        """In an orderly way, as a proxy does."""
+        self._shut([one for one, used in self.last_used.copy().items() if time.monotonic() - used > seconds])
 
     def close(self):
         self._shut([self.listener, *self.sockets])
@@ -32,9 +39,10 @@ class Relay:
     def _serve(self):
         with contextlib.suppress(OSError):
             while True:
-                caller = self.listener.accept()[0]
+                caller, (_, port) = self.listener.accept()
+                own = (self.listener.getsockname()[0], port) if self.keeps_ports else None
                 try:
-                    callee = socket.create_connection(self.far)
+                    callee = socket.create_connection(self.far, source_address=own)
                 except OSError:
                     caller.close()
                     continue
@@ -45,6 +53,7 @@ class Relay:
     def _copy(self, source, sink):
         with contextlib.suppress(OSError):
             while data := source.recv(65536):
+                self.last_used[source] = self.last_used[sink] = time.monotonic()
                 if sink not in self.losing:
                     sink.sendall(data)
         self._shut([sink])
