@@ -83,7 +83,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A long signal handler got its node evicted](bug-signal-handler-silences-node.md) **open**
 - [A slow custom operation held up calls that did not need it](bug-slow-operation-holds-up-other-calls.md)
 - [Small requests pinned large buffers](bug-small-requests-pin-large-buffers.md)
-- [A stopped leader hung its local ranks for ever](bug-stopped-leader-hangs-local-ranks.md)
+- [A stopped leader hung its local ranks for ever](bug-stopped-leader-hangs-local-ranks.md) **open**
 - [A stopped local rank's many requests stopped with it](bug-stopped-rank-holds-up-its-many-requests.md) **open**
 - [A signal handler that threw hung its rank](bug-throwing-signal-handler-hangs-a-rank.md)
 

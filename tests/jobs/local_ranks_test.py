@@ -126,6 +126,26 @@ class LostPartner(JobTest):
         job.must_say([3], "abandoning")
         self.assertTrue(job[3].says("abandoned", seconds=3), job.output())
 
+    def abandon_without_memory(self):
+        job = self.join("no-memory", suspicion_timeout="60s")
+        self.stop_leader(job)
+        self.go()
+        job.must_say([3], "abandoning")
+        return job
+
+    @unsanitized
+    @known_issue
+    def test_abandon_needs_no_memory_to_return_though_the_leader_is_stopped(self):
+        job = self.abandon_without_memory()
+        self.assertTrue(job[3].says("abandoned", seconds=3), job.output())
+
+    @unsanitized
+    def test_without_memory_it_returns_once_the_leader_runs(self):
+        job = self.abandon_without_memory()
+        time.sleep(1)  # It has tried to copy its buffers.
+        job[2].signal(signal.SIGCONT)
+        self.assertTrue(job[3].says("abandoned"), job.output())
+
     def abandon_in_mid_call(self, *arguments):
         job = self.ranks([self.program("leader_stops_in_a_call"), *arguments], "2x2", ranks_per_node=2,
                          suspicion_timeout="60s").start()
@@ -175,7 +195,13 @@ class LostPartner(JobTest):
         self.assertIsNone(job[3].exit_code(seconds=7), job.output())
 
     def test_a_stopped_ranks_many_requests_go_on_without_it_and_are_heard_of_in_order(self):
-        job = self.join("many", suspicion_timeout="60s")
+        self.check_order_of_a_backlog()
+
+    def test_so_they_are_if_no_file_may_hold_their_outcomes(self):
+        self.check_order_of_a_backlog("small-files")
+
+    def check_order_of_a_backlog(self, *limit):
+        job = self.join("many", *limit, suspicion_timeout="60s")
         self.wait_for_stop(job[3])
         self.go()
         self.assertTrue(job.all_say(self.OTHERS, "returned"), job.output())

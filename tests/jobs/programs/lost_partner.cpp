@@ -4,14 +4,16 @@
 //   child-outlives RANK, child-outlives-exec RANK   That rank makes a child with _Fork(), and ends.
 //   barrier, abandon, timed    What rank 3 does once its leader is stopped.
 //   deadline                   The leader calls, and rank 3, and then the others with a deadline.
-//   many                       Rank 3 starts more sums than its socket holds outcomes, and stops.
-//   flood                      Rank 3 starts calls until its socket is full, and another thread
-//   abandons.
+//   many [small-files]         Rank 3 starts more sums than its socket holds outcomes, and stops.
+//   flood                      Rank 3 starts calls until its socket is full. A thread abandons.
+//   no-memory                  Rank 3 abandons a call whose buffers it cannot copy.
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
 #include <thread>
@@ -72,12 +74,31 @@ void abandon_a_flood(gridcast::Communicator& world) {
   if (std::ranges::all_of(requests, is_evicted)) std::cout << "all evicted" << std::endl;
 }
 
+void abandon_without_memory(gridcast::Communicator& world) {
+  wait_for_file(world.rank() == 3 ? "go" : "never");
+  std::vector<long> input(10'000'000);  // More than any heap has in reserve.
+  std::vector<long> output(input.size());
+  gridcast::Call call = world.typed(gridcast::Collective::allreduce, input, output);
+  call.zero_copy = true;
+  gridcast::Request request = world.start(call);
+  rlimit room{};
+  std::ifstream("/proc/self/statm") >> room.rlim_max;
+  room.rlim_cur = room.rlim_max = room.rlim_max * ::getpagesize() + (16 << 20);
+  ::setrlimit(RLIMIT_AS, &room);
+  std::cout << "abandoning" << std::endl;
+  request.abandon();
+  std::cout << "abandoned" << std::endl;
+}
+
 }  // namespace
 
-int main(int /*argc*/, char** argv) {
+int main(int argc, char** argv) {
   const std::string mode = argv[1];
   gridcast::Communicator world = gridcast::join();
   std::cout << "joined" << std::endl;
+  const rlimit small{4096, 4096};
+  if (mode == "many" && argc > 2) ::setrlimit(RLIMIT_FSIZE, &small);
+  if (mode == "no-memory") return abandon_without_memory(world), 0;
   if (mode == "many") return sum_beside_a_stopped_rank(world);
   if (mode == "flood") return abandon_a_flood(world), 0;
   if (mode == "deadline") {
