@@ -22,5 +22,6 @@ The first must name nobody, and the second must name the rank. More surveys are 
 
 Where faults hold up the surveys but earlier round trips were quick, offsets between clocks could be kept from those. That assumes that the clocks have
 kept step since, and a suspended machine's does not, so it could blame a punctual rank. It was not written.
+An independent check found that the argument stands only for round trips of over D. For those between D/4 and D it shows nothing, and no simple fix was found.
 
 `jobs.Communicators.a_late_rank_is_named_though_every_survey_is_slow` shows what is left, and is expected to fail.

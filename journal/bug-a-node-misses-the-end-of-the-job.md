@@ -19,6 +19,7 @@ that has not answered is called once more, and gets the farewell, signed, in pla
 An independent check paused a node in the midst of a last sum of 240 MB, in eight real jobs over TCP and shared memory, and it always heard. But in four of nine whose last call was a halo of 160 MB over TCP, it did not. That was before the last call,
 without which `so_it_does_if_its_tcp_connections_are_full` fails.
 Two jobs that each joined and left 40 times, with pauses, were never ended by an earlier farewell.
+A later check read what a replayed last call can do, at this job or the next, and found nothing. It did not send one.
 
 **Cost.** A hello has a new flag, and the message `Farewell` is gone. Leaving takes one more trip over a link, or
 `suspicion-timeout` if a neighbour falls silent just then. The last call is a new kind of opening, and takes up to a second more if a neighbour's

@@ -28,6 +28,9 @@ communicators and bring closed ones back. With it, 7,500 more of them held, and 
 The change moved the timing of every schedule, and one of the recurring faults' then met [that known issue](bug-recurring-faults-freeze-the-job.md), until
 its own fix. Of 180 other such schedules, 12 failed with the change and 13 without.
 
+An independent check added pauses, cuts, slow links, meshes and `evict-silent` off, and 12,000 such schedules held. It traced five seeds that failed before the test waited for
+every rank. In each, a node that had kept restarting was evicted while its rank slept, so the fault was the test's. Memory did not grow over 8,000 subgroups that were closed.
+
 ## Cost
 
 A split or a subgroup takes one more round trip over the world's tree, and a node that pauses delays it, member or not. That is two

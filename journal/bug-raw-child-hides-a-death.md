@@ -25,6 +25,7 @@ An independent check read the fix and reran the first case, which held.
 `nor_does_it_then_hide_the_end_of_a_nodes_only_rank_over_tcp` hang without the lifelines.
 `jobs.Proxies.one_that_closes_idle_connections_does_not_make_a_paused_node_look_dead` fails without the look at the port, and
 `behind_one_that_cannot_be_seen_a_node_is_called_before_it_is_taken_for_dead` without the question. `a_raw_child_does_not_hide_a_death_behind_one` is expected to fail.
+That check also started jobs of 144 nodes, and nodes at every limit on descriptors (50 are enough, where 44 were), and ran the drop-in without `close_range`. All held.
 
 **Cost.** One descriptor on each side. With `evict-silent` off, as under the drop-in, a node has one more thread and five more descriptors, and a link takes two more
 handshakes, of a new kind. A lifeline that the network has reset is made again only with its link's next connection. A death behind a raw child takes 2 s to notice.

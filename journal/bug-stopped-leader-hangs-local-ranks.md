@@ -25,6 +25,12 @@ The second fix has `abandon_returns_at_once_though_the_leader_is_stopped`,
 `a_timed_wait_returns_though_the_leader_stopped_with_a_backlog_for_the_rank`, which hang without it. In
 `a_leader_that_was_stopped_just_before_a_write_leaves_abandoned_buffers_alone` and its two fellows, the leader stops after its last look at the gate.
 The write and the read both reach the abandoned buffers if the rank does not move the offset.
+An independent check stopped and woke a leader at random for five minutes, while its ranks abandoned 680 calls, 230 of them without its answer: in place, with custom operations, and
+from other threads. No result was wrong, no input changed, and no buffer was written or operation run after its outcome.
+
+**What is left.** With no memory for the copies, `abandon()` waits as it did, since a leader cannot give up a call in the midst of a step. To let it was not tried.
+`abandon_needs_no_memory_to_return_though_the_leader_is_stopped` is expected to fail. `without_memory_it_returns_once_the_leader_runs` and
+`so_they_are_if_no_file_may_hold_their_outcomes` show that such a rank only waits.
 
 **Cost.** Two messages a second to each local rank, of a new kind. A rank whose leader sits in a debugger for over ten
 minutes dies, if it waits for it. Each access to a local rank's buffer takes three system calls, where it took one. A leader holds one more

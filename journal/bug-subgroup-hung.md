@@ -25,6 +25,9 @@ calls must succeed. Until T the library has seen the same of both. If it fails t
 - To count the process's threads settles nothing. The first program may have idle ones, as under OpenMP, and the second may start its own from a signal's handler.
   It could end the wait of a program with one thread, at the price of failing that last one. That was not written.
 
+An independent check found that the argument stands for a program with several threads. For one with a single thread it rests on that handler alone, and a
+fix would need a search for cycles of such ranks in a recovery, which it did not try.
+
 So the wait stays, as it does for two ranks that wait on different communicators.
 `jobs.Communicators.members_that_give_a_subgroup_other_names_need_no_deadline_to_hear_of_it` shows it, and is expected to fail.
 
