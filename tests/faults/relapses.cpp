@@ -34,11 +34,8 @@ void Relapses::begin() {
   }
   if (random_.percent(20)) afflict(Ailment::loose);
   for (const NodeId node : healthy_.live_nodes()) last_outcome_[node] = now;
-  any_outcome_at_ = now;
   ends_ = now + kLasts;
-  trial_.later(kLasts, [this] {
-    for (const NodeId node : healthy_.live_nodes()) note_outcome(node, std::nullopt);
-  });
+  trial_.later(kLasts, [] {});
   trial_.fault_done();
 }
 
@@ -123,29 +120,33 @@ void Relapses::repeat(const Rhythm& rhythm, const std::function<void()>& strike,
 
 // A call that a recovery has interrupted starts again, which is no new call.
 void Relapses::note_call(NodeId node, Call call) {
-  if (healthy_.live(node) && calls_[call].callers.insert(node).second) {
-    calls_[call].last_made_at = trial_.simulation().now();
-  }
+  const auto last = last_outcome_.find(node);
+  if (last == last_outcome_.end() || !calls_[call].callers.insert(node).second) return;
+  calls_[call].all_free_at = std::max(calls_[call].all_free_at, last->second);
 }
 
-// A member that keeps pausing delays every collective that passes it, as is promised, and a node
-// may wait through any number of those on communicators that it is not in. So then a wait begins
-// only once the last healthy member has made the call, and some healthy node must have outcomes.
-void Relapses::note_outcome(NodeId node, std::optional<Call> call) {
+// A member that keeps pausing delays every collective that passes it, as is promised, and a call
+// waits while its other members make any number of those on other communicators. So then, and only
+// then, an outcome that a member got before it made the call begins the wait afresh.
+void Relapses::note_outcome(NodeId node, Call call) {
   const auto last = last_outcome_.find(node);
   if (last == last_outcome_.end()) return;
   const Time now = std::min(trial_.simulation().now(), ends_);
   Time since = std::exchange(last->second, now);
+  longest_gap_ = std::max(longest_gap_, now - since);
   if (!pausing_.empty()) {
-    const auto made = call ? calls_.find(*call) : calls_.end();
-    since = std::exchange(any_outcome_at_, now);
-    if (made != calls_.end()) since = std::min(since, made->second.last_made_at);
+    const Made& made = calls_[call];
+    since = made.callers.contains(node) ? made.all_free_at : std::max(since, made.all_free_at);
   }
   longest_wait_ = std::max(longest_wait_, {now - since, node});
 }
 
 void Relapses::judge(Verdict& verdict) const {
-  const auto [wait, node] = longest_wait_;
+  std::pair<Duration, NodeId> longest = longest_wait_;
+  for (const auto& [node, last] : last_outcome_) longest = std::max(longest, {ends_ - last, node});
+  const auto [wait, node] = longest;
+  if (std::max(longest_gap_, wait) > kLongestWait)
+    verdict.tally["runs.with_a_node_idle_for_over_40_s"] = 1;
   verdict.tally[fmt::format("runs.with_{}_and_waits_under_{:03}_s",
                             pausing_.empty() ? "no_pauses" : "pauses", (wait / 10s + 1) * 10)] = 1;
   if (wait <= kLongestWait) return;

@@ -31,7 +31,7 @@ class Relapses {
   using Call = std::pair<std::uint64_t, std::uint64_t>;  // Its communicator and its number.
   struct Made {
     std::set<NodeId> callers;
-    Time last_made_at;
+    Time all_free_at;  // The latest outcome that any of them had before making it.
   };
 
   void begin();
@@ -42,7 +42,7 @@ class Relapses {
   void repeat(const Rhythm& rhythm, const std::function<void()>& strike,
               const std::function<void()>& mend);
   void note_call(NodeId node, Call call);
-  void note_outcome(NodeId node, std::optional<Call> call);
+  void note_outcome(NodeId node, Call call);
 
   Trial& trial_;
   Map healthy_;  // The first map, less every node and link that is ever out.
@@ -51,9 +51,9 @@ class Relapses {
   std::set<NodeId> pausing_;
   std::map<NodeId, Time> last_outcome_;  // Of the healthy nodes.
   std::map<Call, Made> calls_;
-  Time any_outcome_at_;
   Time ends_;
   std::pair<Duration, NodeId> longest_wait_;
+  Duration longest_gap_{};  // Between two outcomes of one node, whatever it waited for.
 };
 
 }  // namespace gridcast::faults
