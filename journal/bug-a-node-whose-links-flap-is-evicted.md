@@ -19,5 +19,5 @@ A later independent check only read the fix, and found nothing.
 may delay the others for longer than its eviction did.
 
 **Cuts for longer than the timeout.** The node could still be evicted, since a needed link was given up at its first timeout, as if the neighbour had stalled. A node that stalls now says so
-itself, and a timeout only doubles the link's next one. It is given up only at its third fall in a row without having worked for a whole timeout between, the last of them after 12 s or more.
+itself, and a timeout only doubles the link's next one, [while the node is heard by some link](bug-a-death-behind-a-flapping-link-is-noticed-late.md). It is given up only at its third fall in a row without having worked for a whole timeout between.
 That is what ends the wait for a link that passes hellos and nothing longer. `jobs.FaultsInTurn.a_node_stays_*` failed before, and passes.

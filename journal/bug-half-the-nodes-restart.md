@@ -39,9 +39,9 @@ happened, so B may never go on, whatever it is shown. Thus no rule serves both h
 other in none, or both wherever there is proof. We chose the second. Waiting does not help, since B may be paused for any time, and nor does asking a launcher, which
 can be cut off with it. Only a third party could tell, and the job has none.
 
-**A schedule's demand that was dropped.** At first the schedules of this bug let nobody be evicted, and 10,000 passed. Once a node that keeps dying [was kept out](bug-recurring-faults-freeze-the-job.md),
-8 of 4,700 failed (seed 9000012338). In each, some of the half died again within seconds, and a healthy node that lay behind them was evicted, and rejoined. Survivors must be connected, so
-that is within the promises, and the schedules now allow just that. 12,000 then passed.
+**A schedule's demand that was dropped, and is back.** At first the schedules of this bug let nobody be evicted, and 10,000 passed. Once a node that keeps dying [was kept out](bug-recurring-faults-freeze-the-job.md),
+8 of 4,700 failed (seed 9000012338). In each, some of the half died again within seconds, and a healthy node that lay behind them was evicted, and rejoined. The schedules were changed to
+allow just that, and 12,000 then passed. But it was [a bug](bug-a-node-behind-one-that-keeps-failing-is-evicted.md), which is fixed, and they again let nobody be evicted.
 
 **Test.** `jobs.HalfTheNodes.*` and `jobs.HalfUnderALauncher.*`, `HalfSchedules.KeepEveryPromise`, and the model's `twins`. `tools/plant-bugs` has the first two rules.
 `jobs.HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again` is expected to fail.

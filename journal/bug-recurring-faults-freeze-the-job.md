@@ -55,14 +55,22 @@ None of this changes who may vote or decide. The model lets a link be down, and 
 They now come back once it has been steady for 5 s, also in a recovery.
 
 **The tester demanded too much in one way.** Seed 533 had no fault but four pausing members, and no recovery, and yet node 1 waited 54 s. A node waits
-while others make calls on communicators that it is not in, each of which the pauses may delay, as is promised. So with pausing members a wait now begins when the last healthy
-member has made that call, and some healthy node must have an outcome every 40 s. The limit is still 40 s, and without such members nothing has changed.
+while others make calls on communicators that it is not in, each of which the pauses may delay, as is promised. Here two of the three members of one never run at the same moment, so each of their nine calls takes 5 s,
+and a program may make any number. No system could meet the first rule, that every healthy node has an outcome every 40 s.
+
+The second rule began a wait when the last healthy member had started the call, and asked that some healthy node have an outcome every 40 s. An independent check found that looser than it need be: a call
+that is made during a recovery starts only after it, so that time was not counted. Under the third and present rule, the wait begins at the last outcome that any healthy member had before it made the call.
+The limit is still 40 s, and without pausing members the first rule holds. Of 2,000 fresh seeds (from 30,000), 14 failed the first rule, 13 the third, and 12 of those the second. A campaign
+still counts those that fail the first, as `runs.with_a_node_idle_for_over_40_s`.
 
 **Test.** `jobs.FlappingLinks.*` and `jobs.FaultsInTurn.*`, which were expected to fail, and `RecurringFaults.TwoRows*` and `ALinkThatLosesEveryResend*`, which failed before. `ANodeThatNeverStops*` guards the joiner's way back. The mean of the two rows is now 12.5 s. With only
 the links within each row it is 2.2 s (from 2.7), and with those between the two as well 4.2 s (from 6.3).
+`TwoRows*` first allowed 12 s, which was a guess, and now 25 s. Its four jobs need 10 to 17 s.
+An independent check found two bugs that this fix had brought, both since fixed: [a death was noticed late](bug-a-death-behind-a-flapping-link-is-noticed-late.md), and
+[a healthy node was evicted](bug-a-node-behind-one-that-keeps-failing-is-evicted.md).
 
 **Cost.** A hello has a count of stalls, `Stalled` a flag, a link's report the state `held`, and the wave a message `WaitIsOver`. A link that fell twice in close succession comes back 5 s later than it did.
-So does a node that stalled twice. A node that dies behind a link which has lately fallen, and has no way round, is noticed after 2 to 16 timeouts. A link may hold 32 packets more after an outage.
+So does a node that stalled twice. A link may hold 32 packets more after an outage.
 
 **Still open.** Just before the seventh fix, 11 of 2,500 fresh seeds (from 10,000) had a wait of over 40 s, and none of the 1,873 without a pausing member had one of 30 s.
 After it, 6 of 2,000 (from 20,000) had, of 40 to 56 s, and there was no other complaint. One of them, 20,387, has no pausing member: four nodes' links all flap, and node 7 waits 43 s while

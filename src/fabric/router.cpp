@@ -58,6 +58,7 @@ void Router::receive(Direction from, Packet packet) {
   Link& link = links_[index(from)];
   const std::uint64_t size = wire_size(packet);
   link.bytes_in += size;
+  if (emulated_) link.crossed_at = packet.tail;
   link.bytes_heard += size - std::min(size, std::exchange(link.heard_of_next, 0));
   const bool had_gap = link.session.has_gap();
   const bool in_order = link.session.receive(packet);

@@ -80,6 +80,8 @@ class Router {
   // Those, and what has come of the next packet. On a link that crawls, one takes seconds.
   std::uint64_t bytes_heard(Direction from);
   std::uint64_t bytes_heard();
+  // When the latest packet will have crossed. Over an emulated link that crawls, it takes seconds.
+  Time crossed_at(Direction from) const { return links_[index(from)].crossed_at; }
   // It may step back a little, since a transport adds headers of its own.
   std::int64_t bytes_out() const {
     return static_cast<std::int64_t>(bytes_given_ - bytes_out_of_sight());
@@ -121,6 +123,7 @@ class Router {
     std::uint64_t bytes_given = 0;  // To the wire.
     std::uint64_t marked_byte = 0;  // Of those. Its wait is being timed.
     Time marked_at;
+    Time crossed_at;
     std::uint64_t bytes_heard = 0;
     std::uint64_t heard_of_next = 0;  // Of the unfinished packet, when last asked.
   };

@@ -400,7 +400,7 @@ void Agreement::on_stalled(const Stalled& stalled) {
     if (!isolation_) isolation_ = {neighbours_.awake()};
     isolation_->in_reach = stalled.members;
   }
-  neighbours_.on_stalled(stalled);
+  neighbours_.on_stalled(stalled, map_);
   for (const Direction child : wave_->children) send_wave(child, stalled);
 }
 

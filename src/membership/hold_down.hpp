@@ -6,16 +6,17 @@
 //   free     It comes up whenever it can. If it falls again before it has been steady, it is held.
 //   held     It stays down until it has been steady between recoveries, or is needed.
 //   needed   A survey has stalled without the neighbour, or the map has no way round. It comes up
-//            whenever it can, and only a timeout drops it. Each fall doubles that timeout, so
-//            outages of any one length soon only delay.
+//            whenever it can, and only a timeout drops it. Each fall doubles that timeout for as
+//            long as the neighbour is heard by some link, so outages of one length only delay.
 //   barred   It was needed, and kept falling without ever working for long. It stays down until
 //            the next map, and counts as silent.
 //   shunned  The neighbour itself keeps stalling or dying. The link stays down until it has been
 //            steady, and counts as silent.
 //
 // A link is steady once one session's hellos have come for Timeouts::kMemory with no outage.
-// A survey that finds no majority makes any link needed. To the agreement a link that is kept down
-// is one that is down, so no vote changes.
+// A survey that finds no majority makes any link needed. One that misses nodes behind others does
+// that for a shunned link, since they may be healthy. To the agreement a link that is kept down is
+// one that is down, so no vote changes.
 #pragma once
 
 #include <algorithm>
@@ -32,6 +33,9 @@ class HoldDown {
     bool worked_for_long = false;  // Since it last came up.
     bool may_leave_out = false;    // If no node may be left out, a link is only ever held.
   };
+
+  // The worst that a stalled survey was without.
+  enum class Lack : std::uint8_t { some_nodes, nodes_behind_others, majority };
 
   void on_recovery() { in_recovery_ = true; }
 
@@ -77,8 +81,10 @@ class HoldDown {
   }
 
   // Returns whether the survey may have missed the neighbour only because the link was kept down.
-  bool on_neighbour_unreached(bool has_quorum) {
-    if (has_quorum && counts_as_silent()) return false;
+  bool on_neighbour_unreached(Lack lack) {
+    const bool may_lead_to_others =
+        lack == Lack::nodes_behind_others && state_ == State::shunned && pardons_ < kMostPardons;
+    if (counts_as_silent() && lack != Lack::majority && !may_lead_to_others) return false;
     // This node may only have been cut off for a moment. But if the majority does need the
     // neighbour, some wave must be left the time to end.
     if (state_ == State::shunned) relapses_to_ignore_ = pardons_++;
@@ -126,6 +132,7 @@ class HoldDown {
   enum class State : std::uint8_t { free, held, needed, barred, shunned };
   static constexpr int kTooManyFalls = 3;
   static constexpr int kMostFalls = 4;
+  static constexpr int kMostPardons = 2;  // For the sake of nodes behind, or no wave might end.
 
   void hold() { state_ = State::held; }
 

@@ -149,10 +149,16 @@ bool LinkWatch::is_better_left_out(Time now) {
 
 bool LinkWatch::is_only_way() { return prober_.is_in_map() && !has_way_around(); }
 
-Duration LinkWatch::timeout() {
-  const bool is_needed =
-      hold_.patience() > 1 && up() && (hold_.is_needed_by_either_end() || is_only_way());
-  return timeouts_.suspicion * (is_needed ? hold_.patience() : 1);
+bool LinkWatch::has_patience() {
+  return hold_.patience() > 1 && up() && (hold_.is_needed_by_either_end() || is_only_way());
+}
+
+// A neighbour that is silent on every link gets the plain timeout, whatever this link has done.
+Duration LinkWatch::timeout(Time now) {
+  const fabric::Router& router = prober_.router();
+  const bool is_heard = silent_for(now) < timeouts_.suspicion || now < in_reach_until_ ||
+                        router.now() - timeouts_.suspicion < router.crossed_at(prober_.link());
+  return timeouts_.suspicion * (is_heard && has_patience() ? hold_.patience() : 1);
 }
 
 void LinkWatch::on_hello(const Hello& hello, Time now) {
@@ -250,6 +256,8 @@ void LinkWatch::on_probe(const Probe& probe, Time now) {
     if (ended->session == prober_.session().id()) new_session(now, Fault::of_link);
   } else if (std::holds_alternative<NodeIsStillSending>(probe)) {
     if (up()) last_heard_ = now;
+  } else if (std::holds_alternative<StillInReach>(probe)) {
+    in_reach_until_ = now + timeouts_.suspicion;
   } else {
     silence_.on_reachable(now);
   }
@@ -302,7 +310,9 @@ void LinkWatch::on_heartbeat(Time now) {
   // The other end counts the link as up for as long as this one echoes it, even if this one does
   // not.
   const Duration useless_for = std::max(silent_for(now), overdue_for);
-  if (their_session_ != 0 && useless_for >= timeout()) return new_session(now);
+  if (their_session_ != 0 && useless_for >= timeout(now)) return new_session(now);
+  if (useless_for >= timeouts_.late_hello() && has_patience())
+    prober_.send_by_other_links(StillInReach{});
   if (state_ == LinkState::on_probation && now >= trusted_at_ && !flaps_) state_ = LinkState::up;
   if (up()) rate_.on_heartbeat(now);
   // Hellos alone would fill a port that crawls, and the neighbour has those before still to hear.
@@ -318,8 +328,8 @@ void LinkWatch::on_recovery(Time now) {
   if (up() && hold_.keeps_down()) new_session(now);
 }
 
-void LinkWatch::on_unreached(bool has_quorum, Time now) {
-  if (!hold_.on_neighbour_unreached(has_quorum)) return;
+void LinkWatch::on_unreached(HoldDown::Lack lack, Time now) {
+  if (!hold_.on_neighbour_unreached(lack)) return;
   news_.changed = true;
   say_hello(now, {});
 }

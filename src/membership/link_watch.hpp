@@ -88,7 +88,7 @@ class LinkWatch {
     if (up()) rate_.on_survey(now);
   }
   // A survey has stalled, and did not reach the neighbour.
-  void on_unreached(bool has_quorum, Time now);
+  void on_unreached(HoldDown::Lack lack, Time now);
   void on_new_map(Time now);
   std::optional<News> take_news();
 
@@ -132,7 +132,8 @@ class LinkWatch {
   bool is_steady(Time now) const;
   bool is_waited_for(Time now) const;
   bool is_only_way();
-  Duration timeout();
+  bool has_patience();
+  Duration timeout(Time now);
   bool misses_hellos(Time now) const;
   Hello::Hears hears(Time now) const;
   Hello::Stance stance() const;
@@ -176,6 +177,7 @@ class LinkWatch {
   std::uint64_t bytes_heard_ = 0;
   Time last_heard_;
   Time last_hello_;
+  Time in_reach_until_;  // By the neighbour's word over other links.
   Time said_hello_at_;
   Time last_excused_;  // When a missing acknowledgement was last known to be only in a queue.
   Time came_up_at_;

@@ -45,7 +45,7 @@ bool fits(const Message& message, const Shape& shape) {
   if (!wave) return true;
   if (const auto* findings = std::get_if<Findings>(&wave->body)) return fits(*findings, shape);
   if (const auto* stalled = std::get_if<Stalled>(&wave->body))
-    return exist(stalled->missing, shape);
+    return exist(stalled->missing, shape) && exist(stalled->unreached, shape);
   const auto* proposal = std::get_if<Proposal>(&wave->body);
   return !proposal || fits(proposal->decision, shape);
 }

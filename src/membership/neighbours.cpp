@@ -9,6 +9,18 @@ namespace {
 // acknowledged often enough that a slow link does not seem stuck.
 constexpr std::size_t kLongestPiece = 64 << 10;
 
+HoldDown::Lack lack_of(const Stalled& stalled, const Map& map) {
+  if (!stalled.has_quorum) return HoldDown::Lack::majority;
+  std::vector<bool> unreached(map.shape().size());
+  for (const NodeId node : stalled.unreached) unreached[index(node)] = true;
+  const auto is_behind_others = [&](NodeId node) {
+    return std::ranges::all_of(map.around(node), [&](NodeId one) { return unreached[index(one)]; });
+  };
+  return std::ranges::any_of(stalled.missing, is_behind_others)
+             ? HoldDown::Lack::nodes_behind_others
+             : HoldDown::Lack::some_nodes;
+}
+
 }  // namespace
 
 Neighbours::Neighbours(const Map& map, const Placement& placement, NodeId self,
@@ -96,13 +108,14 @@ void Neighbours::on_survey() {
   }
 }
 
-void Neighbours::on_stalled(const Stalled& stalled) {
+void Neighbours::on_stalled(const Stalled& stalled, const Map& map) {
   if (stalled.has_quorum && stalled.missing.empty()) return;
   changed_ = true;
+  const HoldDown::Lack lack = lack_of(stalled, map);
   for (const Direction link : kDirections) {
     auto& watch = watches_[index(link)];
     if (watch && std::ranges::count(stalled.unreached, shape_.neighbour(self_, link)) > 0) {
-      watch->on_unreached(stalled.has_quorum, awake_);
+      watch->on_unreached(lack, awake_);
     }
   }
 }

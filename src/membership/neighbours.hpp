@@ -28,7 +28,7 @@ class Neighbours {
   Time wake_at();
   void on_recovery();
   void on_survey();
-  void on_stalled(const Stalled& stalled);
+  void on_stalled(const Stalled& stalled, const Map& map);
   void on_new_map();
 
   void on_change(Direction link, fabric::LinkChange change);

@@ -33,6 +33,27 @@ std::vector<Route> find_ways_around(const Map& map, NodeId from, Direction link)
   return ways;
 }
 
+std::vector<Route> find_ways_by_other_links(Map rest, NodeId from, Direction link) {
+  const Shape shape = rest.shape();
+  const NodeId to = shape.neighbour(from, link).value_or(from);
+  rest.set_live(from, false);
+  rest.set_live(to, false);
+  std::vector<Route> ways;
+  for (const Direction out : kDirections) {
+    const NodeId first = shape.neighbour(from, out).value_or(from);
+    if (!rest.live(first)) continue;
+    const Paths paths(rest, first);
+    for (const Direction side : kDirections) {
+      const NodeId last = shape.neighbour(to, side).value_or(to);
+      if (!paths.reaches(last)) continue;
+      Route& way = ways.emplace_back(out);
+      way.append(paths.route(last));
+      way.append(opposite(side));
+    }
+  }
+  return ways;
+}
+
 }  // namespace
 
 void send_probe(fabric::Router& router, const Probe& probe, const Route& route, Duration patience) {
@@ -67,6 +88,7 @@ bool PingPace::allows_ping(Time now) {
 
 void Prober::on_new_map() {
   ways_around_.reset();
+  ways_by_other_links_.reset();
   around_ = {};
 }
 
@@ -78,6 +100,13 @@ const std::vector<Route>& Prober::ways_around() {
 // One that would wait for seconds is of no use, and a port that crawls has no room for it.
 void Prober::send_around(const Probe& probe) {
   for (const Route& way : ways_around()) {
+    if (!router_.is_backed_up(way.front())) send_probe(router_, probe, way);
+  }
+}
+
+void Prober::send_by_other_links(const Probe& probe) {
+  if (!ways_by_other_links_) ways_by_other_links_ = find_ways_by_other_links(map_, self_, link_);
+  for (const Route& way : *ways_by_other_links_) {
     if (!router_.is_backed_up(way.front())) send_probe(router_, probe, way);
   }
 }

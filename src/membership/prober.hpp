@@ -70,8 +70,13 @@ struct NodeIsStillSending {
   auto fields() { return std::tie(node); }
 };
 
+// The sender is waiting for its link to the receiver, and asks the receiver to go on waiting too.
+struct StillInReach {
+  auto fields() { return std::tie(); }
+};
+
 using Probe = std::variant<Ping, Pong, SessionEnded, ConnectionStalled, BacklogBetweenMachines,
-                           NodeIsStillSending>;
+                           NodeIsStillSending, StillInReach>;
 
 // The receiver may put a probe off for as long as `patience`, to save a wake-up.
 void send_probe(fabric::Router& router, const Probe& probe, const Route& route,
@@ -124,15 +129,17 @@ class Prober {
             map_.rates().of(map_.shape().neighbour(self_, link_).value_or(self_))};
   }
 
-  // Empty if the link is the only way to the neighbour.
   bool has_live_neighbour() const {
     return map_.live(map_.shape().neighbour(self_, link_).value());
   }
   bool is_in_map() const { return map_.live(self_) && map_.across(self_, link_); }
+  // Empty if the link is the only way to the neighbour.
   const std::vector<Route>& ways_around();
   void on_new_map();
 
   void send_around(const Probe& probe);
+  // By every other link of each end, even if the map has left it out.
+  void send_by_other_links(const Probe& probe);
   // Tells the neighbour's other neighbours, by ways that avoid it.
   void vouch_for_neighbour();
   void ping_over(Time now, Duration patience);
@@ -151,6 +158,7 @@ class Prober {
   Direction link_;
   fabric::Router& router_;
   std::optional<std::vector<Route>> ways_around_;
+  std::optional<std::vector<Route>> ways_by_other_links_;
   PingPace over_;
   PingPace around_;
 };

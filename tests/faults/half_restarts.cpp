@@ -18,7 +18,6 @@ constexpr std::array kSecondPoints = {reported, proposed, accepted, decided, ins
 
 HalfRestarts::HalfRestarts(Trial& trial, const Map& first_map, std::uint64_t seed)
     : trial_(trial),
-      first_map_(first_map),
       nodes_(first_map.live_nodes()),
       random_(seed),
       rounds_left_(random_.between(1, 3)) {
@@ -44,9 +43,7 @@ void HalfRestarts::observe(NodeId node, EventKind point) {
   if (point == admitted && one_has_moved_) {
     complaints_.push_back(fmt::format("half went on with node {}, on no proof", index(node)));
   }
-  if (point == evicted && may_be_evicted_.erase(node) > 0) {
-    absent_.insert(node);
-  } else if ((point == evicted || point == isolated) && !one_has_moved_) {
+  if ((point == evicted || point == isolated) && !one_has_moved_) {
     complaints_.push_back(fmt::format("node {} was put out when half restarted", index(node)));
   }
   if (!ambush_ || ambush_->point != point || ambush_->to_let_pass-- > 0) return;
@@ -86,14 +83,11 @@ void HalfRestarts::strike_half() {
 void HalfRestarts::strike_again() {
   const Death death = random_.pick(std::array{Death::kill, Death::amid_sending, Death::power_off});
   const bool all = random_.percent(50);
-  Damage damage(first_map_);
   for (const NodeId node : half_) {
     if (!trial_.running(node) || (!all && random_.percent(50))) continue;
     trial_.kill(node, death);
     restart_later(node, 4ms + random_.up_to(2s), sim::RestartOn::same_machine);
-    damage.set_away(node, true);
   }
-  for (const NodeId node : damage.reassess()) may_be_evicted_.insert(node);
 }
 
 void HalfRestarts::restart_later(NodeId node, Duration wait, sim::RestartOn machine) {
@@ -105,7 +99,6 @@ void HalfRestarts::await_return(Time latest) {
   if (!absent_.empty()) phases_when_whole_ = trial_.phases();
   if (trial_.phases() > phases_when_whole_ + 1) {
     half_.clear();
-    may_be_evicted_.clear();
     return lie_in_wait();
   }
   if (trial_.simulation().now() < latest) {

@@ -1,6 +1,5 @@
 // Exactly half of the nodes restart, up to three times over, and some of them again while they are
-// being admitted. The job must run again on every node. Nobody may be evicted, but for those that
-// died twice and those behind them.
+// being admitted. The rest must all stay, and the job must run again on every node.
 //
 // But if any comes back on another machine, its old process might only be cut off, and going on
 // with the rest of its half. Nobody may be admitted then.
@@ -32,14 +31,12 @@ class HalfRestarts {
   void await_return(Time latest);
 
   Trial& trial_;
-  Map first_map_;
   std::vector<NodeId> nodes_;
   sim::Random random_;
   int rounds_left_;
   std::optional<Ambush> ambush_;
   std::vector<NodeId> half_;
-  std::set<NodeId> absent_;          // Killed, and not yet admitted again.
-  std::set<NodeId> may_be_evicted_;  // Once each.
+  std::set<NodeId> absent_;  // Killed, and not yet admitted again.
   std::size_t phases_when_whole_ = 0;
   bool one_has_moved_ = false;
   std::vector<std::string> complaints_;

@@ -90,6 +90,53 @@ TEST(RecurringFaults, NodesThatStallInTurnAreEvicted) {
   expect_successes_every(job, 20s);
 }
 
+// One of its links works at every moment, so the last that the map has is waited for ever longer.
+TEST(RecurringFaults, ANodeThatDiesBehindFlappingLinksIsLeftOutInTheUsualTime) {
+  for (Duration death = 70s; death < 86s; death += 3s) {
+    Scenario job({4, 4});
+    job.rest_at_least(500ms);
+    Duration first = 1s;
+    for (const int other : {1, 6, 9, 4}) {
+      for (Duration wait = first; wait < death; wait += 16s) {
+        job.later(wait, [&job, other] { job.cut(link(5, other), false); });
+        job.later(wait + 11s, [&job, other] { job.heal(link(5, other)); });
+      }
+      first += 4s;
+    }
+    job.later(death, [&] { job.kill(node_id(5), Death::power_off); });
+    job.play();
+    EXPECT_THAT(job.reached(EventKind::evicted), IsEmpty());
+    EXPECT_THAT(job.reached(EventKind::installed, death + 2s), Contains(0)) << death / 1s;
+    // If a link falls in between, the wait for the missing begins only then.
+    EXPECT_THAT(job.reached(EventKind::installed, death + 6s), IsEmpty()) << death / 1s;
+  }
+}
+
+// It is never out of reach for longer than a harmless pause lasts.
+TEST(RecurringFaults, ANodeBehindOneThatKeepsRebootingStays) {
+  for (const Death death : {Death::kill, Death::power_off}) {
+    for (Duration away = 100ms; away < 1s; away += 200ms) {
+      Scenario job({1, 5, false});
+      job.rest_at_least(200ms);
+      for (Duration wait = 1s; wait < 13s; wait += 1500ms) {
+        job.later(wait, [&] { job.kill(node_id(3), death); });
+        job.later(wait + away, [&] { job.restart(node_id(3)); });
+      }
+      job.play();
+      EXPECT_THAT(job.reached(EventKind::evicted), IsEmpty()) << away / 1ms;
+    }
+  }
+}
+
+// Both run again long before the wait for them is over.
+TEST(RecurringFaults, ANodeBehindOneThatStallsTwiceStays) {
+  Scenario job({1, 5, false});
+  job.rest_at_least(200ms);
+  for (const Duration wait : {1s, 6s}) job.later(wait, [&] { job.pause(node_id(3), 3500ms); });
+  job.play();
+  EXPECT_THAT(job.reached(EventKind::evicted), IsEmpty());
+}
+
 // It is kept out while it stalls, but not until its rejoin() gives up.
 TEST(RecurringFaults, ANodeThatNeverStopsStallingIsAdmittedInTime) {
   Scenario job({3, 3});
