@@ -6,7 +6,7 @@
 **Cause.** That fix called `sbrk(0)` on the node's threads, outside malloc's lock. UCX replaces `sbrk`. All that was seen fits its setting the break
 to what it has just read, which undoes what the main thread has added meanwhile.
 
-**Fix.** The break is read from glibc's variable.
+**Fix.** The break is read from glibc's variable. Since then, the setting aside has been undone altogether.
 
 **Test.** `the_library_never_moves_the_programs_break`, in `tests/bindings/installed_test.py`, since the race cannot be brought about with certainty.
 

@@ -7,7 +7,6 @@ target_include_directories(gridcast PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DI
 target_link_libraries(gridcast PRIVATE gridcast_runtime)
 target_link_options(gridcast PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                                      LINKER:-z,nodelete)
-target_link_options(gridcast PRIVATE LINKER:--wrap=_ZdlPv,--wrap=_ZdlPvm,--wrap=_ZdaPv)  # wrapped_delete.cpp
 set_target_properties(gridcast PROPERTIES VERSION ${PROJECT_VERSION}
                       SOVERSION 1  # Raise it whenever a struct of gridcast.h changes.
                       LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

@@ -13,7 +13,6 @@
 #include "os/process_memory.hpp"
 #include "runtime/lent_memory.hpp"
 #include "runtime/local_rank_socket.hpp"
-#include "runtime/main_heap.hpp"
 #include "runtime/node_client.hpp"
 #include "runtime/rank_operations.hpp"
 
@@ -139,7 +138,6 @@ class LocalRank final : public NodeClient {
   void post(engine::Command command) noexcept override {
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
-    free_what_was_set_aside();
     auto* const call = std::get_if<engine::CollectiveArgs>(&command);
     if (call != nullptr && shares_clock_) call->issued_at = os::clock_now();
     if (is_answered(command)) ++answers_owed_;
@@ -171,7 +169,6 @@ class LocalRank final : public NodeClient {
   void collect_notices() noexcept override {
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
-    free_what_was_set_aside();
     catch_up();
   }
 

@@ -11,7 +11,6 @@
 #include "os/library_thread.hpp"
 #include "os/short_slice.hpp"
 #include "runtime/driver.hpp"
-#include "runtime/main_heap.hpp"
 #include "runtime/node_client.hpp"
 
 namespace gridcast::runtime {
@@ -39,7 +38,6 @@ class NodeLeader final : public NodeClient {
   void post(engine::Command command) noexcept override {
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
-    free_what_was_set_aside();
     commands_.put(std::move(command));
     const std::unique_lock progress_lock(progress_lock_, std::try_to_lock);
     if (!progress_lock || !running()) return poller_.post([] {});
@@ -86,7 +84,6 @@ class NodeLeader final : public NodeClient {
   Stop drive_until(Time latest) {
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
-    free_what_was_set_aside();
     const std::lock_guard progress_lock(progress_lock_);
     if (!running()) return Stop::done;
     const os::StandardArithmetic arithmetic;

@@ -38,6 +38,11 @@ class UnusualProcess(JobTest):
     def test_costs_its_node_no_memory_for_each_deadline_that_it_sleeps_through(self):
         self.assertEnds(self.spawn(self.program("very_late_rank")))
 
+    @unsanitized
+    def test_keeps_no_memory_for_each_call_of_a_thread_that_the_main_one_feeds(self):
+        said = self.assertEnds(self.launch("--grid", "1x1", "--", self.program("handed_over")))
+        self.assertLess(int(said.split()[-1]), 100)
+
     def bytes_for_each(self, program):
         job = self.spawn(self.program(program))
         if job.exit_code() != 0:
@@ -91,10 +96,6 @@ class WorstSignal(JobTest):
     def test_may_throw_out_of_a_call_while_another_thread_waits_too(self):
         for rank in 3, 2:
             self.assertIsNotNone(self.throwing_job(rank, "beside").exit_code(8), "a rank hangs")
-
-    @unsanitized
-    def test_does_not_silence_a_node_if_it_interrupts_the_main_threads_malloc(self):
-        self.assertEnds(self.launch("--grid", "2x2", "--", self.program("signal_in_a_lock"), "mallocs"))
 
     @known_issue
     def test_does_not_silence_a_node_if_it_interrupts_malloc(self):

@@ -5,7 +5,6 @@
 //   then
 //            its second, and so on. The handler stays until rank 0 has finished both.
 //   malloc   Likewise, but the signal comes while the program's thread holds its allocator's lock.
-//   mallocs  That, many times over.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <malloc.h>
@@ -19,7 +18,6 @@
 namespace {
 
 constexpr int kLocks = 12;
-constexpr int kMallocs = 100;
 bool delays_after_new_threads = false;
 thread_local int locks_until_signal = 0;
 volatile std::sig_atomic_t handled = 0;
@@ -81,8 +79,7 @@ int main(int /*argc*/, char** argv) {
   }
   std::signal(SIGUSR1, stay);
   gridcast::Communicator world = gridcast::join();
-  const int rounds = mode == "locks" ? kLocks : mode == "mallocs" ? kMallocs : 1;
-  for (int lock = 1; lock <= rounds; ++lock) {
+  for (int lock = 1; lock <= (mode == "locks" ? kLocks : 1); ++lock) {
     if (world.rank() == 0) take_file("in-handler");
     gridcast::Request first = world.start({});
     gridcast::Request second = world.start({});
