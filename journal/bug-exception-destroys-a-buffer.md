@@ -18,6 +18,10 @@ which join their helpers in just that way and then catch the exception.
 The thread that joined was left unprotected at first, on a helper's buffer. Nothing says whose a block of the heap is, so its calls now work on copies too if the
 program has any other thread. The kernel counts those, and the library takes off its own. A program with one thread pays only for the count.
 
+OpenMP's threads run nothing between parallel regions, so they are taken off too (`os/idle_team.hpp`). If there are as many threads as a team would have, an empty region
+shows whether they are the team. Where the buffer lies settles nothing: another thread may own a block of any heap, or of a pool that is static or on the caller's stack. Nor can the copy wait for a throw.
+The node is using the buffer by then, and to hold the thrower until the call ends would deadlock a program whose call needs that thread.
+
 **What is left has no fix.** If the helper begins its call only after the buffer is destroyed, it hands the library valid memory
 with junk in it. Take that program, and one whose helper has itself put the same bytes into the same buffer, which outlives it, while the main
 thread unwinds and then joins it. Memory, calls and threads are the same in both, now and at the throw. Running the call gives the first a wrong sum. Failing it evicts the
@@ -30,10 +34,11 @@ that [a snapshot](bug-exception-destroys-a-table.md) kept at the throw gives the
 `the_joining_threads_call_does_not_use_a_buffer_that_a_helpers_exception_has_destroyed`, each of which gave a wrong sum before. What is left is shown by
 `jobs.Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`, which is expected to fail.
 
-An independent check read the first fix and reran the first case, which held.
+An independent check read the first fix and reran the first case, which held. Another found that every OpenMP program paid for the copies
+(`jobs.BlockingCall.nor_beside_the_idle_threads_of_openmp`). Other programs with threads still do, so `copies_nothing_beside_another_thread` is expected to fail.
 
 ## Cost
 
-In a program with several threads, even idle ones of OpenMP's, a blocking call holds a copy of both its buffers. The promise of a fixed window did not allow
+In a program with several threads, a blocking call holds a copy of both its buffers. The promise of a fixed window did not allow
 that. It also takes the time that [a request's copies](endings.md) do. `Call::zero_copy` declines both, and C and Fortran can start a `zero_copy` request and wait for it.
-Python, the drop-in and the benchmark set that, and are unchanged. Any other blocking call of the thread that joined makes one more system call.
+Python, the drop-in and the benchmark set that, and are unchanged. Any other blocking call of the thread that joined makes one more system call, and one of over 256 KiB beside OpenMP's threads runs an empty region.

@@ -29,10 +29,13 @@ another thread's. And it lets an operation go on after 30 s wherever the handler
 | Replay a sample from before the exception | There is none if the others call late, as in the test, unless `start()` waits for an operation on invented operands. And `free()` spoils only a few entries of a table, which a sample would miss. |
 | Use the snapshot's result alone | Another thread may have been halfway through changing what the operation reads. |
 
-**What is left.** The snapshot gives no answer if the operation needs a lock that was held at the throw, a file, or another thread. The two programs then look the
+**What is left.** The snapshot gives no answer if the operation needs a file or another thread. The two programs then look the
 same again, and one outcome must serve both. While the exception is under way the call fails, since a stop is better than a wrong sum: a correct rank is then
 evicted, or hangs if it waits outside the library. Once the exception is over the result stands, since the program has gone on with a dangling reference, as it could have
-with no exception. Breaking the lock in the snapshot would let the operation read what its holder had half changed.
+with no exception.
+
+A mutex that was held at the throw is taken from its holder there (`os/lone_thread.hpp`). What the holder had half changed can only make the answers differ, since the snapshot's is never used.
+A correct program that changes its table after the throw leaves the same memory as one whose destructor does, and is evicted too.
 
 A `zero_copy` call is not guarded, and nor is a program that is linked to a libstdc++ of its own. A table in shared memory is the same in the snapshot.
 
@@ -41,7 +44,18 @@ A `zero_copy` call is not guarded, and nor is a program that is linked to a libs
 `jobs.Unwinding.an_operation_does_not_use_a_table_that_an_exception_has_destroyed`, and for correct programs
 `jobs.Unwinding.a_request_that_outlives_an_exception_goes_on`. `a_destructor_that_waits_does_not_use_a_destroyed_table` and each case of
 `nor_does_a_later_wait_or_a_helper_threads_call` gave wrong sums without the snapshot. What is left is shown by
-`a_handler_may_wait_for_an_operation_that_needs_a_lock_that_was_held_at_the_throw`, which passed before and is now expected to fail.
+`a_handler_may_wait_for_an_operation_that_needs_a_file`, `one_that_needs_a_file_does_not_use_a_destroyed_table`, `a_table_may_be_filled_after_an_exception_and_before_its_first_use`
+and `an_exception_costs_no_copy_of_what_the_program_changes`, which are expected to fail.
+
+An independent check tried correct programs on the snapshot. Logging, counters and `thread_local` scratch space held. These did not, and each test failed before its mend:
+
+| what happened | now | test |
+| --- | --- | --- |
+| A sum of `long double`s through `Call::combine` got its rank evicted, since it copied padding from the stack. | If the bits differ, the snapshot runs it again on other litter. Bytes that then change are not compared. | `an_operation_may_leave_junk_in_its_padding` |
+| A mutex that was held at the throw evicted a correct rank, and let a destroyed table pass. | It is taken from its holder. | `a_handler_may_wait_for_an_operation_that_needs_a_lock_that_was_held_at_the_throw`, `such_an_operation_does_not_use_a_destroyed_table` |
+| A wait for another thread held the call up for 20 s. | It is seen in 0.1 s. | `a_snapshot_that_waits_for_another_thread_holds_nothing_up` |
+| An operation that missed its file called `exit()`, which ran the program's handlers in the snapshot. | It ends before them. | `an_operation_that_exits_in_the_snapshot_runs_no_exit_handler_there` |
+| For lack of memory, the kernel was as likely to kill the rank as the snapshot. | The snapshot goes first. | `the_snapshot_is_the_first_to_be_killed_for_lack_of_memory` |
 
 At first another thread's throw could take the snapshot before the operation was in its place, which evicted a correct rank.
 `another_thread_may_throw_just_as_a_call_begins` showed that in 1 of 3 jobs.
@@ -54,6 +68,7 @@ test had run the guarded operation outside a node's leader.
 A request with a custom operation makes no progress on its node for 30 s, while its thread is in a handler and does not wait or test.
 A request that is destroyed by an exception at just the moment when it finishes may end its incarnation needlessly.
 
-The first throw during such a call costs a fork, after up to 0.1 s for a use that is running. Until the call ends, each page that the program changes is held twice, and
-each use runs twice, or waits 20 s once if the snapshot hangs. An operation that does not repeat its bits, such as one that rounds at random or leaves junk in a struct's padding, gets its rank
+The first throw during such a call costs a fork, after up to 0.1 s for a use that is running. In a rank of 1.5 GB, on a crowded host, that took 60 ms, and then rewriting it all took 1.6 s.
+Until the call ends, each page that the program changes is held twice, and
+each use runs twice, or waits 20 s once if the snapshot hangs. An operation that does not repeat its bits, such as one that rounds at random or leaves an address in a struct's padding, gets its rank
 evicted after any exception. `custom()` now clears padding. After 30 s in a handler, an operation may run on a table that is gone, and crash its rank.

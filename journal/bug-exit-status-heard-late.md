@@ -31,6 +31,7 @@ An independent check read the fix, reran the first case, and ran the tests 15 ti
 
 `so_it_does_without_the_exit_hook` covers the further handler. With the earlier library, the others of that job got `mismatch`.
 So they did in `and_with_a_slow_thread_local_destructor`. `a_rank_dies_though_another_thread_has_just_let_go_and_exit_is_not_hooked` is expected to fail.
+Another independent check read the fix for `thread_local` destructors, and ran these tests, also under the sanitizers.
 
 ## Cost
 

@@ -13,8 +13,8 @@ Once `exit()` has begun, another thread's call halts the node, since its buffers
 ## Fix
 
 None. Take a worker that fills its buffer after `exit()` has begun and then sums it, while a destructor waits for it. Take another whose buffer an earlier destructor
-has overwritten with the same bytes. The first must succeed, and promise 2 says that the second must not. They differ only in which thread made a store. Page protection and
-the kernel's dirty bits are the same for all threads, so nothing can tell that.
+has overwritten with the same bytes. The first must succeed, and promise 2 says that the second must not. They differ only in which thread made a store. A page fault could tell that, as an
+independent check remarked. But it would not help: in a third program, which is correct, the destructor itself fills the buffer for the worker, with the very stores of the second.
 
 | way out | what came of it |
 | --- | --- |

@@ -24,10 +24,14 @@ another operation that is due.
   but every rank may be in the same state. The first program was promised to work and the second was not, so the second is the one that is left.
   An operation that hands its work to other threads, and sleeps meanwhile, is of that kind too. So is one that frees scratch space that a sleeper points to.
 - *The first is computing.* In one program the two share nothing, and the second was promised not to wait. In another they share scratch space. Stopping the first
-  for a while would only make it a sleeper, at any instruction. Here a wait is chosen over a wrong sum.
+  for a while would only make it a sleeper, at any instruction. Here a wait is chosen over a wrong sum. One that polls is of this kind, if it wakes during each use of the second.
+  That two such tries agree shows nothing, since a sleeper that wakes at each element spoils both alike.
 
 **Test.** `jobs.SharedScratch.*`. The three that pass gave wrong sums before, and at `24e4f93` the one with a lock hung.
 `one_that_overtakes_does_not_find_what_a_sleeper_has_left` and `one_that_computes_for_long_does_not_hold_up_another` are expected to fail.
+
+An independent check found that a poller hangs a rank if it waits for a call whose operation outlasts a poll, as it did not before the turns. `nor_does_one_that_polls` shows that, and is
+expected to fail. Overtaking only a sleeper that waits for a mutex would make the wrong result rarer, but would hang `jobs.HeldOperation.*`, whose operations poll for a file.
 
 **Cost.** A rank's operations no longer use several cores. A call with a custom operation waits up to a second for another's that sleeps, or twice that one's time if it is being
 run again, and for as long as one computes. A use that is overtaken runs at least twice. Calls with built-in operations wait for none.

@@ -21,7 +21,7 @@ meshes, real links and several ranks a node were not timed in this way.
 ## Memory and availability
 
 - A leader has seven threads for three.
-- A blocking call [copies both its buffers](bug-exception-destroys-a-buffer.md) if the program has several threads. **The promise of a fixed window (L6) did not allow that.**
+- A blocking call [copies both its buffers](bug-exception-destroys-a-buffer.md) if the program has several threads, other than OpenMP's idle ones. **The promise of a fixed window (L6) did not allow that.**
 - A throw while a custom operation's call is open [takes a snapshot of the process](bug-exception-destroys-a-table.md), which L6 did not allow either.
 - A rank's custom operations [take turns](bug-operations-share-scratch-space.md).
 - A node that keeps stalling [may be evicted](bug-recurring-faults-freeze-the-job.md), where it used to freeze the job.

@@ -73,7 +73,7 @@ A *set piece* is one scripted job or a few. A *reproducer* is the case that firs
 | L3 | held | One job on 32x32; the sockets of a 4x4 |
 | L4, L7 | held in part | A set piece. Of L7, only the order within a node was checked. |
 | L5 | held, but see below | 188 ranks |
-| L6 | held | 10,768 ranks. But a blocking call in a program with several threads, and a snapshot after a throw, hold copies that L6 does not allow: [costs of fixes](cost-of-the-fixes.md). |
+| L6 | held | 10,768 ranks. But a blocking call in a program with several threads, and a snapshot after a throw, hold copies that L6 does not allow: [costs of fixes](cost-of-the-fixes.md). `BlockingCall.copies_nothing_beside_another_thread` and `Unwinding.an_exception_costs_no_copy_of_what_the_program_changes` have since been added to show them. |
 | L8 | held | Four jobs in ten forced algorithms. The warning was not looked for. |
 | L9 | **broken**, seen | A node keeps 69 bytes for each subgroup that it has opened. `UnusualProcess.costs_its_node_no_memory_for_each_subgroup_that_it_has_closed` has since been added to show it. Not seen: `UnusualProcess.nor_does_it_if_those_failures_differ`. Descriptors and threads did not grow. No job ran for over 4 minutes. |
 | H1 | **broken** | `Unwinding.a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request` ([fixed since](bug-long-handler-gave-a-wrong-sum.md)), and those of M5, O4, E6 and B4. Held in 427 jobs; the other is below. |

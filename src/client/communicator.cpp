@@ -176,9 +176,9 @@ Request Communicator::start(const Call& call) {
 
 // The buffers may belong to another thread, where an exception may destroy them in mid-call.
 Outcome Communicator::run(const Call& call) {
-  const bool has_buffers = !call.input.empty() || !call.output.empty();
+  const std::size_t bytes = call.input.size() + call.output.size();
   const bool copies =
-      has_buffers && !call.zero_copy && handle_->session->buffers_may_be_another_threads();
+      bytes > 0 && !call.zero_copy && handle_->session->buffers_may_be_another_threads(bytes);
   return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::blocking, false)
       .wait();
 }

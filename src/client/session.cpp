@@ -8,6 +8,7 @@
 
 #include "client/checked_call.hpp"
 #include "engine/recovery_report.hpp"
+#include "os/idle_team.hpp"
 #include "os/library_thread.hpp"
 
 namespace gridcast::client {
@@ -374,11 +375,14 @@ CommStatus Session::snapshot(const CommStatus& status) {
   return status;
 }
 
-bool Session::buffers_may_be_another_threads() const {
-  return can_copy_buffers() && !out_of_reach() &&
-         (std::this_thread::get_id() != joining_thread_ ||
-          os::program_may_have_several_threads()) &&
-         endpoint_->may_lend_buffers();
+bool Session::buffers_may_be_another_threads(std::size_t bytes) const {
+  constexpr std::size_t kCheaperToCopy = std::size_t{256} << 10;
+  const auto is_alone = [&] {
+    if (std::this_thread::get_id() != joining_thread_) return false;
+    return os::count_program_threads() <= 1 ||
+           (bytes > kCheaperToCopy && os::other_threads_are_an_idle_team());
+  };
+  return can_copy_buffers() && !out_of_reach() && !is_alone() && endpoint_->may_lend_buffers();
 }
 
 ScratchBuffer Session::take_spare(std::size_t largest) {

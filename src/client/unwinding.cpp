@@ -32,6 +32,16 @@ thread_local UnwindingGuard::Exclusion* exclusion = nullptr;
 std::atomic<int> waits_of_all_threads = 0;
 std::atomic<pid_t> called_off_in = 0;  // A child that is forked afterwards is not exiting.
 
+// Padding, such as a long double's, holds whatever lay on the stack, so the two answers differ
+// there.
+bool agrees_but_for_padding(std::span<const std::byte> result, std::span<const std::byte> first,
+                            std::span<const std::byte> second) {
+  for (std::size_t at = 0; at < result.size(); ++at) {
+    if (result[at] != first[at] && first[at] == second[at]) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 // The Itanium C++ ABI's __cxa_eh_globals (section 2.2.2), which each thread has.
@@ -149,7 +159,7 @@ bool UnwindingGuard::use(std::span<std::byte> into, const void* from, std::size_
   wait_out_doubt();
   const std::shared_ptr<Past> before = past();
   if (!before || into.empty()) return true;
-  std::vector<std::byte> again(into.begin(), into.end());
+  const std::vector<std::byte> left(into.begin(), into.end());
   const auto began = std::chrono::steady_clock::now();
   ++before->uses_running;
   operation_(into.data(), from, count);
@@ -160,9 +170,18 @@ bool UnwindingGuard::use(std::span<std::byte> into, const void* from, std::size_
   }
   const Duration patience =
       kPatienceWithSnapshot + kSlowestSnapshot * (std::chrono::steady_clock::now() - began);
-  const bool has_answer =
-      before->snapshot && before->snapshot->run(operation_, again, from, count, patience);
-  if (has_answer && std::ranges::equal(again, into)) return true;
+  const auto ask = [&](std::vector<std::byte>& answer, std::byte litter) {
+    answer = left;
+    return before->snapshot &&
+           before->snapshot->run(operation_, answer, from, count, patience, litter);
+  };
+  std::vector<std::byte> first;
+  const bool has_answer = ask(first, std::byte{0});
+  if (has_answer && std::ranges::equal(first, into)) return true;
+  std::vector<std::byte> second;
+  if (has_answer && ask(second, std::byte{0xff}) && agrees_but_for_padding(into, first, second)) {
+    return true;
+  }
   was_unconfirmed_ = true;
   wait_out_doubt();
   return !past() || (!has_answer && !has_exception());

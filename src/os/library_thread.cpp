@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <climits>
 #include <string>
 #include <system_error>
 
@@ -46,11 +47,11 @@ CountedThread::CountedThread() { ++library_threads; }
 CountedThread::~CountedThread() { --library_threads; }
 
 // A folder has two links, and one for each folder in it.
-bool program_may_have_several_threads() {
+int count_program_threads() {
   const int before = library_threads;
   struct stat tasks {};
-  if (::stat("/proc/self/task", &tasks) != 0) return true;
-  return static_cast<int>(tasks.st_nlink) - 2 - std::min<int>(before, library_threads) > 1;
+  if (::stat("/proc/self/task", &tasks) != 0) return INT_MAX;
+  return static_cast<int>(tasks.st_nlink) - 2 - std::min<int>(before, library_threads);
 }
 
 }  // namespace gridcast::os

@@ -33,7 +33,7 @@ class CountedThread {
   ~CountedThread();
 };
 
-// A thread of the library's that is just starting or ending may be taken for the program's.
-bool program_may_have_several_threads();
+// Never too few. A thread of the library's that is just starting or ending may be counted too.
+int count_program_threads();
 
 }  // namespace gridcast::os

@@ -1,5 +1,6 @@
 #include "os/snapshot.hpp"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -8,10 +9,13 @@
 
 #include <array>
 #include <csignal>
+#include <cstdlib>
+#include <cstring>
 
 #include "os/blocked_signals.hpp"
 #include "os/forks.hpp"
 #include "os/library_thread.hpp"
+#include "os/lone_thread.hpp"
 #include "os/move_all.hpp"
 
 namespace gridcast::os {
@@ -22,6 +26,7 @@ struct Question {
   std::size_t count;
   std::size_t size;  // Of each of the two operands that follow.
   std::int64_t seconds;
+  int litter;
 };
 
 bool send_all(int line, const void* bytes, std::size_t size) {
@@ -43,6 +48,19 @@ void* map_pages(std::size_t size) {
   return ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 }
 
+[[gnu::noinline]] void litter_the_stack(int byte) {
+  std::array<char, 16384> stack;
+  std::memset(stack.data(), byte, stack.size());
+  asm volatile("" : : "r"(stack.data()) : "memory");
+}
+
+// The top of the stack has not been littered, since a call needs it.
+[[gnu::noinline]] void run_further_down(const Question& question, void* into, const void* from) {
+  std::array<char, 256> gap;
+  (*question.function)(into, from, question.count);
+  asm volatile("" : : "r"(gap.data()) : "memory");
+}
+
 bool answer_one(int line) {
   Question question{};
   if (!receive_all(line, &question, sizeof question)) return false;
@@ -51,9 +69,10 @@ bool answer_one(int line) {
   void* const from = map_pages(size);
   if (into == MAP_FAILED || from == MAP_FAILED) return false;
   if (!receive_all(line, into, size) || !receive_all(line, from, size)) return false;
-  ::alarm(static_cast<unsigned>(question.seconds));
-  (*question.function)(into, from, question.count);
-  ::alarm(0);
+  start_watching_alone(std::chrono::seconds(question.seconds));
+  litter_the_stack(question.litter);
+  run_further_down(question, into, from);
+  stop_watching_alone();
   return send_all(line, into, size) && ::munmap(into, size) == 0 && ::munmap(from, size) == 0;
 }
 
@@ -68,16 +87,31 @@ void die_of_alarms_and_faults() {
   ::prctl(PR_SET_DUMPABLE, 0);
 }
 
+// To the kernel this looks as large as the rank, which it might otherwise kill.
+void die_first_if_memory_runs_out() {
+  const int file = ::open("/proc/self/oom_score_adj", O_WRONLY);
+  if (file < 0) return;
+  [[maybe_unused]] const ssize_t written = ::write(file, "1000", 4);
+  ::close(file);
+}
+
+[[noreturn]] void end() {
+  for (;;) ::syscall(SYS_exit_group, 0);
+}
+
 // The rank's sockets must close when it dies, so none may stay open here.
 [[noreturn]] void serve(int line) noexcept {
-  if (::close_range(0, line - 1, 0) == 0 && ::close_range(line + 1, ~0U, 0) == 0) {
-    ::prctl(PR_SET_NAME, "gridcast-copy");
-    die_of_alarms_and_faults();
-    const StandardArithmetic arithmetic;
-    while (answer_one(line)) {
-    }
+  for (int file = 0; file < line; ++file) ::close(file);
+  ::closefrom(line + 1);
+  ::prctl(PR_SET_NAME, "gridcast-copy");
+  die_first_if_memory_runs_out();
+  die_of_alarms_and_faults();
+  // A function that misses its file may exit, and the handlers are the rank's.
+  ::on_exit([](int /*status*/, void* /*unused*/) { end(); }, nullptr);
+  const StandardArithmetic arithmetic;
+  while (answer_one(line)) {
   }
-  for (;;) ::syscall(SYS_exit_group, 0);
+  end();
 }
 
 }  // namespace
@@ -102,11 +136,12 @@ Snapshot::~Snapshot() {
 }
 
 bool Snapshot::run(const Function& function, std::span<std::byte> into, const void* from,
-                   std::size_t count, Duration patience) {
+                   std::size_t count, Duration patience, std::byte litter) {
   const std::lock_guard lock(mutex_);
   const int line = line_.get();
   const Question question{&function, count, into.size(),
-                          std::chrono::ceil<std::chrono::seconds>(patience).count()};
+                          std::chrono::ceil<std::chrono::seconds>(patience).count(),
+                          std::to_integer<int>(litter)};
   // The alarm does not help if the child is stopped, or has never come so far.
   const timeval longest{.tv_sec = 2 * question.seconds};
   for (const int way : {SO_SNDTIMEO, SO_RCVTIMEO}) {

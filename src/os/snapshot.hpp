@@ -24,10 +24,10 @@ class Snapshot {
   ~Snapshot();
 
   // Runs the function that then lay at this address, on two operands of one size. It may crash, or
-  // wait for a lock that was held. Then, or if it takes too long, the snapshot is lost, and this
-  // returns false.
+  // wait for another thread. Then, or if it takes too long, the snapshot is lost, and this returns
+  // false. It finds its stack filled with `litter`.
   bool run(const Function& function, std::span<std::byte> into, const void* from, std::size_t count,
-           Duration patience);
+           Duration patience, std::byte litter);
 
  private:
   const pid_t parent_ = ::getpid();

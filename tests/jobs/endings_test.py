@@ -71,9 +71,41 @@ class Unwinding(JobTest):
     def test_an_operation_may_need_a_lock_that_was_held_at_an_exception_that_is_over(self):
         self.assertEqual(self.sums("lock_and_later_wait"), {"is right"})
 
-    @known_issue
     def test_a_handler_may_wait_for_an_operation_that_needs_a_lock_that_was_held_at_the_throw(self):
         self.assertEqual(self.sums("lock_and_wait"), {"is right"})
+
+    def test_such_an_operation_does_not_use_a_destroyed_table(self):
+        self.assertNotIn("is WRONG", self.sums("table_and_lock"))
+
+    def test_a_snapshot_that_waits_for_another_thread_holds_nothing_up(self):
+        self.assertEqual(self.sums("with_another_thread"), {"is right"})
+
+    @unsanitized  # They keep variables off the stack.
+    def test_an_operation_may_leave_junk_in_its_padding(self):
+        self.assertEnds(self.launch("--grid", "2x2", "--", self.program("padded_sum")))
+
+    def test_an_operation_that_exits_in_the_snapshot_runs_no_exit_handler_there(self):
+        self.sums("file_and_wait")
+        self.assertFalse((self.folder / "copy exited").exists())
+
+    def test_the_snapshot_is_the_first_to_be_killed_for_lack_of_memory(self):
+        self.assertNotIn("may be killed for it", self.sums("rewrites_a_field"))
+
+    @known_issue
+    def test_an_exception_costs_no_copy_of_what_the_program_changes(self):
+        self.assertNotIn("holds two copies", self.sums("rewrites_a_field"))
+
+    @known_issue
+    def test_a_handler_may_wait_for_an_operation_that_needs_a_file(self):
+        self.assertEqual(self.sums("file_and_wait"), {"is right"})
+
+    @known_issue
+    def test_one_that_needs_a_file_does_not_use_a_destroyed_table(self):
+        self.assertNotIn("is WRONG", self.sums("table_and_file"))
+
+    @known_issue
+    def test_a_table_may_be_filled_after_an_exception_and_before_its_first_use(self):
+        self.assertEqual(self.sums("changes_table"), {"is right"})
 
     @known_issue
     def test_a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer(self):
@@ -81,6 +113,30 @@ class Unwinding(JobTest):
 
     def test_a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request(self):
         self.assertEqual(self.sums("handler_waits_elsewhere"), {"is right"})
+
+
+@unsanitized  # They hold memory of their own.
+class BlockingCall(JobTest):
+    def copies(self, threads, team=3):
+        job = self.launch("--grid", "1x1", "--", self.program("hybrid"), threads,
+                          variables={"OMP_NUM_THREADS": str(team), "OMP_DYNAMIC": "false"})
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        return int(job.output().split()[-2])
+
+    def test_copies_nothing_in_a_program_with_one_thread(self):
+        self.assertEqual(self.copies("none"), 0)
+
+    def test_nor_beside_the_idle_threads_of_openmp(self):
+        self.assertEqual(self.copies("openmp"), 0)
+
+    def test_takes_no_thread_of_the_programs_for_one_of_those(self):
+        self.assertEqual(self.copies("openmp,own"), 2)
+        self.assertEqual(self.copies("own", team=2), 2)
+
+    @known_issue
+    def test_copies_nothing_beside_another_thread(self):
+        self.assertEqual(self.copies("own"), 0)
 
 
 class LeavingOrDying(JobTest):

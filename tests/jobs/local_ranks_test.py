@@ -292,6 +292,10 @@ class SharedScratch(JobTest):
     def test_one_that_computes_for_long_does_not_hold_up_another(self):
         self.assertNotIn("HELD UP", self.said("spins"))
 
+    @known_issue
+    def test_nor_does_one_that_polls(self):
+        self.assertNotIn("HELD UP", self.said("polls"))
+
 
 if __name__ == "__main__":
     main()

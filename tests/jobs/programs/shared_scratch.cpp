@@ -6,6 +6,7 @@
 //   dozes      It sleeps for 20 ms at each of 100 elements, and so does the other.
 //   locks      It waits for a lock, which the program holds until the maximum is known.
 //   spins      It computes until the maximum is known.
+//   polls      It polls until the maximum is known, whose operation lasts for two polls.
 //   dirties    It sleeps until the maximum is known, whose operation expects the variable cleared.
 #include <atomic>
 #include <future>
@@ -24,6 +25,7 @@ std::atomic<long> scratch = 0;
 std::promise<void> found_maximum;
 const std::future<void> maximum = found_maximum.get_future();
 std::atomic<bool> has_maximum = false;
+std::atomic<int> polls_left = 1000;
 std::mutex program_lock;
 
 void compute_for(std::chrono::seconds longest) {
@@ -34,10 +36,16 @@ void compute_for(std::chrono::seconds longest) {
   if (mode == "spins") std::cout << "HELD UP" << std::endl;
 }
 
+void poll() {
+  for (; polls_left > 0 && !has_maximum; --polls_left) std::this_thread::sleep_for(5ms);
+  if (polls_left == 0) std::cout << "HELD UP" << std::endl;
+}
+
 long add(long left, long right) {
   scratch = left;
   if (mode == "computes") compute_for(2s);
   if (mode == "spins") compute_for(8s);
+  if (mode == "polls") poll();
   if (mode == "sleeps") std::this_thread::sleep_for(2s);
   if (mode == "dirties") maximum.wait_for(60s);
   if (mode == "dozes") std::this_thread::sleep_for(20ms);
@@ -48,6 +56,9 @@ long add(long left, long right) {
 long larger(long left, long right) {
   mode == "dirties" ? scratch += left : scratch = left;
   if (mode == "dozes") std::this_thread::sleep_for(20ms);
+  for (const int last = std::max(polls_left - 2, 0); mode == "polls" && polls_left > last;) {
+    std::this_thread::sleep_for(1ms);
+  }
   return std::max(scratch.exchange(0), right);
 }
 

@@ -1,12 +1,15 @@
 // usage: unwinding MODE. An exception passes rank 1 while a sum is open. Each mode is a function
 // below. The other ranks call once rank 1 has made the file "go", and make the file "done"
 // afterwards.
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
+#include <condition_variable>
 #include <filesystem>
 #include <fstream>
 #include <future>
@@ -48,6 +51,11 @@ void await(const char* file, std::chrono::seconds longest) {
 }
 
 void let_the_others_call() { std::ofstream{"go"}; }
+
+void throw_and_catch() try {
+  throw std::runtime_error("a file is missing");
+} catch (const std::exception&) {
+}
 
 gridcast::Reduction weighted_sum(const Ones& weights) {
   return gridcast::custom<double>(
@@ -271,6 +279,114 @@ void with_a_locking_operation(Communicator& world, bool waits_in_handler) {
   (void)request.wait().error();
 }
 
+// The operation is changed before it has ever run, and not by the exception.
+void changes_table(Communicator& world) {
+  const Ones table;
+  table.values[0] = 5;
+  gridcast::Request request = start_sum(world, table);
+  throw_and_catch();
+  table.values[0] = 1;
+  let_the_others_call();
+  (void)request.wait().error();
+}
+
+// The exception destroys the table, unless the handler waits.
+void with_an_operation_that(Communicator& world, const std::function<void()>& step,
+                            bool waits_in_handler, std::mutex& held) {
+  std::vector<double> mine(kCount, 1);
+  const Ones lasting;
+  std::optional<gridcast::Request> request;
+  try {
+    const Ones brief;
+    const auto add = [&step, table = waits_in_handler ? lasting.values : brief.values](
+                         double left, double right) {
+      step();
+      return table[0] * (left + right);
+    };
+    request = world.start(world.typed(gridcast::Collective::allreduce, mine, mine, 0, {},
+                                      gridcast::custom<double>(add, "sum")));
+    const std::lock_guard lock(held);
+    throw std::runtime_error("a file is missing");
+  } catch (const std::exception&) {
+    if (waits_in_handler) {
+      let_the_others_call();
+      (void)request->wait().error();
+    }
+  }
+  let_the_others_call();
+  (void)request->wait().error();
+}
+
+void table_and_lock(Communicator& world) {
+  std::mutex mutex;
+  with_an_operation_that(
+      world, [&] { const std::lock_guard lock(mutex); }, false, mutex);
+}
+
+// Its exit handler makes the file "copy exited" if it runs in another process than the rank.
+void with_a_file(Communicator& world, bool waits_in_handler) {
+  static const pid_t rank = ::getpid();
+  std::atexit([] {
+    if (::getpid() != rank) ::mkdir("copy exited", 0700);
+  });
+  const int file = ::open("/dev/null", O_WRONLY);
+  const auto log = [file] {
+    if (::write(file, "+", 1) != 1) std::exit(1);
+  };
+  std::mutex unrelated;
+  with_an_operation_that(world, log, waits_in_handler, unrelated);
+}
+
+// Says "it was held up" if the sum takes as long as a snapshot that hangs.
+void with_another_thread(Communicator& world) {
+  std::vector<double> mine(kCount, 1);
+  std::mutex mutex;
+  std::condition_variable news;
+  bool is_ready = false;
+  const auto add = [&](double left, double right) {
+    std::unique_lock lock(mutex);
+    news.wait(lock, [&] { return is_ready; });
+    return left + right;
+  };
+  gridcast::Request request = world.start(world.typed(gridcast::Collective::allreduce, mine, mine,
+                                                      0, {}, gridcast::custom<double>(add, "sum")));
+  throw_and_catch();
+  {
+    const std::lock_guard lock(mutex);
+    is_ready = true;
+  }
+  let_the_others_call();
+  if (!request.wait_for(19s)) std::cout << "it was held up" << std::endl;
+  (void)request.wait().error();
+}
+
+// Says "it holds two copies" if another process keeps the field as it was, and "it may be killed
+// for it" unless that one would be the first to go.
+void rewrites_a_field(Communicator& world) {
+  constexpr long kBytes = 64 << 20;
+  std::vector<char> field(kBytes, 1);
+  const Ones table;
+  gridcast::Request request = start_sum(world, table);
+  throw_and_catch();
+  std::ranges::fill(field, 2);
+  siginfo_t child{};
+  for (const auto& process : std::filesystem::directory_iterator("/proc")) {
+    const int id = std::atoi(process.path().filename().c_str());
+    if (id == 0 || ::waitid(P_PID, id, &child, WEXITED | WNOHANG | WNOWAIT | __WALL) != 0) continue;
+    long pages = 0;
+    std::ifstream(process.path() / "statm") >> pages >> pages;
+    if (pages * ::getpagesize() > kBytes / field.back()) std::cout << "it holds two copies\n";
+    int score = 0;
+    for (int looks = 0; looks < 6000 && score != 1000; ++looks) {
+      std::this_thread::sleep_for(5ms);
+      std::ifstream(process.path() / "oom_score_adj") >> score;
+    }
+    if (score != 1000) std::cout << "it may be killed for it\n";
+  }
+  let_the_others_call();
+  (void)request.wait().error();
+}
+
 // Says "it has a child" if one is left that wait() can see, or any once the call is over.
 void leaves_no_child(Communicator& world) {
   const Ones table;
@@ -351,6 +467,12 @@ int main(int /*count*/, char** arguments) try {
       {"helpers_buffer", helpers_buffer},
       {"lock_and_later_wait", [](Communicator& on) { with_a_locking_operation(on, false); }},
       {"lock_and_wait", [](Communicator& on) { with_a_locking_operation(on, true); }},
+      {"changes_table", changes_table},
+      {"table_and_lock", table_and_lock},
+      {"table_and_file", [](Communicator& on) { with_a_file(on, false); }},
+      {"file_and_wait", [](Communicator& on) { with_a_file(on, true); }},
+      {"with_another_thread", with_another_thread},
+      {"rewrites_a_field", rewrites_a_field},
       {"leaves_no_child", leaves_no_child},
       {"open_buffer", open_buffer},
       {"buffer_before_the_call", buffer_before_the_call},
