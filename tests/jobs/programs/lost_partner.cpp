@@ -53,6 +53,7 @@ int sum_beside_a_stopped_rank(gridcast::Communicator& world) {
   for (std::size_t i = 0; i < counts.size(); ++i) {
     if (!requests[i].wait() || counts[i][0] != world.size()) return 1;
   }
+  if (world.rank() == 2) world.statistics();  // Its node has told rank 3 of the last sum too.
   std::cout << "returned" << std::endl;
   return 0;
 }
