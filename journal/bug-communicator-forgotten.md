@@ -36,3 +36,4 @@ every rank. In each, a node that had kept restarting was evicted while its rank 
 A split or a subgroup takes one more round trip over the world's tree, and a node that pauses delays it, member or not. That is two
 messages for each node of the job, and up to two more when a communicator is closed. They are of a new kind, `RegisterNews`. Every node holds every open
 communicator's name and ranks, and every report and decision of a recovery carries them.
+On 1,024 simulated nodes with 2,048 subgroups open, that was about 0.9 MB more on each node, and a recovery took 92 ms where it had taken 35.
