@@ -1,4 +1,4 @@
-# A job stopped when exactly half of its nodes restarted (fixed, unless they come back elsewhere)
+# A job stopped when exactly half of its nodes restarted (fixed, unless they come back elsewhere or after a reboot)
 
 **How it showed.** One machine of two was restarted. Every node then ran, and no collective ever did again.
 
@@ -11,9 +11,16 @@ shows that the old process has ended. Each map records the sum of its members' s
 A half meets every majority, so it finds any map that a majority has accepted, even one that only the forgotten half had heard was decided. The
 two halves do not meet. But each accepts only after the other has ended, and that cannot be true of both.
 
-A machine is known by its kernel's boot id, network namespace and addresses. On x86-64 without a hypervisor, it is known by its network cards
-instead, so that a reboot keeps the seats. **No machine was rebooted to try that**: only the reading of the cards has a test. The rule
-trusts that no two running machines are alike in all of those.
+A machine is known by its kernel's boot id and boot time, and its network namespace and addresses. A namespace's number is used again only once
+it has no socket left, so that is safe.
+
+**Hardware was tried, and taken out.** At first real x86-64 hardware was known by its network cards, so that a reboot kept the seats. That was never run, and an independent check
+could not argue it sound. A hypervisor can hide itself and give two running guests the same cards, and a blade's management can move a card's address to another blade. No
+program can tell those from a reboot, so a reboot now shows nothing. The same check added the boot time, which moves when a restored copy of a virtual machine sets its clock.
+
+**Copies of a kernel that are still alike are left**, and there the rule is unsafe. Half A is started on the copies, and goes on with B. B then restarts, meets the first A, and goes on again
+from the older map. The new process sees in a copy just what it would see after the old one's death, unless the old one left a trace. A file would be one, but nothing may
+be left behind, and it would be in any snapshot that was taken later. A snapshot of a running node copies its votes, and breaks majorities too. So the choice is this, or that no half ever goes on.
 
 The launcher no longer ends a job at exactly half if the rest have been restarted, if a fault that restarts is still due, or if the job is on
 several machines and the command can be run again. It still does under `mpirun` and `srun`, once a rank has finished or is leaving, and when a machine comes that cannot be let in.
@@ -31,8 +38,8 @@ on a spare machine while its old process is only cut off.
 The second fails because the lowest half can go on with replacements, and then really restart. The other half, which was only cut off, then
 holds a true proof, and knows nothing of the map that was made.
 
-**What is left, and why it has no fix.** The job still stops if any of that half comes back where it can show nothing: on another machine, in a new container, or in a
-virtual machine that was rebooted, which looks just like one that was started a second time. Say that a rule lets half A go on when B's nodes come
+**What is left, and why it has no fix.** The job still stops if any of that half comes back where it can show nothing: on another machine, in a new container, after its clock was stepped, or after a
+reboot, which looks just like a virtual machine that was started a second time. Say that a rule lets half A go on when B's nodes come
 back so. A cannot tell that from a run in which the old B is only cut off, so it goes on there too. Now let A's processes end and restart, in
 their seats or not, with disks that are empty or old, as they may be. Let them reach only the old B. To B, this is a run in which A restarted and nothing else
 happened, so B may never go on, whatever it is shown. Thus no rule serves both halves. One can serve a fixed half in every case and the
@@ -44,7 +51,8 @@ can be cut off with it. Only a third party could tell, and the job has none.
 allow just that, and 12,000 then passed. But it was [a bug](bug-a-node-behind-one-that-keeps-failing-is-evicted.md), which is fixed, and they again let nobody be evicted.
 
 **Test.** `jobs.HalfTheNodes.*` and `jobs.HalfUnderALauncher.*`, `HalfSchedules.KeepEveryPromise`, and the model's `twins`. `tools/plant-bugs` has the first two rules.
-`jobs.HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again` is expected to fail.
+`jobs.HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again` and `nor_with_one_in_an_exact_copy_of_its_running_kernel` are expected to fail.
+An independent check ran halves in network namespaces, with restarts, cuts, halves that gave up and rejoined, and twins at the same address. None of 108,000 collectives had two outcomes.
 
-**Cost.** A decision is 8 bytes longer, a survey's answer 16, and a launcher's status 24. A node holds one more descriptor. A job on several machines that loses exactly half
+**Cost.** A decision is 8 bytes longer, a survey's answer 16, and a launcher's status 16. A node holds one more descriptor. A job on several machines that loses exactly half
 of its nodes for good now waits for `isolation-timeout`, and says so, where it was ended within seconds.

@@ -36,14 +36,6 @@
 
 namespace gridcast::launch {
 
-// See os/machine.hpp.
-struct MachineIdentity {
-  std::uint64_t present = 0;
-  std::uint64_t lasting = 0;
-  auto fields() { return std::tie(present, lasting); }
-  bool operator==(const MachineIdentity&) const = default;
-};
-
 // The first message on a connection. It is sent again once its launcher is of a run.
 struct Introduction {
   std::size_t machine = 0;
@@ -51,7 +43,7 @@ struct Introduction {
   RunId run = RunId::none;
   std::uint64_t job = 0;  // As in its LauncherStatus.
   std::uint64_t command = 0;
-  MachineIdentity identity;
+  std::uint64_t identity = 0;
   auto fields() { return std::tie(machine, life, run, job, command, identity); }
 };
 
@@ -61,10 +53,10 @@ struct LauncherStatus {
   std::uint64_t job = 0;      // A fingerprint of what must be the same on every machine.
   std::uint64_t command = 0;  // Another, of the program and its arguments,
   std::uint64_t command_less_folder = 0;  // and one that machines should share.
-  MachineIdentity identity;
-  bool joining = false;  // Some rank of its has called join(),
-  bool joined = false;   // and some call has returned.
-  bool left = false;     // It was interrupted.
+  std::uint64_t identity = 0;             // Its os::sure_machine_identity().
+  bool joining = false;                   // Some rank of its has called join(),
+  bool joined = false;                    // and some call has returned.
+  bool left = false;                      // It was interrupted.
   bool idle = false;
   bool finishing = false;
   bool stopped = false;

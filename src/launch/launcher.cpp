@@ -132,7 +132,7 @@ class Launcher::Parts {
         launcher_status_{.job = fingerprint(job_),
                          .command = command_fingerprint(job_, true),
                          .command_less_folder = command_fingerprint(job_, false),
-                         .identity = {os::machine_identity(), os::lasting_machine_identity()}} {
+                         .identity = os::sure_machine_identity()} {
     if (layout_.machines.size() > 1) {
       accept_reruns(job_, mailbox_);
       mailbox_.leave(bootstrap::Mailbox::kSeveralMachines);

@@ -90,9 +90,8 @@ void ReturnCheck::judge_by_machines(const Introduction& newcomer, std::size_t wa
 // Otherwise its nodes cannot show that the old ones have ended, or the run may have been stopped
 // while the two halves were out of touch.
 bool ReturnCheck::has_come_back(const Introduction& newcomer) const {
-  const MachineIdentity& former = gossip_log_.launcher_statuses()[newcomer.machine].identity;
-  return newcomer.identity.lasting == former.lasting &&
-         (gossip_log_.seen_to_go(newcomer.machine) || newcomer.identity.present != former.present);
+  return newcomer.identity == gossip_log_.launcher_statuses()[newcomer.machine].identity &&
+         gossip_log_.seen_to_go(newcomer.machine);
 }
 
 void ReturnCheck::ask_nodes(std::vector<Introduction> newcomers) {

@@ -7,7 +7,7 @@
 // 2. The run has not been stopped.
 // 3. The run can go on: asked now, enough nodes of its latest map still have their votes, and are
 //    not leaving. Exactly half are enough only for the very machine that left, if its last launcher
-//    was seen to go or it has been rebooted since.
+//    was seen to go and it has not been rebooted.
 //    Before the first map, no rank may have finished, and most of the machines must
 //    have been heard from since the newcomer called. Half will do if its machine's last launcher
 //    was seen to go.

@@ -5,11 +5,6 @@
 #include <net/if.h>
 #include <netinet/in.h>
 
-#ifdef __x86_64__
-#include <cpuid.h>
-#endif
-
-#include <algorithm>
 #include <fstream>
 #include <random>
 
@@ -21,23 +16,6 @@ namespace {
 std::string namespace_name(const std::string& kind) {
   std::error_code ignored;
   return std::filesystem::read_symlink("/proc/thread-self/ns/" + kind, ignored);
-}
-
-std::string first_word(const std::filesystem::path& file) {
-  std::string word;
-  std::ifstream(file) >> word;
-  return word;
-}
-
-bool may_be_virtual() {
-#ifdef __x86_64__
-  constexpr unsigned kHypervisor = 1U << 31U;
-  unsigned features = 0;
-  unsigned unused = 0;
-  return __get_cpuid(1, &unused, &unused, &features, &unused) == 0 || (features & kHypervisor) != 0;
-#else
-  return true;
-#endif
 }
 
 }  // namespace
@@ -73,34 +51,14 @@ std::uint64_t machine_identity() {
   return base::checksum(std::as_bytes(std::span(facts)));
 }
 
-// Virtual functions and USB adapters often have the same address on every machine.
-std::vector<std::string> hardware_addresses(const std::filesystem::path& devices) {
-  constexpr std::string_view kNone = "00:00:00:00:00:00";
-  constexpr std::string_view kGivenByTheMaker = "048c";  // As the second digit.
-  std::vector<std::string> addresses;
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(devices, ignored)) {
-    const std::filesystem::path& card = entry.path();
-    const std::string address = first_word(card / "address");
-    if (address.size() == kNone.size() && address != kNone &&
-        kGivenByTheMaker.find(address[1]) != std::string_view::npos &&
-        first_word(card / "addr_assign_type") == "0" &&
-        std::filesystem::read_symlink(card / "device/subsystem", ignored).filename() == "pci" &&
-        !std::filesystem::exists(card / "device/physfn", ignored)) {
-      addresses.push_back(address);
-    }
-  }
-  std::ranges::sort(addresses);
-  return addresses;
-}
-
-std::uint64_t lasting_machine_identity() {
-  const std::string network = namespace_name("net");
-  if (network.empty()) return std::random_device()();
-  if (may_be_virtual()) return machine_identity();
-  const std::vector<std::string> cards = hardware_addresses("/sys/class/net");
-  if (cards.empty()) return machine_identity();
-  const std::string facts = fmt::format("{} {}", network, fmt::join(cards, " "));
+// Copies of a virtual machine's memory may be given one address too. But each sets its clock when
+// it is restored, and that moves the time at which it believes itself to have booted.
+std::uint64_t sure_machine_identity(const std::filesystem::path& kernel_statistics) {
+  std::ifstream file(kernel_statistics);
+  std::string line;
+  while (std::getline(file, line) && !line.starts_with("btime ")) continue;
+  if (!file || namespace_name("net").empty()) return std::random_device()();
+  const std::string facts = fmt::format("{} {}", machine_identity(), line);
   return base::checksum(std::as_bytes(std::span(facts)));
 }
 

@@ -23,11 +23,9 @@ std::string clock_name();
 // Equal for processes that share a clock and a loopback interface.
 std::uint64_t machine_identity();
 
-// The addresses that were built into the network cards, in order. `devices` is /sys/class/net.
-std::vector<std::string> hardware_addresses(const std::filesystem::path& devices);
-
-// Two processes that run at once with this the same share a network namespace. It outlasts a reboot
-// only on real hardware, since a virtual machine can be started again while it still runs.
-std::uint64_t lasting_machine_identity();
+// Two processes with this the same share a running kernel and a network namespace. It changes with
+// a reboot, and when the clock is set. Hardware is not asked: a virtual machine can pass for any,
+// and can be started again while it still runs.
+std::uint64_t sure_machine_identity(const std::filesystem::path& kernel_statistics = "/proc/stat");
 
 }  // namespace gridcast::os

@@ -18,25 +18,16 @@ TEST(Seat, IsTakenAgainOnlyOnceItsHolderIsGone) {
   EXPECT_EQ(bootstrap::Seat(job).number(), number);
 }
 
-TEST(Seat, KnowsHardwareOnlyByAddressesThatNoOtherMachineHas) {
-  const TemporaryFolder devices;
-  const auto add = [&](const std::string& name, const char* address, const char* origin,
-                       const char* bus) {
-    create_directories(devices.path() / name / "device");
-    devices.write(name + "/address", address);
-    devices.write(name + "/addr_assign_type", origin);
-    create_symlink(std::filesystem::path("bus") / bus, devices.path() / name / "device/subsystem");
+TEST(Seat, TellsApartTwoCopiesOfAKernelThatHaveSetTheirClocks) {
+  const TemporaryFolder kernel;
+  const auto identity = [&](const char* statistics) {
+    kernel.write("stat", statistics);
+    return os::sure_machine_identity(kernel.path() / "stat");
   };
-  add("second", "b8:59:9f:00:00:02\n", "0\n", "pci");
-  add("first", "3c:ec:ef:00:00:01\n", "0\n", "pci");
-  add("set", "3c:ec:ef:00:00:03\n", "3\n", "pci");
-  add("local", "52:54:00:00:00:04\n", "0\n", "pci");
-  add("usb", "3c:ec:ef:00:00:05\n", "0\n", "usb");
-  add("blank", "00:00:00:00:00:00\n", "0\n", "pci");
-  add("function", "3c:ec:ef:00:00:06\n", "0\n", "pci");
-  devices.write("function/device/physfn", "");
-  EXPECT_THAT(os::hardware_addresses(devices.path()),
-              testing::ElementsAre("3c:ec:ef:00:00:01", "b8:59:9f:00:00:02"));
+  const std::uint64_t first = identity("ctxt 7\nbtime 1000\nprocesses 3\n");
+  EXPECT_EQ(identity("ctxt 90\nbtime 1000\nprocesses 8\n"), first);
+  EXPECT_NE(identity("ctxt 7\nbtime 1004\nprocesses 3\n"), first);
+  EXPECT_NE(identity("ctxt 7\n"), identity("ctxt 7\n"));
 }
 
 }  // namespace
