@@ -201,8 +201,8 @@ SMALL = [
              cut_off=(1, 6), expects=CHANGES,
              signals=((3, 4, SIGKILL), (5, 18, SIGKILL), (7, 5, SIGKILL))),
     Scenario("one-process-stopped", 3, 4, 3, settings=SLOW, seed=27, cut_off=(6,), expects=EVICTS,
-             isolation_seconds=6,  # A leader's ranks wait 3 s more than that for it, and then die.
-             signals=((3, 18, SIGSTOP), (10, 18, SIGCONT), (11, 4, SIGSTOP), (21, 4, SIGCONT))),
+             isolation_seconds=2,
+             signals=((3, 18, SIGSTOP), (10, 18, SIGCONT), (11, 4, SIGSTOP), (15, 4, SIGCONT))),
     Scenario("everyone-paused", 3, 4, 2, settings=SLOW, seed=28, cut_off=range(12),
              faults=pause(3, 5, *range(12)) + pause(9, 4, *range(7))),
     Scenario("two-nodes", 1, 2, 3, settings=SLOW, seed=29,

@@ -16,6 +16,9 @@ The two share the offset of the file through which the leader reaches them, so t
 (`runtime/lent_memory.hpp`). The leader goes on with copies until it reads that it is to retire, so the node can rejoin. A rank also no longer
 holds a lock while it waits for room in a stopped leader's socket, which kept its other threads from abandoning.
 
+A rank that died so never heard why, and a pause of its leader cost the node for good. The audit's `one-process-stopped` showed that. Since buffers can now be taken back, the rank's open calls
+give `evicted` at that time instead, and the node can rejoin. It dies only if it then waits for the leader for as long again, as in `rejoin()`, or was not waiting in a call.
+
 **Test.** `jobs.LostPartner.a_call_does_not_wait_for_ever_for_a_stopped_leader`,
 `abandon_does_not_wait_for_ever_for_a_stopped_leader` and
 `a_timed_wait_returns_and_a_stopped_leader_is_waited_for_if_the_silent_are`. All hang without the fix.
@@ -33,5 +36,5 @@ from other threads. No result was wrong, no input changed, and no buffer was wri
 `so_they_are_if_no_file_may_hold_their_outcomes` show that such a rank only waits.
 
 **Cost.** Two messages a second to each local rank, of a new kind. A rank whose leader sits in a debugger for over ten
-minutes dies, if it waits for it. Each access to a local rank's buffer takes three system calls, where it took one. A leader holds one more
+minutes gets `evicted`, and dies after twenty, if it waits for it. Each access to a local rank's buffer takes three system calls, where it took one. A leader holds one more
 descriptor for each local rank, and the rank two more. A rank that abandons beside a stopped leader holds a copy of its open calls' buffers until that wakes.

@@ -149,6 +149,8 @@ void Session::on_notice(engine::Notice notice) noexcept {
   } else if (auto* counted = std::get_if<engine::NodeCounters>(&notice)) {
     latest_count_ = std::move(*counted);
     ++counts_heard_;
+  } else if (std::holds_alternative<engine::LeaderIsSilent>(notice)) {
+    give_up_on_leader();
   } else {
     if (const auto* refused = std::get_if<engine::Refused>(&notice)) refusal_ = refused->reason;
     ended_ = true;
@@ -156,6 +158,15 @@ void Session::on_notice(engine::Notice notice) noexcept {
       conclude(*pending, {.error = Error::evicted});
     }
   }
+}
+
+// As abandon() does, but without a wait. If the leader wakes, the node can rejoin.
+void Session::give_up_on_leader() {
+  const bool is_over = incarnation_ < std::ssize(endings_);
+  if (open_calls_.empty() || halted_ || is_over || !endpoint_->take_calls_back()) return;
+  endpoint_->post(NodeRequest::retire);
+  endings_.push_back(Error::evicted);
+  endpoint_->warn("calls now fail, since this node's leader has not run for `isolation-timeout`");
 }
 
 // Closes what the program has not reopened and others have closed, but not while it is the way to a

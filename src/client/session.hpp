@@ -93,6 +93,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void refuse_if_buffers_are_held(PendingCall& pending, engine::CollectiveArgs& call) const;
   void hand_back_buffers(PendingCall& pending) noexcept;
   void release_buffers(PendingCall& pending);
+  void give_up_on_leader();
   void close_unwanted();
   void watch(OutcomeData& failure);
   void note_ending(const CommIdentity& communicator, Error error) noexcept;

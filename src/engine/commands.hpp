@@ -211,6 +211,13 @@ struct Left {
   auto fields() { return std::tie(); }
 };
 
-using Notice = std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left>;
+// No node sends this. A local rank's own library does, once it has waited long enough for its
+// leader.
+struct LeaderIsSilent {
+  auto fields() { return std::tie(); }
+};
+
+using Notice =
+    std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left, LeaderIsSilent>;
 
 }  // namespace gridcast::engine

@@ -245,6 +245,7 @@ class LocalRank final : public NodeClient {
       std::optional<ToRank> message = line_.receive<ToRank>();
       if (!message) break;
       silence_ = Duration();
+      has_told_of_silence_ = false;
       hear(std::move(*message));
     }
     if (listening_ && line_.closed()) lose_leader();
@@ -272,14 +273,24 @@ class LocalRank final : public NodeClient {
   }
 
   // This rank cannot go on without its leader. It waits for as long as a node does for a majority,
-  // and then ends.
+  // and then has its calls fail. If the program still needs the leader after as long again, it
+  // ends.
   void bear_silence(Duration more) {
     const membership::Timeouts& timeouts = settings_.timeouts;
     const std::lock_guard lock(hearing_);
     const Duration before = std::exchange(silence_, silence_ + more);
     if (!timeouts.evicts_silent_nodes || answers_owed_ == answers_forgone_) return;
     if (before < timeouts.suspicion + timeouts.isolation) return;
-    die_with_node(settings_, "its node's leader has not run for `isolation-timeout`");
+    if (std::exchange(has_told_of_silence_, true) || !has_calls_to_take_back()) {
+      die_with_node(settings_, "its node's leader has not run for `isolation-timeout`");
+    }
+    silence_ = Duration();
+    operations_.notify(engine::LeaderIsSilent{});
+  }
+
+  bool has_calls_to_take_back() {
+    const std::lock_guard lock(sending_);
+    return !open_calls_.empty() && !has_taken_calls_back_;
   }
 
   void hear(ToRank message) {
@@ -347,6 +358,7 @@ class LocalRank final : public NodeClient {
   int answers_forgone_ = 0;  // Of those that are owed. Nothing waits for them.
   bool listening_ = true;
   Duration silence_{};
+  bool has_told_of_silence_ = false;
   std::atomic<int> answers_owed_ = 1;  // The first is admission.
   std::atomic<bool> shares_clock_ = false;
   std::atomic<bool> closing_ = false;

@@ -111,10 +111,12 @@ class LostPartner(JobTest):
         job = self.join(how, isolation_timeout="1s")
         self.stop_leader(job)
         self.go()
-        self.assertIn("leader has not run", self.assertEnds(job[3], -signal.SIGKILL))
+        said = self.assertEnds(job[3], -signal.SIGKILL)
+        self.assertIn("ends, because its node's leader has not run", said)
+        return said
 
     def test_a_call_does_not_wait_for_ever_for_a_stopped_leader(self):
-        self.check_end_of_waiting("barrier")
+        self.assertRegex(self.check_end_of_waiting("barrier"), r"(.*no longer in the map.*\n){2}returned")
 
     def test_abandon_does_not_wait_for_ever_for_a_stopped_leader(self):
         self.check_end_of_waiting("abandon")
