@@ -20,6 +20,6 @@ of `process-faults`, once an unused excuse had been added to its history.
 
 The stricter testers found no needless eviction in about 9,000 general and link schedules, 300 of many communicators, 400 of recurring faults, 100 real faults and over 20 of the
 audit's jobs. Two of the recurring ones overran their limit on waiting, which is another check. The audit's `one-process-stopped` hung: it stopped a leader for longer than its ranks
-waited for one, and they died. Its timing was changed at first. An independent check put that back, and [mended the library](bug-stopped-leader-hangs-local-ranks.md) instead.
+waited for one, and they died. Its timing was changed at first. An independent check put that back, and [mended the library](bug-stopped-leader-hangs-local-ranks.md) instead. It found no way for a crowded host to set off the new checks in CI, short of a real eviction.
 
 **Cost.** None. A history's `struck` line may say `by=death`.

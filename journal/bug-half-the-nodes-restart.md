@@ -53,6 +53,7 @@ allow just that, and 12,000 then passed. But it was [a bug](bug-a-node-behind-on
 **Test.** `jobs.HalfTheNodes.*` and `jobs.HalfUnderALauncher.*`, `HalfSchedules.KeepEveryPromise`, and the model's `twins`. `tools/plant-bugs` has the first two rules.
 `jobs.HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again` and `nor_with_one_in_an_exact_copy_of_its_running_kernel` are expected to fail.
 An independent check ran halves in network namespaces, with restarts, cuts, halves that gave up and rejoined, and twins at the same address. None of 108,000 collectives had two outcomes.
+It also killed, froze and stopped launchers at exactly half, and ran a benchmark whose restart was due 12 s later. All did as is documented.
 
 **Cost.** A decision is 8 bytes longer, a survey's answer 16, and a launcher's status 16. A node holds one more descriptor. A job on several machines that loses exactly half
 of its nodes for good now waits for `isolation-timeout`, and says so, where it was ended within seconds.

@@ -22,7 +22,7 @@ give `evicted` at that time instead, and the node can rejoin. It dies only if it
 **Test.** `jobs.LostPartner.a_call_does_not_wait_for_ever_for_a_stopped_leader`,
 `abandon_does_not_wait_for_ever_for_a_stopped_leader` and
 `a_timed_wait_returns_and_a_stopped_leader_is_waited_for_if_the_silent_are`. All hang without the fix.
-An independent check reran the first case, which held.
+An independent check reran the first case, which held. Another made the first test demand the outcomes before the death, and saw it and `one-process-stopped` fail without them.
 The second fix has `abandon_returns_at_once_though_the_leader_is_stopped`,
 `abandon_frees_a_thread_whose_calls_have_filled_a_stopped_leaders_socket` and
 `a_timed_wait_returns_though_the_leader_stopped_with_a_backlog_for_the_rank`, which hang without it. In
