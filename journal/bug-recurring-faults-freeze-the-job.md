@@ -68,6 +68,7 @@ the links within each row it is 2.2 s (from 2.7), and with those between the two
 `TwoRows*` first allowed 12 s, which was a guess, and now 25 s. Its four jobs need 10 to 17 s.
 An independent check found two bugs that this fix had brought, both since fixed: [a death was noticed late](bug-a-death-behind-a-flapping-link-is-noticed-late.md), and
 [a healthy node was evicted](bug-a-node-behind-one-that-keeps-failing-is-evicted.md).
+The copies held. Eight real jobs over shared memory and TCP met 1,000 link faults with no complaint, and four of them, whose only ways were cut again and again, sent 170 copies.
 
 **Cost.** A hello has a count of stalls, `Stalled` a flag, a link's report the state `held`, and the wave a message `WaitIsOver`. A link that fell twice in close succession comes back 5 s later than it did.
 So does a node that stalled twice. A link may hold 32 packets more after an outage.
@@ -75,6 +76,7 @@ So does a node that stalled twice. A link may hold 32 packets more after an outa
 **Still open.** Just before the seventh fix, 11 of 2,500 fresh seeds (from 10,000) had a wait of over 40 s, and none of the 1,873 without a pausing member had one of 30 s.
 After it, 6 of 2,000 (from 20,000) had, of 40 to 56 s, and there was no other complaint. One of them, 20,387, has no pausing member: four nodes' links all flap, and node 7 waits 43 s while
 recoveries of 4 to 6 s and other communicators' calls take turns. The others that were traced have members that keep pausing, mostly four, beside other faults. Nothing is stuck in them: a survey and a proposal take 5 to 7 s
-each, and a link that falls late, a missed deadline or a repeated survey calls for several in a row. `jobs.FaultsInTurn.members_that_keep_pausing_*` shows that, and is expected to fail.
+each, and a link that falls late, a missed deadline or a repeated survey calls for several in a row. Those two counts are by the second rule. The 13 that failed the third waited 40 to 63 s, all with a pausing member.
+`jobs.FaultsInTurn.members_that_keep_pausing_*` shows that, and is expected to fail.
 To count a member's own short pauses as the silence of a neighbour that has lately fallen was tried. It shortened one of 17 such waits and mended none, so it was not kept.
 Not tried: to let a wave go on when a link outside its tree falls, which the model would have to show safe.
