@@ -2,9 +2,113 @@
 
 An independent check, by someone who wrote none of the code, held real jobs to [the list of promises](../audit/PROMISES.md).
 Every rank was a process, and recorded what it sent and got back. Nodes were killed, paused, cut off and restarted with kept,
-empty, old and corrupt disks. Links were slowed, spoiled and reset. The host had 32 cores, and a load of 70 to 1,100.
+empty, old and corrupt disks. Links were slowed, spoiled and reset. The host had 32 cores, and a load of 170 to 1,000.
 
-The code changed while it ran. The counts beside the verdicts are sums over all of these but the last:
+| commit | random jobs | collectives | faults | maps | besides |
+| --- | --- | --- | --- | --- | --- |
+| `f217a36` | 103 | 375,660 | 2,404 | 3,083 | 26 set pieces; the checker found 26 of 26 forged records |
+| `b501808` | 76 | 86,771 | 2,746 | 1,531 | 27 set pieces; 26 of 26 forged records |
+
+The counts below are sums over these. **No job gave a wrong or partial result, or two outcomes.** None had over 64 nodes, and the reproducers of earlier bugs were not run.
+
+The list has dropped nothing since it was saved, and has gained nine promises. Three are reworded, and say so: M8 lets exactly half go on, C3 lets a rank that came back
+succeed, and M15 no longer lets ranks wait for a stopped leader. L6 stands as it was, though [the documents](../docs/promises.md) now make two exceptions to it.
+
+*Held* means that no breach showed in what was tried, and proves no more. *Broken* names the tests of the README's
+[known issues](../README.md#known-issues), without `jobs.`. Unless it says "seen", this check did not itself run that case.
+Every entry that the list had at `ecd56fe` is here. A *set piece* is one scripted job or a few. A *reproducer* is the case that first showed an earlier bug.
+
+| promise | verdict | evidence |
+| --- | --- | --- |
+| A1 | **broken** | `SharedScratch.one_that_overtakes_does_not_find_what_a_sleeper_has_left`, and those of E3 and B1. Held here for 1,755,979 outputs, byte by byte. |
+| A2, A3 | **broken** | `HalfTheNodes.nor_with_one_in_an_exact_copy_of_its_running_kernel`. Held here for 462,431 collectives. |
+| A4, A6, A11, A12, A15 | held | Part of A1 |
+| A5, A7 | held | 914,911 checks; 150,258 sums |
+| A8 | held | 99,392 repeats in a job and 4,613 across jobs |
+| A9, A10 | held | 55,691 failures; guard bytes; 16 buffers of canaries beside a leader that woke |
+| A13 | **broken**, seen | [An overtaken operation cost its node its place](#every-failure-that-it-saw). Also `SharedScratch.one_that_computes_for_long_does_not_hold_up_another`. Held otherwise for 54 orders to sleep for 4.5 s in shared scratch space. |
+| A14 | held | 171 lossy, corrupt or reset links, and S2 |
+| A16 | held | Elements of 1,200 to 262,140 bytes, as part of A1 |
+| A17 | not checked | Two reproducers held in an earlier check. |
+| O1, O2, O3 | held | 446,826, 4,528 and 2,099,877 checks |
+| O4 | **broken** | `SharedScratch.nor_does_one_that_polls`. Held here for 37,745 communicators, each on its own thread, with three operations that share scratch space. |
+| O5, O6 | held | Outputs watched; a set piece |
+| O7 | **broken** | `LostPartner.abandon_needs_no_memory_to_return_though_the_leader_is_stopped`. With memory, 33 calls beside a stopped leader returned in time, where one of `1a84f6e` took 6 s. 79 others held. |
+| M1, M2, M3 | held | 429,859, 464,993 and 3,284 checks |
+| M4 | held | 659 pauses, of one node or many |
+| M5 | held | No rerun in 4,218 counts |
+| M6 | **broken**, seen | [Two needless evictions](#every-failure-that-it-saw), each seen more than once. Also `Unwinding.a_handler_may_wait_for_an_operation_that_needs_a_file` and `Unwinding.a_table_may_be_filled_after_an_exception_and_before_its_first_use`. 4,778 checks. Jobs with a timeout of 400 ms are not judged. |
+| M7, M17 | **broken** | `Proxies.a_raw_child_does_not_hide_a_death_behind_one`. Every job here recovered while it had a majority, and none with `evict-silent` off evicted a silent node. The time was not judged, nor the warning looked for. |
+| M8 | **broken** | As A2. Held here in 146 partitions, and when half were gone and one of them was only paused. |
+| M9, M10 | held | 22 calls that raced an eviction, and one before and after every `rejoin()`; set pieces |
+| M11, M18 | held | 9,629 admissions, of which 536 were to a communicator that had lost all its members. No lasting one went missing. A full disk was not tried. |
+| M12 | **broken** | `HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again`. Nor does a job outlive the restart of more than half. Held in 142 kills of exactly half, from 1x2 to 4x4, some while the halves were cut apart or the other was paused. |
+| M13 | held | 1,856 checks; 3 set pieces |
+| M14, M16 | held | A set piece each |
+| M15 | held, but see O7 | 51 stopped local ranks. 60 calls of `test()` and `wait_for()` beside a stopped leader returned in time. |
+| M19 | held for nodes | Every node came back. When a link is taken back was not checked. |
+| M20 | **broken** | `FaultsInTurn.members_that_keep_pausing_among_other_faults_delay_nobody_for_over_40_s`. Here 21 jobs with stalling nodes or flapping links, some beside one member that kept pausing, had an outcome every 20 s. |
+| M21 | **broken** | `WorstSignal.does_not_silence_a_node_if_it_interrupts_malloc`. Held with a fifth of the links slow. |
+| L1, L2 | held | No conflict in 173 and 1,984 ranks' counters |
+| L3 | held in part | The sockets of a 4x4. 32x32 last ran in this check at `fd523ed`. |
+| L4, L7 | held in part | A set piece. Of L7, only the order within a node was checked. |
+| L5 | **in doubt**, seen | Held on 46 ranks with long calls. But two leaders [passed the check's allowance](#every-failure-that-it-saw), and that is not explained. |
+| L6 | **broken**, seen | `BlockingCall.copies_nothing_beside_another_thread`: a sum of 64 MB took 131 MB more, and 7 on `1a84f6e`. Not seen: `Unwinding.an_exception_costs_no_copy_of_what_the_program_changes`. |
+| L8 | held | Four jobs in ten forced algorithms. The warning was not looked for. |
+| L9 | **broken**, seen | `UnusualProcess.costs_its_node_no_memory_for_each_subgroup_that_it_has_closed`: 15 to 18 bytes each. Not seen: `UnusualProcess.nor_does_it_if_those_failures_differ`. Descriptors and threads did not grow. No job ran for over 4 minutes. |
+| H1 | **broken** | Those of O4, M6, M7, H8 and B4. Held in 179 jobs, but for one that [the host starved](#every-failure-that-it-saw). |
+| H2, H3 | held | 1,505 mismatches and 1,776 refusals |
+| H4 | **broken** | `Communicators.a_late_rank_is_named_though_every_survey_is_slow`. Held here in 844 checks, in which an unnamed late rank is a breach. |
+| H5 | held | 1,446 checks |
+| H6, H7 | held | A set piece each |
+| H8 | not checked | With no deadline, see `Communicators.members_that_give_a_subgroup_other_names_need_no_deadline_to_hear_of_it`. |
+| C1, C4 | held | 27,704 and 181,710 checks |
+| C2 | as for A, O, M and H | Every communicator's record is judged alike. |
+| C3 | held | 20,309 checks. 6,027 subgroups opened with a rank that had come back, and each of 481 failures had its cause. |
+| E1, E4 | held | Set pieces, and faults while leaving |
+| E2 | **broken** | `LeavingOrDying.a_rank_dies_though_another_thread_has_just_let_go_and_exit_is_not_hooked`. Held for 142 orders to exit or `exec` in mid-job. |
+| E3 | **broken** | `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`, `Unwinding.one_that_needs_a_file_does_not_use_a_destroyed_table`. Held for `exit()`, `exec`, 976 throws beside an open custom operation, and 52 that destroyed its table. `1a84f6e` gives wrong sums in such a job. AArch64 was not checked. |
+| E5 | held | 27 forks |
+| E6 | not checked | [Its bug was fixed](bug-throwing-signal-handler-hangs-a-rank.md). See M21. |
+| E7 | held | 4,572 endings of processes |
+| J1, J13 | held | 26 orders to `_exit(0)` and 19 to exit with 0 in a call, by hand or under the launcher. `1a84f6e` fails such a job. |
+| J2, J3 | held | 89 launchers' codes; 178 jobs left nothing |
+| J4, J5, J9 | held | Set pieces on one machine. A slow reader was not tried. |
+| J6 | held | Two jobs in one network namespace |
+| J7 | held | 10 killed and 10 frozen machines, 5 killed and 8 stopped launchers, and 19 resets. All shared one clock. |
+| J8 | held for settings | A set piece. Differing sources were not tried. |
+| J10 | not checked | Both were used, and their logs were not compared with what was asked. |
+| J11, J12 | not checked | Nine reproducers held in an earlier check. |
+| D1 | as for A3 and A9 | |
+| D2, D4 | held | A set piece each. No power was cut. |
+| D3 | held in part | Planted links; an open folder; 631 restarts by hand. No other user's folder was tried. |
+| S1, S6 | held in part | 3,000 idle and junk connections, and a node and a `status` with another key. No recorded call was replayed. |
+| S2, S3, S4 | held | A proxy that spoiled every link, and a set piece. The marker showed only without `encrypt`. |
+| S5 | not checked | It was only seen that nodes listen on loopback. |
+| B1 | **broken** | The README's six tests of `Fortran`. Sums, mismatches and refusals held in 1,720 calls of struck jobs that mixed C, Fortran and Python. |
+| B2, B3, B7 | not checked | Only those jobs ran. Nine reproducers held in an earlier check. |
+| B4 | **broken** | `DropIn.a_destructor_may_wait_for_another_threads_long_sum`, `DropIn.nothing_hangs_finalize_in_an_mpich_that_was_built_for_another_launcher`. 400 seeded calls gave the host's answers, under Open MPI and MPICH. |
+| B5, B6 | held in part | On one machine, the same bits with a stopped rank and a declared cut, and no success after a kill. Several machines and wrong calls, whose bugs were fixed, were not tried. |
+| T1, T2, T4 | held in part | A struck `bench`, 60 plans of damaged grids and a `check` ran. No error was planted for them to find. |
+| T3 | held in part | A paused and a dead node were named. Slow ports, whose bugs were fixed, were not judged. |
+| T5, T6 | not checked | No job was calm, and the documents' commands are left to the tests. |
+
+## Every failure that it saw
+
+- **An overtaken operation cost its node its place** (A13, M6), in 2 of 2 runs of one seed on `f217a36`, and in another job and a set piece on `b501808`. Two operations share scratch space, one sleeps and is overtaken,
+  and an exception that destroys nothing has been caught meanwhile. The disturbed result is compared with the snapshot's before the operation can be run again, so the node ends its incarnation.
+- **A healthy member that could be reached was evicted** (M6), in 2 of 4 runs of one seed on `f217a36`, in none of 6 on `b501808`, and in none of 3 on `1a84f6e`. It had died twice, 7 s before, and been admitted again by way of one
+  neighbour, which then died. Its other link had been cut, and stayed down for 2.6 s after it healed. By reading, the neighbour there still shunned it, since only hellos on that link count as being steady.
+- **Two leaders' peaks were over the check's allowance** (L5) of 48 MiB beyond the program's buffers and their copies: 51 and 54. Each grew by over 40 MiB within seconds, and freed it again. Both jobs had real links, large custom elements and
+  several communicators. In one, every call stood still for 11 s meanwhile, with no fault, and a port was then found slow. The same seeds gave 16 and 23 MiB when run again, and 17 and 15 on `1a84f6e`. **Neither the memory nor the wait is explained.**
+- **One job and two set pieces ran out of time** (H1, L9, D2) while the host starved them. The job's first call succeeded 2 s after the check had given up and begun to end it, which also made its restarts look wrong (M13).
+  Run again beside `1a84f6e`, the job took 49 s against 48, and both set pieces held on both.
+- **Two ranks died of the check's own signals** (E7), which reached the shell that they had become by `exec`. The shell now ignores them.
+- **One job never started**, since the check gave two nodes a `placement` for three. It was rightly refused.
+
+## Earlier checks
+
+The code changed while it ran.
 
 | commit | random jobs | besides |
 | --- | --- | --- |
@@ -31,96 +135,7 @@ C3 no longer demands that a rank which came back fail, as the contract no longer
 gone for longer, which only keeps its own rule of leaving a majority, and M12 stays broken; and elements were cut from 300,000 bytes to the
 256 KiB that A16 names.
 
-*Held* means that no breach showed in what was tried, and proves no more. *Broken* names the tests of the README's
-[known issues](../README.md#known-issues), without `jobs.`. Unless it says "seen", this check did not itself run that case.
-Every entry that the list had at `b7074f1` is here.
-A *set piece* is one scripted job or a few. A *reproducer* is the case that first showed an earlier bug, and ran once.
-
-| promise | verdict | evidence |
-| --- | --- | --- |
-| A1 | held in C++, but see E3 and B1 | 5,131,461 outputs, byte by byte |
-| A2, A3 | held | 1,195,855 collectives. For subgroups, see C3. |
-| A4, A6, A11, A12, A15 | held | Part of A1. `24e4f93` fails A15 in the same check. |
-| A5 | held | 2,358,710 checks |
-| A7 | held | 385,416 sums |
-| A8 | held | 277,872 repeats in a job and 11,346 across jobs; a reproducer for other numbers of machines |
-| A9, A10 | held | 242,768 failures; guard bytes, and buffers watched after their outcome |
-| A13 | held, but see O4 | 141 orders to take 4.5 s in an operation; 4 reproducers. Since then, [operations take turns](bug-operations-share-scratch-space.md): `SharedScratch.one_that_computes_for_long_does_not_hold_up_another`. |
-| A14 | held | 392 lossy, corrupt or reset links, and S2 |
-| A16 | held | Elements of 1,200 to 262,140 bytes, as part of A1; 2 reproducers |
-| A17 | held | 2 reproducers only |
-| O1, O2, O3 | held | 1,370,993, 12,777 and 6,065,484 checks |
-| O4 | **broken** at `b7074f1`, seen, and [fixed since](bug-operation-runs-twice-at-once.md) | [A handler keeps an operation's turn](#three-late-changes). Held for 90,601 communicators, each on its own thread. |
-| O5 | held | Outputs watched |
-| O6 | held | A set piece |
-| O7 | **broken** | `LostPartner.abandon_returns_at_once_though_the_leader_is_stopped`, fixed since. Held in 253 other cases. |
-| M1, M2, M3 | held | 1,116,734, 1,203,214 and 12,055 checks |
-| M4 | held, but see B6 | 1,512 pauses, of one node or many |
-| M5, M20 | **broken** | `FlappingLinks.two_with_no_way_round_that_never_work_together_only_delay` (fixed since), `FaultsInTurn.nodes_that_stall_beside_members_that_keep_pausing_are_soon_left_out` (fixed since), `SlowLinks.one_that_crawls_and_is_the_only_way_only_delays` (fixed since). In time alone: `SlowLinks.many_that_slow_down_at_once_take_few_maps` (fixed since), `SlowLinks.a_real_link_that_crawls_is_gone_round` (fixed since). Held here: no rerun in 10,956 counts, and 29 jobs with recurring stalls kept moving. |
-| M6 | **broken** | `SlowPorts.a_node_whose_port_sends_a_few_kilobytes_a_second_stays` (fixed since), `FaultsInTurn.a_node_stays_whose_links_are_each_cut_for_longer_than_the_timeout` (fixed since). Held in 7,214 checks. Jobs with a timeout of 400 ms are not judged. |
-| M7 | **broken** | `LostPartner.a_raw_child_does_not_hide_a_leaders_death_if_the_silent_are_waited_for`, fixed since. Every job here recovered while it had a majority. The time that it took was not judged. |
-| M8, M10 | held | 227 partitions under A2; a set piece |
-| M9 | held, but see E1 | 72 calls that raced an eviction, and one before and after every `rejoin()` |
-| M11, M18 | **broken**, seen | `Communicators.one_whose_members_all_restart_is_found_again`, fixed since. Held in 15,042 admissions, and for a lost row. A full disk was not tried. |
-| M12 | **broken**, seen | `HalfTheNodes.restart_and_the_job_runs_again`, fixed since, except on other machines. Nor does a job outlive the restart of more than half. |
-| M13 | held, but see M11 | 3,322 checks; 3 set pieces |
-| M14, M16 | held | A set piece each |
-| M15 | held, but see O7 | 86 stopped local ranks; a reproducer for the leader |
-| M17 | held, but see M7 | Random jobs with `evict-silent` off evicted no silent node. The warning was not looked for. |
-| M19 | held for nodes | Every node came back. When a link is taken back was not checked. |
-| M21 | **broken** | `WorstSignal.does_not_silence_a_node_if_it_interrupts_malloc`. Held with a fifth of the links slow, on up to 8x8, and in 4 reproducers. Those of planning on 1,024 nodes were not run. |
-| L1, L2 | held | No conflict in 265 and 5,844 ranks' counters |
-| L3 | held | One job on 32x32; the sockets of a 4x4 |
-| L4, L7 | held in part | A set piece. Of L7, only the order within a node was checked. |
-| L5 | held, but see below | 188 ranks |
-| L6 | held | 10,768 ranks. But a blocking call in a program with several threads, and a snapshot after a throw, hold copies that L6 does not allow: [costs of fixes](cost-of-the-fixes.md). `BlockingCall.copies_nothing_beside_another_thread` and `Unwinding.an_exception_costs_no_copy_of_what_the_program_changes` have since been added to show them. |
-| L8 | held | Four jobs in ten forced algorithms. The warning was not looked for. |
-| L9 | **broken**, seen | A node keeps 69 bytes for each subgroup that it has opened. `UnusualProcess.costs_its_node_no_memory_for_each_subgroup_that_it_has_closed` has since been added to show it. Not seen: `UnusualProcess.nor_does_it_if_those_failures_differ`. Descriptors and threads did not grow. No job ran for over 4 minutes. |
-| H1 | **broken** | `Unwinding.a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request` ([fixed since](bug-long-handler-gave-a-wrong-sum.md)), and those of M5, O4, E6 and B4. Held in 427 jobs; the other is below. |
-| H2, H3 | held | 4,044 mismatches and 5,950 refusals |
-| H4 | held | 4,227 checks, in which an unnamed late rank is a breach |
-| H5 | held since `dfe5d80` | 7,095 checks, and one breach before |
-| H6, H7 | held | A set piece each |
-| H8 | held | A reproducer only |
-| C1, C4 | held | 66,219 and 432,101 checks |
-| C2 | as for A, O, M and H | Every communicator's record is judged alike. |
-| C3 | held since `c9ee46d` | 49,786 checks, and 4 breaches before. 10,617 subgroups opened with a rank that had come back, and each of 1,746 failures had its cause. |
-| E1 | **broken** | `LastCollective.so_it_does_if_its_tcp_connections_are_full`, fixed since. Held here, in set pieces and with faults while leaving. |
-| E2, E4 | held | A set piece; 176 exits and `exec`s in mid-job |
-| E3 | **broken** | `Unwinding.a_destructor_that_waits_does_not_use_a_destroyed_table` ([fixed since](bug-exception-destroys-a-table.md)), `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`. Held for `exit()` and `exec`. AArch64 was not checked. |
-| E5 | held | 24 forks |
-| E6 | **broken** | `WorstSignal.may_throw_out_of_a_call_while_another_thread_waits_too` ([fixed since](bug-throwing-signal-handler-hangs-a-rank.md)). Here only 3 reproducers ran, and held. See M21. |
-| E7 | held | 11,415 endings of processes |
-| J1 | **broken** | `Restarts.a_death_that_skips_exit_handlers_with_code_0_is_restarted` (fixed since). Held otherwise. |
-| J2, J3 | held | 228 launchers' codes; 427 jobs left nothing |
-| J4 | **broken** | `Readers.stop_ends_a_launcher_that_waits_only_for_its_reader` (fixed since). Held otherwise, as J5 did. |
-| J5, J9 | held | Set pieces on one machine; reproducers on several |
-| J6 | held | Two jobs in one network namespace, once |
-| J7 | held | 32 power cuts, 28 killed and 40 stopped launchers, 30 frozen machines and 90 resets. All shared one clock. |
-| J8 | held for settings | A set piece. Differing sources were not tried. |
-| J10 | not checked | Both were used, and their logs were not compared with what was asked. |
-| J11, J12 | held | 5 and 4 reproducers only |
-| J13 | held | 36 such exits, by hand or under the launcher |
-| D1 | held | As A3 and A9 |
-| D2 | held | A set piece with 8 restarts; 3 reproducers. No power was cut. |
-| D3 | held in part | Planted links; an open folder; 1,200 restarts. No other user's folder was tried. |
-| D4 | held | A set piece |
-| S1, S6 | held in part | 3,000 idle and junk connections, a node and a `status` with another key, and 5 reproducers. No recorded call was replayed. |
-| S2, S3 | held | A proxy on every link spoiled 849 reads in 6 jobs. The marker showed only without `encrypt`. |
-| S4 | held | A set piece |
-| S5 | not checked | It was only seen that nodes listen on loopback. |
-| B1 | **broken** | `Fortran.an_array_with_allocated_components_is_refused` (fixed since in `broadcast` and `scatter`, and in part elsewhere), `Fortran.a_section_of_a_deferred_length_array_moves_its_own_elements`. Sums, mismatches and refusals held in 3,615 calls of struck jobs that mixed C, Fortran and Python. |
-| B2, B3 | not checked | Only those jobs ran, and 7 reproducers of Fortran and Python, which held. |
-| B4 | **broken**, seen | `DropIn.a_destructor_may_wait_for_another_threads_long_sum`. Not seen: `DropIn.a_summary_leaves_nothing_in_mpich_that_hangs_finalize` (fixed since), `DropIn.a_new_communicators_first_sum_lets_messages_in_at_the_limit_on_threads` (fixed since), `DropIn.with_a_summary_a_callback_of_finalize_may_fail_on_one_rank` (fixed since). 400 seeded calls gave the host's answers, under Open MPI and MPICH. |
-| B5 | **broken** | `DropIn.a_sum_has_the_same_bits_on_one_machine_as_on_four`, fixed since. On one machine, those calls' sums had the same bits in 3 runs under each. |
-| B6 | **broken** | `DropIn.a_long_sum_fails_if_the_others_make_a_short_one` (fixed since), `DropIn.a_new_communicators_first_sum_fails_if_a_rank_finalizes_instead` (fixed since), `DropIn.a_pause_only_delays_the_first_sum_though_a_links_calls_are_refused` (fixed since). Held for a stopped rank, a declared cut and a kill. |
-| B7 | held, but see B4 | 2 reproducers only |
-| T1 | **broken** | `BenchmarkWithANodeThatCannotReturn.it_fails_if_the_node_was_evicted_and_not_restarted`. A struck `bench` ran, with no error planted. |
-| T2, T4 | held in part | 60 plans of damaged grids and a `check` ran. No error was planted for them to find. |
-| T3 | **broken** | `SlowPorts.a_link_at_half_the_rate_of_its_slow_port_is_found` (fixed since), `SlowPorts.a_healthy_port_is_not_blamed_for_long_round_trips` (fixed since), `DropIn.a_stopped_rank_is_named_though_it_is_not_its_nodes_first`. A paused and a dead node were named. |
-| T5, T6 | not checked | No job was calm, and the documents' commands are left to the tests. |
-
-## Three late changes
+### Three late changes
 
 The second checker read these, and wrote none of them.
 
@@ -136,7 +151,7 @@ The second checker read these, and wrote none of them.
 - **The testers' client (`19d0a58`) is as strict**, by reading. No check, seed, limit or fault changed, and the seed that hung became a test. The workload did change a little:
   a roster no longer names a rank that left before the parent's latest split. It still names those that left later. The old rosters could differ between ranks, which is a wrong program.
 
-## Every failure that it saw
+### What failed in them
 
 - **A subgroup's outcome split** (C3, A2), in 4 jobs. A rank that had come back was `refused` on its first call, where the others had
   `membership_changed`. [It was fixed](bug-subgroup-outcomes-differed.md), and those four seeds then held.
