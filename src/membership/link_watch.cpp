@@ -203,6 +203,10 @@ void LinkWatch::on_hello(const Hello& hello, Time now) {
       hello.hears == Hello::Hears::part_of_a_packet &&
       prober_.router().wire().unacknowledged_bytes_on(prober_.link()) > kFewHellos;
   if (sends_rest && up()) last_excused_ = now;
+  // A link that is backed up gets few hellos, so the neighbour often misses one.
+  const bool misses_only_hellos =
+      hello.hears == Hello::Hears::nothing && prober_.router().is_backed_up(prober_.link());
+  if (misses_only_hellos && up()) last_excused_ = now;
 }
 
 // An idle node reads its hellos only at its own heartbeats, so any longer wait would be two. A

@@ -36,14 +36,17 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
 
   const auto shares_network = [&](Direction link) { return router_.wire().shares_network(link); };
   const double rate = kKilo * latest_.port;
-  // A port that moves next to nothing is stalled or idle.
-  const std::uint64_t heard = router_.bytes_heard();
-  quiet_for_ =
-      heard - std::exchange(bytes_heard_, heard) > kProbesInABeat ? Duration() : quiet_for_ + time;
   const bool is_peak = has_been_loaded_ && !bears_out_setting();
   const double expected = fraction(share_) * (is_peak ? kSureShare : 1) * full_rate();
   const std::int64_t out = router_.bytes_out();
-  const double rate_out = rate_of(out - std::exchange(bytes_out_, out), time);
+  const std::int64_t sent = out - std::exchange(bytes_out_, out);
+  const double rate_out = rate_of(sent, time);
+  // A port that moves next to nothing is stalled or idle. One that is slow outward may hear nothing
+  // for long, since its neighbours are waiting for it.
+  const std::uint64_t heard = router_.bytes_heard();
+  const bool moves = heard - std::exchange(bytes_heard_, heard) > kProbesInABeat ||
+                     std::cmp_greater(sent, kProbesInABeat);
+  quiet_for_ = moves ? Duration() : quiet_for_ + time;
   const bool was_loaded = test_.wants_padding();
   const bool has_backlog = rate_out < IntakeTest::kSlow * expected &&
                            rate_of(router_.bytes_out_of_sight(), timeouts_.late_answer()) > rate;

@@ -12,7 +12,7 @@ add_executable(random-client random_client_main.cpp)
 target_link_libraries(random-client PRIVATE random_client gridcast_runtime)
 
 add_library(real_trial STATIC real_trial.cpp)
-target_link_libraries(real_trial PUBLIC gridcast_launch gridcast_history)
+target_link_libraries(real_trial PUBLIC fault_schedules gridcast_launch gridcast_history)
 target_compile_definitions(real_trial PRIVATE GRIDCAST_RANDOM_CLIENT="$<TARGET_FILE:random-client>")
 add_dependencies(real_trial random-client)
 

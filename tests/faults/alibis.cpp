@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
 
 namespace gridcast::faults {
 
@@ -14,6 +15,23 @@ void Alibis::observe(NodeId node, const membership::Event& event) {
   if (is_troubled(link)) return;
   if (event.kind == link_distrusted) return complain(link, "blamed");
   if (!away_.contains(link.first) && !away_.contains(link.second)) complain(link, "dropped");
+}
+
+bool Alibis::read(NodeId node, std::string_view line) {
+  using enum membership::EventKind;
+  static const std::regex of_link(R"(: the link to node (\d+).* is (down|slow|lossy)$)");
+  static const std::regex of_port(R"(: the port of node (\d+).* carries )");
+  std::cmatch found;
+  if (std::regex_search(line.begin(), line.end(), found, of_link)) {
+    observe(node, {.kind = found[2] == "down" ? link_down : link_distrusted,
+                   .subject = std::stoul(found[1])});
+    return true;
+  }
+  if (!std::regex_search(line.begin(), line.end(), found, of_port)) return false;
+  Rates rates;
+  rates.set(node_id(std::stoul(found[1])), Share{50});
+  judge(rates);
+  return true;
 }
 
 void Alibis::judge(const Rates& rates_in_a_map) {

@@ -23,6 +23,9 @@ class Alibis {
   void take_away(NodeId node) { away_.insert(node); }
 
   void observe(NodeId node, const membership::Event& event);
+  // The same from a line of a real node's log. Returns whether it tells of a link's or port's
+  // fault.
+  bool read(NodeId node, std::string_view line);
   void judge(const Rates& rates_in_a_map);
   const std::set<std::string>& complaints() const { return complaints_; }
 

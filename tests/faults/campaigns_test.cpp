@@ -124,6 +124,17 @@ TEST(Alibis, ComplainOfAHealthyLinkOrPortThatIsBlamedOrDropped) {
                                                         "the healthy port of node 1 was blamed"));
 }
 
+TEST(Alibis, ReadTheSameFromANodesLog) {
+  Alibis alibis(Map({3, 3}));
+  EXPECT_FALSE(alibis.read(NodeId{0}, "gridcast info, node 0: the link to node 3 is up"));
+  alibis.read(NodeId{0}, "gridcast info, node 0: the link to node 1 is down");
+  alibis.read(NodeId{0}, "gridcast info, node 0: the link to node 2 at (0,2) is lossy");
+  alibis.read(NodeId{4}, "gridcast warning, node 4: the port of node 4 at (1,1) carries 20% of");
+  EXPECT_THAT(alibis.complaints(), testing::ElementsAre("the healthy link 0-1 was dropped",
+                                                        "the healthy link 0-2 was blamed",
+                                                        "the healthy port of node 4 was blamed"));
+}
+
 TEST(SeededSchedule, ReplaysExactly) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     EXPECT_EQ(run_schedule(kFirstLinkSchedule + seed).fingerprint,
@@ -164,6 +175,15 @@ TEST(RealProcesses, EndWithAComplaintIfARankCannotBeStartedAgain) {
            .wrapper = {"sh", "-c", R"(mkdir "$0/$GRIDCAST_RANK" && exec "$@")", started}});
   std::filesystem::remove_all(started);
   EXPECT_THAT(verdict.complaints, testing::Contains(testing::HasSubstr("ended by itself")));
+}
+
+// Otherwise `process-faults` would find no false blame, merely because the log's words had changed.
+TEST(RealProcesses, AreHeardToDropTheLinksOfANodeThatRestarts) {
+  Verdict verdict = run({.shape = {3, 3},
+                         .mix = {.seed = 1, .kinds = {launch::FaultKind::kill}},
+                         .faults = 1,
+                         .judges_links = true});
+  EXPECT_GT(verdict.tally["links.found_at_fault"], 0U);
 }
 
 TEST(RealProcesses, NoTroubledLinkChangesTheMembers) {

@@ -10,7 +10,7 @@
 
 int main(int count, char** arguments) {
   using namespace gridcast;
-  faults::RealTrial trial{.faults = 20};
+  faults::RealTrial trial{.faults = 20, .judges_links = true};
   std::string grid = "4x4";
   bool mesh = false;
   int gap = 500;

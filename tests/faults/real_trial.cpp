@@ -5,6 +5,8 @@
 
 #include <fstream>
 
+#include "alibis.hpp"
+
 namespace gridcast::faults {
 namespace {
 
@@ -12,6 +14,14 @@ using launch::FaultKind;
 using namespace std::chrono_literals;
 
 constexpr Duration kPatience = 90s;
+// A pause that is no longer is no reason to drop a link.
+constexpr Duration kShortPause = 1s;
+
+std::map<std::string, std::string> settings_of(const RealTrial& trial) {
+  std::map<std::string, std::string> settings = trial.settings;
+  if (trial.judges_links) settings.emplace("log", "info");
+  return settings;
+}
 
 class Referee final : public launch::LauncherObserver {
  public:
@@ -21,10 +31,11 @@ class Referee final : public launch::LauncherObserver {
         stop_file_(std::filesystem::temp_directory_path() /
                    fmt::format("gridcast-stop-{}", getpid())),
         faults_(Map(trial.shape), trial.mix, trial.faults),
+        alibis_(Map(trial.shape)),
         launcher_({.map = Map(trial.shape),
                    .ranks_per_node = trial.ranks_per_node,
                    .program = command(),
-                   .settings = trial.settings},
+                   .settings = settings_of(trial)},
                   *this) {
     if (!trial.history.empty()) history_.open(trial.history);
   }
@@ -36,13 +47,17 @@ class Referee final : public launch::LauncherObserver {
       verdict_.complaints.emplace_back("the job did not come through all its faults");
     }
     verdict_.add(checker_);
+    std::ranges::copy(alibis_.complaints(), std::back_inserter(verdict_.complaints));
     return verdict_;
   }
 
   void wrote(const launch::ProcessInfo& process, launch::OutputStream stream,
              std::string_view line) override {
-    if (stream == launch::OutputStream::error)
+    if (stream == launch::OutputStream::error) {
+      if (trial_.judges_links && !is_ending_ && alibis_.read(process.node, line))
+        ++verdict_.tally["links.found_at_fault"];
       return record(fmt::format("# {}: {}", process.rank, line));
+    }
     record(line);
     last_lines_[process.rank] = line;
     progressed_ = progressed_ || line.starts_with("returned");
@@ -91,6 +106,10 @@ class Referee final : public launch::LauncherObserver {
 
   void account_for(const launch::Fault& fault) {
     record("# " + fault.describe());
+    for (const Link& link : fault.links) alibis_.trouble(link);
+    if (fault.kind != FaultKind::pause || fault.duration > kShortPause) {
+      for (const NodeId node : fault.nodes) alibis_.take_away(node);
+    }
     std::string_view kind = launch::kFaultKindNames.at(static_cast<std::size_t>(fault.kind));
     if (fault.kind == FaultKind::kill || fault.kind == FaultKind::restart) {
       const NodeId node = fault.nodes.front();
@@ -109,7 +128,9 @@ class Referee final : public launch::LauncherObserver {
   // A rank that has ended by itself may never be back, and the others would go on for ever.
   void stop_if_whole() {
     const bool is_settled = admitted_.size() == ranks_ || !verdict_.complaints.empty();
-    if (faults_over_ && is_settled) std::ofstream(stop_file_).put('\n');
+    if (!faults_over_ || !is_settled) return;
+    is_ending_ = true;
+    std::ofstream(stop_file_).put('\n');
   }
 
   void watch_for_hang() {
@@ -125,6 +146,7 @@ class Referee final : public launch::LauncherObserver {
   std::size_t ranks_;
   std::filesystem::path stop_file_;
   launch::RandomFaults faults_;
+  Alibis alibis_;
   launch::Launcher launcher_;
   history::Checker checker_;
   std::ofstream history_;
@@ -134,6 +156,7 @@ class Referee final : public launch::LauncherObserver {
   std::set<NodeId> dead_;
   bool striking_ = false;
   bool faults_over_ = false;
+  bool is_ending_ = false;
   bool progressed_ = false;
 };
 

@@ -23,6 +23,9 @@ struct RealTrial {
   std::size_t faults = 0;
   std::filesystem::path history;     // Where to keep it, if anywhere.
   std::vector<std::string> wrapper;  // Words to put before each rank's command.
+  // Whether to complain of a healthy link or port that is dropped or blamed. A host that starves a
+  // node for seconds brings that about too.
+  bool judges_links = false;
 };
 
 Verdict run(const RealTrial& trial);

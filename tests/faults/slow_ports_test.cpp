@@ -83,6 +83,14 @@ INSTANTIATE_TEST_SUITE_P(
         {.name = "outward", .outward = 0.1, .from = 1620ms},
         // The root's port is full too, but at its rate.
         {.name = "outward_beside_the_root", .shape = {3, 3}, .outward = 0.1, .from = 2100ms},
+        // Its neighbours all wait for it, so that it hears nothing in the middle of its test.
+        {.name = "outward_and_hearing_little",
+         .shape = {3, 3},
+         .setting = 50e6,
+         .real_rate = 5e6,
+         .cells = 200'000,
+         .outward = 0.03,
+         .from = 500ms},
         // One neighbour's data holds the others' hellos up for longer than the timeout.
         {.name = "crawling_inward",
          .setting = 125e6,
@@ -101,6 +109,34 @@ INSTANTIATE_TEST_SUITE_P(
          .merges_wake_ups = true},
     }),
     [](const auto& info) { return info.param.name; });
+
+// Its links are backed up, so it says few hellos, and its neighbours tell it that they hear
+// nothing.
+TEST(APortThatTakesInAFewKilobytes, KeepsItsLinks) {
+  for (const Duration from : {90ms, 100ms}) {
+    const sim::Setup setup{.first_map = Map({3, 3, false}),
+                           .emulated = false,
+                           .speed = {.bytes_per_second = 50e6},
+                           .real_speed = LinkSpeed{.bytes_per_second = 5e6},
+                           .patience = 5000s};
+    sim::Simulation simulation(setup, [](sim::Process& process) {
+      Communicator world = process.join();
+      std::vector<double> forcing(60'000);
+      std::vector<double> field(30'000);
+      for (int timestep = 0; timestep < 2; ++timestep) {
+        ASSERT_TRUE(world.broadcast(std::span(forcing), 0));
+        ASSERT_TRUE(world.allreduce(std::span(field), std::span(field), Op::sum));
+      }
+    });
+    int falls = 0;
+    simulation.observe([&](NodeId /*node*/, const membership::Event& event) {
+      falls += event.kind == EventKind::link_down ? 1 : 0;
+    });
+    simulation.after(from, [&] { simulation.slow_port(kSlowNode, 0.0005, 1); });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+    EXPECT_EQ(falls, 0) << "slow from " << from / 1ms << " ms";
+  }
+}
 
 TEST(AFarSlowerLink, IsFoundBesideASlowPort) {
   const sim::Setup setup{
