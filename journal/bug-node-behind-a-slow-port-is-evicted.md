@@ -24,7 +24,14 @@ A node that was cut off then waited for ever, and never got `isolated`. All link
 7. While such a port sends one long packet, its other links hear nothing at all. The neighbour that gets the packet now tells the others so, by ways that avoid the node.
 
 Of 60 simulated jobs with a port at 2.5 to 40 kB/s, 25 had left the node out, 27 had dropped a link and 2 had hung. Then none left it out or hung, and one dropped a link for a while, at 2.5 kB/s inward
-with `bandwidth` ten times too high. That one was not traced. The tests are `jobs.SlowPorts.a_node_whose_port_sends_a_few_kilobytes_a_second_stays` and
+with `bandwidth` ten times too high. The tests are `jobs.SlowPorts.a_node_whose_port_sends_a_few_kilobytes_a_second_stays` and
 `TcpConnection.CountsTheBytesOfAFrameThatItSleepsThrough`. No real port was slowed so far.
+
+An independent check traced that one. A link that is backed up gets one hello a second, so the neighbour kept saying that it heard nothing, and such hellos excused no missing acknowledgement.
+On such a link they now do (`APortThatTakesInAFewKilobytes.KeepsItsLinks`). A neighbour that really hears nothing ends the session itself.
+None of 120 such jobs then dropped a link.
+
+It also cut a link, one way or both, beside a port of 2.5 to 40 kB/s in 30 simulated jobs. The cut was always noticed, after 1.4 to 50 s. Two jobs lost the node, and one more dropped a healthy link. In the two, the port
+spent over 3 s on bytes that the cut then lost, so that nothing at all arrived. That is silence, and so is a link of 300 B/s that takes 5 s for one TCP segment: two corner nodes were lost that had no other link left.
 
 **Cost.** While a node's port is jammed, a neighbour's real silence is noticed later by that long. If pings round a link are lost, the next can be a quarter of the wait later. The later fixes add a probe (`NodeIsStillSending`), two fields of a pong and a value of a hello. A cut beside a link that crawls can be noticed as late as that link is busy.

@@ -12,6 +12,6 @@ thread (`Host::free_aside()`).
 The two threads still meet if they share an arena, as under `MALLOC_ARENA_MAX=1`. That is the lock which [a signal handler can hold](bug-signal-handler-silences-node.md).
 
 **Test.** `jobs.ScarceCpu.a_node_frees_nothing_that_would_have_it_wait_for_its_planner` counts such blocks: 525 without the fix, and none with it. In the crowded job,
-no node was then silent for 1.2 s.
+no node was then silent for 1.2 s. An independent check ran this test under ASan and the planning thread's under TSan, and found nothing.
 
 **Cost.** The planning thread wakes once for each plan or map that is dropped. No format changed.

@@ -15,5 +15,6 @@ Changes that come meanwhile share a map, and such planning takes at most about h
 **Test.** `jobs.SlowLinks.many_that_slow_down_at_once_take_few_maps`, on a simulated 12x12 torus: 2 maps and 7 s, where it took 11 and 9 s.
 `SlowPlanning.LinksThatHealWhileNodesPlanShareOneMap` had 7 maps without the second fix, and `ALinkThatCostsLessThanPlanningDidInterruptsNoCollective` shows it for a slow link.
 [The main job on links that wear out](slow-grid.md) has times on real processes.
+An independent check read the change, in which time decides only when a map is asked for, and ran four schedules with hundreds of slow links under ASan. It found nothing.
 
 **Cost.** A map may list slow links that no route would have used, and another is made when they heal. A link that slows down may be used for as long again as the last planning took. No format changed.

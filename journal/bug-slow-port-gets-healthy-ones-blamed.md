@@ -59,6 +59,18 @@ healthy link or port that is blamed or dropped, and one family slows a port midw
 At a load of up to 1,100, 300 real jobs of `tools/slow-host` blamed nothing healthy. They named the port in 100 of 100 where it was slow both ways, in 100 of 100 inward, and in 97 of 100 outward, two of those after the
 second slow timestep. The three misses were not traced.
 
+An independent check traced real jobs, and found two ways to miss a port that is slow only outward.
+
+- Its neighbours all wait for it, so it hears nothing for 0.3 s, and its test was given up as a stall. That ended three tests in about 20 real jobs, and a simulated port at 3% went unnamed for 337 s.
+  Bytes that it sends now count too (`ASlowPort...outward_and_hearing_little`). Of 60 simulated ports at 2 to 10% outward, 57 are now named, from 32.
+- The test's result is the intake, and the job may fill that meanwhile. A port that is only full inward, at its rate, holds padding up too, so such a test is not counted. **That is still open**: 1 of 37 real jobs
+  did not name the port within 15 s. So are ports at 48 to 60% under a wrong `bandwidth`, which were four of the five in 60 simulated jobs that the second fix no longer named, and a port beside a link
+  that is known to be slow (`jobs.SlowPorts.a_slow_port_is_named_beside_its_slow_link`). No fix was tried for these.
+
+None of its 127 real jobs blamed anything healthy, and the 63 that were slow both ways named the port within 10 s, of the 16 s that `SlowHost` allows. 1,600 port schedules had no complaint.
+They do complain of a port that is blamed without proof: 26 of 40 did, with that planted. A planted `kLongestRoundTrip` of 0.1 s had gone uncaught because it blames no port at all.
+`process-faults` now makes the same complaints.
+
 **Cost.** A link that is really slow can wait for a later test, 5 s on. In 75 simulated jobs the same 60 links were found, 2 of them that much later. One beside a port under 60% is
 found only if it is far slower. A port's test can take six heartbeats, and sends a ping on each link at each. No message changed.
 With the second fix a real port is named after about 8 s, from 6, and its test holds it for about a second. Healthy jobs with long round trips took about 4% longer. A pong has two more fields.

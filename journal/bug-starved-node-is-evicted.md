@@ -15,6 +15,6 @@ A node that is stopped or stuck sends none, and is evicted as before.
 The longest pieces of work that are left whole are one packet, one communicator's trees, and the coding of one recovery report.
 
 **Test.** `jobs.ScarceCpu.a_node_stays_whose_work_takes_twice_the_timeout_in_one_go`, whose node is evicted without the fix. The first job then ran four times with one map each,
-and no link was without a hello or padding for 1.2 s.
+and no link was without a hello or padding for 1.2 s. An independent check read the change for races and ran the test under ASan, and found nothing.
 
 **Cost.** A reading of the clock for each packet and step. No format changed.
