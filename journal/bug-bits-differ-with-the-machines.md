@@ -33,6 +33,8 @@ did not end, and kept no history. Its program was being rebuilt meanwhile. Takin
 Left alone, it passed 28 times of 28. That was [the tester's fault](bug-tester-waits-for-a-rank-that-cannot-start.md).
 
 `jobs.DropIn.a_sum_has_the_same_bits_on_one_machine_as_on_four` and `a_cartesian_grid_is_placed_alike_on_one_machine_by_the_usual_rule` failed before the drop-in's rule was changed.
+An independent check ran every predefined operation on every integer type, with random data, in both hosts and in Gridcast. One more pair differed: Open MPI takes the `MIN` and `MAX` of
+`MPI_OFFSET` as unsigned. `the_machines_do_not_decide_a_maximum_of_offsets` failed until those counted as not exact.
 
 **Cost.** Sums spare the columns even where no machines lie between the rows. The main job's sum keeps its
 algorithm and packets. Six tests of plans held only without that, and now give `placement` 1, with the same

@@ -24,4 +24,4 @@ communicator its twin. Opening a subgroup took a thread, so that the caller coul
 
 ## Cost
 
-Such a rank dies where it used to return an error. `subgroup()` has a second form.
+Such a rank dies where it used to return an error. `subgroup()` has a second form, which is private to the drop-in.

@@ -25,8 +25,10 @@ rank another boot id, and is skipped without a mount namespace.
 
 `a_sum_whose_bits_would_differ_fails_if_a_nodes_ranks_are_on_two_machines` has the sum that fails, and three calls that do not.
 
-An independent check read the first change and ran the first case again, which held.
+An independent check read the first change and ran the first case again, which held. Another found two holes in the second. When everything was to be taken, a
+`Reduce_scatter` of floats still went to the host. And a rank that alone made a long sum, by mistake, was given the others' short one in its next call. So where the nodes cannot start, a
+taken call now fails its communicator for good. `so_does_a_scattered_one_if_everything_is_to_be_taken` and `a_rank_that_alone_made_such_a_sum_gets_no_stale_message` failed before.
 
 ## Cost
 
-Such a job's long sums of floats fail until its grid or its launcher's mapping is put right.
+Such a job's long sums of floats fail, and with them their communicators, until its grid or its launcher's mapping is put right.

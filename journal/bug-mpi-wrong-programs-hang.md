@@ -35,6 +35,6 @@ is a correct program.
 
 ## Cost
 
-A new message between nodes, a new command and field between a node and its ranks, and two functions of `Communicator`. Once nodes run, each rank asks its node
+A new message between nodes, a new command and field between a node and its ranks, and two private functions of `Communicator`. Once nodes run, each rank asks its node
 for bulletins every second. A taken call that waits for over 4 s floods one, and another every 20 s. Under an MPICH that has the flaw and no PMI-1,
 a rank may poll for a moment after another has begun to finalize.

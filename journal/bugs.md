@@ -113,7 +113,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Fortran's `MPI_FINALIZE` crashed in a library that was opened at run time](bug-mpi-fortran-finalize-in-a-plugin.md)
 - [A lack of memory made the drop-in skip a call](bug-mpi-lack-of-memory-skips-a-call.md)
 - [An MPI job hung when a node's ranks were on two machines](bug-mpi-node-on-two-machines.md)
-- [The drop-in compared neither a program's own operation nor its type](bug-mpi-own-operation-not-compared.md)
+- [The drop-in compared neither a program's own operation nor its type](bug-mpi-own-operation-not-compared.md) **open**
 - [A program's own operation was very slow on a column type](bug-mpi-own-operation-slow-on-columns.md)
 - [The drop-in named no stopped rank but a node's first](bug-mpi-stopped-second-rank-unnamed.md)
 - [The drop-in waited for a year after deaths](bug-mpi-waits-a-year-after-deaths.md)

@@ -28,6 +28,7 @@ namespace gridcast {
 namespace client {
 struct Access;
 struct CommHandle;
+struct DropInAccess;
 struct PendingCall;
 struct OutcomeData;
 }  // namespace client
@@ -328,9 +329,6 @@ class GRIDCAST_API Communicator {
   // for ranks that lack the caller, and on the world itself: only a split tells all nodes to expect
   // other communicators, so use a duplicate.
   Split subgroup(std::string_view name, std::span<const Rank> ranks);
-  // The same, for a thread that has other duties while it waits. `wait` gives the request's
-  // outcome.
-  Split subgroup(std::string_view name, std::span<const Rank> ranks, Outcome (*wait)(Request&));
 
   // Later calls from this rank propose `deadline_missed` if still open after this long.
   void set_deadline(std::optional<std::chrono::nanoseconds> deadline);
@@ -354,13 +352,13 @@ class GRIDCAST_API Communicator {
 
   Statistics statistics() const;
 
-  // A word of up to 128 bytes to all ranks of the job, which need make no call to get it. It can be
-  // lost in a fault. Nodes keep it for a minute, and meanwhile drop any other with the same text.
-  void post_bulletin(std::string_view text);
-  std::vector<std::string> bulletins() const;  // In ascending order.
-
  private:
   friend struct client::Access;
+  friend struct client::DropInAccess;  // It explains the next three.
+  Split subgroup(std::string_view name, std::span<const Rank> ranks, Outcome (*wait)(Request&));
+  void post_bulletin(std::string_view text);
+  std::vector<std::string> bulletins() const;
+
   Communicator() = default;
   std::shared_ptr<client::CommHandle> handle_;
 };

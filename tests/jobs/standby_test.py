@@ -2,6 +2,7 @@
 import os
 import re
 import signal
+import sys
 
 from harness import BUILD, CannotRun, JobTest, known_issue, main
 
@@ -13,12 +14,14 @@ class Standby(JobTest):
 
 class DropIn(JobTest):
     def scene(self, name, *wrapper, drop_in=True):
+        return self.mpirun(*wrapper, self.built("tests/scenes_openmpi"), name, drop_in=drop_in)
+
+    def mpirun(self, *command, drop_in=True):
         variables = ["GRIDCAST_GRID=2x2", "GRIDCAST_PLACEMENT=nodes"]
         if drop_in:
-            variables.append(f"LD_PRELOAD={BUILD}/libgridcast_openmpi.so")
+            variables.append(f"LD_PRELOAD={self.built('libgridcast_openmpi.so')}")
         job = self.spawn("mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none",
-                         "--mca", "mpi_yield_when_idle", 1, "-n", 4, "env", *variables, *wrapper,
-                         self.built("tests/scenes_openmpi"), name)
+                         "--mca", "mpi_yield_when_idle", 1, "-n", 4, "env", *variables, *command)
         # Its ranks are in groups of their own, so it must end them itself.
         self.addCleanup(lambda: (job.popen.terminate(), job.exit_code(30)))
         return job
@@ -29,6 +32,28 @@ class DropIn(JobTest):
         if host.exit_code() != 0:
             raise CannotRun(host.output())
         self.assertEnds(self.scene("worker_at_exit"))
+
+    @known_issue
+    def test_operations_of_mpi4py_on_bytes_are_told_apart(self):
+        if not os.path.exists("/usr/lib/python3/dist-packages/mpi4py"):
+            self.skipTest("python3-mpi4py is not installed")
+        script = """if True:
+            import operator
+            from mpi4py import MPI
+            world = MPI.COMM_WORLD
+            combine = operator.mul if world.rank == 3 else operator.add
+            def function(operand, result, _):
+                operand, result = memoryview(operand).cast("B"), memoryview(result).cast("B")
+                result[:] = bytes(map(combine, operand, result))
+            try:
+                world.Allreduce(MPI.IN_PLACE, bytearray([3] * 100), MPI.Op.Create(function, commute=True))
+            except MPI.Exception:
+                print("the call failed")
+        """
+        job = self.mpirun("env", "GRIDCAST_THRESHOLD=0", sys.executable, "-m", "mpi4py", "-c", script)
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        self.assertIn("the call failed", job.output())
 
     def assertNoHang(self, name):
         job = self.scene(name)

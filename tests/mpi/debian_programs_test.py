@@ -64,6 +64,25 @@ class DebianPrograms(MpiTest):
         """
         self.mpirun(sys.executable, "-m", "mpi4py", "-c", script)
 
+    def test_an_operation_of_mpi4py_may_leave_junk_in_padding(self):
+        if not Path("/usr/lib/python3/dist-packages/mpi4py").exists():
+            self.skipTest("python3-mpi4py is not installed")
+        script = """if True:
+            from mpi4py import MPI
+            world = MPI.COMM_WORLD
+            def add_first_bytes(operand, result, _):
+                operand, result = memoryview(operand).cast("B"), memoryview(result).cast("B")
+                for at in range(0, len(result), 16):
+                    result[at] += operand[at]
+                    result[at + 15] = world.rank
+            add = MPI.Op.Create(add_first_bytes, commute=True)
+            for element in MPI.BYTE.Create_contiguous(16).Commit(), MPI.LONG_DOUBLE:
+                values = bytearray([3] * 1600)
+                world.Allreduce(MPI.IN_PLACE, [values, element], add)
+                assert set(values[::16]) == {12}
+        """
+        self.mpirun(sys.executable, "-m", "mpi4py", "-c", script)
+
     def test_operations_of_the_cpp_bindings_are_told_apart(self):
         (self.folder / "model.cpp").write_text("""#include <mpi.h>
             void add(const void* from, void* into, int, const MPI::Datatype&) { *(int*)into += *(int*)from; }

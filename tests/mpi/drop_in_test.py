@@ -188,6 +188,9 @@ class Rule(MpiTest):
     def test_a_late_rank_is_not_taken_for_one_that_has_left_the_call_to_the_host(self):
         self.scene("halves", ranks=8, grid="2x4", **BY_THE_RULE)
 
+    def test_the_machines_do_not_decide_a_maximum_of_offsets(self):
+        self.assertEqual(self.calls(self.scene("offsets", emulate=None), emulated=False), (4, 0))
+
     def test_a_mismatch_of_two_long_calls_leaves_the_communicator_usable(self):
         self.scene("long_mismatch", **BY_THE_RULE)
 
@@ -371,6 +374,12 @@ class Start(MpiTest):
 
     def test_a_sum_whose_bits_would_differ_fails_if_a_nodes_ranks_are_on_two_machines(self):
         self.with_rank_3_elsewhere("split_node", ranks=8, emulate=None)
+
+    def test_so_does_a_scattered_one_if_everything_is_to_be_taken(self):
+        self.with_rank_3_elsewhere("scattered_sums_on_a_split_node", ranks=8, summary=0)
+
+    def test_a_rank_that_alone_made_such_a_sum_gets_no_stale_message(self):
+        self.with_rank_3_elsewhere("one_long_sum_on_a_split_node", ranks=8, emulate=None)
 
     def test_the_host_runs_everything_if_a_nodes_ranks_are_on_two_machines(self):
         output = self.with_rank_3_elsewhere("sums", grid="1x2")

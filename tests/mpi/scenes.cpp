@@ -883,14 +883,50 @@ void digest_of_a_long_sum() {
 void calls_on_a_split_node() {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   std::vector<float> values(kLong / 4, 1);
-  const auto sum = [&](int count) {
-    return MPI_Allreduce(MPI_IN_PLACE, values.data(), count, MPI_FLOAT, MPI_SUM, MPI_COMM_WORLD);
+  const auto sum = [&](int count, MPI_Comm comm) {
+    return MPI_Allreduce(MPI_IN_PLACE, values.data(), count, MPI_FLOAT, MPI_SUM, comm);
   };
-  expect_failure(sum(kLong / 4), "on two machines");
-  expect(sum(1) == MPI_SUCCESS && values.front() == float(size), "a short sum to work");
+  expect_failure(sum(kLong / 4, split(0)), "on two machines");
+  expect(sum(1, MPI_COMM_WORLD) == MPI_SUCCESS && values.front() == float(size),
+         "a short sum to work");
   expect(MPI_Bcast(values.data(), kLong / 4, MPI_FLOAT, 0, MPI_COMM_WORLD) == MPI_SUCCESS,
          "a long broadcast to work");
   sum_ones(MPI_COMM_WORLD, kLong / 4);
+}
+
+// The root's first sum is long by mistake. Its second must not be given the others' first.
+void one_long_sum_on_a_split_node() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  std::vector<float> mine(kLong / 4, 1);
+  std::vector<float> total(kLong / 4);
+  const auto sum = [&](int count) {
+    return MPI_Reduce(mine.data(), total.data(), count, MPI_FLOAT, MPI_SUM, 0, MPI_COMM_WORLD);
+  };
+  if (rank == 0) expect(sum(kLong / 4) != MPI_SUCCESS, "the long sum to fail");
+  const int code = sum(1);
+  expect(rank != 0 || code != MPI_SUCCESS, "no stale message");
+}
+
+void scattered_sums_on_a_split_node() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  std::vector<int> blocks(size);
+  const std::vector counts(size, 1);
+  int mine = 0;
+  const auto sum = [&](int count, MPI_Datatype type) {
+    return MPI_Reduce_scatter_block(blocks.data(), &mine, count, type, MPI_SUM, split(0));
+  };
+  expect(sum(1, MPI_INT) == MPI_SUCCESS && sum(0, MPI_FLOAT) == MPI_SUCCESS, "exact sums to work");
+  expect_failure(sum(1, MPI_FLOAT), "on two machines");
+  expect_failure(
+      MPI_Reduce_scatter(blocks.data(), &mine, counts.data(), MPI_FLOAT, MPI_SUM, split(0)),
+      "on two machines");
+}
+
+// Open MPI compares offsets as unsigned.
+void long_maximum_of_offsets() {
+  std::vector<MPI_Offset> values(kLong / 8, rank - 1);
+  MPI_Allreduce(MPI_IN_PLACE, values.data(), kLong / 8, MPI_OFFSET, MPI_MAX, MPI_COMM_WORLD);
+  expect(values.front() == size - 2, "the greatest offset");
 }
 
 void first_sum_on_a_copy_meets_finalize() {
@@ -960,6 +996,9 @@ int main(int argc, char** argv) {
       {"refused_link", first_sum_beside_a_refused_link},
       {"digest", digest_of_a_long_sum},
       {"split_node", calls_on_a_split_node},
+      {"one_long_sum_on_a_split_node", one_long_sum_on_a_split_node},
+      {"scattered_sums_on_a_split_node", scattered_sums_on_a_split_node},
+      {"offsets", long_maximum_of_offsets},
       {"one_long_broadcast", one_long_broadcast_on_a_copy},
       {"halves", halves_that_choose_differently},
       {"one_long_sum", one_long_sum},

@@ -190,12 +190,12 @@ bool is_predefined(MPI_Op op) { return number_of(op).has_value(); }
 
 // Even a maximum of floats depends on the order, if it meets a NaN or zeros of both signs. And the
 // hosts have flaws: Open MPI 4.1 saturates sums of short integers, and it and MPICH 4.0 may compare
-// unsigned ones as signed.
+// unsigned ones as signed. Open MPI compares offsets as unsigned.
 bool is_exact(MPI_Op op, const Datatype& type) {
   if (!is_predefined(op)) return false;
   const auto row = std::ranges::find(table(), type.element(), &Row::element);
   if (row == table().end() || !row->is_integral) return false;
-  if (op == MPI_MIN || op == MPI_MAX) return !row->is_unsigned;
+  if (op == MPI_MIN || op == MPI_MAX) return !row->is_unsigned && row->element != MPI_OFFSET;
   return op != MPI_SUM || row->size >= 4;
 }
 

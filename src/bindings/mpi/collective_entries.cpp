@@ -97,17 +97,22 @@ constexpr auto kDecline = [](auto&&... /*arguments*/) { throw Declined{kNoSuchCo
 // The count of a rank's own block. Beside MPI_IN_PLACE, its datatype may be anything at all.
 MPI_Count own(const void* mine, MPI_Count count) { return mine == MPI_IN_PLACE ? 0 : count; }
 
-// The elements in a block for each rank, if the summary wants them. `blocks` is a count, or an
-// array of counts.
+// The elements in a block for each rank. `blocks` is a count, or an array of counts.
 template <class Blocks>
-MPI_Count summarized(Blocks blocks, MPI_Comm comm) {
-  const Twin* twin = counting() ? twin_of(comm) : nullptr;
+MPI_Count total_of(Blocks blocks, MPI_Comm comm) {
+  const Twin* twin = twin_of(comm);
   if (twin == nullptr) return 0;
   if constexpr (std::is_pointer_v<Blocks>) {
     return blocks == nullptr ? 0 : std::accumulate(blocks, blocks + twin->size(), MPI_Count{0});
   } else {
     return MPI_Count{blocks} * twin->size();
   }
+}
+
+// The same, if the summary wants them.
+template <class Blocks>
+MPI_Count summarized(Blocks blocks, MPI_Comm comm) {
+  return counting() ? total_of(blocks, comm) : 0;
 }
 
 }  // namespace
@@ -120,7 +125,7 @@ using gridcast::Collective;
   route({#function, collective, count, type}, GRIDCAST_HOST(function), take, \
         comm __VA_OPT__(, ) __VA_ARGS__)
 
-#define GRIDCAST_OFFER_SUM(function, collective, take, ...) \
+#define GRIDCAST_OFFER_SUM(function, collective, count, take, ...) \
   route({#function, collective, count, type, op}, GRIDCAST_HOST(function), take, comm, __VA_ARGS__)
 
 GRIDCAST_ENTRY(Barrier)(MPI_Comm comm) {

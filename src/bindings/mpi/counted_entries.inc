@@ -50,25 +50,25 @@ ENTRY(Allgatherv)
 ENTRY(Reduce)
 (const void* mine, void* total, Count count, MPI_Datatype type, MPI_Op op, int root,
  MPI_Comm comm) {
-  return OFFER_SUM(Reduce, Collective::reduce, reduce, mine, total, count, type, op, root);
+  return OFFER_SUM(Reduce, Collective::reduce, count, reduce, mine, total, count, type, op, root);
 }
 
 ENTRY(Allreduce)
 (const void* mine, void* total, Count count, MPI_Datatype type, MPI_Op op, MPI_Comm comm) {
-  return OFFER_SUM(Allreduce, Collective::allreduce, allreduce, mine, total, count, type, op);
+  return OFFER_SUM(Allreduce, Collective::allreduce, count, allreduce, mine, total, count, type, op);
 }
 
 ENTRY(Reduce_scatter_block)
 (const void* blocks, void* mine, Count count, MPI_Datatype type, MPI_Op op, MPI_Comm comm) {
-  return OFFER(Reduce_scatter_block, Collective::reduce_scatter, summarized(count, comm), type,
-               reduce_scatter, blocks, mine, count, type, op);
+  return OFFER_SUM(Reduce_scatter_block, Collective::reduce_scatter, total_of(count, comm),
+                   reduce_scatter, blocks, mine, count, type, op);
 }
 
 ENTRY(Reduce_scatter)
 (const void* blocks, void* mine, const Count counts[], MPI_Datatype type, MPI_Op op,
  MPI_Comm comm) {
-  return OFFER(Reduce_scatter, Collective::reduce_scatter, summarized(counts, comm), type,
-               reduce_scatter_uneven, blocks, mine, counts, type, op);
+  return OFFER_SUM(Reduce_scatter, Collective::reduce_scatter, total_of(counts, comm),
+                   reduce_scatter_uneven, blocks, mine, counts, type, op);
 }
 
 // The host runs these. They come here so that a twin counts them in both forms alike.

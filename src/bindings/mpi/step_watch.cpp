@@ -8,6 +8,8 @@
 #include <sstream>
 #include <utility>
 
+#include "access.hpp"
+
 namespace gridcast::mpi {
 namespace {
 
@@ -85,7 +87,7 @@ void retire_steps(std::uint64_t communicator) {
 }
 
 void compare_steps(Communicator& world) try {
-  const std::vector<std::string> heard = world.bulletins();
+  const std::vector<std::string> heard = client::DropInAccess::bulletins(world);
   const auto is_heard = [&](const std::string& text) {
     return std::ranges::binary_search(heard, text);
   };
@@ -105,7 +107,7 @@ void compare_steps(Communicator& world) try {
       gives_up = true;
     }
   }
-  for (const std::string& text : to_post) world.post_bulletin(text);
+  for (const std::string& text : to_post) client::DropInAccess::post_bulletin(world, text);
   if (gives_up) world.abandon();
 } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): it is asked again later.
 }

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "access.hpp"
 #include "job.hpp"
 
 namespace gridcast::mpi {
@@ -120,8 +121,13 @@ void Twin::require_in_step() const {
 
 Communicator& Twin::open() {
   if (open_) return *open_;
-  RunningJob& job = running_job();
-  Communicator opened = comm_ == MPI_COMM_WORLD ? job.world : open_subgroup(job.parent);
+  RunningJob* job = nullptr;
+  try {
+    job = &running_job();
+  } catch (const Failed& failure) {
+    fail_for_good(failure.what());
+  }
+  Communicator opened = comm_ == MPI_COMM_WORLD ? job->world : open_subgroup(job->parent);
   const std::scoped_lock lock(twins().mutex);
   twins().opened.insert(this);
   return open_.emplace(std::move(opened));
@@ -129,9 +135,10 @@ Communicator& Twin::open() {
 
 Communicator Twin::open_subgroup(Communicator& parent) {
   const std::vector<Rank> ranks = world_ranks(comm_);
-  Split split = parent.subgroup(fmt::format("{:016x}", id_), ranks, [](Request& request) {
-    return wait_beside_host([&](auto pause) { return request.wait_for(pause); });
-  });
+  Split split = client::DropInAccess::subgroup(
+      parent, fmt::format("{:016x}", id_), ranks, [](Request& request) {
+        return wait_beside_host([&](auto pause) { return request.wait_for(pause); });
+      });
   if (!split.communicator) fail_for_good(split.outcome.message());
   return std::move(*split.communicator);
 }

@@ -77,6 +77,17 @@ std::string type_signature(const Datatype& type) {
   return signature.empty() ? arithmetic_of(type) + ',' : signature;
 }
 
+// A struct may be sent as bytes, and a long double fills only a part of its room.
+bool may_hide_padding(const Datatype& type) {
+  const std::array long_reals = {MPI_LONG_DOUBLE, MPI_LONG_DOUBLE_INT, MPI_C_LONG_DOUBLE_COMPLEX,
+                                 MPI_CXX_LONG_DOUBLE_COMPLEX};
+  bool may = type.size == 1 || std::ranges::count(long_reals, type.handle) > 0;
+  type.for_each_part([&](const Datatype& part, MPI_Count many) {
+    may = may || (many > 0 && may_hide_padding(part));
+  });
+  return may;
+}
+
 struct Functions {
   std::mutex mutex;
   std::map<MPI_Op, std::string> of_operation;  // A handle that is used again is entered again.
@@ -121,13 +132,15 @@ Call user_reduction(Twin& twin, Collective collective, MPI_Op op, const Datatype
       .signature = "user-defined on " + type_signature(type)};
 }
 
-std::string function_of(MPI_Op op) {
+std::string function_of(MPI_Op op, MPI_Datatype type) {
   if (is_predefined(op)) return "";
+  const bool results_are_comparable = !may_hide_padding(Datatype(type));
   const std::scoped_lock lock(functions().mutex);
   const auto known = functions().of_operation.find(op);
-  // mpi4py's functions only look the program's up in a table, so their places say nothing.
-  const bool is_known =
-      known != functions().of_operation.end() && !known->second.starts_with("MPI.");
+  // mpi4py's functions only look the program's up in a table, so their places say little. But
+  // junk in padding, which differs by rank, would make a correct program's results seem to differ.
+  const bool is_known = known != functions().of_operation.end() &&
+                        !(results_are_comparable && known->second.starts_with("MPI."));
   return is_known ? known->second : fmt::format("rank {}'s", world_rank());
 }
 
