@@ -37,6 +37,10 @@ requires the sum to succeed.
 `an_isolation_timeout_that_is_given_holds_after_a_death` failed before that. The check also stopped a leader on
 standby, a local rank on standby, and half of a running job, each for 22 s with no death. All sums succeeded.
 
+Another check refused the calls to one node of 2x2, and paused each rank in turn for 20 s. It also lifted the firewall during the pause, and paused one or two nodes again once they ran. All held,
+but for a pause of the very node that refuses calls. That one makes no calls of its own meanwhile, so to every other it is just like a dead one: each connection is refused, and none comes. To wait
+would bring back the wait of a year. It is a known issue: `jobs.DropIn.a_pause_of_the_node_that_refuses_all_calls_only_delays_the_first_sum`.
+
 ## Cost
 
 After a death, a pause of over 9 s that takes the majority away now fails the calls of communicators that lost

@@ -33,6 +33,9 @@ A rank answers for the last 1,024 communicators that it has freed, and no older 
 `finalize_fails_a_new_communicators_first_call_with_or_without_nodes_and_a_summary`. `a_late_rank_is_not_taken_for_one_that_has_left_the_call_to_the_host`
 is a correct program.
 
+An independent check looked for a correct program that is failed, under both hosts, and found none. It had three threads a rank make, use and free communicators, with ranks that were 6 s late or
+stopped for 5 s among short, long and nonblocking calls. It also forked without pause, finalized late in an exit handler, and stopped a leader or a local rank for 12 s as it finalized.
+
 ## Cost
 
 A new message between nodes, a new command and field between a node and its ranks, and two private functions of `Communicator`. Once nodes run, each rank asks its node

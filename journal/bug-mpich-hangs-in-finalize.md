@@ -28,6 +28,8 @@ An independent check read the change and ran the first case again, which held.
 
 `jobs.DropIn.a_summary_leaves_nothing_in_mpich_that_hangs_finalize` and `nor_does_it_if_the_launcher_gives_a_port_and_no_socket` hung before the rest.
 `jobs.DropIn.nothing_hangs_finalize_in_an_mpich_that_was_built_for_another_launcher` is expected to fail. It has the host say that it was built so.
+In an independent check its job once ended within a second, too soon to have run its course, and the test took that for a fix. Its output was not kept, and over 1,400 more starts
+did not do it again. The test now asks for an exit code of 0, and prints the output.
 
 ## Cost
 

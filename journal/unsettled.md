@@ -11,6 +11,7 @@ Each is a bug until it is shown not to be. None has a test, since none can be br
   waits 2 s for its disk, as it always has, and the write may have taken longer. That was not shown, and the test is unchanged.
 - **`openmpi.Differential.random_calls_with_two_ranks_a_node_match_the_host` timed out once**, at a load of about 400, in its run without the drop-in.
 - **A leader once peaked at 59 MiB over its buffers**, where the check of promises allows 48 and `24e4f93` reached 50. It did not grow in a longer run.
+- **One job under MPICH over TCP ended at once**, of over 1,400, and [its output was not kept](bug-mpich-hangs-in-finalize.md).
 - **MPICH from 4.1** may have no barrier in `MPI_Finalize`. The drop-in [adds one](bug-mpi-finalize-callbacks-hang.md), which has run only under Open MPI and, through its launcher, MPICH 4.0. No later MPICH was to be had.
 
 These have since been traced and fixed: [two real jobs that never ended](bug-tester-waits-for-a-rank-that-cannot-start.md), [nodes on a starved core that were evicted](bug-starved-node-is-evicted.md), and

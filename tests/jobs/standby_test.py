@@ -97,7 +97,7 @@ class DropIn(JobTest):
             if control.exit_code() != 0:
                 raise CannotRun(control.output())
         job = self.late_poller_over_tcp(f"LD_PRELOAD={self.folder}/version.so:{BUILD}/libgridcast_mpich.so")
-        self.assertIsNotNone(job.exit_code(10), "it hangs")
+        self.assertEqual(job.exit_code(10), 0, job.output())
 
     def test_a_new_communicators_first_sum_lets_messages_in_at_the_limit_on_threads(self):
         control = self.scene("no_thread_to_spare", "env", "HAS_THREADS=1")
@@ -114,6 +114,12 @@ class DropIn(JobTest):
         self.assertFalse(job.says("the call failed", 5), job.output())
         os.kill(int((self.folder / "pid").read_text()), signal.SIGCONT)
         self.assertNotIn("the call failed", self.assertEnds(job))
+
+    @known_issue
+    def test_a_pause_of_the_node_that_refuses_all_calls_only_delays_the_first_sum(self):
+        job = self.scene("paused_behind_a_firewall")
+        job.must_say("refuses calls")
+        self.assertFalse(job.says("the call failed"), job.output())
 
     def test_a_stopped_rank_is_named_though_it_is_not_its_nodes_first(self):
         job = self.scene("late_pause", "env", "GRIDCAST_GRID=1x2", "GRIDCAST_THRESHOLD=0")

@@ -860,11 +860,12 @@ void refuse_all_calls() {
   }
 }
 
+template <int kPaused>
 void first_sum_beside_a_refused_link() {
   if (rank == 1) refuse_all_calls();
-  if (rank == 2) std::ofstream("pid") << getpid() << '\n';
-  if (rank == 2) std::raise(SIGSTOP);
-  for (std::string word, state; rank != 2 && state != "T"; usleep(10'000)) {
+  if (rank == kPaused) std::ofstream("pid") << getpid() << '\n';
+  if (rank == kPaused) std::raise(SIGSTOP);
+  for (std::string word, state; rank != kPaused && state != "T"; usleep(10'000)) {
     if (!(std::ifstream("pid") >> word)) continue;
     std::ifstream("/proc/" + word + "/stat") >> word >> word >> state;
   }
@@ -993,7 +994,8 @@ int main(int argc, char** argv) {
       {"short_of_memory", short_of_memory},
       {"worker_at_exit", worker_at_exit},
       {"no_thread_to_spare", first_sum_on_a_copy_with_no_thread_to_spare},
-      {"refused_link", first_sum_beside_a_refused_link},
+      {"refused_link", first_sum_beside_a_refused_link<2>},
+      {"paused_behind_a_firewall", first_sum_beside_a_refused_link<1>},
       {"digest", digest_of_a_long_sum},
       {"split_node", calls_on_a_split_node},
       {"one_long_sum_on_a_split_node", one_long_sum_on_a_split_node},
