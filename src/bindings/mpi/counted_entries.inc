@@ -55,7 +55,8 @@ ENTRY(Reduce)
 
 ENTRY(Allreduce)
 (const void* mine, void* total, Count count, MPI_Datatype type, MPI_Op op, MPI_Comm comm) {
-  return OFFER_SUM(Allreduce, Collective::allreduce, count, allreduce, mine, total, count, type, op);
+  return OFFER_SUM(Allreduce, Collective::allreduce, count, allreduce, mine, total, count, type,
+                   op);
 }
 
 ENTRY(Reduce_scatter_block)
