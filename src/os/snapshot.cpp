@@ -89,19 +89,20 @@ void die_of_alarms_and_faults() {
 
 // To the kernel this looks as large as the rank, which it might otherwise kill.
 void die_first_if_memory_runs_out() {
-  const int file = ::open("/proc/self/oom_score_adj", O_WRONLY);
+  const long file = ::syscall(SYS_openat, AT_FDCWD, "/proc/self/oom_score_adj", O_WRONLY);
   if (file < 0) return;
-  [[maybe_unused]] const ssize_t written = ::write(file, "1000", 4);
-  ::close(file);
+  ::syscall(SYS_write, file, "1000", 4);
+  ::syscall(SYS_close, file);
 }
 
 [[noreturn]] void end() {
   for (;;) ::syscall(SYS_exit_group, 0);
 }
 
-// The rank's sockets must close when it dies, so none may stay open here.
+// The rank's sockets must close when it dies, so none may stay open here. Files are handled by raw
+// calls, since ThreadSanitizer takes this for the rank, whose other threads use the same numbers.
 [[noreturn]] void serve(int line) noexcept {
-  for (int file = 0; file < line; ++file) ::close(file);
+  for (int file = 0; file < line; ++file) ::syscall(SYS_close, file);
   ::closefrom(line + 1);
   ::prctl(PR_SET_NAME, "gridcast-copy");
   die_first_if_memory_runs_out();
