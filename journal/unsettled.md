@@ -18,3 +18,9 @@ These have since been traced and fixed: [two real jobs that never ended](bug-tes
 [a healthy one that fell silent](bug-node-waits-for-its-planners-lock.md) among 256 that were planning on one crowded core.
 
 One lead was no bug. A new subgroup's first call has the number 1, on all its members, since opening it takes 0. Nothing promises another, and `next_sequence()` gives it.
+
+## Silent jobs under ThreadSanitizer on a starved host
+
+In one run of `careless.no_ending_spoils_a_success_in_cpp`, 3 of 43 jobs said nothing for 40 s, and were called hung. In the same minutes a rank of
+`runtime.Relay.ThatDropsMostOfALongFrameHasItsConnectionClosed` said nothing for 60 s. Other jobs were spinning on every core, and these took 11 to 25 s just to join.
+Both tests passed before that load and after it. Starvation is likely, but was not shown.
