@@ -111,6 +111,7 @@ void Driver::work() {
   next_work_ = std::min(links_.settle(rounded_), ranks_.next_look());
   in_touch_at_ = std::max(in_touch_at_, now);
   if (save_map_at_ <= now) save_map();
+  seat_.keep(now);
 }
 
 // An idle node works once a heartbeat, so this is seldom due.
@@ -212,6 +213,7 @@ void Driver::notify(engine::Slot slot, engine::Notice notice) {
   if (auto* const counted = std::get_if<engine::NodeCounters>(&notice)) add_delays(*counted);
   if (auto* const finished = std::get_if<engine::Finished>(&notice)) finished->epoch = epoch_;
   admitted_ = admitted_ || std::holds_alternative<engine::Admitted>(notice);
+  if (std::holds_alternative<engine::Left>(notice)) seat_.give_up();
   if (is_last(notice)) connector_.stop_taking_ranks();
   recorder_.notice(slot, notice);
   ranks_.notify(slot, std::move(notice));

@@ -37,14 +37,13 @@ class HalfTheNodes(JobTest):
             self.assertTrue(job.all_say([0, 1], "whole again"), job.output())
 
     def test_do_not_go_on_with_a_second_process_of_a_node_whose_first_still_runs(self):
-        self.start_a_twin("says_when_whole", "6s")
+        self.start_a_twin("says_when_whole")
 
-    @known_issue
     @unsanitized  # They stand in for the same function of the C library.
     def test_nor_with_one_in_an_exact_copy_of_its_running_kernel(self):
-        self.start_a_twin("in_a_copied_kernel", "300s")
+        self.start_a_twin("in_a_copied_kernel")
 
-    def start_a_twin(self, program, start_timeout):
+    def start_a_twin(self, program):
         job = self.ranks([self.program(program)], "1x2", job_name="twins", transport="tcp").start()
         job.must_say([0, 1], "whole")
         first = job[0]
@@ -52,7 +51,8 @@ class HalfTheNodes(JobTest):
         host, port = job.addresses[1]
         with socket.create_server((host, 0)) as free:
             Path(self.folder / "moved").write_text(f"{host}:{free.getsockname()[1]}\n{host}:{port}\n")
-        job.start([0], {"GRIDCAST_ADDRESSES": str(self.folder / "moved"), "GRIDCAST_START_TIMEOUT": start_timeout})
+        job.start([0], {"GRIDCAST_ADDRESSES": str(self.folder / "moved"), "GRIDCAST_START_TIMEOUT": "6s",
+                        "IS_THE_COPY": "1"})
         self.assertFalse(job[0].says("whole"), job.output())
         self.assertEnds(job[0], 4)
         self.assertNotIn("whole again", job.output())
