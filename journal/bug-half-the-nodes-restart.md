@@ -18,9 +18,10 @@ it has no socket left, so that is safe.
 could not argue it sound. A hypervisor can hide itself and give two running guests the same cards, and a blade's management can move a card's address to another blade. No
 program can tell those from a reboot, so a reboot now shows nothing. The same check added the boot time, which moves when a restored copy of a virtual machine sets its clock.
 
-**Copies of a kernel that are still alike are left**, and there the rule is unsafe. Half A is started on the copies, and goes on with B. B then restarts, meets the first A, and goes on again
-from the older map. The new process sees in a copy just what it would see after the old one's death, unless the old one left a trace. A file would be one, but nothing may
-be left behind, and it would be in any snapshot that was taken later. A snapshot of a running node copies its votes, and breaks majorities too. So the choice is this, or that no half ever goes on.
+**Copies of a kernel that were still alike made the rule unsafe**, as that check found. Half A is started on the copies, and goes on with B. B then restarts, meets the first A, and goes on again
+from the older map. The new process sees in a copy just what it would see after the old one's death, unless the old one left a trace. So a job now leaves one: a key in the user's keyring
+(`os/kernel_mark.hpp`), whose random number is part of each seat. A copy from before the job has no such key. It is erased when a node leaves, and otherwise expires, and where it cannot be made no half goes on. Only a
+copy that was taken during the job, or before the key of a killed job with the same name and secret had gone, still has it. A snapshot of a running node copies its votes, and has always broken majorities too.
 
 The launcher no longer ends a job at exactly half if the rest have been restarted, if a fault that restarts is still due, or if the job is on
 several machines and the command can be run again. It still does under `mpirun` and `srun`, once a rank has finished or is leaving, and when a machine comes that cannot be let in.
@@ -51,9 +52,9 @@ can be cut off with it. Only a third party could tell, and the job has none.
 allow just that, and 12,000 then passed. But it was [a bug](bug-a-node-behind-one-that-keeps-failing-is-evicted.md), which is fixed, and they again let nobody be evicted.
 
 **Test.** `jobs.HalfTheNodes.*` and `jobs.HalfUnderALauncher.*`, `HalfSchedules.KeepEveryPromise`, and the model's `twins`. `tools/plant-bugs` has the first two rules.
-`jobs.HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again` and `nor_with_one_in_an_exact_copy_of_its_running_kernel` are expected to fail.
+`jobs.HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again` is expected to fail. `nor_with_one_in_an_exact_copy_of_its_running_kernel` failed before the key.
 An independent check ran halves in network namespaces, with restarts, cuts, halves that gave up and rejoined, and twins at the same address. None of 108,000 collectives had two outcomes.
 It also killed, froze and stopped launchers at exactly half, and ran a benchmark whose restart was due 12 s later. All did as is documented.
 
-**Cost.** A decision is 8 bytes longer, a survey's answer 16, and a launcher's status 16. A node holds one more descriptor. A job on several machines that loses exactly half
+**Cost.** A decision is 8 bytes longer, a survey's answer 16, and a launcher's status 16. A node holds one more descriptor, and a job one key on each machine, which it renews every 30 s. A job on several machines that loses exactly half
 of its nodes for good now waits for `isolation-timeout`, and says so, where it was ended within seconds.

@@ -15,8 +15,17 @@ or a conflict, and neither workload with faults had an eviction. The first three
 | `faults.toml`: all 10 timesteps, in s | 54.9 (54.7 to 55.0) | 55.1 (55.1 to 55.4) |
 | `worn.toml`: all 13 timesteps, in s | 71.0 (70.6 to 71.6) | 71.3 (70.8 to 73.2) |
 
-So the main job takes 0.3% longer and 9% more CPU, and a damaged grid 5% longer. Those were not traced to single fixes. `link-faults.toml`,
-meshes, real links and several ranks a node were not timed in this way.
+So the main job takes 0.3% longer and 9% more CPU, and a damaged grid 5% longer. Those were not traced to single fixes. Meshes,
+real links and several ranks a node were not timed in this way.
+
+Two were timed again at `fbf0a6f`, after most of the later fixes:
+
+| | `24e4f93` | with the fixes |
+| --- | --- | --- |
+| Main job: a timestep over its bound | 1.061 (1.060 to 1.063) | 1.065 (1.063 to 1.067) |
+| its CPU, in s | 62.5 (61.0 to 63.8) | 69.6 (69.0 to 71.1) |
+| its largest node, in MB | 79.9 | 81.5 |
+| `link-faults.toml`: all 15 timesteps, in s | 77.2 (77.1 to 77.6) | 77.5 (77.4 to 77.5) |
 
 ## Memory and availability
 
@@ -26,15 +35,21 @@ meshes, real links and several ranks a node were not timed in this way.
 - A rank's custom operations [take turns](bug-operations-share-scratch-space.md).
 - A node that keeps stalling [may be evicted](bug-recurring-faults-freeze-the-job.md), where it used to freeze the job.
 - A machine cannot come back with another command, or to a run that has lost its majority. The ocean ends once a rank has been missing for 30 s.
-- A slow link beside a slow port [is found less often](bug-slow-port-gets-healthy-ones-blamed.md).
+- A slow port [is named later, and less often](bug-slow-port-gets-healthy-ones-blamed.md).
+- A link or node that fails twice in quick succession comes back about 5 s later.
+- A job on several machines that loses [exactly half](bug-half-the-nodes-restart.md) of its nodes for good waits for `isolation-timeout`.
+- Each split or subgroup takes [a round trip over all live nodes](bug-communicator-forgotten.md), and each node keeps a register of all open communicators.
+- The drop-in [takes long float sums on one machine too](bug-bits-differ-with-the-machines.md), where the host was 2 to 8 times as fast on a busy one. It does
+  [p times the work](bug-mpi-own-operation-not-compared.md) for an operation of mpi4py's on p ranks.
+- With `evict-silent` off, as under the drop-in, each link has [two more connections](bug-raw-child-hides-a-death.md).
 - Sums may have [other bits](bug-bits-differ-with-the-machines.md) than before.
-- Fortran's assumed-rank and `type(*)` arguments need the `_any_rank` calls, and `class(*)` arrays are refused.
+- Some of Fortran's assumed-rank and `type(*)` arguments need the `_any_rank` calls, and `class(*)` arrays are refused.
 
 ## Formats and protocols that changed
 
 Nodes of different versions refuse each other, as before, and C++ programs must be compiled again.
 
-- Between nodes: the handshake, hellos, the farewell, the agreement's messages (now in pieces), a recovery's report, and some new kinds of message.
+- Between nodes: the handshake, hellos, the farewell, the agreement's messages (now in pieces), a recovery's report, decisions (which hold seats and the register), pongs, and some new kinds of message.
 - Between a leader and its local ranks: the greeting, heartbeats, calls, and operations.
 - Between launchers: their log, the greeting of `status` and `stop`, and the call that wakes a rank on standby.
 - Files: `gridcast-job`, the note that stops a job, flight recordings (version 3), and the digest of the ocean's checkpoints, whose old form is still read.

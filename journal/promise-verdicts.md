@@ -21,7 +21,7 @@ Every entry that the list had at `ecd56fe` is here. A *set piece* is one scripte
 | promise | verdict | evidence |
 | --- | --- | --- |
 | A1 | **broken** | `SharedScratch.one_that_overtakes_does_not_find_what_a_sleeper_has_left`, and those of E3 and B1. Held here for 1,755,979 outputs, byte by byte. |
-| A2, A3 | **broken** | `HalfTheNodes.nor_with_one_in_an_exact_copy_of_its_running_kernel`. Held here for 462,431 collectives. |
+| A2, A3 | **broken**, and [fixed since](bug-half-the-nodes-restart.md) | By a half that went on in a copy of a kernel. Held here for 462,431 collectives. |
 | A4, A6, A11, A12, A15 | held | Part of A1 |
 | A5, A7 | held | 914,911 checks; 150,258 sums |
 | A8 | held | 99,392 repeats in a job and 4,613 across jobs |

@@ -9,7 +9,7 @@ Times are seconds for a timestep. A healthy one took 5 to 10.
 | 256 on 32 (1) | 25 | 45 | 18 | 7 | 13 | All held, in 230 s. |
 | 1,024 on 32 (1) | 43 | 109 | 91 | 87 | 42 | All held, in 517 s. |
 | 1,024 on 4 (2) | 77 | stopped after 7 minutes | | | | **Healthy links were cut**, three times: [planners crowded nodes out](bug-planners-crowd-out-nodes.md). |
-| 1,024 on 4 | 76 | 328 | 430 | not seen | 8 by then | No cut or eviction by then. **It had not ended** when this was written. |
+| 1,024 on 4 | 76 | 328 | 430 | 349 | 23 | All held, in 1,436 s. |
 | 256 on 1 | 30 | 68 | 97 | 87 | 15 | All held, in 516 s. |
 
 (1) Before maps [waited for their planning to pay off](bug-slow-links-take-many-maps.md), and before planners gave way. (2) Before planners gave way.

@@ -10,6 +10,9 @@ Each is a bug until it is shown not to be. None has a test, since none can be br
 - **`runtime.Processes.NothingOnDiskMatters` failed once**, under ThreadSanitizer at a load of several hundred: a node's `map.toml` still held its old text. A node that ends
   waits 2 s for its disk, as it always has, and the write may have taken longer. That was not shown, and the test is unchanged.
 - **`openmpi.Differential.random_calls_with_two_ranks_a_node_match_the_host` timed out once**, at a load of about 400, in its run without the drop-in.
+- **Two tests failed once each in a run that had a small share of a host at a load of about 500.** The commands of docs/observing.md, which need 50 s of CPU now as before, ran past their 300 s.
+  In `careless.every_success_is_right_in_python`, two jobs never started, and in the one that was read two nodes were still missing after the 12 s that they have. Starvation would explain both. Neither test was changed.
+- **`launch.SlowHost.WithOneNodeIsNamedForItsPortAndNotForFourLinks` failed once**, at a load of about 700: a healthy link beside the slow port was cut for a while. That was before the last changes to how ports are measured, and was not traced.
 - **A leader once peaked at 59 MiB over its buffers**, where the check of promises allows 48 and `24e4f93` reached 50. It did not grow in a longer run.
 - **One job under MPICH over TCP ended at once**, of over 1,400, and [its output was not kept](bug-mpich-hangs-in-finalize.md).
 - **MPICH from 4.1** may have no barrier in `MPI_Finalize`. The drop-in [adds one](bug-mpi-finalize-callbacks-hang.md), which has run only under Open MPI and, through its launcher, MPICH 4.0. No later MPICH was to be had.
