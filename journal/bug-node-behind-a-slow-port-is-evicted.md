@@ -25,7 +25,10 @@ A node that was cut off then waited for ever, and never got `isolated`. All link
 
 Of 60 simulated jobs with a port at 2.5 to 40 kB/s, 25 had left the node out, 27 had dropped a link and 2 had hung. Then none left it out or hung, and one dropped a link for a while, at 2.5 kB/s inward
 with `bandwidth` ten times too high. The tests are `jobs.SlowPorts.a_node_whose_port_sends_a_few_kilobytes_a_second_stays` and
-`TcpConnection.CountsTheBytesOfAFrameThatItSleepsThrough`. No real port was slowed so far.
+`TcpConnection.CountsTheBytesOfAFrameThatItSleepsThrough`.
+
+**Still open on real TCP.** With `tools/slow-host` and a card at 10 kB/s, inward, outward or both, the node lost its links within 3.4 s in three jobs of three, and was left out. That was not traced, and no fix was
+tried. That card sends up to 16 kB at once from a single queue, so it may be that no byte arrives for seconds. Test: `jobs.SlowPorts.a_node_behind_such_a_port_stays_over_real_tcp`.
 
 An independent check traced that one. A link that is backed up gets one hello a second, so the neighbour kept saying that it heard nothing, and such hellos excused no missing acknowledgement.
 On such a link they now do (`APortThatTakesInAFewKilobytes.KeepsItsLinks`). A neighbour that really hears nothing ends the session itself.

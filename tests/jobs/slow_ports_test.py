@@ -1,5 +1,5 @@
 """Harm that slow ports and long round trips once did. tests/faults/slow_ports_test.cpp has the rest."""
-from harness import CannotRun, JobTest, known_issue, main
+from harness import BUILD, GRIDCAST, SOURCE, CannotRun, JobTest, known_issue, main
 
 
 class SlowPorts(JobTest):
@@ -12,6 +12,17 @@ class SlowPorts(JobTest):
 
     def test_a_node_whose_port_sends_a_few_kilobytes_a_second_stays(self):
         self.assertIn("all nodes stayed", self.simulate("crawling_port"))
+
+    @known_issue
+    def test_a_node_behind_such_a_port_stays_over_real_tcp(self):
+        card = "ip link add name hub type bridge && tc qdisc add dev hub root tbf rate 1mbit burst 32k limit 1m"
+        if self.spawn("sh", "-c", f"unshare -rnmpf --mount-proc sh -c '{card}'").exit_code() != 0:
+            self.skipTest("this needs network namespaces")
+        job = self.spawn(SOURCE / "tools/slow-host", 9, "3x3", "40mbit", "40kbit", "--emulate", "off",
+                         "--bandwidth", "40Mbit/s", "--", BUILD / "tests/steady_model", 300000,
+                         variables={"GRIDCAST": str(GRIDCAST), "GRIDCAST_LOG": "info"})
+        job.must_say("timestep 0 ")
+        self.assertFalse(job.says("has 8 nodes", seconds=120), "the node was left out")
 
     def test_a_link_at_half_the_rate_of_its_slow_port_is_found(self):
         self.assertIn("link 4-5", self.simulate("measured_rates", "both"))
