@@ -14,3 +14,8 @@ A first version heeded only that word, and so gave up a link that crawled at 62 
 
 **Cost.** There is a new probe, `StillInReach`. Up to nine go at each heartbeat, and only while a needed link that has lately fallen is silent again.
 A node whose links are all out together for longer than the timeout is left out, as it was at first. Three sums over an only link of 37 bytes a second take 291 s, where they took 133.
+
+It also makes [the long waits among pausing members](bug-recurring-faults-freeze-the-job.md) worse in some schedules. With this fix and [the other](bug-a-node-behind-one-that-keeps-failing-is-evicted.md), 6 of 380 fresh
+seeds had a wait of over 40 s, and three of those (3,000,060,021, 059 and 143) pass without them. Only 059, with 99 s, was traced: a node's only link is cut again and again,
+and ends at a member that keeps pausing. It falls each time, and the node is back before it can be left out. To wait for two timeouts during a recovery, heard or not, brought that to 67 s
+and mended none of the six, so it was not kept.
