@@ -7,7 +7,8 @@ empty, old and corrupt disks. Links were slowed, spoiled and reset. The host had
 | commit | random jobs | collectives | faults | maps | besides |
 | --- | --- | --- | --- | --- | --- |
 | `f217a36` | 103 | 375,660 | 2,404 | 3,083 | 26 set pieces; the checker found 26 of 26 forged records |
-| `b501808` | 76 | 86,771 | 2,746 | 1,531 | 27 set pieces; 26 of 26 forged records |
+| `b501808` | 105 | 146,563 | 3,440 | 2,292 | 27 set pieces; 26 of 26 forged records |
+| `302ea75` | 4 | 22,812 | 122 | 262 | 3 set pieces |
 
 The counts below are sums over these. **No job gave a wrong or partial result, or two outcomes.** None had over 64 nodes, and the reproducers of earlier bugs were not run.
 
@@ -16,63 +17,63 @@ succeed, and M15 no longer lets ranks wait for a stopped leader. L6 stands as it
 
 *Held* means that no breach showed in what was tried, and proves no more. *Broken* names the tests of the README's
 [known issues](../README.md#known-issues), without `jobs.`. Unless it says "seen", this check did not itself run that case.
-Every entry that the list had at `ecd56fe` is here. A *set piece* is one scripted job or a few. A *reproducer* is the case that first showed an earlier bug.
+Every entry that the list had at `302ea75` is here. A *set piece* is one scripted job or a few. A *reproducer* is the case that first showed an earlier bug.
 
 | promise | verdict | evidence |
 | --- | --- | --- |
-| A1 | **broken** | `SharedScratch.one_that_overtakes_does_not_find_what_a_sleeper_has_left`, and those of E3 and B1. Held here for 1,755,979 outputs, byte by byte. |
-| A2, A3 | **broken**, and [fixed since](bug-half-the-nodes-restart.md) | By a half that went on in a copy of a kernel. Held here for 462,431 collectives. |
+| A1 | **broken** | `SharedScratch.one_that_overtakes_does_not_find_what_a_sleeper_has_left`, and those of E3 and B1. Held here for 2,176,752 outputs, byte by byte. |
+| A2, A3 | held | 545,035 collectives. Copies of a running kernel, which broke these and [were fixed](bug-half-the-nodes-restart.md) meanwhile, were not tried. |
 | A4, A6, A11, A12, A15 | held | Part of A1 |
-| A5, A7 | held | 914,911 checks; 150,258 sums |
-| A8 | held | 99,392 repeats in a job and 4,613 across jobs |
-| A9, A10 | held | 55,691 failures; guard bytes; 16 buffers of canaries beside a leader that woke |
-| A13 | **broken**, seen | [An overtaken operation cost its node its place](#every-failure-that-it-saw). Also `SharedScratch.one_that_computes_for_long_does_not_hold_up_another`. Held otherwise for 54 orders to sleep for 4.5 s in shared scratch space. |
+| A5, A7 | held | 1,077,204 checks; 179,060 sums |
+| A8 | held | 121,640 repeats in a job and 4,976 across jobs |
+| A9, A10 | held | 75,081 failures; guard bytes; 109 buffers of canaries beside a leader that woke |
+| A13 | **broken**, seen | [An overtaken operation cost its node its place](#every-failure-that-it-saw). Also `SharedScratch.one_that_computes_for_long_does_not_hold_up_another`. Held otherwise for 103 orders to sleep for 4.5 s in shared scratch space. |
 | A14 | held | 171 lossy, corrupt or reset links, and S2 |
 | A16 | held | Elements of 1,200 to 262,140 bytes, as part of A1 |
 | A17 | not checked | Two reproducers held in an earlier check. |
-| O1, O2, O3 | held | 446,826, 4,528 and 2,099,877 checks |
-| O4 | **broken** | `SharedScratch.nor_does_one_that_polls`. Held here for 37,745 communicators, each on its own thread, with three operations that share scratch space. |
+| O1, O2, O3 | held | 627,298, 6,326 and 2,570,244 checks |
+| O4 | **broken** | `SharedScratch.nor_does_one_that_polls`. Held here for 41,507 communicators, each on its own thread, with three operations that share scratch space. |
 | O5, O6 | held | Outputs watched; a set piece |
-| O7 | **broken** | `LostPartner.abandon_needs_no_memory_to_return_though_the_leader_is_stopped`. With memory, 33 calls beside a stopped leader returned in time, where one of `1a84f6e` took 6 s. 79 others held. |
-| M1, M2, M3 | held | 429,859, 464,993 and 3,284 checks |
-| M4 | held | 659 pauses, of one node or many |
-| M5 | held | No rerun in 4,218 counts |
-| M6 | **broken**, seen | [Two needless evictions](#every-failure-that-it-saw), each seen more than once. Also `Unwinding.a_handler_may_wait_for_an_operation_that_needs_a_file` and `Unwinding.a_table_may_be_filled_after_an_exception_and_before_its_first_use`. 4,778 checks. Jobs with a timeout of 400 ms are not judged. |
+| O7 | **broken** | `LostPartner.abandon_needs_no_memory_to_return_though_the_leader_is_stopped`. With memory, 223 calls beside a stopped leader returned in time, where one of `1a84f6e` took 6 s. 79 others held. |
+| M1, M2, M3 | held | 508,773, 548,263 and 4,378 checks |
+| M4 | held, but see B6 | 766 pauses, of one node or many |
+| M5 | held | No rerun in 4,900 counts |
+| M6 | **broken**, seen | [Two needless evictions](#every-failure-that-it-saw), each seen more than once. Also `Unwinding.a_handler_may_wait_for_an_operation_that_needs_a_file` and `Unwinding.a_table_may_be_filled_after_an_exception_and_before_its_first_use`. 5,495 checks. Jobs with a timeout of 400 ms are not judged. |
 | M7, M17 | **broken** | `Proxies.a_raw_child_does_not_hide_a_death_behind_one`. Every job here recovered while it had a majority, and none with `evict-silent` off evicted a silent node. The time was not judged, nor the warning looked for. |
-| M8 | **broken** | As A2. Held here in 146 partitions, and when half were gone and one of them was only paused. |
-| M9, M10 | held | 22 calls that raced an eviction, and one before and after every `rejoin()`; set pieces |
-| M11, M18 | held | 9,629 admissions, of which 536 were to a communicator that had lost all its members. No lasting one went missing. A full disk was not tried. |
-| M12 | **broken** | `HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again`. Nor does a job outlive the restart of more than half. Held in 142 kills of exactly half, from 1x2 to 4x4, some while the halves were cut apart or the other was paused. |
-| M13 | held | 1,856 checks; 3 set pieces |
+| M8 | held, as A2 | 149 partitions. Nor did half go on while one of the rest was only paused. |
+| M9, M10 | held | 40 calls that raced an eviction, and one before and after every `rejoin()`; set pieces |
+| M11, M18 | held | 11,017 admissions, of which 558 were to a communicator that had lost all its members. No lasting one went missing. A full disk was not tried. |
+| M12 | **broken** | `HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again`. Nor does a job outlive the restart of more than half. Held in 152 kills of exactly half, from 1x2 to 4x4, some while the halves were cut apart or the other was paused. |
+| M13 | held | 2,293 checks; 3 set pieces |
 | M14, M16 | held | A set piece each |
-| M15 | held, but see O7 | 51 stopped local ranks. 60 calls of `test()` and `wait_for()` beside a stopped leader returned in time. |
+| M15 | held, but see O7 | 51 stopped local ranks. 328 calls of `test()` and `wait_for()` beside a stopped leader returned in time. |
 | M19 | held for nodes | Every node came back. When a link is taken back was not checked. |
 | M20 | **broken** | `FaultsInTurn.members_that_keep_pausing_among_other_faults_delay_nobody_for_over_40_s`. Here 21 jobs with stalling nodes or flapping links, some beside one member that kept pausing, had an outcome every 20 s. |
 | M21 | **broken** | `WorstSignal.does_not_silence_a_node_if_it_interrupts_malloc`. Held with a fifth of the links slow. |
-| L1, L2 | held | No conflict in 173 and 1,984 ranks' counters |
+| L1, L2 | held | No conflict in 177 and 2,295 ranks' counters |
 | L3 | held in part | The sockets of a 4x4. 32x32 last ran in this check at `fd523ed`. |
 | L4, L7 | held in part | A set piece. Of L7, only the order within a node was checked. |
 | L5 | **in doubt**, seen | Held on 46 ranks with long calls. But two leaders [passed the check's allowance](#every-failure-that-it-saw), and that is not explained. |
 | L6 | **broken**, seen | `BlockingCall.copies_nothing_beside_another_thread`: a sum of 64 MB took 131 MB more, and 7 on `1a84f6e`. Not seen: `Unwinding.an_exception_costs_no_copy_of_what_the_program_changes`. |
 | L8 | held | Four jobs in ten forced algorithms. The warning was not looked for. |
 | L9 | **broken**, seen | `UnusualProcess.costs_its_node_no_memory_for_each_subgroup_that_it_has_closed`: 15 to 18 bytes each. Not seen: `UnusualProcess.nor_does_it_if_those_failures_differ`. Descriptors and threads did not grow. No job ran for over 4 minutes. |
-| H1 | **broken** | Those of O4, M6, M7, H8 and B4. Held in 179 jobs, but for one that [the host starved](#every-failure-that-it-saw). |
-| H2, H3 | held | 1,505 mismatches and 1,776 refusals |
-| H4 | **broken** | `Communicators.a_late_rank_is_named_though_every_survey_is_slow`. Held here in 844 checks, in which an unnamed late rank is a breach. |
-| H5 | held | 1,446 checks |
+| H1 | **broken** | Those of O4, M6, M7, H8 and B4. Held in 212 jobs, but for one that [the host starved](#every-failure-that-it-saw). |
+| H2, H3 | held | 2,025 mismatches and 2,335 refusals |
+| H4 | **broken** | `Communicators.a_late_rank_is_named_though_every_survey_is_slow`. Held here in 915 checks, in which an unnamed late rank is a breach. |
+| H5 | held | 1,566 checks |
 | H6, H7 | held | A set piece each |
 | H8 | not checked | With no deadline, see `Communicators.members_that_give_a_subgroup_other_names_need_no_deadline_to_hear_of_it`. |
-| C1, C4 | held | 27,704 and 181,710 checks |
+| C1, C4 | held | 30,471 and 201,510 checks |
 | C2 | as for A, O, M and H | Every communicator's record is judged alike. |
-| C3 | held | 20,309 checks. 6,027 subgroups opened with a rank that had come back, and each of 481 failures had its cause. |
+| C3 | held | 22,310 checks. 6,507 subgroups opened with a rank that had come back, and each of 553 failures had its cause. |
 | E1, E4 | held | Set pieces, and faults while leaving |
 | E2 | **broken** | `LeavingOrDying.a_rank_dies_though_another_thread_has_just_let_go_and_exit_is_not_hooked`. Held for 142 orders to exit or `exec` in mid-job. |
-| E3 | **broken** | `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`, `Unwinding.one_that_needs_a_file_does_not_use_a_destroyed_table`. Held for `exit()`, `exec`, 976 throws beside an open custom operation, and 52 that destroyed its table. `1a84f6e` gives wrong sums in such a job. AArch64 was not checked. |
-| E5 | held | 27 forks |
+| E3 | **broken** | `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`, `Unwinding.one_that_needs_a_file_does_not_use_a_destroyed_table`. Held for `exit()`, `exec`, 4,355 throws beside an open custom operation, and 201 that destroyed its table. `1a84f6e` gives wrong sums in such a job. AArch64 was not checked. |
+| E5 | held | 42 forks |
 | E6 | not checked | [Its bug was fixed](bug-throwing-signal-handler-hangs-a-rank.md). See M21. |
-| E7 | held | 4,572 endings of processes |
+| E7 | held | 5,271 endings of processes |
 | J1, J13 | held | 26 orders to `_exit(0)` and 19 to exit with 0 in a call, by hand or under the launcher. `1a84f6e` fails such a job. |
-| J2, J3 | held | 89 launchers' codes; 178 jobs left nothing |
+| J2, J3 | held | 98 launchers' codes; 211 jobs left nothing |
 | J4, J5, J9 | held | Set pieces on one machine. A slow reader was not tried. |
 | J6 | held | Two jobs in one network namespace |
 | J7 | held | 10 killed and 10 frozen machines, 5 killed and 8 stopped launchers, and 19 resets. All shared one clock. |
@@ -81,21 +82,22 @@ Every entry that the list had at `ecd56fe` is here. A *set piece* is one scripte
 | J11, J12 | not checked | Nine reproducers held in an earlier check. |
 | D1 | as for A3 and A9 | |
 | D2, D4 | held | A set piece each. No power was cut. |
-| D3 | held in part | Planted links; an open folder; 631 restarts by hand. No other user's folder was tried. |
+| D3 | held in part | Planted links; an open folder; 686 restarts by hand. No other user's folder was tried. |
 | S1, S6 | held in part | 3,000 idle and junk connections, and a node and a `status` with another key. No recorded call was replayed. |
 | S2, S3, S4 | held | A proxy that spoiled every link, and a set piece. The marker showed only without `encrypt`. |
 | S5 | not checked | It was only seen that nodes listen on loopback. |
 | B1 | **broken** | The README's six tests of `Fortran`. Sums, mismatches and refusals held in 1,720 calls of struck jobs that mixed C, Fortran and Python. |
 | B2, B3, B7 | not checked | Only those jobs ran. Nine reproducers held in an earlier check. |
 | B4 | **broken** | `DropIn.a_destructor_may_wait_for_another_threads_long_sum`, `DropIn.nothing_hangs_finalize_in_an_mpich_that_was_built_for_another_launcher`. 400 seeded calls gave the host's answers, under Open MPI and MPICH. |
-| B5, B6 | held in part | On one machine, the same bits with a stopped rank and a declared cut, and no success after a kill. Several machines and wrong calls, whose bugs were fixed, were not tried. |
+| B5 | held in part | The same bits in 3 runs under each host, on one machine. Several machines, whose bug was fixed, were not tried. |
+| B6 | **broken** | `DropIn.operations_of_mpi4py_on_bytes_are_told_apart`, `DropIn.a_pause_of_the_node_that_refuses_all_calls_only_delays_the_first_sum`. Held for a stopped rank, a declared cut and a kill. |
 | T1, T2, T4 | held in part | A struck `bench`, 60 plans of damaged grids and a `check` ran. No error was planted for them to find. |
-| T3 | held in part | A paused and a dead node were named. Slow ports, whose bugs were fixed, were not judged. |
+| T3 | **broken** | `SlowPorts.a_slow_port_is_named_beside_its_slow_link`. A paused and a dead node were named. |
 | T5, T6 | not checked | No job was calm, and the documents' commands are left to the tests. |
 
 ## Every failure that it saw
 
-- **An overtaken operation cost its node its place** (A13, M6), in 2 of 2 runs of one seed on `f217a36`, and in another job and a set piece on `b501808`. Two operations share scratch space, one sleeps and is overtaken,
+- **An overtaken operation cost its node its place** (A13, M6), in 2 of 2 runs of one seed on `f217a36`, and in another job on `b501808`, and in a set piece on that and on `302ea75`. Two operations share scratch space, one sleeps and is overtaken,
   and an exception that destroys nothing has been caught meanwhile. The disturbed result is compared with the snapshot's before the operation can be run again, so the node ends its incarnation.
 - **A healthy member that could be reached was evicted** (M6), in 2 of 4 runs of one seed on `f217a36`, in none of 6 on `b501808`, and in none of 3 on `1a84f6e`. It had died twice, 7 s before, and been admitted again by way of one
   neighbour, which then died. Its other link had been cut, and stayed down for 2.6 s after it healed. By reading, the neighbour there still shunned it, since only hellos on that link count as being steady.
