@@ -17,7 +17,7 @@ succeed, and M15 no longer lets ranks wait for a stopped leader. L6 stands as it
 
 *Held* means that no breach showed in what was tried, and proves no more. *Broken* names the tests of the README's
 [known issues](../README.md#known-issues), without `jobs.`. Unless it says "seen", this check did not itself run that case.
-Every entry that the list had at `302ea75` is here. A *set piece* is one scripted job or a few. A *reproducer* is the case that first showed an earlier bug.
+Every entry that the list had at `329e123` is here. A *set piece* is one scripted job or a few. A *reproducer* is the case that first showed an earlier bug.
 
 | promise | verdict | evidence |
 | --- | --- | --- |
@@ -38,7 +38,7 @@ Every entry that the list had at `302ea75` is here. A *set piece* is one scripte
 | M1, M2, M3 | held | 508,773, 548,263 and 4,378 checks |
 | M4 | held, but see B6 | 766 pauses, of one node or many |
 | M5 | held | No rerun in 4,900 counts |
-| M6 | **broken**, seen | [Two needless evictions](#every-failure-that-it-saw), each seen more than once. Also `Unwinding.a_handler_may_wait_for_an_operation_that_needs_a_file` and `Unwinding.a_table_may_be_filled_after_an_exception_and_before_its_first_use`. 5,495 checks. Jobs with a timeout of 400 ms are not judged. |
+| M6 | **broken**, seen | [Two needless evictions](#every-failure-that-it-saw), each seen more than once. Also `SlowPorts.a_node_behind_such_a_port_stays_over_real_tcp`, `Unwinding.a_handler_may_wait_for_an_operation_that_needs_a_file` and `Unwinding.a_table_may_be_filled_after_an_exception_and_before_its_first_use`. 5,495 checks. Jobs with a timeout of 400 ms are not judged. |
 | M7, M17 | **broken** | `Proxies.a_raw_child_does_not_hide_a_death_behind_one`. Every job here recovered while it had a majority, and none with `evict-silent` off evicted a silent node. The time was not judged, nor the warning looked for. |
 | M8 | held, as A2 | 149 partitions. Nor did half go on while one of the rest was only paused. |
 | M9, M10 | held | 40 calls that raced an eviction, and one before and after every `rejoin()`; set pieces |
