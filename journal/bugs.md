@@ -77,6 +77,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A long handler gave a wrong sum, and `exit()` in one lost its exit handlers](bug-long-handler-gave-a-wrong-sum.md)
 - [Different `noexcept` functions counted as one operation](bug-noexcept-functions-matched.md)
 - [One custom operation could run twice at once on a rank](bug-operation-runs-twice-at-once.md)
+- [An overtaken operation cost a correct program its node](bug-overtaken-operation-costs-a-node.md)
 - [Two operations that shared scratch space gave a wrong sum](bug-operations-share-scratch-space.md) **open**
 - [A punctual leader was blamed for a deadline](bug-punctual-leader-blamed.md)
 - [A punctual local rank was blamed when its leader was paused](bug-punctual-local-rank-blamed.md)

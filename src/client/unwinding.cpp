@@ -148,17 +148,24 @@ UnwindingGuard::UnwindingGuard(Combine operation)
 Combine UnwindingGuard::guarded(std::size_t element_size, std::function<void()> end_incarnation) {
   return [this, element_size, end = std::move(end_incarnation)](void* into, const void* from,
                                                                 std::size_t count) {
-    if (use({static_cast<std::byte*>(into), count * element_size}, from, count)) return;
-    end();
-    dismiss();
+    if (exclusion != nullptr && exclusion->before_keeping) return;  // An operand may be junk.
+    const Check check = use({static_cast<std::byte*>(into), count * element_size}, from, count);
+    if (check == Check::passed) return;
+    const auto settle = [this, &end, check] {
+      if (!must_end_incarnation(check)) return;
+      end();
+      dismiss();
+    };
+    if (check == Check::unanswered || exclusion == nullptr) return settle();
+    exclusion->before_keeping = settle;
   };
 }
 
-// Returns false if the result may be junk, and the node may yet use it.
-bool UnwindingGuard::use(std::span<std::byte> into, const void* from, std::size_t count) {
+UnwindingGuard::Check UnwindingGuard::use(std::span<std::byte> into, const void* from,
+                                          std::size_t count) {
   wait_out_doubt();
   const std::shared_ptr<Past> before = past();
-  if (!before || into.empty()) return true;
+  if (!before || into.empty()) return Check::passed;
   const std::vector<std::byte> left(into.begin(), into.end());
   const auto began = std::chrono::steady_clock::now();
   ++before->uses_running;
@@ -166,7 +173,7 @@ bool UnwindingGuard::use(std::span<std::byte> into, const void* from, std::size_
   --before->uses_running;
   if (!before->has_thrown) {
     wait_out_doubt();  // For a throw that the hook has missed.
-    return true;
+    return Check::passed;
   }
   const Duration patience =
       kPatienceWithSnapshot + kSlowestSnapshot * (std::chrono::steady_clock::now() - began);
@@ -176,15 +183,21 @@ bool UnwindingGuard::use(std::span<std::byte> into, const void* from, std::size_
            before->snapshot->run(operation_, answer, from, count, patience, litter);
   };
   std::vector<std::byte> first;
-  const bool has_answer = ask(first, std::byte{0});
-  if (has_answer && std::ranges::equal(first, into)) return true;
+  if (!ask(first, std::byte{0})) return has_differed_ ? Check::differs : Check::unanswered;
+  if (std::ranges::equal(first, into)) return Check::passed;
   std::vector<std::byte> second;
-  if (has_answer && ask(second, std::byte{0xff}) && agrees_but_for_padding(into, first, second)) {
-    return true;
+  if (ask(second, std::byte{0xff}) && agrees_but_for_padding(into, first, second)) {
+    return Check::passed;
   }
+  has_differed_ = true;
+  return Check::differs;
+}
+
+// It must if the result may be junk, and the node may yet use it.
+bool UnwindingGuard::must_end_incarnation(Check failed) {
   was_unconfirmed_ = true;
   wait_out_doubt();
-  return !past() || (!has_answer && !has_exception());
+  return past() && (failed == Check::differs || has_exception());
 }
 
 std::shared_ptr<UnwindingGuard::Past> UnwindingGuard::past() {

@@ -22,6 +22,7 @@ class OperationTurns::Turn final : private client::UnwindingGuard::Exclusion {
     bool was_overtaken = false;
     bool met_a_waking_sleeper = false;
     Duration took{};
+    std::function<void()> before_keeping;
   };
 
   Turn(OperationTurns& turns, std::uint64_t signature, Duration patience)
@@ -38,6 +39,8 @@ class OperationTurns::Turn final : private client::UnwindingGuard::Exclusion {
 
   Record finish() {
     give_up();
+    client::UnwindingGuard::set_exclusion_of_this_thread(nullptr);
+    record_.before_keeping = std::move(before_keeping);
     return record_;
   }
 
@@ -100,7 +103,10 @@ base::Bytes OperationTurns::run(std::uint64_t signature, const std::function<bas
     base::Bytes result = use();
     const Turn::Record record = turn.finish();
     if (!record.met_a_waking_sleeper) {
-      if (!record.was_overtaken || result == earlier) return result;
+      if (!record.was_overtaken || result == earlier) {
+        if (record.before_keeping) record.before_keeping();
+        return result;
+      }
       earlier = std::move(result);
     }
     patience = std::max(patience, 2 * record.took);

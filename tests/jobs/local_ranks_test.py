@@ -270,8 +270,11 @@ class HeldOperation(JobTest):
 
 
 class SharedScratch(JobTest):
+    def job(self, mode):
+        return self.launch("--grid", "1x2", "--suspicion-timeout", "60s", "--", self.program("shared_scratch"), mode)
+
     def said(self, mode):
-        job = self.launch("--grid", "1x2", "--suspicion-timeout", "60s", "--", self.program("shared_scratch"), mode)
+        job = self.job(mode)
         if job.exit_code() != 0:
             raise CannotRun(job.output())
         return job.output()
@@ -285,6 +288,15 @@ class SharedScratch(JobTest):
 
     def test_one_may_wait_for_a_lock_that_is_held_across_the_others_call(self):
         self.assertIn("it is right", self.said("locks"))
+
+    def test_a_result_that_is_thrown_away_need_not_agree_with_a_snapshot(self):
+        self.assertIn("it is right", self.assertEnds(self.job("throws")))
+
+    def test_the_one_that_is_kept_must(self):
+        job = self.job("destroys")
+        self.assertIsNotNone(job.exit_code(), job.output())
+        self.assertIn("cannot be shown to give", job.output())
+        self.assertNotIn("it is WRONG", job.output())
 
     @known_issue
     def test_one_that_overtakes_does_not_find_what_a_sleeper_has_left(self):

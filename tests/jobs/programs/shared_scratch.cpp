@@ -8,6 +8,8 @@
 //   spins      It computes until the maximum is known.
 //   polls      It polls until the maximum is known, whose operation lasts for two polls.
 //   dirties    It sleeps until the maximum is known, whose operation expects the variable cleared.
+//   throws     It sleeps until the maximum is known, once, and the program throws and catches.
+//   destroys   Likewise, but the exception destroys something that it refers to.
 #include <atomic>
 #include <future>
 #include <gridcast/gridcast.hpp>
@@ -27,6 +29,8 @@ const std::future<void> maximum = found_maximum.get_future();
 std::atomic<bool> has_maximum = false;
 std::atomic<int> polls_left = 1000;
 std::mutex program_lock;
+std::atomic<bool> is_to_sleep_once = false;
+std::atomic<long> junk = 0;
 
 void compute_for(std::chrono::seconds longest) {
   const auto latest = std::chrono::steady_clock::now() + longest;
@@ -41,16 +45,23 @@ void poll() {
   if (polls_left == 0) std::cout << "HELD UP" << std::endl;
 }
 
+void throw_and_catch() try {
+  throw std::runtime_error("a file is missing");
+} catch (const std::exception&) {
+  if (mode == "destroys") junk = 1;
+}
+
 long add(long left, long right) {
+  const bool sleeps_now = is_to_sleep_once.exchange(false);
   scratch = left;
   if (mode == "computes") compute_for(2s);
   if (mode == "spins") compute_for(8s);
   if (mode == "polls") poll();
   if (mode == "sleeps") std::this_thread::sleep_for(2s);
-  if (mode == "dirties") maximum.wait_for(60s);
+  if (mode == "dirties" || sleeps_now) maximum.wait_for(60s);
   if (mode == "dozes") std::this_thread::sleep_for(20ms);
   if (mode == "locks") const std::lock_guard lock(program_lock);
-  return scratch.exchange(0) + right;
+  return scratch.exchange(0) + right + junk;
 }
 
 long larger(long left, long right) {
@@ -66,6 +77,8 @@ long larger(long left, long right) {
 
 int main(int /*count*/, char** arguments) {
   mode = arguments[1];
+  const bool throws = mode == "throws" || mode == "destroys";
+  is_to_sleep_once = throws;
   Communicator world = gridcast::join();
   Communicator other = world.duplicate("other").communicator.value();
   const std::size_t count = mode == "dozes" ? 100 : 1;
@@ -75,6 +88,7 @@ int main(int /*count*/, char** arguments) {
   gridcast::Request sum = world.start(
       world.typed(gridcast::Collective::reduce, sums, sums, 0, {}, gridcast::custom<long>(add)));
   while (world.rank() == 0 && scratch == 0) std::this_thread::sleep_for(1ms);
+  if (world.rank() == 0 && throws) throw_and_catch();
   if (!other.reduce(maxima, maxima, gridcast::custom<long>(larger), 0)) return 2;
   has_maximum = true;
   found_maximum.set_value();
