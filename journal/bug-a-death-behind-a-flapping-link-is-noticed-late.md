@@ -11,6 +11,7 @@ The longer timeout holds only while that word, or anything over the link itself,
 A first version heeded only that word, and so gave up a link that crawled at 62 bytes a second.
 
 **Test.** `RecurringFaults.ANodeThatDiesBehindFlappingLinks*`, in which four of six deaths were noticed too late before.
+An independent check only read the fix, and found nothing.
 
 **Cost.** There is a new probe, `StillInReach`. Up to nine go at each heartbeat, and only while a needed link that has lately fallen is silent again.
 A node whose links are all out together for longer than the timeout is left out, as it was at first. Three sums over an only link of 37 bytes a second take 291 s, where they took 133.

@@ -20,7 +20,7 @@ program can tell those from a reboot, so a reboot now shows nothing. The same ch
 
 **Copies of a kernel that were still alike made the rule unsafe**, as that check found. Half A is started on the copies, and goes on with B. B then restarts, meets the first A, and goes on again
 from the older map. The new process sees in a copy just what it would see after the old one's death, unless the old one left a trace. So a job now leaves one: a key in the user's keyring
-(`os/kernel_mark.hpp`), whose random number is part of each seat. A copy from before the job has no such key. It is erased when a node leaves, and otherwise expires, and where it cannot be made no half goes on. Only a
+(`os/kernel_mark.hpp`), whose random number is part of each seat. A copy from before the job has no such key. It is erased when the job ends, and otherwise expires, and where it cannot be made no half goes on. Only a
 copy that was taken during the job, or before the key of a killed job with the same name and secret had gone, still has it. A snapshot of a running node copies its votes, and has always broken majorities too.
 
 The launcher no longer ends a job at exactly half if the rest have been restarted, if a fault that restarts is still due, or if the job is on
@@ -52,9 +52,13 @@ can be cut off with it. Only a third party could tell, and the job has none.
 allow just that, and 12,000 then passed. But it was [a bug](bug-a-node-behind-one-that-keeps-failing-is-evicted.md), which is fixed, and they again let nobody be evicted.
 
 **Test.** `jobs.HalfTheNodes.*` and `jobs.HalfUnderALauncher.*`, `HalfSchedules.KeepEveryPromise`, and the model's `twins`. `tools/plant-bugs` has the first two rules.
-`jobs.HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again` is expected to fail. `nor_with_one_in_an_exact_copy_of_its_running_kernel` failed before the key.
+`jobs.HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again` is expected to fail. So is `nor_with_one_in_an_exact_copy_of_its_running_kernel`, whose copy has the key.
+`nor_with_one_in_a_copy_of_its_kernel_from_before_the_job` differs from it in having none, and passes.
+An independent check of the key found two ways in which a half no longer went on, both mended, with the tests `so_is_one_*`, which failed before. A session with a keyring of its own, as a
+service has, could not set the key's lifetime. And an evicted node that left erased the key under its machine's other nodes.
 An independent check ran halves in network namespaces, with restarts, cuts, halves that gave up and rejoined, and twins at the same address. None of 108,000 collectives had two outcomes.
 It also killed, froze and stopped launchers at exactly half, and ran a benchmark whose restart was due 12 s later. All did as is documented.
+As a plain user, in three kinds of session, half of 32 nodes then restarted and went on. A clean job left no key, a killed or stopped one left one, and a full quota did not keep a job from running.
 
-**Cost.** A decision is 8 bytes longer, a survey's answer 16, and a launcher's status 16. A node holds one more descriptor, and a job one key on each machine, which it renews every 30 s. A job on several machines that loses exactly half
+**Cost.** A decision is 8 bytes longer, a survey's answer 16, and a launcher's status 16. A node holds one more descriptor, and a job one key on each machine, which it renews every 30 s. A killed job's key counts against the user's quota, of 200 by default, until five minutes after it has expired. A job on several machines that loses exactly half
 of its nodes for good now waits for `isolation-timeout`, and says so, where it was ended within seconds.

@@ -34,6 +34,7 @@ from other threads. No result was wrong, no input changed, and no buffer was wri
 **What is left.** With no memory for the copies, `abandon()` waits as it did, since a leader cannot give up a call in the midst of a step. To let it was not tried.
 `abandon_needs_no_memory_to_return_though_the_leader_is_stopped` is expected to fail. `without_memory_it_returns_once_the_leader_runs` and
 `so_they_are_if_no_file_may_hold_their_outcomes` show that such a rank only waits.
+An independent check read the later change that gives `evicted`, and found nothing: it takes the buffers back as `abandon()` does, and the node always retires.
 
 **Cost.** Two messages a second to each local rank, of a new kind. A rank whose leader sits in a debugger for over ten
 minutes gets `evicted`, and dies after twenty, if it waits for it. Each access to a local rank's buffer takes three system calls, where it took one. A leader holds one more

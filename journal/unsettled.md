@@ -22,6 +22,12 @@ These have since been traced and fixed: [two real jobs that never ended](bug-tes
 
 One lead was no bug. A new subgroup's first call has the number 1, on all its members, since opening it takes 0. Nothing promises another, and `next_sequence()` gives it.
 
+## Found by reading, and not yet brought about
+
+- **A launcher that has once refused a machine at exactly half** never again waits for the command to be rerun (`ReturnCheck::has_refused_a_half`). If the missing half was only paused or cut off, and
+  the job goes on, a later half that crashes may be ended rather than awaited. The refusal should lapse with its map.
+- **The job's mark is not made again** if it expires while every node of a machine is paused for longer than `isolation-timeout`. Nodes that are restarted there may then show nothing.
+
 ## Silent jobs under ThreadSanitizer on a starved host
 
 In one run of `careless.no_ending_spoils_a_success_in_cpp`, 3 of 43 jobs said nothing for 40 s, and were called hung. In the same minutes a rank of

@@ -23,7 +23,7 @@ class Seat {
   std::uint64_t number() const { return number_; }
   // Call this often, for as long as the node runs.
   void keep(Time now);
-  // The node has left its job, which is then at an end.
+  // Only once the job has ended, since this machine's other nodes have the same mark.
   void give_up() const;
 
  private:

@@ -47,6 +47,7 @@ class Node::Parts {
   void command(Slot slot, Command command) { commands_.emplace_back(slot, std::move(command)); }
   Time advance(Time now);
   bool finished() const { return finished_; }
+  bool job_has_ended() const { return comms_.ending() == CommTable::Ending::all_left; }
   Status status() const;
   void list_working_set(base::WorkingSet& set) const;
   fabric::Router& router() { return router_; }
@@ -318,6 +319,7 @@ void Node::receive(Direction direction, fabric::Packet packet) {
 void Node::command(Slot slot, Command command) { parts_->command(slot, std::move(command)); }
 Time Node::advance(Time now) { return parts_->advance(now); }
 bool Node::finished() const { return parts_->finished(); }
+bool Node::job_has_ended() const { return parts_->job_has_ended(); }
 Status Node::status() const { return parts_->status(); }
 void Node::list_working_set(base::WorkingSet& set) const { parts_->list_working_set(set); }
 void Node::set_link_share(Direction direction, double share_of_bandwidth) {

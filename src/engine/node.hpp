@@ -92,6 +92,8 @@ class Node {
 
   // True after Left or Refused went to every rank. The driver sends what it holds, and closes.
   bool finished() const;
+  // A node may also finish while others go on.
+  bool job_has_ended() const;
   Status status() const;
   void list_working_set(base::WorkingSet& set) const;
   // Makes an emulated outgoing link slower than the rest, as a faulty one would be.

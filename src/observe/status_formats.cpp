@@ -49,9 +49,11 @@ std::string to_do(const Diagnosis& diagnosis) {
   }
   // Restarted nodes have no vote, so running the command again cannot bring a majority back.
   if (2 * members_gone >= diagnosis.map.live_nodes().size()) {
+    const bool is_half = 2 * members_gone == diagnosis.map.live_nodes().size();
     return fmt::format(
-        "{:12}check this machine's network, and ask on another: no majority answers here\n",
-        "To do");
+        "{:12}check this machine's network, and ask on another: no majority answers here{}\n",
+        "To do",
+        is_half ? ". If the other half has ended, run the job's command again where it ran" : "");
   }
   return section("To do", diagnosis.gone, [&](const auto& host) {
     if (diagnosis.stalled_hosts.contains(host.first)) {

@@ -213,7 +213,7 @@ void Driver::notify(engine::Slot slot, engine::Notice notice) {
   if (auto* const counted = std::get_if<engine::NodeCounters>(&notice)) add_delays(*counted);
   if (auto* const finished = std::get_if<engine::Finished>(&notice)) finished->epoch = epoch_;
   admitted_ = admitted_ || std::holds_alternative<engine::Admitted>(notice);
-  if (std::holds_alternative<engine::Left>(notice)) seat_.give_up();
+  if (std::holds_alternative<engine::Left>(notice) && node_->job_has_ended()) seat_.give_up();
   if (is_last(notice)) connector_.stop_taking_ranks();
   recorder_.notice(slot, notice);
   ranks_.notify(slot, std::move(notice));

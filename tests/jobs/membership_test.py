@@ -60,6 +60,14 @@ class FaultsInTurn(JobTest):
             self.assertLessEqual(int(output.split()[-1]), 40, output)
 
     @known_issue
+    def test_a_node_stays_behind_one_that_keeps_dying_in_a_long_recovery(self):
+        for away in range(100, 1000, 100):
+            job = self.spawn(self.program("behind_a_failing_node"), away)
+            if job.exit_code() != 0:
+                raise CannotRun(job.output())
+            self.assertNotIn("rank 8 was evicted", job.output())
+
+    @known_issue
     def test_members_that_keep_pausing_among_other_faults_delay_nobody_for_over_40_s(self):
         # A change to the library may mend a few of these by chance, but hardly all.
         for number in (156, 52, 770, 1219, 1388, 10443, 10476, 10772, 10797, 11077, 11131, 11951):

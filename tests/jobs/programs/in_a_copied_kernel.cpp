@@ -1,5 +1,5 @@
-// says_when_whole, as if it ran in a copy of this kernel from before the job. There its seat would
-// be free, and none of the keys made since would be found.
+// says_when_whole, as if it ran in a copy of this kernel. There its seat would be free. With
+// IS_THE_COPY, the copy is from before the job, so none of the keys made since are found.
 #include <sched.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
