@@ -22,7 +22,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | promise | verdict | evidence |
 | --- | --- | --- |
 | A1 | **broken** | `SharedScratch.one_that_overtakes_does_not_find_what_a_sleeper_has_left`, and those of E3 and B1. Held here for 2,176,752 outputs, byte by byte. |
-| A2, A3 | held | 545,035 collectives. Copies of a running kernel, which broke these and [were fixed](bug-half-the-nodes-restart.md) meanwhile, were not tried. |
+| A2, A3 | **broken** | `HalfTheNodes.nor_with_one_in_an_exact_copy_of_its_running_kernel`, which was not tried here. Held for 545,035 collectives. |
 | A4, A6, A11, A12, A15 | held | Part of A1 |
 | A5, A7 | held | 1,077,204 checks; 179,060 sums |
 | A8 | held | 121,640 repeats in a job and 4,976 across jobs |
@@ -38,7 +38,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | M1, M2, M3 | held | 508,773, 548,263 and 4,378 checks |
 | M4 | held, but see B6 | 766 pauses, of one node or many |
 | M5 | held | No rerun in 4,900 counts |
-| M6 | **broken**, seen | [Two needless evictions](#every-failure-that-it-saw), each seen more than once. Also `SlowPorts.a_node_behind_such_a_port_stays_over_real_tcp`, `Unwinding.a_handler_may_wait_for_an_operation_that_needs_a_file` and `Unwinding.a_table_may_be_filled_after_an_exception_and_before_its_first_use`. 5,495 checks. Jobs with a timeout of 400 ms are not judged. |
+| M6 | **broken**, seen | [Two needless evictions](#every-failure-that-it-saw), each seen more than once. Also `SlowPorts.a_node_behind_such_a_port_stays_over_real_tcp`, `FaultsInTurn.a_node_stays_behind_one_that_keeps_dying_in_a_long_recovery`, `Unwinding.a_handler_may_wait_for_an_operation_that_needs_a_file` and `Unwinding.a_table_may_be_filled_after_an_exception_and_before_its_first_use`. 5,495 checks. Jobs with a timeout of 400 ms are not judged. |
 | M7, M17 | **broken** | `Proxies.a_raw_child_does_not_hide_a_death_behind_one`. Every job here recovered while it had a majority, and none with `evict-silent` off evicted a silent node. The time was not judged, nor the warning looked for. |
 | M8 | held, as A2 | 149 partitions. Nor did half go on while one of the rest was only paused. |
 | M9, M10 | held | 40 calls that raced an eviction, and one before and after every `rejoin()`; set pieces |
