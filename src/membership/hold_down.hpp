@@ -10,8 +10,8 @@
 //            long as the neighbour is heard by some link, so outages of one length only delay.
 //   barred   It was needed, and kept falling without ever working for long. It stays down until
 //            the next map, and counts as silent.
-//   shunned  The neighbour itself keeps stalling or dying. The link stays down until it has been
-//            steady, and counts as silent.
+//   shunned  The neighbour itself keeps stalling or dying. The link stays down until the neighbour
+//            has run for Timeouts::kMemory, and counts as silent.
 //
 // A link is steady once one session's hellos have come for Timeouts::kMemory with no outage.
 // A survey that finds no majority makes any link needed. One that misses nodes behind others does

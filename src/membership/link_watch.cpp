@@ -95,7 +95,10 @@ void LinkWatch::watch_neighbour(const Hello& hello, Time now) {
   if (is_replaced || hello.stance == Hello::Stance::retired) hold_.on_neighbour_ended();
   const bool keeps_stalling = std::exchange(their_relapses_, hello.relapses) != hello.relapses &&
                               hello.relapses != 0 && !own_stalls_.has_slept_long(now);
-  if (hello.relapses == OwnStalls::kAsksForPardon) {
+  // A link that was cut meanwhile has not been steady, which says nothing against the neighbour.
+  const bool has_run_for_long =
+      hello.relapses == 0 && (!replaced_at_ || now - *replaced_at_ >= Timeouts::kMemory);
+  if (has_run_for_long || hello.relapses == OwnStalls::kAsksForPardon) {
     news_.changed |= hold_.pardon();
   } else if ((keeps_dying || keeps_stalling) && timeouts_.evicts_silent_nodes) {
     unsettle(now);
@@ -372,7 +375,9 @@ void LinkWatch::set_retired(bool retired, Time now) {
   hold_ = {};
 }
 
-void LinkWatch::forgive() {
+void LinkWatch::forgive(Time now) {
+  // Its first hello over this link may come much later, and would pass for a fresh death.
+  if (has_late_hellos(now)) replaced_at_.reset();
   hold_.forgive();
   has_had_outage_ = flaps_ = false;
   back_off_ = {};

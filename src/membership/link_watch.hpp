@@ -95,7 +95,7 @@ class LinkWatch {
   // A node whose incarnation has ended keeps its links down, and says that it is gone.
   void set_retired(bool retired, Time now);
   // A new incarnation of the neighbour does not answer for the old one.
-  void forgive();
+  void forgive(Time now);
 
   // From now on every hello is a farewell, and only the neighbour's own, or its end, is heeded.
   void say_farewell(Time now);

@@ -237,7 +237,7 @@ bool Neighbours::awaits_farewells() const {
 }
 
 void Neighbours::forgive(Direction link) {
-  if (auto& watch = watches_[index(link)]) watch->forgive();
+  if (auto& watch = watches_[index(link)]) watch->forgive(awake_);
 }
 
 }  // namespace gridcast::membership

@@ -137,6 +137,69 @@ TEST(RecurringFaults, ANodeBehindOneThatStallsTwiceStays) {
   EXPECT_THAT(job.reached(EventKind::evicted), IsEmpty());
 }
 
+// Node 1 cannot see the corner recover, since their link is cut. That link heals soon after the
+// corner has lost its other way, by node 3's death or by another cut.
+void expect_corner_to_stay(Duration cut, Duration loss,
+                           const std::function<void(Scenario&)>& strike_at_first) {
+  for (const bool by_death : {true, false}) {
+    for (const Duration lag : {100ms, 500ms, 1500ms}) {
+      SCOPED_TRACE(testing::Message() << cut / 1ms << " ms, " << loss / 1ms << " ms, " << lag / 1ms
+                                      << " ms" << (by_death ? ", by death" : ""));
+      Scenario job({3, 3, false});
+      job.rest_at_least(200ms);
+      strike_at_first(job);
+      job.later(cut, [&] { job.cut(link(0, 1), false); });
+      job.later(loss,
+                [&] { by_death ? job.kill(node_id(3), Death::kill) : job.cut(link(0, 3), false); });
+      job.later(loss + lag, [&] { job.heal(link(0, 1)); });
+      job.play();
+      EXPECT_THAT(job.reached(EventKind::admitted, 0s, loss), Contains(0));
+      EXPECT_THAT(job.reached(EventKind::evicted), IsEmpty());
+    }
+  }
+}
+
+TEST(RecurringFaults, AMemberDoesNotAnswerForDeathsThatItHasRecoveredFrom) {
+  const auto die_twice = [](Scenario& job) {
+    job.later(900ms, [&] { job.pause(node_id(8), 2s); });  // This draws the recovery out.
+    for (const Duration wait : {1000ms, 1600ms}) {
+      job.later(wait, [&] { job.kill(node_id(0), Death::kill); });
+      job.later(wait + 200ms, [&] { job.restart(node_id(0)); });
+    }
+  };
+  for (const Duration loss : {7500ms, 9000ms, 30000ms})
+    expect_corner_to_stay(2200ms, loss, die_twice);
+  // Node 1 learns of the second death only when the link heals.
+  for (const Duration loss : {10200ms, 30000ms}) expect_corner_to_stay(1500ms, loss, die_twice);
+}
+
+// Node 1 learns of the second death only as the link heals, in another recovery.
+TEST(RecurringFaults, AMemberDoesNotAnswerForADeathThatIsNoticedLate) {
+  for (const Duration loss : {7s, 9s}) {
+    expect_corner_to_stay(1500ms, loss, [loss](Scenario& job) {
+      job.later(900ms, [&] { job.pause(node_id(8), 2s); });
+      job.later(1000ms, [&] { job.kill(node_id(0), Death::kill); });
+      job.later(1200ms, [&] { job.restart(node_id(0)); });
+      job.later(3500ms, [&] { job.kill(node_id(0), Death::kill); });
+      job.later(3700ms, [&] { job.restart(node_id(0)); });
+      job.later(loss, [&] {
+        job.pause(node_id(8), 2s);
+        job.kill(node_id(2), Death::kill);
+      });
+    });
+  }
+}
+
+// Node 3 sleeps too, so only node 1 holds the stalls against the corner, which is never left out.
+TEST(RecurringFaults, AMemberDoesNotAnswerForStallsLongAgo) {
+  expect_corner_to_stay(10s, 30s, [](Scenario& job) {
+    for (const Duration wait : {1s, 6s}) {
+      job.later(wait, [&] { job.pause(node_id(0), 3100ms); });
+      job.later(wait + 500ms, [&] { job.pause(node_id(3), 2500ms); });
+    }
+  });
+}
+
 // It is kept out while it stalls, but not until its rejoin() gives up.
 TEST(RecurringFaults, ANodeThatNeverStopsStallingIsAdmittedInTime) {
   Scenario job({3, 3});
