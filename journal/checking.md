@@ -544,3 +544,8 @@ as any rival there, and a sum's order may not depend on measured rates, so the p
 The limit on CPU time stays as well: of the seeds that had overrun it before, the four that were looked into were slow because of the bug with two maps.
 
 I wrote none of the last independent check's own changes, and read its fix to the blame for deadlines and its change to `subgroups_agree`. Both are sound.
+
+## The real-time tests under load
+
+The 807 tests that use real processes or real time ran six times over at `1a84f6e`, with nothing rerun, while other work kept the load between 25 and 1,000. Five rounds passed.
+In one, [a test that was wrong](bug-test-of-a-split-node-hangs-in-the-host.md) failed. Ten rounds, and any on the later fixes, are still to be run.

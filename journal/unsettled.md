@@ -14,6 +14,7 @@ Each is a bug until it is shown not to be. None has a test, since none can be br
   In `careless.every_success_is_right_in_python`, two jobs never started, and in the one that was read two nodes were still missing after the 12 s that they have. Starvation would explain both. Neither test was changed.
 - **`launch.SlowHost.WithOneNodeIsNamedForItsPortAndNotForFourLinks` failed once**, at a load of about 700: a healthy link beside the slow port was cut for a while. That was before the last changes to how ports are measured, and was not traced.
 - **A leader once peaked at 59 MiB over its buffers**, where the check of promises allows 48 and `24e4f93` reached 50. It did not grow in a longer run.
+  Two more have since grown by over 40 MiB for a moment, and in one of those jobs every call stood still for 11 s with no fault ([the verdicts](promise-verdicts.md)).
 - **One job under MPICH over TCP ended at once**, of over 1,400, and [its output was not kept](bug-mpich-hangs-in-finalize.md).
 - **MPICH from 4.1** may have no barrier in `MPI_Finalize`. The drop-in [adds one](bug-mpi-finalize-callbacks-hang.md), which has run only under Open MPI and, through its launcher, MPICH 4.0. No later MPICH was to be had.
 
