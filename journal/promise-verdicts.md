@@ -11,6 +11,7 @@ empty, old and corrupt disks. Links were slowed, spoiled and reset. The host had
 | `302ea75` | 4 | 22,812 | 122 | 262 | 3 set pieces |
 
 The counts below are sums over these. **No job gave a wrong or partial result, or two outcomes.** None had over 64 nodes, and the reproducers of earlier bugs were not run.
+[A repeat](#the-repeat-after-the-last-change) after the last change to the library ran those, and 32x32.
 
 The list has dropped nothing since it was saved, and has gained nine promises. Three are reworded, and say so: M8 lets exactly half go on, C3 lets a rank that came back
 succeed, and M15 no longer lets ranks wait for a stopped leader. L6 stands as it was, though [the documents](../docs/promises.md) now make two exceptions to it.
@@ -27,7 +28,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | A5, A7 | held | 1,077,204 checks; 179,060 sums |
 | A8 | held | 121,640 repeats in a job and 4,976 across jobs |
 | A9, A10 | held | 75,081 failures; guard bytes; 109 buffers of canaries beside a leader that woke |
-| A13 | **broken**, seen | [An overtaken operation cost its node its place](#every-failure-that-it-saw). Also `SharedScratch.one_that_computes_for_long_does_not_hold_up_another`. Held otherwise for 103 orders to sleep for 4.5 s in shared scratch space. |
+| A13 | **broken** | An overtaken operation cost its node its place, but [the fix held](#the-repeat-after-the-last-change). What is left is `SharedScratch.one_that_computes_for_long_does_not_hold_up_another`. Held otherwise for 103 orders to sleep for 4.5 s in shared scratch space. |
 | A14 | held | 171 lossy, corrupt or reset links, and S2 |
 | A16 | held | Elements of 1,200 to 262,140 bytes, as part of A1 |
 | A17 | not checked | Two reproducers held in an earlier check. |
@@ -38,7 +39,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | M1, M2, M3 | held | 508,773, 548,263 and 4,378 checks |
 | M4 | held, but see B6 | 766 pauses, of one node or many |
 | M5 | held | No rerun in 4,900 counts |
-| M6 | **broken**, seen | [Two needless evictions](#every-failure-that-it-saw), each seen more than once. Also `SlowPorts.a_node_behind_such_a_port_stays_over_real_tcp`, `FaultsInTurn.a_node_stays_behind_one_that_keeps_dying_in_a_long_recovery`, `Unwinding.a_handler_may_wait_for_an_operation_that_needs_a_file` and `Unwinding.a_table_may_be_filled_after_an_exception_and_before_its_first_use`. 5,495 checks. Jobs with a timeout of 400 ms are not judged. |
+| M6 | **broken** | [Two needless evictions](#every-failure-that-it-saw) were fixed, and did not show in [the repeat](#the-repeat-after-the-last-change). What is left is `SlowPorts.a_node_behind_such_a_port_stays_over_real_tcp`, `FaultsInTurn.a_node_stays_behind_one_that_keeps_dying_in_a_long_recovery`, `Unwinding.a_handler_may_wait_for_an_operation_that_needs_a_file` and `Unwinding.a_table_may_be_filled_after_an_exception_and_before_its_first_use`. 5,495 checks. Jobs with a timeout of 400 ms are not judged. |
 | M7, M17 | **broken** | `Proxies.a_raw_child_does_not_hide_a_death_behind_one`. Every job here recovered while it had a majority, and none with `evict-silent` off evicted a silent node. The time was not judged, nor the warning looked for. |
 | M8 | held, as A2 | 149 partitions. Nor did half go on while one of the rest was only paused. |
 | M9, M10 | held | 40 calls that raced an eviction, and one before and after every `rejoin()`; set pieces |
@@ -51,9 +52,9 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | M20 | **broken** | `FaultsInTurn.members_that_keep_pausing_among_other_faults_delay_nobody_for_over_40_s`. Here 21 jobs with stalling nodes or flapping links, some beside one member that kept pausing, had an outcome every 20 s. |
 | M21 | **broken** | `WorstSignal.does_not_silence_a_node_if_it_interrupts_malloc`. Held with a fifth of the links slow. |
 | L1, L2 | held | No conflict in 177 and 2,295 ranks' counters |
-| L3 | held in part | The sockets of a 4x4. 32x32 last ran in this check at `fd523ed`. |
+| L3 | held in part | The sockets of a 4x4. A 32x32 job ran in the repeat. |
 | L4, L7 | held in part | A set piece. Of L7, only the order within a node was checked. |
-| L5 | **in doubt**, seen | Held on 46 ranks with long calls. But two leaders [passed the check's allowance](#every-failure-that-it-saw), and that is not explained. |
+| L5 | **in doubt**, seen | Held on 46 ranks with long calls. But two leaders [passed the check's allowance](#every-failure-that-it-saw), and three more in [the repeat](#the-repeat-after-the-last-change). That is not explained. |
 | L6 | **broken**, seen | `BlockingCall.copies_nothing_beside_another_thread`: a sum of 64 MB took 131 MB more, and 7 on `1a84f6e`. Not seen: `Unwinding.an_exception_costs_no_copy_of_what_the_program_changes`. |
 | L8 | held | Four jobs in ten forced algorithms. The warning was not looked for. |
 | L9 | **broken**, seen | `UnusualProcess.costs_its_node_no_memory_for_each_subgroup_that_it_has_closed`: 15 to 18 bytes each. Not seen: `UnusualProcess.nor_does_it_if_those_failures_differ`. Descriptors and threads did not grow. No job ran for over 4 minutes. |
@@ -107,6 +108,25 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
   Run again beside `1a84f6e`, the job took 49 s against 48, and both set pieces held on both.
 - **Two ranks died of the check's own signals** (E7), which reached the shell that they had become by `exec`. The shell now ignores them.
 - **One job never started**, since the check gave two nodes a `placement` for three. It was rightly refused.
+
+## The repeat after the last change
+
+Another checker, who also wrote none of the code, ran the same check on `f8ef369`, with new seeds from 410000, at a load of 60 to 200: 75 random jobs (398,884 collectives,
+1,723 faults, 2,228 maps), one on 32x32 (128 collectives, 23 faults, 37 maps) and 27 set pieces. The checker found 26 of 26 forged records.
+**No job gave a wrong or partial result, or two outcomes, or evicted a node needlessly.** Only memory broke:
+
+- The set piece for `BlockingCall.copies_nothing_beside_another_thread` (L6) took 133 MB more. That is a known issue.
+- **Three leaders in two jobs passed the allowance** of 48 MiB (L5, L6), with 48 and a fraction, 52 and 61. Both jobs were 6x6 over real TCP. In seed 410000, whose calls are of about 30 kB,
+  the peak rose from 11 to 48 MiB within 4 s, and most nodes' passed 30. Neither seed did so again, in 1 and 5 more runs, nor in one each on `1a84f6e`. **It is not explained.** A lead, from reading only:
+  the test of a link with a backlog sends up to 16 MiB of padding at once (`membership/backlog_test.cpp`).
+
+The cases that had failed were run again:
+
+- [The overtaken operation](bug-overtaken-operation-costs-a-node.md): its set piece and seed 401302 held, on `01be78d` and on `f8ef369`. Both had failed every time on the first commits.
+- [The member that was evicted for old failures](bug-a-member-is-evicted-for-old-failures.md): seed 400045 held in 3 of 3 runs on `f8ef369`. That proves little, since it also did on `01be78d`, before the fix.
+- Of 99 reproducers of earlier bugs, on `01be78d`, 97 held, one of them only once its link line named a library that it now needs. One showed, which is the known issue
+  `DropIn.a_destructor_may_wait_for_another_threads_long_sum`. One needs ThreadSanitizer, and was not run. Nor were those that need the whole host.
+- The run of seed 410018 on `1a84f6e` gave 10 wrong results, all of custom operations, as [shared scratch space](bug-operations-share-scratch-space.md) did there. Its 6 runs on `f8ef369` gave none.
 
 ## Earlier checks
 

@@ -15,6 +15,7 @@ Each is a bug until it is shown not to be. None has a test, since none can be br
 - **`launch.SlowHost.WithOneNodeIsNamedForItsPortAndNotForFourLinks` failed once**, at a load of about 700: a healthy link beside the slow port was cut for a while. That was before the last changes to how ports are measured, and was not traced.
 - **A leader once peaked at 59 MiB over its buffers**, where the check of promises allows 48 and `24e4f93` reached 50. It did not grow in a longer run.
   Two more have since grown by over 40 MiB for a moment, and in one of those jobs every call stood still for 11 s with no fault ([the verdicts](promise-verdicts.md)).
+  [The repeat](promise-verdicts.md#the-repeat-after-the-last-change) saw three more, at up to 61 MiB, and has a lead.
 - **One job under MPICH over TCP ended at once**, of over 1,400, and [its output was not kept](bug-mpich-hangs-in-finalize.md).
 - **MPICH from 4.1** may have no barrier in `MPI_Finalize`. The drop-in [adds one](bug-mpi-finalize-callbacks-hang.md), which has run only under Open MPI and, through its launcher, MPICH 4.0. No later MPICH was to be had.
 
