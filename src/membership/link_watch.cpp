@@ -44,6 +44,8 @@ void LinkWatch::on_change(fabric::LinkChange change, Time now) {
       silence_.on_connected(now);
       return greet(now);
     case fabric::LinkChange::disconnected:
+      was_disconnected_ = true;
+      return note_loss(now);
     case fabric::LinkChange::gap:
       return note_loss(now);
     case fabric::LinkChange::reachable:
@@ -106,9 +108,12 @@ void LinkWatch::watch_neighbour(const Hello& hello, Time now) {
   }
 }
 
-// A sleeping neighbour loses no hellos, so a gap in their numbers is an outage of the link.
+// A sleeping neighbour loses no hellos, so a gap in their numbers is an outage of the link. But one
+// that damages packets breaks its connections, and can lose the greetings of several in no time.
 void LinkWatch::watch_steadiness(const Hello& hello, Time now) {
-  const bool ends_outage = of_one_process(their_last_name_, hello.session) &&
+  const bool lost_greetings =
+      std::exchange(was_disconnected_, false) && now - last_hello_ < timeouts_.link;
+  const bool ends_outage = of_one_process(their_last_name_, hello.session) && !lost_greetings &&
                            hello.number - hellos_heard_ > kHellosInAnOutage;
   ++steady_hellos_;
   if (ends_outage || hello.session != their_session_) unsettle(now);

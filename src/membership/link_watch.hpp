@@ -177,7 +177,8 @@ class LinkWatch {
   std::uint64_t bytes_heard_ = 0;
   Time last_heard_;
   Time last_hello_;
-  Time in_reach_until_;  // By the neighbour's word over other links.
+  bool was_disconnected_ = false;  // Since then.
+  Time in_reach_until_;            // By the neighbour's word over other links.
   Time said_hello_at_;
   Time last_excused_;  // When a missing acknowledgement was last known to be only in a queue.
   Time came_up_at_;

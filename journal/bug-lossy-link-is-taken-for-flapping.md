@@ -1,0 +1,14 @@
+# A link that damages packets was taken for one that flaps
+
+**How it showed.** `launch.OnCall.AWarningNamesTheHostAtTheFarEndOfALink` failed in `.ci/run`. A link that damaged 30% of its packets was left out and called
+cut, where it should have been given a lower share.
+
+**Cause.** The [fix for recurring faults](bug-recurring-faults-freeze-the-job.md) came to take any gap in the hellos' numbers for an outage, however short.
+Each damaged packet breaks the connection, and each new connection begins with a hello, so such a link can lose several within milliseconds.
+
+**Fix.** After a broken connection, a gap counts only if no hello came for `link-timeout`, as every gap once had to.
+
+**Test.** That test, unchanged, which shows the bug only by chance. With 60 at once and 8 s for each, 23 of 240 runs did not end before the fix, and 0 of 300 after it.
+At `1a84f6e`, 0 of 240 did not.
+
+**Cost.** None was seen.
