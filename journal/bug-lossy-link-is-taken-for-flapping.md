@@ -11,4 +11,7 @@ Each damaged packet breaks the connection, and each new connection begins with a
 **Test.** That test, unchanged, which shows the bug only by chance. With 60 at once and 8 s for each, 23 of 240 runs did not end before the fix, and 0 of 300 after it.
 At `1a84f6e`, 0 of 240 did not.
 
-**Cost.** None was seen.
+An independent check found the link left out in 0 of 12 longer jobs, and in 9 of 12 at `1a84f6e`.
+
+**Cost.** That check also found that a link which is cut for 300 ms in every second, and also resets or damages packets, now stays in the map at 90% (4 of 4 jobs, all of which
+finished). It used to be left out, as it still is if the cuts last 600 ms.

@@ -96,6 +96,9 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | T3 | **broken** | `SlowPorts.a_slow_port_is_named_beside_its_slow_link`. A paused and a dead node were named. |
 | T5, T6 | not checked | No job was calm, and the documents' commands are left to the tests. |
 
+A last check, of 36 jobs and 71,937 collectives, found no wrong result. It found **O1 broken** ([an eviction overtakes an earlier call](bug-eviction-overtakes-an-earlier-call.md)), whatever
+the table below says, and one more leader over its memory allowance, at 59 MiB.
+
 ## Every failure that it saw
 
 - **An overtaken operation cost its node its place** (A13, M6), in 2 of 2 runs of one seed on `f217a36`, and in another job on `b501808`, and in a set piece on that and on `302ea75`. Two operations share scratch space, one sleeps and is overtaken,
