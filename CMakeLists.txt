@@ -14,6 +14,9 @@ if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
 endif()
 
+# Gains reports of bad memory use, undefined behaviour or races. Off because it slows the code, by
+# how much was not measured. Turn it on to test, as `make sanitize` and `make races` do. See
+# journal/careless-programs.md.
 set(GRIDCAST_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 option(GRIDCAST_TESTS "Build the tests" ON)
 

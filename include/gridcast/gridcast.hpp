@@ -123,6 +123,9 @@ struct Call {
   // A request, or a blocking call in a program with several threads, then uses the buffers where
   // they lie, which saves memory and time. However the program ends, they must then outlive the
   // call, or others may get wrong results.
+  // It is off for that risk. A request's sum of 16 MiB over loopback TCP took 20.4 ms with it and
+  // 26.8 without, and at 64 KiB it gained about 1% at most. Turn it on for long calls whose buffers
+  // are never freed, or where memory is short. See journal/endings.md.
   bool zero_copy = false;
 };
 

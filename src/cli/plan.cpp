@@ -151,6 +151,8 @@ Action define_plan(CLI::App& command) {
       ->check(CLI::PositiveNumber)
       ->needs(file);
   command.add_option("--stage", options->view.stage, "Draw and list one stage's flows alone.");
+  // Gains every flow, in a form for programs. Off because people read the usual output. Turn it on
+  // in scripts. Nothing was measured, and it has no journal entry.
   command.add_flag("--json", options->json, "Print JSON, with every flow.");
   add_step_options(command, *options, file);
   add_grid_options(command, options->job);
@@ -164,6 +166,8 @@ Action define_plan(CLI::App& command) {
       ->excludes("--placement");
   command.get_option("--algorithm")->description("NAME or OP=NAME, instead of the cheapest.");
   command.get_option("--grid")->default_str("8x8");
+  // Gains the plans that a machine without routers would run, and no speed. Off because the
+  // emulated machine has routers. Turn it on to plan for real wiring. See journal/forwarding.md.
   command.add_flag_callback(
       "--real-links", [options] { options->job.settings["forwarding"] = "port"; },
       "The same as --forwarding port.");

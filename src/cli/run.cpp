@@ -182,7 +182,12 @@ Action define_run(CLI::App& command) {
   const auto options = std::make_shared<RunOptions>();
   command.add_option("program", options->job.program, "With its arguments, after --.")->required();
   command.positionals_at_end();
+  // Gains output just as the program wrote it. Off so that each line says whose it is. Turn it on
+  // when another program reads the output. Nothing was measured, and it has no journal entry.
   command.add_flag("--no-labels", options->unlabelled, "Do not put [RANK] before each line.");
+  // Gains an end at the first failure, as under mpirun. Off because the other ranks can go on
+  // without a dead one. Turn it on for a program that cannot. The time saved was not measured. It
+  // has no journal entry, but journal/stranded-jobs.md says when a job is ended without it.
   command.add_flag("--fail-fast", options->fail_fast, "End the job once any rank fails.");
   const auto point_to_grid = [](const std::string& /*count*/) {
     throw std::invalid_argument("the grid sets the number of ranks: for 6, use --grid 2x3");

@@ -148,6 +148,8 @@ Action define_status(CLI::App& command) {
   command.add_option("--job-name", options->job_name, "That of a job which was started by hand.")
       ->envname("GRIDCAST_JOB_NAME");
   add_time(command, "--patience", options->patience, "For an answer, and between the two rounds.");
+  // These two gain a form that programs can read. Off because people read the usual output. Turn
+  // them on for scripts and for monitoring. Nothing was measured, and they have no journal entry.
   CLI::Option* json = command.add_flag("--json", options->json, "Print JSON.");
   command.add_flag("--prometheus", options->prometheus, "Print metrics.")->excludes(json);
   return [options] {

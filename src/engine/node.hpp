@@ -36,6 +36,9 @@ struct NodeConfig {
   // For warnings, by a driver that knows the names of hosts.
   std::function<std::string(NodeId)> describe_node;
   // For a driver whose wake-ups cost CPU: what is in no hurry waits for one that is near.
+  // That took the main job's sum from 36 CPU seconds to 31.7, and its timestep from 71.3 to 68.6.
+  // Off so that the simulator's figures are the schedule's. Turn it on for real processes, as the
+  // runtime does. See journal/cpu-per-packet.md.
   bool merges_wake_ups = false;
   // As good as random. A process may have an earlier one's only if that has surely ended.
   std::uint64_t seat = 0;

@@ -32,10 +32,18 @@ struct JobSpec {
   std::filesystem::path state;  // Holds the nodes' state folders. Empty: temporary.
   // Gives up address space randomization if the job stays on loopback. Processes that share a core
   // then share its branch predictions too, which saves a tenth of the CPU.
+  // The main job took 64.7 CPU seconds a timestep against 71.0. Off because it weakens a user's
+  // program against attack. Turn it on only for our own ranks, as `bench` does. See
+  // journal/cpu-per-packet.md.
   bool fixed_addresses = false;
   // Whether standard output is a terminal, to which programs write each line at once.
+  // That gains prompt lines, which was not measured and has no journal entry of its own. Off
+  // because each takes a pseudo-terminal. Turn it on for a user's program, as `run` does.
   bool terminal_output = false;
   // Whether the launcher may take over this process's standard streams (launch/spool.hpp).
+  // That gains whole output behind a slow reader, and no speed was measured. Off because the
+  // streams belong to whoever embeds a launcher, such as a test. Turn it on in a command, as ours
+  // do. See journal/bug-slow-reader-loses-output.md.
   bool spools_output = false;
   int restarts = 0;  // How often each node is restarted if it dies by itself.
 };

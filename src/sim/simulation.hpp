@@ -37,6 +37,8 @@ struct Setup {
   // What a node is charged for each step of its planning (see plan/steps.hpp). Its plans come so
   // much later. For any that it makes by itself, and not through its Host, it stands still.
   Duration planning_step{};
+  // Gains no speed here. Off so that figures are the schedule's. Turn it on in tests that should
+  // wake as real nodes do. See journal/cpu-per-packet.md.
   bool merges_wake_ups = false;  // As real nodes do. See engine::NodeConfig.
 
   std::uint64_t seed = 0;

@@ -65,6 +65,9 @@ Algorithm naive_algorithm() {
           .summary = "a binomial tree that ignores the grid, and whose flows collide",
           .cost = cost,
           .write = write,
+          // Off unless asked for, since it gains nothing but a comparison: it took 61.9 times the
+          // bound, with 853,245 conflicts. Turn it on, with broadcast=naive, to show what conflicts
+          // cost. See journal/figures-measured.md.
           .only_when_asked = true};
 }
 
