@@ -11,27 +11,28 @@ inside a call, and may take any time", and its limits that a slow one "only dela
 its functions might meet. The drop-in was never at risk: it runs an operation on the thread that made the call, and takes only blocking calls. So two meet only
 under `MPI_THREAD_MULTIPLE`, where they do on the hosts too.
 
-**Fix.** All of a rank's operations take turns (`runtime/operation_turns.hpp`). One may be waiting for the other's call, so a use that has taken a second
-and is asleep may be overtaken. Its result is then thrown away, and it is run again on its own operands. So is the one that overtook, if the sleeper's CPU clock
-has moved meanwhile. A sleeper that is overtaken every time, as behind a lock that the program keeps taking, stands once two tries agree.
+**A first fix, which was undone.** All of a rank's operations took turns, but one that had taken a second and was asleep could be overtaken, since it might be waiting for
+the other's call. Whichever might have been disturbed was run again. That saved scratch space, but not state that the sleeper had left half changed: the one that overtook
+read it, and gave a wrong result as a success. It also [cost a node its place](bug-overtaken-operation-costs-a-node.md). So the cure for a hang had brought a wrong result, which is worse.
+
+**Fix.** A turn lasts until the use returns (`runtime/operation_turns.hpp`), as at `24e4f93`. No operation is run again for another's sake. The rest of
+[the cure](bug-slow-operation-holds-up-other-calls.md) stays: a slow operation holds up no call without a custom operation, no `test()` or `wait_for()`, and no other rank's links.
+The drop-in's operations take no turns (`Call::takes_turns`), so an MPI program's may wait for each other as they may on the host.
 
 **What is left has no fix.** Nothing says what memory an operation uses, or what it waits for. Take a use that has not returned after any time T, and
-another operation that is due.
+another operation that is due. In one program the first waits for a lock that is held across the second's call, or polls for its result, so the second must run. In another it goes on by itself
+just after T, and has left something half changed that the second reads, so the second must not. Both may be asleep on a mutex, or both computing.
 
-- *The first is asleep.* In one program it waits for a lock that is held across the second's call, so the second must run. In another it wakes by itself
-  just after T, and has left something half changed that the second reads, so the second must not. Running the second and checking it later is no way out: the
-  first program goes on only once that result has been given as a success. Nor is a copy of the process, which is as half changed. Another rank could run the second,
-  but every rank may be in the same state. The first program was promised to work and the second was not, so the second is the one that is left.
-  An operation that hands its work to other threads, and sleeps meanwhile, is of that kind too. So is one that frees scratch space that a sleeper points to.
-- *The first is computing.* In one program the two share nothing, and the second was promised not to wait. In another they share scratch space. Stopping the first
-  for a while would only make it a sleeper, at any instruction. Here a wait is chosen over a wrong sum. One that polls is of this kind, if it wakes during each use of the second.
-  That two such tries agree shows nothing, since a sleeper that wakes at each element spoils both alike.
+- Running the second and checking it later is no way out: the first program goes on only once that result has been given as a success.
+- A copy of the process is as half changed.
+- Another rank could run the second, but every rank may be in the same state.
 
-**Test.** `jobs.SharedScratch.*`. The three that pass gave wrong sums before, and at `24e4f93` the one with a lock hung.
-`one_that_overtakes_does_not_find_what_a_sleeper_has_left` and `one_that_computes_for_long_does_not_hold_up_another` are expected to fail.
+So one of the two programs must suffer, and a wait is chosen over a wrong sum. A deadline does not end that wait, since a call has no outcome while its operation may yet run.
 
-An independent check found that a poller hangs a rank if it waits for a call whose operation outlasts a poll, as it did not before the turns. `nor_does_one_that_polls` shows that, and is
-expected to fail. Overtaking only a sleeper that waits for a mutex would make the wrong result rarer, but would hang `jobs.HeldOperation.*`, whose operations poll for a file.
+**Test.** `jobs.SharedScratch.*`. `another_does_not_find_what_a_sleeper_has_left` gave a wrong result under the first fix, and `two_operations_take_turns` before it.
+`jobs.DropIn.an_operation_may_wait_for_a_lock_that_is_held_across_another_threads_sum` hangs if the drop-in's take turns.
+`one_may_wait_for_a_lock_that_is_held_across_the_others_call`, `one_that_computes_for_long_does_not_hold_up_another` and `nor_does_one_that_polls` are expected to fail.
+The first of them passed under the first fix. So did `jobs.HeldOperation.*` with a custom operation in the holder's other sum, which now has a built-in one.
 
-**Cost.** A rank's operations no longer use several cores. A call with a custom operation waits up to a second for another's that sleeps, or twice that one's time if it is being
-run again, and for as long as one computes. A use that is overtaken runs at least twice. Calls with built-in operations wait for none.
+**Cost.** A rank's operations do not use several cores, and a call with a custom operation waits for any other's that is running. Calls with built-in operations wait for none.
+A local rank's calls, and its leader's requests for an operation, say whether it takes turns.

@@ -6,10 +6,10 @@ while its request was open. Its node ended its incarnation, since the operation 
 **Cause.** Two fixes met. [The turns](bug-operations-share-scratch-space.md) would have thrown the spoilt result away, and run the operation again. But before that,
 [the guard](bug-exception-destroys-a-table.md) compared it with the snapshot's, and acted on the difference.
 
-**Fix.** The guard still compares every use. If the bits differ, it leaves what it would have done with the turn, and skips the turn's other uses. That is done if the
-result is kept, before the node is given it, and is dropped with a result that is thrown away. The next try is compared afresh, and cannot stand if the snapshot has been lost meanwhile.
+**Fix.** At first a difference counted only once the result was known to be kept. Since then [overtaking has been undone](bug-operations-share-scratch-space.md), so no result is spoilt or
+thrown away, and the guard again acts on a difference at once.
 
-**Test.** `jobs.SharedScratch.a_result_that_is_thrown_away_need_not_agree_with_a_snapshot` lost its node before. In `the_one_that_is_kept_must`, the exception does destroy something,
-and the second try must still end the incarnation.
+**Test.** `jobs.SharedScratch.an_exception_during_its_sleep_costs_no_node` lost its node before. In `unless_it_destroys_what_the_sleeper_refers_to`, the exception does destroy something,
+which must still end the incarnation.
 
-**Cost.** An operation whose table is gone may run on it again, if it was also overtaken.
+**Cost.** None of its own.

@@ -18,5 +18,6 @@ An independent check reran the first cases, and gave borrowers on grids of up to
 use. All finished with the right sums. It found that [one operation could run twice at
 once](bug-operation-runs-twice-at-once.md).
 
-**Cost.** Operations of different communicators could then [run at once](bug-operations-share-scratch-space.md). Other communicators can still wait a second for a
+**Cost.** Operations of different communicators could then [run at once](bug-operations-share-scratch-space.md), which gave wrong sums. That part is undone, so outside the drop-in
+a slow operation again holds up its rank's other custom operations. Other communicators can still wait a second for a
 borrower's operation, and each such operation costs a recovery. A local rank's answers name their communicator.

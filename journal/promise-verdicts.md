@@ -22,7 +22,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 
 | promise | verdict | evidence |
 | --- | --- | --- |
-| A1 | **broken** | `SharedScratch.one_that_overtakes_does_not_find_what_a_sleeper_has_left`, and those of E3 and B1. Held here for 2,176,752 outputs, byte by byte. |
+| A1 | **broken** | Those of E3 and B1. Held here for 2,176,752 outputs, byte by byte. |
 | A2, A3 | **broken** | `HalfTheNodes.nor_with_one_in_an_exact_copy_of_its_running_kernel`, which was not tried here. Held for 545,035 collectives. |
 | A4, A6, A11, A12, A15 | held | Part of A1 |
 | A5, A7 | held | 1,077,204 checks; 179,060 sums |
@@ -33,7 +33,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | A16 | held | Elements of 1,200 to 262,140 bytes, as part of A1 |
 | A17 | not checked | Two reproducers held in an earlier check. |
 | O1, O2, O3 | held | 627,298, 6,326 and 2,570,244 checks |
-| O4 | **broken** | `SharedScratch.nor_does_one_that_polls`. Held here for 41,507 communicators, each on its own thread, with three operations that share scratch space. |
+| O4 | **broken** | `SharedScratch.nor_does_one_that_polls`, and since overtaking was undone `SharedScratch.one_may_wait_for_a_lock_that_is_held_across_the_others_call`. Held here for 41,507 communicators, each on its own thread, with three operations that share scratch space. |
 | O5, O6 | held | Outputs watched; a set piece |
 | O7 | **broken** | `LostPartner.abandon_needs_no_memory_to_return_though_the_leader_is_stopped`. With memory, 223 calls beside a stopped leader returned in time, where one of `1a84f6e` took 6 s. 79 others held. |
 | M1, M2, M3 | held | 508,773, 548,263 and 4,378 checks |

@@ -127,6 +127,9 @@ struct Call {
   // 26.8 without, and at 64 KiB it gained about 1% at most. Turn it on for long calls whose buffers
   // are never freed, or where memory is short. See journal/endings.md.
   bool zero_copy = false;
+  // For a wrapper that runs the program's operation on the calling thread, as the drop-in does. If
+  // false, `combine` neither waits for the rank's other operations nor holds them up.
+  bool takes_turns = true;
 };
 
 // Names a function by its place in its executable or library, which is the same in every process.

@@ -44,9 +44,8 @@ enum class Op : std::uint8_t { sum, prod, min, max, custom };
 
 // Sets into[i] = into[i] (op) from[i] for `count` elements. It must be associative and commutative,
 // and must not throw or call Gridcast. It runs on a thread of the library's, or on any that is
-// inside a call, and may take any time. A rank's operations take turns, except with one that sleeps
-// for long (docs/api.md), and each may be run again on the same operands. The data need not be
-// aligned.
+// inside a call, and may take any time. A rank's operations take turns, so one must not wait for
+// another's call (docs/api.md). The data need not be aligned.
 using Combine = std::function<void(void* into, const void* from, std::size_t count)>;
 
 // Columns count eastward and rows southward.

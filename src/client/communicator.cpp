@@ -87,6 +87,7 @@ Request begin(CommHandle& handle, const Call& call, CallStyle style, bool is_awa
     checked.issue.input_copy = pending.buffers.unfinished_copy();
     checked.issue.output = address_of(pending.buffers.node_output().data());
     checked.issue.combine = address_of(&pending.combine);
+    checked.issue.takes_turns = call.takes_turns;
     return std::move(checked.issue);
   };
   return post(handle, call, prepare, style);

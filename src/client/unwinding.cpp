@@ -148,24 +148,17 @@ UnwindingGuard::UnwindingGuard(Combine operation)
 Combine UnwindingGuard::guarded(std::size_t element_size, std::function<void()> end_incarnation) {
   return [this, element_size, end = std::move(end_incarnation)](void* into, const void* from,
                                                                 std::size_t count) {
-    if (exclusion != nullptr && exclusion->before_keeping) return;  // An operand may be junk.
-    const Check check = use({static_cast<std::byte*>(into), count * element_size}, from, count);
-    if (check == Check::passed) return;
-    const auto settle = [this, &end, check] {
-      if (!must_end_incarnation(check)) return;
-      end();
-      dismiss();
-    };
-    if (check == Check::unanswered || exclusion == nullptr) return settle();
-    exclusion->before_keeping = settle;
+    if (use({static_cast<std::byte*>(into), count * element_size}, from, count)) return;
+    end();
+    dismiss();
   };
 }
 
-UnwindingGuard::Check UnwindingGuard::use(std::span<std::byte> into, const void* from,
-                                          std::size_t count) {
+// Returns false if the result may be junk, and the node may yet use it.
+bool UnwindingGuard::use(std::span<std::byte> into, const void* from, std::size_t count) {
   wait_out_doubt();
   const std::shared_ptr<Past> before = past();
-  if (!before || into.empty()) return Check::passed;
+  if (!before || into.empty()) return true;
   const std::vector<std::byte> left(into.begin(), into.end());
   const auto began = std::chrono::steady_clock::now();
   ++before->uses_running;
@@ -173,7 +166,7 @@ UnwindingGuard::Check UnwindingGuard::use(std::span<std::byte> into, const void*
   --before->uses_running;
   if (!before->has_thrown) {
     wait_out_doubt();  // For a throw that the hook has missed.
-    return Check::passed;
+    return true;
   }
   const Duration patience =
       kPatienceWithSnapshot + kSlowestSnapshot * (std::chrono::steady_clock::now() - began);
@@ -183,21 +176,15 @@ UnwindingGuard::Check UnwindingGuard::use(std::span<std::byte> into, const void*
            before->snapshot->run(operation_, answer, from, count, patience, litter);
   };
   std::vector<std::byte> first;
-  if (!ask(first, std::byte{0})) return has_differed_ ? Check::differs : Check::unanswered;
-  if (std::ranges::equal(first, into)) return Check::passed;
+  const bool has_answer = ask(first, std::byte{0});
+  if (has_answer && std::ranges::equal(first, into)) return true;
   std::vector<std::byte> second;
-  if (ask(second, std::byte{0xff}) && agrees_but_for_padding(into, first, second)) {
-    return Check::passed;
+  if (has_answer && ask(second, std::byte{0xff}) && agrees_but_for_padding(into, first, second)) {
+    return true;
   }
-  has_differed_ = true;
-  return Check::differs;
-}
-
-// It must if the result may be junk, and the node may yet use it.
-bool UnwindingGuard::must_end_incarnation(Check failed) {
   was_unconfirmed_ = true;
   wait_out_doubt();
-  return past() && (failed == Check::differs || has_exception());
+  return !past() || (!has_answer && !has_exception());
 }
 
 std::shared_ptr<UnwindingGuard::Past> UnwindingGuard::past() {
@@ -242,7 +229,7 @@ bool UnwindingGuard::relies_on_snapshot() {
 
 void UnwindingGuard::set_exclusion_of_this_thread(Exclusion* held) { exclusion = held; }
 
-// The handler may be waiting for another call with the same operation.
+// The handler may be waiting for another call with a custom operation.
 void UnwindingGuard::wait_out_doubt() {
   while (!relies_on_snapshot() && is_in_doubt()) {
     if (exclusion != nullptr) exclusion->give_up();

@@ -16,8 +16,6 @@
 //    the same bits. If not, it waits as in 2, but time no longer ends that unless some thread waits
 //    in the library. The incarnation is then ended. Only if the snapshot has given no answer at
 //    all, and the exception is over, does the result stand unconfirmed.
-// 4. Another operation may have spoilt the use (runtime/operation_turns.hpp), which is then made
-//    again. So other bits count only once the result is known to be kept.
 //
 // journal/bug-exception-destroys-a-table.md says why no more can be done.
 #pragma once
@@ -37,16 +35,13 @@ class UnwindingGuard {
   // For a process that is exiting: a handler that has called exit() never ends.
   static void call_all_off();
 
-  // What keeps other uses of an operation out. The thread that runs one lets go of it while it
+  // What keeps the rank's other operations out. The thread that runs one lets go of it while it
   // waits.
   class Exclusion {
    public:
     virtual ~Exclusion() = default;
     virtual void take() = 0;
     virtual void give_up() = 0;
-
-    // If it is set, the result is junk, and this must have returned before that is passed on.
-    std::function<void()> before_keeping;
   };
   static void set_exclusion_of_this_thread(Exclusion* held);
 
@@ -75,10 +70,8 @@ class UnwindingGuard {
   struct Exceptions;
   struct Thread;
   struct Past;
-  enum class Check { passed, differs, unanswered };
   std::shared_ptr<Past> past();
-  Check use(std::span<std::byte> into, const void* from, std::size_t count);
-  bool must_end_incarnation(Check failed);
+  bool use(std::span<std::byte> into, const void* from, std::size_t count);
   bool has_exception();
   bool relies_on_snapshot();
   void wait_out_doubt();
@@ -90,10 +83,9 @@ class UnwindingGuard {
   const void* handled_ = nullptr;
   unsigned uncaught_ = 0;
   std::shared_ptr<Past> past_;  // Null once dismissed. Guarded by the thread's mutex.
-  // These belong to the thread that runs the operation.
+  // These two belong to the thread that runs the operation.
   bool has_waited_long_ = false;
   bool was_unconfirmed_ = false;
-  bool has_differed_ = false;  // No later result may then stand unconfirmed.
 };
 
 }  // namespace gridcast::client

@@ -67,6 +67,7 @@ struct CollectiveArgs {
   Op op = Op::sum;
   Address combine = 0;          // Of a gridcast::Combine, for Op::custom.
   std::uint64_t signature = 0;  // A hash of Call::signature, or of what stands in for it.
+  bool takes_turns = true;
   Rank root = 0;
   std::size_t count = 0;  // Elements in the vector, in an even block, or in a halo's side.
   std::vector<std::size_t> counts;  // Elements in each rank's block, if they are uneven.
@@ -85,9 +86,9 @@ struct CollectiveArgs {
   InputCopy* input_copy = nullptr;
 
   auto fields() {
-    return std::tie(communicator, sequence, collective, type, element, op, combine, signature, root,
-                    count, counts, input, output, deadline, issued_at, name, subgroup, parent,
-                    split_by, refusal);
+    return std::tie(communicator, sequence, collective, type, element, op, combine, signature,
+                    takes_turns, root, count, counts, input, output, deadline, issued_at, name,
+                    subgroup, parent, split_by, refusal);
   }
 };
 

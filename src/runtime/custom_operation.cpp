@@ -7,7 +7,7 @@ namespace gridcast::runtime {
 
 CustomOperation CustomOperation::of(const engine::CollectiveArgs& call,
                                     const engine::Operands& operands) {
-  CustomOperation operation{call.communicator, call.combine, call.signature,
+  CustomOperation operation{call.communicator, call.combine, call.takes_turns,
                             operands.front().front().size / call.element};
   for (const std::vector<fabric::Payload>& list : operands) {
     std::vector<base::Bytes>& copies = operation.operands.emplace_back();

@@ -15,10 +15,10 @@ struct CustomOperation {
 
   engine::CommunicatorId communicator{};
   engine::Address combine = 0;
-  std::uint64_t signature = 0;
+  bool takes_turns = true;
   std::size_t count = 0;
   std::vector<std::vector<base::Bytes>> operands;
-  auto fields() { return std::tie(communicator, combine, signature, count, operands); }
+  auto fields() { return std::tie(communicator, combine, takes_turns, count, operands); }
 };
 
 }  // namespace gridcast::runtime

@@ -15,7 +15,8 @@ void RankOperations::run(CustomOperation operation, std::function<void(base::Byt
       .post([this, operation = std::move(operation), answer = std::move(answer)] {
         base::Bytes result;
         try {
-          result = turns_.run(operation.signature, [&] { return operation.run(process_); });
+          const auto use = [&] { return operation.run(process_); };
+          result = operation.takes_turns ? turns_.run(use) : use();
         } catch (const client::UnwindingGuard::CalledOff&) {
           return note_return(operation.communicator);  // The node is halting, and needs no answer.
         }

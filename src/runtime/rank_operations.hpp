@@ -1,6 +1,6 @@
 // Runs one rank's custom operations, and passes its node's notices on to it.
 //
-// An operation may take any time, and may even wait for one of the rank's other calls. So each
+// An operation may take any time, and may even wait for a call that needs no turn. So each
 // communicator's operations run on a thread of their own, and only that communicator's outcomes
 // wait for them. Those must, since the program may destroy an operation once it has the call's
 // outcome.

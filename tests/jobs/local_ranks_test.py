@@ -282,25 +282,25 @@ class SharedScratch(JobTest):
     def test_two_operations_take_turns(self):
         self.assertIn("it is right", self.said("computes"))
 
-    def test_one_that_was_overtaken_in_its_sleep_is_run_again(self):
+    def test_one_that_sleeps_keeps_its_turn(self):
         for mode in "sleeps", "dozes":
             self.assertIn("it is right", self.said(mode), mode)
 
-    def test_one_may_wait_for_a_lock_that_is_held_across_the_others_call(self):
-        self.assertIn("it is right", self.said("locks"))
+    def test_another_does_not_find_what_a_sleeper_has_left(self):
+        self.assertIn("it is right", self.said("dirties"))
 
-    def test_a_result_that_is_thrown_away_need_not_agree_with_a_snapshot(self):
+    def test_an_exception_during_its_sleep_costs_no_node(self):
         self.assertIn("it is right", self.assertEnds(self.job("throws")))
 
-    def test_the_one_that_is_kept_must(self):
+    def test_unless_it_destroys_what_the_sleeper_refers_to(self):
         job = self.job("destroys")
         self.assertIsNotNone(job.exit_code(), job.output())
         self.assertIn("cannot be shown to give", job.output())
         self.assertNotIn("it is WRONG", job.output())
 
     @known_issue
-    def test_one_that_overtakes_does_not_find_what_a_sleeper_has_left(self):
-        self.assertIn("it is right", self.said("dirties"))
+    def test_one_may_wait_for_a_lock_that_is_held_across_the_others_call(self):
+        self.assertNotIn("HELD UP", self.said("locks"))
 
     @known_issue
     def test_one_that_computes_for_long_does_not_hold_up_another(self):

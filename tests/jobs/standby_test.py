@@ -55,6 +55,9 @@ class DropIn(JobTest):
             raise CannotRun(job.output())
         self.assertIn("the call failed", job.output())
 
+    def test_an_operation_may_wait_for_a_lock_that_is_held_across_another_threads_sum(self):
+        self.assertEnds(self.scene("operation_waits_for_a_lock", "env", "GRIDCAST_THRESHOLD=0"))
+
     def assertNoHang(self, name):
         job = self.scene(name)
         job.must_say("calling")

@@ -13,6 +13,7 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
@@ -410,6 +411,31 @@ void threads() {
       for (int i = 0; i < 20; ++i) sum_ones(comm, 1 + 500 * i);
     });
   }
+}
+
+// One thread's operation waits for a lock, which the other holds across a sum with that operation.
+void operation_waits_for_a_lock() {
+  static std::recursive_mutex mutex;
+  const auto add = [](void* from, void* into, int* count, MPI_Datatype*) {
+    const std::lock_guard lock(mutex);
+    for (int i = 0; i < *count; ++i) static_cast<int*>(into)[i] += static_cast<int*>(from)[i];
+  };
+  MPI_Op op = MPI_OP_NULL;
+  MPI_Op_create(add, 1, &op);
+  const auto sum = [op](MPI_Comm comm) {
+    constexpr int kCount = 1000;
+    std::vector<int> values(kCount, 1);
+    MPI_Allreduce(MPI_IN_PLACE, values.data(), kCount, MPI_INT, op, comm);
+    expect(values == std::vector(kCount, size), "every rank in the sum");
+  };
+  MPI_Comm other = MPI_COMM_NULL;
+  MPI_Comm_dup(MPI_COMM_WORLD, &other);
+  sum(other);
+  std::jthread second;
+  const std::lock_guard lock(mutex);
+  second = std::jthread(sum, other);
+  sleep(1);
+  sum(MPI_COMM_WORLD);
 }
 
 void sums() {
@@ -960,6 +986,7 @@ int main(int argc, char** argv) {
       {"spellings", one_signature_in_many_spellings},
       {"left_to_the_host", left_to_the_host},
       {"threads", threads},
+      {"operation_waits_for_a_lock", operation_waits_for_a_lock},
       {"nested_dup", duplicate_in_a_copy_callback},
       {"sums", sums},
       {"pause", pause_rank_1<2>},
@@ -1008,10 +1035,9 @@ int main(int argc, char** argv) {
   };
   const auto scene = scenes.at(argv[1]);
   int provided = 0;
-  MPI_Init_thread(
-      &argc, &argv,
-      scene == threads || scene == worker_at_exit ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE,
-      &provided);
+  const bool has_threads =
+      scene == threads || scene == worker_at_exit || scene == operation_waits_for_a_lock;
+  MPI_Init_thread(&argc, &argv, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   scene();

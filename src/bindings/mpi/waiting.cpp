@@ -17,6 +17,8 @@ void poll_host() {
 
 Outcome outcome_of(Communicator& communicator, Call call, Errands* errands) {
   call.zero_copy = true;  // To the program this is a blocking call.
+  // A program's operations meet only if its own threads call at once, as they would on the host.
+  call.takes_turns = false;
   Request request = communicator.start(call);
   return wait_beside_host([&](auto pause) {
     if (errands != nullptr) errands->serve();

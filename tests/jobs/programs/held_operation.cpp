@@ -45,10 +45,9 @@ Request start_held_sum(Communicator& on, bool is_holder, std::vector<long>& fiel
       on.typed(Collective::allreduce, field, field, 0, {}, gridcast::custom<long>(add)));
 }
 
-void sum_with_an_operation(Communicator& on) {
+void count_ranks(Communicator& on, const gridcast::Reduction& sum) {
   std::array<long, 1> count = {1};
-  require(on.allreduce(count, count, gridcast::custom<long>(std::plus())) && count[0] == on.size(),
-          "the other sum failed");
+  require(on.allreduce(count, count, sum) && count[0] == on.size(), "the other sum failed");
 }
 
 void on_the_same_rank(Communicator& world, int holder, bool misses_deadline) {
@@ -70,7 +69,7 @@ void on_the_same_rank(Communicator& world, int holder, bool misses_deadline) {
   Request next = held.start(call);
   wait_for_file("held");
   if (is_late) require(!sum.wait(), "the deadline was met");
-  sum_with_an_operation(other);
+  count_ranks(other, gridcast::Op::sum);  // A custom operation would wait for its turn.
   if (is_holder) {
     require(!sum.wait_for(200ms), "an outcome came while its operation ran");
     require(word[0] == 0, "the next call's bytes came first");
@@ -102,7 +101,7 @@ void under_borrowed_links(Communicator& world) {
   std::vector<long> field(1 << 17, 1);
   Request sum = start_held_sum(world, world.rank() == world.size() - 1, field);
   wait_for_file("held");
-  if (world.rank() < row.size()) sum_with_an_operation(row);
+  if (world.rank() < row.size()) count_ranks(row, gridcast::custom<long>(std::plus()));
   if (world.rank() == 0) make_file("released");
   require(sum.wait() && field == std::vector<long>(field.size(), world.size()), "the held sum");
 }

@@ -7,8 +7,8 @@
 //   locks      It waits for a lock, which the program holds until the maximum is known.
 //   spins      It computes until the maximum is known.
 //   polls      It polls until the maximum is known, whose operation lasts for two polls.
-//   dirties    It sleeps until the maximum is known, whose operation expects the variable cleared.
-//   throws     It sleeps until the maximum is known, once, and the program throws and catches.
+//   dirties    It sleeps for 4 s or until the maximum is known, which expects the variable cleared.
+//   throws     It sleeps likewise, once, and the program throws and catches.
 //   destroys   Likewise, but the exception destroys something that it refers to.
 #include <atomic>
 #include <future>
@@ -28,8 +28,9 @@ std::promise<void> found_maximum;
 const std::future<void> maximum = found_maximum.get_future();
 std::atomic<bool> has_maximum = false;
 std::atomic<int> polls_left = 1000;
-std::mutex program_lock;
+std::timed_mutex program_lock;
 std::atomic<bool> is_to_sleep_once = false;
+std::atomic<bool> has_thrown = false;
 std::atomic<long> junk = 0;
 
 void compute_for(std::chrono::seconds longest) {
@@ -45,10 +46,17 @@ void poll() {
   if (polls_left == 0) std::cout << "HELD UP" << std::endl;
 }
 
+void wait_for_lock() {
+  const std::unique_lock lock(program_lock, std::chrono::system_clock::now() + 8s);
+  if (!lock) std::cout << "HELD UP" << std::endl;
+}
+
 void throw_and_catch() try {
   throw std::runtime_error("a file is missing");
 } catch (const std::exception&) {
   if (mode == "destroys") junk = 1;
+  has_thrown = true;
+  has_thrown.notify_all();
 }
 
 long add(long left, long right) {
@@ -58,9 +66,10 @@ long add(long left, long right) {
   if (mode == "spins") compute_for(8s);
   if (mode == "polls") poll();
   if (mode == "sleeps") std::this_thread::sleep_for(2s);
-  if (mode == "dirties" || sleeps_now) maximum.wait_for(60s);
+  if (sleeps_now) has_thrown.wait(false);
+  if (mode == "dirties" || sleeps_now) maximum.wait_for(4s);
   if (mode == "dozes") std::this_thread::sleep_for(20ms);
-  if (mode == "locks") const std::lock_guard lock(program_lock);
+  if (mode == "locks") wait_for_lock();
   return scratch.exchange(0) + right + junk;
 }
 
@@ -78,8 +87,8 @@ long larger(long left, long right) {
 int main(int /*count*/, char** arguments) {
   mode = arguments[1];
   const bool throws = mode == "throws" || mode == "destroys";
-  is_to_sleep_once = throws;
   Communicator world = gridcast::join();
+  is_to_sleep_once = throws && world.rank() == 0;
   Communicator other = world.duplicate("other").communicator.value();
   const std::size_t count = mode == "dozes" ? 100 : 1;
   std::vector<long> sums(count, 1000);
