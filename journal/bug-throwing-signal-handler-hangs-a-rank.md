@@ -12,6 +12,6 @@ It now waits on a semaphore of its own, which is struck off the list as the exce
 one that finds the thread anywhere but asleep may still end the process.
 
 **Test.** `jobs.WorstSignal.may_throw_out_of_a_call` and `may_throw_out_of_a_call_while_another_thread_waits_too`, whose local ranks hung without the fixes.
-An independent check read the second fix and ran both. The second test allowed a crowded host only 8 s, and now waits as long as the others do, since the hang has no end.
+An independent check read the second fix and ran both. The second test's limit of 8 s was raised for a while, for fear of a crowded host. It is 8 s again: both its jobs together took at most 2.1 s in 20 runs at a load of 150.
 
 **Cost.** None.

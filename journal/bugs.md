@@ -62,7 +62,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A closed standard output or error hung the job](bug-closed-standard-stream-hangs-the-job.md)
 - [`std::cout` was never flushed at exit](bug-cout-not-flushed.md)
 - [At the limit on threads, one death aborted every survivor](bug-death-aborts-survivors-at-the-thread-limit.md)
-- [A later call gave `evicted` while an earlier one was still open](bug-eviction-overtakes-an-earlier-call.md) **open**
+- [A later call gave `evicted` while an earlier one was still open](bug-eviction-overtakes-an-earlier-call.md)
 - [An exception destroyed the buffer of another thread's call](bug-exception-destroys-a-buffer.md) **open**
 - [An exception destroyed a table that an open operation used](bug-exception-destroys-a-table.md) **open**
 - [An exit during `rejoin()` hung the whole job](bug-exit-during-rejoin.md)

@@ -139,7 +139,9 @@ void Session::on_notice(engine::Notice notice) noexcept {
   if (auto* finished = std::get_if<engine::Finished>(&notice)) {
     if (halted_) return;
     const auto call = open_calls_.extract({finished->communicator, finished->sequence});
-    if (call) conclude(*call.mapped(), std::move(*finished));
+    if (!call) return;
+    conclude(*call.mapped(), std::move(*finished));
+    conclude_calls_in_line(call.key().first);
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     adopt_orphans(admitted->communicators);
     admitted_ = std::move(*admitted);
@@ -155,8 +157,19 @@ void Session::on_notice(engine::Notice notice) noexcept {
     if (const auto* refused = std::get_if<engine::Refused>(&notice)) refusal_ = refused->reason;
     ended_ = true;
     for (const auto& [number, pending] : std::exchange(open_calls_, {})) {
-      conclude(*pending, {.error = Error::evicted});
+      conclude(*pending, {.error = pending->due.value_or(Error::evicted)});
     }
+  }
+}
+
+// Those that waited only for the outcomes of earlier calls.
+void Session::conclude_calls_in_line(engine::CommunicatorId communicator) noexcept {
+  for (auto next = open_calls_.lower_bound({communicator, 0});
+       next != open_calls_.end() && next->first.first == communicator;
+       next = open_calls_.erase(next)) {
+    PendingCall& pending = *next->second;
+    if (!pending.due) return;
+    conclude(pending, {.error = *pending.due});
   }
 }
 
@@ -423,7 +436,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
   pending.report.sequence = call.sequence = pending.status->next++;
   if (ended_) note_ending(communicator, Error::evicted);
   if (communicator.incarnation < std::ssize(endings_)) {
-    return conclude(pending, {.error = endings_[communicator.incarnation]});
+    return fail_in_order(pending, endings_[communicator.incarnation]);
   }
   if (!open_calls_.try_emplace({call.communicator, call.sequence}, &pending).second) {
     // Another thread is opening this very subgroup.
@@ -438,6 +451,20 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
   endpoint_->post(std::move(call));
   lock.unlock();
   endpoint_->finish_posting();
+}
+
+// The outcomes of earlier calls may still be on their way, or held back for a custom operation.
+void Session::fail_in_order(PendingCall& pending, Error ending) {
+  const CommIdentity& communicator = *pending.status->identity;
+  const std::pair number(communicator.id, pending.report.sequence);
+  const auto first = open_calls_.lower_bound({communicator.id, 0});
+  const bool is_behind =
+      is_current(communicator) && first != open_calls_.end() && first->first < number;
+  if (is_behind && open_calls_.try_emplace(number, &pending).second) {
+    pending.due = ending;
+  } else {
+    conclude(pending, {.error = ending});
+  }
 }
 
 std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,

@@ -88,6 +88,8 @@ class Session : public std::enable_shared_from_this<Session> {
   // on after a death, but not with a rank that has lost an outcome.
   void on_notice(engine::Notice notice) noexcept;
   void conclude(PendingCall& pending, engine::Finished finished) noexcept;
+  void fail_in_order(PendingCall& pending, Error ending);
+  void conclude_calls_in_line(engine::CommunicatorId communicator) noexcept;
   void settle(PendingCall& pending);
   const PendingCall* request_that_writes(std::span<const std::byte> bytes) const;
   void refuse_if_buffers_are_held(PendingCall& pending, engine::CollectiveArgs& call) const;

@@ -74,6 +74,8 @@ struct PendingCall {
   std::optional<UnwindingGuard> unwinding;   // Of `combine`, in a call that works on copies.
   Combine combine;
 
+  // Of a call that was begun after its incarnation's end, and that the node therefore never gets.
+  std::optional<Error> due;
   std::shared_ptr<const OutcomeData> outcome;
   std::optional<engine::Opened> created;
 

@@ -95,7 +95,7 @@ class WorstSignal(JobTest):
 
     def test_may_throw_out_of_a_call_while_another_thread_waits_too(self):
         for rank in 3, 2:
-            self.assertIsNotNone(self.throwing_job(rank, "beside").exit_code(), "a rank hangs")
+            self.assertIsNotNone(self.throwing_job(rank, "beside").exit_code(8), "a rank hangs")
 
     @known_issue
     def test_does_not_silence_a_node_if_it_interrupts_malloc(self):
