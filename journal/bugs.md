@@ -60,6 +60,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A caught bad_alloc on a local rank gave a wrong sum, or a hang](bug-caught-bad-alloc-loses-a-message.md)
 - [A caught bad_alloc skipped a call's number](bug-caught-bad-alloc-skips-a-call.md)
 - [A closed standard output or error hung the job](bug-closed-standard-stream-hangs-the-job.md)
+- [An operation for another element type gave a partial sum](bug-operation-for-another-type.md)
 - [`std::cout` was never flushed at exit](bug-cout-not-flushed.md)
 - [At the limit on threads, one death aborted every survivor](bug-death-aborts-survivors-at-the-thread-limit.md)
 - [A later call gave `evicted` while an earlier one was still open](bug-eviction-overtakes-an-earlier-call.md)

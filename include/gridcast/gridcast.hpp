@@ -138,6 +138,23 @@ GRIDCAST_API std::string signature_of(const void* function);
 // since a function of any prototype that converts may be in there, `noexcept` or not.
 GRIDCAST_API std::string signature_of(const void* wrapper, const std::type_info& type);
 
+template <class T>
+constexpr Type type_of() {
+  using Plain = std::remove_cv_t<T>;
+  static_assert(std::is_trivially_copyable_v<Plain>, "elements travel as their bytes");
+  if constexpr (std::is_same_v<Plain, double>) return Type::f64;
+  if constexpr (std::is_same_v<Plain, float>) return Type::f32;
+  if constexpr (std::is_same_v<Plain, std::complex<double>>) return Type::c128;
+  if constexpr (std::is_same_v<Plain, std::complex<float>>) return Type::c64;
+  if constexpr (std::is_integral_v<Plain> && sizeof(Plain) == 4) {
+    return std::is_signed_v<Plain> ? Type::i32 : Type::u32;
+  }
+  if constexpr (std::is_integral_v<Plain> && sizeof(Plain) == 8) {
+    return std::is_signed_v<Plain> ? Type::i64 : Type::u64;
+  }
+  return Type::byte;
+}
+
 // An operation for reductions: one of Op, or a function of the user's own.
 struct Reduction {
   Reduction(Op built_in) : op(built_in) {}  // NOLINT(google-explicit-constructor)
@@ -147,6 +164,9 @@ struct Reduction {
   Combine combine;
   std::string signature;  // See Call.
   std::string refusal;    // If custom() could not make it. Calls with it are `refused`.
+  // What custom() made it for. A call on other elements is `refused`. A size of 0 fits any.
+  std::size_t operand_size = 0;
+  Type operand_type = Type::byte;
 };
 
 namespace client {
@@ -173,6 +193,20 @@ void fill_or_refuse(std::string& refusal, Fill fill) noexcept {
 #endif
 }
 
+// An operation reads each element's bytes as one operand. Those of a struct may mean anything, and
+// integers convert without a change of bits.
+template <class Element>
+bool fits(const Reduction& op) {
+  const auto is_integer = [](Type type) {
+    return type == Type::i32 || type == Type::u32 || type == Type::i64 || type == Type::u64;
+  };
+  const Type type = type_of<Element>();
+  if (op.operand_size == 0) return true;
+  if (op.operand_size != sizeof(Element)) return false;
+  return op.operand_type == type || op.operand_type == Type::byte || type == Type::byte ||
+         (is_integer(op.operand_type) && is_integer(type));
+}
+
 // Says which operation this is where its type does not: all functions, and all std::functions, of
 // one prototype have one type. Otherwise it is empty.
 template <class T, class Operation>
@@ -197,6 +231,8 @@ std::string identify(const Operation& operation) {
 template <class T, class Operation>
 Reduction custom(Operation operation, std::string signature = {}) {
   Reduction made(Combine(), std::move(signature));
+  made.operand_size = sizeof(T);
+  if constexpr (std::is_trivially_copyable_v<T>) made.operand_type = type_of<T>();
   client::fill_or_refuse(made.refusal, [&] {
     if (made.signature.empty()) made.signature = client::identify<T>(operation);
     made.combine = [operation](void* into, const void* from, std::size_t count) {
@@ -214,23 +250,6 @@ Reduction custom(Operation operation, std::string signature = {}) {
     };
   });
   return made;
-}
-
-template <class T>
-constexpr Type type_of() {
-  using Plain = std::remove_cv_t<T>;
-  static_assert(std::is_trivially_copyable_v<Plain>, "elements travel as their bytes");
-  if constexpr (std::is_same_v<Plain, double>) return Type::f64;
-  if constexpr (std::is_same_v<Plain, float>) return Type::f32;
-  if constexpr (std::is_same_v<Plain, std::complex<double>>) return Type::c128;
-  if constexpr (std::is_same_v<Plain, std::complex<float>>) return Type::c64;
-  if constexpr (std::is_integral_v<Plain> && sizeof(Plain) == 4) {
-    return std::is_signed_v<Plain> ? Type::i32 : Type::u32;
-  }
-  if constexpr (std::is_integral_v<Plain> && sizeof(Plain) == 8) {
-    return std::is_signed_v<Plain> ? Type::i64 : Type::u64;
-  }
-  return Type::byte;
 }
 
 // A span, a vector, an array or the like. A temporary vector is none, since a request outlasts it.
@@ -314,6 +333,8 @@ class GRIDCAST_API Communicator {
               counts};
     client::fill_or_refuse(call.refusal, [&] {
       call.refusal = op.refusal;
+      if (!client::fits<T>(op))
+        call.refusal = "the T of custom<T> is not the buffers' element type";
       call.combine = op.combine;
       call.signature = op.signature;
     });

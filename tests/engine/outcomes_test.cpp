@@ -250,6 +250,19 @@ TEST(Outcome, AUsersOwnOperationCombinesWholeElements) {
   });
 }
 
+TEST(Outcome, AnOperationForOtherElementsIsRefused) {
+  simulate(kGrid, [](Communicator& world) {
+    const auto error = [&](auto element, const Reduction& op) {
+      std::vector values(8, element);
+      return world.allreduce(values, values, op).error();
+    };
+    EXPECT_EQ(error(1L, custom<int>(std::plus())), Error::refused);
+    EXPECT_EQ(error(std::complex(1.0, 1.0), custom<double>(std::plus())), Error::refused);
+    EXPECT_EQ(error(1.0F, custom<int>(std::plus())), Error::refused);
+    EXPECT_EQ(error(1L, custom<unsigned long long>(std::plus())), Error::none);
+  });
+}
+
 // Makes one node's word of its first plan differ, in the given field.
 void expect_all_to_fail_alike(NodeId odd, std::uint32_t fabric::Label::*field) {
   std::string warnings;

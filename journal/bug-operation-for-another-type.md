@@ -1,0 +1,13 @@
+# An operation for another element type gave a partial sum
+
+**How it showed.** An independent tester summed `long`s with `custom<int>`. That compiled without a warning, and succeeded on all ranks, though half of the
+result held only one rank's input. So did `custom<double>` on complex numbers. With a `T` that is larger than the elements, ranks crashed.
+
+**Cause.** `custom<T>` combines `count` operands of `T`, where `count` is in the buffers' elements. Nothing compared the two types.
+
+**Fix.** A `Reduction` remembers its `T`'s size and kind, and `typed()` makes the call a refusal if the size differs, or if they are different kinds of number. Signs may differ.
+No right answer can be had there. A `Call` that is filled in by hand still takes its `combine` on trust, since that has no type.
+
+**Test.** `engine.Outcome.AnOperationForOtherElementsIsRefused`. Without the fix all its calls succeed.
+
+**Cost.** `Reduction` has two more members, so programs must be compiled again.
