@@ -131,6 +131,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [With a full temporary folder, `abort()` and `stop` did not end the job](bug-abort-lost-on-a-full-temporary-folder.md)
 - [Bad input hung the launcher, or crashed its ranks](bug-bad-input-hangs-the-launcher.md)
 - [The benchmark passed though a restarted or evicted node could not join](bug-benchmark-passes-without-a-restarted-node.md)
+- [The launcher killed a restarted rank that was saving its state](bug-launcher-kills-a-saving-rank.md)
 - [One death with exit code 0 turned off all restarts](bug-death-with-zero-stops-restarts.md)
 - [An earlier exit with 0 erased a later failure](bug-earlier-exit-hides-later-failure.md)
 - [Faults that were due together struck in any order](bug-faults-due-together-change-order.md)

@@ -323,6 +323,7 @@ void LocalProcesses::ask_witnesses() {
 }
 
 // A node restarted as the others finish would wait out the start timeout for a job that is over.
+// One that has once got in is no latecomer: it may be saving its state after an eviction.
 void LocalProcesses::end_latecomers() {
   constexpr int kTimesAsked = 20;
   std::vector<bootstrap::AdminQuestion> questions;
@@ -336,12 +337,21 @@ void LocalProcesses::end_latecomers() {
     for (std::size_t at = 0; at < questions.size(); ++at) {
       const std::optional<engine::Status>& status = replies[at].status;
       Node& node = nodes_.at(questions[at].node);
-      node.times_unadmitted = status && !status->member ? node.times_unadmitted + 1 : 0;
+      const bool waits_to_join = status && !status->member && !has_joined(node, *status);
+      node.times_unadmitted = waits_to_join ? node.times_unadmitted + 1 : 0;
       if (node.times_unadmitted != kTimesAsked) continue;
       // A crash that was never made good is the job's failure.
       node.crashed ? node.signal(SIGKILL) : kill(node);
     }
   });
+}
+
+// Since its last start. The count serves where a full disk had no room for the notes.
+bool LocalProcesses::has_joined(const Node& node, const engine::Status& status) const {
+  const bootstrap::Mailbox mailbox(scratch_.folder());
+  return status.successes > 0 || std::ranges::any_of(node.slots, [&](const Slot& slot) {
+           return mailbox.read(bootstrap::Mailbox::member(slot.process.rank)).has_value();
+         });
 }
 
 }  // namespace gridcast::launch

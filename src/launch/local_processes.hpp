@@ -76,6 +76,7 @@ class LocalProcesses {
   void restart_after_death(Node& node);
   void ask_witnesses();
   void end_latecomers();
+  bool has_joined(const Node& node, const engine::Status& status) const;
 
   asio::io_context& io_;
   const ScratchFolder& scratch_;

@@ -52,6 +52,10 @@ class Restarts(JobTest):
             job = self.launch("--grid", grid, "--restarts", 1, "--", self.program("ends_with_zero"), ending)
             self.assertEqual(self.assertEnds(job).count("began"), 1 if grid == "1x1" else 4, ending)
 
+    def test_a_restarted_rank_may_save_its_state_after_an_eviction_while_the_others_finish(self):
+        job = self.launch("--grid", "3x3", "--restarts", 1, "--evict-silent=false", "--", self.program("saves_after_an_eviction"))
+        self.assertIn("[1] saved", self.assertEnds(job))
+
     def far_apart(self, when, grid="2x2", machines=1):
         for name in "go", "enough":
             (self.folder / name).unlink(missing_ok=True)
