@@ -33,27 +33,42 @@ class DropIn(JobTest):
             raise CannotRun(host.output())
         self.assertEnds(self.scene("worker_at_exit"))
 
-    @known_issue
-    def test_operations_of_mpi4py_on_bytes_are_told_apart(self):
+    def assertToldApart(self, number, element):
+        """Rank 3 multiplies where the others add. `number` is of ctypes, and `element` is what MPI is told."""
         if not os.path.exists("/usr/lib/python3/dist-packages/mpi4py"):
             self.skipTest("python3-mpi4py is not installed")
-        script = """if True:
-            import operator
+        script = f"""if True:
+            import ctypes, operator
             from mpi4py import MPI
             world = MPI.COMM_WORLD
+            number = ctypes.{number}
             combine = operator.mul if world.rank == 3 else operator.add
             def function(operand, result, _):
-                operand, result = memoryview(operand).cast("B"), memoryview(result).cast("B")
-                result[:] = bytes(map(combine, operand, result))
+                numbers = number * (len(result) // ctypes.sizeof(number))
+                operand, result = numbers.from_buffer_copy(operand), numbers.from_buffer(result)
+                result[:] = list(map(combine, operand, result))
+            values = bytearray((number * 100)(*[3] * 100))
             try:
-                world.Allreduce(MPI.IN_PLACE, bytearray([3] * 100), MPI.Op.Create(function, commute=True))
+                world.Allreduce(MPI.IN_PLACE, [values, {element}], MPI.Op.Create(function, commute=True))
             except MPI.Exception:
                 print("the call failed")
         """
         job = self.mpirun("env", "GRIDCAST_THRESHOLD=0", sys.executable, "-m", "mpi4py", "-c", script)
         if job.exit_code() != 0:
             raise CannotRun(job.output())
-        self.assertIn("the call failed", job.output())
+        self.assertEqual(job.output().count("the call failed"), 4, job.output())
+
+    def test_operations_of_mpi4py_on_bytes_are_told_apart(self):
+        self.assertToldApart("c_ubyte", "MPI.UNSIGNED_CHAR")
+        self.assertToldApart("c_ubyte", "MPI.BYTE.Create_contiguous(4).Commit()")
+
+    def test_so_are_those_on_long_doubles_and_on_structs_with_a_byte(self):
+        self.assertToldApart("c_longdouble", "MPI.LONG_DOUBLE")
+        self.assertToldApart("c_long", "MPI.Datatype.Create_struct([1, 4], [0, 4], [MPI.INT, MPI.BYTE]).Commit()")
+
+    @known_issue
+    def test_so_are_those_that_differ_in_some_bytes_of_an_element_that_is_sent_as_bytes(self):
+        self.assertToldApart("c_long", "MPI.BYTE.Create_contiguous(8).Commit()")
 
     def test_an_operation_may_wait_for_a_lock_that_is_held_across_another_threads_sum(self):
         self.assertEnds(self.scene("operation_waits_for_a_lock", "env", "GRIDCAST_THRESHOLD=0"))

@@ -73,7 +73,7 @@ void carry_reduction(Twin& twin, Call call, MPI_Op op, MPI_Datatype type, Packed
   call.input = input.read();
   call.output = output.room();
   try {
-    twin.complete(call, call.input.empty() ? "" : function_of(op, type));
+    twin.complete(call, call.input.empty() ? "" : function_of(op));
   } catch (const OnlyFunctionsDiffer&) {
     if (!reduce_on_every_rank(twin, call, op, Datatype(type))) throw;
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <limits>
 
 #include "arithmetic.hpp"
 
@@ -77,15 +78,42 @@ std::string type_signature(const Datatype& type) {
   return signature.empty() ? arithmetic_of(type) + ',' : signature;
 }
 
-// A struct may be sent as bytes, and a long double fills only a part of its room.
-bool may_hide_padding(const Datatype& type) {
+// What one byte of a packed element holds.
+enum class Holds : std::uint8_t { value, padding, either };
+
+// A struct may be sent as bytes, and an x87 long double fills only a part of its room.
+std::vector<Holds> bytes_of(const Datatype& type) {
+  std::vector<Holds> bytes;
+  type.for_each_part([&](const Datatype& part, MPI_Count many) {
+    const std::vector<Holds> one = many > 0 ? bytes_of(part) : std::vector<Holds>();
+    for (MPI_Count i = 0; i < many; ++i) bytes.insert(bytes.end(), one.begin(), one.end());
+  });
+  bytes.resize(type.size, type.size == 1 ? Holds::either : Holds::value);
+
   const std::array long_reals = {MPI_LONG_DOUBLE, MPI_LONG_DOUBLE_INT, MPI_C_LONG_DOUBLE_COMPLEX,
                                  MPI_CXX_LONG_DOUBLE_COMPLEX};
-  bool may = type.size == 1 || std::ranges::count(long_reals, type.handle) > 0;
-  type.for_each_part([&](const Datatype& part, MPI_Count many) {
-    may = may || (many > 0 && may_hide_padding(part));
-  });
-  return may;
+  constexpr std::size_t kRoom = sizeof(long double);
+  constexpr std::size_t kFilled = std::numeric_limits<long double>::digits == 64 ? 10 : kRoom;
+  if (std::ranges::count(long_reals, type.handle) == 0) return bytes;
+  for (std::size_t at = 0; at < bytes.size() / kRoom * kRoom; ++at) {
+    if (at % kRoom >= kFilled) bytes[at] = Holds::padding;
+  }
+  return bytes;
+}
+
+// Whether junk in padding could explain all that differs. No element is padding throughout.
+bool are_alike(std::span<const std::byte> one, std::span<const std::byte> other,
+               const std::vector<Holds>& element) {
+  for (std::size_t start = 0; start < one.size(); start += element.size()) {
+    bool share_a_byte = false;
+    for (std::size_t at = 0; at < element.size(); ++at) {
+      const bool is_same = one[start + at] == other[start + at];
+      if (!is_same && element[at] == Holds::value) return false;
+      share_a_byte = share_a_byte || is_same;
+    }
+    if (!share_a_byte) return false;
+  }
+  return true;
 }
 
 struct Functions {
@@ -105,6 +133,23 @@ int note_function(int code, Function* function, const MPI_Op* op) noexcept {
   const std::scoped_lock lock(functions().mutex);
   functions().of_operation[*op] = signature_of(reinterpret_cast<const void*>(function));
   return code;
+}
+
+// A text that no other rank has.
+std::string unknown_place() { return fmt::format("rank {}'s", world_rank()); }
+
+std::string place_of(MPI_Op op) {
+  const std::scoped_lock lock(functions().mutex);
+  const auto known = functions().of_operation.find(op);
+  return known != functions().of_operation.end() ? known->second : unknown_place();
+}
+
+bool has_the_first_ranks_place(Twin& twin, MPI_Op op) {
+  const std::size_t own = std::hash<std::string>()(place_of(op));
+  std::size_t first = own;
+  twin.complete(
+      Communicator::typed(Collective::broadcast, std::span(&own, 1), std::span(&first, 1)));
+  return first == own;
 }
 
 }  // namespace
@@ -132,16 +177,11 @@ Call user_reduction(Twin& twin, Collective collective, MPI_Op op, const Datatype
       .signature = "user-defined on " + type_signature(type)};
 }
 
-std::string function_of(MPI_Op op, MPI_Datatype type) {
+// mpi4py's functions only look the program's up in a table, so their places say little.
+std::string function_of(MPI_Op op) {
   if (is_predefined(op)) return "";
-  const bool results_are_comparable = !may_hide_padding(Datatype(type));
-  const std::scoped_lock lock(functions().mutex);
-  const auto known = functions().of_operation.find(op);
-  // mpi4py's functions only look the program's up in a table, so their places say little. But
-  // junk in padding, which differs by rank, would make a correct program's results seem to differ.
-  const bool is_known = known != functions().of_operation.end() &&
-                        !(results_are_comparable && known->second.starts_with("MPI."));
-  return is_known ? known->second : fmt::format("rank {}'s", world_rank());
+  const std::string place = place_of(op);
+  return place.starts_with("MPI.") ? unknown_place() : place;
 }
 
 bool reduce_on_every_rank(Twin& twin, const Call& call, MPI_Op op, const Datatype& type) {
@@ -152,6 +192,11 @@ bool reduce_on_every_rank(Twin& twin, const Call& call, MPI_Op op, const Datatyp
   Combiner combiner{type, op};
   std::vector<std::byte> result(call.input.size());
   std::vector<std::byte> all;
+  std::vector<std::byte> firsts;
+  // Functions that are known to differ get no benefit of the doubt.
+  std::vector<Holds> bytes = bytes_of(type);
+  if (!has_the_first_ranks_place(twin, op))
+    std::ranges::replace(bytes, Holds::either, Holds::value);
   for (std::size_t at = 0; at < result.size(); at += stride) {
     const auto mine = call.input.subspan(at, std::min(stride, result.size() - at));
     all.resize(mine.size() * twin.size());
@@ -159,10 +204,12 @@ bool reduce_on_every_rank(Twin& twin, const Call& call, MPI_Op op, const Datatyp
     for (std::size_t next = mine.size(); next < all.size(); next += mine.size()) {
       combiner.combine(&all[next], &all[next - mine.size()], int(mine.size() / element));
     }
-    std::memcpy(&result[at], &all[all.size() - mine.size()], mine.size());
+    firsts = all;  // A broadcast writes nothing on its root.
+    twin.complete(Communicator::typed(Collective::broadcast, std::span(all), std::span(firsts)));
+    std::memcpy(&result[at], &firsts[all.size() - mine.size()], mine.size());
     // Each step of the reduction is compared, since a later one could hide a difference.
     try {
-      twin.complete({.signature = {reinterpret_cast<const char*>(all.data()), all.size()}});
+      twin.complete({.signature = are_alike(all, firsts, bytes) ? "alike" : "not alike"});
     } catch (const Failed&) {
       return false;
     }

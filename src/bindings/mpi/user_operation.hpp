@@ -15,11 +15,11 @@ Call user_reduction(Twin& twin, Collective collective, MPI_Op op, const Datatype
 
 // Where the operation's function lies in the program. If that is not known, it is a text that no
 // other rank has. Empty for a predefined operation.
-std::string function_of(MPI_Op op, MPI_Datatype type);
+std::string function_of(MPI_Op op);
 
 // For a reduction whose ranks may have given different functions. They may be one operation all the
 // same, as in two executables. So each rank reduces all ranks' inputs with its own. Returns whether
-// all got the same, and only then writes the output.
+// all got the same as the first, but for padding, and only then writes the first's as the output.
 bool reduce_on_every_rank(Twin& twin, const Call& call, MPI_Op op, const Datatype& type);
 
 }  // namespace gridcast::mpi
