@@ -4,7 +4,8 @@ foreach(host openmpi mpich)
   endif()
   foreach(program random_calls scenes)
     add_executable(${program}_${host} ${program}.cpp)
-    target_link_libraries(${program}_${host} PRIVATE PkgConfig::${host} Threads::Threads)
+    target_link_libraries(${program}_${host} PRIVATE PkgConfig::${host} Threads::Threads
+                          ${CMAKE_DL_LIBS})
     set_target_properties(${program}_${host} PROPERTIES
                           RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   endforeach()

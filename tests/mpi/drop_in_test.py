@@ -85,6 +85,9 @@ class Calls(MpiTest):
     def test_threads_use_their_own_communicators_at_once(self):
         self.assertEqual(self.calls(self.scene("threads")), (240, 0))
 
+    def test_only_one_of_two_threads_sets_up_a_new_parents_twin(self):
+        self.scene("new_parent")
+
     def test_a_copy_callback_may_duplicate_another_communicator(self):
         self.assertEqual(self.calls(self.scene("nested_dup")), (128, 0))
 

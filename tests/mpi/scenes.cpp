@@ -1,4 +1,5 @@
 // Plain MPI programs that check their own results. usage: scenes NAME
+#include <dlfcn.h>
 #include <mpi.h>
 #include <netinet/in.h>
 #include <sys/resource.h>
@@ -436,6 +437,26 @@ void operation_waits_for_a_lock() {
   second = std::jthread(sum, other);
   sleep(1);
   sum(MPI_COMM_WORLD);
+}
+
+// The drop-in asks for a communicator's rank only as it sets the twin up. The first thread to do so
+// is held there, so that the second finds the work unfinished.
+std::atomic<MPI_Comm> shared_parent = MPI_COMM_NULL;
+std::atomic<int> setups = 0;
+
+void two_threads_meet_a_new_parent() {
+  MPI_Comm parent = MPI_COMM_NULL;
+  MPI_Comm_dup(MPI_COMM_WORLD, &parent);
+  shared_parent = parent;
+  const auto make_child = [&](int tag) {
+    MPI_Comm child = MPI_COMM_NULL;
+    MPI_Comm_create_group(parent, MPI_GROUP_EMPTY, tag, &child);
+  };
+  std::thread other(make_child, 1);
+  make_child(2);
+  other.join();
+  expect(setups == 1, "one thread to set the parent's twin up");
+  sum_ones(parent);
 }
 
 void sums() {
@@ -963,6 +984,12 @@ void first_sum_on_a_copy_meets_finalize() {
 
 }  // namespace
 
+extern "C" [[gnu::visibility("default")]] int PMPI_Comm_rank(MPI_Comm comm, int* result) {
+  static auto* const next = reinterpret_cast<decltype(&PMPI_Comm_rank)>(dlsym(RTLD_NEXT, __func__));
+  if (comm != MPI_COMM_NULL && comm == shared_parent && ++setups == 1) sleep(1);
+  return next(comm, result);
+}
+
 [[gnu::visibility("default")]] void* operator new(std::size_t bytes) {
   const bool fails = ++allocations >= first_to_fail && allocations <= last_to_fail;
   if (void* memory = fails ? nullptr : std::malloc(bytes)) return memory;
@@ -987,6 +1014,7 @@ int main(int argc, char** argv) {
       {"left_to_the_host", left_to_the_host},
       {"threads", threads},
       {"operation_waits_for_a_lock", operation_waits_for_a_lock},
+      {"new_parent", two_threads_meet_a_new_parent},
       {"nested_dup", duplicate_in_a_copy_callback},
       {"sums", sums},
       {"pause", pause_rank_1<2>},
@@ -1035,8 +1063,9 @@ int main(int argc, char** argv) {
   };
   const auto scene = scenes.at(argv[1]);
   int provided = 0;
-  const bool has_threads =
-      scene == threads || scene == worker_at_exit || scene == operation_waits_for_a_lock;
+  const bool has_threads = scene == threads || scene == worker_at_exit ||
+                           scene == operation_waits_for_a_lock ||
+                           scene == two_threads_meet_a_new_parent;
   MPI_Init_thread(&argc, &argv, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
