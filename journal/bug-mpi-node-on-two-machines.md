@@ -14,21 +14,26 @@ All ranks already learn each other's machines in `MPI_Init`. If a node is split,
 runs every call. To end the job instead would have stopped programs that make only short calls, which ran
 well.
 
-But that let the machines decide [a sum's bits](bug-bits-differ-with-the-machines.md). No node can start, and the host's bits are not Gridcast's,
-so a reduction that would be taken and is not exact now fails with the same message. Every rank has the same list of machines, so it fails on
-all alike, and nothing is sent. The host still runs the rest.
+But that let the machines decide [a sum's bits](bug-bits-differ-with-the-machines.md), since the host's are not Gridcast's. For a while a reduction that would
+be taken and is not exact failed instead, which refused a valid call. Now it runs with no nodes (`include/gridcast/without_nodes.hpp`). A plan depends on the
+settings and the members alone, so each node's first member runs that node's program, and the host carries the messages. The ranks first compare their calls, their
+plans and their counts of calls that were left to the host.
 
 ## Test
 
 `tests/mpi/drop_in_test.py`: `the_host_runs_everything_if_a_nodes_ranks_are_on_two_machines`. It gives one
 rank another boot id, and is skipped without a mount namespace.
 
-`a_sum_whose_bits_would_differ_fails_if_a_nodes_ranks_are_on_two_machines` has the sum that fails, and three calls that do not.
+`a_long_sum_keeps_its_bits_if_a_nodes_ranks_are_on_two_machines` and `so_do_short_and_scattered_ones_if_everything_is_to_be_taken` compare a job's bits with
+and without the split, and failed while such sums did. By hand, the bits were the same for eight grids from 1x1 to 4x4, with a mesh, a cut and a placement among them, and never the host's.
+`wrong_sums_fail_on_all_ranks_there` has the mismatches.
 
-An independent check read the first change and ran the first case again, which held. Another found two holes in the second. When everything was to be taken, a
-`Reduce_scatter` of floats still went to the host. And a rank that alone made a long sum, by mistake, was given the others' short one in its next call. So where the nodes cannot start, a
-taken call now fails its communicator for good. `so_does_a_scattered_one_if_everything_is_to_be_taken` and `a_rank_that_alone_made_such_a_sum_gets_no_stale_message` failed before.
+An independent check read the first change and ran the first case again, which held. Another found two holes in the refusal. When everything was to be taken, a
+`Reduce_scatter` of floats still went to the host. And a rank that alone made a long sum, by mistake, was given the others' short one in its next call
+(`a_rank_that_alone_made_such_a_sum_gets_no_stale_message`).
 
 ## Cost
 
-Such a job's long sums of floats fail, and with them their communicators, until its grid or its launcher's mapping is put right.
+Each such sum is planned anew, and makes a communicator of the host's. A node's first member holds copies of all its node's inputs and outputs, and of whatever it has
+not yet read. The sum has the host's guarantees: its messages may share links, and no fault is survived. A rank that alone makes one, by mistake, used to fail at once.
+It now waits in the host until the others make one too, and the communicator then fails for good.

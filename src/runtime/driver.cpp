@@ -12,25 +12,17 @@
 #include "observe/wording.hpp"
 #include "os/error_output.hpp"
 #include "os/kernel_counters.hpp"
+#include "runtime/node_config.hpp"
 #include "runtime/termination.hpp"
 
 namespace gridcast::runtime {
 namespace {
 
 engine::NodeConfig config_of(const config::Settings& settings, const bootstrap::Seat& seat) {
-  engine::NodeConfig config{
-      .first_map = settings.first_map(),
-      .node = settings.node(),
-      .ranks_per_node = settings.ranks_per_node,
-      .emulated = settings.emulate,
-      .forwarding = settings.forwarding,
-      .speed = settings.speed,
-      .timeouts = settings.timeouts,
-      .algorithms = settings.algorithms,
-      .placement = settings.placement,
-      .describe_node = [&settings](NodeId node) { return settings.describe(node); },
-      .merges_wake_ups = true,
-      .seat = seat.number()};
+  engine::NodeConfig config = runtime::config_of(settings);
+  config.describe_node = [&settings](NodeId node) { return settings.describe(node); };
+  config.merges_wake_ups = true;
+  config.seat = seat.number();
   std::memcpy(&config.nonce, config::random_digest().data(), sizeof(config.nonce));
   return config;
 }

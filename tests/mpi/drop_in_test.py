@@ -375,11 +375,24 @@ class Start(MpiTest):
                   exec unshare -m sh -c '{elsewhere}; exec "$0" {scene}' "$0" """
         return self.mpirun("sh", "-c", own, program("scenes"), **arguments)
 
-    def test_a_sum_whose_bits_would_differ_fails_if_a_nodes_ranks_are_on_two_machines(self):
-        self.with_rank_3_elsewhere("split_node", ranks=8, emulate=None)
+    def assertSameBitsWithASplitNode(self, count, **arguments):
+        def digests():
+            return [(self.folder / f"digests-{rank}").read_text() for rank in range(arguments["ranks"])]
 
-    def test_so_does_a_scattered_one_if_everything_is_to_be_taken(self):
-        self.with_rank_3_elsewhere("scattered_sums_on_a_split_node", ranks=8, summary=0)
+        os.environ["COUNT"] = str(count)
+        self.scene("digests", **arguments)
+        expected = digests()
+        self.assertIn("on two machines", self.with_rank_3_elsewhere("digests", **arguments))
+        self.assertEqual(digests(), expected)
+
+    def test_a_long_sum_keeps_its_bits_if_a_nodes_ranks_are_on_two_machines(self):
+        self.assertSameBitsWithASplitNode(300_001, ranks=8, emulate=None, threshold="1MB")
+
+    def test_so_do_short_and_scattered_ones_if_everything_is_to_be_taken(self):
+        self.assertSameBitsWithASplitNode(1001, ranks=6, grid="1x2")
+
+    def test_wrong_sums_fail_on_all_ranks_there(self):
+        self.with_rank_3_elsewhere("wrong_sums_on_a_split_node", ranks=8, emulate=None)
 
     def test_a_rank_that_alone_made_such_a_sum_gets_no_stale_message(self):
         self.with_rank_3_elsewhere("one_long_sum_on_a_split_node", ranks=8, emulate=None)

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <atomic>
+#include <cfenv>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -927,22 +928,66 @@ void digest_of_a_long_sum() {
   if (rank == 0) std::printf("digest %zx\n", std::hash<std::string_view>()(bits));
 }
 
-// Only the long sum of floats has bits that depend on who runs it.
-void calls_on_a_split_node() {
-  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-  std::vector<float> values(kLong / 4, 1);
-  const auto sum = [&](int count, MPI_Comm comm) {
-    return MPI_Allreduce(MPI_IN_PLACE, values.data(), count, MPI_FLOAT, MPI_SUM, comm);
-  };
-  expect_failure(sum(kLong / 4, split(0)), "on two machines");
-  expect(sum(1, MPI_COMM_WORLD) == MPI_SUCCESS && values.front() == float(size),
-         "a short sum to work");
-  expect(MPI_Bcast(values.data(), kLong / 4, MPI_FLOAT, 0, MPI_COMM_WORLD) == MPI_SUCCESS,
-         "a long broadcast to work");
-  sum_ones(MPI_COMM_WORLD, kLong / 4);
+template <int kCopy>
+void add_floats(void* from, void* into, int* count, MPI_Datatype* /*type*/) {
+  for (int at = 0; at < *count; ++at) {
+    static_cast<float*>(into)[at] += static_cast<float*>(from)[at];
+  }
+  [[maybe_unused]] static volatile int apart = 0;  // So that the copies have different places.
+  apart = kCopy;
 }
 
-// The root's first sum is long by mistake. Its second must not be given the others' first.
+// Each rank writes the bits of sums that depend on their order to a file of its own.
+void digests_of_sums() {
+  std::ofstream file("digests-" + std::to_string(rank));
+  MPI_Op own = MPI_OP_NULL;
+  MPI_Op written_twice = MPI_OP_NULL;
+  MPI_Op_create(add_floats<0>, 1, &own);
+  MPI_Op_create(rank == 2 ? add_floats<1> : add_floats<0>, 1, &written_twice);
+  MPI_Comm backwards = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, 0, -rank, &backwards);
+  const int count = std::atoi(std::getenv("COUNT"));
+  const bool takes_everything = std::getenv("GRIDCAST_EMULATE") != nullptr;
+  std::fesetround(FE_UPWARD);  // It holds for the program's own operation alone.
+  for (MPI_Comm comm : {MPI_COMM_WORLD, backwards, split(rank % 2)}) {
+    for (MPI_Op op : {MPI_SUM, own, written_twice}) {
+      std::vector<float> mine(count);
+      std::vector<float> total(count);
+      for (int at = 0; at < count; ++at) mine[at] = 1.0F / float(1 + (at + rank * 37) % 1009);
+      const auto note = [&](const std::vector<float>& sum) {
+        const auto* const bits = reinterpret_cast<const char*>(sum.data());
+        file << std::hash<std::string_view>()({bits, sum.size() * sizeof(float)}) << '\n';
+      };
+      MPI_Reduce(mine.data(), total.data(), count, MPI_FLOAT, op, 1, comm);
+      note(total);
+      if (takes_everything) {
+        std::vector counts(size, count / size);
+        counts[1] /= 3;
+        MPI_Reduce_scatter(mine.data(), total.data(), counts.data(), MPI_FLOAT, op, comm);
+        note(total);
+      }
+      MPI_Allreduce(MPI_IN_PLACE, mine.data(), count, MPI_FLOAT, op, comm);
+      note(mine);
+    }
+  }
+}
+
+void wrong_sums_on_a_split_node() {
+  MPI_Comm world = MPI_COMM_WORLD;
+  MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+  std::vector<float> mine(kLong / 4, 1);
+  std::vector<float> total(kLong / 4);
+  const auto sum = [&](int count, MPI_Op op, float* into) {
+    return MPI_Reduce(mine.data(), into, count, MPI_FLOAT, op, 0, world);
+  };
+  expect_failure(sum(kLong / 4 - (rank == 3 ? 1 : 0), MPI_SUM, total.data()), "differ");
+  expect_failure(sum(kLong / 4, rank == 3 ? MPI_MAX : MPI_SUM, total.data()), "differ");
+  expect_failure(sum(kLong / 4, MPI_SUM, mine.data()), rank == 0 ? "aliased" : "refused");
+  expect(sum(kLong / 4, MPI_SUM, total.data()) == MPI_SUCCESS, "a right sum to work");
+  expect(rank != 0 || total == std::vector(kLong / 4, float(size)), "every rank in it");
+}
+
+// The root's first sum is long by mistake. No later one may be given the others' first.
 void one_long_sum_on_a_split_node() {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   std::vector<float> mine(kLong / 4, 1);
@@ -950,24 +995,9 @@ void one_long_sum_on_a_split_node() {
   const auto sum = [&](int count) {
     return MPI_Reduce(mine.data(), total.data(), count, MPI_FLOAT, MPI_SUM, 0, MPI_COMM_WORLD);
   };
-  if (rank == 0) expect(sum(kLong / 4) != MPI_SUCCESS, "the long sum to fail");
-  const int code = sum(1);
-  expect(rank != 0 || code != MPI_SUCCESS, "no stale message");
-}
-
-void scattered_sums_on_a_split_node() {
-  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-  std::vector<int> blocks(size);
-  const std::vector counts(size, 1);
-  int mine = 0;
-  const auto sum = [&](int count, MPI_Datatype type) {
-    return MPI_Reduce_scatter_block(blocks.data(), &mine, count, type, MPI_SUM, split(0));
-  };
-  expect(sum(1, MPI_INT) == MPI_SUCCESS && sum(0, MPI_FLOAT) == MPI_SUCCESS, "exact sums to work");
-  expect_failure(sum(1, MPI_FLOAT), "on two machines");
-  expect_failure(
-      MPI_Reduce_scatter(blocks.data(), &mine, counts.data(), MPI_FLOAT, MPI_SUM, split(0)),
-      "on two machines");
+  if (rank != 0) sum(1);
+  expect(sum(kLong / 4) != MPI_SUCCESS, "the long sum to fail");
+  expect(sum(1) != MPI_SUCCESS, "no stale message");
 }
 
 // Open MPI compares offsets as unsigned.
@@ -1052,9 +1082,9 @@ int main(int argc, char** argv) {
       {"refused_link", first_sum_beside_a_refused_link<2>},
       {"paused_behind_a_firewall", first_sum_beside_a_refused_link<1>},
       {"digest", digest_of_a_long_sum},
-      {"split_node", calls_on_a_split_node},
+      {"digests", digests_of_sums},
+      {"wrong_sums_on_a_split_node", wrong_sums_on_a_split_node},
       {"one_long_sum_on_a_split_node", one_long_sum_on_a_split_node},
-      {"scattered_sums_on_a_split_node", scattered_sums_on_a_split_node},
       {"offsets", long_maximum_of_offsets},
       {"one_long_broadcast", one_long_broadcast_on_a_copy},
       {"halves", halves_that_choose_differently},

@@ -106,7 +106,6 @@ void stand_by(JoinOptions options) {
 }
 
 RunningJob& running_job() {
-  if (!rule().split_node().empty()) throw Failed(rule().split_node());
   if (!the_job->is_running()) {
     the_job->standby.wake();
     await(the_job->started);

@@ -9,6 +9,7 @@
 
 #include "job.hpp"
 #include "launcher_exchange.hpp"
+#include "split_node.hpp"
 #include "summary.hpp"
 #include "twins.hpp"
 
@@ -85,8 +86,8 @@ void say_how_calls_will_run(const Preview& settings) {
     fmt::print(stderr, "gridcast: GRIDCAST_GRID is not set, so the host MPI runs every call\n");
   } else if (rule().may_take_anything() && !rule().split_node().empty()) {
     fmt::print(stderr,
-               "gridcast: {}. Until then a sum fails if its bits would depend on who runs it, and "
-               "the host MPI runs every other call\n",
+               "gridcast: {}. Until then no node starts, and the host MPI carries every call, with "
+               "its own guarantees. Sums keep their bits\n",
                rule().split_node());
   } else if (settings.emulated) {
     fmt::print(stderr, "gridcast: emulation is on, so links are paced to {:g} Mbit/s\n",
@@ -124,7 +125,9 @@ void join_through_host() {
     private_self();
     if (settings.summary && !should_exchange_through_launcher()) private_world();
     // A node's ranks share memory and a local socket. Apart, they would wait for each other.
-    if (rule().may_take_anything() && rule().split_node().empty()) {
+    if (!rule().split_node().empty()) {
+      prepare_for_split_node(options);
+    } else if (rule().may_take_anything()) {
       stand_by(options);
       if (rule().takes_everything()) running_job();
     }

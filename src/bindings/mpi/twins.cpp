@@ -8,6 +8,7 @@
 
 #include "access.hpp"
 #include "job.hpp"
+#include "split_node.hpp"
 
 namespace gridcast::mpi {
 namespace {
@@ -145,6 +146,7 @@ Communicator Twin::open_subgroup(Communicator& parent) {
 
 void Twin::complete(Call call, const std::string& function) {
   const std::shared_ptr<Errands> errands = std::exchange(errands_, nullptr);
+  if (!rule().split_node().empty()) return run_without_nodes(call, function);
   call.signature += fmt::format(" after {}", steps_->left_to_host.load());
   std::string rest;
   if (!function.empty()) {
@@ -183,6 +185,21 @@ void Twin::run_or_fail(const Call& call, const std::string& rest, Errands* erran
     fail_for_good(fmt::format("only {} of the communicator's {} ranks are left",
                               outcome.members().size(), size_));
   }
+}
+
+void Twin::run_without_nodes(const Call& call, const std::string& function) try {
+  switch (run_on_split_node(comm_, call, steps_->left_to_host, function)) {
+    case Difference::steps:
+      fail_for_good(kOutOfStep);
+    case Difference::call:
+      throw Failed("the ranks' calls or settings differ, or another rank's call was refused");
+    case Difference::function:
+      throw OnlyFunctionsDiffer("the ranks' operations differ");
+    case Difference::none:
+      return;
+  }
+} catch (const std::bad_alloc&) {  // The ranks may have met, so a refusal could be a second call.
+  die_of_current_exception();
 }
 
 // All ranks have had the same failure. If their counts agree, it was about some other argument.

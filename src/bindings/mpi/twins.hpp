@@ -73,6 +73,7 @@ class Twin {
   Communicator& open();
   Communicator open_subgroup(Communicator& parent);
   void run_or_fail(const Call& call, const std::string& rest, Errands* errands);
+  void run_without_nodes(const Call& call, const std::string& function);
   void check_step();
   [[noreturn]] void fail_for_good(const std::string& reason);
 

@@ -27,7 +27,15 @@ Outcome outcome_of(Communicator& communicator, Call call, Errands* errands) {
 }
 
 void Errands::run(const std::function<void()>& errand) {
-  if (std::this_thread::get_id() == waiter_) return errand();
+  if (std::this_thread::get_id() == waiter_) {
+    // This thread is inside the library, which may have set its own rounding.
+    std::fenv_t librarys{};
+    std::fegetenv(&librarys);
+    std::fesetenv(&waiters_arithmetic_);
+    errand();
+    std::fesetenv(&librarys);
+    return;
+  }
   std::unique_lock lock(mutex_);
   if (closed_) return;
   const std::future<void> done = waiting_.emplace_back(errand).get_future();

@@ -4,6 +4,7 @@
 // receive, or to send. So a rank that waits in Gridcast keeps polling the host.
 #pragma once
 
+#include <cfenv>
 #include <chrono>
 #include <deque>
 #include <functional>
@@ -22,6 +23,8 @@ void poll_host();
 // Work that other threads hand to a waiting one, since only that one may call MPI or the program.
 class Errands {
  public:
+  Errands() { std::fegetenv(&waiters_arithmetic_); }
+
   // Returns once `errand` has run on the thread that made this, or it is known that it never will.
   void run(const std::function<void()>& errand);
   // Only that thread calls these.
@@ -30,6 +33,7 @@ class Errands {
 
  private:
   std::thread::id waiter_ = std::this_thread::get_id();
+  std::fenv_t waiters_arithmetic_{};
   std::mutex mutex_;
   std::deque<std::packaged_task<void()>> waiting_;
   bool closed_ = false;
