@@ -125,7 +125,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [The drop-in waited for a year after deaths](bug-mpi-waits-a-year-after-deaths.md) **open**
 - [A worker thread's sum after exit() has begun kills an MPI job](bug-mpi-worker-dies-at-exit.md) **open**
 - [Two kinds of wrong MPI program hung under the drop-in](bug-mpi-wrong-programs-hang.md)
-- [MPICH over TCP hung in MPI_Finalize](bug-mpich-hangs-in-finalize.md) **open**
+- [MPICH over TCP hung in MPI_Finalize](bug-mpich-hangs-in-finalize.md)
 
 ## The launcher, the benchmark and the ocean
 

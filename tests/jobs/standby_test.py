@@ -104,7 +104,6 @@ class DropIn(JobTest):
     def test_a_summary_leaves_nothing_in_mpich_that_hangs_finalize(self):
         self.assertEndsWithASummaryToo(self.late_poller_over_tcp)
 
-    @known_issue
     def test_nothing_hangs_finalize_in_an_mpich_that_was_built_for_another_launcher(self):
         (self.folder / "version.c").write_text("""#include <stdio.h>
             int PMPI_Get_library_version(char* text, int* length) {
@@ -115,7 +114,7 @@ class DropIn(JobTest):
             if control.exit_code() != 0:
                 raise CannotRun(control.output())
         job = self.late_poller_over_tcp(f"LD_PRELOAD={self.folder}/version.so:{BUILD}/libgridcast_mpich.so")
-        self.assertEqual(job.exit_code(10), 0, job.output())
+        self.assertEnds(job)
 
     def test_a_new_communicators_first_sum_lets_messages_in_at_the_limit_on_threads(self):
         control = self.scene("no_thread_to_spare", "env", "HAS_THREADS=1")

@@ -3,6 +3,7 @@
 // In MPI_Finalize, MPICH 4.0 over UCX's TCP asks each rank that it has ever sent to for an answer,
 // which a rank that is already in the launcher's last barrier never gives. So any message of ours
 // could hang a program that ends well without it. (MPICH's pull request 6596 mends that.)
+// For other launchers, see ucx_answerer.cpp.
 #pragma once
 
 #include <string>
