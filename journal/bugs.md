@@ -158,6 +158,12 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [With `TMP` set and no `TMPDIR`, `status` and `stop` found no job](bug-tmp-hides-the-job.md)
 - [Write errors exited with 0](bug-write-errors-exit-with-0.md)
 - [A launcher with another key was said never to have come](bug-wrong-key-forgotten.md)
+- [One evicted rank that exited with 0 turned off all restarts](bug-evicted-rank-turns-restarts-off.md)
+- [A line of over 16 MiB was broken in silence](bug-long-line-is-broken.md)
+- [An edit of the settings file kept nodes from restarting](bug-edited-settings-file-stops-restarts.md)
+- [The launcher ignored `state` and `key_file` in the settings file](bug-launcher-ignores-paths-in-the-settings-file.md)
+- [A rank that died inside `join()` held the others for all of `start-timeout`](bug-death-inside-join-holds-the-job.md)
+- [The documents did not say that a reader who leaves ends the job](bug-reader-who-leaves-was-undocumented.md)
 
 ## Strangers and keys
 

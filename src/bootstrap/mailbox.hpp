@@ -65,6 +65,8 @@ class Mailbox {
   static std::string dying(Rank rank) { return "dying-" + std::to_string(rank); }
   // The rank has joined, and not begun to leave. So even a death that runs none of our code shows.
   static std::string member(Rank rank) { return "member-" + std::to_string(rank); }
+  // That note becomes this one if the rank leaves after it has been told `evicted` or `isolated`.
+  static std::string outsider(Rank rank) { return "outsider-" + std::to_string(rank); }
   // Holds the number of the latest map under which one of the rank's calls has failed.
   static std::string told_of(Rank rank) { return "told-of-" + std::to_string(rank); }
 

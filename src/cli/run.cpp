@@ -70,9 +70,12 @@ class Run : public launch::LauncherObserver {
 
   void wrote(const launch::ProcessInfo& process, launch::OutputStream stream,
              std::string_view line) override {
-    std::FILE* out = stream == launch::OutputStream::out ? stdout : stderr;
-    const std::string label = options_.unlabelled ? "" : fmt::format("[{}] ", process.rank);
-    fmt::print(out, "{}{}\n", label, line);
+    print(process.rank, stream, line, true);
+  }
+
+  void wrote_part(const launch::ProcessInfo& process, launch::OutputStream stream,
+                  std::string_view part) override {
+    print(process.rank, stream, part, false);
   }
 
   bool has_room(launch::OutputStream stream) const override {
@@ -129,6 +132,23 @@ class Run : public launch::LauncherObserver {
 
   static constexpr std::size_t kFailuresTold = 10;
 
+  // Another rank's line cannot wait for a long one's end, which may in turn be waiting for that
+  // rank.
+  void print(Rank rank, launch::OutputStream stream, std::string_view text, bool ends_line) {
+    const bool is_out = stream == launch::OutputStream::out;
+    std::FILE* out = is_out ? stdout : stderr;
+    const std::optional<Rank> unfinished = std::exchange(
+        is_out ? amid_output_ : amid_errors_, ends_line ? std::nullopt : std::optional(rank));
+    if (unfinished && unfinished != rank) {
+      fmt::print(out, "\n");
+      say(fmt::format("rank {}'s line of over 16 MiB is broken here, for one of rank {}'s",
+                      *unfinished, rank));
+    }
+    const std::string label =
+        options_.unlabelled || unfinished == rank ? "" : fmt::format("[{}] ", rank);
+    fmt::print(out, "{}{}{}", label, text, ends_line ? "\n" : "");
+  }
+
   void say(const std::string& news) const {
     const Time now = std::chrono::steady_clock::now();
     const std::chrono::duration<double> elapsed = now - began_.value_or(now);
@@ -174,6 +194,9 @@ class Run : public launch::LauncherObserver {
   std::optional<Time> began_;
   launch::RankEnds ends_;
   std::size_t failures_told_ = 0;
+  // The rank whose line has been printed only in part.
+  std::optional<Rank> amid_output_;
+  std::optional<Rank> amid_errors_;
 };
 
 }  // namespace
@@ -205,6 +228,7 @@ Action define_run(CLI::App& command) {
     const config::Settings settings = config::read_settings(options->job.settings);
     options->job.map = settings.first_map();
     options->job.ranks_per_node = static_cast<int>(settings.ranks_per_node);
+    if (options->job.state.empty()) options->job.state = settings.state;
     options->job.terminal_output = true;
     if (options->job.map.shape().size() * settings.ranks_per_node > 1) {
       warn_of_plain_mpi(options->job.program.front());

@@ -31,8 +31,9 @@ class Endpoint {
   // How many notices have come in all, with every outcome after which the node has touched a later
   // call's buffers. Nothing if only the node itself can tell.
   virtual std::optional<std::uint64_t> count_notices() { return std::nullopt; }
-  // The rank ends well, whether or not its node is still there to hear of it.
-  virtual void note_leaving() {}
+  // The rank ends well, whether or not its node is still there to hear of it. An outsider has been
+  // told `evicted` or `isolated`, and has not rejoined.
+  virtual void note_leaving(bool /*is_outsider*/) {}
   // After the last notice: returns once no thread of the driver runs.
   virtual void hang_up() {}
 

@@ -72,7 +72,7 @@ void Session::leave() noexcept {
     }
     if (!open_calls_.empty()) return;
     leaving_ = true;
-    endpoint_->note_leaving();
+    endpoint_->note_leaving(incarnation_ < std::ssize(endings_));
     if (!ended_) endpoint_->post(NodeRequest::leave);
     wait_until(lock, std::nullopt, [] { return false; });
     // At exit, the statics that the node uses are destroyed next.

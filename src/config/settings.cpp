@@ -157,6 +157,12 @@ Settings read_settings(const SettingTexts& flags, const SettingTexts& defaults) 
   return settings;
 }
 
+std::string given_text(const SettingTexts& flags, std::string_view name) {
+  const Givens givens = gather(flags, {});
+  const auto given = givens.find(name);
+  return given == givens.end() ? "" : given->second.text;
+}
+
 // Other software may set variables such as GRIDCAST_HOME, so a name that is near none is let be.
 std::vector<std::string> misspelt_variables() {
   constexpr std::string_view kPrefix = "GRIDCAST_";

@@ -90,6 +90,8 @@ std::span<const Setting> setting_table();
 // `flags`, then GRIDCAST_* variables, then the settings file, then `defaults`, then the table's
 // fallbacks.
 Settings read_settings(const SettingTexts& flags = {}, const SettingTexts& defaults = {});
+// What `flags`, a variable or the settings file gives for this setting, or else nothing.
+std::string given_text(const SettingTexts& flags, std::string_view name);
 // A warning for each GRIDCAST_ variable that is no setting, but is spelt nearly as one.
 std::vector<std::string> misspelt_variables();
 // The variables, as NAME and VALUE, that pass `texts` on to another process.

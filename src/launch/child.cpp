@@ -139,7 +139,7 @@ class Child::Output : public std::enable_shared_from_this<Output> {
     ssize_t left =
         std::max<ssize_t>(::fcntl(pipe_.native_handle(), F_GETPIPE_SZ), kMostInATerminal);
     for (ssize_t size = 0; left > 0 && (size = read()) > 0;) left -= size;
-    if (!partial_.empty()) reader_.take(stream_, std::exchange(partial_, {}));
+    if (!partial_.empty() || is_amid_line_) pass_on(true);
   }
 
   void close() { pipe_.close(); }
@@ -164,12 +164,18 @@ class Child::Output : public std::enable_shared_from_this<Output> {
     if (size < 0 && errno == EIO) return 0;  // That is how a terminal ends.
     std::string_view rest(bytes.data(), std::max<ssize_t>(size, 0));
     for (std::size_t end = 0; (end = rest.find('\n')) != std::string::npos;) {
-      reader_.take(stream_, std::exchange(partial_, {}).append(rest.substr(0, end)));
+      partial_ += rest.substr(0, end);
+      pass_on(true);
       rest.remove_prefix(end + 1);
     }
     partial_ += rest;
-    if (partial_.size() >= kLongestLine) reader_.take(stream_, std::exchange(partial_, {}));
+    if (partial_.size() >= kLongestLine) pass_on(false);
     return size;
+  }
+
+  void pass_on(bool ends_line) {
+    is_amid_line_ = !ends_line;
+    reader_.take(stream_, std::exchange(partial_, {}), ends_line);
   }
 
   asio::posix::stream_descriptor pipe_;
@@ -177,6 +183,7 @@ class Child::Output : public std::enable_shared_from_this<Output> {
   OutputStream stream_;
   Reader reader_;
   std::string partial_;
+  bool is_amid_line_ = false;
 };
 
 Child::Child(asio::io_context& io, const CommandLine& command, const Reader& reader)

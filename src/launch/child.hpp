@@ -31,7 +31,7 @@ bool ignores_hangups();
 class Child {
  public:
   struct Reader {
-    std::function<void(OutputStream, std::string_view line)> take;
+    std::function<void(OutputStream, std::string_view text, bool ends_line)> take;
     std::function<bool(OutputStream)> has_room;  // A process's last lines are taken regardless.
   };
 

@@ -31,6 +31,8 @@ constexpr std::size_t kFirstReminderTick = 40;
 constexpr std::size_t kReminderTicks = 400;
 // For word from other machines that the job has had its first map after all.
 constexpr std::size_t kDeserterTicks = 30;
+// A rank that died inside join() may have voted first, so that map may still be on its way.
+constexpr std::size_t kDeadJoinerTicks = 200;
 // With an isolation timeout up to this, a stranded job is left to hear `isolated` and act on it.
 constexpr Duration kTolerableWait = std::chrono::minutes(1);
 
@@ -47,7 +49,7 @@ config::SettingTexts write_files(const JobSpec& job, const JobLayout& layout,
         "several machines or tasks need the same --key-file; make one with: "
         "(umask 077; head -c 32 /dev/urandom > job.key)");
   }
-  // Ranks read a copy, so that restarts still work if the user's file is replaced.
+  // Ranks read copies, so that restarts still work if the user's files are replaced.
   const std::filesystem::path key = scratch.folder() / "key";
   if (given.empty()) {
     config::Key::create_file(key);
@@ -56,10 +58,24 @@ config::SettingTexts write_files(const JobSpec& job, const JobLayout& layout,
     std::filesystem::copy_file(given, key);
   }
   config::write_addresses(scratch.folder() / "addresses", layout.addresses);
-  return {{"key-file", key},
-          {"addresses", scratch.folder() / "addresses"},
-          {"mailbox", scratch.folder()},
-          {"job-name", layout.job_name}};
+  config::SettingTexts files = {{"key-file", key},
+                                {"addresses", scratch.folder() / "addresses"},
+                                {"mailbox", scratch.folder()},
+                                {"job-name", layout.job_name}};
+  if (const std::string settings = config::given_text(job.settings, "settings");
+      !settings.empty()) {
+    files["settings"] = scratch.folder() / "settings.toml";
+    std::filesystem::copy_file(settings, files["settings"]);
+  }
+  return files;
+}
+
+// The launcher overrides these two for its ranks, so it must heed the settings file itself.
+JobSpec with_paths_from_settings(JobSpec job) {
+  if (job.state.empty()) job.state = config::given_text(job.settings, "state");
+  if (job.cluster.key_file.empty())
+    job.cluster.key_file = config::given_text(job.settings, "key-file");
+  return job;
 }
 
 // Made from the job's name too, so that a launcher of another job with the same key is not heard.
@@ -510,8 +526,9 @@ class Launcher::Parts {
     const bool in_vain =
         deserter && std::ranges::any_of(launcher_statuses, &LauncherStatus::joining);
     ticks_in_vain_ = in_vain ? ticks_in_vain_ + 1 : 0;
-    if (!deserter || ticks_in_vain_ != kDeserterTicks || launcher_status_.joined) return;
-    const auto [rank, exit] = *deserter;
+    if (!deserter || launcher_status_.joined) return;
+    const auto [rank, exit, was_joining] = *deserter;
+    if (ticks_in_vain_ != (was_joining ? kDeadJoinerTicks : kDeserterTicks)) return;
     mailbox_.order_stop(
         {std::max(exit.status(), 1),
          fmt::format("rank {} {} before it joined, and the others cannot start without it", rank,
@@ -610,7 +627,8 @@ class Launcher::Parts {
   bool left_untold_ = false;  // It has left, so a stop order would no longer reach the others.
 };
 
-Launcher::Launcher(const JobSpec& job, LauncherObserver& observer) {
+Launcher::Launcher(const JobSpec& given, LauncherObserver& observer) {
+  const JobSpec job = with_paths_from_settings(given);
   if (job.spools_output) listen_for_stop_while_finishing(nullptr);  // An earlier job's folder goes.
   try {
     parts_ = std::make_unique<Parts>(job, observer);

@@ -44,6 +44,10 @@ class LauncherObserver {
   // One whole line, without its newline. All of a process's lines come before its end.
   virtual void wrote(const ProcessInfo& /*process*/, OutputStream /*stream*/,
                      std::string_view /*line*/) {}
+  // A piece of a line that is too long to hold. The last piece, even an empty one, goes to wrote().
+  virtual void wrote_part(const ProcessInfo& process, OutputStream stream, std::string_view part) {
+    wrote(process, stream, part);
+  }
   // While there is none, processes that write to this stream are made to wait.
   virtual bool has_room(OutputStream /*stream*/) const { return true; }
   virtual void ended(const ProcessInfo& /*process*/, const Exit& /*exit*/) {}
@@ -75,7 +79,7 @@ class Launcher {
  public:
   // Throws std::invalid_argument for a job that cannot run here. Nothing starts before run().
   // Throws HandedOver if this machine's earlier launcher has restarted its nodes instead.
-  Launcher(const JobSpec& job, LauncherObserver& observer);
+  Launcher(const JobSpec& given, LauncherObserver& observer);
   ~Launcher();
 
   std::size_t machines() const;

@@ -159,8 +159,9 @@ void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
     command.reads_input = slot.process.rank == 0 && ::isatty(STDIN_FILENO) == 0;
     command.terminal_output = command_.terminal_output && slot.group < kMostTerminals;
     command.core = slot.core;
-    const Child::Reader reader{[this, &slot](OutputStream stream, auto line) {
-                                 observer_.wrote(slot.process, stream, line);
+    const Child::Reader reader{[this, &slot](OutputStream stream, auto text, bool ends_line) {
+                                 ends_line ? observer_.wrote(slot.process, stream, text)
+                                           : observer_.wrote_part(slot.process, stream, text);
                                },
                                [this](OutputStream stream) { return observer_.has_room(stream); }};
     slot.child = std::make_unique<Child>(io_, command, reader);
@@ -260,8 +261,11 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
     exit.told_of = static_cast<Epoch>(std::strtoul(map->c_str(), nullptr, 10));
   }
   const bool was_a_member = mailbox.take(bootstrap::Mailbox::member(slot.process.rank)).has_value();
-  finishing_ = finishing_ || (clean && !was_a_member);
-  if (!exit.expected && !finishing_ && node.restarts_left > 0) {
+  // Such a rank has neither died nor finished the job, which may go on for days.
+  const bool retired =
+      mailbox.take(bootstrap::Mailbox::outsider(slot.process.rank)).has_value() && clean;
+  finishing_ = finishing_ || (clean && !was_a_member && !retired);
+  if (!exit.expected && !finishing_ && !retired && node.restarts_left > 0) {
     exit.may_restart = clean;
     // The library kills the other ranks of a dead one's node.
     if (clean || (node.restarts_if_missed && exit.signal == SIGKILL)) {
@@ -272,9 +276,8 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   }
   exit.restarting = node.restart && !ending_;
   const bool for_good = !exit.expected && !exit.restarting;
-  if (for_good && !deserter_ && !mailbox.read(bootstrap::Mailbox::joining(slot.process.rank))) {
-    deserter_ = {slot.process.rank, exit};
-  }
+  const bool was_joining = mailbox.take(bootstrap::Mailbox::joining(slot.process.rank)).has_value();
+  if (for_good && !deserter_) deserter_ = {slot.process.rank, exit, was_joining};
   observer_.ended(slot.process, exit);
   if (node.restart && !ending_ && !node.running()) start(number, node, *node.restart);
 }
@@ -350,7 +353,8 @@ void LocalProcesses::end_latecomers() {
 bool LocalProcesses::has_joined(const Node& node, const engine::Status& status) const {
   const bootstrap::Mailbox mailbox(scratch_.folder());
   return status.successes > 0 || std::ranges::any_of(node.slots, [&](const Slot& slot) {
-           return mailbox.read(bootstrap::Mailbox::member(slot.process.rank)).has_value();
+           return mailbox.read(bootstrap::Mailbox::member(slot.process.rank)) ||
+                  mailbox.read(bootstrap::Mailbox::outsider(slot.process.rank));
          });
 }
 

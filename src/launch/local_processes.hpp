@@ -30,8 +30,13 @@ class LocalProcesses {
   // The nodes that have any process left.
   std::vector<NodeId> running() const;
   Duration isolation_timeout() const { return isolation_timeout_; }
-  // The first rank that ended for good without having joined.
-  const std::optional<std::pair<Rank, Exit>>& deserter() const { return deserter_; }
+  // The first rank that ended for good. That matters only while the job has had no map.
+  struct Deserter {
+    Rank rank;
+    Exit exit;
+    bool was_joining;
+  };
+  const std::optional<Deserter>& deserter() const { return deserter_; }
 
   // Under a name that no other run has.
   void start(const std::string& job_name);
@@ -94,7 +99,7 @@ class LocalProcesses {
   std::size_t times_tended_ = 0;
   Duration isolation_timeout_{};
   Time ask_witnesses_at_{};
-  std::optional<std::pair<Rank, Exit>> deserter_;
+  std::optional<Deserter> deserter_;
   bool any_ended_ = false;
   bool finishing_ = false;
   bool ending_ = false;

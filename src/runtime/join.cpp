@@ -42,6 +42,7 @@ class RankEndpoint final : public client::Endpoint {
         notes_maps_(launcher_.read(bootstrap::Mailbox::kSeveralMachines).has_value()),
         rank_(job.settings.rank),
         membership_note_(launcher_.place_of(bootstrap::Mailbox::member(rank_))),
+        outsiders_note_(launcher_.place_of(bootstrap::Mailbox::outsider(rank_))),
         warn_(warn_of_unchecked_failures(job.settings)) {
     const auto start = hosts_node_ ? host_node : attach_to_node;
     const config::Settings settings = job.settings;
@@ -66,9 +67,11 @@ class RankEndpoint final : public client::Endpoint {
     node_->collect_notices();
     return inbox_.count();
   }
-  void note_leaving() override {
+  void note_leaving(bool is_outsider) override {
+    if (membership_note_.empty()) return;
     std::error_code ignored;
-    if (!membership_note_.empty()) std::filesystem::remove(membership_note_, ignored);
+    if (is_outsider) std::filesystem::rename(membership_note_, outsiders_note_, ignored);
+    std::filesystem::remove(membership_note_, ignored);
   }
   void finish_posting() override { node_->finish_posting(); }
   bool take_calls_back() override { return node_->take_calls_back(); }
@@ -110,6 +113,7 @@ class RankEndpoint final : public client::Endpoint {
   bool notes_maps_;
   Rank rank_;
   std::filesystem::path membership_note_;  // Made early, since leaving must not need memory.
+  std::filesystem::path outsiders_note_;
   std::atomic<Epoch> noted_{};
   client::Warn warn_;
   Inbox inbox_;
@@ -180,6 +184,7 @@ Communicator open_world(const JoinOptions& options) {
   try {
     Communicator world = client::open_world(open_endpoint(find_job(options, settings)));
     launcher.leave(bootstrap::Mailbox::member(settings.rank));
+    launcher.take(bootstrap::Mailbox::outsider(settings.rank));  // Of an earlier join().
     if (!launcher.read(bootstrap::Mailbox::kJoined)) launcher.leave(bootstrap::Mailbox::kJoined);
     return world;
   } catch (const JoinError&) {

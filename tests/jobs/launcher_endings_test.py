@@ -56,6 +56,25 @@ class Restarts(JobTest):
         job = self.launch("--grid", "3x3", "--restarts", 1, "--evict-silent=false", "--", self.program("saves_after_an_eviction"))
         self.assertIn("[1] saved", self.assertEnds(job))
 
+    def test_an_evicted_rank_that_exits_with_0_does_not_turn_restarts_off(self):
+        job = self.launch("--grid", "3x3", "--restarts", 1, "--evict-silent=false", "--event-log", "events", "--",
+                          self.program("retires_before_a_crash"))
+        events = self.folder / "events"
+        wait_until(lambda: events.exists() and '"end"' in events.read_text(), "the evicted rank's end")
+        (self.folder / "crash").touch()
+        self.assertTrue(within(PATIENCE, lambda: '"rank":2,"node":2,"start":1' in events.read_text()), job.output())
+        self.assertEqual(self.assertEnds(job).count("is back"), 1)
+
+    def test_a_restart_has_the_settings_with_which_the_job_began(self):
+        (self.folder / "settings.toml").write_text('bandwidth = "2Gbit/s"')
+        job = self.launch("--grid", "3x3", "--restarts", 1, "--evict-silent=false", "--settings", "settings.toml", "--",
+                          self.program("retires_before_a_crash"))
+        job.must_say("retires")
+        (self.folder / "settings.toml").write_text('bandwidth = "4Gbit/s"')
+        (self.folder / "crash").touch()
+        self.assertTrue(job.says("is back"), job.output())
+        self.assertEnds(job)
+
     def far_apart(self, when, grid="2x2", machines=1):
         for name in "go", "enough":
             (self.folder / name).unlink(missing_ok=True)
@@ -159,6 +178,21 @@ class BenchmarkWithANodeThatCannotReturn(JobTest):
                          '{ kind = "restart", timestep = 1, nodes = [3] }', "--simulate", "--start-timeout", "10s")
         if "rank 3 could not join" not in self.assertEnds(job):
             raise CannotRun(f"the node did not give up:\n{job.output()}")
+
+
+class Starting(JobTest):
+    def test_a_rank_that_dies_inside_join_ends_the_job(self):
+        script = f"""case $GRIDCAST_RANK in
+                       0) "$0" & until [ -e $GRIDCAST_MAILBOX/joining-0 ]; do sleep 0.05; done; kill -9 $!; wait; touch dead; exit 7;;
+                       3) until [ -e dead ]; do sleep 0.05; done;;
+                     esac; exec "$0" """
+        job = self.launch("--grid", "2x2", "--start-timeout", "3600s", "--", "sh", "-c", script, self.program("endless_barriers"))
+        self.assertIn("rank 0 exited with code 7 before it joined", self.assertEnds(job, 7))
+
+    def test_the_settings_file_may_name_the_state_folder_and_the_key(self):
+        (self.folder / "settings.toml").write_text(f'state = "kept"\nkey_file = "{self.key}"')
+        script = f"cmp $GRIDCAST_KEY_FILE {self.key} && [ $GRIDCAST_STATE -ef kept ]"
+        self.assertEnds(self.launch("--settings", "settings.toml", "--", "sh", "-c", script))
 
 
 class BadInput(JobTest):

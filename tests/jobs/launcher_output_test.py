@@ -117,6 +117,28 @@ class Readers(OutputTest):
         job.signal(signal.SIGTERM)
         self.assertEnds(job, 143)
 
+    def test_a_reader_who_leaves_ends_nothing_if_sigpipe_is_ignored(self):
+        job = self.unread_job(f"echo one; {UNTIL.format('gone')}; echo two; sleep 1; touch finished", grid="1x1",
+                              preexec_fn=lambda: signal.signal(signal.SIGPIPE, signal.SIG_IGN))
+        self.pipe.close()
+        (self.folder / "gone").touch()
+        self.assertEnds(job, 1)
+        self.assertTrue((self.folder / "finished").exists())
+
+    def test_a_line_that_is_too_long_to_hold_is_printed_whole(self):
+        for length in 16 << 20, 20_000_000:
+            job = self.shell(f"head -c {length} /dev/zero | tr '\\0' x; echo; echo next", grid="1x1")
+            lines = self.assertEnds(job).splitlines()
+            self.assertEqual(([len(line) for line in lines], lines[-1]), ([4 + length, 8], "[0] next"))
+
+    def test_another_ranks_line_does_not_become_part_of_it(self):
+        job = self.shell(f"""if [ $GRIDCAST_RANK = 0 ]; then head -c 20000000 /dev/zero | tr '\\0' x; touch amid; {UNTIL.format("end")}
+                             else {UNTIL.format("amid")}; echo between; fi""", grid="1x2")
+        job.must_say("between")
+        (self.folder / "end").touch()
+        said = self.assertEnds(job)
+        self.assertEqual((said.count("x"), "\n[1] between\n" in said, "is broken here" in said), (20_000_000, True, True))
+
     def test_a_reader_who_leaves_ends_the_job(self):
         job = self.unread_job("exec yes")
         self.pipe.close()

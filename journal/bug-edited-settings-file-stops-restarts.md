@@ -1,0 +1,11 @@
+# An edit of the settings file kept nodes from restarting
+
+**How it showed.** An independent tester edited a running job's `--settings` file, as for the next job. A node that was then restarted was refused for its `bandwidth`, and used up `--restarts`.
+
+**Cause.** Ranks were given the file's path, and read it at each start.
+
+**Fix.** They are given a copy, as they are of the key. The launcher reads its other files only once.
+
+**Test.** `jobs.Restarts.a_restart_has_the_settings_with_which_the_job_began`, in which the node was refused.
+
+**Cost.** One more file in the launcher's folder.

@@ -1,0 +1,12 @@
+# One evicted rank that exited with 0 turned off all restarts
+
+**How it showed.** An independent tester paused a rank until it was evicted. It exited with 0, as api.md allows, and the job went on. When another machine's ranks crashed later, running
+the command there again said that there was no node to restart. `--restarts` and random faults were off from then on too.
+
+**Cause.** A rank that leaves and exits with 0 was taken to have finished the job, even if it was no longer in it.
+
+**Fix.** A rank that leaves after it has been told `evicted` or `isolated` leaves another note. Its launcher takes that for neither a death nor the job's end.
+
+**Test.** `jobs.Restarts.an_evicted_rank_that_exits_with_0_does_not_turn_restarts_off`. Without the fix the restart never comes.
+
+**Cost.** A new note in the launcher's folder.
