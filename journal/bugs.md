@@ -164,6 +164,8 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [The launcher ignored `state` and `key_file` in the settings file](bug-launcher-ignores-paths-in-the-settings-file.md)
 - [A rank that died inside `join()` held the others for all of `start-timeout`](bug-death-inside-join-holds-the-job.md)
 - [The documents did not say that a reader who leaves ends the job](bug-reader-who-leaves-was-undocumented.md)
+- [A passing read error cost the ocean every rank's checkpoints](bug-ocean-takes-a-read-error-for-damage.md)
+- [The ocean loaded another rank's checkpoint as its own](bug-ocean-loads-another-ranks-checkpoint.md)
 
 ## Strangers and keys
 

@@ -1,20 +1,28 @@
 #include "checkpoints.hpp"
 
-#include <unistd.h>
-
+#include <cerrno>
+#include <cstdio>
 #include <cstring>
-#include <fstream>
+#include <memory>
 
 #include "whole_file.hpp"
 
 namespace ocean {
 namespace {
 
+constexpr int kMostRanks = 1 << 16;
+
 int slot_of(int step) { return step / Checkpoints::kInterval % 2; }
 
 // With the shape in the digest, damage to the header cannot pass for another ocean.
 std::uint64_t digest_of(const std::array<int, 3>& shape) {
   return digest(std::as_bytes(std::span(shape)));
+}
+
+// With the rank in it too, one tile cannot pass for another.
+std::uint64_t digest_of(const std::array<int, 3>& shape, int rank) {
+  const std::array all = {shape[0], shape[1], shape[2], rank};
+  return digest(std::as_bytes(std::span(all)));
 }
 
 }  // namespace
@@ -32,34 +40,39 @@ Checkpoints::Checkpoints(std::filesystem::path folder, int rank, Basin basin, in
 }
 
 void Checkpoints::save(int step, std::span<const Cell> cells) const {
-  const Header header{shape_, step, digest(std::as_bytes(cells)) ^ step ^ digest_of(shape_)};
+  const Header header{shape_, step, digest(std::as_bytes(cells)) ^ step ^ digest_of(shape_, rank_)};
   std::string bytes(reinterpret_cast<const char*>(&header), sizeof header);
   bytes.append(reinterpret_cast<const char*>(cells.data()), cells.size_bytes());
   write_whole_file(file(slot_of(step)), bytes);
 }
 
-std::array<int, 2> Checkpoints::steps() const { return {own_step(read(0)), own_step(read(1))}; }
+// Each file is read once, since an error that passes must not make a whole one look damaged.
+Checkpoints::Survey Checkpoints::survey(int last_step) const {
+  Survey found;
+  for (const int slot : {0, 1}) {
+    const Contents contents = read(slot);
+    const Header& header = contents.header;
+    const std::string name = file(slot).string();
+    const std::string holds = name + " holds step " + std::to_string(header.step);
+    if (contents.error != 0) {
+      return {.objection = name + " cannot be read (" + std::strerror(contents.error) + ")"};
+    }
+    if (header.step == 0) continue;
+    if (header.shape != shape_) return {.objection = holds + " of another grid or tile"};
+    if (contents.rank != rank_)
+      return {.objection = holds + " of rank " + std::to_string(contents.rank)};
+    if (header.step > last_step)
+      return {.objection = holds + ", which is past the last that was asked for"};
+    found.steps.at(slot) = header.step;
+  }
+  return found;
+}
 
 std::vector<Cell> Checkpoints::load(int step) const {
   Contents contents = read(slot_of(step));
-  if (own_step(contents) != step)
-    throw std::runtime_error(file(slot_of(step)).string() + " changed");
+  if (contents.header.step != step || contents.header.shape != shape_ || contents.rank != rank_)
+    throw std::runtime_error(file(slot_of(step)).string() + " changed, or can no longer be read");
   return std::move(contents.cells);
-}
-
-std::string Checkpoints::objection_to_running(int last_step) const {
-  for (const int slot : {0, 1}) {
-    const std::string name = file(slot).string();
-    if (access(name.c_str(), R_OK) != 0 && errno != ENOENT) {
-      const std::string reason = std::strerror(errno);
-      return name + " cannot be read (" + reason + ")";
-    }
-    const Header header = read(slot).header;
-    const std::string holds = name + " holds step " + std::to_string(header.step);
-    if (header.step > 0 && header.shape != shape_) return holds + " of another grid or tile";
-    if (header.step > last_step) return holds + ", which is past the last that was asked for";
-  }
-  return {};
 }
 
 std::filesystem::path Checkpoints::file(int slot) const {
@@ -67,22 +80,24 @@ std::filesystem::path Checkpoints::file(int slot) const {
 }
 
 Checkpoints::Contents Checkpoints::read(int slot) const {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> in(std::fopen(file(slot).c_str(), "rbe"),
+                                                           std::fclose);
+  if (!in) return {.error = errno == ENOENT ? 0 : errno};
+  const auto cut_short = [&] { return Contents{.error = std::ferror(in.get()) != 0 ? errno : 0}; };
   Header header;
-  std::ifstream in(file(slot), std::ios::binary);
-  in.read(reinterpret_cast<char*>(&header), sizeof header);
+  if (std::fread(&header, sizeof header, 1, in.get()) != 1) return cut_short();
   const int side = header.shape[2];
-  if (!in || side < 1 || side > kLargestTile) return {};
+  if (side < 1 || side > kLargestTile) return {};
   std::vector<Cell> cells(side * side);
-  const std::span<const std::byte> bytes = std::as_bytes(std::span(cells));
-  in.read(reinterpret_cast<char*>(cells.data()), std::streamsize(bytes.size()));
-  const std::uint64_t rest = header.digest ^ digest(bytes) ^ header.step;
-  // An earlier version's files have no shape in their digest, and must not be taken for damaged.
-  if (!in || (rest != digest_of(header.shape) && rest != 0)) return {};
-  return {header, std::move(cells)};
-}
-
-int Checkpoints::own_step(const Contents& contents) const {
-  return contents.header.shape == shape_ ? contents.header.step : 0;
+  if (std::fread(cells.data(), sizeof(Cell), cells.size(), in.get()) != cells.size())
+    return cut_short();
+  const std::uint64_t rest = header.digest ^ digest(std::as_bytes(std::span(cells))) ^ header.step;
+  // Earlier versions' files have no rank in their digest, or no shape either. They are not damaged.
+  if (rest == 0 || rest == digest_of(header.shape)) return {header, std::move(cells), rank_};
+  for (int rank = 0; rank < kMostRanks; ++rank) {
+    if (rest == digest_of(header.shape, rank)) return {header, std::move(cells), rank};
+  }
+  return {};
 }
 
 }  // namespace ocean

@@ -21,11 +21,13 @@ class Checkpoints {
 
   // `step` is a multiple of kInterval. It replaces the checkpoint before the last.
   void save(int step, std::span<const Cell> cells) const;
-  // The steps that can be loaded, with 0 for a file that is missing, damaged or another ocean's.
-  std::array<int, 2> steps() const;
+  struct Survey {
+    std::array<int, 2>
+        steps{};  // That can be loaded, with 0 for a file that is missing or damaged.
+    std::string objection = {};  // What a run up to `last_step` would destroy and not make again.
+  };
+  Survey survey(int last_step) const;
   std::vector<Cell> load(int step) const;
-  // What a run up to `last_step` would destroy and not make again. Empty if nothing.
-  std::string objection_to_running(int last_step) const;
 
  private:
   struct Header {
@@ -34,14 +36,15 @@ class Checkpoints {
     std::uint64_t digest = 0;
   };
   struct Contents {
-    Header header;
-    std::vector<Cell> cells;
+    Header header = {};
+    std::vector<Cell> cells = {};
+    int rank = 0;
+    int error = 0;  // The errno of a file that exists, and cannot be read.
   };
 
   std::filesystem::path file(int slot) const;
   // Of any ocean. Empty, with step 0, if the file is missing or damaged.
   Contents read(int slot) const;
-  int own_step(const Contents& contents) const;
 
   std::filesystem::path folder_;
   int rank_;

@@ -101,13 +101,13 @@ class Run {
 
   int newest_common_checkpoint() {
     constexpr int kObjection = -1;
-    const std::string objection = checkpoints_.objection_to_running(options_.steps);
-    const std::array<int, 2> mine =
-        objection.empty() ? checkpoints_.steps() : std::array{kObjection, kObjection};
+    const auto [steps, objection] = checkpoints_.survey(options_.steps);
+    const std::array<int, 2> mine = objection.empty() ? steps : std::array{kObjection, kObjection};
     const std::vector<int> all = gather_from_everyone(mine);
     if (const auto first = std::ranges::find(all, kObjection); first != all.end()) {
       give_up(kBadInput, static_cast<gridcast::Rank>((first - all.begin()) / std::ssize(mine)),
-              objection + ", and this run would overwrite it. Choose another folder");
+              objection +
+                  ", and this run would overwrite it. Mend or move it, or choose another folder");
     }
     int newest = 0;
     for (const int step : mine) {

@@ -34,6 +34,22 @@ class OceanFiles(JobTest):
             self.assertEqual(self.files("sea"), saved)
         self.assertIn("starting from step 100", self.assertEnds(self.sail("sea", 110)))
 
+    def test_a_read_error_is_not_taken_for_damage(self):
+        self.assertEnds(self.sail("sea", 50))
+        newest = self.folder / "sea/tile-2.0"
+        newest.rename(self.folder / "aside")
+        newest.symlink_to("/proc/self/mem")  # It opens, and its first byte gives EIO.
+        self.assertIn("tile-2.0 cannot be read", self.assertEnds(self.sail("sea", 60), 2))
+        (self.folder / "aside").replace(newest)
+        self.assertIn("starting from step 50", self.assertEnds(self.sail("sea", 60)))
+
+    def test_another_ranks_checkpoint_is_neither_loaded_nor_overwritten(self):
+        self.assertEnds(self.sail("sea", 50))
+        shutil.copy(self.folder / "sea/tile-1.0", self.folder / "sea/tile-2.0")
+        saved = self.files("sea")
+        self.assertIn("tile-2.0 holds step 50 of rank 1", self.assertEnds(self.sail("sea", 100), 2))
+        self.assertEqual(self.files("sea"), saved)
+
     def test_a_damaged_header_is_not_taken_for_another_oceans(self):
         self.assertEnds(self.sail("sea", 50))
         for offset in 0, 8, 13:  # The rows, the tile and the step.
