@@ -93,6 +93,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A stopped leader hung its local ranks for ever](bug-stopped-leader-hangs-local-ranks.md) **open**
 - [A stopped local rank's many requests stopped with it](bug-stopped-rank-holds-up-its-many-requests.md) **open**
 - [A signal handler that threw hung its rank](bug-throwing-signal-handler-hangs-a-rank.md)
+- [A program with megabytes of thread-local data crashed in `join()`](bug-large-thread-locals-crash-join.md)
 
 ## C, Fortran and Python
 

@@ -1,11 +1,13 @@
 #include "os/library_thread.hpp"
 
+#include <link.h>
 #include <pthread.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <atomic>
 #include <climits>
+#include <span>
 #include <string>
 #include <system_error>
 
@@ -20,6 +22,32 @@ thread_local bool belongs_to_library = false;
 
 [[gnu::constructor]] void count_afresh_in_forked_children() {
   ::pthread_atfork(nullptr, nullptr, [] { library_threads = 0; });
+}
+
+std::size_t size_of_thread_locals() {
+  std::size_t total = 0;
+  const auto add = [](dl_phdr_info* file, std::size_t /*size*/, void* sum) {
+    for (const auto& segment : std::span(file->dlpi_phdr, file->dlpi_phnum)) {
+      if (segment.p_type == PT_TLS) *static_cast<std::size_t*>(sum) += segment.p_memsz;
+    }
+    return 0;
+  };
+  ::dl_iterate_phdr(add, &total);
+  return total;
+}
+
+// glibc takes a thread's copy of the program's thread-local data out of its stack, and std::thread
+// can ask for no other size than the default. So that grows, but only if they take most of it.
+[[gnu::constructor]] void leave_room_for_thread_locals() {
+  pthread_attr_t usual;
+  if (::pthread_getattr_default_np(&usual) != 0) return;
+  std::size_t stack = 0;
+  ::pthread_attr_getstacksize(&usual, &stack);
+  if (const std::size_t taken = size_of_thread_locals(); taken > stack / 2) {
+    ::pthread_attr_setstacksize(&usual, stack + taken);
+    ::pthread_setattr_default_np(&usual);
+  }
+  ::pthread_attr_destroy(&usual);
 }
 
 }  // namespace

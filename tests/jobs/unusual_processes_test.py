@@ -11,6 +11,10 @@ class UnusualProcess(JobTest):
     def play(self, scene, layout=PAIRS):
         self.assertEnds(self.launch(*layout, "--", self.program("unusual_process"), scene))
 
+    @unsanitized
+    def test_may_have_more_thread_local_data_than_a_stack_holds(self):
+        self.assertEnds(self.launch(*PAIRS, "--", "sh", "-c", 'ulimit -s 2048; exec "$0"', self.program("large_thread_locals")))
+
     def test_joins_again_on_a_node_of_two_ranks(self):
         self.play("joins-again")
 
