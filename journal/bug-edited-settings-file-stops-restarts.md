@@ -6,6 +6,6 @@
 
 **Fix.** They are given a copy, as they are of the key. The launcher reads its other files only once.
 
-**Test.** `jobs.Restarts.a_restart_has_the_settings_with_which_the_job_began`, in which the node was refused.
+**Test.** `jobs.Restarts.a_restart_has_the_settings_with_which_the_job_began`, which hangs without the fix.
 
 **Cost.** One more file in the launcher's folder.

@@ -338,6 +338,8 @@ CommProgress CommState::report(Time surveyed) {
   progress.some_let_go = is_let_go_;
   progress.some_closed = some_closed();
   progress.untold = RankList({untold_.begin(), untold_.end()});
+  progress.some_came_back = is_pending_subgroup() && context_.came_back;
+  progress.was_named = was_named_;
   progress.plans_differ = attempt_ && attempt_->plans_differ();
   std::map<std::uint64_t, std::vector<Rank>> callers;
   for (const Caller& caller : callers_) {
@@ -388,7 +390,15 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& admitted,
   std::optional<Failure> failure = change_of_members(*view_.rank_map, map, admitted);
   has_newcomer_ = has_newcomer_ || (failure && !failure->came.empty());
   said_closing_ = said_inviting_ = false;
-  if (is_pending_subgroup()) failure = fate_of_subgroup(failure, map, verdict, spent);
+  if (is_pending_subgroup()) {
+    was_named_ = was_named_ || verdict != nullptr;
+    // Step 5 in subgroup_ledger.hpp.
+    if (verdict && verdict->some_came_back && !verdict->was_named && !spent) {
+      std::ranges::copy(verdict->untold.expand(), std::inserter(untold_, untold_.end()));
+      verdict = nullptr;
+    }
+    failure = fate_of_subgroup(failure, map, verdict, spent);
+  }
   if (!failure && verdict) failure = failure_in(*verdict, view_.rank_map->members);
   if (map != view_.rank_map->map) view_ = view_on(context_, map, id(), view_.rank_map->roster);
   if (failure) fail(*failure);

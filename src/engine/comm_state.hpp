@@ -122,6 +122,7 @@ class CommState {
   // By world rank: the last number that failed because it left or came.
   std::map<Rank, Sequence> last_changes_;
   std::set<Rank> untold_;
+  bool was_named_ = false;      // By a decision, as a pending subgroup.
   bool said_inviting_ = false;  // Under this map.
   bool is_let_go_;
   bool ended_ = false;

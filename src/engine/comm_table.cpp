@@ -124,6 +124,8 @@ std::optional<Failure> CommTable::open_subgroup(Slot slot, const CollectiveArgs&
 // Under the old map, like any communicator whose ranks have yet to call.
 void CommTable::open_pending_subgroups(const RecoveryReport& verdicts) {
   for (const auto& [id, split_record] : verdicts.pending_subgroups) {
+    if (!find(id) && subgroups_.is_spent(id) && !verdicts.spent_subgroups.contains(id))
+      invitations_.insert(id);
     if (find(id) || subgroups_.is_spent(id) || !verdict_on(verdicts, id)) continue;
     for (const CommState::Start& start :
          own_children(std::make_shared<SplitRecord>(split_record))) {
@@ -394,6 +396,7 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
   };
   const Shape& shape = map.shape();
   const bool job_was_running = decision.epoch != Epoch{1};
+  context_.came_back = job_was_running;
   std::vector<Admitted> welcomes(
       slots, {shape.rows, shape.columns, shape.wrap, static_cast<int>(slots), job_was_running});
   for (CommState::Start& start : starts) {

@@ -39,6 +39,8 @@ void add_progress(CommProgress& all, CommProgress other) {
   all.forms.merge(other.forms);
   all.refusals.add(other.refusals);
   all.untold = united(all.untold, other.untold);
+  all.some_came_back = all.some_came_back || other.some_came_back;
+  all.was_named = all.was_named || other.was_named;
   for (const auto& [call, ranks] : other.callers) {
     all.callers[call] = united(all.callers[call], ranks);
   }

@@ -43,6 +43,9 @@ struct CommProgress {
   bool some_closed = false;
   // Of a pending subgroup: the members of whose leaving or coming some caller had not been told.
   RankList untold;
+  // Also of one: some node that holds it has come back, and some has seen a decision name it.
+  bool some_came_back = false;
+  bool was_named = false;
 
   bool some_called() const { return latest_caller.first != Duration::max(); }
   // A missed deadline, a mismatch or a refusal, though failure_in() may not be able to name it yet.
@@ -58,7 +61,7 @@ struct CommProgress {
     return std::tie(next, successes, some_lag, some_begun, some_have_not_called, all_prepared,
                     root_gone, is_last, missed_deadline, overdue, all_reported_after_deadline,
                     callers, forms, latest_caller, refusals, plans_differ, some_let_go, some_closed,
-                    untold);
+                    untold, some_came_back, was_named);
   }
 };
 

@@ -13,6 +13,8 @@
 //    read the same fate from it, as for any other collective.
 // 4. A failure ends the subgroup, and is kept here. It is the outcome of every later call for it.
 //    A rank that comes back cannot tell a first call from a second, and hears of it by step 1.
+// 5. But a decision may overtake that word. So the first to name a subgroup which such a rank holds
+//    does not fail it. It invites every node instead, and the next has heard any kept failure.
 #pragma once
 
 #include <set>

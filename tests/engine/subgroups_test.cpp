@@ -227,6 +227,28 @@ TEST(Subgroups, ARankThatComesBackHasTheFailureThatWasDecidedWithoutIt) {
   EXPECT_THAT(outcomes, testing::AllOf(testing::SizeIs(4), testing::Each(*outcomes.begin())));
 }
 
+TEST(Subgroups, SoHasOneThatCallsAfterAnotherMemberHasDied) {
+  std::multiset<std::string> outcomes;
+  sim::Simulation simulation({.first_map = Map({3, 3})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator all = find_or_make_all(world);
+    const auto open = [&] {
+      outcomes.insert(all.subgroup("part", std::array{0, 1, 2, 3}).outcome.message());
+    };
+    if (world.rank() == 0) open();
+    process.sleep(world.rejoined() ? 1s : 4s);
+    while (!all.barrier()) {
+    }
+    if (world.rank() == 1 || world.rank() == 3) open();
+    process.sleep(5s);
+  });
+  simulation.after(1s, [&] { simulation.kill(node_id(1)); });
+  simulation.after(2s, [&] { simulation.kill(node_id(2)); });
+  simulation.after(3s, [&] { simulation.restart(node_id(1)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_THAT(outcomes, testing::AllOf(testing::SizeIs(3), testing::Each(*outcomes.begin())));
+}
+
 TEST(Subgroups, TheParentsDeadlineFailsItAlikeOnEarlyAndLateMembers) {
   sim::Simulation simulation({.first_map = Map({2, 2}), .ranks_per_node = 2},
                              [&](sim::Process& process) {
