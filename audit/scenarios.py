@@ -151,10 +151,14 @@ SMALL = [
              faults=pause(2.9, 0.5, *range(12)) + kill(3, *range(7)) +
              restart(5, *range(7), disk="stale")),
     Scenario("half-restarted", 3, 4, settings=SLOW, seed=11, expects=CHANGES,
+             faults=pause(2.9, 0.5, *range(12)) + kill(3, *range(6, 12)) +
+             restart(5, *range(6, 12), disk="stale")),
+    Scenario("lowest-half-restarted", 3, 4, settings=SLOW, seed=11, isolation_seconds=2,
+             stalls=True, patience=10, expects=("isolated",),
              faults=pause(2.9, 0.5, *range(12)) + kill(3, *range(6)) +
              restart(5, *range(6), disk="stale")),
     Scenario("one-of-two-restarted", 1, 2, 2, settings=TCP, seed=11, splits="odd", expects=CHANGES,
-             faults=restart(3, 0)),
+             faults=restart(3, 1)),
     Scenario("shrinking-line", 1, 7, wrap=False, settings=TCP, seed=12, gone=(0, 1, 4, 5, 6),
              expects=CHANGES, splits="odd",
              faults=kill(2, 5, 6) + kill(9, 0) + kill(10, 1) + kill(11, 4)),

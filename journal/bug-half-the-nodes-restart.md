@@ -1,11 +1,37 @@
-# A job stopped when exactly half of its nodes restarted (fixed, unless they come back elsewhere or after a reboot)
+# A job stopped when exactly half of its nodes restarted (fixed, unless the lowest node is among them)
 
 **How it showed.** One machine of two was restarted. Every node then ran, and no collective ever did again.
 
 **Cause.** A restarted node has no vote, and the rest are no majority.
 
-**Fix.** Exactly half of a map may decide once every other node of it answers from the *seat* of its old process
-(`bootstrap/seat.hpp`). A seat is one node of one job on one machine, and the kernel lets one process at a time hold it. So the answer
+**Fix.** Exactly half of a map may decide if it has that map's lowest node, once every other node of the map answers from a new incarnation. This is the tie-break
+of dynamic linear voting (Jajodia and Mutchler, 1990). Such a half meets every majority and every other such half, so any two quorums share a voter, which is all that Paxos needs.
+Nothing rests on knowing that a process has ended, so the new ones may run anywhere. The wait for them is not needed for safety. It keeps a mere cut from evicting half of a job.
+
+The launcher does not end a job at such a half if the rest have been restarted, if a fault that restarts is still due, or if the job is on
+several machines and the command can be run again. It still does under `mpirun` and `srun`, once a rank has finished or is leaving, and while a machine calls that cannot be let in.
+It ends the other half at once, and says why.
+
+**What is left, and why it has no fix.** The job still stops if the lowest node is in the half that ends. Say that a rule lets half A go on when B's nodes come
+back, and show it something. Whatever they show comes from their machines, and a copy of a virtual machine holds the same while the first runs on. So
+A cannot tell that from a run in which the old B is only cut off, and goes on there too. Now let A's processes end and restart,
+with disks that are empty or old, as they may be. Let them reach only the old B. To B, this is a run in which A restarted and nothing else
+happened, so B may never go on, whatever it is shown. Thus a rule can serve one of two halves, and no more, and this one does.
+Waiting does not help, since B may be paused for any time, and nor does asking a launcher, which
+can be cut off with it. Only a third party could tell, and the job has none.
+
+**Test.** `jobs.HalfTheNodes.*` and `jobs.HalfUnderALauncher.*`, `HalfSchedules.KeepEveryPromise`, and the model's `twins`. `tools/plant-bugs` has `either-half-goes-on`, `half-goes-on-alone` and `half-never-goes-on`.
+`jobs.HalfTheNodes.restart_with_the_lowest_among_them_and_the_job_runs_again` is expected to fail. `nor_with_one_in_an_exact_copy_of_its_running_kernel`,
+`so_is_one_in_a_new_container` and `with_the_lowest_among_them_are_not_awaited` failed under the first fix. [checking.md](checking.md) has the model's runs.
+
+**Cost.** A launcher's status says whether it has the lowest node. A job on several machines that loses the other half
+of its nodes for good waits for `isolation-timeout`, and says so, where it was ended within seconds. Unlike the first fix, this one does not outlive the restart of the lowest half on its own machines.
+
+## The first fix, which allowed two outcomes, and was taken out
+
+An independent check found that, by argument. All of what follows is gone from the code.
+
+Either half could decide once every other node answered from the *seat* of its old process. A seat is one node of one job on one machine, and the kernel lets one process at a time hold it. So the answer
 shows that the old process has ended. Each map records the sum of its members' seats. A node that has given up and rejoined counts too.
 
 A half meets every majority, so it finds any map that a majority has accepted, even one that only the forgotten half had heard was decided. The
@@ -19,12 +45,12 @@ could not argue it sound. A hypervisor can hide itself and give two running gues
 program can tell those from a reboot, so a reboot now shows nothing. The same check added the boot time, which moves when a restored copy of a virtual machine sets its clock.
 
 **Copies of a kernel that were still alike made the rule unsafe**, as that check found. Half A is started on the copies, and goes on with B. B then restarts, meets the first A, and goes on again
-from the older map. The new process sees in a copy just what it would see after the old one's death, unless the old one left a trace. So a job now leaves one: a key in the user's keyring
-(`os/kernel_mark.hpp`), whose random number is part of each seat. A copy from before the job has no such key. It is erased when the job ends, and otherwise expires, and where it cannot be made no half goes on. Only a
+from the older map. The new process sees in a copy just what it would see after the old one's death, unless the old one left a trace. So a job now leaves one: a key in the user's keyring,
+whose random number is part of each seat. A copy from before the job has no such key. It is erased when the job ends, and otherwise expires, and where it cannot be made no half goes on. Only a
 copy that was taken during the job, or before the key of a killed job with the same name and secret had gone, still has it. A snapshot of a running node copies its votes, and has always broken majorities too.
 
-The launcher no longer ends a job at exactly half if the rest have been restarted, if a fault that restarts is still due, or if the job is on
-several machines and the command can be run again. It still does under `mpirun` and `srun`, once a rank has finished or is leaving, and when a machine comes that cannot be let in.
+That still left a hole that majorities never had: on such a copy a *new* process could give a false proof, and a collective could then have two outcomes. A job that stops is better than two that disagree.
+No better trace exists, since a copy has them all. The mark also had a flaw of its own: it was not made again if it expired while a machine's nodes were all paused.
 
 **The rules that were tried.** Each went into the Spin model first. `tools/check-model twins 3` has two nodes, each of which can be started
 on a spare machine while its old process is only cut off.
@@ -33,32 +59,18 @@ on a spare machine while its old process is only cut off.
 | --- | --- |
 | answer from new processes, anywhere | two different maps with one number |
 | the same for the half with the lowest node, and from their old seats for the other half | two different maps with one number |
-| the same for the half with the lowest node, and never for the other | the other half stands still after a plain restart |
-| answer from their old seats | no error |
+| the same for the half with the lowest node, and never for the other | the other half stands still after a plain restart. This is the rule now. |
+| answer from their old seats | no error, but only since the model took it that no seat is held twice. With copies, this is the first rule. |
 
 The second fails because the lowest half can go on with replacements, and then really restart. The other half, which was only cut off, then
 holds a true proof, and knows nothing of the map that was made.
-
-**What is left, and why it has no fix.** The job still stops if any of that half comes back where it can show nothing: on another machine, in a new container, after its clock was stepped, or after a
-reboot, which looks just like a virtual machine that was started a second time. Say that a rule lets half A go on when B's nodes come
-back so. A cannot tell that from a run in which the old B is only cut off, so it goes on there too. Now let A's processes end and restart, in
-their seats or not, with disks that are empty or old, as they may be. Let them reach only the old B. To B, this is a run in which A restarted and nothing else
-happened, so B may never go on, whatever it is shown. Thus no rule serves both halves. One can serve a fixed half in every case and the
-other in none, or both wherever there is proof. We chose the second. Waiting does not help, since B may be paused for any time, and nor does asking a launcher, which
-can be cut off with it. Only a third party could tell, and the job has none.
 
 **A schedule's demand that was dropped, and is back.** At first the schedules of this bug let nobody be evicted, and 10,000 passed. Once a node that keeps dying [was kept out](bug-recurring-faults-freeze-the-job.md),
 8 of 4,700 failed (seed 9000012338). In each, some of the half died again within seconds, and a healthy node that lay behind them was evicted, and rejoined. The schedules were changed to
 allow just that, and 12,000 then passed. But it was [a bug](bug-a-node-behind-one-that-keeps-failing-is-evicted.md), which is fixed, and they again let nobody be evicted.
 
-**Test.** `jobs.HalfTheNodes.*` and `jobs.HalfUnderALauncher.*`, `HalfSchedules.KeepEveryPromise`, and the model's `twins`. `tools/plant-bugs` has the first two rules.
-`jobs.HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again` is expected to fail. So is `nor_with_one_in_an_exact_copy_of_its_running_kernel`, whose copy has the key.
-`nor_with_one_in_a_copy_of_its_kernel_from_before_the_job` differs from it in having none, and passes.
-An independent check of the key found two ways in which a half no longer went on, both mended, with the tests `so_is_one_*`, which failed before. A session with a keyring of its own, as a
+**How it was checked.** An independent check of the key found two ways in which a half no longer went on, both of which were mended. A session with a keyring of its own, as a
 service has, could not set the key's lifetime. And an evicted node that left erased the key under its machine's other nodes.
 An independent check ran halves in network namespaces, with restarts, cuts, halves that gave up and rejoined, and twins at the same address. None of 108,000 collectives had two outcomes.
 It also killed, froze and stopped launchers at exactly half, and ran a benchmark whose restart was due 12 s later. All did as is documented.
 As a plain user, in three kinds of session, half of 32 nodes then restarted and went on. A clean job left no key, a killed or stopped one left one, and a full quota did not keep a job from running.
-
-**Cost.** A decision is 8 bytes longer, a survey's answer 16, and a launcher's status 16. A node holds one more descriptor, and a job one key on each machine, which it renews every 30 s. A killed job's key counts against the user's quota, of 200 by default, until five minutes after it has expired. A job on several machines that loses exactly half
-of its nodes for good now waits for `isolation-timeout`, and says so, where it was ended within seconds.

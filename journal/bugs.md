@@ -32,6 +32,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A node that died while it was being admitted counted as silent](bug-death-in-admission-counts-as-silence.md)
 - [A node that an exception had left half changed ran on](bug-half-changed-node-ran-on.md)
 - [A job stopped when exactly half of its nodes restarted](bug-half-the-nodes-restart.md) **open**
+- [A launcher that had once refused a machine never again waited for half of the nodes](bug-launcher-remembers-a-refused-half.md)
 - [A node behind a very slow port was evicted](bug-node-behind-a-slow-port-is-evicted.md) **open**
 - [Faults that recurred froze the job](bug-recurring-faults-freeze-the-job.md) **open**
 - [A link that damages packets was taken for one that flaps](bug-lossy-link-is-taken-for-flapping.md)

@@ -37,7 +37,7 @@ Two were timed again at `fbf0a6f`, after most of the later fixes:
 - A machine cannot come back with another command, or to a run that has lost its majority. The ocean ends once a rank has been missing for 30 s.
 - A slow port [is named later, and less often](bug-slow-port-gets-healthy-ones-blamed.md).
 - A link or node that fails twice in quick succession comes back about 5 s later.
-- A job on several machines that loses [exactly half](bug-half-the-nodes-restart.md) of its nodes for good waits for `isolation-timeout`.
+- A job on several machines that loses [exactly half](bug-half-the-nodes-restart.md) of its nodes for good, but not the lowest, waits for `isolation-timeout`.
 - Each split or subgroup takes [a round trip over all live nodes](bug-communicator-forgotten.md), and each node keeps a register of all open communicators.
 - The drop-in [takes long float sums on one machine too](bug-bits-differ-with-the-machines.md), where the host was 2 to 8 times as fast on a busy one. It does
   [p times the work](bug-mpi-own-operation-not-compared.md) for an operation of mpi4py's on p ranks.
@@ -49,7 +49,7 @@ Two were timed again at `fbf0a6f`, after most of the later fixes:
 
 Nodes of different versions refuse each other, as before, and C++ programs must be compiled again.
 
-- Between nodes: the handshake, hellos, the farewell, the agreement's messages (now in pieces), a recovery's report, decisions (which hold seats and the register), pongs, and some new kinds of message.
+- Between nodes: the handshake, hellos, the farewell, the agreement's messages (now in pieces), a recovery's report, decisions (which hold the register), pongs, and some new kinds of message.
 - Between a leader and its local ranks: the greeting, heartbeats, calls, and operations.
 - Between launchers: their log, the greeting of `status` and `stop`, and the call that wakes a rank on standby.
 - Files: `gridcast-job`, the note that stops a job, flight recordings (version 3), and the digest of the ocean's checkpoints, whose old form is still read.

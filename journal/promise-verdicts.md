@@ -23,7 +23,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | promise | verdict | evidence |
 | --- | --- | --- |
 | A1 | **broken** | Those of E3 and B1. Held here for 2,176,752 outputs, byte by byte. |
-| A2, A3 | **broken** | `HalfTheNodes.nor_with_one_in_an_exact_copy_of_its_running_kernel`, which was not tried here. Held for 545,035 collectives. |
+| A2, A3 | held | 545,035 collectives. A copy of a running kernel, which was not tried here, could break them, [by a rule that has since been replaced](bug-half-the-nodes-restart.md). |
 | A4, A6, A11, A12, A15 | held | Part of A1 |
 | A5, A7 | held | 1,077,204 checks; 179,060 sums |
 | A8 | held | 121,640 repeats in a job and 4,976 across jobs |
@@ -44,7 +44,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | M8 | held, as A2 | 149 partitions. Nor did half go on while one of the rest was only paused. |
 | M9, M10 | held | 40 calls that raced an eviction, and one before and after every `rejoin()`; set pieces |
 | M11, M18 | held | 11,017 admissions, of which 558 were to a communicator that had lost all its members. No lasting one went missing. A full disk was not tried. |
-| M12 | **broken** | `HalfTheNodes.come_back_on_other_machines_and_the_job_runs_again`. Nor does a job outlive the restart of more than half. Held in 152 kills of exactly half, from 1x2 to 4x4, some while the halves were cut apart or the other was paused. |
+| M12 | **broken** | `HalfTheNodes.restart_with_the_lowest_among_them_and_the_job_runs_again`. Nor does a job outlive the restart of more than half. Under the earlier rule, which let either half go on, it held in 152 kills of exactly half, from 1x2 to 4x4, some while the halves were cut apart or the other was paused. |
 | M13 | held | 2,293 checks; 3 set pieces |
 | M14, M16 | held | A set piece each |
 | M15 | held, but see O7 | 51 stopped local ranks. 328 calls of `test()` and `wait_for()` beside a stopped leader returned in time. |

@@ -22,13 +22,10 @@ Each is a bug until it is shown not to be. None has a test, since none can be br
 These have since been traced and fixed: [two real jobs that never ended](bug-tester-waits-for-a-rank-that-cannot-start.md), [nodes on a starved core that were evicted](bug-starved-node-is-evicted.md), and
 [a healthy one that fell silent](bug-node-waits-for-its-planners-lock.md) among 256 that were planning on one crowded core.
 
+Two flaws in waiting for exactly half of the nodes had been found only by reading. [A refusal that never lapsed](bug-launcher-remembers-a-refused-half.md) was brought about, and is fixed.
+The job's mark, which was not made again once it had expired, [no longer exists](bug-half-the-nodes-restart.md).
+
 One lead was no bug. A new subgroup's first call has the number 1, on all its members, since opening it takes 0. Nothing promises another, and `next_sequence()` gives it.
-
-## Found by reading, and not yet brought about
-
-- **A launcher that has once refused a machine at exactly half** never again waits for the command to be rerun (`ReturnCheck::has_refused_a_half`). If the missing half was only paused or cut off, and
-  the job goes on, a later half that crashes may be ended rather than awaited. The refusal should lapse with its map.
-- **The job's mark is not made again** if it expires while every node of a machine is paused for longer than `isolation-timeout`. Nodes that are restarted there may then show nothing.
 
 ## Silent jobs under ThreadSanitizer on a starved host
 

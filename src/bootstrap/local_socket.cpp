@@ -70,15 +70,6 @@ os::Descriptor listen_locally(const std::string& name) {
   return socket;
 }
 
-os::Descriptor hold_name(const std::string& name) {
-  os::Descriptor socket = os::open_socket(AF_UNIX);
-  for (int tries = 1; !apply_name(::bind, socket, name); ++tries) {
-    if (errno != EADDRINUSE || tries == kTries) return {};
-    std::this_thread::sleep_for(kBetweenTries);
-  }
-  return socket;
-}
-
 os::Descriptor connect_locally(const std::string& name, Search search) {
   os::Descriptor socket = connect_to_own(name);
   if (socket || search == Search::usual_name) return socket;

@@ -16,9 +16,6 @@ enum class Search : std::uint8_t { usual_name, all_names };
 // Throws std::runtime_error, as when the same node is running already.
 os::Descriptor listen_locally(const std::string& name);
 
-// A socket that has this name and takes no calls, or none if another keeps the name.
-os::Descriptor hold_name(const std::string& name);
-
 // A non-blocking connection to a process of this user, or none. It never waits, but with
 // `all_names` it may read a list of all the machine's unix sockets. Throws std::system_error.
 os::Descriptor connect_locally(const std::string& name, Search search);

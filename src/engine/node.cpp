@@ -37,7 +37,7 @@ class Node::Parts {
                  agreement_.send_register_news(to, std::move(bytes));
                }),
         agreement_(config_.first_map, config_.placement, config_.node, config_.timeouts,
-                   config_.seat, config_.nonce, router_, comms_, host),
+                   config_.nonce, router_, comms_, host),
         asked_(config_.ranks_per_node) {
     agreement_.set_time(now);
     if (config_.merges_wake_ups) router_.merge_wake_ups();
@@ -47,7 +47,6 @@ class Node::Parts {
   void command(Slot slot, Command command) { commands_.emplace_back(slot, std::move(command)); }
   Time advance(Time now);
   bool finished() const { return finished_; }
-  bool job_has_ended() const { return comms_.ending() == CommTable::Ending::all_left; }
   Status status() const;
   void list_working_set(base::WorkingSet& set) const;
   fabric::Router& router() { return router_; }
@@ -319,7 +318,6 @@ void Node::receive(Direction direction, fabric::Packet packet) {
 void Node::command(Slot slot, Command command) { parts_->command(slot, std::move(command)); }
 Time Node::advance(Time now) { return parts_->advance(now); }
 bool Node::finished() const { return parts_->finished(); }
-bool Node::job_has_ended() const { return parts_->job_has_ended(); }
 Status Node::status() const { return parts_->status(); }
 void Node::list_working_set(base::WorkingSet& set) const { parts_->list_working_set(set); }
 void Node::set_link_share(Direction direction, double share_of_bandwidth) {

@@ -40,8 +40,6 @@ struct NodeConfig {
   // Off so that the simulator's figures are the schedule's. Turn it on for real processes, as the
   // runtime does. See journal/cpu-per-packet.md.
   bool merges_wake_ups = false;
-  // As good as random. A process may have an earlier one's only if that has surely ended.
-  std::uint64_t seat = 0;
   std::uint64_t nonce = 0;  // Random, and new for every process.
   std::shared_ptr<RankMapCache> rank_maps = make_rank_map_cache();
 };
@@ -95,8 +93,6 @@ class Node {
 
   // True after Left or Refused went to every rank. The driver sends what it holds, and closes.
   bool finished() const;
-  // A node may also finish while others go on.
-  bool job_has_ended() const;
   Status status() const;
   void list_working_set(base::WorkingSet& set) const;
   // Makes an emulated outgoing link slower than the rest, as a faulty one would be.

@@ -234,7 +234,7 @@ void GossipLog::take(Peer& from, Farewell farewell) {
 std::optional<GossipLog::Message> GossipLog::next_for(Peer& peer) {
   if (std::exchange(peer.introduction_due, false)) {
     const LauncherStatus& mine = launcher_statuses_[layout_.self];
-    return Introduction{layout_.self, life_, run_, mine.job, mine.command, mine.identity};
+    return Introduction{layout_.self, life_, run_, mine.job, mine.command};
   }
   if (is_outside(peer) && peer.who && !peer.invited) {
     const bool founder = was_there(*peer.who);

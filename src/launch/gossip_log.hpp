@@ -43,8 +43,7 @@ struct Introduction {
   RunId run = RunId::none;
   std::uint64_t job = 0;  // As in its LauncherStatus.
   std::uint64_t command = 0;
-  std::uint64_t identity = 0;
-  auto fields() { return std::tie(machine, life, run, job, command, identity); }
+  auto fields() { return std::tie(machine, life, run, job, command); }
 };
 
 struct LauncherStatus {
@@ -53,7 +52,6 @@ struct LauncherStatus {
   std::uint64_t job = 0;      // A fingerprint of what must be the same on every machine.
   std::uint64_t command = 0;  // Another, of the program and its arguments,
   std::uint64_t command_less_folder = 0;  // and one that machines should share.
-  std::uint64_t identity = 0;             // Its os::sure_machine_identity().
   bool joining = false;                   // Some rank of its has called join(),
   bool joined = false;                    // and some call has returned.
   bool left = false;                      // It was interrupted.
@@ -67,8 +65,8 @@ struct LauncherStatus {
   // The machines that refuse its key. It calls only a few, and the others would think them absent.
   std::vector<std::uint32_t> refused_by;
   auto fields() {
-    return std::tie(beat, life, job, command, command_less_folder, identity, joining, joined, left,
-                    idle, finishing, stopped, any_ended, census, stranded, order, refused_by);
+    return std::tie(beat, life, job, command, command_less_folder, joining, joined, left, idle,
+                    finishing, stopped, any_ended, census, stranded, order, refused_by);
   }
   bool operator==(const LauncherStatus&) const = default;
 };

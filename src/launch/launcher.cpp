@@ -14,7 +14,6 @@
 #include "launch/rerun.hpp"
 #include "launch/return_check.hpp"
 #include "launch/spool.hpp"
-#include "os/machine.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -147,8 +146,7 @@ class Launcher::Parts {
         returns_(io_, job_.map, layout_, config::Key::read(files_.at("key-file")), gossip_log_),
         launcher_status_{.job = fingerprint(job_),
                          .command = command_fingerprint(job_, true),
-                         .command_less_folder = command_fingerprint(job_, false),
-                         .identity = os::sure_machine_identity()} {
+                         .command_less_folder = command_fingerprint(job_, false)} {
     if (layout_.machines.size() > 1) {
       accept_reruns(job_, mailbox_);
       mailbox_.leave(bootstrap::Mailbox::kSeveralMachines);
@@ -550,17 +548,20 @@ class Launcher::Parts {
       if (!launcher_status_.stranded) launcher_status_.stranded = launcher_status.stranded;
     }
     if (!launcher_status_.stranded || !ending_.stranded.empty()) return;
+    const NodeCount& count = *launcher_status_.stranded;
     ending_.stranded = fmt::format(
         "the job was ended, because no majority can ever form again: only {} of the {} nodes of "
-        "map {} can still vote. The rest have ended, and a restarted node has no vote",
-        launcher_status_.stranded->voters, launcher_status_.stranded->map_size,
-        static_cast<std::uint32_t>(launcher_status_.stranded->epoch));
+        "map {} can still vote. The rest have ended, and a restarted node has no vote{}",
+        count.voters, count.map_size, static_cast<std::uint32_t>(count.epoch),
+        2 * count.voters == count.map_size && !count.has_lowest
+            ? ". Exactly half can go on only with the map's lowest node"
+            : "");
     stop();
   }
 
   // Nobody is at hand to run the command again for a task of mpirun or Slurm.
   bool takes_reruns() const {
-    return layout_.machines.size() > 1 && !layout_.tasks && !returns_.has_refused_a_half() &&
+    return layout_.machines.size() > 1 && !layout_.tasks && !returns_.refuses_a_half() &&
            std::ranges::none_of(gossip_log_.launcher_statuses(), &LauncherStatus::finishing);
   }
 
@@ -578,8 +579,10 @@ class Launcher::Parts {
       if (!launcher_status.idle && !gossip_log_.vacant(machine))
         reports.push_back(gossip_log_.lost(machine) ? MajorityReport() : launcher_status.census);
     }
+    Epoch map{};
+    for (const MajorityReport& report : reports) map = std::max(map, report.count.epoch);
     const std::optional<NodeCount> stranded = census_.judge(reports, expects_restarts());
-    if (census_.awaits_half() && takes_reruns() && !std::exchange(told_of_half_, true)) {
+    if (census_.awaits_half() && takes_reruns() && std::exchange(told_of_half_, map) != map) {
       tell(
           "half of the nodes have ended, and the rest wait for them until `isolation-timeout`. "
           "Run the same command again where they ran, or end the job with `gridcast stop`");
@@ -623,7 +626,7 @@ class Launcher::Parts {
   std::size_t restarts_due_ = 0;  // Of those.
   bool children_ended_ = false;
   bool rejoins_ = false;
-  bool told_of_half_ = false;
+  Epoch told_of_half_{};      // The map.
   bool left_untold_ = false;  // It has left, so a stop order would no longer reach the others.
 };
 

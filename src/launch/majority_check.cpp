@@ -21,12 +21,18 @@ std::optional<NodeCount> count_of(const std::vector<bootstrap::AdminReply>& repl
                .nodes = 1,
                .voters = status->member ? 1U : 0U,
                .leaving = status->leaving ? 1U : 0U,
-               .restarted = is_in_map && !status->member ? 1U : 0U});
+               .restarted = is_in_map && !status->member ? 1U : 0U,
+               .has_lowest = status->member && is_lowest(status->node, status->dead)});
   }
   return count;
 }
 
 }  // namespace
+
+bool is_lowest(NodeId node, const std::vector<NodeId>& dead) {
+  const auto below = std::ranges::count_if(dead, [&](NodeId other) { return other < node; });
+  return std::cmp_equal(below, index(node)) && std::ranges::count(dead, node) == 0;
+}
 
 void NodeCount::add(NodeCount other) {
   if (other.epoch > epoch) std::swap(*this, other);
@@ -34,11 +40,12 @@ void NodeCount::add(NodeCount other) {
   voters += other.epoch == epoch ? other.voters : other.nodes;
   leaving += other.leaving;
   restarted += other.epoch == epoch ? other.restarted : 0;
+  has_lowest = has_lowest || (other.epoch == epoch ? other.has_lowest : other.nodes > 0);
 }
 
 // A restarted node that cannot get in ends after the start timeout, and then no longer counts.
 bool NodeCount::is_stranded(bool expects_restarts) const {
-  if (!is_half()) return lacks_majority();
+  if (!is_deciding_half()) return lacks_majority();
   return voters + restarted < map_size && (!expects_restarts || leaving > 0);
 }
 

@@ -7,8 +7,8 @@
 //    one that has left the job may be writing its results.
 // 2. Each says that it needs a majority, so that none of its ranks can end by itself.
 // 3. Those that may have a vote on the latest map that any holds are under half of that map. Nodes
-//    that start later have none. Exactly half are too few as well, unless the rest have been
-//    started again, or may yet be.
+//    that start later have none. Exactly half are too few as well, unless they have the map's
+//    lowest node, and the rest have been started again or may yet be.
 // 4. That stays so while every machine asks afresh, since their answers are of different moments.
 #pragma once
 
@@ -24,16 +24,20 @@ struct NodeCount {
   std::uint64_t voters = 0;  // With those that have yet to hear of that map.
   std::uint64_t leaving = 0;
   std::uint64_t restarted = 0;  // That map holds their nodes, but not these incarnations.
+  bool has_lowest = false;      // The map's lowest node may be among the voters.
 
   void add(NodeCount other);
   // Before the first map there is no majority to lose, and the start timeout names what is missing.
   bool lacks_majority() const { return epoch != Epoch{} && 2 * voters <= map_size; }
-  bool is_half() const { return epoch != Epoch{} && 2 * voters == map_size; }
+  bool is_deciding_half() const { return has_lowest && 2 * voters == map_size; }
   bool is_stranded(bool expects_restarts) const;
 
-  auto fields() { return std::tie(epoch, map_size, nodes, voters, leaving, restarted); }
+  auto fields() { return std::tie(epoch, map_size, nodes, voters, leaving, restarted, has_lowest); }
   bool operator==(const NodeCount&) const = default;
 };
+
+// Whether the node is the lowest of the map that lacks `dead`.
+bool is_lowest(NodeId node, const std::vector<NodeId>& dead);
 
 // What one machine has found.
 struct MajorityReport {

@@ -25,6 +25,7 @@ std::optional<NodeCount> those_at_work(const std::vector<bootstrap::AdminReply>&
     if (status && status->member && !status->leaving &&
         std::ranges::count(latest->dead, status->node) == 0) {
       ++count.voters;
+      count.has_lowest = count.has_lowest || is_lowest(status->node, latest->dead);
     }
   }
   return count;
@@ -54,6 +55,7 @@ void ReturnCheck::tick() {
       judge_by_machines(newcomer, waited);
     }
   }
+  if (hopeful.empty()) refuses_a_half_ = false;
   if (!hopeful.empty() && ticks_ >= ask_at_) ask_nodes(std::move(hopeful));
 }
 
@@ -87,13 +89,6 @@ void ReturnCheck::judge_by_machines(const Introduction& newcomer, std::size_t wa
   }
 }
 
-// Otherwise its nodes cannot show that the old ones have ended, or the run may have been stopped
-// while the two halves were out of touch.
-bool ReturnCheck::has_come_back(const Introduction& newcomer) const {
-  return newcomer.identity == gossip_log_.launcher_statuses()[newcomer.machine].identity &&
-         gossip_log_.seen_to_go(newcomer.machine);
-}
-
 void ReturnCheck::ask_nodes(std::vector<Introduction> newcomers) {
   std::vector<bootstrap::AdminQuestion> questions;
   questions.reserve(nodes_.size());
@@ -102,10 +97,11 @@ void ReturnCheck::ask_nodes(std::vector<Introduction> newcomers) {
   errands_.ask(std::move(questions), [this, newcomers = std::move(newcomers)](const auto& replies) {
     ask_at_ = ticks_ + kTicksBetweenAsking;
     const std::optional<NodeCount> count = those_at_work(replies, layout_.addresses.size());
-    const bool is_half = count && count->is_half();
+    const bool is_half = count && count->is_deciding_half();
+    refuses_a_half_ = false;
     for (const Introduction& newcomer : newcomers) {
-      if (is_half ? !has_come_back(newcomer) : !count || count->lacks_majority()) {
-        has_refused_a_half_ = has_refused_a_half_ || is_half;
+      if (is_half ? !gossip_log_.seen_to_go(newcomer.machine) : !count || count->lacks_majority()) {
+        refuses_a_half_ = is_half;
         gossip_log_.refuse(newcomer, "too few of its nodes are at work for it to go on");
       } else if (objection(newcomer).empty()) {
         gossip_log_.admit(newcomer);

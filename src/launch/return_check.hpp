@@ -6,8 +6,8 @@
 // 1. It has the grid and the command that its machine had in this run.
 // 2. The run has not been stopped.
 // 3. The run can go on: asked now, enough nodes of its latest map still have their votes, and are
-//    not leaving. Exactly half are enough only for the very machine that left, if its last launcher
-//    was seen to go and it has not been rebooted.
+//    not leaving. Exactly half are enough only with the map's lowest node, and if the newcomer's
+//    predecessor was seen to go. Else the run may have been stopped while they were out of touch.
 //    Before the first map, no rank may have finished, and most of the machines must
 //    have been heard from since the newcomer called. Half will do if its machine's last launcher
 //    was seen to go.
@@ -27,13 +27,12 @@ class ReturnCheck {
   void name_job(std::string job_name) { errands_.name_job(std::move(job_name)); }
   // Lets newcomers in, or tells them why not.
   void tick();
-  // Whether half of the nodes waited for a machine that then came, and could not be let in.
-  bool has_refused_a_half() const { return has_refused_a_half_; }
+  // Whether half of the nodes wait for a machine that is calling now, and cannot be let in.
+  bool refuses_a_half() const { return refuses_a_half_; }
 
  private:
   std::string objection(const Introduction& newcomer) const;
   void judge_by_machines(const Introduction& newcomer, std::size_t waited);
-  bool has_come_back(const Introduction& newcomer) const;
   void ask_nodes(std::vector<Introduction> newcomers);
 
   std::vector<NodeId> nodes_;
@@ -42,7 +41,7 @@ class ReturnCheck {
   std::map<std::uint64_t, std::size_t> first_seen_;  // The tick, by life.
   std::size_t ticks_ = 0;
   std::size_t ask_at_ = 0;
-  bool has_refused_a_half_ = false;
+  bool refuses_a_half_ = false;
   AdminClient errands_;
 };
 

@@ -22,8 +22,6 @@ void merge(Findings& all, Findings more, OpenCollectives& collectives) {
   append(all.joiners, more.joiners);
   append(all.links, more.links);
   all.some_were_members = all.some_were_members || more.some_were_members;
-  all.seats += more.seats;
-  all.seats_in_last_map += more.seats_in_last_map;
   all.slow_ports.merge(more.slow_ports);
   if (more.highest_vote &&
       (!all.highest_vote || all.highest_vote->ballot < more.highest_vote->ballot)) {
@@ -35,11 +33,10 @@ void merge(Findings& all, Findings more, OpenCollectives& collectives) {
 }  // namespace
 
 Agreement::Agreement(const Map& first_map, const Placement& placement, NodeId self,
-                     const Timeouts& timeouts, std::uint64_t seat, std::uint64_t nonce,
-                     fabric::Router& router, OpenCollectives& collectives, EventSink& event_sink)
+                     const Timeouts& timeouts, std::uint64_t nonce, fabric::Router& router,
+                     OpenCollectives& collectives, EventSink& event_sink)
     : self_(self),
       timeouts_(timeouts),
-      seat_(seat),
       nonce_(nonce),
       router_(router),
       collectives_(collectives),
@@ -338,8 +335,6 @@ void Agreement::spread_survey() {
 void Agreement::report() {
   Findings own{.highest_vote = vote_};
   own.some_were_members = was_member_;
-  own.seats = seat_;
-  own.seats_in_last_map = map_.live(self_) ? seat_ : 0;
   if (member_state_ == MemberState::member) {
     own.members = {self_};
     own.collectives = collectives_.report();
@@ -371,8 +366,8 @@ void Agreement::report() {
   std::erase_if(left_out_at_, [&](const auto& node) {
     return neighbours_.awake() - node.second >= timeouts_.suspicion;
   });
-  const Assessment assessment = assess(map_, epoch(), last_ ? last_->seats : 0, wave_->findings,
-                                       left_out_at_, timeouts_.evicts_silent_nodes);
+  const Assessment assessment =
+      assess(map_, epoch(), wave_->findings, left_out_at_, timeouts_.evicts_silent_nodes);
   wave_->has_quorum = assessment.has_quorum;
   if (!assessment.has_quorum || !assessment.missing.empty() || !missing_since_.empty()) {
     on_stalled({assessment.missing, static_cast<std::uint32_t>(wave_->findings.members.size()),

@@ -8,10 +8,10 @@
 // An incarnation votes only on successors of a map that holds it, and a restart makes a new
 // incarnation. So no vote can be forgotten and cast again.
 //
-// A quorum is a majority of the last map. So is exactly half of it, if each of the other nodes
-// answers from a new incarnation in the old one's seat, which shows that the old one has ended. A
-// half meets every majority, and the other half cannot have gone on: it would have had to outlive
-// this one. A mere replacement is not enough, since the old process may only be cut off.
+// A quorum is a majority of the last map, or exactly half of it with its lowest node. So any two
+// quorums share a voter, and nothing rests on knowing that a process has ended: a node that answers
+// from a new one may still run elsewhere, cut off. The half also waits until each of the other
+// nodes answers, so that a cut alone never evicts half of a job.
 #pragma once
 
 #include <map>
@@ -34,8 +34,8 @@ enum class MemberState : std::uint8_t {
 class Agreement {
  public:
   Agreement(const Map& first_map, const Placement& placement, NodeId self, const Timeouts& timeouts,
-            std::uint64_t seat, std::uint64_t nonce, fabric::Router& router,
-            OpenCollectives& collectives, EventSink& event_sink);
+            std::uint64_t nonce, fabric::Router& router, OpenCollectives& collectives,
+            EventSink& event_sink);
 
   void set_time(Time now) { neighbours_.set_time(now); }
   void on_arrival(const fabric::Arrival& arrival);
@@ -130,7 +130,6 @@ class Agreement {
 
   NodeId self_;
   Timeouts timeouts_;
-  std::uint64_t seat_;
   std::uint64_t nonce_;
   fabric::Router& router_;
   OpenCollectives& collectives_;

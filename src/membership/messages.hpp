@@ -30,10 +30,9 @@ struct Decision {
   std::vector<Link> cuts;
   Rates rates;
   std::vector<NodeId> admitted;  // Ascending. Empty in the first map, which admits all.
-  std::uint64_t seats = 0;       // The sum of its members'. See engine::NodeConfig::seat.
   base::Bytes verdicts;
 
-  auto fields() { return std::tie(epoch, origin, dead, cuts, rates, admitted, seats, verdicts); }
+  auto fields() { return std::tie(epoch, origin, dead, cuts, rates, admitted, verdicts); }
 };
 
 struct Vote {
@@ -68,13 +67,11 @@ struct Findings {
   std::map<NodeId, Share> slow_ports;
   std::optional<Vote> highest_vote;
   base::Bytes collectives;
-  bool some_were_members = false;       // A process that answered has been in a map, if only once.
-  std::uint64_t seats = 0;              // The sum of all that answered,
-  std::uint64_t seats_in_last_map = 0;  // and of those whose nodes the last map holds.
+  bool some_were_members = false;  // A process that answered has been in a map, if only once.
 
   auto fields() {
     return std::tie(members, joiners, links, slow_ports, highest_vote, collectives,
-                    some_were_members, seats, seats_in_last_map);
+                    some_were_members);
   }
 };
 

@@ -55,6 +55,16 @@ Map with_measured_rates(Map map, const Findings& findings) {
   return map;
 }
 
+bool is_quorum(const Map& last, const Findings& findings, const Map& answered) {
+  const std::size_t twice_the_voters = 2 * findings.members.size();
+  if (twice_the_voters != last.live_count()) return twice_the_voters > last.live_count();
+  const std::vector<NodeId> nodes = last.live_nodes();
+  const bool has_lowest = std::ranges::count(findings.members, nodes.front()) > 0;
+  const bool rest_are_back =
+      std::ranges::all_of(nodes, [&](NodeId node) { return answered.live(node); });
+  return has_lowest && rest_are_back;
+}
+
 }  // namespace
 
 Share own_share(Link link, Share measured, const Rates& rates) {
@@ -62,9 +72,8 @@ Share own_share(Link link, Share measured, const Rates& rates) {
   return port < Share::full && 2 * fraction(measured) >= fraction(port) ? Share::full : measured;
 }
 
-Assessment assess(const Map& last, Epoch last_epoch, std::uint64_t last_seats,
-                  const Findings& findings, const std::map<NodeId, Time>& lately_left_out,
-                  bool evicts_silent_nodes) {
+Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
+                  const std::map<NodeId, Time>& lately_left_out, bool evicts_silent_nodes) {
   const Shape& shape = last.shape();
   const Map answered = those_who_answered(shape, findings);
   const bool is_first = last_epoch == Epoch{};
@@ -92,13 +101,8 @@ Assessment assess(const Map& last, Epoch last_epoch, std::uint64_t last_seats,
   for (const NodeId node : last.live_nodes()) {
     if (!answered.live(node) && (is_first || !given_up(node))) assessment.missing.push_back(node);
   }
-  const std::size_t twice_the_voters = 2 * findings.members.size();
-  const bool rest_have_ended =
-      findings.seats_in_last_map == last_seats &&
-      std::ranges::all_of(last.live_nodes(), [&](NodeId node) { return answered.live(node); });
-  assessment.has_quorum = is_first ? assessment.missing.empty()
-                                   : twice_the_voters > last.live_count() ||
-                                         (twice_the_voters == last.live_count() && rest_have_ended);
+  assessment.has_quorum =
+      is_first ? assessment.missing.empty() : is_quorum(last, findings, answered);
   return assessment;
 }
 
@@ -122,8 +126,7 @@ Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings) {
   Decision decision{.epoch = static_cast<Epoch>(static_cast<std::uint32_t>(last_epoch) + 1),
                     .dead = map.dead_nodes(),
                     .cuts = map.cuts(),
-                    .rates = map.rates(),
-                    .seats = findings.seats};
+                    .rates = map.rates()};
   if (last_epoch != Epoch{}) {
     decision.admitted = findings.joiners;
     std::ranges::sort(decision.admitted);

@@ -16,9 +16,8 @@ struct Assessment {
 };
 
 // A node that was left out within the timeout may have been the way to its neighbours until then.
-Assessment assess(const Map& last, Epoch last_epoch, std::uint64_t last_seats,
-                  const Findings& findings, const std::map<NodeId, Time>& lately_left_out,
-                  bool evicts_silent_nodes);
+Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
+                  const std::map<NodeId, Time>& lately_left_out, bool evicts_silent_nodes);
 
 // Whether some nodes did not answer, and every link to them is said to be gone. While one is only
 // silent, a paused node may lie beyond it, and be the way to all the others.

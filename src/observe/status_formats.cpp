@@ -42,18 +42,23 @@ std::string progress_text(const CollectiveProgress& progress) {
 
 std::string to_do(const Diagnosis& diagnosis) {
   if (diagnosis.gone.empty()) return {};
+  const std::vector<NodeId> members = diagnosis.map.live_nodes();
   std::size_t members_gone = 0;
+  bool lowest_is_gone = false;
   for (const auto& [host, nodes] : diagnosis.gone) {
     members_gone +=
         std::ranges::count_if(nodes, [&](NodeId node) { return diagnosis.map.live(node); });
+    lowest_is_gone =
+        lowest_is_gone || (!members.empty() && std::ranges::count(nodes, members.front()) > 0);
   }
   // Restarted nodes have no vote, so running the command again cannot bring a majority back.
-  if (2 * members_gone >= diagnosis.map.live_nodes().size()) {
-    const bool is_half = 2 * members_gone == diagnosis.map.live_nodes().size();
+  if (2 * members_gone >= members.size()) {
+    const bool may_return = 2 * members_gone == members.size() && !lowest_is_gone;
     return fmt::format(
         "{:12}check this machine's network, and ask on another: no majority answers here{}\n",
         "To do",
-        is_half ? ". If the other half has ended, run the job's command again where it ran" : "");
+        may_return ? ". If the other half has ended, run the job's command again where it ran"
+                   : "");
   }
   return section("To do", diagnosis.gone, [&](const auto& host) {
     if (diagnosis.stalled_hosts.contains(host.first)) {

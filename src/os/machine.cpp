@@ -5,6 +5,7 @@
 #include <net/if.h>
 #include <netinet/in.h>
 
+#include <filesystem>
 #include <fstream>
 #include <random>
 
@@ -48,17 +49,6 @@ std::uint64_t machine_identity() {
   if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot)) return std::random_device()();
   const std::string facts = fmt::format("{} {} {} {}", boot, clock_name(), namespace_name("net"),
                                         fmt::join(interface_addresses(), " "));
-  return base::checksum(std::as_bytes(std::span(facts)));
-}
-
-// Copies of a virtual machine's memory may be given one address too. But each sets its clock when
-// it is restored, and that moves the time at which it believes itself to have booted.
-std::uint64_t sure_machine_identity(const std::filesystem::path& kernel_statistics) {
-  std::ifstream file(kernel_statistics);
-  std::string line;
-  while (std::getline(file, line) && !line.starts_with("btime ")) continue;
-  if (!file || namespace_name("net").empty()) return std::random_device()();
-  const std::string facts = fmt::format("{} {}", machine_identity(), line);
   return base::checksum(std::as_bytes(std::span(facts)));
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -22,10 +21,5 @@ std::string clock_name();
 
 // Equal for processes that share a clock and a loopback interface.
 std::uint64_t machine_identity();
-
-// Two processes with this the same share a running kernel and a network namespace. It changes with
-// a reboot, and when the clock is set. Hardware is not asked: a virtual machine can pass for any,
-// and can be started again while it still runs.
-std::uint64_t sure_machine_identity(const std::filesystem::path& kernel_statistics = "/proc/stat");
 
 }  // namespace gridcast::os

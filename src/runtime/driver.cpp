@@ -18,11 +18,10 @@
 namespace gridcast::runtime {
 namespace {
 
-engine::NodeConfig config_of(const config::Settings& settings, const bootstrap::Seat& seat) {
-  engine::NodeConfig config = runtime::config_of(settings);
+engine::NodeConfig real_config_of(const config::Settings& settings) {
+  engine::NodeConfig config = config_of(settings);
   config.describe_node = [&settings](NodeId node) { return settings.describe(node); };
   config.merges_wake_ups = true;
-  config.seat = seat.number();
   std::memcpy(&config.nonce, config::random_digest().data(), sizeof(config.nonce));
   return config;
 }
@@ -50,7 +49,6 @@ Driver::Driver(bootstrap::JobConfig& job, os::Poller& poller, LeaderCommands& co
       own_wires_(job.own_wires),
       poller_(poller),
       leaders_commands_(commands),
-      seat_(job),
       log_(config::Log::of_node(settings_)),
       folder_(settings_),
       recorder_(settings_, folder_),
@@ -66,7 +64,7 @@ void Driver::start() {
   if (log_.shows(config::LogLevel::info)) {
     log_.info("the placement is " + config::placement_text(settings_.placement, settings_.shape));
   }
-  node_.emplace(config_of(settings_, seat_), static_cast<Host&>(*this), os::clock_now());
+  node_.emplace(real_config_of(settings_), static_cast<Host&>(*this), os::clock_now());
   connector_.open_lines();
 }
 
@@ -103,7 +101,6 @@ void Driver::work() {
   next_work_ = std::min(links_.settle(rounded_), ranks_.next_look());
   in_touch_at_ = std::max(in_touch_at_, now);
   if (save_map_at_ <= now) save_map();
-  seat_.keep(now);
 }
 
 // An idle node works once a heartbeat, so this is seldom due.
@@ -205,7 +202,6 @@ void Driver::notify(engine::Slot slot, engine::Notice notice) {
   if (auto* const counted = std::get_if<engine::NodeCounters>(&notice)) add_delays(*counted);
   if (auto* const finished = std::get_if<engine::Finished>(&notice)) finished->epoch = epoch_;
   admitted_ = admitted_ || std::holds_alternative<engine::Admitted>(notice);
-  if (std::holds_alternative<engine::Left>(notice) && node_->job_has_ended()) seat_.give_up();
   if (is_last(notice)) connector_.stop_taking_ranks();
   recorder_.notice(slot, notice);
   ranks_.notify(slot, std::move(notice));

@@ -1,7 +1,6 @@
 // Runs one node on real sockets and a real clock. One thread at a time makes all the calls.
 #pragma once
 
-#include "bootstrap/seat.hpp"
 #include "os/kernel_counters.hpp"
 #include "runtime/flight_recorder.hpp"
 #include "runtime/inbox.hpp"
@@ -90,7 +89,6 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   const std::set<Direction>& own_wires_;
   os::Poller& poller_;
   LeaderCommands& leaders_commands_;
-  bootstrap::Seat seat_;
   config::Log log_;
   StateFolder folder_;
   FlightRecorder recorder_;

@@ -14,12 +14,8 @@ SimContext::SimContext(Setup given, RankProgram every_rank)
       clock(kStart, setup.first_map.shape().size(), setup.jitter, random.next()),
       network(setup, clock, random.next()) {}
 
-Incarnation::Incarnation(SimContext& context, NodeId node, int number, std::uint64_t seat)
-    : context_(context),
-      node_(node),
-      number_(number),
-      seat_(seat),
-      running_(context.setup.ranks_per_node) {
+Incarnation::Incarnation(SimContext& context, NodeId node, int number)
+    : context_(context), node_(node), number_(number), running_(context.setup.ranks_per_node) {
   context_.running_ranks += running_;
   for (engine::Slot slot = 0; slot < running_; ++slot) {
     const auto rank = static_cast<Rank>(index(node) * running_ + slot);
@@ -167,7 +163,6 @@ void Incarnation::attach() {
                                    .algorithms = setup.algorithms,
                                    .placement = setup.placement,
                                    .merges_wake_ups = setup.merges_wake_ups,
-                                   .seat = seat_,
                                    .nonce = context_.random.next(),
                                    .rank_maps = setup.shares_plans ? context_.rank_maps
                                                                    : engine::make_rank_map_cache()},

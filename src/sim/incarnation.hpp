@@ -30,7 +30,7 @@ class Incarnation final : public engine::Host,
                           public HostNode,
                           public std::enable_shared_from_this<Incarnation> {
  public:
-  Incarnation(SimContext& context, NodeId node, int number, std::uint64_t seat);
+  Incarnation(SimContext& context, NodeId node, int number);
   Incarnation(const Incarnation&) = delete;
   ~Incarnation() override;
 
@@ -41,7 +41,6 @@ class Incarnation final : public engine::Host,
   // Paces the emulated links as the network says.
   void set_link_speeds();
   std::optional<engine::Status> status() const;
-  std::uint64_t seat() const { return seat_; }
 
   void transmit(Direction direction, fabric::Packet packet, Time needed_by) override;
   std::size_t unacknowledged_bytes() const override;
@@ -70,7 +69,6 @@ class Incarnation final : public engine::Host,
   SimContext& context_;
   NodeId node_;
   int number_;
-  std::uint64_t seat_;
   bool killed_ = false;
   std::size_t packets_left_ = SIZE_MAX;
   std::optional<engine::Node> core_;  // From when all ranks have attached until it has finished.

@@ -37,8 +37,7 @@ class Simulation::World {
       : context(std::move(setup), std::move(program)),
         nodes(context.setup.first_map.shape().size()) {
     for (const NodeId node : context.setup.first_map.live_nodes()) {
-      nodes[index(node)] =
-          std::make_shared<Incarnation>(context, node, 0, scramble(index(node), 0));
+      nodes[index(node)] = std::make_shared<Incarnation>(context, node, 0);
     }
   }
 
@@ -124,15 +123,12 @@ void Simulation::kill_after(NodeId node, std::size_t packets) {
 
 void Simulation::power_off(NodeId node) { world_->kill(node, Presence::silent); }
 
-void Simulation::restart(NodeId node, RestartOn machine) {
+void Simulation::restart(NodeId node) {
   std::shared_ptr<Incarnation>& present = world_->nodes[index(node)];
   if (!present) return;
   kill(node);
   world_->replaced.push_back(present);
-  const int number = present->incarnation() + 1;
-  const std::uint64_t seat =
-      machine == RestartOn::same_machine ? present->seat() : scramble(present->seat(), number);
-  present = std::make_shared<Incarnation>(world_->context, node, number, seat);
+  present = std::make_shared<Incarnation>(world_->context, node, present->incarnation() + 1);
 }
 
 void Simulation::pause(NodeId node, Duration duration) {

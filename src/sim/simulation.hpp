@@ -65,8 +65,6 @@ class Process {
   virtual void sleep(Duration duration) = 0;
 };
 
-enum class RestartOn : std::uint8_t { same_machine, another_machine };
-
 using RankProgram = std::function<void(Process&)>;
 using Observer = std::function<void(NodeId, const membership::Event&)>;
 
@@ -97,9 +95,8 @@ class Simulation {
   void kill_after(NodeId node, std::size_t packets);
   // Nobody hears anything.
   void power_off(NodeId node);
-  // Starts new processes, after killing those that are there. From another machine they cannot
-  // show that, so to the others the old ones might only be cut off.
-  void restart(NodeId node, RestartOn machine = RestartOn::same_machine);
+  // Starts new processes, after killing those that are there.
+  void restart(NodeId node);
   void pause(NodeId node, Duration duration);
   // Silently loses what the first node sends to the second, and the reverse unless `one_way`.
   void cut(Link link, bool one_way = false);

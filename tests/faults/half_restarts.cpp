@@ -40,10 +40,11 @@ void HalfRestarts::lie_in_wait() {
 
 void HalfRestarts::observe(NodeId node, EventKind point) {
   if (point == admitted && trial_.running(node)) absent_.erase(node);
-  if (point == admitted && one_has_moved_) {
-    complaints_.push_back(fmt::format("half went on with node {}, on no proof", index(node)));
+  if (point == admitted && lowest_is_lost_) {
+    complaints_.push_back(
+        fmt::format("the half without the lowest node admitted node {}", index(node)));
   }
-  if ((point == evicted || point == isolated) && !one_has_moved_) {
+  if ((point == evicted || point == isolated) && !lowest_is_lost_) {
     complaints_.push_back(fmt::format("node {} was put out when half restarted", index(node)));
   }
   if (!ambush_ || ambush_->point != point || ambush_->to_let_pass-- > 0) return;
@@ -54,25 +55,23 @@ void HalfRestarts::observe(NodeId node, EventKind point) {
 
 void HalfRestarts::strike_half() {
   ambush_.reset();
-  half_ = nodes_;
+  lowest_is_lost_ = rounds_left_ == 0 && random_.percent(25);
+  half_.assign(nodes_.begin() + 1, nodes_.end());
   if (random_.percent(50)) std::ranges::reverse(half_);
   for (std::size_t at = random_.percent(50) ? half_.size() : 0; at > 1; --at) {
     std::swap(half_[at - 1], half_[random_.below(at)]);
   }
-  half_.resize(half_.size() / 2);
+  half_.resize(nodes_.size() / 2);
+  if (lowest_is_lost_) half_.back() = nodes_.front();
 
-  one_has_moved_ = rounds_left_ == 0 && random_.percent(25);
   // What a dying node still sends may complete a decision, and then more than half could be left.
   const Death death = random_.pick(std::array{Death::kill, Death::power_off});
   const Duration together = random_.up_to(random_.percent(50) ? 5s : 5ms);
-  const bool all_move = random_.percent(50);
   for (const NodeId node : half_) {
-    const bool moves = one_has_moved_ && (all_move || node == half_.front());
     trial_.kill(node, death);
-    restart_later(node, random_.percent(70) ? together : random_.up_to(5s),
-                  moves ? sim::RestartOn::another_machine : sim::RestartOn::same_machine);
+    restart_later(node, random_.percent(70) ? together : random_.up_to(5s));
   }
-  if (one_has_moved_) return trial_.fault_done();
+  if (lowest_is_lost_) return trial_.fault_done();
   if (random_.percent(60)) {
     ambush_ = {random_.pick(kSecondPoints), random_.below(2), [this] { strike_again(); }};
   }
@@ -86,13 +85,13 @@ void HalfRestarts::strike_again() {
   for (const NodeId node : half_) {
     if (!trial_.running(node) || (!all && random_.percent(50))) continue;
     trial_.kill(node, death);
-    restart_later(node, 4ms + random_.up_to(2s), sim::RestartOn::same_machine);
+    restart_later(node, 4ms + random_.up_to(2s));
   }
 }
 
-void HalfRestarts::restart_later(NodeId node, Duration wait, sim::RestartOn machine) {
+void HalfRestarts::restart_later(NodeId node, Duration wait) {
   absent_.insert(node);
-  trial_.later(wait, [=, this] { trial_.restart(node, machine); });
+  trial_.later(wait, [=, this] { trial_.restart(node); });
 }
 
 void HalfRestarts::await_return(Time latest) {
@@ -110,7 +109,7 @@ void HalfRestarts::await_return(Time latest) {
 
 void HalfRestarts::judge(Verdict& verdict) const {
   verdict.complaints.insert(verdict.complaints.end(), complaints_.begin(), complaints_.end());
-  if (!half_.empty() && !one_has_moved_ && complaints_.empty()) {
+  if (!half_.empty() && !lowest_is_lost_ && complaints_.empty()) {
     verdict.complaints.emplace_back("the job ended after half of its nodes had restarted");
   }
 }

@@ -1,8 +1,8 @@
 // Exactly half of the nodes restart, up to three times over, and some of them again while they are
 // being admitted. The rest must all stay, and the job must run again on every node.
 //
-// But if any comes back on another machine, its old process might only be cut off, and going on
-// with the rest of its half. Nobody may be admitted then.
+// But if the lowest node is among those that restart, their old processes might only be cut off,
+// and going on with replacements for the rest. Nobody may be admitted then.
 #pragma once
 
 #include "trial.hpp"
@@ -27,7 +27,7 @@ class HalfRestarts {
   void observe(NodeId node, membership::EventKind point);
   void strike_half();
   void strike_again();
-  void restart_later(NodeId node, Duration wait, sim::RestartOn machine);
+  void restart_later(NodeId node, Duration wait);
   void await_return(Time latest);
 
   Trial& trial_;
@@ -38,7 +38,7 @@ class HalfRestarts {
   std::vector<NodeId> half_;
   std::set<NodeId> absent_;  // Killed, and not yet admitted again.
   std::size_t phases_when_whole_ = 0;
-  bool one_has_moved_ = false;
+  bool lowest_is_lost_ = false;
   std::vector<std::string> complaints_;
 };
 

@@ -96,11 +96,10 @@ TEST(Restarts, ANodeReturnsUnderItsOldRanksWhereverItWasStruck) {
 }
 
 TEST(Restarts, ANewIncarnationHasNoVote) {
-  for (const auto& [count, machine] : {std::pair(2, sim::RestartOn::another_machine),
-                                       std::pair(3, sim::RestartOn::same_machine)}) {
+  for (const std::vector<int>& restarted : {std::vector{0, 1}, {0, 1, 2}, {1, 2, 3}}) {
     Scenario job({2, 2});
-    job.at(EventKind::prepared, [&job, count = count, machine = machine](NodeId) {
-      for (int node = 0; node < count; ++node) job.restart(node_id(node), machine);
+    job.at(EventKind::prepared, [&](NodeId) {
+      for (const int node : restarted) job.restart(node_id(node));
     });
     job.play();
     EXPECT_THAT(job.reached(EventKind::decided), SizeIs(1));

@@ -253,13 +253,12 @@ void Trial::kill(NodeId node, Death death) {
   reassess();
 }
 
-void Trial::restart(NodeId node, sim::RestartOn machine) {
+void Trial::restart(NodeId node) {
   kill(node, Death::kill);
-  striking(machine == sim::RestartOn::same_machine ? "restart" : "restart_elsewhere",
-           std::to_string(index(node)));
+  striking("restart", std::to_string(index(node)));
   dead_.erase(node);
   in_job_.erase(node);
-  simulation_.restart(node, machine);
+  simulation_.restart(node);
   damage_.set_away(node, false);
   reassess();
 }

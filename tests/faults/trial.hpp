@@ -48,7 +48,7 @@ class Trial {
   void hurry() { hurry_until_ = phases_ + 2; }
 
   void kill(NodeId node, Death death);
-  void restart(NodeId node, sim::RestartOn machine = sim::RestartOn::same_machine);
+  void restart(NodeId node);
   void pause(NodeId node, Duration duration);
   void cut(Link link, bool one_way);
   // For less than the timeout, which excuses nothing even if it splits the grid.

@@ -101,7 +101,7 @@ TEST(Checker, ComparesBitsWithAnotherRun) {
   EXPECT_THAT(second.breaches(), Contains(testing::Field(&Breach::promise, Promise::same_bits)));
 }
 
-TEST(Checker, LetsHalfGoOnOnlyIfAllTheRestCameBack) {
+TEST(Checker, LetsHalfGoOnOnlyWithTheLowestAndIfAllTheRestCameBack) {
   const auto breaks_one_map = [](const std::string& change) {
     const std::vector<Breach> breaches =
         checked(
@@ -115,6 +115,7 @@ TEST(Checker, LetsHalfGoOnOnlyIfAllTheRestCameBack) {
   EXPECT_FALSE(breaks_one_map("members=0-3 left=2-3 came=2-3"));
   EXPECT_TRUE(breaks_one_map("members=0-2 left=2-3 came=2"));
   EXPECT_TRUE(breaks_one_map("members=0-1 left=2-3"));
+  EXPECT_TRUE(breaks_one_map("members=0-3 left=0-1 came=0-1"));
   EXPECT_TRUE(breaks_one_map("members=0-3 left=1-3 came=1-3"));
 }
 

@@ -1,24 +1,33 @@
 """Exactly half of a job's nodes end, and are started again."""
 import json
 import os
+import select
 import signal
 import socket
-import subprocess
 from pathlib import Path
 
 from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until, within
-from keyrings import join_a_private_session, need_keys
 
 WAITS = "half of the nodes have ended, and the rest wait for them"
 
 
-class HalfTheNodes(JobTest):
-    def setUp(self):
-        need_keys()
-        super().setUp()
+def freeze(pids):
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all(task.read_text().rpartition(") ")[2][0] in "Tt" for pid in pids
+                           for task in Path(f"/proc/{pid}/task").glob("*/stat")), "the ranks to stop")
 
-    def runs_again(self, restarted, *how):
-        job = self.spawn(self.program("some_restart"), restarted, *how)
+
+def kill_together(pids):
+    """All at one moment, as far as the others can tell."""
+    freeze(pids)
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+
+
+class HalfTheNodes(JobTest):
+    def runs_again(self, restarted):
+        job = self.spawn(self.program("some_restart"), restarted)
         if job.exit_code() != 0:
             raise CannotRun(job.output())
         return "ran again" in job.output()
@@ -28,53 +37,35 @@ class HalfTheNodes(JobTest):
             raise CannotRun("the job did not outlive the restart of a minority")
         self.assertTrue(self.runs_again(4), "no collective succeeded once four nodes of eight had restarted")
 
-    @known_issue
-    def test_come_back_on_other_machines_and_the_job_runs_again(self):
-        if not self.runs_again(3, "elsewhere"):
-            raise CannotRun("the job did not outlive the replacement of a minority")
-        self.assertTrue(self.runs_again(4, "elsewhere"), "no collective succeeded once four nodes of eight were replaced")
-
-    def test_either_of_two_is_restarted_by_hand(self):
-        for victim in (0, 1):
-            job = self.ranks([self.program("says_when_whole")], "1x2").start()
-            job.must_say([0, 1], "whole")
-            job[victim].end()
-            job.start([victim])
-            self.assertTrue(job.all_say([0, 1], "whole again"), job.output())
-
-    def test_so_is_one_whose_session_has_a_keyring_of_its_own(self):
-        job = self.ranks([self.program("says_when_whole")], "1x2").start(preexec_fn=join_a_private_session)
+    def restart_by_hand(self, victim, command=None, **variables):
+        job = self.ranks([self.program("says_when_whole")], "1x2").start()
         job.must_say([0, 1], "whole")
-        job[1].end()
-        job.start([1], preexec_fn=join_a_private_session)
-        self.assertTrue(job.all_say([0, 1], "whole again"), job.output())
+        job[victim].end()
+        job.command = command or job.command
+        job.start([victim], variables)
+        self.assertTrue(job.all_say([victim, 1 - victim], "whole again"), job.output())
 
-    def test_so_is_one_after_an_evicted_node_has_left_its_machine(self):
-        job = self.ranks([self.program("says_how_many")], "1x3").start()
-        job.must_say([0, 1, 2], "3 members")
-        job[2].signal(signal.SIGSTOP)
-        job.must_say([0, 1], "2 members")
-        job[2].signal(signal.SIGCONT)
-        self.assertEnds(job[2])
-        job[1].end()
-        job.start([1])
-        self.assertTrue(job[1].says("2 members"), job.output())
+    def test_the_higher_of_two_is_restarted_by_hand(self):
+        self.restart_by_hand(1)
+
+    def test_so_is_one_in_a_new_container(self):
+        container = ["unshare", "--user", "--map-current-user"]
+        if self.spawn(*container, "true").exit_code() != 0:
+            self.skipTest("it needs a user namespace")
+        self.restart_by_hand(1, [*container, self.program("says_when_whole")], GRIDCAST_TRANSPORT="tcp")
+
+    @known_issue
+    def test_restart_with_the_lowest_among_them_and_the_job_runs_again(self):
+        self.restart_by_hand(0, GRIDCAST_START_TIMEOUT="6s")
 
     def test_do_not_go_on_with_a_second_process_of_a_node_whose_first_still_runs(self):
         self.start_a_twin("says_when_whole")
 
     @unsanitized  # They stand in for the same function of the C library.
-    def test_nor_with_one_in_a_copy_of_its_kernel_from_before_the_job(self):
-        if subprocess.run("unshare --user true", shell=True, capture_output=True).returncode != 0:
-            self.skipTest("the copy needs a user namespace")
-        self.start_a_twin("in_a_copied_kernel", IS_THE_COPY="1")
-
-    @known_issue
-    @unsanitized
     def test_nor_with_one_in_an_exact_copy_of_its_running_kernel(self):
-        self.start_a_twin("in_a_copied_kernel", GRIDCAST_START_TIMEOUT="300s")
+        self.start_a_twin("in_a_copied_kernel")
 
-    def start_a_twin(self, program, **variables):
+    def start_a_twin(self, program):
         job = self.ranks([self.program(program)], "1x2", job_name="twins", transport="tcp").start()
         job.must_say([0, 1], "whole")
         first = job[0]
@@ -82,19 +73,19 @@ class HalfTheNodes(JobTest):
         host, port = job.addresses[1]
         with socket.create_server((host, 0)) as free:
             Path(self.folder / "moved").write_text(f"{host}:{free.getsockname()[1]}\n{host}:{port}\n")
-        job.start([0], {"GRIDCAST_ADDRESSES": str(self.folder / "moved"), "GRIDCAST_START_TIMEOUT": "6s",
-                        **variables})
+        job.start([0], {"GRIDCAST_ADDRESSES": str(self.folder / "moved"), "GRIDCAST_START_TIMEOUT": "6s"})
         self.assertFalse(job[0].says("whole"), job.output())
         self.assertEnds(job[0], 4)
         self.assertNotIn("whole again", job.output())
+        # Had the twin been let in, this would be a second side that goes on.
+        job[1].end()
+        job.start([1])
+        first.signal(signal.SIGCONT)
+        self.assertTrue(first.says("whole again"), first.output())
 
 
 class HalfUnderALauncher(JobTest):
     grid = ("--grid", "2x2")
-
-    def setUp(self):
-        need_keys()
-        super().setUp()
 
     def machine(self, number, *flags):
         return self.launch(*self.grid, *flags, "--event-log", f"events-{number}", "--",
@@ -107,16 +98,12 @@ class HalfUnderALauncher(JobTest):
             launcher.must_say(f"[{rank + 1}] whole")
         return launchers
 
-    def kill_ranks(self, machine, ranks):
-        """All at one moment, as far as the others can tell."""
+    def pids_of(self, machine, ranks):
         events = map(json.loads, (self.folder / f"events-{machine}").read_text().splitlines())
-        pids = [event["pid"] for event in events if event["event"] == "start" and event["rank"] in ranks]
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        wait_until(lambda: all(task.read_text().rpartition(") ")[2][0] in "Tt" for pid in pids
-                               for task in Path(f"/proc/{pid}/task").glob("*/stat")), "the ranks to stop")
-        for pid in pids:
-            os.kill(pid, signal.SIGKILL)
+        return [event["pid"] for event in events if event["event"] == "start" and event["rank"] in ranks]
+
+    def kill_ranks(self, machine, ranks):
+        kill_together(self.pids_of(machine, ranks))
 
     def assertFinishes(self, *launchers):
         for launcher in launchers:
@@ -129,7 +116,7 @@ class HalfUnderALauncher(JobTest):
         launcher = self.machine(0, "--restarts", 1)
         for rank in range(4):
             launcher.must_say(f"[{rank}] whole")
-        self.kill_ranks(0, (0, 1))
+        self.kill_ranks(0, (2, 3))
         self.assertFinishes(launcher)
 
     def test_are_awaited_until_a_restart_that_is_due(self):
@@ -162,10 +149,39 @@ class HalfUnderALauncher(JobTest):
     def test_leave_with_their_machine_which_then_comes_back(self):
         self.grid = ("--grid", "2x1", "--ranks-per-node", 2)  # Two nodes might end a map apart.
         launchers = self.two_machines()
-        launchers[0].signal(signal.SIGINT)
-        self.assertEnds(launchers[0], 130)
-        self.assertTrue(launchers[1].says(WAITS), launchers[1].output())
-        self.assertFinishes(launchers[1], self.machine(0, *self.cluster(0, 2)))
+        launchers[1].signal(signal.SIGINT)
+        self.assertEnds(launchers[1], 130)
+        self.assertTrue(launchers[0].says(WAITS), launchers[0].output())
+        self.assertFinishes(launchers[0], self.machine(1, *self.cluster(1, 2)))
+
+    def test_with_the_lowest_among_them_are_not_awaited(self):
+        launchers = self.two_machines()
+        self.kill_ranks(0, (0, 1))
+        for launcher in launchers:
+            self.assertIn("only with the map's lowest node", self.assertEnds(launcher, 137))
+
+    def test_are_awaited_though_a_machine_was_once_refused(self):
+        launchers = [self.machine(number, *self.cluster(number, 4)) for number in range(4)]
+        for rank, launcher in enumerate(launchers):
+            launcher.must_say(f"[{rank}] whole")
+        (paused,), (lost,) = self.pids_of(2, [2]), self.pids_of(3, [3])
+        freeze([paused, lost, launchers[2].pid, launchers[3].pid])
+        for launcher in launchers[:2]:
+            launcher.must_say(f"{self.network}.4 has fallen silent")
+        # Nobody sees it go. And while machine 2 is silent, the job cannot be ended.
+        ended = os.pidfd_open(lost)
+        self.addCleanup(os.close, ended)
+        os.kill(lost, signal.SIGKILL)
+        select.select([ended], [], [], PATIENCE)
+        launchers[3].end()
+        refused = self.machine(4, *self.cluster(3, 4))
+        refused.must_say("too few of its nodes are at work")
+        refused.end()
+        for pid in (paused, launchers[2].pid):
+            os.kill(pid, signal.SIGCONT)
+        self.machine(5, *self.cluster(3, 4)).must_say("[3] whole again")
+        kill_together([paused, *self.pids_of(5, [3])])
+        self.assertTrue(launchers[0].says(WAITS), launchers[0].output())
 
 
 if __name__ == "__main__":

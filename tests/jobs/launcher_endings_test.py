@@ -75,11 +75,11 @@ class Restarts(JobTest):
         self.assertTrue(job.says("is back"), job.output())
         self.assertEnds(job)
 
-    def far_apart(self, when, grid="2x2", machines=1):
+    def far_apart(self, when, grid="2x2", machines=1, rank=0):
         for name in "go", "enough":
             (self.folder / name).unlink(missing_ok=True)
         launchers = [self.launch("--grid", grid, "--restarts", 1, "--evict-silent=false", *self.cluster(machine, machines),
-                                 "--", self.program("ends_far_apart"), when) for machine in range(machines)]
+                                 "--", self.program("ends_far_apart"), when, rank) for machine in range(machines)]
         ranks = int(grid[0]) * int(grid[2])
         wait_until(lambda: sum(it.output().count("] began") for it in launchers) == ranks, "the job")
         (self.folder / "go").touch()
@@ -95,12 +95,17 @@ class Restarts(JobTest):
             self.assertEqual((said.count("] began"), said.count("] is back")), (4, 0), said)
 
     def test_a_rank_that_the_others_miss_is_restarted_on_any_grid(self):
-        for grid, machines in ("2x2", 1), ("1x2", 1), ("3x1", 3):
-            launchers = self.far_apart("too_soon", grid, machines)
-            self.assertTrue(launchers[0].says("[0] is back"), launchers[0].output())
+        for grid, machines, rank in ("2x2", 1, 0), ("1x2", 1, 1), ("3x1", 3, 0):
+            launchers = self.far_apart("too_soon", grid, machines, rank)
+            self.assertTrue(launchers[0].says(f"[{rank}] is back"), launchers[0].output())
             for launcher in launchers:
                 launcher.end()
             self.port += 100
+
+    def test_but_the_job_is_ended_as_a_failure_if_it_was_the_lower_of_two(self):
+        (launcher,) = self.far_apart("too_soon", "1x2")
+        self.assertNotIn(launcher.exit_code(), (0, None), launcher.output())
+        self.assertIn("only with the map's lowest node", launcher.output())
 
 
 class BenchmarkWithANodeThatCannotReturn(JobTest):

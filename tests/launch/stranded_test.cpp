@@ -53,6 +53,16 @@ TEST_F(Stranded, HalfThatDieAgainAfterTheirLastRestartAreNotAwaited) {
   expect_ended("job --grid 1x2 --restarts 1 -- mmm mx", "only 1 of the 2 nodes of map 2");
 }
 
+TEST_F(Stranded, HalfWithoutTheLowestNodeIsEndedAndToldWhy) {
+  expect_ended("job --grid 1x2 --restarts 1 -- mx mmm", "only with the map's lowest node");
+}
+
+// Node 1 is the lowest, so node 2 gets back in, and dies again.
+TEST_F(Stranded, TheLowestNodeIsThatOfTheLastMap) {
+  expect_ended("job --grid 1x3 --dead 0 --restarts 1 -- m mmm mx",
+               "only 1 of the 2 nodes of map 2");
+}
+
 TEST_F(Stranded, DeathsCountAgainstTheLastMap) {
   expect_ended("job --grid 1x3 -- mmm mmx mx", "only 1 of the 2 nodes of map 2");
 }
@@ -104,7 +114,9 @@ TEST(NodeCount, TakesNodesThatHoldAnEarlierMapForVoters) {
   NodeCount count{.epoch = Epoch{1}, .map_size = 9, .nodes = 2, .voters = 0};
   count.add({.epoch = Epoch{2}, .map_size = 5, .nodes = 2, .voters = 1});
   EXPECT_FALSE(count.lacks_majority());
-  EXPECT_EQ(count, (NodeCount{.epoch = Epoch{2}, .map_size = 5, .nodes = 4, .voters = 3}));
+  EXPECT_EQ(
+      count,
+      (NodeCount{.epoch = Epoch{2}, .map_size = 5, .nodes = 4, .voters = 3, .has_lowest = true}));
 }
 
 TEST(MajorityCheck, TrustsNoReportUntilEveryMachineHasAskedAfresh) {
@@ -123,7 +135,8 @@ TEST(MajorityCheck, AsksAfreshOnceTheRestartThatItAwaitedHasCome) {
   asio::io_context io;
   const config::Digest secret = config::random_digest();
   MajorityCheck census(io, {}, config::Key(std::as_bytes(std::span(secret))));
-  const NodeCount half{.epoch = Epoch{1}, .map_size = 2, .nodes = 1, .voters = 1};
+  const NodeCount half{
+      .epoch = Epoch{1}, .map_size = 2, .nodes = 1, .voters = 1, .has_lowest = true};
   EXPECT_FALSE(census.judge({{1, half}}, true));
   EXPECT_FALSE(census.judge({{9, half}}, true));
   EXPECT_FALSE(census.judge({{10, half}}, false));

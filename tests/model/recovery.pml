@@ -11,9 +11,9 @@
  * Votes of two ballots meet only after four faults, which have too many states. So -DRIVALS fixes
  * them, though not their moments: a ring of three loses each link in turn, and the first heals.
  *
- * A number here is a seat: one node on one machine, which holds one process at a time. -DTWINS makes
- * the four seats of a 2x2 grid into a job of two nodes, each with a spare machine on which it may be
- * started while its old process runs on. Seats 0 and 3 are one node, and 1 and 2 the other. A cut then
+ * A number here is a place: one node on one machine, which holds one process at a time. -DTWINS makes
+ * the four places of a 2x2 grid into a job of two nodes, each with a spare machine on which it may be
+ * started while its old process runs on. Places 0 and 3 are one node, and 1 and 2 the other. A cut then
  * heals at any moment, and each end may find either process of its neighbour.
  *
  * With -DREBOOTS, a crash and a restart at once may count as one fault. */
@@ -31,15 +31,17 @@
 #define wire(from, to) wires[(from) * N + (to)]
 #ifdef TWINS
 #define FIRST_MAP 3
-#define nodes_of(seats) (((seats) | has(seats, 3) | has(seats, 2) << 1) & 3)
+#define nodes_of(places) (((places) | has(places, 3) | has(places, 2) << 1) & 3)
 #define LASTING_CUTS false
 #define may_link(a, b) (!(working[a] | working[b] | nodes[a].links | nodes[b].links))
 #else
 #define FIRST_MAP (bit_of(N) - 1)
-#define nodes_of(seats) (seats)
+#define nodes_of(places) (places)
 #define LASTING_CUTS true
 #define may_link(a, b) true
 #endif
+
+#define has_lowest(some, all) ((nodes_of(some) & nodes_of(all) & (0 - nodes_of(all))) != 0)
 
 /* A decision: who is live, who of them is new, which lives answered as joiners, the verdict, and
  * the cuts. */
@@ -300,8 +302,9 @@ inline finish_accepting() {
 
 #define lead_over_half (2 * count(live_in(me.found)) - count(live_in(me.last)))
 #define unheard (live_in(me.last) & ~live_in(me.found))
-#define rest_have_ended (!(unheard & ~new_in(me.found)))
-#define has_quorum (me.epoch > 0 && (lead_over_half > 0 || lead_over_half == 0 && rest_have_ended))
+#define rest_are_back (!(nodes_of(unheard) & ~nodes_of(new_in(me.found))))
+#define half_will_do (has_lowest(live_in(me.found), live_in(me.last)) && rest_are_back)
+#define has_quorum (me.epoch > 0 && (lead_over_half > 0 || lead_over_half == 0 && half_will_do))
 #define all_are_new (me.phase == stalled && new_in(me.found) == bit_of(N) - 1)
 #define at_work (me.standing == member && me.phase == calm && me.outcome == open)
 #define all_of(set) (set[me.epoch] == live_in(me.last))
@@ -359,8 +362,8 @@ end:
 
 /* Wherever nodes in reach of each other are a majority of the latest map that any of them has heard
  * of, they are all members that have an outcome, and no recovery is left over. So they are if half
- * are members, and the rest of its seats are in reach too. If all nodes are in reach and none is a
- * member, a new job has begun. */
+ * are members, its lowest node among them, and the rest of its nodes are in reach too. If all nodes
+ * are in reach and none is a member, a new job has begun. */
 inline check_for_hangs(origin) {
   reach = bit_of(origin);
   each(i) { each(j) { reach = reach | (has(reach, j) -> working[j] : 0) } };
@@ -370,11 +373,12 @@ inline check_for_hangs(origin) {
   epoch = 1;
   each(i) { epoch = (has(reach, i) && nodes[i].epoch > epoch -> nodes[i].epoch : epoch) };
   voters = 0;
-  each(i) {
-    voters = voters + (has(reach & live_in(decided[epoch]), i) && nodes[i].standing == member)
-  };
-  kind = 2 * voters > count(live_in(decided[epoch])) ||
-         2 * voters == count(live_in(decided[epoch])) && !(live_in(decided[epoch]) & ~reach);
+  each(i) { voters = voters | (nodes[i].standing == member -> bit_of(i) : 0) };
+  body = live_in(decided[epoch]);
+  voters = voters & reach & body;
+  kind = 2 * count(voters) > count(body) ||
+         2 * count(voters) == count(body) && has_lowest(voters, body) &&
+         !(nodes_of(body) & ~nodes_of(reach));
   each(i) {
     assert(!kind || !has(reach, i) ||
            nodes[i].standing == member && nodes[i].phase == calm && nodes[i].outcome != open)

@@ -1,5 +1,5 @@
-// some_restart COUNT [elsewhere]: that many nodes of a simulated 2x4 torus restart at once, perhaps
-// on other machines. Says whether a collective then succeeds on all eight.
+// some_restart COUNT: that many nodes of a simulated 2x4 torus restart at once. Says whether a
+// collective then succeeds on all eight.
 #include <iostream>
 
 #include "sim/simulation.hpp"
@@ -7,10 +7,8 @@
 using namespace gridcast;
 using namespace std::chrono_literals;
 
-int main(int count, char** arguments) {
+int main(int /*count*/, char** arguments) {
   const int restarted = std::stoi(arguments[1]);
-  const sim::RestartOn machine =
-      count > 2 ? sim::RestartOn::another_machine : sim::RestartOn::same_machine;
   bool ran_again = false;
   sim::Simulation simulation({.first_map = Map({2, 4})}, [&](sim::Process& process) {
     Communicator world = process.join();
@@ -22,7 +20,7 @@ int main(int count, char** arguments) {
     }
   });
   simulation.after(1s, [&] {
-    for (int node = 8 - restarted; node < 8; ++node) simulation.restart(node_id(node), machine);
+    for (int node = 8 - restarted; node < 8; ++node) simulation.restart(node_id(node));
   });
   simulation.after(60s, [&] { simulation.stop(); });
   if (const std::optional<std::string> complaint = simulation.run()) {
