@@ -11,8 +11,15 @@ The call had no deadline, and a node where nobody had called knew nothing of the
 ## Fix
 
 It takes the parent's deadline. A node that opens one tells its neighbours in the call tree, and one that has a leaver then asks for
-a decision, after which leaving is a `mismatch` as on any communicator. Other arguments cannot be found without a deadline: they name
-another subgroup, and another thread of that rank may yet call for this one. `engine/subgroup_ledger.hpp` has the protocol.
+a decision, after which leaving is a `mismatch` as on any communicator. `engine/subgroup_ledger.hpp` has the protocol.
+
+Other arguments name another subgroup, and at first only a deadline found them. An independent check saw that the argument below did not hold for a program with one thread, so that case is now fixed too.
+A rank that has waited for a second with no deadline tells its node that it is *blocked*, once it has no other thread but OpenMP's idle ones, and no open call with a custom operation.
+If another subgroup keeps waiting for a blocked rank, its node asks for a decision. Each node reports who is blocked where, and the leader finds the subgroups that wait, rank by rank, for a circle.
+Those fail with `mismatch`, by the verdict, and so alike on all members. A circle is let be if one of its subgroups is about to fail anyway, as when a caller has not been told of a death:
+a correct program can be in such a circle for a moment.
+
+This takes it that a signal's handler neither starts a thread nor calls `subgroup()`. POSIX allows neither.
 
 ## What has no fix
 
@@ -22,22 +29,23 @@ calls must succeed. Until T the library has seen the same of both. If it fails t
 
 - A default deadline, or a search for a cycle of waiting ranks, is such a failure. So is matching calls by their order on the parent, or by their
   name or ranks alone: the second program may differ in any of those.
-- To count the process's threads settles nothing. The first program may have idle ones, as under OpenMP, and the second may start its own from a signal's handler.
-  It could end the wait of a program with one thread, at the price of failing that last one. That was not written.
+- To count the process's threads settles nothing if there are several, since an idle one may wake. An open call's custom operation is the program's code too, and may start one.
 
-An independent check found that the argument stands for a program with several threads. For one with a single thread it rests on that handler alone, and a
-fix would need a search for cycles of such ranks in a recovery, which it did not try.
+So for such ranks the wait stays. `jobs.Communicators.they_hear_of_it_beside_threads_that_never_will` shows it, and is expected to fail.
+`they_wait_for_as_long_as_other_threads_may_make_the_missing_calls` runs the very same program, lets its threads call after 6 s, and passes.
 
-So the wait stays, as it does for two ranks that wait on different communicators.
-`jobs.Communicators.members_that_give_a_subgroup_other_names_need_no_deadline_to_hear_of_it` shows it, and is expected to fail.
+A member that waits in some other kind of call is not blocked in this sense. It is a rank that never calls, which only a deadline finds, on any communicator.
 
 ## Test
 
 `engine.Subgroups.TheParentsDeadlineFailsItAlikeOnEarlyAndLateMembers`, `MembersThatGiveOtherArgumentsMissTheirDeadline` and
-`AMemberThatLeavesInsteadIsAMismatch`.
+`AMemberThatLeavesInsteadIsAMismatch`. With no deadline, `MembersThatGiveOtherArgumentsNeedNoDeadline`, `ACircleOfWaitsFailsAndALongChainDoesNot`,
+`jobs.Communicators.members_that_give_a_subgroup_other_names_need_no_deadline_to_hear_of_it` and `so_do_those_that_each_rank_opens_in_an_order_of_its_own`, which all hung before.
+`ACircleThatADeathOpensIsNoMismatch` fails if such a circle is not let be.
 
 An independent check found nothing wrong in [its random runs](bug-subgroup-never-opened-after-a-restart.md).
 
 ## Cost
 
-Two more control packets a node for each subgroup, of a new kind.
+Two more control packets a node for each subgroup, of a new kind. A rank has a new command, and a recovery's report has two more lists for each communicator.
+A rank that is blocked for over a second while another subgroup waits for it costs one or two recoveries, even in a correct program.

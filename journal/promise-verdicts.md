@@ -63,7 +63,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | H4 | **broken** | `Communicators.a_late_rank_is_named_though_every_survey_is_slow`. Held here in 915 checks, in which an unnamed late rank is a breach. |
 | H5 | held | 1,566 checks |
 | H6, H7 | held | A set piece each |
-| H8 | not checked | With no deadline, see `Communicators.members_that_give_a_subgroup_other_names_need_no_deadline_to_hear_of_it`. |
+| H8 | not checked | With no deadline, see `Communicators.they_hear_of_it_beside_threads_that_never_will`. |
 | C1, C4 | held | 30,471 and 201,510 checks |
 | C2 | as for A, O, M and H | Every communicator's record is judged alike. |
 | C3 | held | 22,310 checks. 6,507 subgroups opened with a rank that had come back, and each of 553 failures had its cause. |

@@ -350,7 +350,8 @@ class GRIDCAST_API Communicator {
   Split duplicate(std::string_view name);
   // A communicator of these ranks, in this order, which only they call for. It takes no number
   // here, and is the new communicator's call 0. They all give the same name and ranks, or they wait
-  // for each other until this communicator's deadline. To use that name for those ranks again is
+  // for each other until this communicator's deadline. With none, that is a `mismatch`, unless
+  // other threads might yet make the missing calls. To use that name for those ranks again is
   // `refused`, or fails as it did before. It fails with `membership_changed` if one of them is
   // absent, or has left or come since a caller's last outcome here. Throws std::invalid_argument
   // for ranks that lack the caller, and on the world itself: only a split tells all nodes to expect

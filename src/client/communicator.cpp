@@ -198,7 +198,16 @@ Split Communicator::duplicate(std::string_view name) {
 }
 
 Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks) {
-  return subgroup(name, ranks, [](Request& request) { return request.wait(); });
+  if (handle_->deadline)
+    return subgroup(name, ranks, [](Request& request) { return request.wait(); });
+  // See engine/subgroup_ledger.hpp. The process's other threads may end at any time.
+  return subgroup(name, ranks, [](Request& request) {
+    const PendingCall& pending = Access::pending(request);
+    do {
+      if (auto outcome = request.wait_for(std::chrono::seconds(1))) return std::move(*outcome);
+    } while (!pending.session->note_if_blocked(pending));
+    return request.wait();
+  });
 }
 
 Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks,

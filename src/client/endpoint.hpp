@@ -51,6 +51,8 @@ class Endpoint {
   virtual bool hosts_node() const { return false; }
   // False in a simulation, where a buffer may be no more than a range of addresses.
   virtual bool can_copy_buffers() const { return false; }
+  // False in a simulation, where a rank is one fiber.
+  virtual bool may_have_threads() const { return false; }
   // Where to tell of failures that the program did not look at. Empty: nowhere.
   virtual Warn unchecked_failure_log() { return {}; }
   // Clears the output of a call that failed.

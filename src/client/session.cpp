@@ -480,6 +480,26 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
   return pending.outcome;
 }
 
+// A custom operation is the program's code on a thread of the library's.
+bool Session::note_if_blocked(const PendingCall& pending) {
+  if (ProcessMutex::interrupted()) return true;
+  const auto has_other_threads = [&] {
+    return os::count_program_threads() > 1 &&
+           (std::this_thread::get_id() != joining_thread_ || !os::other_threads_are_an_idle_team());
+  };
+  const auto has_operation = [&] {
+    const Lock lock(mutex_);
+    return std::ranges::any_of(open_calls_,
+                               [](const auto& open) { return bool(open.second->combine); });
+  };
+  // In this order, since an operation may start a thread.
+  if (endpoint_->may_have_threads() && (has_operation() || has_other_threads())) return false;
+  const Lock lock(mutex_);
+  const CommIdentity& subgroup = *pending.report.identity;
+  if (is_current(subgroup) && !halted_) endpoint_->post(engine::Blocked{subgroup.id});
+  return true;
+}
+
 void Session::abandon(PendingCall& pending) {
   if (ProcessMutex::interrupted()) return;
   Lock lock(mutex_);

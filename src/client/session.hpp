@@ -58,6 +58,9 @@ class Session : public std::enable_shared_from_this<Session> {
   void issue(PendingCall& pending, engine::CollectiveArgs call);
   // With no timeout, it always returns a report.
   std::shared_ptr<const OutcomeData> await(PendingCall& pending, std::optional<Duration> timeout);
+  // For a thread that waits for this first call of a subgroup, and will do nothing else. Tells the
+  // node if no other can make a call meanwhile, and returns whether that is so.
+  bool note_if_blocked(const PendingCall& pending);
   // Both return once the node has let go of the call's buffers, and end the incarnation if there is
   // no outcome yet. The second is for a request that is destroyed, and logs that as a mistake.
   void abandon(PendingCall& pending);

@@ -31,6 +31,17 @@ std::optional<Failure> change_of_members(const RankMap& before, const Map& map,
   return Failure{Error::membership_changed, RankList(left), RankList(came)};
 }
 
+Failure deadlock(const RankMap& rank_map, const CommProgress& verdict) {
+  const std::vector<Rank> elsewhere = verdict.blocked_elsewhere.expand();
+  std::vector<Rank> culprits;
+  for (Rank rank = 0; rank < std::ssize(rank_map.world_ranks); ++rank) {
+    if (std::ranges::binary_search(elsewhere, rank_map.world_ranks[rank])) culprits.push_back(rank);
+  }
+  return {.error = Error::mismatch,
+          .culprits = RankList(culprits),
+          .reason = "subgroups that differ in name or ranks wait for each other's callers"};
+}
+
 }  // namespace
 
 CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, const Map& map)
@@ -66,6 +77,12 @@ SplitRecord CommState::dated(SplitRecord split_record) const {
 
 bool CommState::is_pending_subgroup() const {
   return next_ == 0 && split_record_ && split_record_->is_subgroup();
+}
+
+bool CommState::awaits_first_call_of(Slot slot) const {
+  return is_pending_subgroup() && std::ranges::any_of(callers_, [&](const Caller& caller) {
+           return caller.slot == slot && caller.queue.empty();
+         });
 }
 
 std::vector<Rank> CommState::untold_changes(Slot slot, const std::vector<Rank>& world_ranks) const {
@@ -392,14 +409,16 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& admitted,
   said_closing_ = said_inviting_ = false;
   if (is_pending_subgroup()) {
     was_named_ = was_named_ || verdict != nullptr;
-    // Step 5 in subgroup_ledger.hpp.
-    if (verdict && verdict->some_came_back && !verdict->was_named && !spent) {
+    if (verdict && verdict->is_put_off() && !spent) {
       std::ranges::copy(verdict->untold.expand(), std::inserter(untold_, untold_.end()));
       verdict = nullptr;
     }
     failure = fate_of_subgroup(failure, map, verdict, spent);
   }
   if (!failure && verdict) failure = failure_in(*verdict, view_.rank_map->members);
+  if (!failure && verdict && verdict->is_deadlocked && is_pending_subgroup()) {
+    failure = deadlock(*view_.rank_map, *verdict);
+  }
   if (map != view_.rank_map->map) view_ = view_on(context_, map, id(), view_.rank_map->roster);
   if (failure) fail(*failure);
 }

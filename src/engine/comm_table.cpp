@@ -8,6 +8,8 @@ namespace gridcast::engine {
 namespace {
 
 constexpr std::size_t kRecentMaps = 64;
+// A wait for a blocked rank is judged once two looks have seen it. A brief one costs no recovery.
+constexpr Duration kBetweenLooks = std::chrono::milliseconds(500);
 
 const CommProgress* verdict_on(const RecoveryReport& verdicts, CommunicatorId id) {
   const auto found = verdicts.communicators.find(id);
@@ -138,6 +140,65 @@ bool CommTable::must_decline(CommunicatorId invitation) const {
   return !by_id_.contains(invitation) && (!leavers_.empty() || subgroups_.is_spent(invitation));
 }
 
+Rank CommTable::world_rank(Slot slot) const {
+  return static_cast<Rank>(index(context_.config.node) * context_.config.ranks_per_node + slot);
+}
+
+void CommTable::forget_unblocked() {
+  std::erase_if(blocked_, [this](const auto& entry) {
+    const CommState* comm = find(entry.second.in);
+    return !comm || !comm->is_pending_subgroup() || !comm->has_call_from(entry.first);
+  });
+}
+
+// Returns when to look again. An invitation does not say whom it is for, so it takes one decision
+// to open that subgroup here, and another to judge it.
+Time CommTable::look_at_blocked() {
+  if (blocked_.empty()) return kNever;
+  if (context_.now < look_at_blocked_) return look_at_blocked_;
+  forget_unblocked();
+  for (auto& [slot, rank] : blocked_) {
+    std::set<CommunicatorId> waiting = invitations_;
+    for (const auto& comm : comms_) {
+      if (comm->awaits_first_call_of(slot) && !rank.judged.contains(comm->id())) {
+        waiting.insert(comm->id());
+      }
+    }
+    for (const CommunicatorId id : waiting) suspects_deadlock_ |= rank.seen.contains(id);
+    rank.seen = std::move(waiting);
+  }
+  return look_at_blocked_ = context_.now + kBetweenLooks;
+}
+
+// Only a subgroup that is pending here is known not to have ended for that rank.
+void CommTable::report_blocked(RecoveryReport& recovery) {
+  forget_unblocked();
+  if (blocked_.empty()) return;
+  for (const auto& comm : comms_) {
+    std::vector<Rank> here;
+    std::vector<Rank> elsewhere;
+    for (const auto& [slot, rank] : blocked_) {
+      if (rank.in == comm->id()) here.push_back(world_rank(slot));
+      if (comm->awaits_first_call_of(slot)) elsewhere.push_back(world_rank(slot));
+    }
+    CommProgress& progress = recovery.communicators[comm->id()];
+    progress.blocked = RankList(here);
+    progress.blocked_elsewhere = RankList(elsewhere);
+  }
+}
+
+void CommTable::note_judged(const RecoveryReport& verdicts) {
+  suspects_deadlock_ = false;
+  for (auto& [slot, rank] : blocked_) {
+    for (const auto& [id, progress] : verdicts.communicators) {
+      if (!progress.is_put_off() &&
+          std::ranges::binary_search(progress.blocked_elsewhere.expand(), world_rank(slot))) {
+        rank.judged.insert(id);
+      }
+    }
+  }
+}
+
 void CommTable::keep_failure(CommunicatorId id, const Failure& failure) {
   subgroups_.note_failure(id, failure);
 }
@@ -202,7 +263,9 @@ CommTable::Needs CommTable::advance() {
     busy = busy || comm->busy();
     needs.awaits_plan = needs.awaits_plan || comm->awaits_plan();
   }
-  if (std::ranges::any_of(invitations_, [&](CommunicatorId id) { return must_decline(id); })) {
+  needs.wake_at = std::min(needs.wake_at, look_at_blocked());
+  if (suspects_deadlock_ ||
+      std::ranges::any_of(invitations_, [&](CommunicatorId id) { return must_decline(id); })) {
     decision_due = context_.now;
   }
   decision_due = std::max(decision_due, cool_down_ends_);
@@ -293,6 +356,7 @@ base::Bytes CommTable::report() {
       recovery.split_records.emplace(unborn->child(0), *unborn);
     }
   }
+  report_blocked(recovery);
   for (const CommunicatorId id : invitations_) {
     if (subgroups_.is_spent(id))
       recovery.spent_subgroups[id] = subgroups_.failure_of(id).value_or(Failure{});
@@ -337,6 +401,7 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   cuts_ = decision.cuts;
   context_.slowdown_reporter.on_map(map, context_.now);
   invitations_.clear();
+  note_judged(verdicts);
   // Nothing is told to the register until it has the new tree.
   frozen_since_ = context_.awake;
   comms_.empty() ? admit(decision, map, verdicts) : settle(decision, map, verdicts);
@@ -422,6 +487,7 @@ void CommTable::evict(Error why) {
   for_unborn_.clear();
   invitations_.clear();
   subgroups_ = {};
+  blocked_.clear();
   frozen_since_.reset();
 }
 

@@ -25,6 +25,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void issue(Slot slot, CollectiveArgs call);
   void close(Slot slot, CommunicatorId id);
   void let_go(CommunicatorId id);
+  void note_blocked(Slot slot, CommunicatorId id) { blocked_[slot] = {id}; }
   // For good: also those that are opened later, as by an admission that was under way.
   void close_all(Slot slot);
   void on_packet(fabric::Packet packet);
@@ -50,6 +51,13 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void job_ended() override { ending_ = Ending::all_left; }
 
  private:
+  // See subgroup_ledger.hpp.
+  struct BlockedRank {
+    CommunicatorId in{};
+    // Other subgroups that wait for it: at the last look, and by the last verdict.
+    std::set<CommunicatorId> seen, judged;
+  };
+
   std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) override;
   void on_outcome(const CommState& comm, Collective collective, Error error) override;
   Register& job_register() override { return register_; }
@@ -62,6 +70,11 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   std::optional<Failure> open_subgroup(Slot slot, const CollectiveArgs& call);
   void open_pending_subgroups(const RecoveryReport& verdicts);
   bool must_decline(CommunicatorId invitation) const;
+  Rank world_rank(Slot slot) const;
+  void forget_unblocked();
+  Time look_at_blocked();
+  void report_blocked(RecoveryReport& recovery);
+  void note_judged(const RecoveryReport& verdicts);
   void replay_for_unborn();
   CommState& open(const CommState::Start& start, const Map& map);
   std::vector<CommState::Start> own_children(
@@ -83,6 +96,9 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   // Under this map: subgroups that others wait for, and that this node does not have open.
   std::set<CommunicatorId> invitations_;
   std::set<Slot> leavers_;
+  std::map<Slot, BlockedRank> blocked_;
+  Time look_at_blocked_;
+  bool suspects_deadlock_ = false;
   std::optional<Time> frozen_since_;
   // When the latest survey reached this node, and when the node answered it.
   struct {

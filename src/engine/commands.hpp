@@ -104,7 +104,13 @@ struct Close {
 // every open call.
 enum class NodeRequest : std::uint8_t { statistics, retire, rejoin, leave };
 
-using Command = std::variant<CollectiveArgs, Close, NodeRequest, membership::Bulletin>;
+// The rank waits for this subgroup to open, and can make no other call until it has an outcome.
+struct Blocked {
+  CommunicatorId subgroup{};
+  auto fields() { return std::tie(subgroup); }
+};
+
+using Command = std::variant<CollectiveArgs, Close, NodeRequest, membership::Bulletin, Blocked>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

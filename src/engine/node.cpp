@@ -142,6 +142,9 @@ void Node::Parts::obey(Slot slot, Command command) {
   if (const auto* bulletin = std::get_if<membership::Bulletin>(&command)) {
     return agreement_.spread(*bulletin, std::nullopt);
   }
+  if (const auto* blocked = std::get_if<Blocked>(&command)) {
+    return comms_.note_blocked(slot, blocked->subgroup);
+  }
   on_ask(slot, std::get<NodeRequest>(command));
 }
 

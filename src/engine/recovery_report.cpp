@@ -41,6 +41,8 @@ void add_progress(CommProgress& all, CommProgress other) {
   all.untold = united(all.untold, other.untold);
   all.some_came_back = all.some_came_back || other.some_came_back;
   all.was_named = all.was_named || other.was_named;
+  all.blocked = united(all.blocked, other.blocked);
+  all.blocked_elsewhere = united(all.blocked_elsewhere, other.blocked_elsewhere);
   for (const auto& [call, ranks] : other.callers) {
     all.callers[call] = united(all.callers[call], ranks);
   }
@@ -82,10 +84,36 @@ void register_held(const SplitRecord& split_record, RecoveryReport& verdict) {
 
 bool is_sound(const CommProgress& progress, int world_size) {
   return progress.refusals.ranks.within(world_size) && progress.untold.within(world_size) &&
+         progress.blocked.within(world_size) && progress.blocked_elsewhere.within(world_size) &&
          progress.refusals.reason.size() <= kLongestReason &&
          std::ranges::all_of(progress.callers, [&](const auto& call) {
            return call.second.within(world_size) && progress.forms.contains(call.first);
          });
+}
+
+// A subgroup may yet open unless one of its members is blocked in another that never can. No rank
+// gets an outcome between its node's report and the decision, so the reports are of one moment.
+void find_deadlocks(RecoveryReport& verdict) {
+  std::map<Rank, const CommProgress*> blocked_in;
+  std::vector<CommProgress*> suspects;
+  for (auto& [id, progress] : verdict.communicators) {
+    for (const Rank rank : progress.blocked.expand()) blocked_in[rank] = &progress;
+    // Its callers are then free to make the calls that others wait for.
+    const bool ends_anyway = !progress.untold.empty() || progress.missed_deadline ||
+                             verdict.spent_subgroups.contains(id);
+    progress.is_deadlocked =
+        !ends_anyway && !progress.is_put_off() && !progress.blocked_elsewhere.empty();
+    if (progress.is_deadlocked) suspects.push_back(&progress);
+  }
+  const auto is_stuck = [&](Rank rank) {
+    const auto other = blocked_in.find(rank);
+    return other != blocked_in.end() && other->second->is_deadlocked;
+  };
+  do {
+    for (CommProgress* progress : suspects) {
+      progress->is_deadlocked = std::ranges::any_of(progress->blocked_elsewhere.expand(), is_stuck);
+    }
+  } while (std::erase_if(suspects, [](const auto* one) { return !one->is_deadlocked; }) > 0);
 }
 
 // Tells of the two most common calls. Of those that are equally common, the lower rank's is first.
@@ -153,6 +181,7 @@ void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
     return true;
   });
   for (const auto& [id, split_record] : split_records) register_held(split_record, *this);
+  find_deadlocks(*this);
   grid_is_shared = grid_is_shared || !split_records.empty() || !families.empty();
   for (auto& [id, progress] : communicators) {
     progress.all_reported_after_deadline = progress.overdue >= survey;

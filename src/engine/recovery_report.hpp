@@ -46,7 +46,13 @@ struct CommProgress {
   // Also of one: some node that holds it has come back, and some has seen a decision name it.
   bool some_came_back = false;
   bool was_named = false;
+  // And, in world ranks: its callers that are blocked, and its members that are so in another.
+  RankList blocked;
+  RankList blocked_elsewhere;
+  bool is_deadlocked = false;  // Only a verdict sets this.
 
+  // Step 5 in subgroup_ledger.hpp.
+  bool is_put_off() const { return some_came_back && !was_named; }
   bool some_called() const { return latest_caller.first != Duration::max(); }
   // A missed deadline, a mismatch or a refusal, though failure_in() may not be able to name it yet.
   bool shows_failure() const {
@@ -61,7 +67,7 @@ struct CommProgress {
     return std::tie(next, successes, some_lag, some_begun, some_have_not_called, all_prepared,
                     root_gone, is_last, missed_deadline, overdue, all_reported_after_deadline,
                     callers, forms, latest_caller, refusals, plans_differ, some_let_go, some_closed,
-                    untold, some_came_back, was_named);
+                    untold, some_came_back, was_named, blocked, blocked_elsewhere, is_deadlocked);
   }
 };
 

@@ -15,6 +15,9 @@
 //    A rank that comes back cannot tell a first call from a second, and hears of it by step 1.
 // 5. But a decision may overtake that word. So the first to name a subgroup which such a rank holds
 //    does not fail it. It invites every node instead, and the next has heard any kept failure.
+// 6. Members that give other arguments wait in different subgroups. A rank says when it is blocked,
+//    with no thread that could make another call. If another subgroup then keeps waiting for that
+//    rank, its node asks for a decision. This fails those that wait, rank by rank, for a circle.
 #pragma once
 
 #include <set>

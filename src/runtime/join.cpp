@@ -83,6 +83,7 @@ class RankEndpoint final : public client::Endpoint {
   void halt() override { exit_halt_->halt(); }
   void warn(std::string_view text) override { log_.warning(text); }
   bool can_copy_buffers() const override { return true; }
+  bool may_have_threads() const override { return true; }
   bool hosts_node() const override { return hosts_node_; }
   client::Warn unchecked_failure_log() override { return warn_; }
 

@@ -275,6 +275,66 @@ TEST(Subgroups, MembersThatGiveOtherArgumentsMissTheirDeadline) {
   });
 }
 
+TEST(Subgroups, MembersThatGiveOtherArgumentsNeedNoDeadline) {
+  for (const engine::Slot slots : {1U, 2U}) {
+    for (Rank odd = 0; odd < 6; ++odd) {
+      simulate({.first_map = Map({2, 3}), .ranks_per_node = slots}, [&](Communicator& world) {
+        Communicator all = find_or_make_all(world);
+        if (world.rank() < 6) {
+          const Outcome outcome =
+              all.subgroup(world.rank() == odd ? "odd" : "part", std::array{5, 4, 3, 2, 1, 0})
+                  .outcome;
+          EXPECT_EQ(outcome.error(), Error::mismatch);
+          if (world.rank() != odd) {
+            EXPECT_THAT(outcome.culprits(), ElementsAre(5 - odd));
+          }
+        }
+        EXPECT_TRUE(world.barrier());
+      });
+    }
+  }
+}
+
+// Each rank opens a pair with the next, and then one with the previous.
+TEST(Subgroups, ACircleOfWaitsFailsAndALongChainDoesNot) {
+  for (const bool is_circle : {true, false}) {
+    sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
+      Communicator world = process.join();
+      Communicator all = find_or_make_all(world);
+      std::array firsts = {world.rank(), (world.rank() + 5) % 6};
+      if (!is_circle && world.rank() == 5) {
+        process.sleep(60s);
+        std::ranges::reverse(firsts);
+      }
+      for (const Rank first : firsts) {
+        EXPECT_EQ(all.subgroup("pair", std::array{first, (first + 1) % 6}).outcome.error(),
+                  is_circle ? Error::mismatch : Error::none);
+      }
+      EXPECT_LE(world.statistics().maps.size(), 6U);
+    });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+  }
+}
+
+// Rank 1 has not been told of the death, and so asks for the wrong subgroup first. Rank 0 shares
+// its node, so the first recovery already sees both wait.
+TEST(Subgroups, ACircleThatADeathOpensIsNoMismatch) {
+  sim::Simulation simulation(
+      {.first_map = Map({2, 2}), .ranks_per_node = 2}, [&](sim::Process& process) {
+        Communicator world = process.join();
+        Communicator all = find_or_make_all(world);
+        process.sleep(sim::kStart + 2s - process.now());
+        if (world.rank() > 1) return process.sleep(20s);
+        if (world.rank() == 1) {
+          EXPECT_EQ(all.subgroup("part", std::array{0, 1, 7}).outcome.error(),
+                    Error::membership_changed);
+        }
+        EXPECT_TRUE(all.subgroup("part", std::array{0, 1}).outcome);
+      });
+  simulation.after(1s, [&] { simulation.kill(node_id(3)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
 TEST(Subgroups, AMemberThatLeavesInsteadIsAMismatch) {
   for (const engine::Slot slots : {1U, 2U}) {
     for (const Duration leaver_waits : {0s, 5s}) {

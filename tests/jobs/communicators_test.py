@@ -1,7 +1,7 @@
 """Opening communicators from several threads, and finding them again after a restart."""
 import signal
 
-from harness import CannotRun, JobTest, known_issue, main, wait_until
+from harness import CannotRun, JobTest, known_issue, main, unsanitized, wait_until
 
 
 class Communicators(JobTest):
@@ -17,6 +17,9 @@ class Communicators(JobTest):
 
     def test_subgroups_that_open_amid_random_faults_have_one_outcome(self):
         self.assertEnds(self.spawn(self.program("random_subgroups"), 0, 200))
+
+    def test_so_do_those_that_each_rank_opens_in_an_order_of_its_own(self):
+        self.assertEnds(self.spawn(self.program("random_subgroups"), 0, 100, "crossed"))
 
     def test_those_of_lost_ranks_are_found_again_amid_random_faults_unless_they_were_closed(self):
         self.assertEnds(self.spawn(self.program("random_reopenings"), 0, 200))
@@ -38,15 +41,32 @@ class Communicators(JobTest):
             raise CannotRun(job.output())
         return job.output().strip()
 
-    @known_issue
+    @unsanitized  # ThreadSanitizer has a thread of its own.
     def test_members_that_give_a_subgroup_other_names_need_no_deadline_to_hear_of_it(self):
-        self.assertIn("mismatch", self.outcome_of("other-name"))
+        for grid in (("1x2",), ("1x1", "--ranks-per-node", 2)):
+            job = self.launch("--grid", *grid, "--", self.program("finding_communicators"), "other_names")
+            self.assertEqual(self.assertEnds(job).count("got mismatch"), 2, job.output())
+
+    def start_beside_threads(self):
+        job = self.launch("--grid", "1x2", "--", self.program("finding_communicators"), "other_names_beside_a_thread")
+        job.must_say("ready")
+        return job
+
+    def test_they_wait_for_as_long_as_other_threads_may_make_the_missing_calls(self):
+        job = self.start_beside_threads()
+        self.assertFalse(job.says("got", 6), job.output())
+        (self.folder / "go").touch()
+        self.assertEqual(self.assertEnds(job).count("got none"), 4, job.output())
+
+    @known_issue
+    def test_they_hear_of_it_beside_threads_that_never_will(self):
+        self.assertTrue(self.start_beside_threads().says("got mismatch", 10), "the ranks still wait for each other")
 
     @known_issue
     def test_a_late_rank_is_named_though_every_survey_is_slow(self):
-        if self.outcome_of("late", 1) != "deadline_missed 5":
+        if self.outcome_of(1) != "deadline_missed 5":
             raise CannotRun("the rank was not named even over quick links")
-        self.assertEqual(self.outcome_of("late", 20), "deadline_missed 5")
+        self.assertEqual(self.outcome_of(20), "deadline_missed 5")
 
 
 if __name__ == "__main__":

@@ -39,6 +39,34 @@ void two_threads(Communicator& world) {
   }
 }
 
+void open_and_say(Communicator parent, int name) {
+  const gridcast::Split split = parent.subgroup(std::to_string(name), std::array{0, 1});
+  std::cout << "got " + std::string(gridcast::name(split.outcome.error())) + "\n" << std::flush;
+}
+
+Communicator announced_parent(Communicator& world) {
+  Communicator all = world.duplicate("all").communicator.value();
+  std::cout << "ready" << std::endl;
+  return all;
+}
+
+// The thread ends only after the call has begun to wait.
+void other_names(Communicator& world) {
+  const Communicator all = announced_parent(world);
+  const std::jthread brief([] { std::this_thread::sleep_for(1500ms); });
+  open_and_say(all, world.rank());
+}
+
+// It is a correct program if there is ever a file named "go", and otherwise a mistaken one.
+void other_names_beside_a_thread(Communicator& world) {
+  const Communicator all = announced_parent(world);
+  const std::jthread other([&] {
+    await("go");
+    open_and_say(all, 1 - all.rank());
+  });
+  open_and_say(all, world.rank());
+}
+
 // The others make no call between destroying the parent and the restarted rank's reopen().
 void closed_parent(Communicator& world) {
   std::optional<Communicator> child;
@@ -77,6 +105,8 @@ void all_members_restart(Communicator& world) {
 int main(int /*count*/, char** arguments) {
   const std::map<std::string, void (*)(Communicator&)> modes = {
       {"two_threads", two_threads},
+      {"other_names", other_names},
+      {"other_names_beside_a_thread", other_names_beside_a_thread},
       {"closed_parent", closed_parent},
       {"all_members_restart", all_members_restart}};
   Communicator world = gridcast::join();

@@ -1,5 +1,7 @@
-// usage: random_subgroups FIRST_SEED COUNT. Ranks open subgroups, each when it likes, while nodes
-// die, restart, pause and leave. None may hang, and those that were there all along must agree.
+// usage: random_subgroups FIRST_SEED COUNT [crossed]. Ranks open subgroups, each when it likes,
+// while nodes die, restart, pause and leave. None may hang, and those that were there all along
+// must agree. With `crossed`, each rank takes them in an order of its own, so that some wait in a
+// circle.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -30,7 +32,8 @@ struct Dice {
 
 class Trial {
  public:
-  explicit Trial(std::uint64_t seed) : seed_(seed), dice_{std::mt19937_64(seed)} {}
+  Trial(std::uint64_t seed, bool is_crossed)
+      : seed_(seed), is_crossed_(is_crossed), dice_{std::mt19937_64(seed)} {}
 
   std::optional<std::string> run() {
     const Shape shape{2 + dice_.below(2), 3 + dice_.below(2), dice_.below(2) == 0};
@@ -106,7 +109,10 @@ class Trial {
     if (!all) return true;
     process.sleep(std::max(Duration{}, kBeginning - process.now()));
     std::vector<Communicator> held;
-    for (int number = 0; number < kSubgroups; ++number) {
+    std::array<int, kSubgroups> order{};
+    std::iota(order.begin(), order.end(), 0);
+    if (is_crossed_) std::ranges::shuffle(order, dice_.engine);
+    for (const int number : order) {
       const std::vector<Rank>& ranks = rosters_.at(number);
       if (std::ranges::count(ranks, world.rank()) == 0) continue;
       if (has_leavers_ && dice_.below(20) == 0) return true;
@@ -119,6 +125,9 @@ class Trial {
       if (has_deadlines_ && dice_.below(4) == 0) all->set_deadline(dice_.some_time());
       Split split = all->subgroup(fmt::format("part{}", number), ranks);
       if (needs_rejoin(split.outcome.error())) return false;
+      if (!is_crossed_ && split.outcome.message().find("each other's") != std::string::npos) {
+        throw std::logic_error("ranks that keep one order were said to wait in a circle");
+      }
       // One that has come back may fail by itself, but succeeds only with all who were there.
       if (!world.rejoined() || split.outcome)
         outcomes_.at(number)[world.rank()] = split.outcome.message();
@@ -140,6 +149,7 @@ class Trial {
   }
 
   std::uint64_t seed_;
+  bool is_crossed_;
   Dice dice_;
   std::array<std::vector<Rank>, kSubgroups> rosters_;
   std::array<std::map<Rank, std::string>, kSubgroups> outcomes_;
@@ -150,11 +160,11 @@ class Trial {
 
 }  // namespace
 
-int main(int /*count*/, char** arguments) {
+int main(int count, char** arguments) {
   const std::uint64_t first = std::stoull(arguments[1]);
   int failures = 0;
   for (std::uint64_t seed = first; seed < first + std::stoull(arguments[2]); ++seed) {
-    if (const std::optional<std::string> complaint = Trial(seed).run()) {
+    if (const std::optional<std::string> complaint = Trial(seed, count > 3).run()) {
       std::cout << "seed " << seed << ": " << *complaint << std::endl;
       ++failures;
     }
