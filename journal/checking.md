@@ -40,6 +40,18 @@ Those are of an earlier model. It was run again once [half of a map could go on]
 | 2x2 | 2 | over 176,000,000 | hashed, and **not finished** in an hour |
 | line of 4, `reboots` | 2 | over 155,000,000 | hashed, and **not finished** in an hour |
 
+That rule rested on seats. Under the one that replaced it, which lets only the half with the lowest node go on, no run found an error either:
+
+| case | faults | states | search |
+| --- | --- | --- | --- |
+| two nodes | 6 | 6,722,754 | whole |
+| line of 3 | 3 | 7,177,956 | whole |
+| line of 4 | 2 | 4,819,029 | whole |
+| line of 3, `reboots` | 2 | 9,253,494 | whole |
+| `twins` | 3 | 2,397,747 | whole |
+
+`twins 3` finds each of the three bugs that `tools/plant-bugs` has for that rule. If either half may go on, it finds two maps with one number.
+
 A hashed search (`-DHC4`) saves memory, and proves less: on the ring of 3 it counted 4% fewer states than the whole one.
 
 The model has one collective, and reduces the commit's waves to what they let a node know.
