@@ -48,7 +48,8 @@ A later independent check broadcast arrays of wide and deferred-length strings, 
 
 `class(*)` arrays of 8-byte elements, and arrays of `c_ptr`, which look the same, are now refused.
 
-A dummy argument of assumed rank needs `scatter_any_rank`, `gather_any_rank` or `allgather_any_rank` as `mine`. That is a known issue
-(`a_gather_takes_a_dummy_argument_of_any_rank`). `broadcast` takes it again (`broadcast_takes_a_dummy_argument_of_any_rank_or_type`), by a form that overlaps the
-others. gfortran allows that only by an argument such as `root` that no array follows, and the other three have `counts`. One `class(*)` form of assumed rank, in place of
-the one for scalars, does compile beside those of `gather` and `allgather`. But a scalar that is a function's polymorphic result then crashed the program.
+A dummy argument of assumed rank needs `allgather_any_rank` as `mine`. That is a known issue (`an_allgather_takes_a_dummy_argument_of_any_rank`).
+`broadcast`, `gather` and `scatter` take it again (`broadcast_takes_a_dummy_argument_of_any_rank_or_type`, `so_do_gather_and_scatter`), by a form that overlaps the
+others. gfortran allows that only if some required argument is narrower in one form than in the other, and falls out of step with its neighbour. That is `root`, so
+one that is no default integer now compiles, and is refused when the call runs. `allgather` requires only its two buffers, and `blocks` matches anything. One `class(*)` form of assumed rank, in place of
+the one for scalars, does compile beside its other forms. But a scalar that is a function's polymorphic result then crashed the program.

@@ -44,7 +44,7 @@ Two were timed again at `fbf0a6f`, after most of the later fixes:
   [p times the work](bug-mpi-own-operation-not-compared.md) for an operation of mpi4py's on p ranks.
 - With `evict-silent` off, as under the drop-in, each link has [two more connections](bug-raw-child-hides-a-death.md).
 - Sums may have [other bits](bug-bits-differ-with-the-machines.md) than before.
-- Some of Fortran's assumed-rank and `type(*)` arguments need the `_any_rank` calls, and `class(*)` arrays are refused.
+- Fortran's assumed-rank arguments need `allgather_any_rank` for `allgather`, and `class(*)` arrays are refused.
 
 ## Formats and protocols that changed
 

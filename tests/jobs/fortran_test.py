@@ -43,6 +43,9 @@ class Fortran(JobTest):
     def test_broadcast_takes_a_dummy_argument_of_any_rank_or_type(self):
         self.check("any_rank")
 
+    def test_so_do_gather_and_scatter(self):
+        self.check("blocks_of_any_rank")
+
     def test_allocated_components_are_refused_in_a_gather(self):
         self.check("components_in_gather")
 
@@ -79,7 +82,7 @@ class Fortran(JobTest):
         self.check_known("deferred_section")
 
     @known_issue
-    def test_a_gather_takes_a_dummy_argument_of_any_rank(self):
+    def test_an_allgather_takes_a_dummy_argument_of_any_rank(self):
         self.built("tests/jobs/buffers_fortran")
 
         def compiler(call):
@@ -88,13 +91,13 @@ class Fortran(JobTest):
                   use gridcast
                   type(gridcast_comm) :: world
                   real :: mine(..), blocks(..)
-                  call world%{call}(mine, blocks, 0)
+                  call world%{call}(mine, blocks)
                 end""")
             return self.spawn("gfortran", "-fsyntax-only", "-I", BUILD / "fortran", "wrapper.f90")
 
-        if (other := compiler("gather_any_rank")).exit_code() != 0:
+        if (other := compiler("allgather_any_rank")).exit_code() != 0:
             raise CannotRun(other.output())
-        self.assertEnds(compiler("gather"))
+        self.assertEnds(compiler("allgather"))
 
 
 if __name__ == "__main__":

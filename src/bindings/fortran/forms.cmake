@@ -95,12 +95,15 @@ foreach(rank RANGE 1 15)
 endforeach()
 
 if(GRIDCAST_FORTRAN_FORMS_MAY_OVERLAP)
-  bind(broadcast broadcast_the_rest)
+  foreach(collective broadcast scatter gather)
+    bind(${collective} ${collective}_the_rest)
+  endforeach()
   # gfortran would point out that the bodies differ from their interfaces.
   set_source_files_properties(${CMAKE_CURRENT_BINARY_DIR}/forms_of_types.f90 PROPERTIES
                               COMPILE_OPTIONS "-fallow-argument-mismatch;-w")
 else()
-  string(APPEND bindings "procedure, private, pass(comm) :: broadcast_the_rest\n")
+  string(APPEND bindings "procedure, private, pass(comm) :: broadcast_the_rest, scatter_the_rest, "
+                         "gather_the_rest\n")
 endif()
 
 file(CONFIGURE OUTPUT forms_of_ranks.inc CONTENT "${forms_of_ranks}" @ONLY)

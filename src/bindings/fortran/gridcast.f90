@@ -159,7 +159,7 @@ contains
   end subroutine
 
   subroutine scatter_scalar(comm, blocks, mine, root, counts, outcome)
-    class(gridcast_comm), intent(in) :: comm
+    class(gridcast_comm), intent(in), optional :: comm
     type(*), dimension(..), target, intent(in) :: blocks
     class(*), target, intent(inout) :: mine
     integer, intent(in) :: root
@@ -169,7 +169,7 @@ contains
   end subroutine
 
   subroutine gather_scalar(comm, mine, blocks, root, counts, outcome)
-    class(gridcast_comm), intent(in) :: comm
+    class(gridcast_comm), intent(in), optional :: comm
     class(*), target, intent(in) :: mine
     type(*), dimension(..), target, intent(inout) :: blocks
     integer, intent(in) :: root
@@ -203,6 +203,37 @@ contains
       call issue(comm, c_call(gridcast_broadcast, root=-1), outcome)
     end select
   end subroutine
+
+  ! Likewise. Here it is the type of `root` that lets the forms overlap.
+  subroutine scatter_the_rest(blocks, mine, root, comm, counts, outcome)
+    class(gridcast_comm), intent(in), optional :: comm
+    type(*), dimension(..), target, intent(in) :: blocks
+    type(*), dimension(..), target, intent(inout) :: mine
+    class(*), intent(in) :: root
+    integer, intent(in), optional :: counts(:)
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call scatter_any_rank(comm, blocks, mine, as_rank(root), counts, outcome)
+  end subroutine
+
+  subroutine gather_the_rest(mine, blocks, root, comm, counts, outcome)
+    class(gridcast_comm), intent(in), optional :: comm
+    type(*), dimension(..), target, intent(in) :: mine
+    type(*), dimension(..), target, intent(inout) :: blocks
+    class(*), intent(in) :: root
+    integer, intent(in), optional :: counts(:)
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call gather_any_rank(comm, mine, blocks, as_rank(root), counts, outcome)
+  end subroutine
+
+  ! Anything but a default integer is no rank, and is refused as such.
+  integer function as_rank(root)
+    class(*), intent(in) :: root
+    as_rank = -1
+    select type (root)
+    type is (integer)
+      as_rank = root
+    end select
+  end function
 
   subroutine broadcast_any_rank(comm, data, root, outcome)
     class(gridcast_comm), intent(in) :: comm

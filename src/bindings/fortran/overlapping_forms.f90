@@ -7,6 +7,10 @@ module overlapping
     generic :: take => of_reals
     generic :: take => of_class
     generic :: take => of_any_rank
+    procedure, pass(comm) :: some_reals, some_of_class, some_of_any_rank
+    generic :: scatter => some_reals
+    generic :: scatter => some_of_class
+    generic :: scatter => some_of_any_rank
   end type
 contains
   integer function of_reals(comm, data, root, outcome)
@@ -30,10 +34,36 @@ contains
     real, optional :: outcome
     of_any_rank = 3
   end function
+  integer function some_reals(comm, blocks, mine, root, counts)
+    class(comm_type), optional :: comm
+    type(*) :: blocks(..)
+    real :: mine(:)
+    integer :: root
+    integer, optional :: counts(:)
+    some_reals = 1
+  end function
+  integer function some_of_class(blocks, comm, mine, root, counts)
+    class(comm_type), optional :: comm
+    type(*) :: blocks(..)
+    class(*) :: mine(:)
+    integer :: root
+    integer, optional :: counts(:)
+    some_of_class = 2
+  end function
+  integer function some_of_any_rank(blocks, mine, root, comm, counts)
+    class(comm_type), optional :: comm
+    type(*) :: blocks(..)
+    type(*) :: mine(..)
+    class(*) :: root
+    integer, optional :: counts(:)
+    some_of_any_rank = 3
+  end function
 end module
 
 program check
   use overlapping
   type(comm_type) :: comm
   if (any([comm%take([1.0], 0), comm%take([1], 0), comm%take(1, 0)] /= [1, 2, 3])) error stop
+  if (any([comm%scatter(0, [1.0], 0), comm%scatter(0, [1], 0), comm%scatter(0, 1, 0)] /= [1, 2, 3])) &
+    error stop
 end program

@@ -37,6 +37,7 @@ program buffers
   if (which == "derived_part") call derived_part()
   if (which == "derived_arrays") call derived_arrays()
   if (which == "any_rank") call any_rank()
+  if (which == "blocks_of_any_rank") call blocks_of_any_rank()
   if (which == "parts_of_elements") call parts_of_elements()
   if (which == "deferred_section") call deferred_section()
   print "(a)", "passed"
@@ -302,6 +303,31 @@ contains
   subroutine broadcast_of_any_type(anything)
     type(*) :: anything(:)
     call world%broadcast(anything, 1, outcome)
+  end subroutine
+
+  subroutine blocks_of_any_rank()
+    integer :: one, pair(2), pairs(2, 2)
+    pair = [1, 2] + 10*rank
+    call gather_and_scatter(pair, pairs)
+    call expect(rank == 0 .or. all([pairs] == [1, 2, 11, 12]), "both pairs")
+    one = rank + 5
+    call gather_and_scatter(one, pair)
+    call expect(rank == 0 .or. all(pair == [5, 6]), "both scalars")
+    call scatter_of_any_type([7, 8, 9, 10], pair)
+    call expect(all(pair == [7, 8] + 2*rank), "a block of any type")
+    call world%gather(one, pair, 1.0, outcome=outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of a real for a root")
+  end subroutine
+
+  subroutine gather_and_scatter(mine, blocks)
+    integer :: mine(..), blocks(..)
+    call world%gather(mine, blocks, 1)
+    call world%scatter(blocks, mine, root=1, counts=[size(mine), size(mine)])
+  end subroutine
+
+  subroutine scatter_of_any_type(blocks, mine)
+    type(*) :: blocks(:), mine(:)
+    call world%scatter(blocks, mine, 0)
   end subroutine
 
   subroutine components_in_blocks()
