@@ -64,7 +64,8 @@ A refused call leaks two copies of the components. The check reads gfortran's ow
 compilers go without it.
 
 As `data`, or `mine` of a scatter, a part of each element is now refused if it is of a derived type. `cells%corner` comes at the address of `cells`, with its offset nowhere,
-even to a `contiguous` argument. It worked through the compiler's copy, and still does in `broadcast_any_rank` and `scatter_any_rank`.
+even to a `contiguous` argument. A broadcast of `cells%a` compiles to the very same assembly as one of `cells%b`, so no body of a `class(*)` form can serve both. To do without that form
+would bring the wrong result back, which is worse. The call used to work through the compiler's copy, and still does in `broadcast_any_rank` and `scatter_any_rank`.
 The module takes about 12 s more to build.
 
 The search reads the input once, if its elements have 64 bytes or more. If it finds a descriptor, it also reads the program's initialized variables.

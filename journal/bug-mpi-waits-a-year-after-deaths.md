@@ -38,10 +38,16 @@ requires the sum to succeed.
 standby, a local rank on standby, and half of a running job, each for 22 s with no death. All sums succeeded.
 
 Another check refused the calls to one node of 2x2, and paused each rank in turn for 20 s. It also lifted the firewall during the pause, and paused one or two nodes again once they ran. All held,
-but for a pause of the very node that refuses calls. That one makes no calls of its own meanwhile, so to every other it is just like a dead one: each connection is refused, and none comes. To wait
-would bring back the wait of a year. It is a known issue: `jobs.DropIn.a_pause_of_the_node_that_refuses_all_calls_only_delays_the_first_sum`.
+but for a pause of the very node that refuses calls. That one makes no calls of its own meanwhile, so it looked just like a dead one.
+
+But it can call before it is paused. So in `MPI_Init` each leader now opens an idle connection to each neighbour (`standby_lifelines.hpp`), which its kernel keeps in a pause and closes at a death.
+Refusals do not count while that is open. The neighbour wakes the node by it, and the node lets go a second after it has begun to make calls.
+`jobs.DropIn.a_pause_of_the_node_that_refuses_all_calls_only_delays_the_first_sum` failed before. `the_first_sum_still_fails_if_a_sleeping_node_can_have_no_line` shows that a firewall alone
+brings no endless wait. If the network forbids or drops the idle connection too, a paused node shows nothing that a dead one does not, and the start fails as before.
 
 ## Cost
 
 After a death, a pause of over 9 s that takes the majority away now fails the calls of communicators that lost
 nobody. A death before the first map is reported only once any pause has ended.
+
+Standby takes two more exchanges, and up to twelve more descriptors on a leader. A firewall that silently drops the idle connections delays `MPI_Init` by up to 5 s.

@@ -34,7 +34,7 @@ did not do it again. That is unexplained. The test now asks for an exit code of 
 
 ## Cost
 
-Each rank asks its launcher for every rank's string, in each of up to four exchanges. The job's key passes through
+Each rank asks its launcher for every rank's string, in each of up to six exchanges. The job's key passes through
 the launcher. Only Hydra was tried. `MPI_Finalize` takes two more of its barriers, and five with a summary.
 
 Under MPICH before 4.2, each poll of UCX passes through the drop-in. Where the drop-in mends the flaw, endpoints close one after another, and not all at once.

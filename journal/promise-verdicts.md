@@ -91,7 +91,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | B2, B3, B7 | not checked | Only those jobs ran. Nine reproducers held in an earlier check. |
 | B4 | **broken** | `DropIn.a_destructor_may_wait_for_another_threads_long_sum`, `DropIn.nothing_hangs_finalize_in_an_mpich_that_was_built_for_another_launcher` (fixed since). 400 seeded calls gave the host's answers, under Open MPI and MPICH. |
 | B5 | held in part | The same bits in 3 runs under each host, on one machine. Several machines, whose bug was fixed, were not tried. |
-| B6 | **broken** | `DropIn.operations_of_mpi4py_on_bytes_are_told_apart` (fixed since, but for `DropIn.so_are_those_that_differ_in_some_bytes_of_an_element_that_is_sent_as_bytes`), `DropIn.a_pause_of_the_node_that_refuses_all_calls_only_delays_the_first_sum`. Held for a stopped rank, a declared cut and a kill. |
+| B6 | **broken** | `DropIn.operations_of_mpi4py_on_bytes_are_told_apart` (fixed since, but for `DropIn.so_are_those_that_differ_in_some_bytes_of_an_element_that_is_sent_as_bytes`), `DropIn.a_pause_of_the_node_that_refuses_all_calls_only_delays_the_first_sum` (fixed since). Held for a stopped rank, a declared cut and a kill. |
 | T1, T2, T4 | held in part | A struck `bench`, 60 plans of damaged grids and a `check` ran. No error was planted for them to find. |
 | T3 | **broken** | `SlowPorts.a_slow_port_is_named_beside_its_slow_link`. A paused and a dead node were named. |
 | T5, T6 | not checked | No job was calm, and the documents' commands are left to the tests. |

@@ -15,6 +15,7 @@
 
 #include "bootstrap/acceptor.hpp"
 #include "bootstrap/peer_socket_setup.hpp"
+#include "bootstrap/standby_lifelines.hpp"
 #include "bootstrap/wake_call.hpp"
 #include "config/log.hpp"
 #include "os/blocked_signals.hpp"
@@ -55,7 +56,11 @@ Coroutine<> sleep_until_cancelled(asio::steady_timer& timer, Time latest) {
 class Connector::Desk {
  public:
   Desk(JobConfig& job, os::Poller& poller, Listener& listener)
-      : job_(job), settings_(job.settings), poller_(poller), listener_(listener) {
+      : job_(job),
+        settings_(job.settings),
+        poller_(poller),
+        listener_(listener),
+        standby_lifelines_(std::exchange(job.standby_lifelines, {})) {
     // Asio opens its own descriptors at their first use. If there are none, this thread must hear.
     const asio::steady_timer first_use(context_);
     start_resolver_if_needed();
@@ -78,6 +83,7 @@ class Connector::Desk {
         sides_[direction] = side;
         spawn_for_good(keep_line(std::move(side)));
       }
+      if (job_.neighbours_stand_by) spawn_for_good(let_standby_lifelines_go());
       open_ = true;
     });
   }
@@ -127,6 +133,8 @@ class Connector::Desk {
     bool death_needs_confirming = false;  // Once for each line that was made.
     bool may_be_asleep = false;
     Time refused_since = kNever;
+    bool was_woken_by_lifeline = false;
+    Time warn_at = kNever;
     Duration retry_after = kFirstRetry;
     ConnectionId being_replaced = ConnectionId::none;
     std::weak_ptr<Socket> lifeline;  // The neighbour's.
@@ -205,11 +213,36 @@ class Connector::Desk {
   }
 
   // A neighbour on standby has listened since before any node started.
-  bool has_long_refused_calls(Side& side, std::error_code error) const {
+  bool has_long_refused_calls(Side& side, std::error_code error) {
     const bool refused = side.may_be_asleep && error == asio::error::connection_refused;
     const Time now = os::clock_now();
-    side.refused_since = refused ? std::min(side.refused_since, now) : kNever;
-    return refused && now - side.refused_since >= settings_.timeouts.give_up();
+    const bool counts = refused && !waits_behind_a_firewall(side);
+    side.refused_since = counts ? std::min(side.refused_since, now) : kNever;
+    return counts && now - side.refused_since >= settings_.timeouts.give_up();
+  }
+
+  // For a neighbour that has just refused a call. If it is only asleep, this wakes it.
+  bool waits_behind_a_firewall(Side& side) {
+    const auto lifeline = standby_lifelines_.of_neighbours.find(side.direction);
+    if (lifeline == standby_lifelines_.of_neighbours.end() || !is_still_held(lifeline->second)) {
+      return false;
+    }
+    const Time now = os::clock_now();
+    if (!std::exchange(side.was_woken_by_lifeline, true)) {
+      wake_by_lifeline(lifeline->second, job_.key);
+      side.warn_at = now + settings_.timeouts.give_up();
+    } else if (now >= side.warn_at) {
+      side.warn_at = kNever;
+      config::Log::of_node(settings_).warning(
+          fmt::format("{} refuses calls at {}, and seems to be stopped behind a firewall",
+                      settings_.describe(neighbour(side.direction)), side.address.text()));
+    }
+    return true;
+  }
+
+  Coroutine<> let_standby_lifelines_go() {
+    co_await pause_for(kConnectTimeout);
+    standby_lifelines_.own.clear();
   }
 
   Coroutine<> try_calling(Side& side) {
@@ -473,6 +506,7 @@ class Connector::Desk {
   const config::Settings& settings_;
   os::Poller& poller_;
   Listener& listener_;
+  StandbyLifelines standby_lifelines_;
   const std::uint64_t machine_ = os::machine_identity();
   Acceptor call_taker_{[this](auto socket) { return take_call(std::move(socket)); },
                        [this](int error) { note_shortage(error); }};

@@ -122,6 +122,7 @@ JobConfig JobConfig::from_exchange(const config::Settings& settings, const Excha
 
   own.listening.host = one_machine ? "127.0.0.1" : "0.0.0.0";
   if (!settings.listen.empty()) own.listening.host = settings.listen;
+  job.listening_host = own.listening.host;
   job.open_local_socket();
   if (settings.slot() == 0) job.listeners.push_back(listen_on(own.listening));
 

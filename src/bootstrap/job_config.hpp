@@ -14,6 +14,12 @@ namespace gridcast::bootstrap {
 // The settings on which all processes must agree, by name.
 using AgreedSettings = std::map<std::string, std::string>;
 
+// See standby_lifelines.hpp. They must not outlast the node's listeners.
+struct StandbyLifelines {
+  std::vector<os::Descriptor> own;
+  std::map<Direction, os::Descriptor> of_neighbours;
+};
+
 struct JobConfig {
   config::Settings settings;
   config::Key key;
@@ -21,6 +27,8 @@ struct JobConfig {
   std::set<Direction> own_wires;  // The sides on which the node has an address of their own.
   std::vector<os::Descriptor> listeners;  // Only a node's leader has any.
   bool neighbours_stand_by = false;  // If so, they start their nodes only once they are called.
+  std::string listening_host = {};   // Only from an exchange.
+  StandbyLifelines standby_lifelines = {};
 
   // From the address file and the key file. A job of one process needs neither.
   static JobConfig from_files(const config::Settings& settings);

@@ -18,6 +18,8 @@ constexpr Duration kTimeToSign = std::chrono::seconds(5);
 
 // It needs no nonce, since it is only ever sent to a process of the same user.
 constexpr std::string_view kLeadersWord = "wake up";
+// Nor does this, since only a job's own lifelines are heard, and its key is new in every run.
+constexpr std::string_view kNeighboursWord = "wake up, neighbour";
 
 os::Descriptor copy_of(const os::Descriptor& file) {
   const auto copy = [&] { return ::fcntl(file.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1); };
@@ -41,6 +43,11 @@ bool wake_local_rank(const std::string& socket_name, const config::Key& key) {
   return true;
 }
 
+void wake_by_lifeline(const os::Descriptor& lifeline, const config::Key& key) {
+  const config::Digest word = key.sign(std::as_bytes(std::span(kNeighboursWord)));
+  ::send(lifeline.get(), word.data(), word.size(), MSG_NOSIGNAL);
+}
+
 WakeListener::WakeListener(const config::Key& key,
                            const std::vector<os::Descriptor>& node_listeners,
                            const os::Descriptor& local_ranks_listener,
@@ -59,6 +66,10 @@ WakeListener::WakeListener(const config::Key& key,
   asio::co_spawn(context_, hear_own_process(std::move(own)), asio::detached);
 }
 
+void WakeListener::listen_to(const os::Descriptor& lifeline) {
+  if (lifeline) asio::co_spawn(context_, hear_lifeline(copy_of(lifeline)), asio::detached);
+}
+
 // A call that fails ends its coroutine with an exception, which nobody hears.
 Coroutine<> WakeListener::hear_handshake(std::shared_ptr<Socket> socket) {
   const SocketTimeout deadline(*socket, kTimeToSign);
@@ -75,6 +86,13 @@ Coroutine<> WakeListener::hear_leader(std::shared_ptr<Socket> socket) {
   std::array<std::byte, sizeof(config::Digest)> word{};
   co_await asio::async_read(*socket, asio::buffer(word), asio::use_awaitable);
   if (key_.signed_it(std::as_bytes(std::span(kLeadersWord)), word)) context_.stop();
+}
+
+Coroutine<> WakeListener::hear_lifeline(os::Descriptor lifeline) {
+  asio::posix::stream_descriptor file(context_, lifeline.release());
+  std::array<std::byte, sizeof(config::Digest)> word{};
+  co_await asio::async_read(file, asio::buffer(word), asio::use_awaitable);
+  if (key_.signed_it(std::as_bytes(std::span(kNeighboursWord)), word)) context_.stop();
 }
 
 Coroutine<> WakeListener::hear_own_process(os::Descriptor wake_fd) {

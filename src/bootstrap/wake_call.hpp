@@ -10,6 +10,7 @@ namespace gridcast::bootstrap {
 Coroutine<> wake_neighbour(Socket socket, const config::Key& key);
 // For a local rank, which may be paused. It does not wait, and returns whether the rank listens.
 bool wake_local_rank(const std::string& socket_name, const config::Key& key);
+void wake_by_lifeline(const os::Descriptor& lifeline, const config::Key& key);
 
 // Takes calls until one is signed. That one gets no answer, so its caller tries again.
 class WakeListener {
@@ -17,12 +18,14 @@ class WakeListener {
   WakeListener(const config::Key& key, const std::vector<os::Descriptor>& node_listeners,
                const os::Descriptor& local_ranks_listener, const os::Descriptor& wake_fd);
 
+  void listen_to(const os::Descriptor& lifeline);
   // Returns after a signed call, or once `wake_fd` is readable.
   void wait() { context_.run(); }
 
  private:
   Coroutine<> hear_handshake(std::shared_ptr<Socket> socket);
   Coroutine<> hear_leader(std::shared_ptr<Socket> socket);
+  Coroutine<> hear_lifeline(os::Descriptor lifeline);
   Coroutine<> hear_own_process(os::Descriptor wake_fd);
 
   const config::Key key_;

@@ -9,6 +9,7 @@
 
 #include "base/checksum.hpp"
 #include "bootstrap/local_socket.hpp"
+#include "bootstrap/standby_lifelines.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -47,6 +48,8 @@ Sleeper::Sleeper(bootstrap::JobConfig job, const decltype(JoinOptions::exchange)
   listener_.emplace(job_.key, job_.listeners, local_ranks_socket_, wake_fd_);
   // This exchange also keeps any rank from going on before all are listening.
   compare_terms(job_, exchange);
+  job_.standby_lifelines = bootstrap::make_standby_lifelines(job_, exchange);
+  for (const os::Descriptor& own : job_.standby_lifelines.own) listener_->listen_to(own);
 }
 
 std::optional<bootstrap::JobConfig> Sleeper::sleep() {
@@ -54,6 +57,7 @@ std::optional<bootstrap::JobConfig> Sleeper::sleep() {
   listener_.reset();
   if (cancelled_) {
     job_.listeners.clear();
+    job_.standby_lifelines = {};
     local_ranks_socket_ = {};
     return std::nullopt;
   }
@@ -76,6 +80,7 @@ void Sleeper::wake_local_ranks() {
     std::this_thread::sleep_for(job_.settings.timeouts.give_up() / kTries);
   }
   job_.listeners.clear();  // That is how the other ranks hear of it.
+  job_.standby_lifelines = {};
   throw std::runtime_error(
       fmt::format("rank {} ended before the job had started", job_.settings.rank + slots.front()));
 }

@@ -132,11 +132,17 @@ class DropIn(JobTest):
         os.kill(int((self.folder / "pid").read_text()), signal.SIGCONT)
         self.assertNotIn("the call failed", self.assertEnds(job))
 
-    @known_issue
     def test_a_pause_of_the_node_that_refuses_all_calls_only_delays_the_first_sum(self):
         job = self.scene("paused_behind_a_firewall")
         job.must_say("refuses calls")
-        self.assertFalse(job.says("the call failed"), job.output())
+        self.assertFalse(job.says("the call failed", 5), job.output())
+        os.kill(int((self.folder / "pid").read_text()), signal.SIGCONT)
+        self.assertNotIn("the call failed", self.assertEnds(job))
+
+    def test_the_first_sum_still_fails_if_a_sleeping_node_can_have_no_line(self):
+        # A mesh's last node makes no calls, and here it takes none.
+        job = self.scene("asleep_behind_a_firewall", "env", "GRIDCAST_WRAP=off")
+        self.assertTrue(job.says("the call failed"), job.output())
 
     def test_a_stopped_rank_is_named_though_it_is_not_its_nodes_first(self):
         job = self.scene("late_pause", "env", "GRIDCAST_GRID=1x2", "GRIDCAST_THRESHOLD=0")

@@ -920,6 +920,12 @@ void first_sum_beside_a_refused_link() {
   say_if_a_sum_fails(MPI_COMM_WORLD, kLong / 4);
 }
 
+void first_sum_beside_a_sleeper_that_refuses_calls() {
+  if (rank == 3) refuse_all_calls();
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank != 3) say_if_a_sum_fails(MPI_COMM_WORLD, kLong / 4);
+}
+
 void digest_of_a_long_sum() {
   std::vector<float> values(kLong / 4);
   for (int at = 0; at < kLong / 4; ++at) values[at] = 1.0F / float(1 + (at + rank * 37) % 1009);
@@ -1081,6 +1087,7 @@ int main(int argc, char** argv) {
       {"no_thread_to_spare", first_sum_on_a_copy_with_no_thread_to_spare},
       {"refused_link", first_sum_beside_a_refused_link<2>},
       {"paused_behind_a_firewall", first_sum_beside_a_refused_link<1>},
+      {"asleep_behind_a_firewall", first_sum_beside_a_sleeper_that_refuses_calls},
       {"digest", digest_of_a_long_sum},
       {"digests", digests_of_sums},
       {"wrong_sums_on_a_split_node", wrong_sums_on_a_split_node},
