@@ -23,7 +23,6 @@ struct RunOptions {
   std::filesystem::path faults;
   std::filesystem::path event_log;
   bool unlabelled = false;
-  bool fail_fast = false;
 };
 
 // A plain MPI program that `mpirun` did not start is a job of one rank, so each copy would do all
@@ -93,15 +92,15 @@ class Run : public launch::LauncherObserver {
       say(fmt::format("rank {} exited without leaving, and will be restarted if the job goes on",
                       process.rank));
     }
-    const int code = exit.status();
-    if (code == 0) ends_.succeeded(process.rank);
-    if (code == 0 || exit.expected) return;
-    const std::string story = fmt::format(
-        "rank {} on {} {}", process.rank,
-        observe::describe_node(options_.job.map.shape(), process.node, hosts_), exit.describe());
-    launcher_.publish(ends_.failed(process, exit, story));
-    if (exit.restarting) return say(story + ", and is being restarted");
-    if (options_.fail_fast) launcher_.stop();
+    if (exit.status() != 0) return exit.expected ? void() : failed(process, exit, exit.describe());
+    if (options_.job.fail_fast && exit.had_a_call_open && !exit.expected) {
+      return failed(process, exit, "exited with a call open");
+    }
+    ends_.succeeded(process.rank);
+  }
+
+  void found_dead(const launch::ProcessInfo& process, const launch::Exit& exit) override {
+    failed(process, exit, "exited without leaving, while the others went on");
   }
 
   void striking(const launch::Fault& fault) override {
@@ -123,6 +122,16 @@ class Run : public launch::LauncherObserver {
   }
 
  private:
+  void failed(const launch::ProcessInfo& process, launch::Exit exit, const std::string& how) {
+    if (exit.status() == 0) exit.code = 1;
+    const std::string story =
+        fmt::format("rank {} on {} {}", process.rank,
+                    observe::describe_node(options_.job.map.shape(), process.node, hosts_), how);
+    launcher_.publish(ends_.failed(process, exit, story));
+    if (exit.restarting) return say(story + ", and is being restarted");
+    if (options_.job.fail_fast) launcher_.stop();
+  }
+
   bool emulated() const {
     const launch::JobSpec& job = options_.job;
     const auto asked = job.settings.find("emulate");
@@ -209,9 +218,9 @@ Action define_run(CLI::App& command) {
   // when another program reads the output. Nothing was measured, and it has no journal entry.
   command.add_flag("--no-labels", options->unlabelled, "Do not put [RANK] before each line.");
   // Gains an end at the first failure, as under mpirun. Off because the other ranks can go on
-  // without a dead one. Turn it on for a program that cannot. The time saved was not measured. It
-  // has no journal entry, but journal/stranded-jobs.md says when a job is ended without it.
-  command.add_flag("--fail-fast", options->fail_fast, "End the job once any rank fails.");
+  // without a dead one. Turn it on for a program that cannot. The time saved was not measured. See
+  // journal/bug-fail-fast-ignores-a-death-with-zero.md.
+  command.add_flag("--fail-fast", options->job.fail_fast, "End the job once any rank fails.");
   const auto point_to_grid = [](const std::string& /*count*/) {
     throw std::invalid_argument("the grid sets the number of ranks: for 6, use --grid 2x3");
   };

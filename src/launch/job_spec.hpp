@@ -46,6 +46,11 @@ struct JobSpec {
   // do. See journal/bug-slow-reader-loses-output.md.
   bool spools_output = false;
   int restarts = 0;  // How often each node is restarted if it dies by itself.
+  // Gains an end at the first failure, as under mpirun. Off because the other ranks can go on
+  // without a dead one. Turn it on for a program that cannot. The time saved was not measured. See
+  // journal/bug-fail-fast-ignores-a-death-with-zero.md, and journal/stranded-jobs.md for when a job
+  // is ended without it.
+  bool fail_fast = false;
 };
 
 }  // namespace gridcast::launch

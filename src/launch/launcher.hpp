@@ -25,7 +25,8 @@ struct Exit {
   int signal = 0;
   bool expected = false;  // The launcher ended it: by a fault, with its node, or with the job.
   bool restarting = false;
-  bool may_restart = false;  // It had code 0 and had not left. It restarts if the job goes on.
+  bool had_a_call_open = false;  // That is a death, whatever the code.
+  bool may_restart = false;      // It had code 0 and had not left. It restarts if the job goes on.
   Epoch told_of{};  // On several machines: the latest map under which a call of its had failed.
 
   int status() const;            // As a shell gives it.
@@ -51,6 +52,9 @@ class LauncherObserver {
   // While there is none, processes that write to this stream are made to wait.
   virtual bool has_room(OutputStream /*stream*/) const { return true; }
   virtual void ended(const ProcessInfo& /*process*/, const Exit& /*exit*/) {}
+  // With JobSpec::fail_fast: a process that ended with 0, but without leaving, and will not be
+  // restarted, has been missed by another rank's call.
+  virtual void found_dead(const ProcessInfo& /*process*/, const Exit& /*exit*/) {}
   // Just before any fault strikes, whichever machine its nodes are on.
   virtual void striking(const Fault& /*fault*/) {}
   // Instead, for one that was due before this machine came back.

@@ -92,10 +92,13 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
       all_nodes_(job.map.live_nodes()),
       disks_(job.state, scratch.folder(), numbers_),
       errands_(io, layout.addresses, config::Key::read(files.at("key-file"))),
-      link_faults_(errands_, [this](NodeId number) {
-        const auto found = nodes_.find(number);
-        return found != nodes_.end() && found->second.running() && !found->second.paused();
-      }) {
+      link_faults_(errands_,
+                   [this](NodeId number) {
+                     const auto found = nodes_.find(number);
+                     return found != nodes_.end() && found->second.running() &&
+                            !found->second.paused();
+                   }),
+      fail_fast_(job.fail_fast) {
   config::SettingTexts texts = files;
   texts["state"] = disks_.root();
   texts["window-table"] = transport::WindowTable::path_of(window_table_);
@@ -174,6 +177,7 @@ void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
   node.times_unadmitted = 0;
   node.restart.reset();
   node.restarts_if_missed = false;
+  node.fails_if_missed.reset();
   if (node.paused()) node.signal(SIGSTOP);
   for (const Slot& slot : node.slots) observer_.started(slot.process);
 }
@@ -254,9 +258,8 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   any_ended_ = true;
   exit.expected = slot.doomed;
   const bootstrap::Mailbox mailbox(scratch_.folder());
-  const bool had_a_call_open =
-      mailbox.take(bootstrap::Mailbox::dying(slot.process.rank)).has_value();
-  const bool clean = exit.code == 0 && exit.signal == 0 && !had_a_call_open;
+  exit.had_a_call_open = mailbox.take(bootstrap::Mailbox::dying(slot.process.rank)).has_value();
+  const bool clean = exit.code == 0 && exit.signal == 0 && !exit.had_a_call_open;
   if (const auto map = mailbox.take(bootstrap::Mailbox::told_of(slot.process.rank))) {
     exit.told_of = static_cast<Epoch>(std::strtoul(map->c_str(), nullptr, 10));
   }
@@ -275,6 +278,9 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
     }
   }
   exit.restarting = node.restart && !ending_;
+  if (fail_fast_ && clean && was_a_member && !exit.expected && !exit.restarting) {
+    node.fails_if_missed = {slot.process, exit};
+  }
   const bool for_good = !exit.expected && !exit.restarting;
   const bool was_joining = mailbox.take(bootstrap::Mailbox::joining(slot.process.rank)).has_value();
   if (for_good && !deserter_) deserter_ = {slot.process.rank, exit, was_joining};
@@ -294,13 +300,22 @@ void LocalProcesses::tend(bool job_finishing) {
   if (std::has_single_bit(++times_tended_)) disks_.note_first_contents();
   link_faults_.tell();
   finishing_ = finishing_ || job_finishing;
-  if (may_yet_restart() && std::chrono::steady_clock::now() >= ask_witnesses_at_) ask_witnesses();
+  if ((may_yet_restart() || may_yet_fail()) &&
+      std::chrono::steady_clock::now() >= ask_witnesses_at_) {
+    ask_witnesses();
+  }
   if (finishing_ && !seeking_latecomers_) end_latecomers();
 }
 
 bool LocalProcesses::may_yet_restart() const {
   return !ending_ && !finishing_ &&
          std::ranges::any_of(nodes_, [](const auto& it) { return it.second.restarts_if_missed; });
+}
+
+bool LocalProcesses::may_yet_fail() const {
+  return !ending_ && std::ranges::any_of(nodes_, [](const auto& it) {
+    return it.second.fails_if_missed.has_value();
+  });
 }
 
 void LocalProcesses::ask_witnesses() {
@@ -317,10 +332,16 @@ void LocalProcesses::ask_witnesses() {
       const auto says_so = [dead = number](const bootstrap::AdminReply& reply) {
         return reply.status && misses(*reply.status, dead);
       };
-      if (ending_ || finishing_ || !node.restarts_if_missed) continue;
+      const bool restarts = node.restarts_if_missed && !finishing_;
+      if (ending_ || !(restarts || node.fails_if_missed)) continue;
       if (std::ranges::none_of(replies, says_so)) continue;
-      restart_after_death(node);
-      if (!node.running()) start(number, node, Disk::kept);
+      const auto death = std::exchange(node.fails_if_missed, std::nullopt);
+      if (restarts) {
+        restart_after_death(node);
+        if (!node.running()) start(number, node, Disk::kept);
+      } else if (death) {
+        observer_.found_dead(death->first, death->second);
+      }
     }
   });
 }

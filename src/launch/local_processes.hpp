@@ -68,7 +68,8 @@ class LocalProcesses {
     int times_unadmitted = 0;
     bool crashed = false;             // Its last death was no fault of the launcher's.
     bool restarts_if_missed = false;  // After an exit with 0 of a rank that had not left.
-    std::optional<Disk> restart;      // Due once its processes have ended.
+    std::optional<std::pair<ProcessInfo, Exit>> fails_if_missed;  // Likewise, with `fail_fast`.
+    std::optional<Disk> restart;  // Due once its processes have ended.
 
     bool running() const;
     bool paused() const { return std::chrono::steady_clock::now() < wakes_at; }
@@ -79,6 +80,7 @@ class LocalProcesses {
   void kill(Node& node);
   void ended(NodeId number, Node& node, Slot& slot, Exit exit);
   void restart_after_death(Node& node);
+  bool may_yet_fail() const;
   void ask_witnesses();
   void end_latecomers();
   bool has_joined(const Node& node, const engine::Status& status) const;
@@ -100,6 +102,7 @@ class LocalProcesses {
   Duration isolation_timeout_{};
   Time ask_witnesses_at_{};
   std::optional<Deserter> deserter_;
+  bool fail_fast_;
   bool any_ended_ = false;
   bool finishing_ = false;
   bool ending_ = false;

@@ -108,6 +108,28 @@ class Restarts(JobTest):
         self.assertIn("only with the map's lowest node", launcher.output())
 
 
+class FailFast(JobTest):
+    def test_a_death_with_code_0_ends_the_job(self):
+        for arguments, how in ((), "with a call open"), (("_exit",), "without leaving"):
+            (self.folder / "died").unlink(missing_ok=True)
+            events = self.folder / f"events-{len(arguments)}"
+            job = self.launch("--grid", "3x3", "--fail-fast", "--evict-silent=false", "--event-log", events, "--",
+                              self.program("dies_with_zero"), *arguments)
+            wait_until(lambda: events.exists() and '"end"' in events.read_text(), "the death")
+            (self.folder / "died").touch()
+            self.assertIn(f"first, rank 4 on node 4 at (1,1) exited {how}", self.assertEnds(job, 1))
+
+    def test_ranks_that_all_end_without_leaving_are_left_to_finish(self):
+        (self.folder / "go").touch()
+        job = self.launch("--grid", "2x2", "--fail-fast", "--evict-silent=false", "--event-log", "events", "--",
+                          self.program("ends_far_apart"), "last")
+        events = self.folder / "events"
+        wait_until(lambda: events.exists() and events.read_text().count('"end"') >= 3, "the others' ends")
+        self.assertIsNone(job.exit_code(2))
+        (self.folder / "enough").touch()
+        self.assertEnds(job)
+
+
 class BenchmarkWithANodeThatCannotReturn(JobTest):
     def bench(self, timesteps, faults, *flags):
         (self.folder / "workload.toml").write_text(f"""
