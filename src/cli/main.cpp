@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <csignal>
 #include <map>
 
 #include "cli/commands.hpp"
@@ -91,6 +92,7 @@ int exit_code_of(int count, char** arguments) {
 
 int main(int count, char** arguments) {
   gridcast::os::plug_closed_standard_streams();
+  std::signal(SIGXFSZ, SIG_IGN);  // The write then fails, as on a full disk.
   const int code = gridcast::cli::exit_code_of(count, arguments);
   const bool all_written = gridcast::launch::finish_output();
   return code == 0 && !all_written ? gridcast::cli::kFailed : code;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <asio/signal_set.hpp>
 #include <asio/steady_timer.hpp>
+#include <csignal>
 #include <set>
 
 #include "launch/capacity.hpp"
@@ -174,8 +175,8 @@ class Launcher::Parts {
 
   Ending run() {
     if (job_.spools_output) spool_standard_streams();
-    for (const int signal : {SIGCHLD, SIGINT, SIGTERM}) signals_.add(signal);
-    if (!ignores_hangups()) signals_.add(SIGHUP);
+    for (const int signal : {SIGCHLD, SIGINT, SIGTERM}) listen_for(signal);
+    if (!ignores_hangups()) listen_for(SIGHUP);
     await_signal();
     give_up_at_ = Clock::now() + job_.cluster.patience;
     tick();
@@ -268,6 +269,15 @@ class Launcher::Parts {
   void at(Time time, std::function<void()> action) {
     auto timer = std::make_shared<asio::steady_timer>(io_, time);
     timer->async_wait([timer, action = std::move(action)](asio::error_code) { action(); });
+  }
+
+  // Whoever started this process may have left the signal blocked.
+  void listen_for(int signal) {
+    signals_.add(signal);
+    sigset_t one;
+    ::sigemptyset(&one);
+    ::sigaddset(&one, signal);
+    ::pthread_sigmask(SIG_UNBLOCK, &one, nullptr);
   }
 
   void await_signal() {

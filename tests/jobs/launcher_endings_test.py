@@ -28,6 +28,22 @@ class FullTemporaryFolder(JobTest):
         self.assertEnds(job, 143)
 
 
+class WhatALauncherInherits(JobTest):
+    def test_blocked_signals_do_not_hide_the_ranks_ends(self):
+        self.assertEnds(self.spawn("env", "--block-signal=CHLD", GRIDCAST, "run", "--grid", "1x2", "--", "sleep", "0.2"))
+
+    def test_output_that_reaches_the_limit_on_files_does_not_end_the_job(self):
+        limit = 1 << 30
+        with open(self.folder / "out", "wb") as out:
+            out.seek(limit)
+            job = self.spawn("prlimit", f"--fsize={limit}", GRIDCAST, "run", "--grid", "1x1", "--", "sh", "-c",
+                             "echo lost; until [ -e told ]; do sleep 0.05; done; touch finished", stdout=out)
+        self.assertTrue(job.says("cannot write standard output"), job.output())
+        (self.folder / "told").touch()
+        self.assertEnds(job, 1)
+        self.assertTrue((self.folder / "finished").exists())
+
+
 class Restarts(JobTest):
     def after_a_death_with_code_0(self, *arguments):
         job = self.launch("--grid", "3x3", "--restarts", 1, "--evict-silent=false", "--event-log", "events", "--",
