@@ -172,6 +172,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [`--fail-fast` ignored a death with exit code 0](bug-fail-fast-ignores-a-death-with-zero.md)
 - [A launcher that inherited a blocked SIGCHLD never ended](bug-launcher-inherits-blocked-signals.md)
 - [Output that reached `ulimit -f` killed the job](bug-file-size-limit-kills-the-launcher.md)
+- [With a full temporary folder, running the command again brought no ranks back](bug-rerun-fails-on-a-full-disk.md)
 
 ## Strangers and keys
 

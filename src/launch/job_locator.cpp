@@ -81,6 +81,7 @@ JobLocator read_directions(const fs::path& file) {
 
 std::vector<fs::path> running_launchers() {
   std::vector<fs::path> found;
+  if (!fs::exists(ScratchFolder::parent())) return found;
   for (const fs::path& folder : fs::directory_iterator(ScratchFolder::parent())) {
     if (folder.filename().string().starts_with("gridcast-") && has_my_launcher(folder) &&
         ::access(directions_in(folder).c_str(), R_OK) == 0) {

@@ -645,7 +645,8 @@ Launcher::Launcher(const JobSpec& given, LauncherObserver& observer) {
   if (job.spools_output) listen_for_stop_while_finishing(nullptr);  // An earlier job's folder goes.
   try {
     parts_ = std::make_unique<Parts>(job, observer);
-  } catch (const config::PortTaken&) {
+  } catch (const std::exception&) {
+    // Its ports are taken if an earlier launcher runs. But a full disk stops it before it knows.
     hand_over_to_earlier_launcher(job);
     throw;
   }

@@ -27,6 +27,18 @@ class FullTemporaryFolder(JobTest):
                                    stdout=subprocess.DEVNULL))
         self.assertEnds(job, 143)
 
+    def test_the_command_that_is_run_again_brings_ranks_back(self):
+        def command(machine):
+            return [GRIDCAST, "run", "--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), "--", "sh", "-c",
+                    "echo $$ > pid-$GRIDCAST_RANK; exec $0", self.program("says_when_whole")]
+
+        launchers = [self.spawn(*command(machine)) for machine in range(3)]
+        launchers[2].must_say("[2] whole")
+        os.kill(int((self.folder / "pid-2").read_text()), signal.SIGKILL)
+        launchers[2].must_say("SIGKILL")
+        self.assertEnds(self.spawn("sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@" > /dev/null 2>&1', "sh", *command(2)))
+        self.assertTrue(launchers[2].says("[2] whole again"), launchers[2].output())
+
 
 class WhatALauncherInherits(JobTest):
     def test_blocked_signals_do_not_hide_the_ranks_ends(self):
