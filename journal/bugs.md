@@ -173,6 +173,8 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A launcher that inherited a blocked SIGCHLD never ended](bug-launcher-inherits-blocked-signals.md)
 - [Output that reached `ulimit -f` killed the job](bug-file-size-limit-kills-the-launcher.md)
 - [With a full temporary folder, running the command again brought no ranks back](bug-rerun-fails-on-a-full-disk.md)
+- [`gridcast check` hung if one machine was started again](bug-check-hangs-when-run-again.md)
+- [`gridcast check` warned that equal commands differed](bug-check-warns-of-equal-commands.md)
 
 ## Strangers and keys
 

@@ -31,6 +31,8 @@ launch::JobSpec with_probes(launch::JobSpec job, Duration load_time) {
   job.ranks_per_node = 1;
   job.settings["ranks-per-node"] = "1";
   job.settings["transport"] = "tcp";
+  // These are compared instead of the probes' arguments, which differ from machine to machine.
+  job.terms = fmt::format("check {}", config::time_text(load_time));
   const launch::JobLayout layout(job);
   const auto host = [](const launch::Machine& machine) { return machine.address.host; };
   const auto first = std::ranges::find(layout.machines, host(layout.machines[layout.self]), host);
@@ -63,6 +65,13 @@ class Surveyor final : public launch::LauncherObserver {
       found_.troubles.emplace_back("another machine stopped the check");
     }
     return {std::move(found_), ending.signal, launcher_.reports(), launcher_.placement()};
+  }
+
+  // New probes cannot catch up, since the others have gone through their phases.
+  void beginning(bool job_is_new) override {
+    if (job_is_new) return;
+    give_up(fmt::format("{} was started again during the check. Run it afresh on every machine",
+                        launcher_.machine_name(launcher_.machine())));
   }
 
   void started(const launch::ProcessInfo& process) override { probes_.insert(process.pid); }

@@ -158,6 +158,31 @@ class FailFast(JobTest):
         self.assertEnds(job)
 
 
+class CheckOnSeveralMachines(JobTest):
+    def setUp(self):
+        super().setUp()
+        (self.folder / "wrapper").write_text('touch probe-$GRIDCAST_RANK; exec "$@"')
+
+    def check(self, machine, load_time):
+        return self.spawn(GRIDCAST, "check", "--grid", "3x1", *self.cluster(machine, 3), "--load-time", load_time,
+                          "--wrapper", "sh wrapper")
+
+    def test_a_machine_that_is_started_again_ends_it_unfinished(self):
+        launchers = [self.check(machine, "600s") for machine in range(3)]
+        wait_until(lambda: all((self.folder / f"probe-{node}").exists() for node in range(3)), "the probes")
+        self.assertIsNone(launchers[1].exit_code(2))
+        launchers[1].signal(signal.SIGINT)
+        self.assertEnds(launchers[1], 130)
+        launchers[1] = self.check(1, "600s")
+        for launcher in launchers:
+            self.assertIn("was started again during the check", self.assertEnds(launcher, 1))
+
+    def test_it_does_not_warn_that_equal_commands_differ(self):
+        for launcher in [self.check(machine, "100ms") for machine in range(3)]:
+            self.assertIsNotNone(launcher.exit_code())
+            self.assertNotIn("differ on", launcher.output())
+
+
 class BenchmarkWithANodeThatCannotReturn(JobTest):
     def bench(self, timesteps, faults, *flags):
         (self.folder / "workload.toml").write_text(f"""
