@@ -175,6 +175,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [With a full temporary folder, running the command again brought no ranks back](bug-rerun-fails-on-a-full-disk.md)
 - [`gridcast check` hung if one machine was started again](bug-check-hangs-when-run-again.md)
 - [`gridcast check` warned that equal commands differed](bug-check-warns-of-equal-commands.md)
+- [`gridcast status` took one job's tasks for several jobs](bug-tasks-pass-for-several-jobs.md)
 
 ## Strangers and keys
 

@@ -1,6 +1,8 @@
 // The two subcommands that read flight recordings.
 #include <fmt/format.h>
 
+#include <set>
+
 #include "bootstrap/mailbox.hpp"
 #include "cli/commands.hpp"
 #include "cli/output_file.hpp"
@@ -37,12 +39,15 @@ bool a_later_run_used(const std::filesystem::path& folder,
 
 // Also turns the folder of a running launcher, or none at all, into that job's state folder.
 std::vector<observe::Recording> load(Folders& folders) {
-  if (folders.empty()) folders = {launch::only_launcher("Name its --state folder")};
+  if (folders.empty()) folders = launch::launchers_of_only_job("Name its --state folder");
   for (std::filesystem::path& folder : folders) {
     if (!launch::has_my_launcher(folder)) continue;
     if (const auto state = bootstrap::Mailbox(folder).read(bootstrap::Mailbox::kState))
       folder = *state;
   }
+  // Launchers may share one.
+  std::set<std::filesystem::path> seen;
+  std::erase_if(folders, [&](const auto& folder) { return !seen.insert(folder).second; });
   observe::Recordings found = observe::load_recordings(folders);
   for (const std::filesystem::path& file : found.unreadable) {
     fmt::print(stderr, "gridcast: skipping {}: damaged, or of another version\n", file.string());

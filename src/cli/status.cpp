@@ -36,8 +36,10 @@ void add_job_folder(CLI::App& command, fs::path& folder) {
 }
 
 void locate(StatusOptions& options) {
-  if (options.folder.empty() && options.addresses.empty())
-    options.folder = launch::only_launcher("Name its folder, or --addresses and --key-file");
+  if (options.folder.empty() && options.addresses.empty()) {
+    options.folder =
+        launch::launchers_of_only_job("Name its folder, or --addresses and --key-file").front();
+  }
   if (options.folder.empty()) options.folder = options.addresses.parent_path();
   if (options.addresses.empty()) {
     // A job that was started by hand has no directions.
@@ -96,26 +98,36 @@ observe::JobStatus take_survey(const StatusOptions& options) {
           .hosts = config::host_names(addresses)};
 }
 
-int stop(fs::path folder) {
+int stop(const fs::path& given) {
   using namespace std::chrono_literals;
   constexpr auto kElsewhere = "Run this on any machine of the job";
-  if (folder.empty()) folder = launch::only_launcher(kElsewhere);
-  launch::refuse_if_planted(launch::directions_in(folder));
-  const fs::path mailbox = launch::read_directions(launch::directions_in(folder)).mailbox;
+  const std::vector<fs::path> folders =
+      given.empty() ? launch::launchers_of_only_job(kElsewhere) : std::vector{given};
   const bootstrap::StopOrder order{kBySignal + SIGTERM,
                                    "`gridcast stop` was run on " + asio::ip::host_name()};
-  std::ifstream absent_note(mailbox / bootstrap::Mailbox::kAbsent);
-  if (!bootstrap::Mailbox(mailbox).order_stop(order)) {
+  // Each is told, since one that only waits for its reader no longer hears the others.
+  std::vector<fs::path> told;
+  std::ifstream absent_note;
+  for (const fs::path& folder : folders) {
+    launch::refuse_if_planted(launch::directions_in(folder));
+    const fs::path mailbox = launch::read_directions(launch::directions_in(folder)).mailbox;
+    if (told.empty()) absent_note = std::ifstream(mailbox / bootstrap::Mailbox::kAbsent);
+    if (bootstrap::Mailbox(mailbox).order_stop(order)) told.push_back(mailbox);
+  }
+  if (told.empty()) {
     throw std::invalid_argument(fmt::format("{} leads to no launcher here. {}, without a folder",
-                                            folder.string(), kElsewhere));
+                                            folders.front().string(), kElsewhere));
   }
   const Time latest = std::chrono::steady_clock::now() + 30s;
-  while (launch::ScratchFolder::in_use(mailbox)) {
-    if (std::chrono::steady_clock::now() > latest) {
-      throw std::runtime_error(fmt::format("the launcher of {} does not answer", mailbox.string()));
+  for (const fs::path& mailbox : told) {
+    while (launch::ScratchFolder::in_use(mailbox)) {
+      if (std::chrono::steady_clock::now() > latest) {
+        throw std::runtime_error(
+            fmt::format("the launcher of {} does not answer", mailbox.string()));
+      }
+      std::this_thread::sleep_for(50ms);
+      bootstrap::Mailbox(mailbox).order_stop(order);  // An abort's order may have held its place.
     }
-    std::this_thread::sleep_for(50ms);
-    bootstrap::Mailbox(mailbox).order_stop(order);  // An abort's order may have held its place.
   }
   std::string absent;
   if (!std::getline(absent_note, absent, '\0') || absent.empty()) {

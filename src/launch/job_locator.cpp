@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <set>
 
 #include "launch/scratch.hpp"
 #include "observe/own_files.hpp"
@@ -25,6 +26,15 @@ bool is_own(const fs::path& file) {
   const auto own = [](const struct stat& it) { return it.st_uid == ::geteuid() || it.st_uid == 0; };
   return ::lstat(file.c_str(), &name) == 0 && ::stat(file.c_str(), &target) == 0 && own(name) &&
          own(target) && (target.st_mode & S_IWOTH) == 0;
+}
+
+std::string name_and_addresses(const fs::path& directions) {
+  std::ifstream in(directions);
+  std::string text;
+  for (std::string line; std::getline(in, line);) {
+    if (!line.starts_with(kBeforeKeyFile) && !line.starts_with(kBeforeMailbox)) text += line + '\n';
+  }
+  return text;
 }
 
 }  // namespace
@@ -91,12 +101,15 @@ std::vector<fs::path> running_launchers() {
   return found;
 }
 
-fs::path only_launcher(std::string_view if_none) {
-  const std::vector<fs::path> found = running_launchers();
-  if (found.size() == 1) return found.front();
+std::vector<fs::path> launchers_of_only_job(std::string_view if_none) {
+  std::vector<fs::path> found = running_launchers();
   if (found.empty()) {
     throw std::invalid_argument(fmt::format("no job of yours runs here. {}", if_none));
   }
+  // Two jobs that were given one name, and have yet to begin, differ only in their addresses.
+  std::set<std::string> jobs;
+  for (const fs::path& folder : found) jobs.insert(name_and_addresses(directions_in(folder)));
+  if (jobs.size() == 1) return found;
   std::string names;
   for (const fs::path& folder : found) names += ' ' + folder.string();
   throw std::invalid_argument("several jobs run here. Name one:" + names);

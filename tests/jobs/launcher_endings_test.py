@@ -158,6 +158,32 @@ class FailFast(JobTest):
         self.assertEnds(job)
 
 
+class OneTaskARank(JobTest):
+    def tasks(self, grid, count):
+        """As mpirun starts them, with two ranks a node."""
+        launchers = [self.launch("--grid", grid, "--ranks-per-node", 2, "--evict-silent=false", "--hosts", f"{self.network}.1",
+                                 "--port", self.port, "--key-file", self.key, "--", "sh", "-c",
+                                 "echo $$ > pid-$GRIDCAST_RANK; exec $0", self.program("barriers_until_told"),
+                                 variables={"OMPI_COMM_WORLD_SIZE": str(count), "OMPI_COMM_WORLD_LOCAL_SIZE": str(count),
+                                            "OMPI_COMM_WORLD_RANK": str(task), "OMPI_COMM_WORLD_LOCAL_RANK": str(task)})
+                     for task in range(count)]
+        for rank, launcher in enumerate(launchers):
+            launcher.must_say(f"[{rank}] joined")
+        return launchers
+
+    def test_status_and_stop_find_the_job(self):
+        launchers = self.tasks("1x2", 4)
+        self.assertIn("2 nodes", self.assertEnds(self.spawn(GRIDCAST, "status", "--patience", "5s")))
+        other = self.launch("--grid", "1x1", "--", self.program("barriers_until_told"))
+        other.must_say("joined")
+        self.assertIn("several jobs run here", self.assertEnds(self.spawn(GRIDCAST, "stop"), 2))
+        other.signal(signal.SIGTERM)
+        self.assertEnds(other, 143)
+        self.assertEnds(self.spawn(GRIDCAST, "stop"))
+        for launcher in launchers:
+            self.assertEnds(launcher, 143)
+
+
 class CheckOnSeveralMachines(JobTest):
     def setUp(self):
         super().setUp()
