@@ -78,6 +78,12 @@ Payload Payload::copy(std::span<const std::byte> bytes) {
   return payload;
 }
 
+// Never destroyed, like the spare buffers.
+Payload Payload::zeros(std::size_t size) {
+  static const auto* const all = new Payload(copy(std::vector<std::byte>(kMostZeros)));
+  return all->slice(0, std::min(size, kMostZeros));
+}
+
 Payload Payload::allocate(std::size_t size, std::span<std::byte>& writable) {
   auto block = std::make_shared<HeapBlock>(size);
   writable = {block->buffer.bytes.get(), size};

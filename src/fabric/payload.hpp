@@ -36,6 +36,9 @@ struct Payload {
 
   static Payload view(std::span<const std::byte> bytes);
   static Payload copy(std::span<const std::byte> bytes);
+  // For padding. All share the same bytes, so that any number of them take no memory.
+  static constexpr std::size_t kMostZeros = 16 << 10;
+  static Payload zeros(std::size_t size);
   // New bytes, for the caller to fill through `writable` before anyone reads them.
   static Payload allocate(std::size_t size, std::span<std::byte>& writable);
 

@@ -105,6 +105,10 @@ IntakeTest::Load PortLoad::on_heartbeat(std::span<const Direction> links,
   const auto is_awaited = [&](Direction link) {
     return of(link).is_out() && now - of(link).sent_at < kLeastPatience;
   };
+  const auto outruns_test = [&](Direction link) {
+    return keeps_up(link) && of(link).bytes >= kMostPadding;
+  };
+  if (std::ranges::any_of(links, outruns_test)) return {had_room, most_in_};
   if (std::ranges::any_of(links, keeps_up) && std::ranges::none_of(links, is_awaited)) {
     send_round(links, now);
   }
@@ -121,7 +125,8 @@ void PortLoad::send_round(std::span<const Direction> links, Time now) {
     if (padding.is_out()) continue;
     is_due[index(link)] = true;
     const bool is_enough = padding.was_held_up(now);
-    padding = {.bytes = std::max(is_enough ? padding.bytes : 2 * padding.bytes, kLeastPadding),
+    padding = {.bytes = std::clamp(is_enough ? padding.bytes : 2 * padding.bytes, kLeastPadding,
+                                   kMostPadding),
                .is_enough = is_enough,
                .sent_at = now,
                .neighbours_rate = is_enough ? padding.neighbours_rate : std::nullopt};

@@ -6,7 +6,7 @@
 // no part of that, and nor is any queue that stood before the padding. In each round, the links
 // whose padding came back quickly get twice as much. That ends in one of two ways:
 //
-// - The port carries much of its rate both ways, and so has room.
+// - The port carries much of its rate both ways, or a link keeps up with kMostPadding. It has room.
 // - Every link has held its padding up. A slow link or neighbour would do so only on one. One whose
 //   port was full at its rate meanwhile proves nothing, and two others must then bear witness.
 //
@@ -21,6 +21,9 @@ namespace gridcast::membership {
 
 class PortLoad {
  public:
+  // On one link in one round. Its packets wait in memory, though without their bytes.
+  static constexpr double kMostPadding = 128 << 20;
+
   explicit PortLoad(fabric::Router& router) : router_(router) {}
 
   // Times are on the node's awake clock. `rate` is the port's intake so far, in bytes a second.

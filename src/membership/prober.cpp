@@ -64,8 +64,8 @@ void send_probe(fabric::Router& router, const Probe& probe, const Route& route, 
 }
 
 double send_padding(fabric::Router& router, const Route& route, double bytes, double each) {
-  const fabric::Payload zeros = fabric::Payload::copy(base::Bytes(
-      static_cast<std::size_t>(std::clamp(each - fabric::kHeaderBytes, 0.0, kLongestPadding))));
+  const fabric::Payload zeros = fabric::Payload::zeros(
+      static_cast<std::size_t>(std::clamp(each - fabric::kHeaderBytes, 0.0, kLongestPadding)));
   double sent = 0;
   while (sent < bytes) {
     router.send_control({.kind = fabric::Kind::padding, .route = route, .payload = zeros});

@@ -84,7 +84,7 @@ void send_probe(fabric::Router& router, const Probe& probe, const Route& route,
 
 // Sends packets of `each` bytes, headers included, until at least `bytes` have gone. Returns how
 // many bytes that was.
-inline constexpr double kLongestPadding = 16 << 10;
+inline constexpr double kLongestPadding = fabric::Payload::kMostZeros;
 double send_padding(fabric::Router& router, const Route& route, double bytes,
                     double each = kLongestPadding);
 

@@ -103,9 +103,13 @@ void Links::send(Direction direction, const fabric::Packet& packet, Time needed_
   if (!side.connection || side.loses_outgoing) return;
   // Nothing else piles up for a stopped neighbour: its link goes down, and credit bounds the rest.
   constexpr std::size_t kMostHellosHeldBack = 2048;
-  if (!is_numbered(packet) && side.connection->has_backlog() &&
-      ++side.hellos_held_back > kMostHellosHeldBack) {
-    return;
+  // Padding is counted apart, or the ping behind it would be lost, and its port blamed.
+  constexpr auto kMostPaddingHeldBack = static_cast<std::size_t>(
+      2 * membership::PortLoad::kMostPadding / membership::kLongestPadding);
+  if (!is_numbered(packet) && side.connection->has_backlog()) {
+    const bool is_padding = packet.kind == fabric::Kind::padding;
+    if (is_padding && ++side.padding_held_back > kMostPaddingHeldBack) return;
+    if (!is_padding && ++side.hellos_held_back > kMostHellosHeldBack) return;
   }
   side.longest_payload = std::max(side.longest_payload, packet.payload.size);
   side.connection->send(packet, needed_by, damages(side, packet));
@@ -154,7 +158,7 @@ bool Links::damages(Side& side, const fabric::Packet& packet) {
 bool Links::drain(engine::Node& node, Direction direction) {
   Side& side = sides_[index(direction)];
   const bool sound = side.connection->receive(arrivals_);
-  if (!arrivals_.empty()) side.hellos_held_back = 0;
+  if (!arrivals_.empty()) side.hellos_held_back = side.padding_held_back = 0;
   if (side.loses_incoming) arrivals_.clear();
   if (side.fill_from != kNever && sound && !arrivals_.empty()) fill_cut_frame(direction);
   for (fabric::Packet& packet : arrivals_) {

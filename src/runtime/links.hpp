@@ -55,6 +55,7 @@ class Links {
     std::optional<bool> is_on_this_machine;  // The neighbour, as of the last line.
     bool gone = false;                       // News that the node has not had yet.
     std::size_t hellos_held_back = 0;  // And probes, since anything last came from the neighbour.
+    std::size_t padding_held_back = 0;
     fabric::Packet last_hello;
     bool has_said_farewell = false;             // The neighbour, in its latest hello.
     std::optional<std::uint32_t> stuck_packet;  // As of the last redial.

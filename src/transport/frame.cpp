@@ -1,5 +1,7 @@
 #include "transport/frame.hpp"
 
+#include <cstring>
+
 namespace gridcast::transport {
 namespace {
 
@@ -8,6 +10,16 @@ using fabric::Payload;
 
 // Unsigned, so that no time from the wire can overflow.
 std::uint64_t ticks(Time time) { return time.time_since_epoch().count(); }
+
+// No credit bounds padding, and it may wait long to be passed on. So it keeps no bytes of its own.
+Payload kept(fabric::Kind kind, const Payload& payload) {
+  if (payload.size == 0) return {};
+  if (kind != fabric::Kind::padding) return payload.owned();
+  const Payload zeros = Payload::zeros(payload.size);
+  const bool is_same = zeros.size == payload.size &&
+                       std::memcmp(zeros.bytes().data(), payload.bytes().data(), zeros.size) == 0;
+  return is_same ? zeros : payload.owned();
+}
 
 }  // namespace
 
@@ -45,7 +57,7 @@ Packet FrameHeader::packet(std::span<const std::byte> route, const Payload& payl
       .tail = Time(Duration(tail + ticks(origin))),
       .label = label,
       .route = Route::from_bytes({reinterpret_cast<const char*>(route.data()), route.size()}),
-      .payload = payload_size == 0 ? Payload() : payload.owned()};
+      .payload = kept(static_cast<fabric::Kind>(kind), payload)};
 }
 
 }  // namespace gridcast::transport

@@ -25,13 +25,15 @@ class TcpConnection final : public Connection {
         writer_(line_.outgoing_key),
         reader_(line_.incoming_key) {}
 
-  // Short packets gather, to share one system call. A long payload goes at once, from where it is.
+  // No credit bounds padding, and it takes memory only once it has been encrypted. So it becomes a
+  // frame when the socket has room, and what follows it waits too.
   void send(const fabric::Packet& packet, Time /*needed_by*/, bool corrupt) override {
-    const fabric::Payload rest = writer_.append(packet, origin(), gathered_);
-    if (corrupt) gathered_.back() ^= std::byte{1};
-    if (packet.payload.size < FrameWriter::kLongPayload) return;
-    std::array parts = {fabric::Payload::view(gathered_), rest};
-    write_or_keep(parts);
+    const bool must_wait = packet.kind == fabric::Kind::padding && !backlog_.empty();
+    if (!must_wait && unframed_.empty()) return send_frame(packet, corrupt);
+    unframed_.push_back({packet, corrupt});
+    unframed_.back().packet.payload = packet.payload.owned();
+    backlog_bytes_ += fabric::wire_size(packet);
+    broken_ = broken_ || backlog_bytes_ > kMaxBacklogBytes;
   }
 
   bool receive(std::vector<fabric::Packet>& packets) override {
@@ -57,10 +59,7 @@ class TcpConnection final : public Connection {
   }
 
   Time settle(Time until) override {
-    if (!gathered_.empty()) {
-      std::array parts = {fabric::Payload::view(gathered_)};
-      write_or_keep(parts);
-    }
+    write_gathered();
     if (window_ && window_->is_active()) {
       window_->measured(bytes_in_kernel(), os::clock_now());
       write_backlog();
@@ -93,6 +92,26 @@ class TcpConnection final : public Connection {
 
  private:
   static constexpr std::size_t kMostParts = 32;
+
+  struct Unframed {
+    Packet packet;
+    bool corrupt = false;
+  };
+
+  // Short packets gather, to share one system call. A long payload goes at once, from where it is.
+  void send_frame(const Packet& packet, bool corrupt) {
+    const fabric::Payload rest = writer_.append(packet, origin(), gathered_);
+    if (corrupt) gathered_.back() ^= std::byte{1};
+    if (packet.payload.size < FrameWriter::kLongPayload) return;
+    std::array parts = {fabric::Payload::view(gathered_), rest};
+    write_or_keep(parts);
+  }
+
+  void write_gathered() {
+    if (gathered_.empty()) return;
+    std::array parts = {fabric::Payload::view(gathered_)};
+    write_or_keep(parts);
+  }
 
   Time origin() const { return line_.other_machine == 0 ? Time() : os::clock_now(); }
 
@@ -179,6 +198,12 @@ class TcpConnection final : public Connection {
   void write_backlog() {
     if (!backlog_.empty()) backlog_bytes_ -= write(backlog_);
     while (!backlog_.empty() && backlog_.front().size == 0) backlog_.pop_front();
+    if (unframed_.empty()) return;
+    for (; backlog_.empty() && !unframed_.empty(); unframed_.pop_front()) {
+      backlog_bytes_ -= fabric::wire_size(unframed_.front().packet);
+      send_frame(unframed_.front().packet, unframed_.front().corrupt);
+    }
+    write_gathered();
   }
 
   PeerSocket line_;
@@ -189,7 +214,8 @@ class TcpConnection final : public Connection {
   FrameReader reader_;
   base::Bytes gathered_;
   std::deque<fabric::Payload> backlog_;
-  std::size_t backlog_bytes_ = 0;
+  std::deque<Unframed> unframed_;  // Behind the backlog, and so empty if that is.
+  std::size_t backlog_bytes_ = 0;  // Of both.
   int low_water_mark_ = 1;
   bool broken_ = false;
 };

@@ -4,7 +4,9 @@
 #include <sys/socket.h>
 
 #include <cstring>
+#include <fstream>
 #include <random>
+#include <set>
 
 #include "base/codec.hpp"
 #include "bootstrap/job_config.hpp"
@@ -177,6 +179,29 @@ TEST_P(Connections, CarryABurstInOrderWhileTheReceiverKeepsEveryPacket) {
   for (int round = 0; round < 100000 && received_.size() < sent.size(); ++round)
     ASSERT_TRUE(carry());
   EXPECT_TRUE(std::ranges::equal(received_, sent, same));
+}
+
+// No credit bounds it. The tests of a fast port send this much at once, and neighbours pass it on.
+TEST_P(Connections, HoldPaddingInLittleMemoryAndInItsPlace) {
+  constexpr std::uint32_t kPackets = 8192;
+  const auto resident_bytes = [] {
+    std::size_t pages = 0;
+    std::ifstream("/proc/self/statm") >> pages >> pages;
+    return static_cast<double>(pages * ::sysconf(_SC_PAGESIZE));
+  };
+  std::vector<Packet> sent(
+      kPackets, {.kind = fabric::Kind::padding, .payload = Payload::copy(Bytes(16 << 10))});
+  for (std::uint32_t at = 0; at < kPackets; at += 1000) sent[at] = numbered_packet(at, at);
+  const double before = resident_bytes();
+  for (const Packet& packet : sent) sender_->send(packet, Time(), false);
+  EXPECT_LT(resident_bytes() - before, 48 << 20);
+  for (int round = 0; round < 100000 && received_.size() < kPackets; ++round) ASSERT_TRUE(carry());
+  EXPECT_TRUE(std::ranges::equal(received_, sent, same));
+  std::set<const std::byte*> payloads;
+  for (const Packet& packet : received_) {
+    if (packet.kind == fabric::Kind::padding) payloads.insert(packet.payload.bytes().data());
+  }
+  EXPECT_EQ(payloads.size(), 1U);
 }
 
 TEST_P(Connections, KeepNoViewOfACallersBuffer) {

@@ -41,38 +41,62 @@ struct Bystanders final : engine::Host, bootstrap::Connector::Listener {
   engine::LocalMemory bytes;
 };
 
-TEST(Links, HeartbeatsToAStoppedNeighbourDoNotPileUp) {
-  bootstrap::JobConfig job = bootstrap::JobConfig::from_files(config::read_settings({}));
-  Bystanders bystanders;
-  os::Poller poller;
-  bootstrap::Connector connector(job, poller, bystanders);
-  engine::Node node({.first_map = Map({1, 2})}, bystanders, os::clock_now());
-  Links links(job.settings, poller, connector);
-  std::array<int, 2> ends{};
-  socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
-  const os::Descriptor far_end(ends[1]);
-  transport::PeerSocket line{.socket = os::Descriptor(ends[0]),
-                             .own = transport::ShmRingFiles::make(),
-                             .neighbours = transport::ShmRingFiles::make()};
-  transport::ShmRingReader neighbour(line.neighbours);
-  links.open(node, Direction::east, bootstrap::ConnectionId::none, std::move(line));
+struct StoppedNeighbour {
+  StoppedNeighbour() {
+    std::array<int, 2> ends{};
+    socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
+    far_end = os::Descriptor(ends[1]);
+    transport::PeerSocket line{.socket = os::Descriptor(ends[0]),
+                               .own = transport::ShmRingFiles::make(),
+                               .neighbours = transport::ShmRingFiles::make()};
+    reader.emplace(line.neighbours);
+    links.open(node, Direction::east, bootstrap::ConnectionId::none, std::move(line));
+  }
 
-  const auto wake_neighbour = [&] {
+  void send(const fabric::Packet& packet) { links.send(Direction::east, packet, Time()); }
+  std::vector<fabric::Packet> wake() {
     std::vector<fabric::Packet> packets;
     for (std::size_t before = SIZE_MAX; std::exchange(before, packets.size()) != packets.size();) {
       links.settle(kNever);
-      EXPECT_TRUE(neighbour.read(packets));
+      EXPECT_TRUE(reader->read(packets));
     }
     return packets;
-  };
+  }
+
+  bootstrap::JobConfig job = bootstrap::JobConfig::from_files(config::read_settings({}));
+  Bystanders bystanders;
+  os::Poller poller;
+  bootstrap::Connector connector{job, poller, bystanders};
+  engine::Node node{{.first_map = Map({1, 2})}, bystanders, os::clock_now()};
+  Links links{job.settings, poller, connector};
+  os::Descriptor far_end;
+  std::optional<transport::ShmRingReader> reader;
+};
+
+TEST(Links, HeartbeatsToAStoppedNeighbourDoNotPileUp) {
+  StoppedNeighbour neighbour;
   constexpr int kBeatsInADay = 24h / 200ms;
-  for (int beat = 0; beat < kBeatsInADay; ++beat) links.send(Direction::east, {}, Time());
-  links.send(Direction::east, {.kind = fabric::Kind::agreement}, Time());
-  const std::vector<fabric::Packet> held = wake_neighbour();
+  for (int beat = 0; beat < kBeatsInADay; ++beat) neighbour.send({});
+  neighbour.send({.kind = fabric::Kind::agreement});
+  const std::vector<fabric::Packet> held = neighbour.wake();
   EXPECT_LT(held.size(), 10'000U);
   EXPECT_EQ(held.back().kind, fabric::Kind::agreement);
-  links.send(Direction::east, {}, Time());
-  EXPECT_THAT(wake_neighbour(), testing::SizeIs(1));
+  neighbour.send({});
+  EXPECT_THAT(neighbour.wake(), testing::SizeIs(1));
+}
+
+TEST(Links, KeepThePingBehindAPortsPadding) {
+  StoppedNeighbour neighbour;
+  const fabric::Packet padding{.kind = fabric::Kind::padding};
+  constexpr std::size_t kInARound = 8192;
+  for (std::size_t sent = 0; sent < kInARound; ++sent) neighbour.send(padding);
+  neighbour.send({.kind = fabric::Kind::probe});
+  const std::vector<fabric::Packet> held = neighbour.wake();
+  EXPECT_EQ(held.size(), kInARound + 1);
+  EXPECT_EQ(held.back().kind, fabric::Kind::probe);
+
+  for (int sent = 0; sent < 100'000; ++sent) neighbour.send(padding);
+  EXPECT_LT(neighbour.wake().size(), 25'000U);
 }
 
 // Of all the process's threads so far.
