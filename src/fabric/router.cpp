@@ -96,6 +96,12 @@ std::uint64_t Router::bytes_heard() {
   return bytes;
 }
 
+bool Router::holds_padding(Direction link) const {
+  const Link& over = links_[index(link)];
+  return !emulated_ && over.last_padding_byte > 0 &&
+         over.bytes_given - over.last_padding_byte < wire_.unacknowledged_bytes_on(link);
+}
+
 bool Router::is_backed_up(Direction link) {
   if (emulated_) return false;
   Link& over = links_[index(link)];
@@ -337,7 +343,9 @@ void Router::put_on_wire(Direction link, Packet packet, Duration patience) {
   const bool cuts_through = packet.kind != Kind::relayed && !packet.route.empty();
   const Time needed_by = cuts_through ? packet.head : packet.tail + patience;
   bytes_given_ += wire_size(packet);
-  links_[index(link)].bytes_given += wire_size(packet);
+  Link& over = links_[index(link)];
+  over.bytes_given += wire_size(packet);
+  if (packet.kind == Kind::padding) over.last_padding_byte = over.bytes_given;
   wire_.transmit(link, std::move(packet), needed_by);
 }
 

@@ -92,6 +92,7 @@ class Router {
     return links_[index(link)].out.work();
   }
   std::size_t bytes_out_of_sight() const { return emulated_ ? 0 : wire_.unacknowledged_bytes(); }
+  bool holds_padding(Direction link) const;  // Among those.
   // Whether a real link still holds bytes that it was given over a second ago.
   bool is_backed_up(Direction link);
   Duration time_until_received(std::size_t bytes) const {
@@ -120,8 +121,9 @@ class Router {
     LinkSession session;
     Time resent_until;  // When the last packet that was sent again reaches the far end.
     std::uint64_t bytes_in = 0;
-    std::uint64_t bytes_given = 0;  // To the wire.
-    std::uint64_t marked_byte = 0;  // Of those. Its wait is being timed.
+    std::uint64_t bytes_given = 0;        // To the wire.
+    std::uint64_t last_padding_byte = 0;  // Of those, or 0.
+    std::uint64_t marked_byte = 0;        // Of those too. Its wait is being timed.
     Time marked_at;
     Time crossed_at;
     std::uint64_t bytes_heard = 0;

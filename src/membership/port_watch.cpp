@@ -49,7 +49,7 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
   quiet_for_ = moves ? Duration() : quiet_for_ + time;
   const bool was_loaded = test_.wants_padding();
   const bool has_backlog = rate_out < IntakeTest::kSlow * expected &&
-                           rate_of(router_.bytes_out_of_sight(), timeouts_.late_answer()) > rate;
+                           rate_of(own_backlog(), timeouts_.late_answer()) > rate;
   const bool is_pressed = quiet_for_ < timeouts_.late_hello() && links.size() > 1 &&
                           (was_loaded || has_backlog) &&
                           std::ranges::none_of(links, shares_network);
@@ -69,6 +69,21 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
   back_off_.relapse(Timeouts::kMemory, now);
   share_ = step_below(share);
   return true;
+}
+
+// A neighbour's test is meant to back up the link by which its padding returns. If that began a
+// test here, tests would spread over the grid, and every call would wait for one at each hop. A
+// port that is slow itself holds padding up on several links.
+std::size_t PortWatch::own_backlog() const {
+  const std::size_t bytes = router_.bytes_out_of_sight();
+  std::size_t padded_bytes = 0;
+  int padded_links = 0;
+  for (const Direction link : kDirections) {
+    if (bytes == 0 || !router_.holds_padding(link)) continue;
+    ++padded_links;
+    padded_bytes = router_.wire().unacknowledged_bytes_on(link);
+  }
+  return padded_links == 1 ? bytes - std::min(bytes, padded_bytes) : bytes;
 }
 
 // Only the job's traffic can show that a port has healed. One that is never kept full even at its

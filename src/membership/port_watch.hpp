@@ -47,6 +47,7 @@ class PortWatch {
     return {std::max(one.link, other.link), std::max(one.port, other.port)};
   }
   double sample_intake(Duration time);
+  std::size_t own_backlog() const;  // In bytes.
   void pace_port();
   void forget_unused_share(double rate, Time now);
   bool bears_out_setting() const;
