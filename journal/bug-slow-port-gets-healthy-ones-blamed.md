@@ -65,11 +65,15 @@ An independent check traced real jobs, and found two ways to miss a port that is
   Bytes that it sends now count too (`ASlowPort...outward_and_hearing_little`). Of 60 simulated ports at 2 to 10% outward, 57 are now named, from 32.
 - The test's result is the intake, and the job may fill that meanwhile. A port that is only full inward, at its rate, holds padding up too, so such a test is not counted. **That is still open**: 1 of 37 real jobs
   did not name the port within 15 s. So are ports at 48 to 60% under a wrong `bandwidth`, which were four of the five in 60 simulated jobs that the second fix no longer named, and a port beside a link
-  that is known to be slow (`jobs.SlowPorts.a_slow_port_is_named_beside_its_slow_link`). No fix was tried for these.
+  that is known to be slow (`jobs.SlowPorts.a_slow_port_is_named_beside_its_slow_link`). No fix was tried for these, nor for a port under 80 kB/s, which counts as stalled since probes alone can move that much.
+  A developer later gave the other three cases tests of their own (`tests/jobs/simulated/hidden_port.cpp`). Each port is named once what hides it is taken away.
 
 None of its 127 real jobs blamed anything healthy, and the 63 that were slow both ways named the port within 10 s, of the 16 s that `SlowHost` allows. 1,600 port schedules had no complaint.
 They do complain of a port that is blamed without proof: 26 of 40 did, with that planted. A planted `kLongestRoundTrip` of 0.1 s had gone uncaught because it blames no port at all.
 `process-faults` now makes the same complaints.
+
+A developer saw one more false finding, in one of two real jobs with cards of 1 Gbit/s, one of which fell to 20% both ways: a healthy link of that node was given 10%. By reading, a queue
+at such a port can be shorter than the 40 ms that count as none. It was not traced, and has no test.
 
 **Cost.** A link that is really slow can wait for a later test, 5 s on. In 75 simulated jobs the same 60 links were found, 2 of them that much later. One beside a port under 60% is
 found only if it is far slower. A port's test can take six heartbeats, and sends a ping on each link at each. No message changed.

@@ -13,6 +13,8 @@ Each is a bug until it is shown not to be. None has a test, since none can be br
 - **Two tests failed once each in a run that had a small share of a host at a load of about 500.** The commands of docs/observing.md, which need 50 s of CPU now as before, ran past their 300 s.
   In `careless.every_success_is_right_in_python`, two jobs never started, and in the one that was read two nodes were still missing after the 12 s that they have. Starvation would explain both. Neither test was changed.
 - **`launch.SlowHost.WithOneNodeIsNamedForItsPortAndNotForFourLinks` failed once**, at a load of about 700: a healthy link beside the slow port was cut for a while. That was before the last changes to how ports are measured, and was not traced.
+  It did not show in 42 more such jobs, three to a core beside a busy loop, all of which named the port. One suspect was the thread that dials a stalled link, whose lateness
+  could pass for no answer. But with every such call dropped by a firewall, five jobs cut no link. A faster job has since [blamed a healthy link once](bug-slow-port-gets-healthy-ones-blamed.md).
 - **A leader once peaked at 59 MiB over its buffers**, where the check of promises allows 48 and `24e4f93` reached 50. It did not grow in a longer run.
   Two more have since grown by over 40 MiB for a moment, and in one of those jobs every call stood still for 11 s with no fault ([the verdicts](promise-verdicts.md)).
   [The repeat](promise-verdicts.md#the-repeat-after-the-last-change) saw three more, at up to 61 MiB, and has a lead.

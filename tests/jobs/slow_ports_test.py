@@ -31,6 +31,18 @@ class SlowPorts(JobTest):
     def test_a_slow_port_is_named_beside_its_slow_link(self):
         self.assertIn("port", self.simulate("measured_rates", "both"))
 
+    @known_issue
+    def test_so_is_one_that_carries_50_kilobytes_a_second(self):
+        self.assertIn("was named", self.simulate("hidden_port", "crawling"))
+
+    @known_issue
+    def test_so_is_one_that_sends_little_while_the_job_fills_it_inward(self):
+        self.assertIn("was named", self.simulate("hidden_port", "outward"))
+
+    @known_issue
+    def test_so_is_one_at_55_percent_under_a_wrong_bandwidth(self):
+        self.assertIn("was named", self.simulate("hidden_port", "near"))
+
     def test_a_healthy_port_is_not_blamed_for_long_round_trips(self):
         self.assertEqual(self.simulate("measured_rates", "far"), "")
 
