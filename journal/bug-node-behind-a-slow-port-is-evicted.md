@@ -27,10 +27,27 @@ Of 60 simulated jobs with a port at 2.5 to 40 kB/s, 25 had left the node out, 27
 with `bandwidth` ten times too high. The tests are `jobs.SlowPorts.a_node_whose_port_sends_a_few_kilobytes_a_second_stays` and
 `TcpConnection.CountsTheBytesOfAFrameThatItSleepsThrough`.
 
-**Still open on real TCP.** With `tools/slow-host` and a card at 10 kB/s, inward, outward or both, the node lost its links within 3.4 s in three jobs of three, and was left out. That was not traced, and no fix was
-tried. That card sends up to 16 kB at once from a single queue, so it may be that no byte arrives for seconds. Test: `jobs.SlowPorts.a_node_behind_such_a_port_stays_over_real_tcp`.
+**Still open on real TCP.** With `tools/slow-host` and a card at 10 kB/s, inward, outward or both, the node lost its links within 3.4 s in three jobs of three, and was left out. Test: `jobs.SlowPorts.a_node_behind_such_a_port_stays_over_real_tcp`.
 
-An independent check traced that one. A link that is backed up gets one hello a second, so the neighbour kept saying that it heard nothing, and such hellos excused no missing acknowledgement.
+A developer traced that, with a card that lets through only 2 kB at once. What the job had in flight is then a queue of many seconds, and TCP's acknowledgements wait in it.
+
+- Behind a card that is slow inward, the node's own TCP gets no acknowledgements, and soon sends nothing new. No hello reaches a neighbour, though the way out is free. The simulator has no such window.
+- The kernel ends a connection whose bytes go unacknowledged for 3.2 s (`TCP_USER_TIMEOUT`), and a call for another times out in the same queue.
+- TCP is told to send again at least once a second, which lengthens the queue.
+
+**A fix was tried, and failed.** Each line is three jobs at 10 kB/s, slow inward, outward and both ways, and gives the seconds until a link fell.
+
+| | inward | outward | both |
+| --- | --- | --- | --- |
+| as it is | 3 | 10 | not run |
+| without the kernel's timeout | 3 | 18 | 7 |
+| and any segment on a backed-up link is a sign of life, which the other neighbours are told | 18 | 27 | 18 |
+| and TCP backs off as usual | 40 | none in 55 | none in 55 |
+
+None was kept. Even the last loses links, and it gives up what lets a healed partition carry on at once. A stopped node's kernel sends segments too. A fix seems to need signs of life that
+do not go by TCP. The test's own card is worse still: it lets 16 kB through at once, at 5 kB/s, so it can be wholly silent for 3.2 s. It must be smoothed before it can show a fix.
+
+An independent check traced the simulated job that still dropped a link. A link that is backed up gets one hello a second, so the neighbour kept saying that it heard nothing, and such hellos excused no missing acknowledgement.
 On such a link they now do (`APortThatTakesInAFewKilobytes.KeepsItsLinks`). A neighbour that really hears nothing ends the session itself.
 None of 120 such jobs then dropped a link.
 
