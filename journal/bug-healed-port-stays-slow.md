@@ -6,6 +6,6 @@
 
 **Fix.** A port also gets it back if it has not been kept full at its share, for 0.6 s on end, in 64 s.
 
-**Test.** `faults.RealPort.GetsItBackTooIfTheJobNoLongerFillsIt`. Both schedules now pass.
+**Test.** `faults.RealPort.GetsItBackTooIfTheJobNoLongerFillsIt`. Both schedules now pass. An independent check took the fix out, and saw the test fail: the port stayed at 40%.
 
 **Cost.** A port that is still slow, but is loaded less often than that, is found anew each time, for two maps.

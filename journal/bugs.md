@@ -200,3 +200,4 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A test forbade cutting a link that resets every 20 ms](bug-test-forbids-cutting-a-flapping-link.md)
 - [The model missed an older vote that outranks a newer](bug-the-model-misses-an-older-vote.md)
 - [The testers' excuses for an eviction never lapsed](bug-excuses-never-lapse.md)
+- [Two testers of ports and links were loosened](bug-port-testers-were-loosened.md)

@@ -196,6 +196,12 @@ std::optional<engine::Status> Simulation::status(NodeId node) const {
   return present ? present->status() : std::nullopt;
 }
 
+std::size_t Simulation::unacknowledged_bytes(Link one_way) const {
+  const Shape& shape = world_->context.setup.first_map.shape();
+  const std::optional<Direction> direction = shape.direction(one_way.first, one_way.second);
+  return direction ? world_->context.network.unacknowledged_bytes(one_way.first, *direction) : 0;
+}
+
 std::uint64_t Simulation::packets_carried() const {
   return world_->context.network.packets_carried();
 }

@@ -123,6 +123,8 @@ class Simulation {
   // Nothing unless the node is running.
   std::optional<engine::Status> status(NodeId node) const;
   std::uint64_t packets_carried() const;
+  // Of those that the first node has sent the second over a real link.
+  std::size_t unacknowledged_bytes(Link one_way) const;
 
  private:
   class World;

@@ -4,6 +4,8 @@
 
 #include <boost/pending/disjoint_sets.hpp>
 
+#include "membership/evidence.hpp"
+
 namespace gridcast::faults {
 
 using membership::EventKind;
@@ -12,9 +14,8 @@ using namespace std::chrono_literals;
 Blight::Blight(Trial& trial, const sim::Setup& setup, std::uint64_t seed)
     : trial_(trial),
       first_map_(setup.first_map),
-      crawling_share_(setup.emulated ? 0
-                                     : kMostBytes / (setup.timeouts.suspicion / 1.0s) /
-                                           setup.speed.bytes_per_second),
+      bytes_in_a_timeout_(
+          setup.emulated ? 0 : setup.speed.bytes_per_second * (setup.timeouts.suspicion / 1.0s)),
       random_(seed) {
   const Map& first_map = setup.first_map;
   for (const NodeId node : first_map.live_nodes()) {
@@ -51,6 +52,7 @@ void Blight::begin() {
     std::set<Link> struck = cut_;
     struck.insert(slowed_.begin(), slowed_.end());
     for (const Link& link : struck) trial_.heal(link);
+    shares_.clear();
     wait_until_whole({});
   });
   trial_.fault_done();
@@ -74,7 +76,7 @@ void Blight::strike_wave(Duration at) {
       trial_.hurry();
       for (const auto& [link, own_share] : struck) {
         (cuts ? cut_ : slowed_).insert(link);
-        if (!cuts && own_share < crawling_share_) crawling_.insert(link);
+        if (!cuts) shares_[link] = own_share;
         cuts ? trial_.cut(link, one_way) : trial_.slow_without_work(link, own_share);
       }
     });
@@ -86,7 +88,7 @@ void Blight::wait_until_whole(Duration waited) {
       trial_.simulation().status(first_map_.live_nodes().front());
   const auto was_struck = [&](Link link) {
     const Link ends = std::minmax(link.first, link.second);
-    return cut_.contains(ends) || crawling_.contains(ends);
+    return cut_.contains(ends) || slowed_.contains(ends);
   };
   const bool is_whole =
       status && std::ranges::none_of(status->cuts, was_struck) && status->rates.all_full();
@@ -99,13 +101,25 @@ void Blight::wait_until_whole(Duration waited) {
                                     waited / 1s, status->cuts.size(), status->rates.describe()));
 }
 
+// A real link that needs the timeout for a packet, if it now holds about as much as that.
+bool Blight::may_be_given_up(NodeId node, NodeId other) {
+  if (drops_to_follow_.erase({node, other}) > 0) return true;
+  const Link link = std::minmax(node, other);
+  if (bytes_in_a_timeout_ == 0 || !shares_.contains(link)) return false;
+  const double bytes = shares_[link] * bytes_in_a_timeout_;
+  const auto held = static_cast<double>(trial_.simulation().unacknowledged_bytes({node, other}));
+  if (bytes >= kMostBytes || held < membership::kNearlyAll * bytes) return false;
+  drops_to_follow_.emplace(other, node);
+  return true;
+}
+
 void Blight::observe(NodeId node, const membership::Event& event) {
   if (event.kind == EventKind::installed) last_epoch_ = std::max(last_epoch_, event.epoch);
   const bool is_dropped = event.kind == EventKind::link_down;
   if (!is_watching_ || (!is_dropped && event.kind != EventKind::link_distrusted)) return;
   const Link link = std::minmax({node, node_id(event.subject)});
-  if (cut_.contains(link) || crawling_.contains(link) || (!is_dropped && slowed_.contains(link)))
-    return;
+  if (cut_.contains(link)) return;
+  if (is_dropped ? may_be_given_up(node, node_id(event.subject)) : slowed_.contains(link)) return;
   complaints_.push_back(fmt::format("link {}-{} was {} for no reason", index(link.first),
                                     index(link.second), is_dropped ? "dropped" : "blamed"));
 }

@@ -23,17 +23,19 @@ class Blight {
   void strike_wave(Duration at);
   std::vector<Link> shuffled_links();
   void wait_until_whole(Duration waited);
+  bool may_be_given_up(NodeId node, NodeId other);
   void observe(NodeId node, const membership::Event& event);
 
   Trial& trial_;
   Map first_map_;
-  double crawling_share_;  // A real link below it may be taken for cut.
+  double bytes_in_a_timeout_;  // That a healthy real link carries. 0 if links are emulated.
   sim::Random random_;
   std::vector<Link> links_;
   std::vector<Link> spare_;  // The rest make a tree.
-  std::set<Link> cut_;       // These three are never emptied.
+  std::set<Link> cut_;       // These two are never emptied.
   std::set<Link> slowed_;
-  std::set<Link> crawling_;
+  std::map<Link, double> shares_;   // Of the links that are slow now.
+  std::set<Link> drops_to_follow_;  // By the first node, since the second has given their link up.
   bool is_watching_ = false;
   Epoch last_epoch_{};
   std::vector<std::string> complaints_;

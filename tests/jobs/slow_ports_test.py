@@ -5,8 +5,7 @@ from harness import BUILD, GRIDCAST, SOURCE, CannotRun, JobTest, known_issue, ma
 class SlowPorts(JobTest):
     def simulate(self, program, *arguments):
         job = self.spawn(self.program(program), *arguments)
-        # Under the sanitizers, the long round trips take two minutes of CPU.
-        if job.exit_code(seconds=850) != 0:
+        if job.exit_code() != 0:
             raise CannotRun(job.output())
         return job.output()
 
@@ -44,7 +43,9 @@ class SlowPorts(JobTest):
         self.assertIn("was named", self.simulate("hidden_port", "near"))
 
     def test_a_healthy_port_is_not_blamed_for_long_round_trips(self):
-        self.assertEqual(self.simulate("measured_rates", "far"), "")
+        # A false finding depends on the delays that are drawn.
+        for seed in range(30):
+            self.assertEqual(self.simulate("measured_rates", "far", seed), "", f"seed {seed}")
 
 
 if __name__ == "__main__":
