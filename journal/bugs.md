@@ -40,6 +40,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A healthy node behind one that kept failing was evicted](bug-a-node-behind-one-that-keeps-failing-is-evicted.md) **open**
 - [A slow port got a healthy port or link blamed](bug-slow-port-gets-healthy-ones-blamed.md) **open**
 - [A healthy member was evicted for failures that it had recovered from](bug-a-member-is-evicted-for-old-failures.md)
+- [Padding filled leaders' memory, and held up every call](bug-padding-fills-memory.md)
 - [A real link that crawled went unnoticed](bug-real-link-that-crawls-goes-unnoticed.md)
 - [A machine that kept rebooting got its links called lossy](bug-reboots-make-a-link-lossy.md)
 - [Stale news of an earlier process evicted a paused node](bug-stale-news-evicts-a-paused-node.md)

@@ -54,7 +54,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | L1, L2 | held | No conflict in 177 and 2,295 ranks' counters |
 | L3 | held in part | The sockets of a 4x4. A 32x32 job ran in the repeat. |
 | L4, L7 | held in part | A set piece. Of L7, only the order within a node was checked. |
-| L5 | **in doubt**, seen | Held on 46 ranks with long calls. But two leaders [passed the check's allowance](#every-failure-that-it-saw), and three more in [the repeat](#the-repeat-after-the-last-change). That is not explained. |
+| L5 | was **broken**, seen; fixed since | Held on 46 ranks with long calls. But two leaders [passed the check's allowance](#every-failure-that-it-saw), and three more in [the repeat](#the-repeat-after-the-last-change). [Padding was the cause](bug-padding-fills-memory.md) where it showed again. |
 | L6 | **broken**, seen | `BlockingCall.copies_nothing_beside_another_thread`: a sum of 64 MB took 131 MB more, and 7 on `1a84f6e`. Not seen: `Unwinding.an_exception_costs_no_copy_of_what_the_program_changes`. |
 | L8 | held | Four jobs in ten forced algorithms. The warning was not looked for. |
 | L9 | **broken**, seen | `UnusualProcess.costs_its_node_no_memory_for_each_subgroup_that_it_has_closed`: 15 to 18 bytes each. Not seen: `UnusualProcess.nor_does_it_if_those_failures_differ`. Descriptors and threads did not grow. No job ran for over 4 minutes. |
@@ -93,7 +93,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | B5 | held in part | The same bits in 3 runs under each host, on one machine. Several machines, whose bug was fixed, were not tried. |
 | B6 | **broken** | `DropIn.operations_of_mpi4py_on_bytes_are_told_apart` (fixed since, but for `DropIn.so_are_those_that_differ_in_some_bytes_of_an_element_that_is_sent_as_bytes`), `DropIn.a_pause_of_the_node_that_refuses_all_calls_only_delays_the_first_sum` (fixed since). Held for a stopped rank, a declared cut and a kill. |
 | T1, T2, T4 | held in part | A struck `bench`, 60 plans of damaged grids and a `check` ran. No error was planted for them to find. |
-| T3 | **broken** | `SlowPorts.a_slow_port_is_named_beside_its_slow_link`. A paused and a dead node were named. |
+| T3 | **broken** | `SlowPorts.a_slow_port_is_named_beside_its_slow_link`, `SlowPorts.so_is_one_that_carries_50_kilobytes_a_second`, `SlowPorts.so_is_one_at_55_percent_under_a_wrong_bandwidth`, `SlowPorts.so_is_one_that_sends_little_while_the_job_fills_it_inward`. A paused and a dead node were named. |
 | T5, T6 | not checked | No job was calm, and the documents' commands are left to the tests. |
 
 A last check, of 36 jobs and 71,937 collectives, found no wrong result. It found **O1 broken** ([an eviction overtakes an earlier call](bug-eviction-overtakes-an-earlier-call.md)), whatever
@@ -106,7 +106,7 @@ the table below says, and one more leader over its memory allowance, at 59 MiB.
 - **A healthy member that could be reached was evicted** (M6), in 2 of 4 runs of one seed on `f217a36`, in none of 6 on `b501808`, and in none of 3 on `1a84f6e`. It had died twice, 7 s before, and been admitted again by way of one
   neighbour, which then died. Its other link had been cut, and stayed down for 2.6 s after it healed. By reading, the neighbour there still shunned it, since only hellos on that link count as being steady.
 - **Two leaders' peaks were over the check's allowance** (L5) of 48 MiB beyond the program's buffers and their copies: 51 and 54. Each grew by over 40 MiB within seconds, and freed it again. Both jobs had real links, large custom elements and
-  several communicators. In one, every call stood still for 11 s meanwhile, with no fault, and a port was then found slow. The same seeds gave 16 and 23 MiB when run again, and 17 and 15 on `1a84f6e`. **Neither the memory nor the wait is explained.**
+  several communicators. In one, every call stood still for 11 s meanwhile, with no fault, and a port was then found slow. The same seeds gave 16 and 23 MiB when run again, and 17 and 15 on `1a84f6e`. Both were [later traced to padding](bug-padding-fills-memory.md), in other jobs.
 - **One job and two set pieces ran out of time** (H1, L9, D2) while the host starved them. The job's first call succeeded 2 s after the check had given up and begun to end it, which also made its restarts look wrong (M13).
   Run again beside `1a84f6e`, the job took 49 s against 48, and both set pieces held on both.
 - **Two ranks died of the check's own signals** (E7), which reached the shell that they had become by `exec`. The shell now ignores them.
@@ -120,8 +120,8 @@ Another checker, who also wrote none of the code, ran the same check on `f8ef369
 
 - The set piece for `BlockingCall.copies_nothing_beside_another_thread` (L6) took 133 MB more. That is a known issue.
 - **Three leaders in two jobs passed the allowance** of 48 MiB (L5, L6), with 48 and a fraction, 52 and 61. Both jobs were 6x6 over real TCP. In seed 410000, whose calls are of about 30 kB,
-  the peak rose from 11 to 48 MiB within 4 s, and most nodes' passed 30. Neither seed did so again, in 1 and 5 more runs, nor in one each on `1a84f6e`. **It is not explained.** A lead, from reading only:
-  the test of a link with a backlog sends up to 16 MiB of padding at once (`membership/backlog_test.cpp`).
+  the peak rose from 11 to 48 MiB within 4 s, and most nodes' passed 30. Neither seed did so again, in 1 and 5 more runs, nor in one each on `1a84f6e`. A lead, from reading only, was that
+  the test of a link with a backlog sends up to 16 MiB of padding at once. [The test of a port sent more](bug-padding-fills-memory.md).
 
 The cases that had failed were run again:
 

@@ -15,13 +15,11 @@ Each is a bug until it is shown not to be. None has a test, since none can be br
 - **`launch.SlowHost.WithOneNodeIsNamedForItsPortAndNotForFourLinks` failed once**, at a load of about 700: a healthy link beside the slow port was cut for a while. That was before the last changes to how ports are measured, and was not traced.
   It did not show in 42 more such jobs, three to a core beside a busy loop, all of which named the port. One suspect was the thread that dials a stalled link, whose lateness
   could pass for no answer. But with every such call dropped by a firewall, five jobs cut no link. A faster job has since [blamed a healthy link once](bug-slow-port-gets-healthy-ones-blamed.md).
-- **A leader once peaked at 59 MiB over its buffers**, where the check of promises allows 48 and `24e4f93` reached 50. It did not grow in a longer run.
-  Two more have since grown by over 40 MiB for a moment, and in one of those jobs every call stood still for 11 s with no fault ([the verdicts](promise-verdicts.md)).
-  [The repeat](promise-verdicts.md#the-repeat-after-the-last-change) saw three more, at up to 61 MiB, and has a lead.
 - **One job under MPICH over TCP ended at once**, of over 1,400, and [its output was not kept](bug-mpich-hangs-in-finalize.md).
 - **MPICH from 4.1** may have no barrier in `MPI_Finalize`. The drop-in [adds one](bug-mpi-finalize-callbacks-hang.md), which has run only under Open MPI and, through its launcher, MPICH 4.0. No later MPICH was to be had.
 
-These have since been traced and fixed: [two real jobs that never ended](bug-tester-waits-for-a-rank-that-cannot-start.md), [nodes on a starved core that were evicted](bug-starved-node-is-evicted.md), and
+These have since been traced and fixed: [seven leaders that peaked at up to 61 MiB, and calls that stood still for 11 s](bug-padding-fills-memory.md),
+[two real jobs that never ended](bug-tester-waits-for-a-rank-that-cannot-start.md), [nodes on a starved core that were evicted](bug-starved-node-is-evicted.md), and
 [a healthy one that fell silent](bug-node-waits-for-its-planners-lock.md) among 256 that were planning on one crowded core.
 
 Two flaws in waiting for exactly half of the nodes had been found only by reading. [A refusal that never lapsed](bug-launcher-remembers-a-refused-half.md) was brought about, and is fixed.
