@@ -150,7 +150,7 @@ class FailFast(JobTest):
     def test_ranks_that_all_end_without_leaving_are_left_to_finish(self):
         (self.folder / "go").touch()
         job = self.launch("--grid", "2x2", "--fail-fast", "--evict-silent=false", "--event-log", "events", "--",
-                          self.program("ends_far_apart"), "last")
+                          self.program("ends_far_apart"), "last", 0)
         events = self.folder / "events"
         wait_until(lambda: events.exists() and events.read_text().count('"end"') >= 3, "the others' ends")
         self.assertIsNone(job.exit_code(2))
