@@ -29,10 +29,10 @@ another thread's. And it lets an operation go on after 30 s wherever the handler
 | Replay a sample from before the exception | There is none if the others call late, as in the test, unless `start()` waits for an operation on invented operands. And `free()` spoils only a few entries of a table, which a sample would miss. |
 | Use the snapshot's result alone | Another thread may have been halfway through changing what the operation reads. |
 
-**What is left.** The snapshot gives no answer if the operation needs a file or another thread. The two programs then look the
-same again, and one outcome must serve both. While the exception is under way the call fails, since a stop is better than a wrong sum: a correct rank is then
-evicted, or hangs if it waits outside the library. Once the exception is over the result stands, since the program has gone on with a dangling reference, as it could have
-with no exception.
+**Where the snapshot gives no answer**, as when the operation reads a file or needs another thread, the two programs look the same again, and one outcome must serve both.
+At first the result stood unchecked if the exception was over. A developer's test of that (`one_that_needs_a_file_does_not_use_a_destroyed_table`) gave a wrong sum as a success. Now
+no result stands unless the snapshot confirms it: the node ends its incarnation, and the call fails alike on the others. So that an operation may still log, the snapshot's files
+lead to `/dev/null`. It is not given the files to read, since a destructor may have changed them for both.
 
 A mutex that was held at the throw is taken from its holder there (`os/lone_thread.hpp`). What the holder had half changed can only make the answers differ, since the snapshot's is never used.
 A correct program that changes its table after the throw leaves the same memory as one whose destructor does, and is evicted too.
@@ -43,9 +43,10 @@ A `zero_copy` call is not guarded, and nor is a program that is linked to a libs
 
 `jobs.Unwinding.an_operation_does_not_use_a_table_that_an_exception_has_destroyed`, and for correct programs
 `jobs.Unwinding.a_request_that_outlives_an_exception_goes_on`. `a_destructor_that_waits_does_not_use_a_destroyed_table` and each case of
-`nor_does_a_later_wait_or_a_helper_threads_call` gave wrong sums without the snapshot. What is left is shown by
-`a_handler_may_wait_for_an_operation_that_needs_a_file`, `one_that_needs_a_file_does_not_use_a_destroyed_table`, `a_table_may_be_filled_after_an_exception_and_before_its_first_use`
-and `an_exception_costs_no_copy_of_what_the_program_changes`, which are expected to fail.
+`nor_does_a_later_wait_or_a_helper_threads_call` gave wrong sums without the snapshot. `a_handler_may_wait_for_an_operation_that_writes_to_a_file` lost its node while the
+snapshot's files were closed. What is left is shown by `a_handler_may_wait_for_an_operation_that_reads_a_file`, `an_operation_may_need_another_thread_after_an_exception`,
+`a_table_may_be_filled_after_an_exception_and_before_its_first_use` and `an_exception_costs_no_copy_of_what_the_program_changes`, which are expected to fail.
+The second of those passed while results stood unchecked.
 
 An independent check tried correct programs on the snapshot. Logging, counters and `thread_local` scratch space held. These did not, and each test failed before its mend:
 
@@ -72,3 +73,15 @@ The first throw during such a call costs a fork, after up to 0.1 s for a use tha
 Until the call ends, each page that the program changes is held twice, and
 each use runs twice, or waits 20 s once if the snapshot hangs. An operation that does not repeat its bits, such as one that rounds at random or leaves an address in a struct's padding, gets its rank
 evicted after any exception. `custom()` now clears padding. After 30 s in a handler, an operation may run on a table that is gone, and crash its rank.
+
+## Why the fix stays, though it brought these
+
+Each is new since `24e4f93`, and each would go if the fix were undone. But the old bug gave every other rank a wrong sum as a success, and nothing told them. None of these does.
+
+| what the fix brought | why it is not mended | why the old bug was worse |
+| --- | --- | --- |
+| A correct rank is evicted if its operation cannot run in the snapshot. | A process cannot be copied with its threads, or with the world that it reads. To trust the result then is the old bug. | The call fails alike everywhere, the rank says why, and it can rejoin. |
+| So is one that changes its table after the throw. | Its memory is that of a program whose destructor does. | Likewise. |
+| Pages that the program changes are held twice. | Nothing says which of them the operation will read. | It costs memory until the call ends. If that runs out, the snapshot is killed first, and the rank is evicted. |
+
+Each needs a throw while a call with a custom operation is open, and `zero_copy` declines all three.

@@ -39,7 +39,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | M1, M2, M3 | held | 508,773, 548,263 and 4,378 checks |
 | M4 | held, but see B6 | 766 pauses, of one node or many |
 | M5 | held | No rerun in 4,900 counts |
-| M6 | **broken** | [Two needless evictions](#every-failure-that-it-saw) were fixed, and did not show in [the repeat](#the-repeat-after-the-last-change). What is left is `SlowPorts.a_node_behind_such_a_port_stays_over_real_tcp`, `FaultsInTurn.a_node_stays_behind_one_that_keeps_dying_in_a_long_recovery`, `Unwinding.a_handler_may_wait_for_an_operation_that_needs_a_file` and `Unwinding.a_table_may_be_filled_after_an_exception_and_before_its_first_use`. 5,495 checks. Jobs with a timeout of 400 ms are not judged. |
+| M6 | **broken** | [Two needless evictions](#every-failure-that-it-saw) were fixed, and did not show in [the repeat](#the-repeat-after-the-last-change). What is left is `SlowPorts.a_node_behind_such_a_port_stays_over_real_tcp`, `FaultsInTurn.a_node_stays_behind_one_that_keeps_dying_in_a_long_recovery`, `Unwinding.a_handler_may_wait_for_an_operation_that_reads_a_file`, `Unwinding.an_operation_may_need_another_thread_after_an_exception` and `Unwinding.a_table_may_be_filled_after_an_exception_and_before_its_first_use`. 5,495 checks. Jobs with a timeout of 400 ms are not judged. |
 | M7, M17 | **broken** | `Proxies.a_raw_child_does_not_hide_a_death_behind_one`. Every job here recovered while it had a majority, and none with `evict-silent` off evicted a silent node. The time was not judged, nor the warning looked for. |
 | M8 | held, as A2 | 149 partitions. Nor did half go on while one of the rest was only paused. |
 | M9, M10 | held | 40 calls that raced an eviction, and one before and after every `rejoin()`; set pieces |
@@ -69,7 +69,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | C3 | held | 22,310 checks. 6,507 subgroups opened with a rank that had come back, and each of 553 failures had its cause. |
 | E1, E4 | held | Set pieces, and faults while leaving |
 | E2 | **broken** | `LeavingOrDying.a_rank_dies_though_another_thread_has_just_let_go_and_exit_is_not_hooked`. Held for 142 orders to exit or `exec` in mid-job. |
-| E3 | **broken** | `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`, `Unwinding.one_that_needs_a_file_does_not_use_a_destroyed_table`. Held for `exit()`, `exec`, 4,355 throws beside an open custom operation, and 201 that destroyed its table. `1a84f6e` gives wrong sums in such a job. AArch64 was not checked. |
+| E3 | **broken** | `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`. Held for `exit()`, `exec`, 4,355 throws beside an open custom operation, and 201 that destroyed its table. `1a84f6e` gives wrong sums in such a job. AArch64 was not checked. |
 | E5 | held | 42 forks |
 | E6 | not checked | [Its bug was fixed](bug-throwing-signal-handler-hangs-a-rank.md). See M21. |
 | E7 | held | 5,271 endings of processes |

@@ -149,12 +149,13 @@ Combine UnwindingGuard::guarded(std::size_t element_size, std::function<void()> 
   return [this, element_size, end = std::move(end_incarnation)](void* into, const void* from,
                                                                 std::size_t count) {
     if (use({static_cast<std::byte*>(into), count * element_size}, from, count)) return;
+    if (!past()) return;  // The node has no more use for it.
     end();
     dismiss();
   };
 }
 
-// Returns false if the result may be junk, and the node may yet use it.
+// Returns false if the result may be junk.
 bool UnwindingGuard::use(std::span<std::byte> into, const void* from, std::size_t count) {
   wait_out_doubt();
   const std::shared_ptr<Past> before = past();
@@ -176,15 +177,10 @@ bool UnwindingGuard::use(std::span<std::byte> into, const void* from, std::size_
            before->snapshot->run(operation_, answer, from, count, patience, litter);
   };
   std::vector<std::byte> first;
-  const bool has_answer = ask(first, std::byte{0});
-  if (has_answer && std::ranges::equal(first, into)) return true;
+  if (!ask(first, std::byte{0})) return false;
+  if (std::ranges::equal(first, into)) return true;
   std::vector<std::byte> second;
-  if (has_answer && ask(second, std::byte{0xff}) && agrees_but_for_padding(into, first, second)) {
-    return true;
-  }
-  was_unconfirmed_ = true;
-  wait_out_doubt();
-  return !past() || (!has_answer && !has_exception());
+  return ask(second, std::byte{0xff}) && agrees_but_for_padding(into, first, second);
 }
 
 std::shared_ptr<UnwindingGuard::Past> UnwindingGuard::past() {
@@ -196,12 +192,6 @@ void UnwindingGuard::dismiss() {
   std::shared_ptr<Past> last;  // Ending a snapshot takes a while.
   const std::lock_guard lock(thread_->mutex);
   last.swap(past_);
-}
-
-bool UnwindingGuard::has_exception() {
-  const std::lock_guard lock(thread_->mutex);
-  const Exceptions now = thread_->look(lock);
-  return now.uncaught > 0 || now.handled != nullptr;
 }
 
 void UnwindingGuard::note_survival() {
@@ -222,9 +212,9 @@ bool UnwindingGuard::is_in_doubt() {
 }
 
 bool UnwindingGuard::relies_on_snapshot() {
-  if (!has_waited_long_ || was_unconfirmed_) return false;
+  if (!has_waited_long_) return false;
   const std::shared_ptr<Past> before = past();
-  return before && before->has_thrown && before->snapshot;
+  return before && before->has_thrown;
 }
 
 void UnwindingGuard::set_exclusion_of_this_thread(Exclusion* held) { exclusion = held; }

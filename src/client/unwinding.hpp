@@ -12,10 +12,8 @@
 //
 //    A request that is destroyed meanwhile ends its incarnation, and its operation never runs
 //    again.
-// 3. From the throw on, each use is also made in the snapshot, and its result stands if both give
-//    the same bits. If not, it waits as in 2, but time no longer ends that unless some thread waits
-//    in the library. The incarnation is then ended. Only if the snapshot has given no answer at
-//    all, and the exception is over, does the result stand unconfirmed.
+// 3. From the throw on, each use is also made in the snapshot, and its result stands only if both
+//    give the same bits. If they differ, or the snapshot gives no answer, the incarnation is ended.
 //
 // journal/bug-exception-destroys-a-table.md says why no more can be done.
 #pragma once
@@ -72,7 +70,6 @@ class UnwindingGuard {
   struct Past;
   std::shared_ptr<Past> past();
   bool use(std::span<std::byte> into, const void* from, std::size_t count);
-  bool has_exception();
   bool relies_on_snapshot();
   void wait_out_doubt();
   void sleep_while_in_doubt();
@@ -82,10 +79,8 @@ class UnwindingGuard {
   // Its exceptions when the request was last seen to be alive. Guarded by the thread's mutex.
   const void* handled_ = nullptr;
   unsigned uncaught_ = 0;
-  std::shared_ptr<Past> past_;  // Null once dismissed. Guarded by the thread's mutex.
-  // These two belong to the thread that runs the operation.
-  bool has_waited_long_ = false;
-  bool was_unconfirmed_ = false;
+  std::shared_ptr<Past> past_;    // Null once dismissed. Guarded by the thread's mutex.
+  bool has_waited_long_ = false;  // It belongs to the thread that runs the operation.
 };
 
 }  // namespace gridcast::client

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/select.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -99,11 +100,21 @@ void die_first_if_memory_runs_out() {
   for (;;) ::syscall(SYS_exit_group, 0);
 }
 
-// The rank's sockets must close when it dies, so none may stay open here. Files are handled by raw
-// calls, since ThreadSanitizer takes this for the rank, whose other threads use the same numbers.
+// The rank's sockets must close when it dies, so none may stay open here. A function may still log,
+// so what it writes goes nowhere. Files are handled by raw calls, since ThreadSanitizer takes this
+// for the rank, whose other threads use the same numbers.
+void let_go_of_files(int line) {
+  const int last = std::max(line, FD_SETSIZE);
+  ::closefrom(last + 1);
+  const long nowhere = ::syscall(SYS_openat, AT_FDCWD, "/dev/null", O_WRONLY);
+  for (int file = 0; file <= last; ++file) {
+    if (file == line || file == nowhere || ::syscall(SYS_fcntl, file, F_GETFD) < 0) continue;
+    if (::syscall(SYS_dup3, nowhere, file, 0) < 0) ::syscall(SYS_close, file);
+  }
+}
+
 [[noreturn]] void serve(int line) noexcept {
-  for (int file = 0; file < line; ++file) ::syscall(SYS_close, file);
-  ::closefrom(line + 1);
+  let_go_of_files(line);
   ::prctl(PR_SET_NAME, "gridcast-copy");
   die_first_if_memory_runs_out();
   die_of_alarms_and_faults();

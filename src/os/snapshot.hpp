@@ -1,7 +1,8 @@
 // This process's memory as it once was, in which a function can still be run.
 //
-// It is a child process with no files, which the program does not notice: it runs none of fork()'s
-// handlers, sends no SIGCHLD, and is not seen by wait(). It ends once its socket closes.
+// It is a child process, which the program does not notice: it runs none of fork()'s handlers,
+// sends no SIGCHLD, and is not seen by wait(). The files that were open cannot be read there, and
+// what is written to them is dropped. It ends once its socket closes.
 #pragma once
 
 #include <functional>

@@ -78,14 +78,21 @@ class Unwinding(JobTest):
         self.assertNotIn("is WRONG", self.sums("table_and_lock"))
 
     def test_a_snapshot_that_waits_for_another_thread_holds_nothing_up(self):
-        self.assertEqual(self.sums("with_another_thread"), {"is right"})
+        self.assertLessEqual(self.sums("with_another_thread"), {"is right", "failed"})
+
+    def test_a_handler_may_wait_for_an_operation_that_writes_to_a_file(self):
+        self.assertEqual(self.sums("file_and_wait"), {"is right"})
+
+    def test_one_that_needs_a_file_does_not_use_a_destroyed_table(self):
+        for mode in "table_and_file", "table_and_reading":
+            self.assertNotIn("is WRONG", self.sums(mode), mode)
 
     @unsanitized  # They keep variables off the stack.
     def test_an_operation_may_leave_junk_in_its_padding(self):
         self.assertEnds(self.launch("--grid", "2x2", "--", self.program("padded_sum")))
 
     def test_an_operation_that_exits_in_the_snapshot_runs_no_exit_handler_there(self):
-        self.sums("file_and_wait")
+        self.sums("reading_and_wait")
         self.assertFalse((self.folder / "copy exited").exists())
 
     def test_the_snapshot_is_the_first_to_be_killed_for_lack_of_memory(self):
@@ -96,12 +103,12 @@ class Unwinding(JobTest):
         self.assertNotIn("holds two copies", self.sums("rewrites_a_field"))
 
     @known_issue
-    def test_a_handler_may_wait_for_an_operation_that_needs_a_file(self):
-        self.assertEqual(self.sums("file_and_wait"), {"is right"})
+    def test_a_handler_may_wait_for_an_operation_that_reads_a_file(self):
+        self.assertEqual(self.sums("reading_and_wait"), {"is right"})
 
     @known_issue
-    def test_one_that_needs_a_file_does_not_use_a_destroyed_table(self):
-        self.assertNotIn("is WRONG", self.sums("table_and_file"))
+    def test_an_operation_may_need_another_thread_after_an_exception(self):
+        self.assertEqual(self.sums("with_another_thread"), {"is right"})
 
     @known_issue
     def test_a_table_may_be_filled_after_an_exception_and_before_its_first_use(self):

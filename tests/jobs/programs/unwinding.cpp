@@ -324,17 +324,19 @@ void table_and_lock(Communicator& world) {
 }
 
 // Its exit handler makes the file "copy exited" if it runs in another process than the rank.
-void with_a_file(Communicator& world, bool waits_in_handler) {
+// Only writing works in a snapshot.
+void with_a_file(Communicator& world, bool reads, bool waits_in_handler) {
   static const pid_t rank = ::getpid();
   std::atexit([] {
     if (::getpid() != rank) ::mkdir("copy exited", 0700);
   });
-  const int file = ::open("/dev/null", O_WRONLY);
-  const auto log = [file] {
-    if (::write(file, "+", 1) != 1) std::exit(1);
+  const int file = ::open("/dev/zero", O_RDWR);
+  const auto use_file = [file, reads] {
+    char byte = '+';
+    if ((reads ? ::read(file, &byte, 1) : ::write(file, &byte, 1)) != 1) std::exit(1);
   };
   std::mutex unrelated;
-  with_an_operation_that(world, log, waits_in_handler, unrelated);
+  with_an_operation_that(world, use_file, waits_in_handler, unrelated);
 }
 
 // Says "it was held up" if the sum takes as long as a snapshot that hangs.
@@ -469,8 +471,10 @@ int main(int /*count*/, char** arguments) try {
       {"lock_and_wait", [](Communicator& on) { with_a_locking_operation(on, true); }},
       {"changes_table", changes_table},
       {"table_and_lock", table_and_lock},
-      {"table_and_file", [](Communicator& on) { with_a_file(on, false); }},
-      {"file_and_wait", [](Communicator& on) { with_a_file(on, true); }},
+      {"table_and_file", [](Communicator& on) { with_a_file(on, false, false); }},
+      {"file_and_wait", [](Communicator& on) { with_a_file(on, false, true); }},
+      {"table_and_reading", [](Communicator& on) { with_a_file(on, true, false); }},
+      {"reading_and_wait", [](Communicator& on) { with_a_file(on, true, true); }},
       {"with_another_thread", with_another_thread},
       {"rewrites_a_field", rewrites_a_field},
       {"leaves_no_child", leaves_no_child},
