@@ -37,16 +37,25 @@ lead to `/dev/null`. It is not given the files to read, since a destructor may h
 A mutex that was held at the throw is taken from its holder there (`os/lone_thread.hpp`). What the holder had half changed can only make the answers differ, since the snapshot's is never used.
 A correct program that changes its table after the throw leaves the same memory as one whose destructor does, and is evicted too.
 
-A `zero_copy` call is not guarded, and nor is a program that is linked to a libstdc++ of its own. A table in shared memory is the same in the snapshot.
+A `zero_copy` call is not guarded. Two more gaps were at first only written down as limits. A developer's tests showed a wrong sum for each:
+
+- *A table in shared memory* was destroyed in the snapshot too. The snapshot now copies such mappings before the throw goes on (`os/unshared_memory.hpp`), up to 64 MB, and makes the rest
+  inaccessible, so that an operation that needs them gets no answer. A copy without a bound could take all of a machine's memory at each throw, on each rank.
+- *A program with libstdc++ linked in* threw past the hook. Its own imports are now changed too. If it also carries the unwinder, the hook sits on the loader's `_dl_find_object`, which that calls for each frame.
+  Other libraries' imports are left alone: one may be half loaded, be bound to another unwinder, or come after the call has begun. So their throws are still missed, if they carry a C++ library.
+
+The snapshot cannot hold what lies outside the process. A file that the operation opens by name or has mapped for reading is the same for both, and another process's exception is not heard of.
+To the rank, a destructor's change there is a correct program's change, such as another process filling the table before its first use.
 
 ## Test
 
 `jobs.Unwinding.an_operation_does_not_use_a_table_that_an_exception_has_destroyed`, and for correct programs
 `jobs.Unwinding.a_request_that_outlives_an_exception_goes_on`. `a_destructor_that_waits_does_not_use_a_destroyed_table` and each case of
 `nor_does_a_later_wait_or_a_helper_threads_call` gave wrong sums without the snapshot. `a_handler_may_wait_for_an_operation_that_writes_to_a_file` lost its node while the
-snapshot's files were closed. What is left is shown by `a_handler_may_wait_for_an_operation_that_reads_a_file`, `an_operation_may_need_another_thread_after_an_exception`,
-`a_table_may_be_filled_after_an_exception_and_before_its_first_use` and `an_exception_costs_no_copy_of_what_the_program_changes`, which are expected to fail.
-The second of those passed while results stood unchecked.
+snapshot's files were closed. `nor_is_a_destroyed_table_used_that_lies_in_shared_memory` and `a_program_that_carries_its_own_libstdcxx_is_guarded_too` gave wrong sums before their mends.
+What is left is shown by `a_handler_may_wait_for_an_operation_that_reads_a_file`, `an_operation_may_need_another_thread_after_an_exception`,
+`a_table_may_lie_in_a_large_shared_mapping`, `so_is_a_throw_by_a_library_that_carries_its_own`, `a_table_may_be_filled_after_an_exception_and_before_its_first_use` and `an_exception_costs_no_copy_of_what_the_program_changes`, which are expected to fail.
+The second and third of those passed while results stood unchecked.
 
 An independent check tried correct programs on the snapshot. Logging, counters and `thread_local` scratch space held. These did not, and each test failed before its mend:
 
@@ -69,7 +78,7 @@ test had run the guarded operation outside a node's leader.
 A request with a custom operation makes no progress on its node for 30 s, while its thread is in a handler and does not wait or test.
 A request that is destroyed by an exception at just the moment when it finishes may end its incarnation needlessly.
 
-The first throw during such a call costs a fork, after up to 0.1 s for a use that is running. In a rank of 1.5 GB, on a crowded host, that took 60 ms, and then rewriting it all took 1.6 s.
+The first throw during such a call costs a fork, after up to 0.1 s for a use that is running. The thrower then waits until the snapshot has copied its shared memory. In a rank of 1.5 GB, on a crowded host, that took 60 ms, and then rewriting it all took 1.6 s.
 Until the call ends, each page that the program changes is held twice, and
 each use runs twice, or waits 20 s once if the snapshot hangs. An operation that does not repeat its bits, such as one that rounds at random or leaves an address in a struct's padding, gets its rank
 evicted after any exception. `custom()` now clears padding. After 30 s in a handler, an operation may run on a table that is gone, and crash its rank.

@@ -18,9 +18,12 @@
 #include "os/library_thread.hpp"
 #include "os/lone_thread.hpp"
 #include "os/move_all.hpp"
+#include "os/unshared_memory.hpp"
 
 namespace gridcast::os {
 namespace {
+
+constexpr std::chrono::seconds kLongestStart{60};
 
 struct Question {
   const Snapshot::Function* function;
@@ -42,6 +45,13 @@ bool receive_all(int line, void* bytes, std::size_t size) {
   return move_all(done, size, [&](std::size_t at) {
     return ::recv(line, static_cast<char*>(bytes) + at, size - at, 0);
   });
+}
+
+void set_timeouts(int line, std::int64_t seconds) {
+  const timeval longest{.tv_sec = seconds};
+  for (const int way : {SO_SNDTIMEO, SO_RCVTIMEO}) {
+    ::setsockopt(line, SOL_SOCKET, way, &longest, sizeof longest);
+  }
 }
 
 // Another thread may have held the allocator's lock.
@@ -117,6 +127,8 @@ void let_go_of_files(int line) {
   let_go_of_files(line);
   ::prctl(PR_SET_NAME, "gridcast-copy");
   die_first_if_memory_runs_out();
+  const char ready = 1;
+  if (!unshare_memory() || ::syscall(SYS_write, line, &ready, sizeof ready) != sizeof ready) end();
   die_of_alarms_and_faults();
   // A function that misses its file may exit, and the handlers are the rank's.
   ::on_exit([](int /*status*/, void* /*unused*/) { end(); }, nullptr);
@@ -135,9 +147,15 @@ Snapshot::Snapshot() {
     return ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0 ? ends[0] : -1;
   };
   line_ = Descriptor(checked(close_on_fork(open), "socketpair"));
-  const Descriptor childs_end(ends[1]);
-  child_ = static_cast<pid_t>(checked(::syscall(SYS_clone, 0L, 0L, 0L, 0L, 0L), "clone"));
-  if (child_ == 0) serve(childs_end.get());
+  {
+    const Descriptor childs_end(ends[1]);
+    child_ = static_cast<pid_t>(checked(::syscall(SYS_clone, 0L, 0L, 0L, 0L, 0L), "clone"));
+    if (child_ == 0) serve(childs_end.get());
+  }
+  // Until then, what this thread does to shared memory would show there.
+  char ready = 0;
+  set_timeouts(line_.get(), kLongestStart.count());
+  if (!receive_all(line_.get(), &ready, sizeof ready)) ::shutdown(line_.get(), SHUT_RDWR);
 }
 
 Snapshot::~Snapshot() {
@@ -155,10 +173,7 @@ bool Snapshot::run(const Function& function, std::span<std::byte> into, const vo
                           std::chrono::ceil<std::chrono::seconds>(patience).count(),
                           std::to_integer<int>(litter)};
   // The alarm does not help if the child is stopped, or has never come so far.
-  const timeval longest{.tv_sec = 2 * question.seconds};
-  for (const int way : {SO_SNDTIMEO, SO_RCVTIMEO}) {
-    ::setsockopt(line, SOL_SOCKET, way, &longest, sizeof longest);
-  }
+  set_timeouts(line, 2 * question.seconds);
   if (send_all(line, &question, sizeof question) && send_all(line, into.data(), into.size()) &&
       send_all(line, from, into.size()) && receive_all(line, into.data(), into.size())) {
     return true;

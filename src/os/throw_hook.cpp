@@ -1,22 +1,27 @@
 #include "os/throw_hook.hpp"
 
+#include <dlfcn.h>
 #include <link.h>
 #include <sys/mman.h>
 #include <unistd.h>
 #include <unwind.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
 #include <span>
 #include <string_view>
+#include <utility>
 
 namespace gridcast::os {
 namespace {
 
 using Unwinder = _Unwind_Reason_Code(_Unwind_Exception*);
+using ObjectFinder = int(void* address, void* result);
 
 std::atomic<ThrowHook*> the_hook = nullptr;
+std::atomic<ObjectFinder*> the_finder = nullptr;
 
 template <Unwinder* kUnwinder>
 _Unwind_Reason_Code unwind_after_hook(_Unwind_Exception* exception) {
@@ -24,8 +29,15 @@ _Unwind_Reason_Code unwind_after_hook(_Unwind_Exception* exception) {
   return kUnwinder(exception);
 }
 
+// An unwinder that is part of the program calls this for each frame, and first before any is left.
+int find_object_after_hook(void* address, void* result) {
+  the_hook.load()();
+  return the_finder.load()(address, result);
+}
+
 // The loader has made some whole pages read-only, once it had filled them in.
-void overwrite(const dl_phdr_info& library, std::uintptr_t entry, Unwinder* value) {
+template <class Function>
+void overwrite(const dl_phdr_info& library, std::uintptr_t entry, Function* value) {
   const auto page_size = static_cast<std::uintptr_t>(::getpagesize());
   const std::uintptr_t page = entry & -page_size;
   bool is_read_only = false;
@@ -38,7 +50,7 @@ void overwrite(const dl_phdr_info& library, std::uintptr_t entry, Unwinder* valu
     return !is_read_only || ::mprotect(reinterpret_cast<void*>(page), page_size, access) == 0;
   };
   if (!allow(PROT_READ | PROT_WRITE)) return;
-  std::atomic_ref(*reinterpret_cast<Unwinder**>(entry)).store(value);
+  std::atomic_ref(*reinterpret_cast<Function**>(entry)).store(value);
   allow(PROT_READ);
 }
 
@@ -59,16 +71,30 @@ void redirect_imports(const dl_phdr_info& library, const Elf64_Dyn* dynamic) {
         overwrite(library, entry, unwind_after_hook<_Unwind_RaiseException>);
       } else if (name == "_Unwind_Resume_or_Rethrow") {
         overwrite(library, entry, unwind_after_hook<_Unwind_Resume_or_Rethrow>);
+      } else if (name == "_dl_find_object" && the_finder != nullptr) {
+        overwrite(library, entry, find_object_after_hook);
       }
     }
   }
 }
 
-int redirect_if_cpp_library(dl_phdr_info* library, std::size_t /*size*/, void* /*unused*/) {
-  if (std::string_view(library->dlpi_name).find("/libstdc++.so") == std::string_view::npos)
-    return 0;
+bool holds_this_code(const dl_phdr_info& library) {
+  const auto address = reinterpret_cast<std::uintptr_t>(&the_hook) - library.dlpi_addr;
+  return std::ranges::any_of(
+      std::span(library.dlpi_phdr, library.dlpi_phnum), [&](const Elf64_Phdr& segment) {
+        return segment.p_type == PT_LOAD && address - segment.p_vaddr < segment.p_memsz;
+      });
+}
+
+// The program comes first. Other libraries may be half loaded, or be bound to another unwinder.
+int redirect_if_it_throws(dl_phdr_info* library, std::size_t /*size*/, void* is_first) {
+  const bool is_program = std::exchange(*static_cast<bool*>(is_first), false);
+  const bool is_cpp_library =
+      std::string_view(library->dlpi_name).find("/libstdc++.so") != std::string_view::npos;
+  if (!(is_program || is_cpp_library) || holds_this_code(*library)) return 0;
   for (const Elf64_Phdr& segment : std::span(library->dlpi_phdr, library->dlpi_phnum)) {
-    if (segment.p_type != PT_DYNAMIC) continue;
+    // glibc leaves the addresses in a read-only one as they were.
+    if (segment.p_type != PT_DYNAMIC || (segment.p_flags & PF_W) == 0) continue;
     redirect_imports(*library,
                      reinterpret_cast<const Elf64_Dyn*>(library->dlpi_addr + segment.p_vaddr));
   }
@@ -79,7 +105,9 @@ int redirect_if_cpp_library(dl_phdr_info* library, std::size_t /*size*/, void* /
 
 void hook_throws(ThrowHook* hook) {
   the_hook = hook;
-  ::dl_iterate_phdr(redirect_if_cpp_library, nullptr);
+  the_finder = reinterpret_cast<ObjectFinder*>(::dlsym(RTLD_DEFAULT, "_dl_find_object"));
+  bool is_first = true;
+  ::dl_iterate_phdr(redirect_if_it_throws, &is_first);
 }
 
 }  // namespace gridcast::os

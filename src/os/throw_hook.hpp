@@ -2,15 +2,17 @@
 //
 // libstdc++ hands each exception to the unwinder through its table of imported functions, and this
 // changes those two entries. A function of ours with the unwinder's name would be found only in
-// programs that happen to load this library first.
+// programs that happen to load this library first. The program's own table is changed likewise, in
+// case libstdc++ or the unwinder is linked into it.
 #pragma once
 
 namespace gridcast::os {
 
-// It runs on the thread that throws, also for exceptions of its own.
+// It runs on the thread that throws, also for exceptions of its own. With an unwinder that is part
+// of the program, it runs again for each frame.
 using ThrowHook = void() noexcept;
 
-// At most once for each process, and for good. With another C++ library it does nothing.
+// At most once for each process, and for good. It misses throws by any other C++ library.
 void hook_throws(ThrowHook* hook);
 
 }  // namespace gridcast::os

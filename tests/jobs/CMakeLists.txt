@@ -24,6 +24,23 @@ add_library(joins_when_loaded MODULE libraries/joins_when_loaded.cpp)
 set_target_properties(joins_when_loaded PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(joins_when_loaded PRIVATE gridcast)
 
+# Programs and a library that carry libstdc++, or the unwinder too.
+execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libstdc++.a
+                OUTPUT_VARIABLE static_cpp_library OUTPUT_STRIP_TRAILING_WHITESPACE)
+if(IS_ABSOLUTE "${static_cpp_library}" AND NOT GRIDCAST_SANITIZE)
+  foreach(part libstdcxx unwinder)
+    add_executable(unwinding_with_${part} programs/unwinding.cpp)
+    target_link_libraries(unwinding_with_${part} PRIVATE gridcast Threads::Threads ${CMAKE_DL_LIBS})
+    target_link_options(unwinding_with_${part} PRIVATE -static-libstdc++)
+  endforeach()
+  target_link_options(unwinding_with_unwinder PRIVATE -static-libgcc)
+  add_library(throws_privately MODULE libraries/throws_privately.cpp)
+  target_link_options(throws_privately PRIVATE -static-libstdc++ LINKER:--exclude-libs,ALL)
+  set_target_properties(unwinding_with_libstdcxx unwinding_with_unwinder throws_privately PROPERTIES
+                        RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
+                        LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+endif()
+
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.py)
 foreach(script ${scripts})
   gridcast_script_tests(jobs ${script})

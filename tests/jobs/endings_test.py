@@ -5,12 +5,12 @@ from harness import BUILD, SOURCE, CannotRun, JobTest, known_issue, main, unsani
 
 
 class Unwinding(JobTest):
-    def sums(self, mode, ranks_per_node=1, *command):
+    def sums(self, mode, ranks_per_node=1, *command, program="unwinding"):
         """What the ranks say that no exception has passed."""
         for name in "go", "done":
             (self.folder / name).unlink(missing_ok=True)
         job = self.launch("--grid", "2x2", "--ranks-per-node", ranks_per_node, "--", *command,
-                          self.program("unwinding"), mode)
+                          self.program(program), mode)
         ended = job.exit_code()
         said = {line.split("it ")[1] for line in job.output().splitlines() if line.split("] ")[-1].startswith("it ")}
         if ended is None or not said:
@@ -57,6 +57,27 @@ class Unwinding(JobTest):
     def test_nor_does_a_later_wait_or_a_helper_threads_call(self):
         for mode in "table_and_later_wait", "table_and_rethrow", "helper_uses_table":
             self.assertNotIn("is WRONG", self.sums(mode), mode)
+
+    def test_nor_is_a_destroyed_table_used_that_lies_in_shared_memory(self):
+        for mode in "shared_table", "large_shared_table":
+            self.assertNotIn("is WRONG", self.sums(mode), mode)
+
+    def test_one_there_that_outlives_the_exception_is(self):
+        self.assertEqual(self.sums("lasting_shared_table"), {"is right"})
+
+    @unsanitized
+    def test_a_program_that_carries_its_own_libstdcxx_is_guarded_too(self):
+        for program in "unwinding_with_libstdcxx", "unwinding_with_unwinder":
+            self.built(f"tests/jobs/{program}")
+            for mode in "table_and_wait", "table_and_rethrow", "helper_uses_table":
+                self.assertNotIn("is WRONG", self.sums(mode, program=program), (program, mode))
+            self.assertEqual(self.sums("waits_in_destructor", program=program), {"is right"}, program)
+
+    @unsanitized
+    @known_issue
+    def test_so_is_a_throw_by_a_library_that_carries_its_own(self):
+        library = self.built("tests/jobs/libthrows_privately.so")
+        self.assertNotIn("is WRONG", self.sums("table_and_a_librarys_throw", 1, "env", f"THROWER={library}"))
 
     def test_the_joining_threads_call_does_not_use_a_buffer_that_a_helpers_exception_has_destroyed(self):
         for ranks_per_node in 1, 2:
@@ -109,6 +130,10 @@ class Unwinding(JobTest):
     @known_issue
     def test_an_operation_may_need_another_thread_after_an_exception(self):
         self.assertEqual(self.sums("with_another_thread"), {"is right"})
+
+    @known_issue
+    def test_a_table_may_lie_in_a_large_shared_mapping(self):
+        self.assertEqual(self.sums("lasting_large_shared_table"), {"is right"})
 
     @known_issue
     def test_a_table_may_be_filled_after_an_exception_and_before_its_first_use(self):

@@ -1,7 +1,9 @@
 // usage: unwinding MODE. An exception passes rank 1 while a sum is open. Each mode is a function
 // below. The other ranks call once rank 1 has made the file "go", and make the file "done"
 // afterwards.
+#include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -16,6 +18,7 @@
 #include <gridcast/gridcast.hpp>
 #include <iostream>
 #include <thread>
+#include <utility>
 
 namespace {
 
@@ -149,6 +152,38 @@ void table_and_rethrow(Communicator& world) try {
   const Ones table;
   request = start_sum(world, table);
   throw;
+}
+
+// A destructor waits. The table lies at the start of a shared mapping.
+void shared_table(Communicator& world, std::size_t bytes, bool is_destroyed) {
+  void* const memory =
+      ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  std::optional<gridcast::Request> request;
+  const AtEnd waits{[&] {
+    let_the_others_call();
+    (void)request->wait().error();
+  }};
+  Ones table;
+  const std::span<double> own = std::exchange(table.values, {static_cast<double*>(memory), kCount});
+  table.values[0] = 1;
+  request = start_sum(world, table);
+  if (!is_destroyed) table.values = own;
+  throw std::runtime_error("the model has failed");
+}
+
+// THROWER names a library, whose function throws.
+void table_and_a_librarys_throw(Communicator& world) try {
+  void* const library = ::dlopen(std::getenv("THROWER"), RTLD_NOW);
+  const auto thrower = reinterpret_cast<void (*)()>(::dlsym(library, "throw_privately"));
+  std::optional<gridcast::Request> request;
+  const AtEnd waits{[&] {
+    let_the_others_call();
+    (void)request->wait().error();
+  }};
+  const Ones table;
+  request = start_sum(world, table);
+  thrower();
+} catch (int) {
 }
 
 void helper_uses_table(Communicator& world) {
@@ -465,6 +500,11 @@ int main(int /*count*/, char** arguments) try {
       {"table_and_wait", table_and_wait},
       {"table_and_later_wait", table_and_later_wait},
       {"table_and_rethrow", table_and_rethrow},
+      {"shared_table", [](Communicator& on) { shared_table(on, 2 << 20, true); }},
+      {"large_shared_table", [](Communicator& on) { shared_table(on, 128 << 20, true); }},
+      {"lasting_shared_table", [](Communicator& on) { shared_table(on, 2 << 20, false); }},
+      {"lasting_large_shared_table", [](Communicator& on) { shared_table(on, 128 << 20, false); }},
+      {"table_and_a_librarys_throw", table_and_a_librarys_throw},
       {"helper_uses_table", helper_uses_table},
       {"helpers_buffer", helpers_buffer},
       {"lock_and_later_wait", [](Communicator& on) { with_a_locking_operation(on, false); }},
