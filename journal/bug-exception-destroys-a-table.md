@@ -81,7 +81,9 @@ A request that is destroyed by an exception at just the moment when it finishes 
 The first throw during such a call costs a fork, after up to 0.1 s for a use that is running. The thrower then waits until the snapshot has copied its shared memory. In a rank of 1.5 GB, on a crowded host, that took 60 ms, and then rewriting it all took 1.6 s.
 Until the call ends, each page that the program changes is held twice, and
 each use runs twice, or waits 20 s once if the snapshot hangs. An operation that does not repeat its bits, such as one that rounds at random or leaves an address in a struct's padding, gets its rank
-evicted after any exception. `custom()` now clears padding. After 30 s in a handler, an operation may run on a table that is gone, and crash its rank.
+evicted after any exception. `custom()` now clears padding. After 30 s in a handler, or once the program waits, an operation may run on a table that is gone, and crash its rank, as it could before the fix
+(`a_table_that_is_unmapped_does_not_crash_its_rank`, which is expected to fail). To the others that is a death like any other. Only running the operation tells whether it crashes. A trial in a second
+copy would cost a fork for each use, and the table could still go between the trial and the use.
 
 ## Why the fix stays, though it brought these
 

@@ -69,7 +69,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | C3 | held | 22,310 checks. 6,507 subgroups opened with a rank that had come back, and each of 553 failures had its cause. |
 | E1, E4 | held | Set pieces, and faults while leaving |
 | E2 | **broken** | `LeavingOrDying.a_rank_dies_though_another_thread_has_just_let_go_and_exit_is_not_hooked`. Held for 142 orders to exit or `exec` in mid-job. |
-| E3 | **broken** | `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`, `Unwinding.so_is_a_throw_by_a_library_that_carries_its_own`. Held for `exit()`, `exec`, 4,355 throws beside an open custom operation, and 201 that destroyed its table. `1a84f6e` gives wrong sums in such a job. AArch64 was not checked. |
+| E3 | **broken** | `Unwinding.a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer`, `Unwinding.nor_does_one_that_is_zero_copy`, `Unwinding.so_is_a_throw_by_a_library_that_carries_its_own`. Held for `exit()`, `exec`, 4,355 throws beside an open custom operation, and 201 that destroyed its table. `1a84f6e` gives wrong sums in such a job. AArch64 was not checked. |
 | E5 | held | 42 forks |
 | E6 | not checked | [Its bug was fixed](bug-throwing-signal-handler-hangs-a-rank.md). See M21. |
 | E7 | held | 5,271 endings of processes |

@@ -65,17 +65,10 @@ CallBuffers buffers_for(const client::CheckedCall& call, CallStyle style,
   return {call.input, call.output, [&] { return take_spare(smaller); }, session.hosts_node()};
 }
 
-Request begin(CommHandle& handle, const Call& call, CallStyle style, bool is_awaited_later) {
+Request begin(CommHandle& handle, const Call& call, CallStyle style) {
   const auto prepare = [&](PendingCall& pending) {
     client::CheckedCall checked = client::check(call, handle.identity());
-    try {
-      pending.buffers = buffers_for(checked, style, *handle.session);
-    } catch (const std::bad_alloc&) {
-      // A blocking call needs no copies to be right, so it is not refused for lack of them.
-      if (is_awaited_later || style == CallStyle::blocking) throw;
-      pending.style = CallStyle::blocking;
-      pending.buffers = buffers_for(checked, pending.style, *handle.session);
-    }
+    pending.buffers = buffers_for(checked, style, *handle.session);
     pending.combine = call.combine;
     if (style == CallStyle::copying_request && call.combine) {
       pending.combine = pending.unwinding.emplace(std::move(pending.combine))
@@ -171,17 +164,16 @@ Rank Communicator::world_rank(Rank rank) const {
 
 Request Communicator::start(const Call& call) {
   const bool copies = !call.zero_copy && handle_->session->can_copy_buffers();
-  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::zero_copy_request,
-               true);
+  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::zero_copy_request);
 }
 
-// The buffers may belong to another thread, where an exception may destroy them in mid-call.
+// The buffers may belong to another thread, where an exception may destroy them in mid-call. So
+// the call is refused if there is no memory for the copies.
 Outcome Communicator::run(const Call& call) {
   const std::size_t bytes = call.input.size() + call.output.size();
   const bool copies =
       bytes > 0 && !call.zero_copy && handle_->session->buffers_may_be_another_threads(bytes);
-  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::blocking, false)
-      .wait();
+  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::blocking).wait();
 }
 
 Split Communicator::split(std::string_view name, int colour, int key) {

@@ -43,6 +43,22 @@ class Unwinding(JobTest):
         for ranks_per_node in 1, 2:
             self.assertEqual(self.sums("open_buffer", ranks_per_node), {"is right"})
 
+    @unsanitized  # They have an operator new of their own.
+    def test_nor_does_one_that_finds_no_memory_for_its_copies(self):
+        self.assertEqual(self.sums("queued_buffer_and_no_memory"), {"was refused", "failed"})
+
+    @known_issue
+    def test_nor_does_one_that_is_zero_copy(self):
+        self.assertNotIn("is WRONG", self.sums("queued_buffer_and_zero_copy"))
+
+    def test_a_helper_may_fill_its_buffer_and_call_while_an_exception_joins_it(self):
+        self.assertEqual(self.sums("zeros_before_the_call"), {"is right"})
+
+    @unsanitized  # They report the crash.
+    @known_issue
+    def test_a_table_that_is_unmapped_does_not_crash_its_rank(self):
+        self.assertIn("lives on", self.sums("unmapped_table"))
+
     def test_a_handler_may_join_a_thread_that_uses_the_same_operation(self):
         self.assertEnds(self.launch("--grid", "2x2", "--", self.program("handler_joins_a_helper")))
 

@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -29,6 +30,7 @@ constexpr std::size_t kCount = 1000;
 constexpr auto kForEver = 600s;
 
 thread_local std::optional<timespec> stopped_clock;  // See clock_gettime().
+thread_local bool has_no_memory_for_copies = false;
 
 // Stands for any memory that is used again once it has been freed. It is never really freed, so the
 // sanitizers can run this.
@@ -227,6 +229,51 @@ void open_buffer(Communicator& world) {
   throw std::runtime_error("the model has failed");
 }
 
+// The helper's sum waits behind a barrier, so the node cannot read the buffer in time.
+void queued_buffer(Communicator& world, bool zero_copy) {
+  gridcast::Request barrier = world.start(gridcast::Call{});
+  try {
+    std::jthread helper;
+    const AtEnd go{let_the_others_call};
+    const Ones mine;
+    const gridcast::Sequence before = world.next_sequence();
+    helper = std::jthread([&world, zero_copy, values = mine.values] {
+      static const Ones table;
+      std::vector<double> total(kCount);
+      gridcast::Call call =
+          world.typed(gridcast::Collective::allreduce, values, total, 0, {}, weighted_sum(table));
+      call.zero_copy = zero_copy;
+      has_no_memory_for_copies = !zero_copy;
+      const bool is_refused = world.run(call).error() == gridcast::Error::refused;
+      if (is_refused) std::cout << "it was refused" << std::endl;
+    });
+    while (world.next_sequence() == before) std::this_thread::yield();
+    throw std::runtime_error("the model has failed");
+  } catch (const std::exception&) {
+    (void)barrier.wait().error();
+  }
+}
+
+// Says "it lives on" unless the operation has crashed it.
+void unmapped_table(Communicator& world) {
+  constexpr std::size_t kBytes = kCount * sizeof(double);
+  ::prctl(PR_SET_DUMPABLE, 0);
+  void* const memory =
+      ::mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  std::optional<gridcast::Request> request;
+  const AtEnd waits{[&] {
+    let_the_others_call();
+    (void)request->wait().error();
+    std::cout << "it lives on" << std::endl;
+  }};
+  const AtEnd unmaps{[&] { ::mprotect(memory, kBytes, PROT_NONE); }};
+  Ones table;
+  table.values = {static_cast<double*>(memory), kCount};
+  table.values[0] = 1;
+  request = start_sum(world, table);
+  throw std::runtime_error("the model has failed");
+}
+
 void buffer_before_the_call(Communicator& world) {
   std::jthread helper;
   const AtEnd go{let_the_others_call};
@@ -241,6 +288,21 @@ void buffer_before_the_call(Communicator& world) {
 }
 
 // The rest are correct programs, whose sums must succeed.
+// This one differs from the last only in who writes the zeros, and that they are meant.
+void zeros_before_the_call(Communicator& world) {
+  const Ones mine;
+  std::jthread helper;
+  const AtEnd go{let_the_others_call};
+  helper = std::jthread([&world, values = mine.values] {
+    await("go", kForEver);
+    std::ranges::fill(values, 0.0);
+    static const Ones table;
+    std::vector<double> total(kCount);
+    (void)world.allreduce(values, total, weighted_sum(table)).error();
+  });
+  throw std::runtime_error("the model has failed");
+}
+
 void unrelated(Communicator& world) {
   const Ones table;
   gridcast::Request request = start_sum(world, table);
@@ -482,6 +544,15 @@ void waits_in_destructor(Communicator& world) try {
 
 }  // namespace
 
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+void* operator new[](std::size_t size) {
+  if (has_no_memory_for_copies && size >= 2 * kCount * sizeof(double)) throw std::bad_alloc();
+  return operator new(size);
+}
+void operator delete[](void* memory) noexcept { operator delete(memory); }
+void operator delete[](void* memory, std::size_t /*size*/) noexcept { operator delete(memory); }
+#endif
+
 // Stands in for the C library's, also where Gridcast calls it.
 extern "C" [[gnu::visibility("default")]] int clock_gettime(clockid_t clock,
                                                             timespec* now) noexcept {
@@ -520,6 +591,10 @@ int main(int /*count*/, char** arguments) try {
       {"leaves_no_child", leaves_no_child},
       {"open_buffer", open_buffer},
       {"buffer_before_the_call", buffer_before_the_call},
+      {"queued_buffer_and_no_memory", [](Communicator& on) { queued_buffer(on, false); }},
+      {"queued_buffer_and_zero_copy", [](Communicator& on) { queued_buffer(on, true); }},
+      {"unmapped_table", unmapped_table},
+      {"zeros_before_the_call", zeros_before_the_call},
       {"unrelated", unrelated},
       {"polls_in_handler", polls_in_handler},
       {"helper_waits", helper_waits},
@@ -533,16 +608,19 @@ int main(int /*count*/, char** arguments) try {
   if (std::getenv("EVERY_OTHER_RANK") != nullptr) {
     world = world.split("half", world.rank() % 2).communicator.value();
   }
+  const std::string mode = arguments[1];
   if (throws) {
-    modes.at(arguments[1])(world);
+    modes.at(mode)(world);
     return 0;
   }
   await("go", kForEver);
+  if (mode.starts_with("queued") && !world.barrier()) return 2;
   const Ones mine;
   const Ones total;
   const Ones table;
   const gridcast::Outcome sum = world.allreduce(mine.values, total.values, weighted_sum(table));
-  const bool is_right = std::ranges::count(total.values, sum.members().size()) == kCount;
+  const std::size_t ones = sum.members().size() - (mode == "zeros_before_the_call" ? 1 : 0);
+  const bool is_right = std::ranges::count(total.values, ones) == kCount;
   std::cout << (!sum ? "it failed" : is_right ? "it is right" : "it is WRONG") << std::endl;
   std::ofstream{"done"};
 } catch (const std::exception&) {
