@@ -93,7 +93,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | B5 | held in part | The same bits in 3 runs under each host, on one machine. Several machines, whose bug was fixed, were not tried. |
 | B6 | **broken** | `DropIn.operations_of_mpi4py_on_bytes_are_told_apart` (fixed since, but for `DropIn.so_are_those_that_differ_in_some_bytes_of_an_element_that_is_sent_as_bytes`), `DropIn.a_pause_of_the_node_that_refuses_all_calls_only_delays_the_first_sum` (fixed since). Held for a stopped rank, a declared cut and a kill. |
 | T1, T2, T4 | held in part | A struck `bench`, 60 plans of damaged grids and a `check` ran. No error was planted for them to find. |
-| T3 | **broken** | `SlowPorts.a_slow_port_is_named_beside_its_slow_link`, `SlowPorts.so_is_one_that_carries_50_kilobytes_a_second`, `SlowPorts.so_is_one_at_55_percent_under_a_wrong_bandwidth`, `SlowPorts.so_is_one_that_sends_little_while_the_job_fills_it_inward`. A paused and a dead node were named. |
+| T3 | **broken** | `SlowPorts.a_slow_port_is_named_beside_its_slow_link`, `SlowPorts.so_is_one_that_carries_50_kilobytes_a_second`, `SlowPorts.so_is_one_at_55_percent_under_a_wrong_bandwidth`, `SlowPorts.so_is_one_that_sends_little_while_the_job_fills_it_inward`, `SlowPorts.a_link_that_yields_to_the_train_round_it_is_not_blamed`. A paused and a dead node were named. |
 | T5, T6 | not checked | No job was calm, and the documents' commands are left to the tests. |
 
 A last check, of 36 jobs and 71,937 collectives, found no wrong result. It found **O1 broken** ([an eviction overtakes an earlier call](bug-eviction-overtakes-an-earlier-call.md)), whatever

@@ -42,6 +42,10 @@ class SlowPorts(JobTest):
     def test_so_is_one_at_55_percent_under_a_wrong_bandwidth(self):
         self.assertIn("was named", self.simulate("hidden_port", "near"))
 
+    @known_issue
+    def test_a_link_that_yields_to_the_train_round_it_is_not_blamed(self):
+        self.assertIn("was excused", self.simulate("link_that_yields"))
+
     def test_a_healthy_port_is_not_blamed_for_long_round_trips(self):
         # A false finding depends on the delays that are drawn.
         for seed in range(30):
