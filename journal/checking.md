@@ -46,9 +46,12 @@ That rule rested on seats. Under the one that replaced it, which lets only the h
 | --- | --- | --- | --- |
 | two nodes | 6 | 6,722,754 | whole |
 | line of 3 | 3 | 7,177,956 | whole |
+| ring of 3 | 2 | 43,683,540 | whole |
 | line of 4 | 2 | 4,819,029 | whole |
 | line of 3, `reboots` | 2 | 9,253,494 | whole |
 | `twins` | 3 | 2,397,747 | whole |
+| 2x2 | 2 | over 217,000,000 | hashed, and **not finished** in 50 minutes |
+| line of 4, `reboots` | 2 | over 192,000,000 | hashed, and **not finished** in 50 minutes |
 
 `twins 3` finds each of the three bugs that `tools/plant-bugs` has for that rule. If either half may go on, it finds two maps with one number.
 
