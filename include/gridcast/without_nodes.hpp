@@ -15,14 +15,14 @@
 namespace gridcast {
 
 // The messages of one call, between the ranks of its communicator.
-class Carrier {
+class Messenger {
  public:
   struct Message {
     Rank rank = 0;  // The other one.
     std::vector<std::byte> bytes;
   };
 
-  virtual ~Carrier() = default;
+  virtual ~Messenger() = default;
   // Throws on all ranks unless all give the same. It comes before any message.
   virtual void compare(std::uint64_t digest) = 0;
   // It must not wait for the receiver, and must keep the order of those to one rank.
@@ -33,7 +33,7 @@ class Carrier {
 
 // A call that is wrong throws std::invalid_argument, before it is compared.
 using RunWithoutNodes = std::function<void(const Call& call, const std::vector<Rank>& world_ranks,
-                                           Rank rank, Carrier& carrier)>;
+                                           Rank rank, Messenger& messenger)>;
 
 // Reads the settings as join() would.
 GRIDCAST_API RunWithoutNodes without_nodes(const JoinOptions& options);

@@ -26,14 +26,14 @@ class Streams {
   using Tag = std::uint64_t;
   static constexpr Tag kBuffers = UINT64_MAX;  // The others are the channels'.
 
-  Streams(Rank self, Carrier& carrier) : self_(self), carrier_(carrier) {}
+  Streams(Rank self, Messenger& messenger) : self_(self), messenger_(messenger) {}
 
   void write(Rank to, Tag tag, std::span<const std::byte> bytes) {
     for (std::size_t at = 0; at < bytes.size(); at += kLongestMessage) {
       const auto piece = bytes.subspan(at, std::min(kLongestMessage, bytes.size() - at));
-      Carrier::Message message{to, std::vector<std::byte>(piece.size() + sizeof tag)};
+      Messenger::Message message{to, std::vector<std::byte>(piece.size() + sizeof tag)};
       std::memcpy(fabric::copy_bytes(piece, message.bytes.data()), &tag, sizeof tag);
-      to == self_ ? file(message) : carrier_.send(std::move(message));
+      to == self_ ? file(message) : messenger_.send(std::move(message));
     }
   }
 
@@ -47,12 +47,12 @@ class Streams {
     unread.erase(unread.begin(), end);
   }
 
-  void await_more() { file(carrier_.receive()); }
+  void await_more() { file(messenger_.receive()); }
 
  private:
   static constexpr std::size_t kLongestMessage = 1 << 20;
 
-  void file(const Carrier::Message& message) {
+  void file(const Messenger::Message& message) {
     Tag tag = 0;
     const std::byte* const end = message.bytes.data() + message.bytes.size() - sizeof tag;
     std::memcpy(&tag, end, sizeof tag);
@@ -61,7 +61,7 @@ class Streams {
   }
 
   Rank self_;
-  Carrier& carrier_;
+  Messenger& messenger_;
   std::map<std::pair<Rank, Tag>, std::deque<std::byte>> unread_;
 };
 
@@ -186,7 +186,7 @@ std::uint64_t digest_of(const engine::CollectiveArgs& issue, const plan::Program
 }
 
 void run(const engine::NodeConfig& config, const Call& call, const std::vector<Rank>& world_ranks,
-         Rank rank, Carrier& carrier) {
+         Rank rank, Messenger& messenger) {
   const os::StandardArithmetic arithmetic;
   client::CheckedCall checked =
       client::check(call, {.size = int(world_ranks.size()), .rank = rank});
@@ -199,11 +199,11 @@ void run(const engine::NodeConfig& config, const Call& call, const std::vector<R
   const plan::Problem problem = engine::problem_of(checked.issue, rank_map);
   const plan::Program program =
       problem.bytes == 0 ? plan::Program() : rank_map.planner.program(problem, node);
-  carrier.compare(digest_of(checked.issue, program));
+  messenger.compare(digest_of(checked.issue, program));
 
   const Rank first = *std::ranges::find(rank_map.by_node, node,
                                         [&](Rank member) { return rank_map.node_of(member); });
-  Streams streams(rank, carrier);
+  Streams streams(rank, messenger);
   streams.write(first, Streams::kBuffers, checked.input);
   if (rank == first) stand_in_for_node(checked.issue, program, rank_map, rank, streams);
   streams.read(first, Streams::kBuffers, checked.output);

@@ -12,16 +12,16 @@ namespace {
 const RunWithoutNodes* run_without_nodes = nullptr;
 
 // Each call has a communicator of its own, so its messages meet no others.
-class HostCarrier : public Carrier {
+class HostMessenger : public Messenger {
  public:
-  HostCarrier(MPI_Comm comm, std::uint64_t steps, const std::string& function)
+  HostMessenger(MPI_Comm comm, std::uint64_t steps, const std::string& function)
       : steps_(steps), function_(std::hash<std::string>()(function)) {
     const int code = GRIDCAST_HOST(Comm_split)(comm, 0, 0, &comm_);
     if (code != MPI_SUCCESS) throw Failed(host_error(code));
     PMPI_Comm_set_errhandler(comm_, MPI_ERRORS_ARE_FATAL);
   }
-  HostCarrier(const HostCarrier&) = delete;
-  ~HostCarrier() override { PMPI_Comm_free(&comm_); }
+  HostMessenger(const HostMessenger&) = delete;
+  ~HostMessenger() override { PMPI_Comm_free(&comm_); }
 
   bool has_compared() const { return has_compared_; }
 
@@ -89,18 +89,18 @@ void prepare_for_split_node(const JoinOptions& options) {
 
 Difference run_on_split_node(MPI_Comm comm, const Call& call, std::uint64_t steps,
                              const std::string& function) {
-  HostCarrier carrier(comm, steps, function);
+  HostMessenger messenger(comm, steps, function);
   try {
     int rank = 0;
     PMPI_Comm_rank(comm, &rank);
-    (*run_without_nodes)(call, world_ranks(comm), rank, carrier);
-    carrier.finish_sending();
+    (*run_without_nodes)(call, world_ranks(comm), rank, messenger);
+    messenger.finish_sending();
     return Difference::none;
   } catch (const Difference& difference) {
     return difference;
   } catch (const std::exception& error) {
-    if (carrier.has_compared()) die_of_current_exception();
-    if (carrier.find_difference(std::nullopt) == Difference::steps) return Difference::steps;
+    if (messenger.has_compared()) die_of_current_exception();
+    if (messenger.find_difference(std::nullopt) == Difference::steps) return Difference::steps;
     throw Failed(error.what());
   }
 }
