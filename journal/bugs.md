@@ -177,6 +177,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [`gridcast check` hung if one machine was started again](bug-check-hangs-when-run-again.md)
 - [`gridcast check` warned that equal commands differed](bug-check-warns-of-equal-commands.md)
 - [`gridcast status` took one job's tasks for several jobs](bug-tasks-pass-for-several-jobs.md)
+- [One restarted rank had a finished job run again](bug-restarted-rank-reruns-a-finished-job.md)
 
 ## Strangers and keys
 

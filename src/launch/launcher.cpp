@@ -559,6 +559,12 @@ class Launcher::Parts {
     }
     if (!launcher_status_.stranded || !ending_.stranded.empty()) return;
     const NodeCount& count = *launcher_status_.stranded;
+    if (count.epoch == Epoch{}) {
+      ending_.stranded =
+          "the job was ended, because no majority can ever form again: every node that had a vote "
+          "has ended, and a restarted node has none";
+      return stop();
+    }
     ending_.stranded = fmt::format(
         "the job was ended, because no majority can ever form again: only {} of the {} nodes of "
         "map {} can still vote. The rest have ended, and a restarted node has no vote{}",
@@ -581,6 +587,14 @@ class Launcher::Parts {
            share_.may_yet_restart();
   }
 
+  // A first map needs every node. Before the job's own, the start timeout names what is missing,
+  // and at its end latecomers are no failure.
+  std::size_t fewest_to_begin() const {
+    const bool is_settled = launcher_status_.joined && restarts_due_ == 0 &&
+                            !observer_.has_restart_due() && !share_.finishing();
+    return is_settled ? job_.map.live_count() : 0;
+  }
+
   void take_census() {
     std::vector<MajorityReport> reports;
     for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
@@ -591,7 +605,8 @@ class Launcher::Parts {
     }
     Epoch map{};
     for (const MajorityReport& report : reports) map = std::max(map, report.count.epoch);
-    const std::optional<NodeCount> stranded = census_.judge(reports, expects_restarts());
+    const std::optional<NodeCount> stranded =
+        census_.judge(reports, expects_restarts(), fewest_to_begin());
     if (census_.awaits_half() && takes_reruns() && std::exchange(told_of_half_, map) != map) {
       tell(
           "half of the nodes have ended, and the rest wait for them until `isolation-timeout`. "

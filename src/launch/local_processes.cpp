@@ -28,9 +28,9 @@ constexpr Duration kBetweenAskingWitnesses = std::chrono::milliseconds(200);
 // restart would run a finished job again. Only a call that has to do without the node shows that it
 // is not.
 bool misses(const engine::Status& witness, NodeId node) {
+  if (!witness.member) return false;  // A restarted node waits to join, and has made no call.
   return (witness.needs_majority && !witness.leaving) ||
-         (witness.member && witness.called_under == witness.epoch &&
-          std::ranges::count(witness.dead, node) > 0);
+         (witness.called_under == witness.epoch && std::ranges::count(witness.dead, node) > 0);
 }
 
 std::vector<NodeId> nodes_of(const std::vector<Rank>& ranks, int ranks_per_node) {

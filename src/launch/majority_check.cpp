@@ -78,7 +78,7 @@ void MajorityCheck::take(const std::vector<NodeId>& running) {
 }
 
 std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>& reports,
-                                              bool expects_restarts) {
+                                              bool expects_restarts, std::size_t fewest_to_begin) {
   awaits_half_ = false;
   // What was found before the last restart says nothing of the processes that it started.
   if (std::exchange(expected_restarts_, expects_restarts) && !expects_restarts) {
@@ -86,7 +86,10 @@ std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>&
   }
   NodeCount total;
   for (const MajorityReport& report : reports) total.add(report.count);
-  if (!total.lacks_majority() || std::ranges::count(reports, 0U, &MajorityReport::times) > 0) {
+  const bool cannot_begin =
+      total.epoch == Epoch{} && total.nodes > 0 && total.nodes < fewest_to_begin;
+  if (!(cannot_begin || total.lacks_majority()) ||
+      std::ranges::count(reports, 0U, &MajorityReport::times) > 0) {
     first_suspicious_.clear();
     return std::nullopt;
   }
@@ -97,7 +100,7 @@ std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>&
   };
   if (!repeated(0)) first_suspicious_ = reports;
   if (!repeated(kConfirmations)) return std::nullopt;
-  if (total.is_stranded(expects_restarts)) return total;
+  if (cannot_begin || total.is_stranded(expects_restarts)) return total;
   awaits_half_ = total.restarted == 0;
   return std::nullopt;
 }

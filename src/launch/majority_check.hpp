@@ -8,7 +8,8 @@
 // 2. Each says that it needs a majority, so that none of its ranks can end by itself.
 // 3. Those that may have a vote on the latest map that any holds are under half of that map. Nodes
 //    that start later have none. Exactly half are too few as well, unless they have the map's
-//    lowest node, and the rest have been started again or may yet be.
+//    lowest node, and the rest have been started again or may yet be. If none holds a map
+//    any more, they are too few unless they are all of the job's nodes, which then begin afresh.
 // 4. That stays so while every machine asks afresh, since their answers are of different moments.
 #pragma once
 
@@ -59,9 +60,10 @@ class MajorityCheck {
   const MajorityReport& report() const { return report_; }
 
   // `reports` has one for each machine that may have a process left. Gives their total once the job
-  // is known to be stranded.
+  // is known to be stranded. Nodes that hold no map are so if they are fewer than
+  // `fewest_to_begin`.
   std::optional<NodeCount> judge(const std::vector<MajorityReport>& reports,
-                                 bool expects_restarts = false);
+                                 bool expects_restarts = false, std::size_t fewest_to_begin = 0);
   // Whether, by the reports that were last judged, half of the map waits for the rest to start.
   bool awaits_half() const { return awaits_half_; }
   // Ranks that only wait to leave can still end well, with all their output written.

@@ -103,11 +103,11 @@ class Restarts(JobTest):
         self.assertTrue(job.says("is back"), job.output())
         self.assertEnds(job)
 
-    def far_apart(self, when, grid="2x2", machines=1, rank=0):
+    def far_apart(self, when, grid="2x2", machines=1, rank=0, flags=()):
         for name in "go", "enough":
             (self.folder / name).unlink(missing_ok=True)
         launchers = [self.launch("--grid", grid, "--restarts", 1, "--evict-silent=false", *self.cluster(machine, machines),
-                                 "--", self.program("ends_far_apart"), when, rank) for machine in range(machines)]
+                                 *flags, "--", self.program("ends_far_apart"), when, rank) for machine in range(machines)]
         ranks = int(grid[0]) * int(grid[2])
         wait_until(lambda: sum(it.output().count("] began") for it in launchers) == ranks, "the job")
         (self.folder / "go").touch()
@@ -121,6 +121,14 @@ class Restarts(JobTest):
             (self.folder / "enough").touch()
             said = "".join(map(self.assertEnds, launchers))
             self.assertEqual((said.count("] began"), said.count("] is back")), (4, 0), said)
+
+    def test_nor_is_it_if_its_last_rank_is_killed_and_restarted(self):
+        launcher, = self.far_apart("last", "3x3", flags=("--event-log", "events", "--start-timeout", "3600s"))
+        wait_until(lambda: launcher.output().count("exited without leaving") == 8, "the others' ends")
+        starts = map(json.loads, (self.folder / "events").read_text().splitlines())
+        os.kill(next(it["pid"] for it in starts if it["rank"] == 0), signal.SIGKILL)
+        (self.folder / "enough").touch()
+        self.assertEqual(self.assertEnds(launcher, 137).count("] began"), 9)
 
     def test_a_rank_that_the_others_miss_is_restarted_on_any_grid(self):
         for grid, machines, rank in ("2x2", 1, 0), ("1x2", 1, 1), ("3x1", 3, 0):
