@@ -614,7 +614,9 @@ class Launcher::Parts {
     }
     if (stranded && stranded->leaving == 0) launcher_status_.stranded = stranded;
     if (stranded) census_.release_those_leaving(share_.running());
-    census_.take(share_.running());
+    // A launcher has whole nodes, or a single rank. A node runs in its first rank.
+    census_.take(share_.running(),
+                 layout_.ranks.empty() || layout_.ranks.front() % job_.ranks_per_node == 0);
   }
 
   void close() {

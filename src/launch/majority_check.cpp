@@ -66,11 +66,12 @@ void MajorityCheck::ask(const std::vector<NodeId>& nodes, const bootstrap::Admin
 }
 
 // One node is asked first, so that a job that is going on hardly notices.
-void MajorityCheck::take(const std::vector<NodeId>& running) {
+void MajorityCheck::take(const std::vector<NodeId>& running, bool counts) {
   if (asking_ || running.empty()) return;
-  ask({running[turn_++ % running.size()]}, bootstrap::AskStatus{}, [this, running](auto sample) {
+  ask({running[turn_++ % running.size()]}, bootstrap::AskStatus{}, [=, this](auto sample) {
     if (!sample) return void(report_ = {});
-    ask(running, bootstrap::AskStatus{}, [this](std::optional<NodeCount> count) {
+    ask(running, bootstrap::AskStatus{}, [this, counts](std::optional<NodeCount> count) {
+      if (count && !counts) count = NodeCount();
       if (count != report_.count) report_ = {.count = count.value_or(NodeCount())};
       if (count) ++report_.times;
     });

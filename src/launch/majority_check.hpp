@@ -56,7 +56,8 @@ class MajorityCheck {
 
   void name_job(std::string job_name) { errands_.name_job(std::move(job_name)); }
   // Asks this machine's running nodes, unless the last answers are still awaited.
-  void take(const std::vector<NodeId>& running);
+  // A node whose ranks have several launchers is asked by all, but only one `counts` it.
+  void take(const std::vector<NodeId>& running, bool counts);
   const MajorityReport& report() const { return report_; }
 
   // `reports` has one for each machine that may have a process left. Gives their total once the job

@@ -6,6 +6,7 @@ import signal
 import subprocess
 from pathlib import Path
 
+from half_the_nodes_test import kill_together
 from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, main, wait_until, within
 
 
@@ -178,6 +179,12 @@ class OneTaskARank(JobTest):
         for rank, launcher in enumerate(launchers):
             launcher.must_say(f"[{rank}] joined")
         return launchers
+
+    def test_a_job_that_has_lost_its_majority_is_ended(self):
+        launchers = self.tasks("1x3", 6)
+        kill_together([int((self.folder / f"pid-{rank}").read_text()) for rank in (2, 4)])
+        said = "".join(self.assertEnds(launcher, 137) for launcher in launchers)
+        self.assertIn("only 1 of the 3 nodes", said)
 
     def test_status_and_stop_find_the_job(self):
         launchers = self.tasks("1x2", 4)
