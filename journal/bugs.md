@@ -179,6 +179,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [`gridcast status` took one job's tasks for several jobs](bug-tasks-pass-for-several-jobs.md)
 - [One restarted rank had a finished job run again](bug-restarted-rank-reruns-a-finished-job.md)
 - [With one task a rank, a job that had lost its majority was not ended](bug-node-counted-once-for-each-task.md)
+- [A spare machine that was refused ended a job whose other half was only cut off](bug-spare-machine-ends-a-cut-job.md)
 
 ## Strangers and keys
 

@@ -234,7 +234,7 @@ void GossipLog::take(Peer& from, Farewell farewell) {
 std::optional<GossipLog::Message> GossipLog::next_for(Peer& peer) {
   if (std::exchange(peer.introduction_due, false)) {
     const LauncherStatus& mine = launcher_statuses_[layout_.self];
-    return Introduction{layout_.self, life_, run_, mine.job, mine.command};
+    return Introduction{layout_.self, life_, run_, mine.job, mine.command, mine.port};
   }
   if (is_outside(peer) && peer.who && !peer.invited) {
     const bool founder = was_there(*peer.who);
@@ -371,14 +371,16 @@ std::size_t GossipLog::silent_ticks(std::size_t machine) const {
   return machine == layout_.self ? 0 : ticks_ - heard_at_[machine];
 }
 
-// A launcher holds its port for as long as it has any process.
 bool GossipLog::replaces(const Peer& peer, std::size_t machine) const {
   return peer.who && peer.who->machine == machine && !of_this_run(peer) && !peer.invited &&
          !was_there(*peer.who);
 }
 
+// A launcher holds its port for as long as it has any process.
 bool GossipLog::vacant(std::size_t machine) const {
-  const auto replaces_it = [&](const auto& peer) { return replaces(*peer, machine); };
+  const auto replaces_it = [&](const auto& peer) {
+    return replaces(*peer, machine) && peer->who->port == launcher_statuses_[machine].port;
+  };
   return launcher_statuses_[machine].left ||
          (silent_ticks(machine) > kReplacedTicks && std::ranges::any_of(peers_, replaces_it));
 }

@@ -43,7 +43,8 @@ struct Introduction {
   RunId run = RunId::none;
   std::uint64_t job = 0;  // As in its LauncherStatus.
   std::uint64_t command = 0;
-  auto fields() { return std::tie(machine, life, run, job, command); }
+  std::uint64_t port = 0;
+  auto fields() { return std::tie(machine, life, run, job, command, port); }
 };
 
 struct LauncherStatus {
@@ -52,9 +53,10 @@ struct LauncherStatus {
   std::uint64_t job = 0;      // A fingerprint of what must be the same on every machine.
   std::uint64_t command = 0;  // Another, of the program and its arguments,
   std::uint64_t command_less_folder = 0;  // and one that machines should share.
-  bool joining = false;                   // Some rank of its has called join(),
-  bool joined = false;                    // and some call has returned.
-  bool left = false;                      // It was interrupted.
+  std::uint64_t port = 0;  // Another, of its address and the running kernel in which it holds that.
+  bool joining = false;    // Some rank of its has called join(),
+  bool joined = false;     // and some call has returned.
+  bool left = false;       // It was interrupted.
   bool idle = false;
   bool finishing = false;
   bool stopped = false;
@@ -65,8 +67,8 @@ struct LauncherStatus {
   // The machines that refuse its key. It calls only a few, and the others would think them absent.
   std::vector<std::uint32_t> refused_by;
   auto fields() {
-    return std::tie(beat, life, job, command, command_less_folder, joining, joined, left, idle,
-                    finishing, stopped, any_ended, census, stranded, order, refused_by);
+    return std::tie(beat, life, job, command, command_less_folder, port, joining, joined, left,
+                    idle, finishing, stopped, any_ended, census, stranded, order, refused_by);
   }
   bool operator==(const LauncherStatus&) const = default;
 };
@@ -88,7 +90,9 @@ class GossipLog {
   // Judged by this launcher's own ticks, so that no clocks need agree.
   bool lost(std::size_t machine) const;
   std::size_t silent_ticks(std::size_t machine) const;
-  // Whether the machine is known to have no process of this run: it has left, or been replaced.
+  // Whether the machine is known to have no process of this run: it has left, or another launcher
+  // holds its very port. One with its address elsewhere may be a spare for a machine that is cut
+  // off.
   bool vacant(std::size_t machine) const;
   // Whether its launcher has left, or was found gone too soon to have taken this one for lost.
   // Otherwise it may have ended the run without this one.

@@ -15,6 +15,7 @@
 #include "launch/rerun.hpp"
 #include "launch/return_check.hpp"
 #include "launch/spool.hpp"
+#include "os/machine.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -100,6 +101,11 @@ std::uint64_t command_fingerprint(const JobSpec& job, bool with_folder) {
                                               fmt::join(std::span(job.program).subspan(1), "\n")));
 }
 
+std::uint64_t port_fingerprint(const JobLayout& layout) {
+  return std::hash<std::string>()(
+      fmt::format("{} {}", os::machine_identity(), layout.machines[layout.self].address.text()));
+}
+
 bool is_stop(const std::optional<bootstrap::StopOrder>& order) {
   return order && order->code == Exit{.signal = SIGTERM}.status();
 }
@@ -147,7 +153,8 @@ class Launcher::Parts {
         returns_(io_, job_.map, layout_, config::Key::read(files_.at("key-file")), gossip_log_),
         launcher_status_{.job = fingerprint(job_),
                          .command = command_fingerprint(job_, true),
-                         .command_less_folder = command_fingerprint(job_, false)} {
+                         .command_less_folder = command_fingerprint(job_, false),
+                         .port = port_fingerprint(layout_)} {
     if (layout_.machines.size() > 1) {
       accept_reruns(job_, mailbox_);
       mailbox_.leave(bootstrap::Mailbox::kSeveralMachines);

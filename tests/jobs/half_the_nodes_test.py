@@ -160,6 +160,27 @@ class HalfUnderALauncher(JobTest):
         for launcher in launchers:
             self.assertIn("only with the map's lowest node", self.assertEnds(launcher, 137))
 
+    def test_are_not_taken_for_ended_because_a_spare_machine_calls(self):
+        self.grid = ("--grid", "2x1", "--job-name", "spared")
+        launchers = [self.machine(number, *self.cluster(number, 2)) for number in (0, 1)]
+        for rank, launcher in enumerate(launchers):
+            launcher.must_say(f"[{rank}] whole")
+        (cut_off,) = self.pids_of(1, [1])
+        freeze([cut_off, launchers[1].pid])
+        launchers[0].must_say("has fallen silent")
+        # On loopback the spare cannot have the same address.
+        spare = self.machine(2, "--hosts", f"{self.network}.1,{self.network}.3", *self.cluster(1, 2)[2:])
+        spare.must_say("too few of its nodes are at work")
+        self.assertIsNone(launchers[0].exit_code(10), launchers[0].output())
+        self.assertNotIn("no majority can ever form", launchers[0].output())
+        spare.end()
+        launchers[1].signal(signal.SIGCONT)
+        launchers[0].must_say("is back")
+        (self.folder / "enough").touch()
+        os.kill(cut_off, signal.SIGCONT)
+        for launcher in launchers:
+            self.assertEnds(launcher)
+
     def test_are_awaited_though_a_machine_was_once_refused(self):
         launchers = [self.machine(number, *self.cluster(number, 4)) for number in range(4)]
         for rank, launcher in enumerate(launchers):
