@@ -475,6 +475,10 @@ Status::Open CommState::status() const {
       open.called.push_back(rank);
       open.collective = caller.queue.front().call.collective;
     }
+    if (const std::optional<Time> began = context_.host.operation_began(caller.slot, id())) {
+      open.in_operation = rank;
+      open.operation_for = context_.now - *began;
+    }
   }
   if (attempt_) {
     open.algorithm = attempt_->algorithm();

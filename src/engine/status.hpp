@@ -27,9 +27,11 @@ struct Status {
     Duration running_for{};
     bool matched = false;
     bool delivered = false;
+    std::optional<Rank> in_operation;  // The world rank that is running a custom operation for it,
+    Duration operation_for{};          // and since when it has not returned from that.
     auto fields() {
       return std::tie(id, name, sequence, collective, called, not_called, algorithm, running_for,
-                      matched, delivered);
+                      matched, delivered, in_operation, operation_for);
     }
   };
 

@@ -15,6 +15,7 @@ namespace {
 using engine::Status;
 
 constexpr int kHeartbeatsOfSilence = 6;
+constexpr Duration kLongOperation = std::chrono::seconds(1);
 constexpr double kSlowShare = 0.8;
 // Over less than this, the rounding of short packets' times would pass for slowness.
 constexpr Duration kShortestMeasurement = std::chrono::microseconds(100);
@@ -130,6 +131,8 @@ class Examination {
     } else if (!answer.status) {
       examine_silence(node, answer.problem);
     } else {
+      examine_vote(*answer.status);
+      examine_operations(*answer.status);
       for (const Status::Neighbour& neighbour : answer.status->neighbours) {
         examine_link_from(neighbour, node);
         measure_link(node, neighbour);
@@ -137,6 +140,26 @@ class Examination {
           distrusted_.emplace_back(Link(node, neighbour.node), neighbour.sent.health);
         }
       }
+    }
+  }
+
+  // Before the first map no node has one. A restarted node usually gets it between the rounds.
+  void examine_vote(const Status& status) {
+    const std::optional<Status>& earlier = survey_.earlier[index(status.node)].status;
+    if (found_.epoch == Epoch{} || status.member || !earlier || earlier->member) return;
+    blame(Culprit::Kind::no_vote, status.node,
+          fmt::format("{} answers, but has no vote until a majority admits it",
+                      describe(status.node)));
+  }
+
+  void examine_operations(const Status& status) {
+    for (const Status::Open& open : status.communicators) {
+      if (!open.in_operation || open.operation_for < kLongOperation) continue;
+      blame(Culprit::Kind::slow_operation, status.node,
+            fmt::format("rank {} on {} has not returned from a custom operation of {} after {}",
+                        *open.in_operation, describe(status.node), open.name,
+                        short_time(open.operation_for)));
+      found_.culprits.back().rank = open.in_operation;
     }
   }
 
@@ -308,8 +331,9 @@ class Examination {
 Diagnosis diagnose(const JobStatus& survey) { return Examination(survey).run(); }
 
 std::string_view name(Culprit::Kind kind) {
-  constexpr std::array kNames = {"silent_node", "left_out",  "late_rank", "crossed_calls",
-                                 "dead_link",   "slow_link", "lossy_link"};
+  constexpr std::array kNames = {"silent_node", "left_out",       "no_vote",
+                                 "late_rank",   "slow_operation", "crossed_calls",
+                                 "dead_link",   "slow_link",      "lossy_link"};
   return kNames[static_cast<std::size_t>(kind)];
 }
 

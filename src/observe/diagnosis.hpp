@@ -37,7 +37,9 @@ struct Culprit {
   enum class Kind : std::uint8_t {
     silent_node,
     left_out,
+    no_vote,
     late_rank,
+    slow_operation,
     crossed_calls,
     dead_link,
     slow_link,

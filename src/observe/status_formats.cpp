@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <ranges>
 
@@ -41,8 +42,16 @@ std::string progress_text(const CollectiveProgress& progress) {
 }
 
 std::string to_do(const Diagnosis& diagnosis) {
-  if (diagnosis.gone.empty()) return {};
   const std::vector<NodeId> members = diagnosis.map.live_nodes();
+  const std::size_t voteless =
+      std::ranges::count(diagnosis.culprits, Culprit::Kind::no_vote, &Culprit::kind);
+  if (2 * voteless > members.size()) {
+    return fmt::format(
+        "{:12}end the job, unless it runs on elsewhere: no majority is left here, since {} of {} "
+        "nodes have no vote\n",
+        "To do", voteless, members.size());
+  }
+  if (diagnosis.gone.empty()) return {};
   std::size_t members_gone = 0;
   bool lowest_is_gone = false;
   for (const auto& [host, nodes] : diagnosis.gone) {

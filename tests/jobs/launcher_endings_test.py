@@ -199,6 +199,30 @@ class OneTaskARank(JobTest):
             self.assertEnds(launcher, 143)
 
 
+class StatusOfAStuckJob(JobTest):
+    def assertStatusSays(self, flags, *texts):
+        def says_all():
+            self.status = self.spawn(GRIDCAST, "status", *flags)
+            self.status.exit_code()
+            return all(text in self.status.output() for text in texts)
+
+        self.assertTrue(within(PATIENCE, says_all), self.status.output())
+
+    def test_it_names_a_majority_that_has_been_restarted(self):
+        job = self.ranks([self.program("says_when_whole")], "1x3", start_timeout="3600s").start()
+        job.must_say(range(3), "whole")
+        kill_together([job[1].pid, job[2].pid])
+        for rank in 1, 2:
+            job[rank].end()
+        job.start([1, 2])
+        self.assertStatusSays(("--addresses", job.variables["GRIDCAST_ADDRESSES"], "--key-file", self.key),
+                              "no majority is left here, since 2 of 3 nodes have no vote", "node 2 at (0,2) answers, but has no vote")
+
+    def test_it_names_a_rank_that_stays_in_its_custom_operation(self):
+        self.launch("--grid", "2x2", "--evict-silent=false", "--", self.program("stays_in_its_operation"))
+        self.assertStatusSays((), "rank 2 on node 2 at (1,0) has not returned from a custom operation of world")
+
+
 class CheckOnSeveralMachines(JobTest):
     def setUp(self):
         super().setUp()
