@@ -131,6 +131,71 @@ The cases that had failed were run again:
   `DropIn.a_destructor_may_wait_for_another_threads_long_sum`. One needs ThreadSanitizer, and was not run. Nor were those that need the whole host.
 - The run of seed 410018 on `1a84f6e` gave 10 wrong results, all of custom operations, as [shared scratch space](bug-operations-share-scratch-space.md) did there. Its 6 runs on `f8ef369` gave none.
 
+## An independent check of `e07fd12` and `bf587b6`
+
+Someone who wrote none of the code ran [`audit/history-check`](../audit/history-check/README.md), which now holds the checker. It lets no thin torus pass, and counts no weakened promise as a mere limit, but for the two cases that its README names.
+The host had 32 cores, and a load of 90 to 950. The checker found 28 of 28 forged records.
+
+| commit | random jobs | collectives | faults | besides |
+| --- | --- | --- | --- | --- |
+| `e07fd12` | 135, with seeds from 500000 and 515000 | 199,089 | 3,162 | 34 set pieces; 97 reproducers of earlier bugs, of which 96 held; the 33 tests of known issues, which all showed |
+| `e07fd12` | 1, on 32x32 | 14,891 | 11 | Only one of its faults was a death. |
+| `bf587b6` | 69, with seeds from 520000 and 516000 | 226,172 | 2,312 | 34 set pieces |
+
+**None of these gave a wrong or partial result.** The counts below are sums over them. Families were added meanwhile, so give a seed's `--family` to repeat it.
+*Known* means that a test of the README's known issues showed it on `e07fd12`, and that `bf587b6` was not tried. A name in `this_form` is a set piece.
+
+| promise | verdict | evidence |
+| --- | --- | --- |
+| A1 | **broken**, known | Those of E3 and B1, and an overtaken operation. Held for 2,319,859 outputs, byte by byte. |
+| A2, A3 | **broken** on `e07fd12` | By C3, and the known copy of a running kernel. Held for 440,152 numbered collectives. |
+| A4, A6, A11, A12, A15, A16 | held | Part of A1, with 6,072 halos on thin tori and 2,135 reductions of large elements |
+| A5, A7, A8 | held | 861,885 checks; 139,576 sums; 93,877 repeats in a job and 5,228 across jobs |
+| A9, A10, A14 | held | 142,466 failures; guard bytes; 538 lossy, corrupt or reset links |
+| A13 | **broken** | `slow_operation`: on `bf587b6` one that sleeps for 8 s holds up another communicator's custom sum for as long. That held on `e07fd12`, where one that computes is known to. Nobody was evicted by 66 orders to sleep. |
+| A17 | held in part | Two reproducers |
+| O1 | **broken** on `e07fd12` | `order_at_eviction`, 4 of 4 times, and seed 500159 of `frenzy`. Held on `bf587b6`, and otherwise in 751,685 checks. |
+| O2, O3, O5, O6 | held | 3,410 and 2,792,618 checks; outputs watched; `held_output` |
+| O4, O7 | **broken**, known | Held for 35,031 communicators, 1,115 abandoned or dropped calls, and `stopped_leader`. |
+| M1, M2, M3 | held | 405,181, 446,848 and 5,596 checks |
+| M4, M5 | held | 496 short pauses. 6,564 checks found no rerun, and no healthy link cut. |
+| M6, M7, M17, M20, M21 | **broken**, known | Held in 8,143 checks of departures, 844 of long waits and 12,419 under recurring faults, with full standard errors, and in `raw_child`, `large_recovery` and `no_new_threads`. |
+| M8, M9, M10 | held | 87 partitions and scattered cuts; 188 calls that raced an eviction; `no_majority`, `half_gives_up` |
+| M11, M13, M18 | held | 15,642 and 2,914 checks; 728 restarts by hand with kept, empty, old, foreign, corrupt and full disks; `reopening`, `lost_row` |
+| M12 | **broken** | `lower_half_restarted` on `bf587b6`, which held on `e07fd12`. There a half that restarts elsewhere is known to break it. Held in 30 kills of exactly half. |
+| M14, M15, M16, M19 | held | 65 stopped local ranks, and a set piece each |
+| L1, L2 | held | No conflict in 3,506 ranks' counters |
+| L3, L4, L7, L8 | held in part | The 32x32 job, whose sockets were not listed; `emulated_links`; forced algorithms in four jobs of ten |
+| L5 | held | 6,028 ranks' peaks, with L6 |
+| L6 | **broken** | `copies_beside_a_thread`, on both commits: a blocking sum of 61 MiB took 127 more. |
+| L9 | **broken**, known | `growth` held. No small job ran for over 3 minutes. |
+| H1 | **broken**, known | Held in 204 of 205 jobs. For the other, see below. |
+| H2, H3, H5, H6, H7 | held | 1,986, 2,770 and 2,385 checks; a set piece each |
+| H4 | **broken** | Seed 515002 of `hasty` named nobody, with a deadline of 1 ms. In seed 500167 of `deadlines` a call succeeded though a rank made it 2.7 s after its deadline: it stood behind an earlier call that had none. 1,456 times a late rank went unnamed beside another that was named. |
+| H8 | **broken**, known, with no deadline | Held in 21 checks and `odd_subgroups`. |
+| C1, C4 | held | 26,831 and 216,965 checks |
+| C2, D1 | as for A, O, M and H | |
+| C3 | **broken** on `e07fd12` | A member that came back named other ranks than the rest: `subgroup_after_a_return_and_a_death`, 4 of 4 times, and 3 of 6 jobs of `frenzy`. On `bf587b6` that set piece held, and so did 21 such jobs. |
+| E1, E4, E5, E7 | held | Set pieces, and faults while leaving; 36 forks; 6,393 endings of processes |
+| E2, E3 | **broken**, known | Held for 231 orders to `exit`, `_exit` or `exec`, and 11,168 exceptions beside open calls. |
+| E6 | held in part | Three reproducers. See M21. |
+| J1, J2, J3, J13 | held | 71 launchers' codes; 204 jobs left nothing; 141 endings with code 0, by hand or under the launcher |
+| J4 to J12 | held in part | Set pieces on one machine, and the launcher's reproducers. No random job had several machines. |
+| D2, D3, D4 | held in part | `ocean`, `endings` and five reproducers. No power was cut. |
+| S1, S4, S5, S6 | held in part | `strangers` and five reproducers. No call was replayed, and no other user's sockets were tried. |
+| S2, S3 | not checked | Some jobs were encrypted, but no proxy read or changed a stream. |
+| B1, B4, B6 | **broken**, known | Of 18 reproducers, a worker's sum at exit still showed. No random job used another language or MPI. |
+| B2, B3, B5, B7 | not checked | Only those reproducers ran. |
+| T3 | **broken**, known | |
+| T5 | held | 6 calm jobs |
+| T1, T2, T4, T6 | not checked | |
+
+- **Seed 500110 of `edges` had no outcome for 45 s** (H1), in 2 of 2 runs beside the 32x32 job, at a load of 900. Its links were real, its nodes ran, and they found healthy ports slow. In the first run they made 24 maps.
+  Without faults, on one core with 100 busy loops, the longest wait was 5 s. It is not explained.
+- **One more campaign on `e07fd12` is left out of the counts**, since the library was rebuilt under its last jobs. Seeds 500159 and 500167 are from it, the second already on the new library. So is seed 500168 of `harmless`, **which gave a wrong sum**: its client was compiled
+  for `e07fd12`, and ran with the library of `bf587b6`. By reading, that takes `Call::takes_turns` from what was padding, so operations that share scratch space ran at once.
+- One stopped rank died of SIGHUP as the shell that had begun the check ended. Jobs now have a process group of their own.
+
 ## Earlier checks
 
 The code changed while it ran.

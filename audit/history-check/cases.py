@@ -353,9 +353,14 @@ def copies_beside_a_thread():
 
 
 @case
-def operations():
-    """H2 A13"""
+def differing_functions():
+    """H2"""
     expect(launch("--grid 2x2", "differing-functions")[1].count("outcome mismatch") == 4, "a sum and a product were taken for one operation")
+
+
+@case
+def slow_operation():
+    """A13"""
     code, said = launch("--grid 2x2 --ranks-per-node 2", "slow-operation")
     expect(code == 0 and max(map(float, re.findall(r"seconds (\S+)", said))) < 6, said)
 

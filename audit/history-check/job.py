@@ -407,6 +407,7 @@ def main():
     scenario = Scenario(**json.loads((folder / "scenario.json").read_text()))
     scenario.strikes = {int(node): strikes for node, strikes in scenario.strikes.items()}
     (folder / "records").mkdir()
+    os.setpgid(0, 0)  # Or stopped ranks get SIGHUP when a shell that began the check ends.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     network.run(["ip", "link", "set", "lo", "up"])
     if scenario.family == "starved":
