@@ -193,7 +193,7 @@ The host had 32 cores, and a load of 90 to 950. The checker found 28 of 28 forge
 - **Seed 500110 of `edges` had no outcome for 45 s** (H1), in 2 of 2 runs beside the 32x32 job, at a load of 900. Its links were real, its nodes ran, and they found healthy ports slow. In the first run they made 24 maps.
   Without faults, on one core with 100 busy loops, the longest wait was 5 s. It is not explained.
 - **One more campaign on `e07fd12` is left out of the counts**, since the library was rebuilt under its last jobs. Seeds 500159 and 500167 are from it, the second already on the new library. So is seed 500168 of `harmless`, **which gave a wrong sum**: its client was compiled
-  for `e07fd12`, and ran with the library of `bf587b6`. By reading, that takes `Call::takes_turns` from what was padding, so operations that share scratch space ran at once.
+  for `e07fd12`, and ran with the library of `bf587b6`. By reading, that takes `Call::takes_turns` from what was padding, so operations that share scratch space ran at once. With a client compiled for that library the seed held in 3 of 3 runs.
 - One stopped rank died of SIGHUP as the shell that had begun the check ended. Jobs now have a process group of their own.
 
 ## Earlier checks
