@@ -18,6 +18,17 @@ elseif(TARGET gridcast_fortran)
   add_executable(buffers_fortran fortran/buffers.f90)
   set_target_properties(buffers_fortran PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(buffers_fortran PRIVATE gridcast_fortran)
+
+  # The same program, with a module of its own between it and Gridcast's.
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS fortran/buffers.f90)
+  file(READ fortran/buffers.f90 buffers)
+  string(REPLACE "use gridcast" "use between" buffers "${buffers}")
+  file(CONFIGURE OUTPUT buffers_through_a_module.f90
+       CONTENT "module between\n  use gridcast\nend module\n@buffers@" @ONLY)
+  add_executable(buffers_through_a_module ${CMAKE_CURRENT_BINARY_DIR}/buffers_through_a_module.f90)
+  set_target_properties(buffers_through_a_module PROPERTIES
+                        RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_link_libraries(buffers_through_a_module PRIVATE gridcast_fortran)
 endif()
 
 add_library(joins_when_loaded MODULE libraries/joins_when_loaded.cpp)

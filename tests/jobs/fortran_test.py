@@ -3,8 +3,8 @@ from harness import BUILD, CannotRun, JobTest, known_issue, main
 
 
 class Fortran(JobTest):
-    def check(self, case):
-        job = self.launch("--grid", "1x2", "--", self.built("tests/jobs/buffers_fortran"), case)
+    def check(self, case, program="buffers_fortran"):
+        job = self.launch("--grid", "1x2", "--", self.built(f"tests/jobs/{program}"), case)
         self.assertEqual(self.assertEnds(job).count("passed"), 2)
 
     def check_known(self, case):
@@ -60,6 +60,16 @@ class Fortran(JobTest):
 
     def test_a_part_of_each_element_moves_whatever_its_kind_and_rank(self):
         self.check("rare_parts")
+
+    def test_calls_pick_the_same_forms_through_a_module_of_the_programs_own(self):
+        for case in ("components_in_array", "components_in_blocks", "component", "strings", "empty",
+                     "parts_of_elements", "rare_parts", "derived_arrays", "any_rank", "blocks_of_any_rank"):
+            with self.subTest(case):
+                self.check(case, "buffers_through_a_module")
+
+    @known_issue
+    def test_a_request_takes_a_scalar_of_a_derived_type(self):
+        self.check_known("derived_scalar_in_request")
 
     @known_issue
     def test_an_allocated_string_is_refused_in_a_gather(self):

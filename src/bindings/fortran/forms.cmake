@@ -25,9 +25,10 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
   endforeach()
 endif()
 
+# To the type that `owner` names. See "Precedence" in gridcast.f90.
 macro(bind generic specific)
-  string(APPEND bindings "procedure, private, pass(comm) :: ${specific}\n"
-                         "generic :: ${generic} => ${specific}\n")
+  string(APPEND bindings_of_${owner} "procedure, private, pass(comm) :: ${specific}\n"
+                                     "generic :: ${generic} => ${specific}\n")
 endmacro()
 
 # Writes a form as its callers see it.
@@ -48,6 +49,7 @@ endmacro()
 # Writes its body, which takes any descriptor. Forms with other names may share it, since hundreds of
 # bodies would take a minute to compile.
 function(define_forms name)
+  set(owner gridcast_comm)
   set(type "type(*)")
   if(GRIDCAST_FORTRAN_FORMS_MAY_OVERLAP)
     set(shape "..")
@@ -65,6 +67,7 @@ endfunction()
 
 set(colons ":")
 foreach(rank RANGE 1 15)
+  set(owner gridcast_comm)
   set(shape ${colons})
   string(CONFIGURE "${of_rank}" text @ONLY)
   string(APPEND forms_of_ranks "${text}")
@@ -88,6 +91,7 @@ foreach(rank RANGE 1 15)
     set(first "")
     set(later "comm,")
     set(buffer classified)
+    set(owner with_class_forms)
     declare_forms(class "class(*)")
     define_forms(${name})
   endif()
@@ -95,6 +99,7 @@ foreach(rank RANGE 1 15)
 endforeach()
 
 if(GRIDCAST_FORTRAN_FORMS_MAY_OVERLAP)
+  set(owner with_last_forms)
   foreach(collective broadcast scatter gather)
     bind(${collective} ${collective}_the_rest)
   endforeach()
@@ -102,11 +107,13 @@ if(GRIDCAST_FORTRAN_FORMS_MAY_OVERLAP)
   set_source_files_properties(${CMAKE_CURRENT_BINARY_DIR}/forms_of_types.f90 PROPERTIES
                               COMPILE_OPTIONS "-fallow-argument-mismatch;-w")
 else()
-  string(APPEND bindings "procedure, private, pass(comm) :: broadcast_the_rest, scatter_the_rest, "
-                         "gather_the_rest\n")
+  set(bindings_of_with_last_forms
+      "procedure, private, pass(comm) :: broadcast_the_rest, scatter_the_rest, gather_the_rest\n")
 endif()
 
 file(CONFIGURE OUTPUT forms_of_ranks.inc CONTENT "${forms_of_ranks}" @ONLY)
 file(CONFIGURE OUTPUT forms_of_types.f90 CONTENT "${forms_of_types}" @ONLY)
 file(CONFIGURE OUTPUT interfaces_of_forms.inc CONTENT "${interfaces}" @ONLY)
-file(CONFIGURE OUTPUT bindings_of_forms.inc CONTENT "${bindings}" @ONLY)
+file(CONFIGURE OUTPUT first_bindings.inc CONTENT "${bindings_of_gridcast_comm}" @ONLY)
+file(CONFIGURE OUTPUT class_bindings.inc CONTENT "${bindings_of_with_class_forms}" @ONLY)
+file(CONFIGURE OUTPUT last_bindings.inc CONTENT "${bindings_of_with_last_forms}" @ONLY)

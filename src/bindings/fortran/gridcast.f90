@@ -21,6 +21,10 @@
 ! - Other parts of elements must be refused, and only the caller's own descriptor gives them away. A
 !   procedure that has a class(*) array can only pass on a new one. So the forms are external, and
 !   their bodies take the same argument as a plain descriptor.
+!
+! Precedence. gfortran takes the first form that fits, and reverses a type's list each time that it
+! reads it from a .mod file, the program's own included. But it always tries a type's forms before
+! its parent's. So no two forms of one type may overlap, and the wider one belongs to an ancestor.
 module gridcast
   use gridcast_buffers
   use gridcast_c
@@ -50,7 +54,18 @@ module gridcast
     final :: require_closed
   end type
 
-  type, public :: gridcast_comm
+  ! These two are only there to put the forms in order. See "Precedence" above.
+  type :: with_last_forms
+  contains
+    include "last_bindings.inc"
+  end type
+
+  type, extends(with_last_forms) :: with_class_forms
+  contains
+    include "class_bindings.inc"
+  end type
+
+  type, public, extends(with_class_forms) :: gridcast_comm
     type(c_ptr) :: handle = c_null_ptr  ! The C API's gridcast_comm*.
   contains
     procedure :: is_open, rank => rank_of, size => size_of, members, grid, locate, free
@@ -61,7 +76,7 @@ module gridcast
     generic :: scatter => scatter_scalar
     generic :: gather => gather_scalar
     generic :: allgather => allgather_scalar
-    include "bindings_of_forms.inc"
+    include "first_bindings.inc"
     procedure :: move  ! Only for those forms.
     procedure :: split, split_rows, split_columns, duplicate
     procedure :: set_deadline, rejoin, rejoined, reopen, next_sequence, successes
@@ -192,38 +207,46 @@ contains
 
   ! For what no other form takes. The rank of `root` too is only there to let the forms overlap.
   subroutine broadcast_the_rest(data, comm, root, outcome)
-    class(gridcast_comm), intent(in), optional :: comm
+    class(with_last_forms), intent(in), optional :: comm
     type(*), dimension(..), target, intent(inout) :: data
     integer, intent(in) :: root(..)
     type(gridcast_outcome), intent(out), optional :: outcome
     select rank (root)
     rank (0)
-      call broadcast_any_rank(comm, data, root, outcome)
+      call broadcast_any_rank(as_comm(comm), data, root, outcome)
     rank default
-      call issue(comm, c_call(gridcast_broadcast, root=-1), outcome)
+      call issue(as_comm(comm), c_call(gridcast_broadcast, root=-1), outcome)
     end select
   end subroutine
 
   ! Likewise. Here it is the type of `root` that lets the forms overlap.
   subroutine scatter_the_rest(blocks, mine, root, comm, counts, outcome)
-    class(gridcast_comm), intent(in), optional :: comm
+    class(with_last_forms), intent(in), optional :: comm
     type(*), dimension(..), target, intent(in) :: blocks
     type(*), dimension(..), target, intent(inout) :: mine
     class(*), intent(in) :: root
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
-    call scatter_any_rank(comm, blocks, mine, as_rank(root), counts, outcome)
+    call scatter_any_rank(as_comm(comm), blocks, mine, as_rank(root), counts, outcome)
   end subroutine
 
   subroutine gather_the_rest(mine, blocks, root, comm, counts, outcome)
-    class(gridcast_comm), intent(in), optional :: comm
+    class(with_last_forms), intent(in), optional :: comm
     type(*), dimension(..), target, intent(in) :: mine
     type(*), dimension(..), target, intent(inout) :: blocks
     class(*), intent(in) :: root
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
-    call gather_any_rank(comm, mine, blocks, as_rank(root), counts, outcome)
+    call gather_any_rank(as_comm(comm), mine, blocks, as_rank(root), counts, outcome)
   end subroutine
+
+  type(gridcast_comm) function as_comm(comm)
+    class(with_last_forms), intent(in) :: comm
+    select type (comm)
+    class is (gridcast_comm)
+      as_comm%handle = comm%handle
+    end select
+  end function
 
   ! Anything but a default integer is no rank, and is refused as such.
   integer function as_rank(root)

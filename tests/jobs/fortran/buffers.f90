@@ -35,6 +35,7 @@ program buffers
   if (which == "pointer_in_gather") call pointer_in_gather()
   if (which == "rare_parts") call rare_parts()
   if (which == "derived_part") call derived_part()
+  if (which == "derived_scalar_in_request") call derived_scalar_in_request()
   if (which == "derived_arrays") call derived_arrays()
   if (which == "any_rank") call any_rank()
   if (which == "blocks_of_any_rank") call blocks_of_any_rank()
@@ -252,6 +253,18 @@ contains
     cells = cell(rank, point(rank, rank))
     call world%broadcast(cells(:1)%corner, 0, outcome)
     call expect(outcome%ok() .and. all(cells%corner%y == [0, rank]), "a corner")
+  end subroutine
+
+  subroutine derived_scalar_in_request()
+    type :: point
+      integer :: x
+    end type
+    type(point), asynchronous :: corner
+    type(gridcast_request) :: request
+    corner%x = rank + 1
+    call world%start(gridcast_broadcast, request, gridcast_buffer(corner), gridcast_buffer(corner))
+    call request%wait(outcome)
+    call expect(outcome%ok() .and. corner%x == 1, "the root's corner")
   end subroutine
 
   subroutine derived_arrays()
