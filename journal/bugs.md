@@ -118,6 +118,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Asking for the program's break shrank its heap under MPICH](bug-asking-for-the-break-shrank-the-heap.md)
 - [Any connection woke a rank on standby](bug-anyone-wakes-a-rank-on-standby.md)
 - [A fatal error under Open MPI sometimes gave no reason](bug-fatal-mpi-error-lost-its-message.md)
+- [`MPI_Cart_map` gave another rank than `MPI_Cart_create`](bug-mpi-cart-map-disagrees.md)
 - [A duplicate inside a copy callback hung an MPI job](bug-mpi-duplicate-in-a-copy-callback.md)
 - [An error handler that throws was called twice](bug-mpi-error-handler-called-twice.md)
 - [Calls from the callbacks of MPI_Finalize hung](bug-mpi-finalize-callbacks-hang.md)

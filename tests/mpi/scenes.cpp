@@ -336,6 +336,9 @@ void placed() {
     }
     int place = 0;
     MPI_Comm_rank(grid, &place);
+    int foretold = 0;
+    MPI_Cart_map(MPI_COMM_WORLD, dimensions, lengths.data(), std::array{1, 1, 1}.data(), &foretold);
+    expect(foretold == place, "MPI_Cart_map to give the same rank");
     std::vector<int> places(size);
     MPI_Allgather(&place, 1, MPI_INT, places.data(), 1, MPI_INT, grid);
     expect(places[place] == place, "collectives to follow the new order");

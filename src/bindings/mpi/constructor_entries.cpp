@@ -109,6 +109,15 @@ GRIDCAST_ENTRY(Cart_create)
   return construct(create_placed, parent, child, dimensions, lengths, wraps, reorder);
 }
 
+// The rank that MPI_Cart_create would give with `reorder`.
+GRIDCAST_ENTRY(Cart_map)
+(MPI_Comm parent, int dimensions, const int lengths[], const int wraps[], int* rank) {
+  const int code = GRIDCAST_HOST(Cart_map)(parent, dimensions, lengths, wraps, rank);
+  if (code != MPI_SUCCESS || twin_of(parent) == nullptr) return code;
+  *rank = cartesian_rank(parent, dimensions, lengths, wraps).value_or(*rank);
+  return code;
+}
+
 GRIDCAST_ENTRY(Cart_sub)(MPI_Comm parent, const int kept[], MPI_Comm* child) {
   return construct(GRIDCAST_HOST(Cart_sub), parent, child, kept);
 }
