@@ -42,6 +42,9 @@ std::size_t element_size(const Call& call) {
 void check_reduction(const Call& call, std::size_t element) {
   if (call.op > Op::custom) refuse(call, "the operation is none of gridcast::Op");
   if (call.op == Op::custom && !call.combine) refuse(call, "Op::custom needs a function");
+  if (call.op == Op::custom && has_unknown_operation(call)) {
+    refuse(call, "an operation whose code was made at run time needs a signature");
+  }
   if (call.op != Op::custom && call.type == Type::byte) {
     refuse(call, "built-in operations take floats and 32- or 64-bit integers; use custom()");
   }

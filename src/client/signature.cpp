@@ -13,10 +13,12 @@
 namespace gridcast {
 namespace {
 
+// All code that was made at run time, such as a callback of Python's ctypes, has this signature.
+constexpr std::string_view kInNoFile = "code in no file";
+
 struct Place {
   std::uintptr_t address = 0;
   std::string_view file;  // Empty for the executable.
-  // Code that was made at run time is in no file, and so all of it has the same place.
   std::uintptr_t offset = 0;
 };
 
@@ -30,6 +32,35 @@ int find_place(dl_phdr_info* file, std::size_t /*size*/, void* wanted) {
     place.offset = offset;
     return 1;
   }
+  return 0;
+}
+
+// Steps over these bytes, if they come next. It reads nothing beyond the first that differs.
+[[maybe_unused]] bool skip(const std::uint8_t*& code, std::initializer_list<std::uint8_t> bytes) {
+  const std::uint8_t* next = code;
+  for (const std::uint8_t byte : bytes) {
+    if (*next++ != byte) return false;
+  }
+  code = next;
+  return true;
+}
+
+// GCC passes a nested function, or a Fortran internal procedure, as a trampoline that it writes on
+// the stack. This gives the function behind one, and otherwise 0.
+std::uintptr_t target_of_trampoline([[maybe_unused]] const void* function) {
+#ifdef __x86_64__
+  const auto* code = static_cast<const std::uint8_t*>(function);
+  if (code == nullptr) return 0;
+  skip(code, {0xf3, 0x0f, 0x1e, 0xfa});  // endbr64
+  // The target goes into r11, as 8 bytes or as 4.
+  const std::size_t width = skip(code, {0x49, 0xbb}) ? 8 : skip(code, {0x41, 0xbb}) ? 4 : 0;
+  std::uintptr_t target = 0;
+  std::memcpy(&target, code, width);
+  code += width;
+  if (width == 0 || !skip(code, {0x49, 0xba})) return 0;  // The host's frame goes into r10.
+  code += sizeof(void*);
+  if (skip(code, {0x49, 0xff, 0xe3})) return target;  // jmp *%r11
+#endif
   return 0;
 }
 
@@ -47,7 +78,10 @@ std::uint64_t hash_of(std::string_view text) { return XXH3_64bits(text.data(), t
 
 std::string signature_of(const void* function) {
   Place place{.address = reinterpret_cast<std::uintptr_t>(function)};
-  ::dl_iterate_phdr(find_place, &place);
+  if (::dl_iterate_phdr(find_place, &place) == 0) {
+    place.address = target_of_trampoline(function);
+    if (::dl_iterate_phdr(find_place, &place) == 0) return std::string(kInNoFile);
+  }
   return fmt::format("{}+{:#x}", place.file, place.offset);
 }
 
@@ -64,6 +98,11 @@ std::string signature_of(const void* wrapper, const std::type_info& type) {
   constexpr std::uintptr_t kLowestAddress = 1 << 16;
   const auto place = reinterpret_cast<std::uintptr_t>(function);
   return place < kLowestAddress ? fmt::format("{}#{}", type.name(), place) : signature_of(function);
+}
+
+bool client::has_unknown_operation(const Call& call) {
+  return call.signature.empty() ? signature_of_function(call.combine) == kInNoFile
+                                : call.signature == kInNoFile;
 }
 
 std::uint64_t client::hash_of_signature(const Call& call) {

@@ -6,6 +6,9 @@
 
 namespace gridcast::client {
 
+// For a call with a custom operation: whether nothing tells its function from another.
+bool has_unknown_operation(const Call& call);
+
 // 0 for a call that has neither a signature nor a custom operation.
 std::uint64_t hash_of_signature(const Call& call);
 

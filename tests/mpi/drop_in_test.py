@@ -124,6 +124,9 @@ class Calls(MpiTest):
     def test_operations_that_differ_on_one_element_of_a_long_vector_are_told_apart(self):
         self.scene("operations_that_seldom_differ")
 
+    def test_operations_whose_code_was_made_at_run_time_are_told_apart(self):
+        self.scene("operations_made_at_run_time")
+
     def test_a_programs_own_operation_on_columns_does_not_copy_the_matrix(self):
         self.assertEqual(self.calls(self.scene("own_operation_on_columns")), (4, 0))
 
@@ -416,6 +419,10 @@ class Fortran(MpiTest):
         self.execute(*build, "-o", "linked", f"-L{BUILD}", f"-Wl,--as-needed,-rpath,{BUILD}",
                      f"-lgridcast_{HOST}")
         self.assertEqual(self.calls(self.mpirun("./linked", drop_in=None)), (32, 0))
+
+    def test_internal_procedures_are_told_apart(self):
+        self.execute(f"mpif90.{HOST}", SOURCE / "tests/mpi/internal_procedures.f90", "-o", "internal")
+        self.mpirun("./internal")
 
     def test_a_library_that_is_opened_at_run_time_may_finalize(self):
         for module, error in ("mpi", "(error)"), ("mpi_f08", "()"):

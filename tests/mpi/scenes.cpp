@@ -2,6 +2,7 @@
 #include <dlfcn.h>
 #include <mpi.h>
 #include <netinet/in.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -12,6 +13,7 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -695,6 +697,33 @@ void operations_that_seldom_differ() {
               rank * (rank - 1) / 2, rank);
 }
 
+// On x86-64 a jump to the function, in no file, as ctypes and compilers at run time make them.
+MPI_User_function* made_at_run_time(MPI_User_function* function) {
+#ifdef __x86_64__
+  std::array<unsigned char, 12> code = {0x48, 0xb8, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xe0};
+  std::memcpy(&code[2], &function, sizeof function);
+  void* page = mmap(nullptr, code.size(), PROT_READ | PROT_WRITE | PROT_EXEC,
+                    MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  expect(page != MAP_FAILED, "a page for code");
+  function = reinterpret_cast<MPI_User_function*>(std::memcpy(page, code.data(), code.size()));
+#endif
+  return function;
+}
+
+void operations_made_at_run_time() {
+  MPI_Comm world = MPI_COMM_WORLD;
+  MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+  MPI_Op op = MPI_OP_NULL;
+  MPI_Op_create(made_at_run_time(rank == 3 ? combine_as<int, true> : combine_as<int, false>), 1,
+                &op);
+  const int mine = 3;
+  int total = 0;
+  expect(MPI_Allreduce(&mine, &total, 1, MPI_INT, op, world) != MPI_SUCCESS, "a failure");
+  MPI_Op_create(made_at_run_time(combine_as<int, false>), 1, &op);
+  expect(MPI_Allreduce(&mine, &total, 1, MPI_INT, op, world) == MPI_SUCCESS && total == 3 * size,
+         "a sum");
+}
+
 constexpr int kRows = 16;
 constexpr long kColumns = 1 << 23;
 
@@ -1078,6 +1107,7 @@ int main(int argc, char** argv) {
       {"pause_after_a_death", pause_after_a_death},
       {"own_operations_that_differ", own_operations_that_differ},
       {"operations_that_seldom_differ", operations_that_seldom_differ},
+      {"operations_made_at_run_time", operations_made_at_run_time},
       {"own_operation_on_columns", own_operation_on_columns},
       {"calls_from_finalize", calls_from_finalize},
       {"failing_callback_in_finalize", failing_callback_in_finalize},

@@ -119,6 +119,7 @@ bool are_alike(std::span<const std::byte> one, std::span<const std::byte> other,
 struct Functions {
   std::mutex mutex;
   std::map<MPI_Op, std::string> of_operation;  // A handle that is used again is entered again.
+  const std::string nowhere = signature_of(nullptr);
 };
 
 // Never destroyed, since an exit handler may still make calls.
@@ -177,11 +178,13 @@ Call user_reduction(Twin& twin, Collective collective, MPI_Op op, const Datatype
       .signature = "user-defined on " + type_signature(type)};
 }
 
-// mpi4py's functions only look the program's up in a table, so their places say little.
+// mpi4py's functions only look the program's up in a table, so their places say little. Code
+// that was made at run time has none.
 std::string function_of(MPI_Op op) {
   if (is_predefined(op)) return "";
   const std::string place = place_of(op);
-  return place.starts_with("MPI.") ? unknown_place() : place;
+  const bool says_little = place.starts_with("MPI.") || place == functions().nowhere;
+  return says_little ? unknown_place() : place;
 }
 
 bool reduce_on_every_rank(Twin& twin, const Call& call, MPI_Op op, const Datatype& type) {

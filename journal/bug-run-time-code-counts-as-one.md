@@ -1,0 +1,27 @@
+# Different operations counted as one if their code was made at run time
+
+## How it showed
+
+An independent tester gave `MPI_Allreduce` a product on one rank and a sum on the others, both Fortran internal procedures that use a variable of their host's.
+The call succeeded with a mixture. So did the C API's, with GCC's nested functions and with callbacks of Python's `ctypes`.
+
+## Cause
+
+A function is known by its place in its file. An internal procedure is passed as a trampoline on the stack, and a callback lies in memory of libffi's. All that was in no file had one place.
+
+## Fix
+
+- On x86-64, GCC's trampoline is read, and the function behind it gives the place.
+- Under the drop-in, any other such code counts as unknown, as [mpi4py's operations](bug-mpi-own-operation-not-compared.md) do: every rank reduces all the data, and the results are compared.
+- In C and C++ it is `refused`, on all ranks, unless the call has a signature. A callback's code is the same whatever Python function it leads to, so nothing else can tell two apart.
+
+The Fortran module and the Python package have no custom operations.
+
+## Test
+
+`jobs.RunTimeCode.nested_functions_are_told_apart` and `callbacks_of_ctypes_need_a_signature`. In `tests/mpi/drop_in_test.py`, `internal_procedures_are_told_apart` and
+`operations_whose_code_was_made_at_run_time_are_told_apart`. All failed before.
+
+## Cost
+
+A correct program that gives the C or C++ API such code, other than that trampoline, must now give a signature too. Under the drop-in it pays what mpi4py's operations do.

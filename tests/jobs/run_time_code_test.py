@@ -1,0 +1,75 @@
+"""Custom operations whose addresses lie in no file."""
+import platform
+import sys
+
+from harness import BUILD, SOURCE, JobTest, main, unsanitized
+
+SUM = """
+#include <gridcast/gridcast.h>
+
+static gridcast_comm* world;
+
+int join(void) { return gridcast_join(0, &world) == GRIDCAST_OK ? gridcast_rank(world) : -1; }
+
+const char* reduce_threes(gridcast_combine combine, const char* signature) {
+  int mine = 3, total = 0;
+  const gridcast_call call = {GRIDCAST_ALLREDUCE, GRIDCAST_I32, GRIDCAST_CUSTOM, .input = &mine, .input_bytes = 4,
+                              .output = &total, .output_bytes = 4, .combine = combine, .signature = signature};
+  const gridcast_status status = gridcast_run(world, &call);
+  if (status == GRIDCAST_OK) return total == 12 ? "a sum" : "no sum";
+  return status == GRIDCAST_MISMATCH ? "mismatch" : status == GRIDCAST_REFUSED ? "refused" : "failed";
+}
+"""
+
+NESTED = """
+#include <stdio.h>
+
+int main(void) {
+  int calls = 0;
+  void add(void* into, const void* from, size_t one, void* none) { *(int*)into += *(int*)from, ++calls; }
+  void multiply(void* into, const void* from, size_t one, void* none) { *(int*)into *= *(int*)from, ++calls; }
+  const char* first = reduce_threes(join() == 0 ? multiply : add, 0);
+  printf("%s, %s\\n", first, reduce_threes(add, 0));
+}
+"""
+
+CALLBACKS = """
+from ctypes import CDLL, CFUNCTYPE, POINTER, c_char_p, c_int
+
+library = CDLL("./sum")
+library.reduce_threes.restype = c_char_p
+callback = CFUNCTYPE(None, POINTER(c_int), POINTER(c_int))
+
+@callback
+def add(into, operand): into[0] += operand[0]
+
+@callback
+def multiply(into, operand): into[0] *= operand[0]
+
+first = library.reduce_threes(multiply if library.join() == 0 else add, None)
+print(first.decode() + ", " + library.reduce_threes(add, b"sum").decode())
+"""
+
+
+@unsanitized
+class RunTimeCode(JobTest):
+    def check(self, source, flags, command, expected):
+        (self.folder / "sum.c").write_text(source)
+        self.assertEnds(self.spawn("gcc", "sum.c", *flags, "-o", "sum", "-I", SOURCE / "include", "-L", BUILD,
+                                   "-lgridcast", f"-Wl,-rpath,{BUILD}"))
+        output = self.assertEnds(self.launch("--grid", "2x2", "--", *command))
+        self.assertEqual(output.count(expected), 4, output)
+
+    def test_nested_functions_are_told_apart(self):
+        if platform.machine() != "x86_64":
+            self.skipTest("they need a signature here")
+        for flags in [], ["-no-pie", "-fno-pie"], ["-fcf-protection"]:
+            with self.subTest(flags):
+                self.check(SUM + NESTED, flags, ["./sum"], "mismatch, a sum")
+
+    def test_callbacks_of_ctypes_need_a_signature(self):
+        self.check(SUM, ["-shared", "-fPIC"], [sys.executable, "-c", CALLBACKS], "refused, a sum")
+
+
+if __name__ == "__main__":
+    main()
