@@ -28,6 +28,9 @@ class Python(JobTest):
     def test_sums_and_products_of_integers_do_not_wrap(self):
         self.check("large_integers")
 
+    def test_integers_may_have_any_length(self):
+        self.check("long_integers")
+
     def test_a_buffer_that_only_the_root_uses_may_be_any_empty_array(self):
         self.check("empty_buffers")
 

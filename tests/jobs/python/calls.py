@@ -1,4 +1,6 @@
 """usage: calls.py CASE. Each case is a function here, which all ranks of a 2x2 job run."""
+import contextlib
+import math
 import os
 import signal
 import sys
@@ -70,6 +72,31 @@ def large_integers():
     expect.assertEqual(world.allreduce([2**40, -3, 2**63, 5][rank], op="prod"), -15 * 2**103)
     with expect.assertRaises(gridcast.Mismatch):
         world.allreduce(1, op="sum" if rank else "prod")
+
+
+def long_integers():
+    for values in ([2**64] * 4, [1, 2**63, -2**63, 7], [2**63 - 1, 1 - 2**63, -1, 2], [-3**500, 2**127, -2**71, 5],
+                   [numpy.uint64(2**64 - 1), numpy.int8(-1), 2**72 - 1, 1], [-2**64, -2**65, -2**66, -2**67]):
+        exact = list(map(int, values))
+        for op, combine in {"sum": sum, "prod": math.prod, "min": min, "max": max}.items():
+            expect.assertEqual(world.allreduce(values[rank], op=op), combine(exact))
+        for root in range(4):
+            expect.assertEqual(world.broadcast(values[rank], root), exact[root])
+    with expect.assertRaises(gridcast.Mismatch):
+        world.allreduce(2**64, op="max" if rank else "min")
+    with expect.assertRaises(gridcast.Mismatch):
+        world.broadcast(numpy.zeros(2, "i8") if rank else 2**64, 0)
+
+    with contextlib.suppress(gridcast.MembershipChanged):
+        world.barrier()
+    if rank == 3:
+        print("passed", flush=True)
+        os._exit(0)
+    while len(world.members) == 4:
+        with contextlib.suppress(gridcast.MembershipChanged):
+            world.barrier()
+    expect.assertEqual(world.allreduce(2**64, op="prod"), 2**192)
+    expect.assertEqual(world.allreduce(2, op="prod"), 8)
 
 
 def empty_buffers():

@@ -28,7 +28,8 @@ class Call:
         self.counts = []
         self.refusal = ""
         self.signature = ""
-        self.number = None  # If the call is to return a number: makes it, given the members.
+        # If the call is to return a number: makes it, given the members and a way to make more calls.
+        self.number = None
         self.output = self.target  # The program's own array, of which `target` may be a packed copy.
         self.in_place = False
 
@@ -47,14 +48,22 @@ class Call:
         if not arrays.is_number(number):
             raise TypeError("missing 1 required argument: only a number needs no output array")
         room = numpy.array(number)
-        self.number = lambda members: room.item()
+        self.number = lambda members, further: room.item()
+        return room
+
+    def room_for_broadcast(self, number, root):
+        if not integers.is_integer(number):
+            return self.room_for(number)
+        room, self.number = integers.for_broadcast(int(number), root)
+        self.signature = "an integer"
         return room
 
     def reduce_number(self, number, op, rank, size):
-        room = self.room_for(number)
-        if room.dtype.kind in "iu" and op in ("sum", "prod"):
-            room, self.number = integers.as_sum(room.item(), op, rank, size)
-            self.signature, op = f"{op} of integers", "sum"
+        if integers.is_integer(number) and op in integers.COMBINE:
+            self.signature = f"{op} of integers"
+            room, op, self.number = integers.for_allreduce(int(number), op, rank, size)
+        else:
+            room = self.room_for(number)
         self.fill(room, room).reduce_with(op)
 
     def fill(self, source, target, root=0, counts=None):
