@@ -19,6 +19,9 @@ class Python(JobTest):
     def test_a_view_of_some_fields_leaves_the_others_alone(self):
         self.check("field_views")
 
+    def test_two_requests_may_have_different_fields_of_one_array(self):
+        self.check("disjoint_fields")
+
     def test_dtypes_of_one_size_do_not_match(self):
         self.check("dtypes")
 

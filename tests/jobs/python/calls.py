@@ -49,6 +49,21 @@ def field_views():
         holds(whole, [0] * 4 if rank else [1, 2, 3, 4])
 
 
+def disjoint_fields():
+    cells = numpy.zeros((100, 3), [("depth", "f8"), ("salt", "f4"), ("flow", "f8", 2), ("owner", "i4")])
+    for name in cells.dtype.names:
+        cells[name] = rank
+    roots = {"depth": 1, "flow": 1, "salt": 2, "owner": 2}
+    requests = [world.broadcast(cells[["depth", "flow"]], 1, wait=False),
+                world.broadcast(cells[["salt", "owner"]], 2, wait=False)]
+    with expect.assertRaisesRegex(gridcast.Refused, "overlaps"):
+        world.broadcast(cells[["depth", "owner"]], 0)
+    for request in requests:
+        request.wait()
+    for name, root in roots.items():
+        expect.assertTrue((cells[name] == root).all(), name)
+
+
 def dtypes():
     for one, other in [(">i2", "<i2"), ("f2", "i2"), ("M8[s]", "M8[ns]"), ("?", "u1"), ("S4", "U1"),
                        ("i4,f4", "f4,i4"), ([("u", "f4"), ("v", "f4")], [("v", "f4"), ("u", "f4")])]:

@@ -87,9 +87,9 @@ class Call:
         # The library makes this check itself, but cannot see through copies.
         for weak in (_open_calls if copies else _open_copies).copy():
             if (call := weak()) and any(
-                    numpy.may_share_memory(call.output, it) for it in (source, output)):
+                    arrays.overlap(call.output, it) for it in (source, output)):
                 raise ValueError("a buffer overlaps the output of a request: wait for that first")
-        self.in_place = copies and numpy.may_share_memory(source, output)
+        self.in_place = copies and arrays.overlap(source, output)
         self.source, self.target, self.output = *buffers, output
 
     def stay_open(self):
