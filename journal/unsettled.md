@@ -25,6 +25,11 @@ These have since been traced and fixed: [seven leaders that peaked at up to 61 M
 Two flaws in waiting for exactly half of the nodes had been found only by reading. [A refusal that never lapsed](bug-launcher-remembers-a-refused-half.md) was brought about, and is fixed.
 The job's mark, which was not made again once it had expired, [no longer exists](bug-half-the-nodes-restart.md).
 
+mpi4py's `test_cco_vec` once ran past 100 s under the drop-in, on a loaded host. It is slow, and does not hang. With `threshold` at 0, each of its four ranks makes 36,720 taken calls of a few bytes.
+At a load of 70 to 120 on 32 cores it passed in 69 s and 91 s. With the default settings it took 3 to 4 s, as under the host alone.
+
+MPICH's own `cxx/coll/redscatblk` fails when the drop-in takes its calls. It looks for the result of `MPI_IN_PLACE` in its own block, where the standard puts it at the start of the buffer.
+
 One lead was no bug. A new subgroup's first call has the number 1, on all its members, since opening it takes 0. Nothing promises another, and `next_sequence()` gives it.
 
 ## Silent jobs under ThreadSanitizer on a starved host

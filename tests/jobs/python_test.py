@@ -3,7 +3,7 @@ import os
 import signal
 import sys
 
-from harness import SOURCE, JobTest, main, unsanitized
+from harness import SOURCE, JobTest, known_issue, main, unsanitized
 
 SCRIPTS = SOURCE / "tests/jobs/python"
 
@@ -52,6 +52,13 @@ class Python(JobTest):
 
     def test_a_signal_handlers_exception_is_not_taken_for_a_wrong_argument(self):
         self.check("handler_raises_before_the_number")
+
+    @known_issue
+    def test_a_caught_exception_is_a_death_without_a_with_statement(self):
+        self.built("python")
+        job = self.ranks([sys.executable, SCRIPTS / "caught.py"], "2x2").start()
+        job.must_say([0], "and no more")
+        self.assertIn("heard MembershipChanged", job[0].output())
 
     def joining(self, call):
         self.built("python")

@@ -1,0 +1,25 @@
+# In Python, a caught exception is a leave unless the communicator is in a `with`
+
+## How it showed
+
+An independent tester joined in a function, which raised. Its caller caught that, and took over a second to exit with 1. The others got `Mismatch`, since
+the rank had left, where they were promised `MembershipChanged`. No result was wrong.
+
+## Cause
+
+Python destroys nothing while it unwinds. The traceback keeps each frame and its variables, until the handler is over and the exception is dropped. By then
+`sys.exc_info()` is empty, so the communicator seems to be destroyed by a program that goes on. Only `with` is told of the exception.
+
+## Why it is still open
+
+| way out | why not |
+| --- | --- |
+| A destructor that looks at whether the current instruction ends a handler | It was built, and the tester's rank died. But so did one that only did `del world` in a handler of `Mismatch` and went on, which is promised a leave: the traceback of a failed call holds the communicator too. It would also miss an exception that is kept for later. |
+| Let only `close()` and a good exit leave | That breaks the same promise, for every program that drops its communicator. |
+| A profiling hook, which hears of each frame's end | It slows every call of the program's, and there is one for each thread, which profilers need. |
+
+`with gridcast.join() as world:` has no such trouble.
+
+## Test
+
+`jobs.Python.a_caught_exception_is_a_death_without_a_with_statement` is expected to fail.
