@@ -44,6 +44,9 @@ and dummy arguments were right.
 
 A later independent check broadcast arrays of wide and deferred-length strings, and substrings of each element, all rightly.
 
+An independent tester tried ten gathers and scatters at `c8ca0da`, and all were right after a direct `use gridcast`. Through a module of the program's own, the new forms won: single strings and scalars of
+a derived type were refused, and a scatter of allocated strings succeeded. Those five had been right before. The changed expected failure is as strict for `allgather`.
+
 ## Cost
 
 `class(*)` arrays of 8-byte elements, and arrays of `c_ptr`, which look the same, are now refused.

@@ -52,6 +52,9 @@ and `operations_of_the_cpp_bindings_are_told_apart`, failed while there was only
 `an_operation_of_mpi4py_may_leave_junk_in_padding` failed while all of mpi4py's were compared. `jobs.DropIn.operations_of_mpi4py_on_bytes_are_told_apart` and
 `so_are_those_on_long_doubles_and_on_structs_with_a_byte` failed while such types were not. `so_are_those_that_differ_in_some_bytes_of_an_element_that_is_sent_as_bytes` is expected to fail.
 
+An independent tester ran ten cases through three reductions under mpi4py, with right and wrong operations. Only the known issue gave a wrong success, and the changed test is stricter.
+A function that wrote junk failed in two: on `Create_f90_real(18)`, whose six spare bytes are still compared, as before, and on structs that were sent as single `MPI_BYTE`s, which MPI does not allow.
+
 ## Cost
 
 One more collective after any mismatch. A program whose ranks use different functions for one operation, or an operation of mpi4py's, pays a

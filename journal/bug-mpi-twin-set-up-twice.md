@@ -10,4 +10,6 @@ its lock. So the second thread wrote the rank and the size again, while the firs
 **Test.** `only_one_of_two_threads_sets_up_a_new_parents_twin`, in `tests/mpi/drop_in_test.py`, holds the first thread inside the set-up. It failed
 under both hosts with the second check taken out.
 
+An independent tester read the test, which passed under both hosts. Load cannot fail it, though it could keep the threads from meeting.
+
 **Cost.** None.

@@ -32,6 +32,9 @@ An independent check read the change and ran the first case again, which held.
 While it was expected to fail, in an independent check, its job once ended within a second, too soon to have run its course, and the test took that for a fix. Its output was not kept, and over 1,400 more starts
 did not do it again. That is unexplained. The test now asks for an exit code of 0, and prints the output.
 
+An independent tester ran 64 jobs with the workers polled, over TCP and shared memory, with threads and from an exit handler, and 32 without. All ended. The changed test waits longer, and is as strict about a hang.
+At `0033bae`, a sum on [a node that is on two machines](bug-mpi-node-on-two-machines.md) sent messages with no polling to follow. That hung 8 jobs of 8 over TCP, against 6 for the host alone, and none with the polling.
+
 ## Cost
 
 Each rank asks its launcher for every rank's string, in each of up to six exchanges. The job's key passes through
