@@ -13,5 +13,23 @@ or nodes that fail in turn could again leave no wave the time to end.
 
 **Cost.** Where a node may lie behind others, a recovery can wait through three more of their failures before it goes on without them all.
 
-**Still open.** If other faults draw the recovery out, the two pardons are used up, and the node behind is evicted after all. One member that keeps pausing for a second is enough.
-`jobs.FaultsInTurn.a_node_stays_behind_one_that_keeps_dying_in_a_long_recovery` is expected to fail. No further fix has been tried.
+## In a long recovery
+
+**How it showed.** An independent check added one member that keeps pausing for a second. The node behind was then evicted after all, within 3 to 7 s of the death that began the recovery.
+
+**Cause.** No survey ended while the node in front was alive, so nobody noticed that the one behind kept coming within reach. The wait for it ran on as if it were silent.
+The two pardons were soon used up, and each death also counted as a futile fall of the link, which was barred at the third. Pardons without limit were tried, and 13 of 30 simulated jobs still evicted it, against 14.
+
+**Fix.** A member that has found no majority says so over each link that comes up, and joiners pass that on (`Stranded`). A member that hears this of one which it has been missing
+lets its neighbour's next process in too, and the next survey that ends begins the wait for the missing afresh. So that such word can come at all, one new process is let in once a survey has
+missed nodes behind others. All this stops once the recovery has lasted for five suspicion timeouts. It only delays a proposal, which the model allows at any moment, and changes no vote.
+
+**Test.** `jobs.FaultsInTurn.a_node_stays_behind_one_that_keeps_dying_in_a_long_recovery`, which was expected to fail. None of the 30 jobs evicts the node now.
+`the_rest_do_not_wait_for_ever_*` guards the limit.
+
+**Cost.** There is a new message, and a flag each in `Findings` and `Stalled`. The rest of those jobs wait up to 10 s for an outcome, where it was 7, and 18 s if the node is evicted after all.
+A recovery that misses nodes behind others can wait through one more failure, even if they are dead.
+
+**Still open.** A map with both nodes needs one life of the node in front that lasts through a survey. If it lives only while another member pauses there is none, and the choice is to evict the node behind
+or to let the job stand still for as long as that goes on. A wave that outlives the nodes in its tree might avoid both, though every call would still fail, since each death fails one. That has not been tried.
+`jobs.FaultsInTurn.a_node_stays_behind_one_that_never_lives_through_a_recovery` is expected to fail.

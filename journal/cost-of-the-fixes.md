@@ -36,6 +36,7 @@ Two were timed again at `fbf0a6f`, after most of the later fixes:
 - A node that keeps stalling [may be evicted](bug-recurring-faults-freeze-the-job.md), where it used to freeze the job.
 - A machine cannot come back with another command, or to a run that has lost its majority. The ocean ends once a rank has been missing for 30 s.
 - A slow port [is named later, and less often](bug-slow-port-gets-healthy-ones-blamed.md).
+- A recovery waits up to 15 s longer for members [behind a node that keeps dying](bug-a-node-behind-one-that-keeps-failing-is-evicted.md).
 - A link or node that fails twice in quick succession comes back about 5 s later.
 - A job on several machines that loses [exactly half](bug-half-the-nodes-restart.md) of its nodes for good, but not the lowest, waits for `isolation-timeout`.
 - A rank that waits for one subgroup for over a second, while another waits for it, [costs one or two recoveries](bug-subgroup-hung.md).

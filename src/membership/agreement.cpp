@@ -22,6 +22,7 @@ void merge(Findings& all, Findings more, OpenCollectives& collectives) {
   append(all.joiners, more.joiners);
   append(all.links, more.links);
   all.some_were_members = all.some_were_members || more.some_were_members;
+  all.missing_were_heard = all.missing_were_heard || more.missing_were_heard;
   all.slow_ports.merge(more.slow_ports);
   if (more.highest_vote &&
       (!all.highest_vote || all.highest_vote->ballot < more.highest_vote->ballot)) {
@@ -189,6 +190,12 @@ void Agreement::on_link_news(const LinkWatch::News& news) {
   if (const std::set<NodeId>& answered = roll_call_.answered(); news.up && !answered.empty()) {
     neighbours_.send(news.link, RollAnswers{epoch(), {answered.begin(), answered.end()}});
   }
+  if (news.fell) stranded_.clear();
+  if (news.up && member_state_ == MemberState::member && isolation_) {
+    neighbours_.send(news.link, Stranded{epoch(), {self_}});
+  } else if (news.up && !stranded_.empty()) {
+    neighbours_.send(news.link, Stranded{epoch(), {stranded_.begin(), stranded_.end()}});
+  }
   if (wave_ || (member_state_ == MemberState::member && news.fell && map_.across(self_, news.link)))
     lead();
 }
@@ -209,6 +216,8 @@ void Agreement::on_message(Direction from, Message message) {
     if (request->last_map == epoch()) join_requests_.insert(from);
   } else if (const auto* answers = std::get_if<RollAnswers>(&message)) {
     if (answers->last_map == epoch()) roll_call_.hear(answers->nodes, neighbours_.awake());
+  } else if (const auto* stranded = std::get_if<Stranded>(&message)) {
+    if (stranded->last_map == epoch()) on_stranded(from, *stranded);
   } else if (const auto* news = std::get_if<RegisterNews>(&message)) {
     if (news->last_map == epoch() && member_state_ == MemberState::member)
       collectives_.on_register_news(from, news->bytes);
@@ -256,6 +265,28 @@ void Agreement::on_findings(Direction from, Findings findings) {
   merge(wave_->findings, std::move(findings), collectives_);
 }
 
+// The members behind a node that keeps dying are in reach only while it runs, and it may die again
+// before a survey ends. They are not silent, so the wait for them begins afresh. But the rest must
+// not wait for ever for a life that is long enough.
+void Agreement::on_stranded(Direction from, const Stranded& stranded) {
+  if (member_state_ == MemberState::joiner) {
+    Stranded news{epoch()};
+    for (const NodeId node : stranded.members) {
+      if (stranded_.insert(node).second) news.members.push_back(node);
+    }
+    if (!news.members.empty()) neighbours_.flood(news, from);
+    return;
+  }
+  const auto is_missing_behind = [&](NodeId node) {
+    return missing_since_.contains(node) && node != map_.shape().neighbour(self_, from);
+  };
+  if (neighbours_.awake() - recovering_since_ < timeouts_.wait_for_stranded() &&
+      std::ranges::any_of(stranded.members, is_missing_behind)) {
+    has_heard_missing_ = true;
+    neighbours_.on_way_to_missing(from);
+  }
+}
+
 void Agreement::recover() {
   if (!wave_ && member_state_ != MemberState::retired && !ended_) lead();
 }
@@ -285,6 +316,7 @@ void Agreement::enter(Ballot ballot, std::optional<Direction> parent) {
   if (parent) wave_->heard.insert(*parent);
   if (member_state_ == MemberState::member) collectives_.freeze();
   if (!first) return;
+  recovering_since_ = neighbours_.awake();
   neighbours_.on_recovery();
   router_.close();
   announce(EventKind::frozen);
@@ -334,6 +366,7 @@ void Agreement::spread_survey() {
 
 void Agreement::report() {
   Findings own{.highest_vote = vote_};
+  own.missing_were_heard = has_heard_missing_;
   own.some_were_members = was_member_;
   if (member_state_ == MemberState::member) {
     own.members = {self_};
@@ -371,14 +404,17 @@ void Agreement::report() {
   wave_->has_quorum = assessment.has_quorum;
   if (!assessment.has_quorum || !assessment.missing.empty() || !missing_since_.empty()) {
     on_stalled({assessment.missing, static_cast<std::uint32_t>(wave_->findings.members.size()),
-                assessment.has_quorum, assessment.unreached, assessment.has_held_links});
+                assessment.has_quorum, assessment.unreached, assessment.has_held_links,
+                wave_->findings.missing_were_heard});
   }
 }
 
 // Every node keeps these clocks, so that they run on when the leader changes.
 void Agreement::on_stalled(const Stalled& stalled) {
   // Those whom a minority missed may have been with the majority all the while.
-  if ((stalled.has_quorum && isolation_) || stalled.tries_held_links) missing_since_.clear();
+  if ((stalled.has_quorum && isolation_) || stalled.tries_held_links || stalled.restarts_wait)
+    missing_since_.clear();
+  has_heard_missing_ = false;
   std::map<NodeId, Time> since;
   for (const NodeId node : stalled.missing) {
     const auto known = missing_since_.find(node);
@@ -492,6 +528,8 @@ void Agreement::begin_epoch() {
   highest_round_ = 0;
   repeated_surveys_ = 0;
   missing_since_.clear();
+  has_heard_missing_ = false;
+  stranded_.clear();
   announced_silent_.clear();
   isolation_.reset();
   asked_to_admit_.clear();

@@ -102,6 +102,7 @@ class Agreement {
   void on_message(Direction from, Message message);
   void on_wave(Direction from, WaveMessage message);
   void on_findings(Direction from, Findings findings);
+  void on_stranded(Direction from, const Stranded& stranded);
 
   void keep_map_true();
   void on_slowness();
@@ -152,10 +153,13 @@ class Agreement {
 
   // These last until the next decision.
   std::optional<Wave> wave_;
+  Time recovering_since_;  // On the awake clock.
   std::uint64_t highest_round_ = 0;
   int repeated_surveys_ = 0;
   std::optional<Vote> vote_;
   std::map<NodeId, Time> missing_since_;
+  bool has_heard_missing_ = false;  // Since the last Stalled.
+  std::set<NodeId> stranded_;  // Those that a joiner has heard from since any of its links fell.
   std::set<NodeId> announced_silent_;
   std::optional<Isolation> isolation_;
   std::set<Direction> asked_to_admit_;  // The links over which a joiner has sent its request.

@@ -42,7 +42,7 @@ class HoldDown {
   void on_new_map(bool holds_neighbour) {
     owes_map_ = holds_neighbour || owes_map_;
     holds_neighbour_ = holds_neighbour;
-    in_recovery_ = neighbour_needs_ = was_held_ = false;
+    in_recovery_ = neighbour_needs_ = was_held_ = has_had_a_try_ = false;
     futile_falls_ = pardons_ = relapses_to_ignore_ = 0;
     if (state_ == State::needed || (is_held() && falls_ < 2)) state_ = State::free;
     if (state_ == State::barred) state_ = State::held;
@@ -82,15 +82,25 @@ class HoldDown {
 
   // Returns whether the survey may have missed the neighbour only because the link was kept down.
   bool on_neighbour_unreached(Lack lack) {
-    const bool may_lead_to_others =
-        lack == Lack::nodes_behind_others && state_ == State::shunned && pardons_ < kMostPardons;
-    if (counts_as_silent() && lack != Lack::majority && !may_lead_to_others) return false;
+    const bool may_lead_to_others = lack == Lack::nodes_behind_others && pardons_ < kMostPardons;
+    if (counts_as_silent() && lack != Lack::majority &&
+        !(may_lead_to_others && state_ == State::shunned)) {
+      return false;
+    }
     // This node may only have been cut off for a moment. But if the majority does need the
     // neighbour, some wave must be left the time to end.
     if (state_ == State::shunned) relapses_to_ignore_ = pardons_++;
+    // Only a process that is let in can show that there are members behind it.
+    if (may_lead_to_others && !std::exchange(has_had_a_try_, true)) give_next_process_a_try();
     const bool was_kept_down = std::exchange(was_held_, false) || keeps_down();
     state_ = State::needed;
     return was_kept_down;
+  }
+
+  // A new process of the neighbour has brought word from a member that was missing.
+  void on_way_to_missing() {
+    futile_falls_ = pardons_ = 0;
+    give_next_process_a_try();
   }
 
   // The two ends are in different surveys, and either may be the first to find the link needed.
@@ -135,10 +145,12 @@ class HoldDown {
   static constexpr int kMostPardons = 2;  // For the sake of nodes behind, or no wave might end.
 
   void hold() { state_ = State::held; }
+  void give_next_process_a_try() { relapses_to_ignore_ = std::max(relapses_to_ignore_, 1); }
 
   State state_ = State::free;
   bool in_recovery_ = false;
-  bool was_held_ = false;  // In this recovery, until the neighbour needed it.
+  bool was_held_ = false;       // In this recovery, until the neighbour needed it.
+  bool has_had_a_try_ = false;  // In this recovery, for the sake of nodes behind.
   bool neighbour_needs_ = false;
   bool holds_neighbour_ = false;  // The last map does.
   bool owes_map_ = false;  // Some map has held the neighbour, which may not know that it is out.

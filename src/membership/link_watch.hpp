@@ -89,6 +89,7 @@ class LinkWatch {
   }
   // A survey has stalled, and did not reach the neighbour.
   void on_unreached(HoldDown::Lack lack, Time now);
+  void on_way_to_missing() { hold_.on_way_to_missing(); }
   void on_new_map(Time now);
   std::optional<News> take_news();
 

@@ -38,6 +38,8 @@ bool fits(const Decision& decision, const Shape& shape) {
 bool fits(const Message& message, const Shape& shape) {
   if (const auto* decision = std::get_if<Decision>(&message)) return fits(*decision, shape);
   if (const auto* answers = std::get_if<RollAnswers>(&message)) return exist(answers->nodes, shape);
+  if (const auto* stranded = std::get_if<Stranded>(&message))
+    return exist(stranded->members, shape);
   if (const auto* bulletin = std::get_if<Bulletin>(&message)) {
     return bulletin->text.size() <= Bulletin::kLongest;
   }

@@ -67,11 +67,12 @@ struct Findings {
   std::map<NodeId, Share> slow_ports;
   std::optional<Vote> highest_vote;
   base::Bytes collectives;
-  bool some_were_members = false;  // A process that answered has been in a map, if only once.
+  bool missing_were_heard = false;  // Since the last Stalled. See Stranded.
+  bool some_were_members = false;   // A process that answered has been in a map, if only once.
 
   auto fields() {
     return std::tie(members, joiners, links, slow_ports, highest_vote, collectives,
-                    some_were_members);
+                    missing_were_heard, some_were_members);
   }
 };
 
@@ -86,7 +87,10 @@ struct Stalled {
   bool has_quorum = false;
   std::vector<NodeId> unreached;  // All that did not answer. The way to the missing may lie there.
   bool tries_held_links = false;  // So nobody counts as out of reach yet.
-  auto fields() { return std::tie(missing, members, has_quorum, unreached, tries_held_links); }
+  bool restarts_wait = false;     // Some of the missing were in reach a moment ago.
+  auto fields() {
+    return std::tie(missing, members, has_quorum, unreached, tries_held_links, restarts_wait);
+  }
 };
 // From a child of the leader, which has waited out the timeout for all that are missing. The
 // leader's own clock is slow if it keeps pausing.
@@ -123,6 +127,14 @@ struct RollAnswers {
   auto fields() { return std::tie(last_map, nodes); }
 };
 
+// These members have found no majority. Each says so over every link that comes up, and joiners
+// pass it on, which takes less time than a survey does.
+struct Stranded {
+  Epoch last_map{};
+  std::vector<NodeId> members;
+  auto fields() { return std::tie(last_map, members); }
+};
+
 // Every node has answered a survey of this map from a process that has never been in one. So its
 // job is over, and they are free to begin another.
 struct Obituary {
@@ -147,8 +159,8 @@ struct RegisterNews {
   auto fields() { return std::tie(last_map, bytes); }
 };
 
-using Message =
-    std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary, Bulletin, RegisterNews>;
+using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary, Bulletin,
+                             RegisterNews, Stranded>;
 
 // Whether every node and link that these name exists.
 bool fits(const Decision& decision, const Shape& shape);

@@ -29,6 +29,8 @@ class Neighbours {
   void on_recovery();
   void on_survey();
   void on_stalled(const Stalled& stalled, const Map& map);
+  // A member that a survey had missed has been heard by way of a new process at this link.
+  void on_way_to_missing(Direction link) { watches_[index(link)].value().on_way_to_missing(); }
   void on_new_map();
 
   void on_change(Direction link, fabric::LinkChange change);

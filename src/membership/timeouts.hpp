@@ -38,6 +38,8 @@ struct Timeouts {
   // so long for all of them.
   Duration wait_for_next_node() const { return 2 * return_wait(); }
   Duration wait_for_machine() const { return start / 4; }
+  // A recovery waits so long for members that are heard only by way of a node that keeps dying.
+  Duration wait_for_stranded() const { return 5 * suspicion; }
 
   // The rest are the timers of link health (see link_watch.hpp).
 

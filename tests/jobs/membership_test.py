@@ -59,13 +59,25 @@ class FaultsInTurn(JobTest):
         for output in self.rounds("stalling"):
             self.assertLessEqual(int(output.split()[-1]), 40, output)
 
-    @known_issue
     def test_a_node_stays_behind_one_that_keeps_dying_in_a_long_recovery(self):
         for away in range(100, 1000, 100):
             job = self.spawn(self.program("behind_a_failing_node"), away)
             if job.exit_code() != 0:
                 raise CannotRun(job.output())
             self.assertNotIn("rank 8 was evicted", job.output())
+
+    def lives_only_during_pauses(self):
+        job = self.spawn(self.program("behind_a_failing_node"), 1000, 1400)
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        return job.output()
+
+    def test_the_rest_do_not_wait_for_ever_for_a_life_that_is_long_enough(self):
+        self.assertLessEqual(int(self.lives_only_during_pauses().split()[-1]), 21)
+
+    @known_issue
+    def test_a_node_stays_behind_one_that_never_lives_through_a_recovery(self):
+        self.assertNotIn("rank 8 was evicted", self.lives_only_during_pauses())
 
     @known_issue
     def test_members_that_keep_pausing_among_other_faults_delay_nobody_for_over_40_s(self):

@@ -1,6 +1,7 @@
-// behind_a_failing_node AWAY: node 7 of a simulated line of nine keeps being killed, and is back
-// after AWAY ms. Node 8 has no other way to the rest. Node 1 keeps pausing harmlessly, which draws
-// each recovery out. Says who was evicted.
+// behind_a_failing_node AWAY [PAUSE]: node 7 of a simulated line of nine keeps being killed, and is
+// back after AWAY ms. Node 8 has no other way to the rest. Node 1 keeps pausing harmlessly, first
+// at PAUSE ms, which draws each recovery out. Says who was evicted, and rank 0's longest wait in
+// seconds.
 #include <iostream>
 
 #include "sim/simulation.hpp"
@@ -8,19 +9,25 @@
 using namespace gridcast;
 using namespace std::chrono_literals;
 
-int main(int /*count*/, char** arguments) {
+int main(int count, char** arguments) {
   constexpr Duration kLasts = 30s;
   const Duration away = std::stoi(arguments[1]) * 1ms;
+  const Duration first_pause = count > 2 ? std::stoi(arguments[2]) * 1ms : 1200ms;
+  Duration longest_wait{};
   sim::Simulation simulation({.first_map = Map({1, 9, false})}, [&](sim::Process& process) {
     Communicator world = process.join();
-    while (!needs_rejoin(world.barrier().error())) process.sleep(200ms);
+    for (Time called = process.now(); !needs_rejoin(world.barrier().error());
+         called = process.now()) {
+      if (world.rank() == 0) longest_wait = std::max(longest_wait, process.now() - called);
+      process.sleep(200ms);
+    }
     std::cout << "rank " << world.rank() << " was evicted\n";
   });
   for (Duration wait = 1s; wait < kLasts; wait += away + 300ms) {
     simulation.after(wait, [&] { simulation.kill(node_id(7)); });
     simulation.after(wait + away, [&] { simulation.restart(node_id(7)); });
   }
-  for (Duration wait = 1200ms; wait < kLasts; wait += 1300ms) {
+  for (Duration wait = first_pause; wait < kLasts; wait += 1300ms) {
     simulation.after(wait, [&] { simulation.pause(node_id(1), 1s); });
   }
   simulation.after(2 * kLasts, [&] { simulation.stop(); });
@@ -28,4 +35,5 @@ int main(int /*count*/, char** arguments) {
     std::cout << *complaint << '\n';
     return 2;
   }
+  std::cout << longest_wait / 1s << '\n';
 }
