@@ -19,4 +19,4 @@ A node whose links are all out together for longer than the timeout is left out,
 It also makes [the long waits among pausing members](bug-recurring-faults-freeze-the-job.md) worse in some schedules. With this fix and [the other](bug-a-node-behind-one-that-keeps-failing-is-evicted.md), 6 of 380 fresh
 seeds had a wait of over 40 s, and three of those (3,000,060,021, 059 and 143) pass without them. Only 059, with 99 s, was traced: a node's only link is cut again and again,
 and ends at a member that keeps pausing. It falls each time, and the node is back before it can be left out. To wait for two timeouts during a recovery, heard or not, brought that to 67 s
-and mended none of the six, so it was not kept.
+and mended none of the six, so it was not kept. That one has [since been fixed](bug-a-node-keeps-giving-up-its-last-link.md).

@@ -161,12 +161,15 @@ bool LinkWatch::has_patience() {
   return hold_.patience() > 1 && up() && (hold_.is_needed_by_either_end() || is_only_way());
 }
 
-// A neighbour that is silent on every link gets the plain timeout, whatever this link has done.
-Duration LinkWatch::timeout(Time now) {
+// A neighbour that is silent on every link gets the plain timeout, whatever this link has done. But
+// a node that has no other link up keeps nobody waiting, and can do nothing without this one. To
+// give it up would only make the others begin their wave again.
+Duration LinkWatch::timeout(bool is_last_link, Time now) {
   const fabric::Router& router = prober_.router();
   const bool is_heard = silent_for(now) < timeouts_.suspicion || now < in_reach_until_ ||
                         router.now() - timeouts_.suspicion < router.crossed_at(prober_.link());
-  return timeouts_.suspicion * (is_heard && has_patience() ? hold_.patience() : 1);
+  return timeouts_.suspicion *
+         ((is_heard || is_last_link) && has_patience() ? hold_.patience() : 1);
 }
 
 void LinkWatch::on_hello(const Hello& hello, Time now) {
@@ -305,7 +308,7 @@ void LinkWatch::on_jam(Duration time, Time now) {
   last_heard_ = std::min(last_heard_ + time, now);
 }
 
-void LinkWatch::on_heartbeat(Time now) {
+void LinkWatch::on_heartbeat(bool is_last_link, Time now) {
   if (has_ended_) return awaits_farewell(now) ? say_hello(now, {}) : void();
   const std::uint64_t heard = prober_.router().bytes_heard(prober_.link());
   if (std::exchange(bytes_heard_, heard) != heard) {
@@ -322,7 +325,7 @@ void LinkWatch::on_heartbeat(Time now) {
   // The other end counts the link as up for as long as this one echoes it, even if this one does
   // not.
   const Duration useless_for = std::max(silent_for(now), overdue_for);
-  if (their_session_ != 0 && useless_for >= timeout(now)) return new_session(now);
+  if (their_session_ != 0 && useless_for >= timeout(is_last_link, now)) return new_session(now);
   if (useless_for >= timeouts_.late_hello() && has_patience())
     prober_.send_by_other_links(StillInReach{});
   if (state_ == LinkState::on_probation && now >= trusted_at_ && !flaps_) state_ = LinkState::up;

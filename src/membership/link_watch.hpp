@@ -76,7 +76,8 @@ class LinkWatch {
   void on_probe(const Probe& probe, Time now);
   // Returns the message of the current session that this packet completes. A keepalive is none.
   std::optional<Bytes> on_message(const fabric::Packet& piece, Time now);
-  void on_heartbeat(Time now);
+  // `is_last_link`: no other link of this node is up.
+  void on_heartbeat(bool is_last_link, Time now);
   // For so long, what the neighbour sent may only have been waiting in this node's own port.
   void on_jam(Duration time, Time now);
   bool has_late_hellos(Time now) const { return now - last_hello_ >= timeouts_.late_hello(); }
@@ -134,7 +135,7 @@ class LinkWatch {
   bool is_waited_for(Time now) const;
   bool is_only_way();
   bool has_patience();
-  Duration timeout(Time now);
+  Duration timeout(bool is_last_link, Time now);
   bool misses_hellos(Time now) const;
   Hello::Hears hears(Time now) const;
   Hello::Stance stance() const;

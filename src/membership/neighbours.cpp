@@ -65,7 +65,7 @@ void Neighbours::advance() {
     notice_jam();
   }
   for (auto& watch : watches_) {
-    if (watch && beats) watch->on_heartbeat(awake_);
+    if (watch && beats) watch->on_heartbeat(up_links().size() == 1, awake_);
     if (watch && ticks) watch->on_tick(awake_);
   }
 }

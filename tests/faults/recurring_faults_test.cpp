@@ -257,6 +257,22 @@ TEST(RecurringFaults, ALinkThatLosesEveryResendIsLeftOut) {
   }
 }
 
+// Between the cuts and its neighbour's pauses, node 6 often hears nothing for the whole timeout.
+TEST(RecurringFaults, ANodeDoesNotKeepGivingUpItsLastLink) {
+  for (const Duration period : {1400ms, 1600ms, 1700ms}) {
+    SCOPED_TRACE(period / 1ms);
+    Scenario job({1, 7, false});
+    pause_in_turn(job, {5, 2}, 2s);
+    repeat(job, 1s, period, [&job, period] {
+      job.cut(link(5, 6), false);
+      job.later(period - 500ms, [&job] { job.heal(link(5, 6)); });
+    });
+    job.play();
+    EXPECT_THAT(job.reached(EventKind::evicted), IsEmpty());
+    expect_successes_every(job, 30s);
+  }
+}
+
 // The corner's one link flaps until it is held down, and then its other is cut for good.
 TEST(RecurringFaults, ALinkThatWasHeldDownComesBackAsTheOnlyWay) {
   for (Duration mended = 3s; mended < 6s; mended += 230ms) {
