@@ -8,7 +8,8 @@ Each damaged packet breaks the connection, and each new connection begins with a
 
 **Fix.** After a broken connection, a gap counts only if no hello came for `link-timeout`, as every gap once had to.
 
-**Test.** That test, unchanged, which shows the bug only by chance. With 60 at once and 8 s for each, 23 of 240 runs did not end before the fix, and 0 of 300 after it.
+**Test.** `LossyLink.ThatLosesSeveralGreetingsAtOnceIsNotTakenToFlap`, which is simulated, and always fails without the fix.
+The first test is unchanged, and shows the bug only by chance. With 60 at once and 8 s for each, 23 of 240 runs did not end before the fix, and 0 of 300 after it.
 At `1a84f6e`, 0 of 240 did not.
 
 An independent check found the link left out in 0 of 12 longer jobs, and in 9 of 12 at `1a84f6e`.

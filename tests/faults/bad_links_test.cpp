@@ -145,6 +145,24 @@ TEST(LossyLink, ThatDamagesOnePacketInFiveLosesMostOfItsShare) {
   EXPECT_THAT(run.rates.back(), testing::MatchesRegex("link 0-1 at (10|15|20)%"));
 }
 
+// Each burst breaks several connections in a row, and so loses the hellos that they begin with.
+TEST(LossyLink, ThatLosesSeveralGreetingsAtOnceIsNotTakenToFlap) {
+  LongSums run({.elements = 1 << 10});
+  for (const Duration burst : {1050ms, 2050ms, 3050ms, 4050ms}) {
+    run.at(burst, [&] {
+      run.simulation.corrupt(link(5, 6), 1);
+      run.simulation.reset(link(5, 6));
+    });
+    run.at(burst + 5ms, [&] { run.simulation.heal(link(5, 6)); });
+  }
+  run.run([&](Communicator& world, sim::Process& process) {
+    process.sleep(5s);
+    run.sum(world);
+  });
+  EXPECT_THAT(run.rates, ElementsAre("", "link 5-6 at 90%"));
+  EXPECT_THAT(run.statistics[0].cut_links, IsEmpty());
+}
+
 TEST(VerySlowLink, ThatIsTheOnlyWayIsLeftToTheJob) {
   const SumJob job{.shape = {1, 2}, .speed = {.bytes_per_second = 2e6}, .elements = 1 << 18};
   const auto time_after = [&](int resets) {
