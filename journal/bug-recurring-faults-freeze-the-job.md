@@ -59,9 +59,12 @@ while others make calls on communicators that it is not in, each of which the pa
 and a program may make any number. No system could meet the first rule, that every healthy node has an outcome every 40 s.
 
 The second rule began a wait when the last healthy member had started the call, and asked that some healthy node have an outcome every 40 s. An independent check found that looser than it need be: a call
-that is made during a recovery starts only after it, so that time was not counted. Under the third and present rule, the wait begins at the last outcome that any healthy member had before it made the call.
+that is made during a recovery starts only after it, so that time was not counted. Under the third rule, the wait begins at the last outcome that any healthy member had before it made the call.
 The limit is still 40 s, and without pausing members the first rule holds. Of 2,000 fresh seeds (from 30,000), 14 failed the first rule, 13 the third, and 12 of those the second. A campaign
 still counts those that fail the first, as `runs.with_a_node_idle_for_over_40_s`.
+
+The present rule is stricter again, and lets nothing pass that the third did not. With a single pausing member the first rule holds too, since it takes two that never run together to make every call slow.
+With more, the recoveries count even in the time that the third rule leaves out. So all that is excused is time outside recoveries, in which the call's other members were getting outcomes.
 
 **Test.** `jobs.FlappingLinks.*` and `jobs.FaultsInTurn.*`, which were expected to fail, and `RecurringFaults.TwoRows*` and `ALinkThatLosesEveryResend*`, which failed before. `ANodeThatNeverStops*` guards the joiner's way back. The mean of the two rows is now 12.5 s. With only
 the links within each row it is 2.2 s (from 2.7), and with those between the two as well 4.2 s (from 6.3).

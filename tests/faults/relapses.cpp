@@ -20,6 +20,9 @@ Relapses::Relapses(Trial& trial, Map first_map, std::uint64_t seed)
     if (event.kind == EventKind::committed || event.kind == EventKind::failed) {
       note_outcome(node, call);
     }
+    if (event.kind == EventKind::frozen || event.kind == EventKind::installed) {
+      note_recovery(node, event.kind == EventKind::frozen);
+    }
   });
 }
 
@@ -125,20 +128,39 @@ void Relapses::note_call(NodeId node, Call call) {
   calls_[call].all_free_at = std::max(calls_[call].all_free_at, last->second);
 }
 
-// A member that keeps pausing delays every collective that passes it, as is promised, and a call
-// waits while its other members make any number of those on other communicators. So then, and only
-// then, an outcome that a member got before it made the call begins the wait afresh.
+void Relapses::note_recovery(NodeId node, bool begins) {
+  std::vector<Recovery>& all = recoveries_[node];
+  const Time now = trial_.simulation().now();
+  if (!all.empty()) all.back().end = std::min(all.back().end, now);
+  if (begins) all.push_back({now, kNever});
+}
+
+Duration Relapses::time_in_recoveries(NodeId node, Time from, Time to) {
+  Duration sum{};
+  for (const Recovery& recovery : recoveries_[node]) {
+    sum += std::max(Duration(), std::min(recovery.end, to) - std::max(recovery.start, from));
+  }
+  return sum;
+}
+
+// Members that keep pausing may never run at the same moment. They delay every collective that
+// passes them, as is promised, and a call waits while its other members make any number of those on
+// other communicators. So then, and only then, the time until the last outcome that a member got
+// before it made the call is not counted, except for the recoveries in it.
 void Relapses::note_outcome(NodeId node, Call call) {
   const auto last = last_outcome_.find(node);
   if (last == last_outcome_.end()) return;
   const Time now = std::min(trial_.simulation().now(), ends_);
-  Time since = std::exchange(last->second, now);
-  longest_gap_ = std::max(longest_gap_, now - since);
+  const Time idle_since = std::exchange(last->second, now);
+  longest_gap_ = std::max(longest_gap_, now - idle_since);
+  Duration wait = pausing_.size() > 1 ? Duration() : now - idle_since;
   if (!pausing_.empty()) {
     const Made& made = calls_[call];
-    since = made.callers.contains(node) ? made.all_free_at : std::max(since, made.all_free_at);
+    const Time since =
+        made.callers.contains(node) ? made.all_free_at : std::max(idle_since, made.all_free_at);
+    wait = std::max(wait, now - since + time_in_recoveries(node, idle_since, since));
   }
-  longest_wait_ = std::max(longest_wait_, {now - since, node});
+  longest_wait_ = std::max(longest_wait_, {wait, node});
 }
 
 void Relapses::judge(Verdict& verdict) const {

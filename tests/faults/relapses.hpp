@@ -34,6 +34,11 @@ class Relapses {
     Time all_free_at;  // The latest outcome that any of them had before making it.
   };
 
+  struct Recovery {
+    Time start;
+    Time end;
+  };
+
   void begin();
   void afflict(Ailment ailment);
   Rhythm draw_rhythm(Ailment ailment);
@@ -42,6 +47,8 @@ class Relapses {
   void repeat(const Rhythm& rhythm, const std::function<void()>& strike,
               const std::function<void()>& mend);
   void note_call(NodeId node, Call call);
+  void note_recovery(NodeId node, bool begins);
+  Duration time_in_recoveries(NodeId node, Time from, Time to);
   void note_outcome(NodeId node, Call call);
 
   Trial& trial_;
@@ -51,6 +58,7 @@ class Relapses {
   std::set<NodeId> pausing_;
   std::map<NodeId, Time> last_outcome_;  // Of the healthy nodes.
   std::map<Call, Made> calls_;
+  std::map<NodeId, std::vector<Recovery>> recoveries_;
   Time ends_;
   std::pair<Duration, NodeId> longest_wait_;
   Duration longest_gap_{};  // Between two outcomes of one node, whatever it waited for.
