@@ -82,4 +82,30 @@ recoveries of 4 to 6 s and other communicators' calls take turns. The others tha
 each, and a link that falls late, a missed deadline or a repeated survey calls for several in a row. Those two counts are by the second rule. The 13 that failed the third waited 40 to 63 s, all with a pausing member.
 `jobs.FaultsInTurn.members_that_keep_pausing_*` shows that, and is expected to fail.
 To count a member's own short pauses as the silence of a neighbour that has lately fallen was tried. It shortened one of 17 such waits and mended none, so it was not kept.
-Not tried: to let a wave go on when a link outside its tree falls, which the model would have to show safe.
+
+Seed 3,000,010,443 also ends with a node that is `isolated` though it is long in reach. It had found no majority for a moment, and then no survey ended for the 30 s of that job's `isolation-timeout`.
+`jobs.SlowVerdicts.a_node_that_is_back_in_reach_*` shows that, and is expected to fail.
+
+## Changes to the wave that were tried, and not kept
+
+Of 2,500 fresh seeds (from 70,000), those with three or more pausing members were run with each. The third rule was used.
+
+| change | waits of over 40 s | longest |
+| --- | --- | --- |
+| none | 12 | 99 s |
+| a wave goes on when a link outside its tree falls or comes up | 8 | 57 s |
+| a majority's votes decide, without waiting for the whole tree | 8 | 99 s |
+| both | 7 | 57 s |
+| no repeated survey | 12 | 99 s |
+| a rest after a long recovery, before one that is not urgent | 13 | 99 s |
+| the longer timeout for every needed link, heard or not | 12 | 76 s |
+| all of them | 6 | 57 s |
+
+None ends the waits, and the first two change what the model has checked, so they were not put into it. Some of what is left is no wave that begins again. In seeds 70,195, 71,160 and 72,235
+a recovery takes 14 to 26 s, and the next outcome 14 to 25 s more with no further one, since every hop through a member may wait for 2 s.
+[A node that kept giving up its last link](bug-a-node-keeps-giving-up-its-last-link.md) is fixed. One with several such links to pausing members still gives them up in turn, as in seeds 80,453 and 82,605,
+which wait 90 and 99 s. To wait longer for those too would have [a death noticed late](bug-a-death-behind-a-flapping-link-is-noticed-late.md) again.
+
+That fix, the one for [nodes behind one that keeps dying](bug-a-node-behind-one-that-keeps-failing-is-evicted.md) and the one for [lossy links](bug-a-lossy-link-that-flaps-stays-in-the-map.md) leave the count about as it was.
+Of 5,000 more seeds (from 80,000), those with three or more pausing members failed the first rule 34 times before them, and 32 times after. Of 600 others (from 7,310,000), 5 fail the present rule, with waits of 48 to 76 s.
+Two of those five passed before, by the third rule.

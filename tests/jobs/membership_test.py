@@ -1,7 +1,7 @@
 """Nodes and links that come back, from a pause, a restart or a cut."""
 import signal
 
-from harness import BUILD, CannotRun, JobTest, known_issue, main, wait_until
+from harness import BUILD, CannotRun, JobTest, known_issue, main, unsanitized, wait_until
 
 
 class LastCollective(JobTest):
@@ -87,6 +87,37 @@ class FaultsInTurn(JobTest):
             if job.exit_code() != 0:
                 raise CannotRun(job.output())
             self.assertNotIn("s for an outcome", job.output())
+
+
+class SlowVerdicts(JobTest):
+    def play(self, scene):
+        job = self.spawn(self.program("slow_verdicts"), scene)
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        return job.output()
+
+    def seconds_until_left_out(self, scene):
+        return float(self.play(scene).split()[-1].replace("never", "inf"))
+
+    def test_a_silent_node_is_left_out_after_the_timeout(self):
+        self.assertEqual(self.seconds_until_left_out("death"), 3)
+
+    @known_issue
+    def test_a_neighbour_that_keeps_pausing_notices_silence_within_three_timeouts(self):
+        self.assertLess(self.seconds_until_left_out("death_beside_pauses"), 9)
+
+    @known_issue
+    def test_an_only_link_that_passes_only_hellos_is_given_up_within_three_timeouts(self):
+        self.assertLess(self.seconds_until_left_out("no_messages"), 9)
+
+    @unsanitized
+    @known_issue
+    def test_an_only_link_that_damages_all_data_is_given_up(self):
+        self.assertNotIn("never", self.play("no_data"))
+
+    @known_issue
+    def test_a_node_that_is_back_in_reach_is_not_isolated_by_a_long_recovery(self):
+        self.assertNotIn("was isolated", self.play("outage"))
 
 
 if __name__ == "__main__":
