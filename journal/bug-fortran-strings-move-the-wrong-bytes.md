@@ -45,7 +45,7 @@ and dummy arguments were right.
 A later independent check broadcast arrays of wide and deferred-length strings, and substrings of each element, all rightly.
 
 An independent tester tried ten gathers and scatters at `c8ca0da`, and all were right after a direct `use gridcast`. Through a module of the program's own, the new forms won: single strings and scalars of
-a derived type were refused, and a scatter of allocated strings succeeded. Those five had been right before. The changed expected failure is as strict for `allgather`.
+a derived type were refused, and a scatter of allocated strings succeeded. Those five had been right before, and all ten are since [the order was fixed](bug-fortran-forms-reversed-through-a-module.md). The changed expected failure is as strict for `allgather`.
 
 ## Cost
 
