@@ -149,7 +149,7 @@ class Launcher::Parts {
         share_(io_, job_, layout_, *scratch_, files_, observer),
         gossip_log_(io_, layout_, launchers_key(files_),
                     [&observer](std::size_t machine, auto line) { observer.heard(machine, line); }),
-        census_(io_, layout_.addresses, config::Key::read(files_.at("key-file"))),
+        census_(io_, layout_.addresses, config::Key::read(files_.at("key-file")), job_.map),
         returns_(io_, job_.map, layout_, config::Key::read(files_.at("key-file")), gossip_log_),
         launcher_status_{.job = fingerprint(job_),
                          .command = command_fingerprint(job_, true),
@@ -566,10 +566,12 @@ class Launcher::Parts {
     }
     if (!launcher_status_.stranded || !ending_.stranded.empty()) return;
     const NodeCount& count = *launcher_status_.stranded;
-    if (count.epoch == Epoch{}) {
-      ending_.stranded =
-          "the job was ended, because no majority can ever form again: every node that had a vote "
-          "has ended, and a restarted node has none";
+    if (!count.lacks_majority()) {
+      ending_.stranded = fmt::format(
+          "the job was ended, because no majority can ever form again: {}",
+          count.epoch == Epoch{}
+              ? "every node that had a vote has ended, and a restarted node has none"
+              : "the nodes that have ended cut the rest into pieces that are all too small");
       return stop();
     }
     ending_.stranded = fmt::format(

@@ -1,6 +1,7 @@
 #include "launch/majority_check.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace gridcast::launch {
 namespace {
@@ -22,7 +23,8 @@ std::optional<NodeCount> count_of(const std::vector<bootstrap::AdminReply>& repl
                .voters = status->member ? 1U : 0U,
                .leaving = status->leaving ? 1U : 0U,
                .restarted = is_in_map && !status->member ? 1U : 0U,
-               .has_lowest = status->member && is_lowest(status->node, status->dead)});
+               .has_lowest = status->member && is_lowest(status->node, status->dead),
+               .running = {status->node}});
   }
   return count;
 }
@@ -41,6 +43,7 @@ void NodeCount::add(NodeCount other) {
   leaving += other.leaving;
   restarted += other.epoch == epoch ? other.restarted : 0;
   has_lowest = has_lowest || (other.epoch == epoch ? other.has_lowest : other.nodes > 0);
+  running.insert(running.end(), other.running.begin(), other.running.end());
 }
 
 // A restarted node that cannot get in ends after the start timeout, and then no longer counts.
@@ -50,8 +53,27 @@ bool NodeCount::is_stranded(bool expects_restarts) const {
 }
 
 MajorityCheck::MajorityCheck(asio::io_context& io, std::vector<config::NodeAddress> addresses,
-                             const config::Key& key)
-    : grid_size_(addresses.size()), errands_(io, std::move(addresses), key) {}
+                             const config::Key& key, std::optional<Map> first_map)
+    : grid_size_(addresses.size()),
+      first_map_(std::move(first_map)),
+      errands_(io, std::move(addresses), key) {}
+
+// Every link of the first map counts, since a cut may heal.
+bool MajorityCheck::is_split(const NodeCount& total) const {
+  if (!first_map_ || total.epoch == Epoch{}) return false;
+  std::set<NodeId> unreached(total.running.begin(), total.running.end());
+  while (!unreached.empty()) {
+    std::vector<NodeId> piece = {unreached.extract(unreached.begin()).value()};
+    for (std::size_t at = 0; at < piece.size(); ++at) {
+      for (const Direction direction : kDirections) {
+        const std::optional<NodeId> next = first_map_->across(piece[at], direction);
+        if (next && unreached.erase(*next) > 0) piece.push_back(*next);
+      }
+    }
+    if (2 * piece.size() > total.map_size) return false;
+  }
+  return true;
+}
 
 void MajorityCheck::ask(const std::vector<NodeId>& nodes, const bootstrap::AdminRequest& request,
                         std::function<void(std::optional<NodeCount>)> done) {
@@ -89,7 +111,8 @@ std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>&
   for (const MajorityReport& report : reports) total.add(report.count);
   const bool cannot_begin =
       total.epoch == Epoch{} && total.nodes > 0 && total.nodes < fewest_to_begin;
-  if (!(cannot_begin || total.lacks_majority()) ||
+  const bool is_hopeless = cannot_begin || (!expects_restarts && is_split(total));
+  if (!(is_hopeless || total.lacks_majority()) ||
       std::ranges::count(reports, 0U, &MajorityReport::times) > 0) {
     first_suspicious_.clear();
     return std::nullopt;
@@ -101,7 +124,7 @@ std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>&
   };
   if (!repeated(0)) first_suspicious_ = reports;
   if (!repeated(kConfirmations)) return std::nullopt;
-  if (cannot_begin || total.is_stranded(expects_restarts)) return total;
+  if (is_hopeless || total.is_stranded(expects_restarts)) return total;
   awaits_half_ = total.restarted == 0;
   return std::nullopt;
 }

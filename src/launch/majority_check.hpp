@@ -10,9 +10,11 @@
 //    that start later have none. Exactly half are too few as well, unless they have the map's
 //    lowest node, and the rest have been started again or may yet be. If none holds a map
 //    any more, they are too few unless they are all of the job's nodes, which then begin afresh.
+//    Or else no restart is expected, and no connected piece of the running nodes is over half.
 // 4. That stays so while every machine asks afresh, since their answers are of different moments.
 #pragma once
 
+#include "grid/map.hpp"
 #include "launch/admin_client.hpp"
 
 namespace gridcast::launch {
@@ -26,6 +28,7 @@ struct NodeCount {
   std::uint64_t leaving = 0;
   std::uint64_t restarted = 0;  // That map holds their nodes, but not these incarnations.
   bool has_lowest = false;      // The map's lowest node may be among the voters.
+  std::vector<NodeId> running;  // Which the `nodes` are.
 
   void add(NodeCount other);
   // Before the first map there is no majority to lose, and the start timeout names what is missing.
@@ -33,7 +36,9 @@ struct NodeCount {
   bool is_deciding_half() const { return has_lowest && 2 * voters == map_size; }
   bool is_stranded(bool expects_restarts) const;
 
-  auto fields() { return std::tie(epoch, map_size, nodes, voters, leaving, restarted, has_lowest); }
+  auto fields() {
+    return std::tie(epoch, map_size, nodes, voters, leaving, restarted, has_lowest, running);
+  }
   bool operator==(const NodeCount&) const = default;
 };
 
@@ -52,7 +57,7 @@ struct MajorityReport {
 class MajorityCheck {
  public:
   MajorityCheck(asio::io_context& io, std::vector<config::NodeAddress> addresses,
-                const config::Key& key);
+                const config::Key& key, std::optional<Map> first_map = std::nullopt);
 
   void name_job(std::string job_name) { errands_.name_job(std::move(job_name)); }
   // Asks this machine's running nodes, unless the last answers are still awaited.
@@ -71,10 +76,12 @@ class MajorityCheck {
   void release_those_leaving(const std::vector<NodeId>& running);
 
  private:
+  bool is_split(const NodeCount& total) const;
   void ask(const std::vector<NodeId>& nodes, const bootstrap::AdminRequest& request,
            std::function<void(std::optional<NodeCount>)> done);
 
   std::size_t grid_size_;
+  std::optional<Map> first_map_;
   AdminClient errands_;
   bool asking_ = false;
   bool awaits_half_ = false;

@@ -145,6 +145,28 @@ class Restarts(JobTest):
         self.assertIn("only with the map's lowest node", launcher.output())
 
 
+class SplitByADeath(JobTest):
+    def kill_the_middle(self, machines):
+        launchers = [self.launch("--grid", "5x1", "--wrap", "false", "--evict-silent=false", *self.cluster(machine, machines), "--",
+                                 "sh", "-c", "echo $$ > pid-$GRIDCAST_RANK; exec $0", self.program("says_when_whole"))
+                     for machine in range(machines)]
+        wait_until(lambda: sum(it.output().count("] whole") for it in launchers) == 5, "the job")
+        os.kill(int((self.folder / "pid-2").read_text()), signal.SIGKILL)
+        return launchers
+
+    def test_the_job_is_ended(self):
+        (launcher,) = self.kill_the_middle(1)
+        self.assertIn("pieces that are all too small", self.assertEnds(launcher, 137))
+
+    def test_but_not_if_the_command_can_be_run_again(self):
+        launchers = self.kill_the_middle(5)
+        self.assertIsNone(launchers[0].exit_code(6), launchers[0].output())
+        self.assertEnds(self.spawn(*launchers[2].popen.args))
+        (self.folder / "enough").touch()
+        for launcher in launchers:
+            self.assertEnds(launcher)
+
+
 class FailFast(JobTest):
     def test_a_death_with_code_0_ends_the_job(self):
         for arguments, how in ((), "with a call open"), (("_exit",), "without leaving"):
