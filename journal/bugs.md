@@ -193,6 +193,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A spare machine that was refused ended a job whose other half was only cut off](bug-spare-machine-ends-a-cut-job.md)
 - [`gridcast status` blamed nobody in two jobs that were stuck](bug-status-blames-nobody.md)
 - [A job whose survivors were split by deaths was not ended](bug-split-survivors-wait.md)
+- [A restarted rank 0 got input that was already used up](bug-restarted-rank-gets-used-input.md)
 
 ## Strangers and keys
 

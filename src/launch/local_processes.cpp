@@ -98,7 +98,8 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
                      return found != nodes_.end() && found->second.running() &&
                             !found->second.paused();
                    }),
-      fail_fast_(job.fail_fast) {
+      fail_fast_(job.fail_fast),
+      input_begins_(::lseek(STDIN_FILENO, 0, SEEK_CUR)) {
   config::SettingTexts texts = files;
   texts["state"] = disks_.root();
   texts["window-table"] = transport::WindowTable::path_of(window_table_);
@@ -160,6 +161,9 @@ void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
     for (auto& [name, value] : config::as_variables(own)) command.variables[name] = value;
     // Only the terminal's foreground group may read it.
     command.reads_input = slot.process.rank == 0 && ::isatty(STDIN_FILENO) == 0;
+    if (command.reads_input && node.starts > 0 && input_begins_ >= 0) {
+      ::lseek(STDIN_FILENO, input_begins_, SEEK_SET);
+    }
     command.terminal_output = command_.terminal_output && slot.group < kMostTerminals;
     command.core = slot.core;
     const Child::Reader reader{[this, &slot](OutputStream stream, auto text, bool ends_line) {

@@ -103,6 +103,7 @@ class LocalProcesses {
   Time ask_witnesses_at_{};
   std::optional<Deserter> deserter_;
   bool fail_fast_;
+  std::int64_t input_begins_;  // Where standard input stood at first, or -1 if it is no file.
   bool any_ended_ = false;
   bool finishing_ = false;
   bool ending_ = false;

@@ -104,6 +104,12 @@ class Restarts(JobTest):
         self.assertTrue(job.says("is back"), job.output())
         self.assertEnds(job)
 
+    def test_a_restarted_rank_0_reads_its_input_file_again(self):
+        (self.folder / "input").write_text("first\nsecond\n")
+        with open(self.folder / "input") as given:
+            job = self.launch("--grid", "1x1", "--restarts", 1, "--", "sh", "-c", 'read line; echo "$line"; ! mkdir died', stdin=given)
+        self.assertEqual(self.assertEnds(job).count("[0] first"), 2, job.output())
+
     def far_apart(self, when, grid="2x2", machines=1, rank=0, flags=()):
         for name in "go", "enough":
             (self.folder / name).unlink(missing_ok=True)

@@ -1,0 +1,11 @@
+# A restarted rank 0 got input that was already used up
+
+**How it showed.** An independent tester noticed it. The program began again, and its input did not.
+
+**Cause.** All of the rank's processes share the launcher's standard input, and its position.
+
+**Fix.** If that is a file, a restart puts it back to where it stood at first. A pipe is [still open](unsettled.md).
+
+**Test.** `jobs.Restarts.a_restarted_rank_0_reads_its_input_file_again`.
+
+**Cost.** None.
