@@ -27,6 +27,11 @@ can be cut off with it. Only a third party could tell, and the job has none.
 **Cost.** A launcher's status says whether it has the lowest node. A job on several machines that loses the other half
 of its nodes for good waits for `isolation-timeout`, and says so, where it was ended within seconds. Unlike the first fix, this one does not outlive the restart of the lowest half on its own machines.
 
+**An independent tester** saw no breach in ten real jobs whose other half kept restarting. One had to be run twice, since a SIGHUP had ended its rank 0 just as the tester's shell ended.
+With a second process of node 1 admitted while the first was paused, the first did not go on with a new node 0, in three runs. The changed tests ask as much as before of safety, and ask only the half with the lowest node to go on.
+The tester had two objections. A launcher that was not seen to go, as after a power cut, is refused at exactly half, and the job is then ended, though that half lacks the lowest node.
+And the argument above does not cover a job under one launcher, which has itself seen the old processes end.
+
 ## The first fix, which allowed two outcomes, and was taken out
 
 An independent check found that, by argument. All of what follows is gone from the code.

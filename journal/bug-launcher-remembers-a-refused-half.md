@@ -11,3 +11,5 @@ since nodes can fail to answer a launcher for a while without any new map. The l
 **Test.** `jobs.HalfUnderALauncher.are_awaited_though_a_machine_was_once_refused`, which failed before.
 
 **Cost.** If the newcomer gives up within seconds, the half goes on waiting until `isolation-timeout`.
+
+An independent tester saw the test pass three times on a crowded host, and read the change.

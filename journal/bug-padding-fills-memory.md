@@ -38,3 +38,6 @@ Each fails without its fix.
 
 Tests still cost calls seconds, since a port can only be measured by filling it. Where all nodes share one full network, each has a backlog of its own, and all test at once: a timestep
 of 3 s took 7, and ignoring padded links did not change that.
+
+An independent tester saw no breach in nine of the check's jobs whose links and ports kept slowing, eight of them with emulation off. A port that fell from an unlimited rate to 100 Mbit/s was named in three runs of three, as it was
+before the fix. A healthy one was blamed too in none of them, against two. The test of heartbeats to a stopped neighbour was only rearranged. Whether any round reached 128 MiB was not measured.

@@ -13,3 +13,5 @@ The other one, 6000000149, still fails, as it did before. It drops links of 12.5
 to cover it.
 
 **Cost.** None.
+
+An independent tester read both changes, and found each at least as strict as what it replaced. The schedules were not run again.

@@ -11,3 +11,6 @@ any other invitation can be overtaken by a recovery. The decision then made a ne
 **Test.** `engine.Subgroups.SoHasOneThatCallsAfterAnotherMemberHasDied`, which had two outcomes without the fix.
 
 **Cost.** Such a subgroup's failure takes two recoveries instead of one. A recovery's report has two more fields.
+
+An independent tester reran the first case and eight random jobs, the three that had failed among them, and saw no breach.
+Nor did a failure differ in 42 more jobs, whose restarted ranks called earlier subgroups again.
