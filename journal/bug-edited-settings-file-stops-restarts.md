@@ -5,6 +5,7 @@
 **Cause.** Ranks were given the file's path, and read it at each start.
 
 **Fix.** They are given a copy, as they are of the key. The launcher reads its other files only once.
+Another tester found that `/dev/null` could then not be copied. It is passed on as it is (`jobs.Starting.the_settings_file_may_be_dev_null`).
 
 **Test.** `jobs.Restarts.a_restart_has_the_settings_with_which_the_job_began`, which hangs without the fix.
 

@@ -4,7 +4,7 @@
 
 **Cause.** glibc takes each thread's copy of that data out of its stack, which is 2 MB where there is no limit. The library's threads were left a few kB.
 
-**Fix.** As the library is loaded, it adds the data's size to the default stack, if the data takes over half of that. This covers the threads of the drop-in and of the Python module too.
+**Fix.** As the library is loaded, it adds the data's size to the default stack, if there is over 64 KiB of it. At first it did so only if the data took over half of the stack, and another tester then had an operation on large elements overflow the rest. This covers the threads of the drop-in and of the Python module too.
 
 **Test.** `jobs.UnusualProcess.may_have_more_thread_local_data_than_a_stack_holds`, whose ranks crash without the fix.
 

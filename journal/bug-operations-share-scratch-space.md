@@ -17,7 +17,7 @@ read it, and gave a wrong result as a success. It also [cost a node its place](b
 
 **Fix.** A turn lasts until the use returns (`runtime/operation_turns.hpp`), as at `24e4f93`. No operation is run again for another's sake. The rest of
 [the cure](bug-slow-operation-holds-up-other-calls.md) stays: a slow operation holds up no call without a custom operation, no `test()` or `wait_for()`, and no other rank's links.
-The drop-in's operations take no turns (`Call::takes_turns`), so an MPI program's may wait for each other as they may on the host.
+The drop-in's operations take no turns, so an MPI program's may wait for each other as they may on the host.
 
 **What is left has no fix.** Nothing says what memory an operation uses, or what it waits for. Take a use that has not returned after any time T, and
 another operation that is due. In one program the first waits for a lock that is held across the second's call, or polls for its result, so the second must run. In another it goes on by itself

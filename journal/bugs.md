@@ -101,6 +101,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A stopped local rank's many requests stopped with it](bug-stopped-rank-holds-up-its-many-requests.md) **open**
 - [A signal handler that threw hung its rank](bug-throwing-signal-handler-hangs-a-rank.md)
 - [A program with megabytes of thread-local data crashed in `join()`](bug-large-thread-locals-crash-join.md)
+- [For a while, a program that was built with earlier headers got wrong sums](bug-old-program-takes-no-turns.md)
 
 ## C, Fortran and Python
 

@@ -32,7 +32,7 @@ Two were timed again at `fbf0a6f`, after most of the later fixes:
 - A leader has seven threads for three.
 - A blocking call [copies both its buffers](bug-exception-destroys-a-buffer.md) if the program has several threads, other than OpenMP's idle ones, and is refused if there is no memory for that. **The promise of a fixed window (L6) did not allow that.**
 - A throw while a custom operation's call is open [takes a snapshot of the process](bug-exception-destroys-a-table.md), which L6 did not allow either. A rank whose operation cannot run there is evicted.
-- A rank's custom operations [take turns](bug-operations-share-scratch-space.md), however long one takes. `Call` has one more field, for the drop-in.
+- A rank's custom operations [take turns](bug-operations-share-scratch-space.md), however long one takes.
 - A node that keeps stalling [may be evicted](bug-recurring-faults-freeze-the-job.md), where it used to freeze the job.
 - A machine cannot come back with another command, or to a run that has lost its majority. The ocean ends once a rank has been missing for 30 s.
 - A slow port [is named later, and less often](bug-slow-port-gets-healthy-ones-blamed.md).

@@ -77,7 +77,7 @@ void record_statistics(const Communicator& world) {
   for (std::string word; status >> word && !peak;) {
     if (word == "VmHWM:") status >> peak;
   }
-  Line("stats")
+  RecordLine("stats")
       .add("conflicts", counted.emulated ? conflicts : 0)
       .add("reruns", counted.reruns)
       .add("unwell", unwell)
@@ -88,7 +88,7 @@ void record_statistics(const Communicator& world) {
 }
 
 [[noreturn]] void exit_now(int code) {
-  Line("ending").add("how", "exit").add("code", code);
+  RecordLine("ending").add("how", "exit").add("code", code);
   if (!g_ending.exchange(true)) std::exit(code);
   for (;;) pause();
 }
@@ -102,7 +102,9 @@ struct Identity {
   Sequence length = ~Sequence{0};
 
   bool endless() const { return length == ~Sequence{0}; }
-  Dice dice(Sequence n, int purpose) const { return {hash(options.seed, digest(key), n, purpose)}; }
+  SeededDice dice(Sequence n, int purpose) const {
+    return {hash(options.seed, digest(key), n, purpose)};
+  }
   bool votes_at(Sequence n) const { return endless() && n % 8 == 7; }
 };
 
@@ -128,7 +130,7 @@ struct Birth {
 
 std::optional<Birth> birth_at(const Identity& parent, Sequence n, bool subgroup) {
   if (options.splits == 0 || parent.depth > 1 || (subgroup && parent.depth == 0)) return {};
-  Dice dice = parent.dice(n, subgroup ? 1 : 2);
+  SeededDice dice = parent.dice(n, subgroup ? 1 : 2);
   const bool lasting = parent.depth == 0 && n < 4 && dice.per_mille(500);
   const u64 share = parent.depth == 0 ? options.splits : options.splits / 2;
   if (!lasting && (!dice.per_mille(share) || parent.votes_at(n))) return {};
@@ -145,7 +147,7 @@ std::optional<Birth> birth_at(const Identity& parent, Sequence n, bool subgroup)
 }
 
 Spec draw_spec(const Identity& identity, Sequence n, int size) {
-  Dice dice = identity.dice(n, 3);
+  SeededDice dice = identity.dice(n, 3);
   Spec spec;
   if (dice.per_mille(200)) {  // Float sums that come again and again.
     spec.repeat = static_cast<int>(dice.below(12));
@@ -190,7 +192,7 @@ Spec draw_spec(const Identity& identity, Sequence n, int size) {
 }
 
 // Changes one thing in a call, so that it no longer agrees with the others'.
-void spoil(Spec& spec, Dice dice, int size) {
+void spoil(Spec& spec, SeededDice dice, int size) {
   const u64 how = dice.below(5);
   spec.repeat = -1;
   if (spec.is(Collective::barrier) || how == 0) {
@@ -284,8 +286,8 @@ class Strand {
     bool endless;
     std::jthread thread;
   };
-  struct CommLine : Line {
-    CommLine(const char* kind, const std::string& key, Sequence n) : Line(kind) {
+  struct CommLine : RecordLine {
+    CommLine(const char* kind, const std::string& key, Sequence n) : RecordLine(kind) {
       add("comm", key).add("seq", n);
     }
   };
@@ -360,13 +362,13 @@ class Strand {
     }
     std::ranges::stable_sort(ranks, {}, [&](int rank) { return birth.key(place_.roster[rank]); });
     for (int rank : ranks) world_ranks.push_back(place_.roster[rank]);
-    Dice shared = identity_.dice(n, 5);
+    SeededDice shared = identity_.dice(n, 5);
     const int deadline_ms =
         shared.per_mille(options.deadlines) ? hurried(shared.pick({60, 200, 600})) : 0;
     if (deadline_ms && ranks[shared.below(ranks.size())] == place_.me) {
       std::this_thread::sleep_for(1ms * deadline_ms * shared.pick({3, 15, 30}) / 10);
     }
-    Line("subgroup")
+    RecordLine("subgroup")
         .add("comm", birth.child.key)
         .add("roster", world_ranks)
         .add("heard", heard_)
@@ -374,7 +376,7 @@ class Strand {
     if (deadline_ms) comm_.set_deadline(1ms * deadline_ms);
     gridcast::Split made = comm_.subgroup(birth.child.name, ranks);
     comm_.set_deadline({});
-    Line("subgrouped")
+    RecordLine("subgrouped")
         .add("comm", birth.child.key)
         .add("error", gridcast::name(made.outcome.error()))
         .add("left", made.outcome.left())
@@ -386,7 +388,7 @@ class Strand {
       adopt(std::make_unique<Strand>(std::move(*made.communicator), birth.child, "subgroup"), n);
     if (alive_ && dice_.per_mille(100)) {
       const Outcome again = comm_.subgroup(birth.child.name, ranks).outcome;
-      Line("subgrouped_again")
+      RecordLine("subgrouped_again")
           .add("comm", birth.child.key)
           .add("first", gridcast::name(made.outcome.error()))
           .add("error", gridcast::name(again.error()));
@@ -397,17 +399,17 @@ class Strand {
   void exchange(Sequence n) {
     const int size = comm_.size();
     Spec spec = draw_spec(identity_, n, size);
-    Dice shared = identity_.dice(n, 4);
+    SeededDice shared = identity_.dice(n, 4);
     const bool planted = shared.per_mille(options.wrong);
     const int deadline_ms = !planted && shared.per_mille(options.deadlines)
                                 ? hurried(shared.pick({60, 200, 200, 600, 1500}))
                                 : 0;
     const bool pipelined = shared.per_mille(300);  // The deadline may pass behind an earlier call.
     int role = 0;  // 1 differs or is late, and 2 is wrong by itself.
-    Dice own{0};
+    SeededDice own{0};
     for (u64 count = shared.pick({0, 1, 1, 1, 2, 3}); count > 0; --count) {
       const bool me = static_cast<int>(shared.below(size)) == place_.me;
-      const Dice drawn{shared.next()};
+      const SeededDice drawn{shared.next()};
       if (me) own = drawn, role = 1 + own.per_mille(400);
     }
     if (planted && role == 1) spoil(spec, own, size);
@@ -459,12 +461,12 @@ class Strand {
     try {
       throw std::runtime_error("unrelated");
     } catch (const std::exception&) {
-      Line("threw");
+      RecordLine("threw");
       std::this_thread::sleep_for(1us * dice_.pick({0, 0, 500, 5000}));
     }
   }
 
-  void make_wrong(gridcast::Call& call, const Exchange& exchange, Dice dice) const {
+  void make_wrong(gridcast::Call& call, const Exchange& exchange, SeededDice dice) const {
     const Spec& spec = exchange.spec();
     if (spec.rooted() && dice.per_mille(500)) {
       call.root = dice.pick({-1, comm_.size()});
@@ -478,7 +480,7 @@ class Strand {
 
   // Destroys a request that is probably open, and then its buffers. The node ends either way.
   void drop(Open open) {
-    Line("ending").add("how", "drop");
+    RecordLine("ending").add("how", "drop");
     open.request.reset();
     open.exchange->overwrite_input();
     std::this_thread::sleep_for(20ms);
@@ -589,8 +591,8 @@ class Strand {
 
   Communicator comm_;
   Identity identity_;
-  Dice dice_;
-  Place place_;
+  SeededDice dice_;
+  Seat place_;
   Sequence next_ = 0;
   bool alive_ = true;
   bool voted_to_stop_ = false;
@@ -617,7 +619,7 @@ void fork_a_child() {
   }
   int status = 0;
   waitpid(child, &status, 0);
-  Line("forked").add("status", status);
+  RecordLine("forked").add("status", status);
 }
 
 // Obeys the driver's signals (ORDERS in job.py), and records the times at which the process did not
@@ -626,17 +628,17 @@ void watch(sigset_t orders) {
   for (double last = now();;) {
     const timespec tick{0, 100'000'000};
     const int order = sigtimedwait(&orders, nullptr, &tick) - SIGRTMIN;
-    if (now() - last > 0.3) Line("gap", g_gaps).add("since", last + 0.1);
+    if (now() - last > 0.3) RecordLine("gap", g_gaps).add("since", last + 0.1);
     if (order == 0) exit_now(3);
     if (order == 1) g_exit_in_call = 3;
     if (order == 2) g_exit_in_call = 0;
     if (order == 3) g_drop_a_request = true;
     if (order == 4) {
       const std::lock_guard lock(g_world_mutex);
-      if (g_world) Line("ending").add("how", "abandon"), g_world->abandon();
+      if (g_world) RecordLine("ending").add("how", "abandon"), g_world->abandon();
     }
     if (order == 5 || order == 6)
-      Line("ending").add("how", order == 5 ? "_exit" : "exec").add("code", 0);
+      RecordLine("ending").add("how", order == 5 ? "_exit" : "exec").add("code", 0);
     if (order == 5) _exit(0);
     if (order == 6) execl("/bin/sleep", "sleep", "0.2", nullptr);
     if (order == 7) fork_a_child();
@@ -659,7 +661,7 @@ void live() {
       Exchange::destroy_all(), std::this_thread::sleep_for(100ms);
   });
   for (;; ++g_life) {
-    Line("joined").add("rejoined", world.rejoined());
+    RecordLine("joined").add("rejoined", world.rejoined());
     tell_driver("joined");
     set_world(world);
     Strand strand(world, {}, "join");
@@ -671,12 +673,12 @@ void live() {
     tell_driver("out");
     if (const Outcome stale = world.barrier(); !gridcast::needs_rejoin(stale.error()))
       breach("M9", "a call worked before rejoin()");
-    if (stopping()) return void(Line("gave_up"));
+    if (stopping()) return void(RecordLine("gave_up"));
     Communicator old = std::exchange(world, world.rejoin());
     if (const Outcome stale = old.barrier(); !gridcast::needs_rejoin(stale.error()))
       breach("M9", "an old communicator works");
   }
-  Line("leaving");
+  RecordLine("leaving");
   tell_driver("leaving");
 }
 
@@ -708,12 +710,12 @@ int main(int argc, char** argv) {
   for (int order = 0; order <= 8; ++order) sigaddset(&orders, SIGRTMIN + order);
   pthread_sigmask(SIG_BLOCK, &orders, nullptr);
   std::thread(watch, orders).detach();
-  Line("started");
+  RecordLine("started");
   tell_driver("started");
   try {
     live();
   } catch (const gridcast::JoinError& error) {
-    Line("join_failed").add("text", error.what());
+    RecordLine("join_failed").add("text", error.what());
     return 4;
   }
 }

@@ -51,7 +51,7 @@ struct Spec {
   }
 };
 
-struct Place {
+struct Seat {
   gridcast::Grid grid;
   std::vector<int> roster;  // World ranks.
   int me = 0;
@@ -83,7 +83,7 @@ inline void merge_in_scratch(void* into, const void* from, std::size_t triples) 
 class Exchange {
  public:
   // `layout` draws how the input and output overlap, and 0 keeps them apart.
-  Exchange(Spec spec, const Place& place, u64 layout) : spec_(std::move(spec)), place_(place) {
+  Exchange(Spec spec, const Seat& place, u64 layout) : spec_(std::move(spec)), place_(place) {
     lay_out(layout);
     fill(memory_, ~spec_.key);
     if (spec_.reduces()) {
@@ -283,7 +283,7 @@ class Exchange {
   }
 
   Spec spec_;
-  const Place& place_;
+  const Seat& place_;
   std::vector<std::byte> memory_, before_;
   std::size_t in_ = 0, in_size_ = 0, out_ = 0, out_size_ = 0;
 

@@ -19,31 +19,31 @@ inline int g_gaps =
 inline std::atomic<int> g_life = 0;         // Counts this process's rejoins.
 inline std::atomic<bool> g_ending = false;  // The process is destroying its own buffers.
 
-class Line {
+class RecordLine {
  public:
-  explicit Line(const char* kind, int file = g_record)
+  explicit RecordLine(const char* kind, int file = g_record)
       : file_(file),
         is_call_(kind == std::string_view("call")),
         text_("{\"k\":\"" + std::string(kind) + '"') {
     add("t", now()).add("life", g_life.load());
   }
-  Line(const Line&) = delete;
-  ~Line() {
+  RecordLine(const RecordLine&) = delete;
+  ~RecordLine() {
     text_ += "}\n";
     if ((is_call_ || !g_ending) && write(file_, text_.data(), text_.size()) < 0) _exit(9);
   }
 
   template <class Number>
-  requires std::is_arithmetic_v<Number> Line& add(const char* key, Number value) {
+  requires std::is_arithmetic_v<Number> RecordLine& add(const char* key, Number value) {
     return raw(key, std::to_string(value));
   }
-  Line& add(const char* key, std::string_view value) {
+  RecordLine& add(const char* key, std::string_view value) {
     std::string quoted = "\"";
     for (char c : value) quoted += c == '"' || c == '\\' || c < ' ' ? '\'' : c;
     return raw(key, quoted + '"');
   }
   // As "0-3,7", in the order given.
-  Line& add(const char* key, const std::vector<int>& ranks) {
+  RecordLine& add(const char* key, const std::vector<int>& ranks) {
     std::string runs;
     for (std::size_t first = 0, last = 0; first < ranks.size(); first = ++last) {
       while (last + 1 < ranks.size() && ranks[last + 1] == ranks[last] + 1) ++last;
@@ -54,7 +54,7 @@ class Line {
   }
 
  private:
-  Line& raw(const char* key, const std::string& value) {
+  RecordLine& raw(const char* key, const std::string& value) {
     text_ += ",\"" + std::string(key) + "\":" + value;
     return *this;
   }
@@ -65,5 +65,5 @@ class Line {
 
 // For what only the rank itself can see, as it happens.
 inline void breach(const char* promise, const std::string& text) {
-  Line("breach").add("id", promise).add("text", text);
+  RecordLine("breach").add("id", promise).add("text", text);
 }

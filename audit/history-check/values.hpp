@@ -41,7 +41,7 @@ inline u64 digest(std::span<const std::byte> bytes) {
 
 inline u64 digest(const std::string& text) { return digest(std::as_bytes(std::span(text))); }
 
-struct Dice {
+struct SeededDice {
   u64 state;
   u64 next() { return mix(state++); }
   u64 below(u64 limit) { return next() % limit; }

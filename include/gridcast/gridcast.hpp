@@ -127,9 +127,6 @@ struct Call {
   // 26.8 without, and at 64 KiB it gained about 1% at most. Turn it on for long calls whose buffers
   // are never freed, or where memory is short. See journal/endings.md.
   bool zero_copy = false;
-  // For a wrapper that runs the program's operation on the calling thread, as the drop-in does. If
-  // false, `combine` neither waits for the rank's other operations nor holds them up.
-  bool takes_turns = true;
 };
 
 // Names a function by its place in its executable or library, which is the same in every process.
@@ -193,8 +190,8 @@ void fill_or_refuse(std::string& refusal, Fill fill) noexcept {
 #endif
 }
 
-// An operation reads each element's bytes as one operand. Those of a struct may mean anything, and
-// integers convert without a change of bits.
+// An operation reads each element's bytes as one operand. Integers convert without a change of
+// bits.
 template <class Element>
 bool fits(const Reduction& op) {
   const auto is_integer = [](Type type) {
@@ -203,8 +200,7 @@ bool fits(const Reduction& op) {
   const Type type = type_of<Element>();
   if (op.operand_size == 0) return true;
   if (op.operand_size != sizeof(Element)) return false;
-  return op.operand_type == type || op.operand_type == Type::byte || type == Type::byte ||
-         (is_integer(op.operand_type) && is_integer(type));
+  return op.operand_type == type || (is_integer(op.operand_type) && is_integer(type));
 }
 
 // Says which operation this is where its type does not: all functions, and all std::functions, of
@@ -382,7 +378,8 @@ class GRIDCAST_API Communicator {
 
  private:
   friend struct client::Access;
-  friend struct client::DropInAccess;  // It explains the next three.
+  friend struct client::DropInAccess;  // It explains the next four.
+  Request start_out_of_turn(const Call& call);
   Split subgroup(std::string_view name, std::span<const Rank> ranks, Outcome (*wait)(Request&));
   void post_bulletin(std::string_view text);
   std::vector<std::string> bulletins() const;

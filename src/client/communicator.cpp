@@ -65,7 +65,7 @@ CallBuffers buffers_for(const client::CheckedCall& call, CallStyle style,
   return {call.input, call.output, [&] { return take_spare(smaller); }, session.hosts_node()};
 }
 
-Request begin(CommHandle& handle, const Call& call, CallStyle style) {
+Request begin(CommHandle& handle, const Call& call, CallStyle style, bool takes_turns = true) {
   const auto prepare = [&](PendingCall& pending) {
     client::CheckedCall checked = client::check(call, handle.identity());
     pending.buffers = buffers_for(checked, style, *handle.session);
@@ -80,7 +80,7 @@ Request begin(CommHandle& handle, const Call& call, CallStyle style) {
     checked.issue.input_copy = pending.buffers.unfinished_copy();
     checked.issue.output = address_of(pending.buffers.node_output().data());
     checked.issue.combine = address_of(&pending.combine);
-    checked.issue.takes_turns = call.takes_turns;
+    checked.issue.takes_turns = takes_turns;
     return std::move(checked.issue);
   };
   return post(handle, call, prepare, style);
@@ -165,6 +165,10 @@ Rank Communicator::world_rank(Rank rank) const {
 Request Communicator::start(const Call& call) {
   const bool copies = !call.zero_copy && handle_->session->can_copy_buffers();
   return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::zero_copy_request);
+}
+
+Request Communicator::start_out_of_turn(const Call& call) {
+  return begin(*handle_, call, CallStyle::zero_copy_request, false);
 }
 
 // The buffers may belong to another thread, where an exception may destroy them in mid-call. So

@@ -66,7 +66,12 @@ config::SettingTexts write_files(const JobSpec& job, const JobLayout& layout,
   if (const std::string settings = config::given_text(job.settings, "settings");
       !settings.empty()) {
     files["settings"] = scratch.folder() / "settings.toml";
-    std::filesystem::copy_file(settings, files["settings"]);
+    // /dev/null will do. A pipe is refused, since an earlier read has emptied it.
+    if (std::filesystem::is_character_file(settings)) {
+      files["settings"] = settings;
+    } else {
+      std::filesystem::copy_file(settings, files["settings"]);
+    }
   }
   return files;
 }

@@ -37,13 +37,14 @@ std::size_t size_of_thread_locals() {
 }
 
 // glibc takes a thread's copy of the program's thread-local data out of its stack, and std::thread
-// can ask for no other size than the default. So that grows, but only if they take most of it.
+// can ask for no other size than the default. So that grows, unless they are small.
 [[gnu::constructor]] void leave_room_for_thread_locals() {
+  constexpr std::size_t kSmall = 64 << 10;
   pthread_attr_t usual;
   if (::pthread_getattr_default_np(&usual) != 0) return;
   std::size_t stack = 0;
   ::pthread_attr_getstacksize(&usual, &stack);
-  if (const std::size_t taken = size_of_thread_locals(); taken > stack / 2) {
+  if (const std::size_t taken = size_of_thread_locals(); taken > kSmall) {
     ::pthread_attr_setstacksize(&usual, stack + taken);
     ::pthread_setattr_default_np(&usual);
   }

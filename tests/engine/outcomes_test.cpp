@@ -250,6 +250,14 @@ TEST(Outcome, AUsersOwnOperationCombinesWholeElements) {
   });
 }
 
+// A program that was built with earlier headers loads this library too, and leaves junk in what was
+// padding for it.
+TEST(Outcome, ACallHasNoMemberBeyondThoseThatEarlierProgramsFillIn) {
+  [[maybe_unused]] const auto [collective, input, output, type, element_size, op, combine, root,
+                               counts, refusal, signature, zero_copy] = Call{};
+  EXPECT_FALSE(zero_copy);
+}
+
 TEST(Outcome, AnOperationForOtherElementsIsRefused) {
   simulate(kGrid, [](Communicator& world) {
     const auto error = [&](auto element, const Reduction& op) {
@@ -259,6 +267,7 @@ TEST(Outcome, AnOperationForOtherElementsIsRefused) {
     EXPECT_EQ(error(1L, custom<int>(std::plus())), Error::refused);
     EXPECT_EQ(error(std::complex(1.0, 1.0), custom<double>(std::plus())), Error::refused);
     EXPECT_EQ(error(1.0F, custom<int>(std::plus())), Error::refused);
+    EXPECT_EQ(error(std::array{1.0F, 1.0F}, custom<double>(std::plus())), Error::refused);
     EXPECT_EQ(error(1L, custom<unsigned long long>(std::plus())), Error::none);
   });
 }

@@ -362,6 +362,9 @@ class Starting(JobTest):
         job = self.launch("--grid", "2x2", "--start-timeout", "3600s", "--", "sh", "-c", script, self.program("endless_barriers"))
         self.assertIn("rank 0 exited with code 7 before it joined", self.assertEnds(job, 7))
 
+    def test_the_settings_file_may_be_dev_null(self):
+        self.assertEnds(self.launch("--settings", "/dev/null", "--", "true"))
+
     def test_the_settings_file_may_name_the_state_folder_and_the_key(self):
         (self.folder / "settings.toml").write_text(f'state = "kept"\nkey_file = "{self.key}"')
         script = f"cmp $GRIDCAST_KEY_FILE {self.key} && [ $GRIDCAST_STATE -ef kept ]"

@@ -6,6 +6,11 @@
 namespace gridcast::client {
 
 struct DropInAccess {
+  // A `zero_copy` request whose operation neither waits for the rank's others nor holds them up.
+  static Request start_out_of_turn(Communicator& communicator, const Call& call) {
+    return communicator.start_out_of_turn(call);
+  }
+
   // For a thread that has other duties while it waits. `wait` gives the request's outcome.
   static Split subgroup(Communicator& parent, std::string_view name, std::span<const Rank> ranks,
                         Outcome (*wait)(Request&)) {

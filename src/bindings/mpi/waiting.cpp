@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "access.hpp"
 #include "host.hpp"
 
 namespace gridcast::mpi {
@@ -18,8 +19,7 @@ void poll_host() {
 Outcome outcome_of(Communicator& communicator, Call call, Errands* errands) {
   call.zero_copy = true;  // To the program this is a blocking call.
   // A program's operations meet only if its own threads call at once, as they would on the host.
-  call.takes_turns = false;
-  Request request = communicator.start(call);
+  Request request = client::DropInAccess::start_out_of_turn(communicator, call);
   return wait_beside_host([&](auto pause) {
     if (errands != nullptr) errands->serve();
     return request.wait_for(pause);
