@@ -7,6 +7,10 @@ the command there again said that there was no node to restart. `--restarts` and
 
 **Fix.** A rank that leaves after it has been told `evicted` or `isolated` leaves another note. Its launcher takes that for neither a death nor the job's end.
 
+That brought a bug, which another tester found. With a short `isolation-timeout`, survivors that had saved their state and exited no longer ended the restarts. Nodes that nobody could admit then waited
+for `start-timeout` again and again. The check for a stranded job, which was off for such timeouts, now ends one that has no voter left.
+
 **Test.** `jobs.Restarts.an_evicted_rank_that_exits_with_0_does_not_turn_restarts_off`. Without the fix the restart never comes.
+`nodes_that_nobody_is_left_to_admit_are_not_restarted_again` hangs without the second fix.
 
 **Cost.** A new note in the launcher's folder.

@@ -8,4 +8,4 @@
 
 **Test.** `jobs.Restarts.nor_is_it_if_its_last_rank_is_killed_and_restarted`. Without the first part the job begins twice, and without the second it does not end.
 
-**Cost.** With an `isolation-timeout` of a minute or less that check is off, as before, and the restarted rank waits for `start-timeout`.
+**Cost.** None.

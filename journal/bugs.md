@@ -182,7 +182,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [The documents did not say that a reader who leaves ends the job](bug-reader-who-leaves-was-undocumented.md)
 - [A passing read error cost the ocean every rank's checkpoints](bug-ocean-takes-a-read-error-for-damage.md)
 - [The ocean loaded another rank's checkpoint as its own](bug-ocean-loads-another-ranks-checkpoint.md)
-- [`--fail-fast` ignored a death with exit code 0](bug-fail-fast-ignores-a-death-with-zero.md)
+- [`--fail-fast` ignored a death with exit code 0](bug-fail-fast-ignores-a-death-with-zero.md) **open**
 - [A launcher that inherited a blocked SIGCHLD never ended](bug-launcher-inherits-blocked-signals.md)
 - [Output that reached `ulimit -f` killed the job](bug-file-size-limit-kills-the-launcher.md)
 - [With a full temporary folder, running the command again brought no ranks back](bug-rerun-fails-on-a-full-disk.md)

@@ -34,7 +34,8 @@ constexpr std::size_t kReminderTicks = 400;
 constexpr std::size_t kDeserterTicks = 30;
 // A rank that died inside join() may have voted first, so that map may still be on its way.
 constexpr std::size_t kDeadJoinerTicks = 200;
-// With an isolation timeout up to this, a stranded job is left to hear `isolated` and act on it.
+// With an isolation timeout up to this, a stranded job is left to hear `isolated` and act on it,
+// for as long as it has a member that could.
 constexpr Duration kTolerableWait = std::chrono::minutes(1);
 
 std::size_t checked_size(const JobLayout& layout) {
@@ -560,8 +561,7 @@ class Launcher::Parts {
     launcher_status_.any_ended = share_.any_ended() || !machines_that([this](const auto&, auto at) {
                                                           return gossip_log_.vacant(at);
                                                         }).empty();
-    if (!launcher_status_.stopped && share_.isolation_timeout() > kTolerableWait &&
-        ticks_ % kCensusTicks == 0 &&
+    if (!launcher_status_.stopped && ticks_ % kCensusTicks == 0 &&
         std::ranges::any_of(launcher_statuses, &LauncherStatus::any_ended)) {
       take_census();
     }
@@ -619,9 +619,12 @@ class Launcher::Parts {
     }
     Epoch map{};
     for (const MajorityReport& report : reports) map = std::max(map, report.count.epoch);
-    const std::optional<NodeCount> stranded =
+    std::optional<NodeCount> stranded =
         census_.judge(reports, expects_restarts(), fewest_to_begin());
-    if (census_.awaits_half() && takes_reruns() && std::exchange(told_of_half_, map) != map) {
+    const bool is_patient = share_.isolation_timeout() <= kTolerableWait;
+    if (stranded && is_patient && stranded->voters > 0) stranded.reset();
+    if (!is_patient && census_.awaits_half() && takes_reruns() &&
+        std::exchange(told_of_half_, map) != map) {
       tell(
           "half of the nodes have ended, and the rest wait for them until `isolation-timeout`. "
           "Run the same command again where they ran, or end the job with `gridcast stop`");

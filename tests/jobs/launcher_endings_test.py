@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 from half_the_nodes_test import kill_together
-from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, main, wait_until, within
+from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, known_issue, main, wait_until, within
 
 
 class FullTemporaryFolder(JobTest):
@@ -93,6 +93,17 @@ class Restarts(JobTest):
         (self.folder / "crash").touch()
         self.assertTrue(within(PATIENCE, lambda: '"rank":2,"node":2,"start":1' in events.read_text()), job.output())
         self.assertEqual(self.assertEnds(job).count("is back"), 1)
+
+    def test_nodes_that_nobody_is_left_to_admit_are_not_restarted_again(self):
+        job = self.launch("--grid", "3x3", "--restarts", 2, "--isolation-timeout", "3s", "--start-timeout", "3600s",
+                          "--evict-silent=false", "--event-log", "events", "--", self.program("saves_when_isolated"))
+        wait_until(lambda: job.output().count("joined") == 9, "the job")
+        starts = map(json.loads, (self.folder / "events").read_text().splitlines())
+        doomed = [it["pid"] for it in starts if it["rank"] < 5]
+        for number in signal.SIGSTOP, signal.SIGKILL:  # So that no map is agreed between two deaths.
+            for pid in doomed:
+                os.kill(pid, number)
+        self.assertEqual(self.assertEnds(job, 137).count("saved"), 4)
 
     def test_a_restart_has_the_settings_with_which_the_job_began(self):
         (self.folder / "settings.toml").write_text('bandwidth = "2Gbit/s"')
@@ -183,6 +194,17 @@ class FailFast(JobTest):
             wait_until(lambda: events.exists() and '"end"' in events.read_text(), "the death")
             (self.folder / "died").touch()
             self.assertIn(f"first, rank 4 on node 4 at (1,1) exited {how}", self.assertEnds(job, 1))
+
+    @known_issue
+    def test_a_death_with_code_0_is_not_missed_if_the_others_end_at_once(self):
+        job = self.launch("--grid", "2x2", "--fail-fast", "--evict-silent=false", "--", "sh", "-c",
+                          '"$0"; touch ended-$GRIDCAST_RANK', self.program("dies_before_the_last_call"))
+        wait_until(lambda: job.output().count("joined") == 4, "the job")
+        job.signal(signal.SIGSTOP)  # So it asks nobody in time.
+        (self.folder / "go").touch()
+        wait_until(lambda: len(list(self.folder.glob("ended-*"))) == 4, "the ranks' ends")
+        job.signal(signal.SIGCONT)
+        self.assertEnds(job, 1)
 
     def test_ranks_that_all_end_without_leaving_are_left_to_finish(self):
         (self.folder / "go").touch()
