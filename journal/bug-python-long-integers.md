@@ -1,4 +1,4 @@
-# Python refused long integers, or took them for a mismatch
+# Python refused long integers, or took them for a mismatch (partly open)
 
 ## How it showed
 
@@ -10,14 +10,16 @@ NumPy chose each rank's type by its value: `int64`, `uint64` or `object`.
 
 ## Fix
 
-Where `allreduce` or `broadcast` returns an integer, the call has one type whatever the value. Beside the value it says whether any is too long. All ranks learn that alike,
-and only then make further calls: a broadcast of the bytes, or a maximum of the lengths and an allgather. If one of those fails, it raises the same failure on all.
+Where `allreduce` or `broadcast` returns an integer, the call has one type and one length whatever the value: 1,023 bits and a sign. A longer input is refused on all ranks.
+
+The first fix took any length, by making one or two more collectives where some value needed over 63 bits. Another tester showed that this was worse than the bug. Those counted in `successes`,
+so a restarted rank that skipped as many calls went on out of step, and its sums were wrong, as successes. It was taken out. A call's length must be known before any rank's value is, so one collective cannot carry every integer.
 
 ## Test
 
-`jobs.Python.integers_may_have_any_length`, which failed before.
+`jobs.Python.integers_may_be_long` failed before either fix, and `a_call_with_a_long_integer_is_one_success` under the first. `integers_may_have_any_length` is expected to fail.
 
 ## Cost
 
-Such a call moves 8 bytes more. With a long integer it takes two or three numbers, and counts as often in `successes`. A broadcast, minimum or maximum
+Such a broadcast moves 128 bytes, a sum 256, and a product, minimum or maximum 128 for each rank. A broadcast, minimum or maximum
 of a plain integer no longer matches another rank's call with an array of one element, as [a sum](bug-python-integers-wrap.md) already did not.

@@ -118,7 +118,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [An exception in Python could skip a call's number, or become a refusal](bug-python-exception-skips-a-number.md)
 - [Python's integers wrapped in a sum](bug-python-integers-wrap.md)
 - [Ctrl-C did nothing in Python's join() and rejoin()](bug-python-join-ignores-ctrl-c.md)
-- [Python refused long integers, or took them for a mismatch](bug-python-long-integers.md)
+- [Python refused long integers, or took them for a mismatch](bug-python-long-integers.md) **open**
 - [Python overwrote fields that it was not given](bug-python-overwrites-fields.md)
 - [Python refused two valid calls](bug-python-refuses-valid-calls.md)
 

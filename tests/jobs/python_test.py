@@ -31,8 +31,15 @@ class Python(JobTest):
     def test_sums_and_products_of_integers_do_not_wrap(self):
         self.check("large_integers")
 
-    def test_integers_may_have_any_length(self):
+    def test_integers_may_be_long(self):
         self.check("long_integers")
+
+    def test_a_call_with_a_long_integer_is_one_success(self):
+        self.check("successes_of_long_integers")
+
+    @known_issue
+    def test_integers_may_have_any_length(self):
+        self.check("longest_integers")
 
     def test_a_buffer_that_only_the_root_uses_may_be_any_empty_array(self):
         self.check("empty_buffers")

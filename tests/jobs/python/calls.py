@@ -89,6 +89,17 @@ def large_integers():
         world.allreduce(1, op="sum" if rank else "prod")
 
 
+def successes_of_long_integers():
+    for op in "sum", "prod", "min", "max":
+        world.allreduce(-2**1022 if rank else 1, op=op)
+    world.broadcast(2**63, 0)
+    expect.assertEqual(world.successes, 5)
+
+
+def longest_integers():
+    expect.assertEqual(world.broadcast(2**5000, 0), 2**5000)
+
+
 def long_integers():
     for values in ([2**64] * 4, [1, 2**63, -2**63, 7], [2**63 - 1, 1 - 2**63, -1, 2], [-3**500, 2**127, -2**71, 5],
                    [numpy.uint64(2**64 - 1), numpy.int8(-1), 2**72 - 1, 1], [-2**64, -2**65, -2**66, -2**67]):

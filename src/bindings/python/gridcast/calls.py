@@ -28,8 +28,7 @@ class Call:
         self.counts = []
         self.refusal = ""
         self.signature = ""
-        # If the call is to return a number: makes it, given the members and a way to make more calls.
-        self.number = None
+        self.number = None  # If the call is to return a number: makes it, given the members.
         self.output = self.target  # The program's own array, of which `target` may be a packed copy.
         self.in_place = False
 
@@ -48,20 +47,21 @@ class Call:
         if not arrays.is_number(number):
             raise TypeError("missing 1 required argument: only a number needs no output array")
         room = numpy.array(number)
-        self.number = lambda members, further: room.item()
+        self.number = lambda members: room.item()
         return room
 
-    def room_for_broadcast(self, number, root):
+    def room_for_broadcast(self, number, is_root):
         if not integers.is_integer(number):
             return self.room_for(number)
-        room, self.number = integers.for_broadcast(int(number), root)
+        room, self.number = integers.for_broadcast(int(number) if is_root else 0)
         self.signature = "an integer"
         return room
 
     def reduce_number(self, number, op, rank, size):
         if integers.is_integer(number) and op in integers.COMBINE:
             self.signature = f"{op} of integers"
-            room, op, self.number = integers.for_allreduce(int(number), op, rank, size)
+            room, self.number = integers.as_sum(int(number), op, rank, size)
+            op = "sum"
         else:
             room = self.room_for(number)
         self.fill(room, room).reduce_with(op)

@@ -95,9 +95,7 @@ def _collective(describe):
             call.refuse(error)
             wait = wait is not False
         outcome = self._issue(call, wait)
-        if call.number is None or not wait:
-            return outcome
-        return call.number(outcome.members, self._issue_further)
+        return outcome if call.number is None or not wait else call.number(outcome.members)
 
     this, _, *rest = inspect.signature(describe).parameters.values()
     wait = inspect.Parameter("wait", inspect.Parameter.KEYWORD_ONLY, default=True)
@@ -163,7 +161,7 @@ class Communicator:
     @_collective
     def broadcast(self, call, data, root):
         if arrays.is_number(data):
-            data = call.room_for_broadcast(data, root)
+            data = call.room_for_broadcast(data, root == self.rank)
         call.fill_elementwise(*((data, None) if root == self.rank else (None, data)), root)
 
     @_collective
@@ -257,17 +255,6 @@ class Communicator:
             return Request(call.start_on(self._handle()), call)
         # The request gets no name: a traceback would keep it, open, after the call had raised.
         return successful(call.finish(call.start_on(self._handle()).wait_or_abandon()))
-
-    def _issue_further(self, collective, source, target, root=0, op=None):
-        """A further call for integers that the first could not hold."""
-        call = Call(collective)
-        call.signature = "long integers"
-        if collective == "broadcast":
-            source, target = (source, None) if root == self.rank else (None, target)
-        call.fill(source, target, root)
-        if op is not None:
-            call.reduce_with(op)
-        return self._issue(call, wait=True)
 
 
 def _opened(outcome, native):
