@@ -9,3 +9,5 @@
 **Test.** `jobs.CheckOnSeveralMachines.a_machine_that_is_started_again_ends_it_unfinished`.
 
 **Cost.** The check must be run afresh on all machines.
+
+**Checked.** An independent tester reran the case, and started the first machine again too: all ended `unfinished`. A launcher that was started again before the check began, or a second check straight after a first, was not taken for one that came back.

@@ -9,3 +9,5 @@
 **Test.** `jobs.Starting.a_rank_that_dies_inside_join_ends_the_job`, which hangs without the fix.
 
 **Cost.** A job is ended if its first map takes over 10 s to reach any rank after one that voted for it has died.
+
+**Checked.** An independent tester saw such a job end after 10 to 11 s, on one machine and on three. If the command was run again 3 s after the death, the job began and ended well.

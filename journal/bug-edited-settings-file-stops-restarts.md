@@ -10,3 +10,5 @@ Another tester found that `/dev/null` could then not be copied. It is passed on 
 **Test.** `jobs.Restarts.a_restart_has_the_settings_with_which_the_job_began`, which hangs without the fix.
 
 **Cost.** One more file in the launcher's folder.
+
+**Checked.** An independent tester reran the case, and tried a link to a read-only file, and `/dev/null` after its fix. All passed. A pipe is refused with 1.

@@ -13,3 +13,5 @@
 **Still open.** If all the others have ended well before the launcher asks, the job's code is still 0. Another tester saw that in two of three jobs whose rank died before the last call.
 The others were told `membership_changed` all the same. To count their leaving as a call would fail programs in which only some ranks end by `_exit`. Ranks would have to leave notes of whom they had missed,
 and launchers pass those on, which was not written. `jobs.FailFast.a_death_with_code_0_is_not_missed_if_the_others_end_at_once` is expected to fail.
+
+**Checked.** An independent tester saw code 1 in 15 of 15 jobs whose rank called `_exit(0)` some calls before the end, on one machine and on three. None of 12 jobs whose ranks ended so after their last call was failed.

@@ -9,3 +9,5 @@
 **Test.** `jobs.WhatALauncherInherits.output_that_reaches_the_limit_on_files_does_not_end_the_job`.
 
 **Cost.** None.
+
+**Checked.** An independent tester reran the case, and had the event log and `--help` reach the limit too. Each said so, and exited with 1.

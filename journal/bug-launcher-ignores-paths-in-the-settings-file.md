@@ -9,3 +9,5 @@
 **Test.** `jobs.Starting.the_settings_file_may_name_the_state_folder_and_the_key`, which fails without the fix.
 
 **Cost.** None.
+
+**Checked.** An independent tester reran the case, and the state folder was made.

@@ -9,3 +9,5 @@
 **Test.** `jobs.WhatALauncherInherits.blocked_signals_do_not_hide_the_ranks_ends`.
 
 **Cost.** None.
+
+**Checked.** An independent tester reran the case, and the launcher ended.

@@ -10,3 +10,5 @@ in the middle of its file. If the restart had been a `restart` fault, the job th
 **Test.** `jobs.Restarts.a_restarted_rank_may_save_its_state_after_an_eviction_while_the_others_finish`. Without the fix the job exits with 137. The tester's three cases now keep the whole file.
 
 **Cost.** A restarted node that is evicted, and calls `rejoin()` as the job ends, waits for `start-timeout`, as one that was never restarted does.
+
+**Checked.** An independent tester reran the three cases, and every file was whole. A node that was restarted too late to get in still did not hold the job up.

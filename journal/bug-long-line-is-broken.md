@@ -10,3 +10,5 @@ memory without bound, and to make the other rank wait can hang the job. The laun
 **Test.** `jobs.Readers.a_line_that_is_too_long_to_hold_is_printed_whole` fails without the fix, and so does `another_ranks_line_does_not_become_part_of_it`.
 
 **Cost.** None.
+
+**Checked.** An independent tester compared lines of 16 MiB less a byte up to 50 MB on both streams, with and without a last newline. None was changed. Three ranks that wrote 40 MB at once lost no byte, and each kept its label.

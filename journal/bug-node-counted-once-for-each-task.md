@@ -9,3 +9,5 @@
 **Test.** `jobs.OneTaskARank.a_job_that_has_lost_its_majority_is_ended`.
 
 **Cost.** None.
+
+**Checked.** An independent tester reran the case, which ended in 2 s. With one task a rank, a job that lost one node of four went on, and one that lost half came back by `--restarts`.

@@ -9,3 +9,5 @@
 **Test.** `jobs.OceanFiles.another_ranks_checkpoint_is_neither_loaded_nor_overwritten`. Without the fix the job exits with 0.
 
 **Cost.** The format changed. Older files are still read, and must be taken on trust, since they name no rank. Older versions take the new files for damaged.
+
+**Checked.** An independent tester swapped two ranks' files, and the job refused with 2. Going on from files of the older format, and three runs under random kills, all gave the same bits.

@@ -9,3 +9,5 @@
 **Test.** `jobs.OceanFiles.a_read_error_is_not_taken_for_damage`. Without the fix the job goes back to an earlier step.
 
 **Cost.** A checkpoint on a bad sector stops the job until somebody moves it away.
+
+**Checked.** An independent tester reran the case, and the job refused. A file that was cut short still counted as damaged, and the job went back one checkpoint.

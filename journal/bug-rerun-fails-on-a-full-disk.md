@@ -9,3 +9,5 @@
 **Test.** `jobs.FullTemporaryFolder.the_command_that_is_run_again_brings_ranks_back`.
 
 **Cost.** None. A folder that cannot take even an empty file still passes on no request.
+
+**Checked.** An independent tester reran the case on a full file system, and the job ended well.

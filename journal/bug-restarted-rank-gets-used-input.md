@@ -9,3 +9,5 @@
 **Test.** `jobs.Restarts.a_restarted_rank_0_reads_its_input_file_again`.
 
 **Cost.** None.
+
+**Checked.** An independent tester gave it a file whose first line the shell had read. Both of the rank's lives got all the rest.

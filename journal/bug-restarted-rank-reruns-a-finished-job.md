@@ -9,3 +9,5 @@
 **Test.** `jobs.Restarts.nor_is_it_if_its_last_rank_is_killed_and_restarted`. Without the first part the job begins twice, and without the second it does not end.
 
 **Cost.** None.
+
+**Checked.** An independent tester reran the case, and the job ran once. Jobs whose ranks were all killed still began afresh, though one rank or one launcher was 5 s late. The tests' helper `far_apart` only gained a parameter, so they are as strict as before.

@@ -9,3 +9,5 @@
 **Test.** `jobs.HalfUnderALauncher.are_not_taken_for_ended_because_a_spare_machine_calls`.
 
 **Cost.** A machine that was rebooted looks just like a spare. If too few are left for it to rejoin, they now wait for `isolation-timeout`, or for the `gridcast stop` that the newcomer advises. The launchers' messages have one more field.
+
+**Checked.** An independent tester reran the case, and the job went on after the mend. When two launchers of three were killed and run again on the same machines, the job was still ended.

@@ -9,3 +9,5 @@
 **Test.** `jobs.SplitByADeath.the_job_is_ended`, and `but_not_if_the_command_can_be_run_again` for the other side.
 
 **Cost.** A list of nodes in the launchers' messages, while calls wait for a majority. Restarted nodes count towards a piece, so one that is large enough only with them still waits until they give up, at `start-timeout`.
+
+**Checked.** An independent tester saw three split grids ended. No job was ended that could go on: a torus with the same deaths, a piece of over half, a paused middle node, `--restarts`, or a `restart` fault that was still due.

@@ -9,3 +9,5 @@
 **Test.** `jobs.StatusOfAStuckJob.it_names_a_majority_that_has_been_restarted` and `it_names_a_rank_that_stays_in_its_custom_operation`.
 
 **Cost.** Two more fields in a node's status, and two more kinds of culprit in the JSON and the metrics.
+
+**Checked.** An independent tester reran both cases, and each culprit was named. Nobody was blamed in a healthy job.

@@ -9,3 +9,5 @@
 **Test.** `jobs.OneTaskARank.status_and_stop_find_the_job`.
 
 **Cost.** None.
+
+**Checked.** An independent tester ran `status`, `story`, `trace` and `stop` on four tasks, with and without a shared `--state`. Each found the job.
