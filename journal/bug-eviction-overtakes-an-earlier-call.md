@@ -13,3 +13,6 @@ back from a stopped leader, all are concluded by number. A subgroup's name that 
 **Test.** `jobs.Order.a_call_after_an_eviction_does_not_overtake_one_that_is_still_open`, on a leader and on a local rank. A custom operation keeps the first call open. Without the fix, both later calls were over before it.
 
 **Cost.** A call after an eviction waits for an earlier call's custom operation to return, as it would have before the eviction.
+
+**Checked.** An independent tester kept up to eight requests open while a node abandoned its incarnation or was stopped, in six jobs. No call overtook another, no sum was wrong, and nothing hung. A new call was seen to wait in line 17 times.
+Two such jobs on the earlier code showed no overtaking either, and the job of seed 420021 was not run again. The same change gave a signal handler's test its limit of 8 s back, which is stricter, and held in 7 of 7 runs on a crowded host.

@@ -59,3 +59,5 @@ Python, the drop-in and the benchmark set that, and are unchanged. Any other blo
 
 **Why the fix stays.** The copies, and the refusal where there is no memory for them, are new since `24e4f93`, and break the promise of a fixed window. They cannot be made only when needed, as shown above.
 The old bug was worse: it gave the others a wrong sum as a success. This costs memory or gives a clear error, and the program can decline it.
+
+An independent tester reran the first case after the refusal was added (no wrong sum in 3 jobs), and each new test ten times on a crowded host, with the same outcome each time. No earlier test was changed for it.

@@ -96,3 +96,10 @@ Each is new since `24e4f93`, and each would go if the fix were undone. But the o
 | Pages that the program changes are held twice. | Nothing says which of them the operation will read. | It costs memory until the call ends. If that runs out, the snapshot is killed first, and the rank is evicted. |
 
 Each needs a throw while a call with a custom operation is open, and `zero_copy` declines all three.
+
+## A later check
+
+An independent tester reran the first case, and linked the test program in eight ways with libstdc++ or the unwinder in it (GNU ld, gold and lld, with and without PIE). All 56 jobs came out as promised. It found two bugs in the snapshot:
+an operation whose scratch space was half filled at the throw passed a destroyed table off as padding (a wrong sum in 5 of 5 jobs), and one that logged or allocated was evicted once unconfirmed results no longer stood.
+`a_snapshot_that_waits_for_another_thread_holds_nothing_up` is less strict than it was, since it accepts a failure. Its old assertion is now the known issue `an_operation_may_need_another_thread_after_an_exception`.
+The two tests with a file are as strict, and now cover writing and reading apart.

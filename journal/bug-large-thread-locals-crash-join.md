@@ -9,3 +9,5 @@
 **Test.** `jobs.UnusualProcess.may_have_more_thread_local_data_than_a_stack_holds`, whose ranks crash without the fix.
 
 **Cost.** In such a program, its own threads get the larger default too, which takes address space.
+
+**Checked.** An independent tester reran the first cases on the first form of the fix, in Fortran and under both hosts' drop-ins, and none crashed. With the final one, 1,000,000 bytes of such data and elements of 256 KiB succeed in 3 of 3 jobs.

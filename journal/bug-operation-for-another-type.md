@@ -12,3 +12,5 @@ No right answer can be had there. A `Call` that is filled in by hand still takes
 **Test.** `engine.Outcome.AnOperationForOtherElementsIsRefused`. Without the fix all its calls succeed.
 
 **Cost.** `Reduction` has two more members. The check is in the header, so a program gets it once it is compiled again.
+
+**Checked.** An independent tester reran the first cases, which are refused. So are `double` on a struct of two floats, `long double` on complex numbers and the reverse, and a wrong type on one rank alone, after which the next call succeeds.
