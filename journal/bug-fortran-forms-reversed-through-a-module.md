@@ -20,6 +20,9 @@ gfortran tries a type's own forms before its parent's, and finds the parent anew
 `jobs.Fortran.calls_pick_the_same_forms_through_a_module_of_the_programs_own` runs the cases of `buffers.f90` with a module between, and failed before.
 By hand, the tester's calls were also right through one, two and three modules with `only`, and on a `class(gridcast_comm)` and an extension of it.
 
+An independent tester made 19 calls in each of 20 settings, among them submodules, renames, private modules, components and an extension with a form of its own.
+All were right or rightly refused. Before the fix, the submodule's program was refused valid calls and crashed. No test was weakened.
+
 ## Cost
 
 None at run time. Programs must be compiled again.

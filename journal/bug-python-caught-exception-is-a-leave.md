@@ -23,3 +23,5 @@ Python destroys nothing while it unwinds. The traceback keeps each frame and its
 ## Test
 
 `jobs.Python.a_caught_exception_is_a_death_without_a_with_statement` is expected to fail.
+
+An independent tester reran the first case: `MembershipChanged` with `with`, and `Mismatch` without, as the README says.

@@ -22,6 +22,9 @@ The Fortran module and the Python package have no custom operations.
 `jobs.RunTimeCode.nested_functions_are_told_apart` and `callbacks_of_ctypes_need_a_signature`. In `tests/mpi/drop_in_test.py`, `internal_procedures_are_told_apart` and
 `operations_whose_code_was_made_at_run_time_are_told_apart`. All failed before.
 
+An independent tester gave C++ such code as a pointer, a `std::function` and a `std::ref`, and it was refused unless it had a signature. Under both hosts, three kinds of reduction were right with one
+operation, and failed with two. But callbacks of `ctypes` share mpi4py's known issue: a sum and a product of two small integers that were sent as eight `MPI_BYTE` still gave a success. No test was changed.
+
 ## Cost
 
 A correct program that gives the C or C++ API such code, other than that trampoline, must now give a signature too. Under the drop-in it pays what mpi4py's operations do.
