@@ -16,5 +16,5 @@ for `start-timeout` again and again. The check for a stranded job, which was off
 **Cost.** A new note in the launcher's folder.
 
 **Checked.** An independent tester reran the case, and saw it pass with two ranks a node too. With the second fix, the job that had lingered ended in 6 s, and ranks that took longer to save were left to finish.
-That fix has a cost, which the tester saw in 3 of 3 runs. With a short `isolation-timeout` and `--restarts`, a job whose isolated survivors call `rejoin()` is now ended.
-Before, all of its ranks timed out and were restarted, and it began afresh.
+That fix had a cost, which the tester saw in 3 of 3 runs. With a short `isolation-timeout` and `--restarts`, a job whose isolated survivors call `rejoin()` was ended.
+Before, all of its ranks timed out and were restarted, and it began afresh. It is again left alone if all of its nodes still run (`they_are_if_the_rest_rejoin`).

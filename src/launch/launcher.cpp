@@ -622,7 +622,10 @@ class Launcher::Parts {
     std::optional<NodeCount> stranded =
         census_.judge(reports, expects_restarts(), fewest_to_begin());
     const bool is_patient = share_.isolation_timeout() <= kTolerableWait;
-    if (stranded && is_patient && stranded->voters > 0) stranded.reset();
+    // If all nodes still run, each will time out and be restarted, and they can then begin afresh.
+    const bool may_begin_afresh =
+        stranded && job_.restarts > 0 && stranded->nodes == job_.map.live_count();
+    if (stranded && is_patient && (stranded->voters > 0 || may_begin_afresh)) stranded.reset();
     if (!is_patient && census_.awaits_half() && takes_reruns() &&
         std::exchange(told_of_half_, map) != map) {
       tell(

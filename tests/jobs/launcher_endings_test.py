@@ -94,16 +94,24 @@ class Restarts(JobTest):
         self.assertTrue(within(PATIENCE, lambda: '"rank":2,"node":2,"start":1' in events.read_text()), job.output())
         self.assertEqual(self.assertEnds(job).count("is back"), 1)
 
-    def test_nodes_that_nobody_is_left_to_admit_are_not_restarted_again(self):
+    def after_a_majority_is_killed(self, *arguments):
         job = self.launch("--grid", "3x3", "--restarts", 2, "--isolation-timeout", "3s", "--start-timeout", "3600s",
-                          "--evict-silent=false", "--event-log", "events", "--", self.program("saves_when_isolated"))
+                          "--evict-silent=false", "--event-log", "events", "--", self.program("saves_when_isolated"), *arguments)
         wait_until(lambda: job.output().count("joined") == 9, "the job")
         starts = map(json.loads, (self.folder / "events").read_text().splitlines())
         doomed = [it["pid"] for it in starts if it["rank"] < 5]
         for number in signal.SIGSTOP, signal.SIGKILL:  # So that no map is agreed between two deaths.
             for pid in doomed:
                 os.kill(pid, number)
-        self.assertEqual(self.assertEnds(job, 137).count("saved"), 4)
+        return job
+
+    def test_nodes_that_nobody_is_left_to_admit_are_not_restarted_again(self):
+        self.assertEqual(self.assertEnds(self.after_a_majority_is_killed(), 137).count("saved"), 4)
+
+    def test_they_are_if_the_rest_rejoin(self):
+        job = self.after_a_majority_is_killed("rejoin")
+        wait_until(lambda: job.output().count("rejoins") == 4, "the survivors")
+        self.assertIsNone(job.exit_code(6), job.output())
 
     def test_a_restart_has_the_settings_with_which_the_job_began(self):
         (self.folder / "settings.toml").write_text('bandwidth = "2Gbit/s"')
