@@ -9,3 +9,6 @@
 **Test.** `LossyLink.ThatHasALowerShareIsLeftOutOnceItFlaps`, which failed before. It is simulated, and the check's real jobs were not repeated.
 
 **Cost.** One more recovery for such a link. No format changes.
+
+An independent tester repeated the real jobs at `07ed893`. The link was left out within 2 s in all 8, and after 8 s or never in 7 of 8 at `e07fd12`. But so was a link that only damaged one packet in five, in 3 of 3 jobs,
+and [the other fix's](bug-lossy-link-is-taken-for-flapping.md) first test failed again, in 17 of 300 runs. It failed in 0 of 300 without this fix.

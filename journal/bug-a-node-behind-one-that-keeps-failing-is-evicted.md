@@ -33,3 +33,7 @@ A recovery that misses nodes behind others can wait through one more failure, ev
 **Still open.** A map with both nodes needs one life of the node in front that lasts through a survey. If it lives only while another member pauses there is none, and the choice is to evict the node behind
 or to let the job stand still for as long as that goes on. A wave that outlives the nodes in its tree might avoid both, though every call would still fail, since each death fails one. That has not been tried.
 `jobs.FaultsInTurn.a_node_stays_behind_one_that_never_lives_through_a_recovery` is expected to fail.
+
+An independent tester ran real jobs on a line of nine, with one pausing member and one to three nodes behind the dying one. Those were evicted in 2 of 9 jobs, each time after 18 or 19 s, and in 7 of 9 at `e07fd12`.
+At `07ed893` the five timeouts ran on the awake clock of the dying node's neighbour. Where that one and another member kept pausing for 2 s, the rest had no outcome for 73 to 81 s, against 18 to 23 s before, and the node was still evicted.
+The changed test only lost its mark, and is as strict.

@@ -14,3 +14,5 @@ They were chosen from eleven periods of the cuts. Two others still take 49 and 4
 Seed 3,000,071,856 waited 98 s, and now 16 s.
 
 **Cost.** A node whose last link has lately fallen can take up to 16 timeouts to notice that it is alone, and so to begin `isolation-timeout`. No format changes.
+
+An independent tester ran the test's three jobs as real processes, once each. Their longest waits were 8, 15 and 16 s, against 13, 18 and 33 s at `e07fd12`. A last link that had lately fallen, and was then cut one way, held the rest up no longer than before.

@@ -12,3 +12,6 @@ The link is named as lossy and gets a lower share, but the surveys pass, and the
 **Fix.** None has been tried. The second would need a count of data that arrives whole, by length, and a bar that outlasts a map. If that misjudged a link that only flaps, it would evict a healthy node.
 
 **Test.** `jobs.SlowVerdicts.an_only_link_that_*` are both expected to fail.
+
+An independent tester dropped or damaged the long packets of such a link in 10 real jobs, and the node behind it was left out after 3 s in each.
+At `07ed893` the simulated link that should pass only hellos passed a survey too, and was never given up. With the library of `e07fd12` that took 21 s.

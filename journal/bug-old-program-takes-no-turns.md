@@ -9,3 +9,5 @@
 **Test.** `engine.Outcome.ACallHasNoMemberBeyondThoseThatEarlierProgramsFillIn` does not compile with such a member.
 
 **Cost.** None.
+
+An independent tester reran both cases, with the headers of `24e4f93` and of `e07fd12`, and got no wrong sum. The cases of the three fixes that were mended with it passed too. No existing test lost a check.

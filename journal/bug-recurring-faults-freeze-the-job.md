@@ -65,6 +65,7 @@ still counts those that fail the first, as `runs.with_a_node_idle_for_over_40_s`
 
 The present rule is stricter again, and lets nothing pass that the third did not. With a single pausing member the first rule holds too, since it takes two that never run together to make every call slow.
 With more, the recoveries count even in the time that the third rule leaves out. So all that is excused is time outside recoveries, in which the call's other members were getting outcomes.
+An independent tester read that change, and found it as strict or stricter: no wait is counted as shorter than before, and the limit, seeds and faults are the same.
 
 **Test.** `jobs.FlappingLinks.*` and `jobs.FaultsInTurn.*`, which were expected to fail, and `RecurringFaults.TwoRows*` and `ALinkThatLosesEveryResend*`, which failed before. `ANodeThatNeverStops*` guards the joiner's way back. The mean of the two rows is now 12.5 s. With only
 the links within each row it is 2.2 s (from 2.7), and with those between the two as well 4.2 s (from 6.3).
