@@ -23,6 +23,9 @@ By hand, the tester's calls were also right through one, two and three modules w
 An independent tester made 19 calls in each of 20 settings, among them submodules, renames, private modules, components and an extension with a form of its own.
 All were right or rightly refused. Before the fix, the submodule's program was refused valid calls and crashed. No test was weakened.
 
+Another independent tester found the same in `gather` and `scatter`: a scalar of a derived type was refused, and a scatter of allocated strings succeeded. This fix mends those too, and the tester's ten checks
+are right. `jobs.Fortran.gather_and_scatter_know_derived_types_with_or_without_a_module_between` has them.
+
 ## Cost
 
 None at run time. Programs must be compiled again.

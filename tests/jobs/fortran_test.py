@@ -67,6 +67,11 @@ class Fortran(JobTest):
             with self.subTest(case):
                 self.check(case, "buffers_through_a_module")
 
+    def test_gather_and_scatter_know_derived_types_with_or_without_a_module_between(self):
+        for program in "buffers_fortran", "buffers_through_a_module":
+            with self.subTest(program):
+                self.check("derived_blocks", program)
+
     @known_issue
     def test_a_request_takes_a_scalar_of_a_derived_type(self):
         self.check_known("derived_scalar_in_request")

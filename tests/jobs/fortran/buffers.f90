@@ -37,6 +37,7 @@ program buffers
   if (which == "derived_part") call derived_part()
   if (which == "derived_scalar_in_request") call derived_scalar_in_request()
   if (which == "derived_arrays") call derived_arrays()
+  if (which == "derived_blocks") call derived_blocks()
   if (which == "any_rank") call any_rank()
   if (which == "blocks_of_any_rank") call blocks_of_any_rank()
   if (which == "parts_of_elements") call parts_of_elements()
@@ -265,6 +266,26 @@ contains
     call world%start(gridcast_broadcast, request, gridcast_buffer(corner), gridcast_buffer(corner))
     call request%wait(outcome)
     call expect(outcome%ok() .and. corner%x == 1, "the root's corner")
+  end subroutine
+
+  subroutine derived_blocks()
+    type :: point
+      integer :: x, y
+    end type
+    type :: named
+      character(:), allocatable :: name
+    end type
+    type(point) :: corner, corners(2)
+    type(named) :: sea(1), seas(2)
+    corner = point(rank, 10 + rank)
+    call world%gather(corner, corners, 1)
+    call expect(rank == 0 .or. all(corners%y == [10, 11]), "each rank's scalar")
+    corners = [point(1, 2), point(3, 4)]
+    call world%scatter(corners, corner, 0)
+    call expect(corner%y == 2 + 2*rank, "a scalar for each rank")
+    if (rank == 0) seas(2)%name = "Baltic"
+    call world%scatter(seas, sea, 0, outcome=outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of an allocated string")
   end subroutine
 
   subroutine derived_arrays()
