@@ -28,3 +28,16 @@ operation, and failed with two. But callbacks of `ctypes` share mpi4py's known i
 ## Cost
 
 A correct program that gives the C or C++ API such code, other than that trampoline, must now give a signature too. Under the drop-in it pays what mpi4py's operations do.
+
+## What is still open
+
+That refusal is a bug of the fix's own, which a developer found by reading: the documents allowed the call, and it used to give the right answer.
+`jobs.RunTimeCode.one_that_all_ranks_give_needs_none` is expected to fail.
+
+| way out | why not |
+| --- | --- |
+| Compare the code, or its address | Two callbacks of `ctypes` have the same code, and one has different addresses on two ranks. |
+| Try the function on a few values | Two that differ elsewhere would still give a mixture as a success. |
+| Reduce on every rank and compare, as the drop-in does | Not built. That takes several collectives, and here a call has one number, may be a request, and may lose members between them. |
+
+The fix stays, since the old bug was worse. That was a wrong result as a success, which nothing showed. This fails alike on all ranks, at the first call, loses nothing, and says that a signature mends it.

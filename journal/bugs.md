@@ -111,7 +111,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Through a module of the program's own, Fortran's generic calls picked other forms](bug-fortran-forms-reversed-through-a-module.md)
 - [Fortran's `start` refuses a scalar of a derived type](bug-fortran-start-refuses-derived-scalars.md) **open**
 - [Fortran strings moved the wrong bytes](bug-fortran-strings-move-the-wrong-bytes.md) **open**
-- [Different operations counted as one if their code was made at run time](bug-run-time-code-counts-as-one.md)
+- [Different operations counted as one if their code was made at run time](bug-run-time-code-counts-as-one.md) **open**
 - [In Python, a caught exception is a leave unless the communicator is in a `with`](bug-python-caught-exception-is-a-leave.md) **open**
 - [Python refused two requests on different fields of one array](bug-python-disjoint-fields-refused.md)
 - [Python compared most dtypes only by their size](bug-python-dtypes-compared-by-size.md)

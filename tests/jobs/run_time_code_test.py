@@ -2,7 +2,7 @@
 import platform
 import sys
 
-from harness import BUILD, SOURCE, JobTest, main, unsanitized
+from harness import BUILD, SOURCE, JobTest, known_issue, main, unsanitized
 
 SUM = """
 #include <gridcast/gridcast.h>
@@ -69,6 +69,11 @@ class RunTimeCode(JobTest):
 
     def test_callbacks_of_ctypes_need_a_signature(self):
         self.check(SUM, ["-shared", "-fPIC"], [sys.executable, "-c", CALLBACKS], "refused, a sum")
+
+    @known_issue
+    def test_one_that_all_ranks_give_needs_none(self):
+        script = CALLBACKS.replace("multiply if library.join() == 0", "add if library.join() == 0")
+        self.check(SUM, ["-shared", "-fPIC"], [sys.executable, "-c", script], "a sum, a sum")
 
 
 if __name__ == "__main__":
