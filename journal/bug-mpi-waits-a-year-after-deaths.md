@@ -41,12 +41,13 @@ Another check refused the calls to one node of 2x2, and paused each rank in turn
 but for a pause of the very node that refuses calls. That one makes no calls of its own meanwhile, so it looked just like a dead one.
 
 But it can call before it is paused. So in `MPI_Init` each leader now opens an idle connection to each neighbour (`standby_lifelines.hpp`), which its kernel keeps in a pause and closes at a death.
-Refusals do not count while that is open. The neighbour wakes the node by it, and the node lets go a second after it has begun to make calls.
+Refusals do not count while that is open. The neighbour wakes the node by it, and the node lets go a second after it has begun to make calls, on the sides where it is not the caller.
 `jobs.DropIn.a_pause_of_the_node_that_refuses_all_calls_only_delays_the_first_sum` failed before. `the_first_sum_still_fails_if_a_sleeping_node_can_have_no_line` shows that a firewall alone
 brings no endless wait. If the network forbids or drops the idle connection too, a paused node shows nothing that a dead one does not, and the start fails as before.
 
 An independent tester paused three of the nodes of 2x2 behind a firewall for 15 s, one in each job, and the sums succeeded. A death in such a pause failed them 9 s later. The changed test is stricter.
 At `bf587b6` they still failed, 3 times of 3, if that node woke while a neighbour was paused, and was then paused itself: it had let go before it had a line.
+That has been [fixed since](bug-mpi-firewalled-node-paused-after-it-woke.md).
 
 ## Cost
 

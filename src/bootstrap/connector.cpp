@@ -216,6 +216,7 @@ class Connector::Desk {
   bool has_long_refused_calls(Side& side, std::error_code error) {
     const bool refused = side.may_be_asleep && error == asio::error::connection_refused;
     const Time now = os::clock_now();
+    if (refused && calls(side.direction)) standby_lifelines_.own.erase(side.direction);
     const bool counts = refused && !waits_behind_a_firewall(side);
     side.refused_since = counts ? std::min(side.refused_since, now) : kNever;
     return counts && now - side.refused_since >= settings_.timeouts.give_up();
@@ -242,7 +243,7 @@ class Connector::Desk {
 
   Coroutine<> let_standby_lifelines_go() {
     co_await pause_for(kConnectTimeout);
-    standby_lifelines_.own.clear();
+    std::erase_if(standby_lifelines_.own, [](const auto& own) { return !calls(own.first); });
   }
 
   Coroutine<> try_calling(Side& side) {

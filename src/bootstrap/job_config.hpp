@@ -16,7 +16,7 @@ using AgreedSettings = std::map<std::string, std::string>;
 
 // See standby_lifelines.hpp. They must not outlast the node's listeners.
 struct StandbyLifelines {
-  std::vector<os::Descriptor> own;
+  std::map<Direction, os::Descriptor> own;
   std::map<Direction, os::Descriptor> of_neighbours;
 };
 

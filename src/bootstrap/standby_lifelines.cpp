@@ -77,8 +77,8 @@ StandbyLifelines make_standby_lifelines(const JobConfig& job,
   StandbyLifelines lifelines;
   for (const auto& [side, place] : job.neighbours) {
     const NodeId callee = settings.shape.neighbour(settings.node(), side).value_or(settings.node());
-    lifelines.own.push_back(call(place.host, ports.at(index(callee) * settings.ranks_per_node),
-                                 word_for(job, callee, opposite(side))));
+    lifelines.own.emplace(side, call(place.host, ports.at(index(callee) * settings.ranks_per_node),
+                                     word_for(job, callee, opposite(side))));
   }
   exchange("called");
   if (listener) take_calls(job, listener, job.neighbours.size(), lifelines.of_neighbours);

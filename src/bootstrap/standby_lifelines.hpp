@@ -5,8 +5,9 @@
 // it allows. The connection stays idle. Its kernel keeps it open in a pause, and closes it at a
 // death.
 //
-// A neighbour whose calls are refused wakes the node by it. The node lets go once it has had time
-// to make calls of its own, since its refusals then show a firewall that no wait will mend.
+// A neighbour whose calls are refused wakes the node by it. The node lets go once it is awake and
+// cannot make that line itself, since its refusals then show a firewall that no wait will mend. So
+// on a side where it is the caller, it holds on unless its own calls are refused too.
 #pragma once
 
 #include "bootstrap/job_config.hpp"

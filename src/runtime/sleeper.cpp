@@ -49,7 +49,7 @@ Sleeper::Sleeper(bootstrap::JobConfig job, const decltype(JoinOptions::exchange)
   // This exchange also keeps any rank from going on before all are listening.
   compare_terms(job_, exchange);
   job_.standby_lifelines = bootstrap::make_standby_lifelines(job_, exchange);
-  for (const os::Descriptor& own : job_.standby_lifelines.own) listener_->listen_to(own);
+  for (const auto& [side, own] : job_.standby_lifelines.own) listener_->listen_to(own);
 }
 
 std::optional<bootstrap::JobConfig> Sleeper::sleep() {

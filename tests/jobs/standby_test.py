@@ -4,7 +4,7 @@ import re
 import signal
 import sys
 
-from harness import BUILD, CannotRun, JobTest, known_issue, main
+from harness import BUILD, CannotRun, JobTest, known_issue, main, within
 
 
 class Standby(JobTest):
@@ -137,6 +137,18 @@ class DropIn(JobTest):
         job.must_say("refuses calls")
         self.assertFalse(job.says("the call failed", 5), job.output())
         os.kill(int((self.folder / "pid").read_text()), signal.SIGCONT)
+        self.assertNotIn("the call failed", self.assertEnds(job))
+
+    def test_so_does_one_that_begins_after_it_woke_and_before_it_has_a_line(self):
+        job = self.scene("woken_and_paused_behind_a_firewall")
+        self.assertTrue(within(60, lambda: job.output().count("calling") == 3), job.output())
+        self.assertFalse(job.says("the call failed", 3), job.output())
+        first, second = (int((self.folder / name).read_text()) for name in ("pid", "firewalled"))
+        os.kill(second, signal.SIGSTOP)
+        os.kill(first, signal.SIGCONT)
+        has_failed = job.says("the call failed", 14)
+        os.kill(second, signal.SIGCONT)
+        self.assertFalse(has_failed, job.output())
         self.assertNotIn("the call failed", self.assertEnds(job))
 
     def test_the_first_sum_still_fails_if_a_sleeping_node_can_have_no_line(self):

@@ -952,6 +952,12 @@ void first_sum_beside_a_refused_link() {
   say_if_a_sum_fails(MPI_COMM_WORLD, kLong / 4);
 }
 
+// The test makes the second pause, which is rank 1's.
+void first_sum_with_two_pauses_and_a_firewall() {
+  if (rank == 1) std::ofstream("firewalled") << getpid() << '\n';
+  first_sum_beside_a_refused_link<3>();
+}
+
 void first_sum_beside_a_sleeper_that_refuses_calls() {
   if (rank == 3) refuse_all_calls();
   MPI_Barrier(MPI_COMM_WORLD);
@@ -1120,6 +1126,7 @@ int main(int argc, char** argv) {
       {"no_thread_to_spare", first_sum_on_a_copy_with_no_thread_to_spare},
       {"refused_link", first_sum_beside_a_refused_link<2>},
       {"paused_behind_a_firewall", first_sum_beside_a_refused_link<1>},
+      {"woken_and_paused_behind_a_firewall", first_sum_with_two_pauses_and_a_firewall},
       {"asleep_behind_a_firewall", first_sum_beside_a_sleeper_that_refuses_calls},
       {"digest", digest_of_a_long_sum},
       {"digests", digests_of_sums},
