@@ -35,9 +35,9 @@ An independent check read the first change and ran the first case again, which h
 An independent tester compared 250 seeded reductions on five grids, with and without a split, and the bits were the same. Threads and an open `MPI_Comm_idup` did no harm.
 But at `afeb718` a rank that alone made a long sum hung the job, 4 times of 4, where it had ended it with an error. The changed `a_rank_that_alone_made_such_a_sum_gets_no_stale_message` leaves that case out, so it is less strict.
 The other replacements are as strict. Under MPICH, such a sum also failed in a program that held all the communicators that it may.
+[The hang](bug-mpi-lone-sum-hangs-on-a-split-node.md) and [the failure](bug-mpi-split-node-needs-a-communicator.md) have been fixed since, and that test has its first scene again.
 
 ## Cost
 
-Each such sum is planned anew, and makes a communicator of the host's. A node's first member holds copies of all its node's inputs and outputs, and of whatever it has
-not yet read. The sum has the host's guarantees: its messages may share links, and no fault is survived. A rank that alone makes one, by mistake, used to fail at once.
-It now waits in the host until the others make one too, and the communicator then fails for good.
+Each such sum is planned anew. A node's first member holds copies of all its node's inputs and outputs, and of whatever it has
+not yet read. The sum has the host's guarantees: its messages may share links, and no fault is survived.

@@ -34,6 +34,7 @@ did not do it again. That is unexplained. The test now asks for an exit code of 
 
 An independent tester ran 64 jobs with the workers polled, over TCP and shared memory, with threads and from an exit handler, and 32 without. All ended. The changed test waits longer, and is as strict about a hang.
 At `0033bae`, a sum on [a node that is on two machines](bug-mpi-node-on-two-machines.md) sent messages with no polling to follow. That hung 8 jobs of 8 over TCP, against 6 for the host alone, and none with the polling.
+It has been [fixed since](bug-mpi-split-node-hangs-finalize.md).
 
 ## Cost
 

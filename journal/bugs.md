@@ -134,6 +134,9 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Fortran's `MPI_FINALIZE` crashed in a library that was opened at run time](bug-mpi-fortran-finalize-in-a-plugin.md)
 - [A lack of memory made the drop-in skip a call](bug-mpi-lack-of-memory-skips-a-call.md)
 - [An MPI job hung when a node's ranks were on two machines](bug-mpi-node-on-two-machines.md)
+- [There, a rank that alone made a long sum hung the job](bug-mpi-lone-sum-hangs-on-a-split-node.md) **open**
+- [There, a long sum failed in a program that had used up its communicators](bug-mpi-split-node-needs-a-communicator.md)
+- [There, a long sum hung MPICH's MPI_Finalize](bug-mpi-split-node-hangs-finalize.md)
 - [The drop-in compared neither a program's own operation nor its type](bug-mpi-own-operation-not-compared.md) **open**
 - [A program's own operation was very slow on a column type](bug-mpi-own-operation-slow-on-columns.md)
 - [The drop-in named no stopped rank but a node's first](bug-mpi-stopped-second-rank-unnamed.md)

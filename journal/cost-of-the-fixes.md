@@ -45,6 +45,7 @@ Two were timed again at `fbf0a6f`, after most of the later fixes:
   [p times the work](bug-mpi-own-operation-not-compared.md) for an operation of mpi4py's on p ranks.
 - With `evict-silent` off, as under the drop-in, each link has [two more connections](bug-raw-child-hides-a-death.md).
 - The drop-in's `MPI_Init` leaves [two idle connections](bug-mpi-waits-a-year-after-deaths.md) on each link.
+- Where a node's ranks are on two machines, the drop-in puts [a short sum](bug-mpi-lone-sum-hangs-on-a-split-node.md) before each reduction, barrier and allgather.
 - A custom operation whose code was made at run time [needs a signature](bug-run-time-code-counts-as-one.md).
 - Sums may have [other bits](bug-bits-differ-with-the-machines.md) than before.
 - Fortran's assumed-rank arguments need `allgather_any_rank` for `allgather`, and `class(*)` arrays are refused.

@@ -84,6 +84,18 @@ class DropIn(JobTest):
     def test_a_new_communicators_first_sum_fails_if_a_rank_finalizes_instead(self):
         self.assertIn("the call failed", self.assertEnds(self.scene("first_sum_on_a_copy_meets_finalize")))
 
+    @known_issue
+    def test_so_does_a_sum_where_a_nodes_ranks_are_on_two_machines(self):
+        (self.folder / "boot_id").write_text("12345678-1234-1234-1234-123456789abc\n")
+        mount = "mount --bind boot_id /proc/sys/kernel/random/boot_id"
+        if self.spawn("unshare", "-m", "sh", "-c", mount).exit_code() != 0:
+            self.skipTest("it needs a mount namespace")
+        job = self.scene("long_sum_meets_finalize", "env", "GRIDCAST_GRID=1x2", "GRIDCAST_THRESHOLD=0", "unshare", "-m",
+                         "sh", "-c", f'[ $OMPI_COMM_WORLD_RANK != 3 ] || {mount}; exec "$0" "$1"')
+        job.must_say("on two machines")
+        job.must_say("calling")
+        self.assertTrue(job.says("the call failed", 8), job.output())
+
     def assertEndsWithASummaryToo(self, start):
         control = start("GRIDCAST_SUMMARY=0")
         if control.exit_code() != 0:

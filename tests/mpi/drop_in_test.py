@@ -366,7 +366,7 @@ class Start(MpiTest):
     def test_a_grid_that_does_not_fit_the_job_is_explained(self):
         self.assertIn("needs 9 ranks", self.scene("sums", grid="3x3", succeeds=False))
 
-    def with_rank_3_elsewhere(self, scene, **arguments):
+    def with_rank_3_elsewhere(self, scene, *wrapper, **arguments):
         # To Gridcast, a process with another boot id is on another machine. UCX reads only the
         # digits, and so stays off TCP, over which MPICH 4.0 can hang in MPI_Finalize by itself.
         with open("/proc/sys/kernel/random/boot_id") as own_id:
@@ -376,7 +376,7 @@ class Start(MpiTest):
             self.skipTest("it needs a mount namespace")
         own = f"""[ ${{PMI_RANK:-$OMPI_COMM_WORLD_RANK}} = 3 ] || exec "$0" {scene}
                   exec unshare -m sh -c '{elsewhere}; exec "$0" {scene}' "$0" """
-        return self.mpirun("sh", "-c", own, program("scenes"), **arguments)
+        return self.mpirun(*wrapper, "sh", "-c", own, program("scenes"), **arguments)
 
     def assertSameBitsWithASplitNode(self, count, **arguments):
         def digests():
@@ -399,6 +399,23 @@ class Start(MpiTest):
 
     def test_a_rank_that_alone_made_such_a_sum_gets_no_stale_message(self):
         self.with_rank_3_elsewhere("one_long_sum_on_a_split_node", ranks=8, emulate=None)
+
+    def test_nor_does_one_that_skipped_a_short_sum(self):
+        self.with_rank_3_elsewhere("skipped_sum_on_a_split_node", ranks=8, emulate=None)
+
+    def test_such_a_sum_fails_if_the_others_make_another_collective(self):
+        self.with_rank_3_elsewhere("long_sum_meets_a_barrier", ranks=8, emulate=None)
+
+    def test_such_a_sum_needs_no_communicator_to_spare(self):
+        self.with_rank_3_elsewhere("no_communicator_to_spare", grid="1x2")
+
+    def test_threads_make_such_sums_at_once(self):
+        self.assertIn("took 120 calls", self.with_rank_3_elsewhere("threads_sum_floats", grid="1x2"))
+
+    def test_such_a_sum_leaves_nothing_in_the_host_that_hangs_finalize(self):
+        over_tcp = ["env", "UCX_TLS=tcp,self", "UCX_NET_DEVICES=lo", "MPIR_CVAR_NOLOCAL=1"]
+        for summary in 0, 1:
+            self.with_rank_3_elsewhere("long_sum_and_late_poller", *over_tcp, grid="1x2", summary=summary)
 
     def test_the_host_runs_everything_if_a_nodes_ranks_are_on_two_machines(self):
         output = self.with_rank_3_elsewhere("sums", grid="1x2")

@@ -1031,8 +1031,72 @@ void wrong_sums_on_a_split_node() {
   expect(rank != 0 || total == std::vector(kLong / 4, float(size)), "every rank in it");
 }
 
-// The root's first sum is long by mistake. No later one may be given the others' first.
+// The root's first sum is long by mistake. Its second must not be given the others' first.
 void one_long_sum_on_a_split_node() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  std::vector<float> mine(kLong / 4, 1);
+  std::vector<float> total(kLong / 4);
+  const auto sum = [&](int count) {
+    return MPI_Reduce(mine.data(), total.data(), count, MPI_FLOAT, MPI_SUM, 0, MPI_COMM_WORLD);
+  };
+  if (rank == 0) expect(sum(kLong / 4) != MPI_SUCCESS, "the long sum to fail");
+  const int code = sum(1);
+  expect(rank != 0 || code != MPI_SUCCESS, "no stale message");
+}
+
+int long_sum_of_floats(MPI_Comm comm) {
+  std::vector<float> values(kLong / 4, 1);
+  const int code = MPI_Allreduce(MPI_IN_PLACE, values.data(), kLong / 4, MPI_FLOAT, MPI_SUM, comm);
+  expect(code != MPI_SUCCESS || values == std::vector(kLong / 4, float(size)), "every rank in it");
+  return code;
+}
+
+void long_sum_meets_a_barrier() {
+  MPI_Comm world = MPI_COMM_WORLD;
+  MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
+  expect((rank == 0 ? long_sum_of_floats(world) : MPI_Barrier(world)) != MPI_SUCCESS, "a failure");
+}
+
+void long_sum_meets_finalize() {
+  if (rank != 0) return;
+  say("calling\n");
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  if (long_sum_of_floats(MPI_COMM_WORLD) != MPI_SUCCESS) say("the call failed\n");
+}
+
+// MPICH has room for about 2,000. Open MPI has more than this takes.
+void long_sum_with_no_communicator_to_spare() {
+  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+  std::vector<MPI_Comm> held;
+  for (MPI_Comm copy{}; held.size() < 3000 && MPI_Comm_dup(MPI_COMM_SELF, &copy) == MPI_SUCCESS;) {
+    held.push_back(copy);
+  }
+  long_sum_of_floats(MPI_COMM_WORLD);
+  for (MPI_Comm& copy : held) MPI_Comm_free(&copy);
+}
+
+void threads_sum_floats() {
+  std::vector<std::pair<MPI_Comm, float>> jobs = {{split(0), 1}, {split(0), 2}, {split(0), 3}};
+  std::vector<std::jthread> workers;
+  workers.reserve(jobs.size());
+  for (const auto& job : jobs) {
+    workers.emplace_back([job] {
+      for (int count = 1; count < 5000; count += 500) {
+        std::vector values(count, job.second);
+        MPI_Allreduce(MPI_IN_PLACE, values.data(), count, MPI_FLOAT, MPI_SUM, job.first);
+        expect(values == std::vector(count, job.second * float(size)), "this thread's sum");
+      }
+    });
+  }
+}
+
+void long_sum_and_late_poller() {
+  long_sum_of_floats(MPI_COMM_WORLD);
+  late_poller_in_finalize();
+}
+
+// The root skips a short sum. No later one may be given the others' first.
+void skipped_sum_on_a_split_node() {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   std::vector<float> mine(kLong / 4, 1);
   std::vector<float> total(kLong / 4);
@@ -1132,6 +1196,12 @@ int main(int argc, char** argv) {
       {"digests", digests_of_sums},
       {"wrong_sums_on_a_split_node", wrong_sums_on_a_split_node},
       {"one_long_sum_on_a_split_node", one_long_sum_on_a_split_node},
+      {"skipped_sum_on_a_split_node", skipped_sum_on_a_split_node},
+      {"long_sum_meets_a_barrier", long_sum_meets_a_barrier},
+      {"long_sum_meets_finalize", long_sum_meets_finalize},
+      {"no_communicator_to_spare", long_sum_with_no_communicator_to_spare},
+      {"long_sum_and_late_poller", long_sum_and_late_poller},
+      {"threads_sum_floats", threads_sum_floats},
       {"offsets", long_maximum_of_offsets},
       {"one_long_broadcast", one_long_broadcast_on_a_copy},
       {"halves", halves_that_choose_differently},
@@ -1140,8 +1210,8 @@ int main(int argc, char** argv) {
   };
   const auto scene = scenes.at(argv[1]);
   int provided = 0;
-  const bool has_threads = scene == threads || scene == worker_at_exit ||
-                           scene == operation_waits_for_a_lock ||
+  const bool has_threads = scene == threads || scene == threads_sum_floats ||
+                           scene == worker_at_exit || scene == operation_waits_for_a_lock ||
                            scene == two_threads_meet_a_new_parent;
   MPI_Init_thread(&argc, &argv, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);

@@ -35,6 +35,12 @@ bool has_one_result_whoever_runs_it(const Offer& offer) noexcept {
          is_exact(*offer.op, Datatype(offer.type));
 }
 
+// MPI lets any collective do so, but programs count on leaving a short broadcast or gather early.
+bool may_wait_for_all_ranks(const Offer& offer) {
+  return offer.op || offer.collective == Collective::barrier ||
+         offer.collective == Collective::allgather;
+}
+
 // Returns null once `take` has run the call on Gridcast, or else why the host is to run it.
 template <class Take>
 const char* take_or_decline(const Offer& offer, Twin& twin, Take take) try {
@@ -82,6 +88,7 @@ int route(const Offer& offer, Host host, Take take, MPI_Comm comm, Arguments... 
         if (in_forked_child()) return refuse_forked_child();
         reason = take_or_decline(offer, *twin, [&] { take(*twin, arguments...); });
       }
+      if (reason != nullptr && may_wait_for_all_ranks(offer)) twin->require_that_no_rank_takes_it();
     } catch (...) {
       return raise_current_exception(comm);
     }

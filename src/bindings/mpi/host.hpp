@@ -75,7 +75,7 @@ std::string host_error(int code);
 int raise_current_exception(MPI_Comm comm);
 
 // The drop-in's own duplicates, which are first used in MPI_Init if they ever are. The world's is
-// made only for a summary or a last barrier, since that sends messages (see launcher_exchange.hpp).
+// made only for a summary or a split node, since that sends messages (see launcher_exchange.hpp).
 MPI_Comm private_world();
 MPI_Comm private_self();
 

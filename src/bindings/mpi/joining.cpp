@@ -125,7 +125,7 @@ void join_through_host() {
     private_self();
     if (settings.summary && !should_exchange_through_launcher()) private_world();
     // A node's ranks share memory and a local socket. Apart, they would wait for each other.
-    if (!rule().split_node().empty()) {
+    if (rule().may_take_anything() && !rule().split_node().empty()) {
       prepare_for_split_node(options);
     } else if (rule().may_take_anything()) {
       stand_by(options);

@@ -1,7 +1,10 @@
 #include "split_node.hpp"
 
+#include <algorithm>
 #include <array>
 #include <deque>
+#include <mutex>
+#include <set>
 
 #include "gridcast/without_nodes.hpp"
 
@@ -11,36 +14,85 @@ namespace {
 // Never destroyed, since an exit handler may still make calls.
 const RunWithoutNodes* run_without_nodes = nullptr;
 
-// Each call has a communicator of its own, so its messages meet no others.
+// What the ranks tell each other before a call. A bit differs if it is set on some rank both in a
+// word and in its complement.
+struct Words {
+  std::array<std::uint64_t, 2> steps = {UINT64_MAX, UINT64_MAX};
+  std::array<std::uint64_t, 2> call = {};
+  std::array<std::uint64_t, 2> function = {};
+  std::uint64_t is_taken = 0;
+};
+
+// On the program's own communicator, as one more of its collectives.
+Words joined(Words words, MPI_Comm comm) {
+  const int code = GRIDCAST_HOST(Allreduce)(
+      MPI_IN_PLACE, &words, sizeof words / sizeof(std::uint64_t), MPI_UINT64_T, MPI_BOR, comm);
+  if (code != MPI_SUCCESS) throw Failed(host_error(code));
+  return words;
+}
+
+// A tag that no other open call of this rank receives with.
+class OwnTag {
+ public:
+  OwnTag() {
+    const std::scoped_lock lock(all().mutex);
+    while (!all().in_use.insert(tag_).second) ++tag_;
+  }
+  OwnTag(const OwnTag&) = delete;
+  ~OwnTag() {
+    const std::scoped_lock lock(all().mutex);
+    all().in_use.erase(tag_);
+  }
+
+  int get() const { return tag_; }
+
+ private:
+  struct Tags {
+    std::mutex mutex;
+    std::set<int> in_use;
+  };
+
+  static Tags& all() {
+    static auto* const only = new Tags;
+    return *only;
+  }
+
+  int tag_ = 0;
+};
+
+// All calls send on the drop-in's copy of the world, since the program may have used up its
+// communicators. A message has its receiver's tag, and a call reads all that are sent to it.
 class HostMessenger : public Messenger {
  public:
   HostMessenger(MPI_Comm comm, std::uint64_t steps, const std::string& function)
-      : steps_(steps), function_(std::hash<std::string>()(function)) {
-    const int code = GRIDCAST_HOST(Comm_split)(comm, 0, 0, &comm_);
-    if (code != MPI_SUCCESS) throw Failed(host_error(code));
-    PMPI_Comm_set_errhandler(comm_, MPI_ERRORS_ARE_FATAL);
-  }
-  HostMessenger(const HostMessenger&) = delete;
-  ~HostMessenger() override { PMPI_Comm_free(&comm_); }
+      : comm_(comm),
+        members_(world_ranks(comm)),
+        tags_(members_.size()),
+        steps_(steps),
+        function_(std::hash<std::string>()(function)) {}
 
+  const std::vector<Rank>& members() const { return members_; }
   bool has_compared() const { return has_compared_; }
 
   // With no digest, this rank refuses the call.
   Difference find_difference(std::optional<std::uint64_t> digest) {
     has_compared_ = true;
-    // A bit differs if it is set on some rank both in a word and in its complement.
-    std::array<std::uint64_t, 6> words = {
-        steps_, ~steps_, digest.value_or(UINT64_MAX), ~digest.value_or(0), function_, ~function_};
-    GRIDCAST_HOST(Allreduce)
-    (MPI_IN_PLACE, words.data(), words.size(), MPI_UINT64_T, MPI_BOR, comm_);
-    if ((words[0] & words[1]) != 0) return Difference::steps;
-    if ((words[2] & words[3]) != 0) return Difference::call;
-    return (words[4] & words[5]) != 0 ? Difference::function : Difference::none;
+    const Words all = joined({.steps = {steps_, ~steps_},
+                              .call = {digest.value_or(UINT64_MAX), ~digest.value_or(0)},
+                              .function = {function_, ~function_},
+                              .is_taken = 1},
+                             comm_);
+    if ((all.steps[0] & all.steps[1]) != 0) return Difference::steps;
+    if ((all.call[0] & all.call[1]) != 0) return Difference::call;
+    return (all.function[0] & all.function[1]) != 0 ? Difference::function : Difference::none;
   }
 
   void compare(std::uint64_t digest) override {
     const Difference difference = find_difference(digest);
     if (difference != Difference::none) throw Difference{difference};
+    const int tag = own_tag_.get();
+    const int code = GRIDCAST_HOST(Allgather)(&tag, 1, MPI_INT, tags_.data(), 1, MPI_INT, comm_);
+    if (code != MPI_SUCCESS) throw Failed(host_error(code));
   }
 
   void send(Message message) override {
@@ -50,17 +102,20 @@ class HostMessenger : public Messenger {
     }
     Sending& one = sending_.emplace_back(Sending{std::move(message.bytes)});
     GRIDCAST_HOST(Isend)
-    (one.bytes.data(), int(one.bytes.size()), MPI_BYTE, message.rank, 0, comm_, &one.request);
+    (one.bytes.data(), int(one.bytes.size()), MPI_BYTE, members_[message.rank], tags_[message.rank],
+     private_world(), &one.request);
   }
 
   Message receive() override {
     MPI_Status status;
     int bytes = 0;
-    GRIDCAST_HOST(Probe)(MPI_ANY_SOURCE, 0, comm_, &status);
+    GRIDCAST_HOST(Probe)(MPI_ANY_SOURCE, own_tag_.get(), private_world(), &status);
     PMPI_Get_count(&status, MPI_BYTE, &bytes);
-    Message message{status.MPI_SOURCE, std::vector<std::byte>(bytes)};
+    const auto sender = std::ranges::find(members_, status.MPI_SOURCE);
+    Message message{Rank(sender - members_.begin()), std::vector<std::byte>(bytes)};
     GRIDCAST_HOST(Recv)
-    (message.bytes.data(), bytes, MPI_BYTE, message.rank, 0, comm_, MPI_STATUS_IGNORE);
+    (message.bytes.data(), bytes, MPI_BYTE, *sender, own_tag_.get(), private_world(),
+     MPI_STATUS_IGNORE);
     return message;
   }
 
@@ -74,7 +129,10 @@ class HostMessenger : public Messenger {
     MPI_Request request = MPI_REQUEST_NULL;
   };
 
-  MPI_Comm comm_ = MPI_COMM_NULL;
+  MPI_Comm comm_;
+  std::vector<Rank> members_;
+  OwnTag own_tag_;
+  std::vector<int> tags_;  // Each member's.
   std::uint64_t steps_;
   std::uint64_t function_;
   bool has_compared_ = false;
@@ -85,7 +143,10 @@ class HostMessenger : public Messenger {
 
 void prepare_for_split_node(const JoinOptions& options) {
   run_without_nodes = new RunWithoutNodes(without_nodes(options));
+  PMPI_Comm_set_errhandler(private_world(), MPI_ERRORS_ARE_FATAL);
 }
+
+bool does_another_rank_take_it(MPI_Comm comm) { return joined({}, comm).is_taken != 0; }
 
 Difference run_on_split_node(MPI_Comm comm, const Call& call, std::uint64_t steps,
                              const std::string& function) {
@@ -93,7 +154,7 @@ Difference run_on_split_node(MPI_Comm comm, const Call& call, std::uint64_t step
   try {
     int rank = 0;
     PMPI_Comm_rank(comm, &rank);
-    (*run_without_nodes)(call, world_ranks(comm), rank, messenger);
+    (*run_without_nodes)(call, messenger.members(), rank, messenger);
     messenger.finish_sending();
     return Difference::none;
   } catch (const Difference& difference) {

@@ -10,6 +10,11 @@ namespace gridcast::mpi {
 // In MPI_Init.
 void prepare_for_split_node(const JoinOptions& options);
 
+// For a call that this rank leaves to the host. With no nodes, a rank that has taken it by mistake
+// can hear of that only from this. It is collective over `comm`, and meets run_on_split_node(),
+// which then finds that the steps differ.
+bool does_another_rank_take_it(MPI_Comm comm);
+
 // The first thing that the ranks differ in, of these.
 enum class Difference : std::uint8_t { steps, call, function, none };
 

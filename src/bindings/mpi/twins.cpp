@@ -120,6 +120,12 @@ void Twin::require_in_step() const {
   if (!failure_.empty()) throw Failed(failure_);
 }
 
+void Twin::require_that_no_rank_takes_it() {
+  if (rule().split_node().empty()) return;
+  if (!rule().takes_everything() && objection() != nullptr) return;
+  if (does_another_rank_take_it(comm_)) fail_for_good(kOutOfStep);
+}
+
 Communicator& Twin::open() {
   if (open_) return *open_;
   RunningJob* job = nullptr;

@@ -54,6 +54,9 @@ class Twin {
 
   // Throws Failed.
   void require_in_step() const;
+  // Before a call goes to the host. It is collective if a node is split, and otherwise does
+  // nothing.
+  void require_that_no_rank_takes_it();
   void count_call_left_to_host() { ++steps_->left_to_host; }
 
   // Runs a collective over all ranks, or throws Failed. The ranks' `function` is compared too, but

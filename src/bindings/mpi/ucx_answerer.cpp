@@ -14,6 +14,7 @@
 
 #include "gridcast/gridcast.hpp"
 #include "launcher_exchange.hpp"
+#include "rule.hpp"
 
 // UCX's own function. It is out of sight if UCX came with a library that was opened with
 // RTLD_LOCAL.
@@ -105,7 +106,8 @@ unsigned ucp_worker_progress(void* worker) {
 
 // It leaves the host no request, which the host would touch out of turn.
 void* ucp_disconnect_nb(void* endpoint) {
-  if (!is_in_host(__builtin_return_address(0)) || should_exchange_through_launcher()) {
+  const bool may_have_sent = !should_exchange_through_launcher() || !rule().split_node().empty();
+  if (!is_in_host(__builtin_return_address(0)) || !may_have_sent) {
     return GRIDCAST_UCX(ucp_disconnect_nb)(endpoint);
   }
   const std::scoped_lock lock(answerer().turn);
