@@ -46,7 +46,7 @@ A member that waits in some other kind of call is not blocked in this sense. It 
 An independent check found nothing wrong in [its random runs](bug-subgroup-never-opened-after-a-restart.md).
 
 An independent tester ran 42 real jobs of 4,032 subgroups amid kills, restarts and pauses. Where ranks kept one order, none was said to wait in a circle. Where they did not, none hung, and members had one outcome.
-The test that replaced the simulated one is as strict. But the tester found a circle that went unseen: two ranks that are not neighbours in the call tree, while the members between them call no subgroup.
+The test that replaced the simulated one is as strict. But the tester found [a circle that went unseen](bug-subgroup-circle-goes-unseen.md), which is now found too.
 
 ## Cost
 

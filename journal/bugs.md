@@ -57,6 +57,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [`reopen()` gave the older of two subgroups of one name](bug-reopen-gave-older-subgroup.md)
 - [One of two threads that opened the same subgroup hung](bug-subgroup-from-two-threads.md)
 - [`subgroup()` hung on other arguments or a leaver](bug-subgroup-hung.md) **open**
+- [Two ranks that waited for each other in `subgroup()` hung if the members between them did not call](bug-subgroup-circle-goes-unseen.md)
 - [No subgroup opened with a node that had once restarted](bug-subgroup-never-opened-after-a-restart.md)
 - [Members of a subgroup had different failures](bug-subgroup-outcomes-differed.md)
 - [A rank that came back had another failure of a subgroup than the rest](bug-subgroup-outcome-differs-after-a-return.md)

@@ -63,6 +63,7 @@ class CommState {
   // See subgroup_ledger.hpp. The first is asked of the parent, and gives places in `world_ranks`.
   std::vector<Rank> untold_changes(Slot slot, const std::vector<Rank>& world_ranks) const;
   bool is_pending_subgroup() const;
+  bool was_named() const { return was_named_; }
   bool awaits_first_call_of(Slot slot) const;
   void add_untold(const std::vector<Rank>& ranks) { untold_.insert(ranks.begin(), ranks.end()); }
 

@@ -152,13 +152,15 @@ void CommTable::forget_unblocked() {
 }
 
 // Returns when to look again. An invitation does not say whom it is for, so it takes one decision
-// to open that subgroup here, and another to judge it.
+// to open that subgroup here, and another to judge it. Nor does it pass a member that has not
+// called, so a blocked rank's own subgroup needs a decision too, unless one has named it.
 Time CommTable::look_at_blocked() {
   if (blocked_.empty()) return kNever;
   if (context_.now < look_at_blocked_) return look_at_blocked_;
   forget_unblocked();
   for (auto& [slot, rank] : blocked_) {
     std::set<CommunicatorId> waiting = invitations_;
+    if (!find(rank.in)->was_named()) waiting.insert(rank.in);
     for (const auto& comm : comms_) {
       if (comm->awaits_first_call_of(slot) && !rank.judged.contains(comm->id())) {
         waiting.insert(comm->id());

@@ -54,7 +54,8 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   // See subgroup_ledger.hpp.
   struct BlockedRank {
     CommunicatorId in{};
-    // Other subgroups that wait for it: at the last look, and by the last verdict.
+    // Subgroups that needed a decision for its sake at the last look, and those that a verdict has
+    // found to wait for it.
     std::set<CommunicatorId> seen, judged;
   };
 

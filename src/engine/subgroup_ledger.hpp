@@ -18,6 +18,8 @@
 // 6. Members that give other arguments wait in different subgroups. A rank says when it is blocked,
 //    with no thread that could make another call. If another subgroup then keeps waiting for that
 //    rank, its node asks for a decision. This fails those that wait, rank by rank, for a circle.
+//    The word of step 1 may never reach that node. So a blocked rank's node also asks for a
+//    decision if none has named the rank's own subgroup, and step 3 then tells all its members.
 #pragma once
 
 #include <set>

@@ -295,6 +295,34 @@ TEST(Subgroups, MembersThatGiveOtherArgumentsNeedNoDeadline) {
   }
 }
 
+// The members between the two never call, so no invitation gets from one to the other.
+TEST(Subgroups, ACircleIsFoundThoughTheOtherMembersNeverCall) {
+  for (Rank other = 1; other < 9; ++other) {
+    simulate({.first_map = Map({3, 3, false})}, [&](Communicator& world) {
+      Communicator all = find_or_make_all(world);
+      if (world.rank() == 0 || world.rank() == other) {
+        const Outcome outcome =
+            all.subgroup(world.rank() == 0 ? "a" : "b", std::array{0, 1, 2, 3, 4, 5, 6, 7, 8})
+                .outcome;
+        EXPECT_EQ(outcome.error(), Error::mismatch);
+        EXPECT_THAT(outcome.culprits(), ElementsAre(other - world.rank()));
+      }
+      EXPECT_TRUE(world.barrier());
+    });
+  }
+}
+
+TEST(Subgroups, ALongWaitForOneMemberCostsOneRecovery) {
+  sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator all = find_or_make_all(world);
+    process.sleep(world.rank() * 5s);
+    EXPECT_TRUE(all.subgroup("part", std::array{0, 1, 2, 3, 4, 5}).outcome);
+    EXPECT_LE(world.statistics().maps.size(), 2U);
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
 // Each rank opens a pair with the next, and then one with the previous.
 TEST(Subgroups, ACircleOfWaitsFailsAndALongChainDoesNot) {
   for (const bool is_circle : {true, false}) {
