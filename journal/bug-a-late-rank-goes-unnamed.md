@@ -25,3 +25,6 @@ kept step since, and a suspended machine's does not, so it could blame a punctua
 An independent check found that the argument stands only for round trips of over D. For those between D/4 and D it shows nothing, and no simple fix was found.
 
 `jobs.Communicators.a_late_rank_is_named_though_every_survey_is_slow` shows what is left, and is expected to fail.
+
+An independent check of the promises met this in a real job (seed 515002 of `hasty`). The deadline was 1 ms, a rank called 5.6 ms after the first, and nobody was named.
+The flight recordings show four surveys, which together took about 46 ms.

@@ -24,6 +24,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A dead job's map outlived all its processes](bug-a-dead-jobs-map-outlives-it.md)
 - [A recovery of over 16 MiB never ended](bug-a-large-recovery-never-ends.md)
 - [A late rank went unnamed](bug-a-late-rank-goes-unnamed.md) **open**
+- [A call that stood behind an earlier one succeeded long after its deadline](bug-deadline-behind-an-earlier-call.md)
 - [A long suspicion timeout had a node refused](bug-a-long-suspicion-timeout-refuses-a-node.md)
 - [A node missed the end of the job, and waited ten minutes](bug-a-node-misses-the-end-of-the-job.md)
 - [A node whose links flapped was evicted](bug-a-node-whose-links-flap-is-evicted.md)

@@ -40,6 +40,7 @@ Two were timed again at `fbf0a6f`, after most of the later fixes:
 - A link or node that fails twice in quick succession comes back about 5 s later.
 - A job on several machines that loses [exactly half](bug-half-the-nodes-restart.md) of its nodes for good, but not the lowest, waits for `isolation-timeout`.
 - A rank that waits for one subgroup for over a second, while another waits for it, [costs one or two recoveries](bug-subgroup-hung.md). With no other, it [costs one](bug-subgroup-circle-goes-unseen.md).
+- A call whose deadline passes behind an earlier call [always fails](bug-deadline-behind-an-earlier-call.md), where it could get through during a cool-down.
 - Each split or subgroup takes [a round trip over all live nodes](bug-communicator-forgotten.md), and each node keeps a register of all open communicators.
 - The drop-in [takes long float sums on one machine too](bug-bits-differ-with-the-machines.md), where the host was 2 to 8 times as fast on a busy one. It does
   [p times the work](bug-mpi-own-operation-not-compared.md) for an operation of mpi4py's on p ranks.

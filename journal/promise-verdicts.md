@@ -171,7 +171,7 @@ The host had 32 cores, and a load of 90 to 950. The checker found 28 of 28 forge
 | L9 | **broken**, known | `growth` held. No small job ran for over 3 minutes. |
 | H1 | **broken**, known | Held in 204 of 205 jobs. For the other, see below. |
 | H2, H3, H5, H6, H7 | held | 1,986, 2,770 and 2,385 checks; a set piece each |
-| H4 | **broken** | Seed 515002 of `hasty` named nobody, with a deadline of 1 ms. In seed 500167 of `deadlines` a call succeeded though a rank made it 2.7 s after its deadline: it stood behind an earlier call that had none. 1,456 times a late rank went unnamed beside another that was named. |
+| H4 | **broken** | Seed 515002 of `hasty` named nobody, with a deadline of 1 ms, after four slow surveys, which is [the known issue](bug-a-late-rank-goes-unnamed.md). In seed 500167 of `deadlines` a call succeeded though a rank made it 2.7 s after its deadline: it stood behind an earlier call that had none. [That was since fixed](bug-deadline-behind-an-earlier-call.md). 1,456 times a late rank went unnamed beside another that was named. |
 | H8 | **broken**, known, with no deadline | Held in 21 checks and `odd_subgroups`. |
 | C1, C4 | held | 26,831 and 216,965 checks |
 | C2, D1 | as for A, O, M and H | |

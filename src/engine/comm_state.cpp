@@ -209,7 +209,7 @@ bool CommState::register_offspring() {
 
 bool CommState::try_to_start() {
   const auto is_ready = [this](const Caller& caller) {
-    return !caller.queue.empty() &&
+    return !caller.queue.empty() && !caller.queue.front().expired_in_queue &&
            !context_.host.is_behind(caller.slot, caller.queue.front().call);
   };
   if (!std::ranges::all_of(callers_, is_ready)) return false;
@@ -309,6 +309,8 @@ void CommState::finish(Caller& caller, Finished outcome) {
   outcome.communicator = id();
   outcome.sequence = caller.queue.front().call.sequence;
   caller.queue.pop_front();
+  if (!caller.queue.empty())
+    caller.queue.front().expired_in_queue = caller.queue.front().deadline <= context_.now;
   if (collective != Collective::leave && error != Error::none)
     context_.called_under = context_.epoch;
   if (collective != Collective::leave) context_.host.notify(caller.slot, std::move(outcome));

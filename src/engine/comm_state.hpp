@@ -83,6 +83,9 @@ class CommState {
     CollectiveArgs call;
     Time deadline = kNever;
     Time issued;
+    // Its deadline passed while it stood behind an earlier call, where no recovery looks. It is
+    // never begun, or it could succeed ahead of the recovery that it now asks for.
+    bool expired_in_queue = false;
   };
   struct Caller {
     Slot slot = 0;

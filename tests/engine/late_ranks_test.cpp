@@ -26,5 +26,41 @@ TEST(LateRank, IsNamedThoughAPauseHoldsTheRecoveryUp) {
   }
 }
 
+// The first call has no deadline, and ends only once the late rank has made both. The last two
+// ranks keep failing meanwhile, so that every recovery has to wait for a cool-down.
+TEST(LateRank, IsNamedThoughTheCallStoodBehindAnEarlierOne) {
+  for (const engine::Slot slots : {1U, 3U}) {
+    for (Rank late = 0; late < 3; ++late) {
+      const sim::Setup setup{.first_map = Map({2, 3}), .ranks_per_node = slots};
+      sim::Simulation simulation(setup, [&](sim::Process& process) {
+        Communicator world = process.join();
+        Communicator all = world.duplicate("all").communicator.value();
+        const Rank last = world.size() - 1;
+        if (world.rank() < 3) {
+          Communicator part = all.subgroup("part", std::array{0, 1, 2}).communicator.value();
+          if (part.rank() == late) process.sleep(1s);
+          Request first = part.start(Call{});
+          part.set_deadline(200ms);
+          Request second = part.start(Call{});
+          EXPECT_TRUE(first.wait());
+          const Outcome outcome = second.wait();
+          EXPECT_EQ(outcome.error(), Error::deadline_missed);
+          EXPECT_THAT(outcome.culprits(), testing::ElementsAre(late));
+          EXPECT_TRUE(part.barrier());
+        } else if (world.rank() >= last - 1) {
+          Communicator pair = all.subgroup("pair", std::array{last - 1, last}).communicator.value();
+          std::array<int, 1> data = {};
+          for (int call = 0; call < 100; ++call) {
+            EXPECT_EQ(pair.broadcast(data, pair.rank()).error(), Error::mismatch);
+          }
+          EXPECT_GT(process.now(), sim::kStart + 1s);
+        }
+        EXPECT_TRUE(world.barrier());
+      });
+      EXPECT_EQ(simulation.run(), std::nullopt);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace gridcast
