@@ -1,4 +1,4 @@
-# A job stopped when exactly half of its nodes restarted (fixed, unless the lowest node is among them)
+# A job stopped when exactly half of its nodes restarted (fixed, unless the lowest node is among them, or their launcher was not seen to go)
 
 **How it showed.** One machine of two was restarted. Every node then ran, and no collective ever did again.
 
@@ -6,7 +6,7 @@
 
 **Fix.** Exactly half of a map may decide if it has that map's lowest node, once every other node of the map answers from a new incarnation. This is the tie-break
 of dynamic linear voting (Jajodia and Mutchler, 1990). Such a half meets every majority and every other such half, so any two quorums share a voter, which is all that Paxos needs.
-Nothing rests on knowing that a process has ended, so the new ones may run anywhere. The wait for them is not needed for safety. It keeps a mere cut from evicting half of a job.
+Nothing rests on knowing that a process has ended, so the new ones may run anywhere, though a launcher [does not always let them in](bug-half-refused-after-a-power-cut.md). The wait for them is not needed for safety. It keeps a mere cut from evicting half of a job.
 
 The launcher does not end a job at such a half if the rest have been restarted, if a fault that restarts is still due, or if the job is on
 several machines and the command can be run again. It still does under `mpirun` and `srun`, once a rank has finished or is leaving, and while a machine calls that cannot be let in.
@@ -29,7 +29,7 @@ of its nodes for good waits for `isolation-timeout`, and says so, where it was e
 
 **An independent tester** saw no breach in ten real jobs whose other half kept restarting. One had to be run twice, since a SIGHUP had ended its rank 0 just as the tester's shell ended.
 With a second process of node 1 admitted while the first was paused, the first did not go on with a new node 0, in three runs. The changed tests ask as much as before of safety, and ask only the half with the lowest node to go on.
-The tester had two objections. A launcher that was not seen to go, as after a power cut, is refused at exactly half, and the job is then ended, though that half lacks the lowest node.
+The tester had two objections. A launcher that was not seen to go, as after a power cut, is refused at exactly half, and the job is then ended, though that half lacks the lowest node. That is [still open](bug-half-refused-after-a-power-cut.md).
 And the argument above does not cover a job under one launcher, which has itself seen the old processes end.
 
 ## The first fix, which allowed two outcomes, and was taken out

@@ -33,6 +33,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A node that died while it was being admitted counted as silent](bug-death-in-admission-counts-as-silence.md)
 - [A node that an exception had left half changed ran on](bug-half-changed-node-ran-on.md)
 - [A job stopped when exactly half of its nodes restarted](bug-half-the-nodes-restart.md) **open**
+- [A machine with exactly half of the nodes cannot come back after a power cut](bug-half-refused-after-a-power-cut.md) **open**
 - [A launcher that had once refused a machine never again waited for half of the nodes](bug-launcher-remembers-a-refused-half.md)
 - [A node behind a very slow port was evicted](bug-node-behind-a-slow-port-is-evicted.md) **open**
 - [Faults that recurred froze the job](bug-recurring-faults-freeze-the-job.md) **open**

@@ -44,7 +44,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | M8 | held, as A2 | 149 partitions. Nor did half go on while one of the rest was only paused. |
 | M9, M10 | held | 40 calls that raced an eviction, and one before and after every `rejoin()`; set pieces |
 | M11, M18 | held | 11,017 admissions, of which 558 were to a communicator that had lost all its members. No lasting one went missing. A full disk was not tried. |
-| M12 | **broken** | `HalfTheNodes.restart_with_the_lowest_among_them_and_the_job_runs_again`. Nor does a job outlive the restart of more than half. Under the earlier rule, which let either half go on, it held in 152 kills of exactly half, from 1x2 to 4x4, some while the halves were cut apart or the other was paused. |
+| M12 | **broken** | `HalfTheNodes.restart_with_the_lowest_among_them_and_the_job_runs_again`. Nor does a job outlive the restart of more than half, or [a power cut of the other half](bug-half-refused-after-a-power-cut.md) under launchers. Under the earlier rule, which let either half go on, it held in 152 kills of exactly half, from 1x2 to 4x4, some while the halves were cut apart or the other was paused. |
 | M13 | held | 2,293 checks; 3 set pieces |
 | M14, M16 | held | A set piece each |
 | M15 | held, but see O7 | 51 stopped local ranks. 328 calls of `test()` and `wait_for()` beside a stopped leader returned in time. |

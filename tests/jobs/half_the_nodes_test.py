@@ -181,6 +181,46 @@ class HalfUnderALauncher(JobTest):
         for launcher in launchers:
             self.assertEnds(launcher)
 
+    @known_issue
+    def test_lose_power_with_their_machine_which_then_comes_back(self):
+        self.grid = ("--grid", "2x1")
+        launchers = [self.machine(number, *self.cluster(number, 2)) for number in (0, 1)]
+        for rank, launcher in enumerate(launchers):
+            launcher.must_say(f"[{rank}] whole")
+        (lost,) = self.pids_of(1, [1])
+        freeze([lost, launchers[1].pid])  # No socket closes.
+        launchers[0].must_say("has fallen silent")
+        ended = os.pidfd_open(lost)
+        self.addCleanup(os.close, ended)
+        os.kill(lost, signal.SIGKILL)
+        select.select([ended], [], [], PATIENCE)
+        launchers[1].end()
+        back = self.machine(2, *self.cluster(1, 2))
+        wait_until(lambda: "cannot rejoin" in back.output() or "whole again" in back.output() or
+                   launchers[0].exit_code(0) is not None, "an answer")
+        self.assertIn("whole again", back.output())
+
+    def test_are_not_replaced_by_the_next_jobs_after_a_stop_that_the_rest_missed(self):
+        def on(machine, **options):
+            return self.launch("--grid", "2x1", *self.cluster(machine, 2), f"--event-log=events-{machine}",
+                               f"--state=state-{machine}", "--", self.program("sums_its_input"), **options)
+
+        misses, stops = on(0), on(1)
+        for launcher in misses, stops:
+            launcher.must_say("] joined")
+        frozen = [*self.pids_of(0, [0]), misses.pid]
+        freeze(frozen)
+        stops.must_say("has fallen silent")
+        self.spawn(GRIDCAST, "stop", "state-1").exit_code()
+        stops.exit_code()
+        (self.folder / "enough").touch()
+        new = on(1, variables={"INPUT": "100"})
+        for pid in frozen:
+            os.kill(pid, signal.SIGCONT)
+        wait_until(lambda: "cannot rejoin" in new.output() or misses.exit_code(0) is not None, "an answer")
+        self.assertNotIn("the sum is", misses.output())
+        self.assertNotIn("this machine rejoins", new.output())
+
     def test_are_awaited_though_a_machine_was_once_refused(self):
         launchers = [self.machine(number, *self.cluster(number, 4)) for number in range(4)]
         for rank, launcher in enumerate(launchers):
