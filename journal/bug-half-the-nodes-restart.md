@@ -12,16 +12,22 @@ The launcher does not end a job at such a half if the rest have been restarted, 
 several machines and the command can be run again. It still does under `mpirun` and `srun`, once a rank has finished or is leaving, and while a machine calls that cannot be let in.
 It ends the other half at once, and says why.
 
-**What is left, and why it has no fix.** The job still stops if the lowest node is in the half that ends. Say that a rule lets half A go on when B's nodes come
+**What is left.** The job still stops if the lowest node is in the half that ends.
+
+**Where that has no fix.** This argument is for halves on different machines, where whatever could vouch for a half can be cut off or copied with it. Say that a rule lets half A go on when B's nodes come
 back, and show it something. Whatever they show comes from their machines, and a copy of a virtual machine holds the same while the first runs on. So
 A cannot tell that from a run in which the old B is only cut off, and goes on there too. Now let A's processes end and restart,
 with disks that are empty or old, as they may be. Let them reach only the old B. To B, this is a run in which A restarted and nothing else
 happened, so B may never go on, whatever it is shown. Thus a rule can serve one of two halves, and no more, and this one does.
 Waiting does not help, since B may be paused for any time, and nor does asking a launcher, which
-can be cut off with it. Only a third party could tell, and the job has none.
+can be cut off with it. Only a third party could tell, and such a job has none. The argument is on paper. Spin has checked only the rules in the table below.
+
+**Where it is merely not done.** A launcher that has started every node of the job, on one machine, is such a third party. It has itself collected the old processes' ends, and a copy of its machine would
+copy the survivors' votes too, which [is excluded](../docs/security.md). So it could probably let either half go on, and the first fix did let such a job go on. Nothing here shows that to be impossible, and it
+was neither modelled nor written: it would be a second rule for who may decide. The same may hold for other jobs whose nodes all share one machine.
 
 **Test.** `jobs.HalfTheNodes.*` and `jobs.HalfUnderALauncher.*`, `HalfSchedules.KeepEveryPromise`, and the model's `twins`. `tools/plant-bugs` has `either-half-goes-on`, `half-goes-on-alone` and `half-never-goes-on`.
-`jobs.HalfTheNodes.restart_with_the_lowest_among_them_and_the_job_runs_again` is expected to fail. `nor_with_one_in_an_exact_copy_of_its_running_kernel`,
+`jobs.HalfTheNodes.restart_with_the_lowest_among_them_and_the_job_runs_again` is expected to fail, and so is `jobs.HalfUnderALauncher.with_the_lowest_among_them_are_restarted_by_the_only_launcher`. `nor_with_one_in_an_exact_copy_of_its_running_kernel`,
 `so_is_one_in_a_new_container` and `with_the_lowest_among_them_are_not_awaited` failed under the first fix. [checking.md](checking.md) has the model's runs.
 
 **Cost.** A launcher's status says whether it has the lowest node. A job on several machines that loses the other half
@@ -30,7 +36,7 @@ of its nodes for good waits for `isolation-timeout`, and says so, where it was e
 **An independent tester** saw no breach in ten real jobs whose other half kept restarting. One had to be run twice, since a SIGHUP had ended its rank 0 just as the tester's shell ended.
 With a second process of node 1 admitted while the first was paused, the first did not go on with a new node 0, in three runs. The changed tests ask as much as before of safety, and ask only the half with the lowest node to go on.
 The tester had two objections. A launcher that was not seen to go, as after a power cut, is refused at exactly half, and the job is then ended, though that half lacks the lowest node. That is [still open](bug-half-refused-after-a-power-cut.md).
-And the argument above does not cover a job under one launcher, which has itself seen the old processes end.
+And the argument does not cover a job under one launcher, as is now said above.
 
 ## The first fix, which allowed two outcomes, and was taken out
 

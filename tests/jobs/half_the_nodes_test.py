@@ -160,6 +160,16 @@ class HalfUnderALauncher(JobTest):
         for launcher in launchers:
             self.assertIn("only with the map's lowest node", self.assertEnds(launcher, 137))
 
+    @known_issue
+    def test_with_the_lowest_among_them_are_restarted_by_the_only_launcher(self):
+        self.grid = ("--grid", "1x2")
+        launcher = self.machine(0, "--restarts", 1)
+        for rank in range(2):
+            launcher.must_say(f"[{rank}] whole")
+        self.kill_ranks(0, (0,))
+        wait_until(lambda: "whole again" in launcher.output() or launcher.exit_code(0) is not None, "an end")
+        self.assertIn("whole again", launcher.output())
+
     def test_are_not_taken_for_ended_because_a_spare_machine_calls(self):
         self.grid = ("--grid", "2x1", "--job-name", "spared")
         launchers = [self.machine(number, *self.cluster(number, 2)) for number in (0, 1)]
