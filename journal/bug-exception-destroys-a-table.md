@@ -61,7 +61,7 @@ An independent check tried correct programs on the snapshot. Logging, counters a
 
 | what happened | now | test |
 | --- | --- | --- |
-| A sum of `long double`s through `Call::combine` got its rank evicted, since it copied padding from the stack. | If the bits differ, the snapshot runs it again on other litter. Bytes that then change are not compared. | `an_operation_may_leave_junk_in_its_padding` |
+| A sum of `long double`s through `Call::combine` got its rank evicted, since it copied padding from the stack. | If the bits differ, the snapshot runs it again on other litter. Bits that [follow the litter](bug-scratch-space-passed-for-padding.md) are not compared. | `an_operation_may_leave_junk_in_its_padding` |
 | A mutex that was held at the throw evicted a correct rank, and let a destroyed table pass. | It is taken from its holder. | `a_handler_may_wait_for_an_operation_that_needs_a_lock_that_was_held_at_the_throw`, `such_an_operation_does_not_use_a_destroyed_table` |
 | A wait for another thread held the call up for 20 s. | It is seen in 0.1 s. | `a_snapshot_that_waits_for_another_thread_holds_nothing_up` |
 | An operation that missed its file called `exit()`, which ran the program's handlers in the snapshot. | It ends before them. | `an_operation_that_exits_in_the_snapshot_runs_no_exit_handler_there` |

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <mutex>
 #include <optional>
@@ -32,12 +33,21 @@ thread_local UnwindingGuard::Exclusion* exclusion = nullptr;
 std::atomic<int> waits_of_all_threads = 0;
 std::atomic<pid_t> called_off_in = 0;  // A child that is forked afterwards is not exiting.
 
-// Padding, such as a long double's, holds whatever lay on the stack, so the two answers differ
-// there.
-bool agrees_but_for_padding(std::span<const std::byte> result, std::span<const std::byte> first,
-                            std::span<const std::byte> second) {
+// What the snapshot's stack is filled with, for one answer after another.
+constexpr std::array kLitters{std::byte{0}, std::byte{0xff}, std::byte{0}, std::byte{0xff}};
+using Answers = std::array<std::vector<std::byte>, kLitters.size()>;
+
+// Padding, such as a long double's, holds whatever lay on the stack. A bit counts as padding only
+// if it is the litter's in every answer, since answers may differ for other reasons too.
+bool agrees_but_for_padding(std::span<const std::byte> result, const Answers& answers) {
   for (std::size_t at = 0; at < result.size(); ++at) {
-    if (result[at] != first[at] && first[at] == second[at]) return false;
+    std::byte unlike_result{0};
+    std::byte unlike_litter{0};
+    for (std::size_t turn = 0; turn < answers.size(); ++turn) {
+      unlike_result |= answers[turn][at] ^ result[at];
+      unlike_litter |= answers[turn][at] ^ kLitters[turn];
+    }
+    if ((unlike_result & unlike_litter) != std::byte{0}) return false;
   }
   return true;
 }
@@ -176,11 +186,16 @@ bool UnwindingGuard::use(std::span<std::byte> into, const void* from, std::size_
     return before->snapshot &&
            before->snapshot->run(operation_, answer, from, count, patience, litter);
   };
-  std::vector<std::byte> first;
-  if (!ask(first, std::byte{0})) return false;
-  if (std::ranges::equal(first, into)) return true;
-  std::vector<std::byte> second;
-  return ask(second, std::byte{0xff}) && agrees_but_for_padding(into, first, second);
+  Answers answers;
+  if (!ask(answers[0], kLitters[0])) return false;
+  if (std::ranges::equal(answers[0], into)) return true;
+  // That answer is dropped. The snapshot may have been taken during a use, with scratch space half
+  // filled.
+  for (std::size_t turn = 0; turn < answers.size(); ++turn) {
+    if (!ask(answers[turn], kLitters[turn])) return false;
+    if (turn == 0 && std::ranges::equal(answers[0], into)) return true;
+  }
+  return agrees_but_for_padding(into, answers);
 }
 
 std::shared_ptr<UnwindingGuard::Past> UnwindingGuard::past() {

@@ -8,6 +8,7 @@
 #include <ucontext.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <cerrno>
 #include <csignal>
@@ -19,6 +20,8 @@ namespace {
 constexpr std::chrono::microseconds kTimeBetweenLooks{100'000};
 
 std::atomic<std::int64_t> looks_left = 0;
+// The handler must not spoil the litter on the function's stack (snapshot.hpp).
+std::array<char, 1 << 18> stack_for_looks;
 
 // A system call that the kernel will make again after the handler, with futex(2)'s arguments.
 struct Interrupted {
@@ -78,9 +81,11 @@ void set_timer(std::chrono::microseconds period) {
 
 void start_watching_alone(Duration longest) {
   looks_left = longest / kTimeBetweenLooks;
+  const stack_t stack{.ss_sp = stack_for_looks.data(), .ss_size = stack_for_looks.size()};
+  ::sigaltstack(&stack, nullptr);
   struct sigaction action {};
   action.sa_sigaction = look;
-  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  action.sa_flags = SA_SIGINFO | SA_RESTART | SA_ONSTACK;
   ::sigaction(SIGALRM, &action, nullptr);
   set_timer(kTimeBetweenLooks);
 }

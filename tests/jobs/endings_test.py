@@ -128,6 +128,18 @@ class Unwinding(JobTest):
     def test_an_operation_may_leave_junk_in_its_padding(self):
         self.assertEnds(self.launch("--grid", "2x2", "--", self.program("padded_sum")))
 
+    def said_by_two(self, program, mode):
+        job = self.launch("--grid", "1x2", "--suspicion-timeout", "60s", "--", self.program(program), mode)
+        if job.exit_code() is None or "] it " not in job.output():
+            raise CannotRun(job.output())
+        return {line.split("] it ")[1] for line in job.output().splitlines() if "] it " in line}
+
+    def test_half_filled_scratch_space_does_not_pass_for_padding(self):
+        self.assertEqual(self.said_by_two("half_filled_scratch", "destroys"), {"failed"})
+
+    def test_nor_does_it_cost_a_correct_program_its_node(self):
+        self.assertEqual(self.said_by_two("half_filled_scratch", "keeps"), {"is right"})
+
     def test_an_operation_that_exits_in_the_snapshot_runs_no_exit_handler_there(self):
         self.sums("reading_and_wait")
         self.assertFalse((self.folder / "copy exited").exists())
