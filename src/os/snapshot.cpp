@@ -24,6 +24,8 @@ namespace gridcast::os {
 namespace {
 
 constexpr std::chrono::seconds kLongestStart{60};
+constexpr std::chrono::seconds kLongestAllocation{1};
+constexpr int kMostTries = 32;
 
 struct Question {
   const Snapshot::Function* function;
@@ -80,7 +82,7 @@ bool answer_one(int line) {
   void* const from = map_pages(size);
   if (into == MAP_FAILED || from == MAP_FAILED) return false;
   if (!receive_all(line, into, size) || !receive_all(line, from, size)) return false;
-  start_watching_alone(std::chrono::seconds(question.seconds));
+  start_watching_alone(std::chrono::seconds(question.seconds), HeldLock::is_taken);
   litter_the_stack(question.litter);
   run_further_down(question, into, from);
   stop_watching_alone();
@@ -123,15 +125,32 @@ void let_go_of_files(int line) {
   }
 }
 
-[[noreturn]] void serve(int line) noexcept {
+// Another thread may have been halfway through changing the heap. fork() would have waited for it.
+void end_if_the_allocator_is_held() {
+  start_watching_alone(kLongestAllocation, HeldLock::ends_the_process);
+  void* const volatile block = std::malloc(4096);  // Too large for the thread's own cache.
+  std::free(block);
+  stop_watching_alone();
+}
+
+void report_progress(int line) {
+  const char done = 1;
+  if (::syscall(SYS_write, line, &done, sizeof done) != sizeof done) end();
+}
+
+[[noreturn]] void serve(int line, bool is_last_try) noexcept {
   let_go_of_files(line);
   ::prctl(PR_SET_NAME, "gridcast-copy");
   die_first_if_memory_runs_out();
-  const char ready = 1;
-  if (!unshare_memory() || ::syscall(SYS_write, line, &ready, sizeof ready) != sizeof ready) end();
+  if (!unshare_memory()) end();
+  report_progress(line);
   die_of_alarms_and_faults();
+  if (!is_last_try) end_if_the_allocator_is_held();
+  report_progress(line);
   // A function that misses its file may exit, and the handlers are the rank's.
+  start_watching_alone(kLongestStart, HeldLock::is_taken);
   ::on_exit([](int /*status*/, void* /*unused*/) { end(); }, nullptr);
+  stop_watching_alone();
   const StandardArithmetic arithmetic;
   while (answer_one(line)) {
   }
@@ -142,25 +161,40 @@ void let_go_of_files(int line) {
 
 Snapshot::Snapshot() {
   const BlockedSignals blocked;
-  std::array<int, 2> ends{};
-  const auto open = [&] {
-    return ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0 ? ends[0] : -1;
+  const auto hears_of_progress = [this] {
+    char done = 0;
+    return receive_all(line_.get(), &done, sizeof done);
   };
-  line_ = Descriptor(checked(close_on_fork(open), "socketpair"));
-  {
-    const Descriptor childs_end(ends[1]);
-    child_ = static_cast<pid_t>(checked(::syscall(SYS_clone, 0L, 0L, 0L, 0L, 0L), "clone"));
-    if (child_ == 0) serve(childs_end.get());
+  for (int tries = 1;; ++tries) {
+    start_child(tries == kMostTries);
+    set_timeouts(line_.get(), kLongestStart.count());
+    // Until then, what this thread does to shared memory would show there.
+    if (!hears_of_progress()) break;
+    if (hears_of_progress()) return;
+    if (errno == EAGAIN || tries == kMostTries) break;
+    end_child();
   }
-  // Until then, what this thread does to shared memory would show there.
-  char ready = 0;
-  set_timeouts(line_.get(), kLongestStart.count());
-  if (!receive_all(line_.get(), &ready, sizeof ready)) ::shutdown(line_.get(), SHUT_RDWR);
+  ::shutdown(line_.get(), SHUT_RDWR);
 }
 
 Snapshot::~Snapshot() {
   if (::getpid() != parent_) return;
   const BlockedSignals blocked;
+  end_child();
+}
+
+void Snapshot::start_child(bool is_last_try) {
+  std::array<int, 2> ends{};
+  const auto open = [&] {
+    return ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0 ? ends[0] : -1;
+  };
+  line_ = Descriptor(checked(close_on_fork(open), "socketpair"));
+  const Descriptor childs_end(ends[1]);
+  child_ = static_cast<pid_t>(checked(::syscall(SYS_clone, 0L, 0L, 0L, 0L, 0L), "clone"));
+  if (child_ == 0) serve(childs_end.get(), is_last_try);
+}
+
+void Snapshot::end_child() const {
   ::kill(child_, SIGKILL);
   ::waitpid(child_, nullptr, __WALL);
 }

@@ -31,6 +31,9 @@ class Snapshot {
            Duration patience, std::byte litter);
 
  private:
+  void start_child(bool is_last_try);
+  void end_child() const;
+
   const pid_t parent_ = ::getpid();
   pid_t child_ = 0;
   std::mutex mutex_;

@@ -128,8 +128,8 @@ class Unwinding(JobTest):
     def test_an_operation_may_leave_junk_in_its_padding(self):
         self.assertEnds(self.launch("--grid", "2x2", "--", self.program("padded_sum")))
 
-    def said_by_two(self, program, mode):
-        job = self.launch("--grid", "1x2", "--suspicion-timeout", "60s", "--", self.program(program), mode)
+    def said_by_two(self, program, mode, *command):
+        job = self.launch("--grid", "1x2", "--suspicion-timeout", "60s", "--", *command, self.program(program), mode)
         if job.exit_code() is None or "] it " not in job.output():
             raise CannotRun(job.output())
         return {line.split("] it ")[1] for line in job.output().splitlines() if "] it " in line}
@@ -139,6 +139,23 @@ class Unwinding(JobTest):
 
     def test_nor_does_it_cost_a_correct_program_its_node(self):
         self.assertEqual(self.said_by_two("half_filled_scratch", "keeps"), {"is right"})
+
+    @unsanitized  # They hold signals back, and place threads' stacks themselves.
+    def test_an_operation_may_log_to_a_file_that_was_locked_at_the_throw(self):
+        self.assertEqual(self.said_by_two("held_at_the_throw", "file"), {"is right"})
+
+    @unsanitized  # They have an allocator of their own.
+    def test_an_operation_may_allocate_beside_a_thread_that_does(self):
+        self.assertEqual(self.said_by_two("held_at_the_throw", "allocator", "env", "MALLOC_ARENA_MAX=1"), {"is right"})
+
+    @unsanitized  # They hold signals back.
+    def test_the_snapshot_does_not_take_a_latch_for_a_lock(self):
+        self.assertEqual(self.said_by_two("held_at_the_throw", "latch"), {"failed"})
+
+    @unsanitized  # They hold signals back.
+    @known_issue
+    def test_an_operation_may_need_a_shared_mutex_that_was_held_at_the_throw(self):
+        self.assertEqual(self.said_by_two("held_at_the_throw", "shared_mutex"), {"is right"})
 
     def test_an_operation_that_exits_in_the_snapshot_runs_no_exit_handler_there(self):
         self.sums("reading_and_wait")
