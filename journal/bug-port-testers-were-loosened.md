@@ -9,8 +9,8 @@ not needed. Each of the same 30 seeds now has a process of its own, and the wait
 only if a packet or its backlog takes it `suspicion-timeout`. The excuse now holds only if the simulator's own queue shows that at the moment of the drop, and then for one drop at each end.
 The wide excuse had hidden little: of 18 schedules with such a link, in the first 500, 17 never dropped it.
 
-The other one, 6000000149, still fails, as it did before. It drops links of 12.5 kB/s that hold over 38 kB. The promise allows that, since a recovery would wait behind those bytes. The excuse was not widened
-to cover it.
+The other one, 6000000149, still failed, as it had before. It drops links of 12.5 kB/s that hold over 38 kB. The promise allows that, since a recovery would wait behind those bytes. The excuse was not widened
+to cover it until [later](bug-blight-forbids-giving-up-a-backlog.md).
 
 **Cost.** None.
 

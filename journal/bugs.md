@@ -229,3 +229,4 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [The model missed an older vote that outranks a newer](bug-the-model-misses-an-older-vote.md)
 - [The testers' excuses for an eviction never lapsed](bug-excuses-never-lapse.md)
 - [Two testers of ports and links were loosened](bug-port-testers-were-loosened.md)
+- [`blight` forbade giving up a slow link for its backlog](bug-blight-forbids-giving-up-a-backlog.md)

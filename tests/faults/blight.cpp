@@ -101,14 +101,18 @@ void Blight::wait_until_whole(Duration waited) {
                                     waited / 1s, status->cuts.size(), status->rates.describe()));
 }
 
-// A real link that needs the timeout for a packet, if it now holds about as much as that.
-bool Blight::may_be_given_up(NodeId node, NodeId other) {
+// A real link that needs the timeout for a packet, if it now holds about as much as that. Or one
+// that has been found slow, and at its true rate needs the whole timeout for what it now holds.
+bool Blight::may_be_given_up(NodeId node, const membership::Event& drop) {
+  const NodeId other = node_id(drop.subject);
   if (drops_to_follow_.erase({node, other}) > 0) return true;
   const Link link = std::minmax(node, other);
   if (bytes_in_a_timeout_ == 0 || !shares_.contains(link)) return false;
   const double bytes = shares_[link] * bytes_in_a_timeout_;
   const auto held = static_cast<double>(trial_.simulation().unacknowledged_bytes({node, other}));
-  if (bytes >= kMostBytes || held < membership::kNearlyAll * bytes) return false;
+  const bool crawls = bytes < kMostBytes && held >= membership::kNearlyAll * bytes;
+  const bool is_clogged = static_cast<LinkHealth>(drop.detail) == LinkHealth::slow && held >= bytes;
+  if (!crawls && !is_clogged) return false;
   drops_to_follow_.emplace(other, node);
   return true;
 }
@@ -119,7 +123,7 @@ void Blight::observe(NodeId node, const membership::Event& event) {
   if (!is_watching_ || (!is_dropped && event.kind != EventKind::link_distrusted)) return;
   const Link link = std::minmax({node, node_id(event.subject)});
   if (cut_.contains(link)) return;
-  if (is_dropped ? may_be_given_up(node, node_id(event.subject)) : slowed_.contains(link)) return;
+  if (is_dropped ? may_be_given_up(node, event) : slowed_.contains(link)) return;
   complaints_.push_back(fmt::format("link {}-{} was {} for no reason", index(link.first),
                                     index(link.second), is_dropped ? "dropped" : "blamed"));
 }

@@ -23,7 +23,7 @@ class Blight {
   void strike_wave(Duration at);
   std::vector<Link> shuffled_links();
   void wait_until_whole(Duration waited);
-  bool may_be_given_up(NodeId node, NodeId other);
+  bool may_be_given_up(NodeId node, const membership::Event& drop);
   void observe(NodeId node, const membership::Event& event);
 
   Trial& trial_;

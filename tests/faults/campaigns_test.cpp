@@ -89,6 +89,11 @@ TEST_P(BlightSchedules, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Share, BlightSchedules, testing::Range<std::uint64_t>(0, 4));
 
+// Links of 12.5 kB/s are given up there, each with over three seconds of backlog.
+TEST(BlightSchedule, MayGiveUpASlowLinkForItsBacklog) {
+  EXPECT_THAT(run_schedule(kFirstBlightSchedule + 149).complaints, IsEmpty());
+}
+
 class PortSchedules : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(PortSchedules, KeepEveryPromise) {
