@@ -84,8 +84,8 @@ each, and a link that falls late, a missed deadline or a repeated survey calls f
 `jobs.FaultsInTurn.members_that_keep_pausing_*` shows that, and is expected to fail.
 To count a member's own short pauses as the silence of a neighbour that has lately fallen was tried. It shortened one of 17 such waits and mended none, so it was not kept.
 
-Seed 3,000,010,443 also ends with a node that is `isolated` though it is long in reach. It had found no majority for a moment, and then no survey ended for the 30 s of that job's `isolation-timeout`.
-`jobs.SlowVerdicts.a_node_that_is_back_in_reach_*` shows that, and is expected to fail.
+Seed 3,000,010,443 also ended with a node that was `isolated` though it was long in reach. It had found no majority for a moment, and then no survey ended for the 30 s of that job's `isolation-timeout`.
+[That is fixed](bug-a-node-back-in-reach-is-isolated.md).
 
 ## Changes to the wave that were tried, and not kept
 

@@ -89,7 +89,9 @@ void Agreement::advance() {
 
 void Agreement::watch_isolation() {
   const Duration waited = neighbours_.awake() - isolation_->since;
-  if (waited >= timeouts_.isolation) return retire(Error::isolated);
+  if (wave_ && wave_->found_no_majority) isolation_->known_until = neighbours_.awake();
+  if (isolation_->known_until - isolation_->since >= timeouts_.isolation)
+    return retire(Error::isolated);
   // A node that gives up is gone in its turn, so this spreads to all that were waiting.
   if (timeouts_.deaths_are_final && timeouts_.isolation_is_endless() &&
       waited >= timeouts_.give_up() && std::ranges::any_of(kDirections, [&](Direction link) {
@@ -430,7 +432,9 @@ void Agreement::on_stalled(const Stalled& stalled) {
     isolation_.reset();
   } else {
     if (!isolation_) isolation_ = {neighbours_.awake()};
+    isolation_->known_until = neighbours_.awake();
     isolation_->in_reach = stalled.members;
+    wave_->found_no_majority = true;
   }
   neighbours_.on_stalled(stalled, map_);
   for (const Direction child : wave_->children) send_wave(child, stalled);

@@ -84,15 +84,17 @@ class Agreement {
     std::set<Direction> children;
     Findings findings;
     bool has_quorum = false;
+    bool found_no_majority = false;  // Every node of the tree hears that.
     bool awaits_held_links = false;
     bool owes_word_of_wait = false;  // To the leader.
     bool wait_is_over = false;
   };
 
   // From the first survey that found no majority, until one finds a majority. A node that is merely
-  // in a long recovery is not isolated.
+  // in a long recovery is not isolated, so a survey that is under way at the timeout is waited for.
   struct Isolation {
     Time since;  // On the awake clock.
+    Time known_until;
     std::uint32_t in_reach = 0;
     bool announced = false;
   };

@@ -115,9 +115,8 @@ class SlowVerdicts(JobTest):
     def test_an_only_link_that_damages_all_data_is_given_up(self):
         self.assertNotIn("never", self.play("no_data"))
 
-    @known_issue
     def test_a_node_that_is_back_in_reach_is_not_isolated_by_a_long_recovery(self):
-        self.assertNotIn("was isolated", self.play("outage"))
+        self.assertEqual(self.play("outage"), "never\n")
 
 
 if __name__ == "__main__":
