@@ -40,7 +40,7 @@ Every entry that the list had at `329e123` is here. A *set piece* is one scripte
 | M4 | held, but see B6 | 766 pauses, of one node or many |
 | M5 | held | No rerun in 4,900 counts |
 | M6 | **broken** | [Two needless evictions](#every-failure-that-it-saw) were fixed, and did not show in [the repeat](#the-repeat-after-the-last-change). What is left is `SlowPorts.a_node_behind_such_a_port_stays_over_real_tcp`, `FaultsInTurn.a_node_stays_behind_one_that_never_lives_through_a_recovery`, `Unwinding.a_handler_may_wait_for_an_operation_that_reads_a_file`, `Unwinding.an_operation_may_need_another_thread_after_an_exception` and `Unwinding.a_table_may_be_filled_after_an_exception_and_before_its_first_use`. 5,495 checks. Jobs with a timeout of 400 ms are not judged. |
-| M7, M17 | **broken** | `Proxies.a_raw_child_does_not_hide_a_death_behind_one`, `SlowVerdicts.a_neighbour_that_keeps_pausing_notices_silence_within_three_timeouts` and the two of `SlowVerdicts.an_only_link_*`. Every job here recovered while it had a majority, and none with `evict-silent` off evicted a silent node. The time was not judged, nor the warning looked for. |
+| M7, M17 | **broken** | `Proxies.a_raw_child_does_not_hide_a_death_behind_one`, `SlowVerdicts.a_neighbour_that_keeps_pausing_notices_silence_within_three_timeouts`, `SlowVerdicts.an_only_link_that_passes_only_hellos_is_given_up_within_three_timeouts` and `SlowVerdicts.two_halves_that_no_data_can_pass_between_are_isolated`. Every job here recovered while it had a majority, and none with `evict-silent` off evicted a silent node. The time was not judged, nor the warning looked for. |
 | M8 | held, as A2 | 149 partitions. Nor did half go on while one of the rest was only paused. |
 | M9, M10 | held | 40 calls that raced an eviction, and one before and after every `rejoin()`; set pieces |
 | M11, M18 | held | 11,017 admissions, of which 558 were to a communicator that had lost all its members. No lasting one went missing. A full disk was not tried. |

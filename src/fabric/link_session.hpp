@@ -16,6 +16,8 @@
 // outages may never do. So after an outage a link keeps copies of its next few data packets too.
 #pragma once
 
+#include <optional>
+
 #include "base/fifo.hpp"
 #include "fabric/packet.hpp"
 
@@ -26,6 +28,17 @@ class LinkSession {
   struct Unacknowledged {
     Packet packet;
     std::size_t data_bytes = 0;  // Of the payload that it first had.
+    bool is_bare = false;        // It has been sent again without that.
+  };
+
+  // A data packet that has had to be sent again without its bytes, while none as long has been seen
+  // to cross whole. It may only have lost its acknowledgement, but then it does not come again.
+  struct LostData {
+    NodeId source{};
+    Label label;
+    std::size_t bytes = 0;
+    std::uint64_t times = 0;  // That its writer has sent it, and it has fared so.
+    bool is_watched = false;  // By membership::LostDataTest, which so tells it from the last.
   };
 
   // Forgets all that the last session had sent and received.
@@ -40,7 +53,9 @@ class LinkSession {
   void acknowledge(std::uint32_t session, std::uint32_t count);
 
   // Notes that all unacknowledged packets are being sent again.
-  void go_back() { resent_ = unacknowledged_.size(); }
+  void go_back();
+  // One packet is followed at a time. Once it is forgotten, the next loss picks another.
+  std::optional<LostData>& lost_data() { return lost_data_; }
   void on_outage() { copies_to_keep_ = kCopiesAfterOutage; }
   // A copy is sent only once, since a link may be losing just the long packets.
   void drop_copies();
@@ -71,6 +86,7 @@ class LinkSession {
   std::size_t data_bytes_ = 0;
   std::size_t copies_to_keep_ = 0;
   std::size_t resent_ = 0;  // How many of them have been sent more than once.
+  std::optional<LostData> lost_data_;
 };
 
 }  // namespace gridcast::fabric

@@ -100,6 +100,7 @@ void LinkWatch::watch_neighbour(const Hello& hello, Time now) {
   // A link that was cut meanwhile has not been steady, which says nothing against the neighbour.
   const bool has_run_for_long =
       hello.relapses == 0 && (!replaced_at_ || now - *replaced_at_ >= Timeouts::kMemory);
+  if (hello.relapses == OwnStalls::kAsksForPardon && stays_barred(now)) hold_.lift_bar();
   if (has_run_for_long || hello.relapses == OwnStalls::kAsksForPardon) {
     news_.changed |= hold_.pardon();
   } else if ((keeps_dying || keeps_stalling) && timeouts_.evicts_silent_nodes) {
@@ -120,7 +121,7 @@ void LinkWatch::watch_steadiness(const Hello& hello, Time now) {
   if (ends_outage) note_outage();
   if (!is_steady(now)) return;
   has_had_outage_ = flaps_ = false;
-  news_.changed |= hold_.on_steady();
+  if (!stays_barred(now)) news_.changed |= hold_.on_steady();
 }
 
 void LinkWatch::unsettle(Time now) {
@@ -183,6 +184,10 @@ void LinkWatch::on_hello(const Hello& hello, Time now) {
   if (has_ended_) return;
   watch_neighbour(hello, now);
   watch_steadiness(hello, now);
+  if (up() && hello.stance == Hello::Stance::loses_data && hello.echo == session_) {
+    loses_data_ = true;
+    new_session(now);
+  }
   if (up() && hold_.keeps_down()) new_session(now);
   // A hello that has waited in a queue says what the neighbour heard long ago, and acknowledgements
   // wait there too. If the neighbour really hears nothing, it ends the session itself.
@@ -244,6 +249,7 @@ std::uint64_t LinkWatch::echo() const {
 Hello::Stance LinkWatch::stance() const {
   if (has_ended_) return Hello::Stance::farewell;
   if (retired_) return Hello::Stance::retired;
+  if (loses_data_) return Hello::Stance::loses_data;
   return hold_.is_needed() ? Hello::Stance::needs_link : Hello::Stance::usual;
 }
 
@@ -332,6 +338,8 @@ void LinkWatch::on_heartbeat(bool is_last_link, Time now) {
     prober_.send_by_other_links(StillInReach{});
   if (state_ == LinkState::on_probation && now >= trusted_at_ && !flaps_) state_ = LinkState::up;
   if (up()) rate_.on_heartbeat(now);
+  if (up() && timeouts_.evicts_silent_nodes)
+    loses_data_ |= lost_data_.on_heartbeat(prober_.session(), timeouts_, now);
   // Hellos alone would fill a port that crawls, and the neighbour has those before still to hear.
   const bool is_backed_up = prober_.router().is_backed_up(prober_.link());
   if (is_backed_up && now - said_hello_at_ < timeouts_.suspicion / 3) return;
@@ -358,7 +366,9 @@ void LinkWatch::on_new_map(Time now) {
     calm_until_ = now + std::min(now - recovery_began_, 2 * Timeouts::kMemory);
   prober_.on_new_map();
   their_share_ = {};
+  const bool keeps_bar = stays_barred(now);
   hold_.on_new_map(prober_.has_live_neighbour());
+  if (keeps_bar) hold_.bar();
 }
 
 bool LinkWatch::needs_ticks() const {
@@ -389,6 +399,7 @@ void LinkWatch::forgive(Time now) {
   // Its first hello over this link may come much later, and would pass for a fresh death.
   if (has_late_hellos(now)) replaced_at_.reset();
   hold_.forgive();
+  barred_until_ = {};
   has_had_outage_ = flaps_ = false;
   back_off_ = {};
   if (state_ == LinkState::gone) state_ = LinkState::down;
@@ -423,6 +434,9 @@ void LinkWatch::go_down(Time now, Fault fault) {
        .is_only_way = is_only_way(),
        .worked_for_long = now - came_up_at_ >= timeouts_.suspicion * (hold_.patience() + 1),
        .may_leave_out = timeouts_.evicts_silent_nodes});
+  if (!std::exchange(loses_data_, false)) return;
+  hold_.bar();
+  barred_until_ = now + timeouts_.bar_for_lost_data();
 }
 
 // The fall and the losses were the neighbour's end, and no fault of the link.

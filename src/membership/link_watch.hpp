@@ -24,6 +24,7 @@
 #pragma once
 
 #include "membership/hold_down.hpp"
+#include "membership/lost_data_test.hpp"
 #include "membership/messages.hpp"
 #include "membership/own_stalls.hpp"
 #include "membership/rate_watch.hpp"
@@ -36,8 +37,9 @@ struct Hello {
   // What the sender has lately had over this link.
   enum class Hears : std::uint8_t { all_in_order, nothing, a_gap, part_of_a_packet };
   // A farewell says that every member has left. It needs no session, so it reaches a neighbour
-  // whose link is down, and waits for one that is paused.
-  enum class Stance : std::uint8_t { usual, needs_link, retired, farewell };
+  // whose link is down, and waits for one that is paused. A link that loses data (see LostDataTest)
+  // must be barred at both ends, since the one that is then without a majority lifts its bar.
+  enum class Stance : std::uint8_t { usual, needs_link, retired, farewell, loses_data };
 
   std::uint64_t session = 0;
   std::uint64_t echo = 0;
@@ -135,6 +137,7 @@ class LinkWatch {
   bool is_steady(Time now) const;
   bool is_waited_for(Time now) const;
   bool is_only_way();
+  bool stays_barred(Time now) const { return hold_.is_barred() && now < barred_until_; }
   bool has_patience();
   Duration timeout(bool is_last_link, Time now);
   bool misses_hellos(Time now) const;
@@ -159,6 +162,7 @@ class LinkWatch {
   BackOff back_off_;
   HoldDown hold_;
   SilenceTest silence_;
+  LostDataTest lost_data_;
   RateWatch rate_;
 
   LinkState state_ = LinkState::down;  // Never `held` or `silent`: see state().
@@ -183,7 +187,9 @@ class LinkWatch {
   bool was_disconnected_ = false;  // Since then.
   Time in_reach_until_;            // By the neighbour's word over other links.
   Time said_hello_at_;
-  Time last_excused_;  // When a missing acknowledgement was last known to be only in a queue.
+  Time last_excused_;        // When a missing acknowledgement was last known to be only in a queue.
+  bool loses_data_ = false;  // By either end's finding, until the link goes down.
+  Time barred_until_;        // For that.
   Time came_up_at_;
   Time recovery_began_;
   Time calm_until_;

@@ -56,6 +56,11 @@ struct Timeouts {
   // A stall's effects last so long: a reset is taken to be the replacement of its connection, and
   // word of a backlog may itself have been held up.
   Duration after_stall() const { return 4 * link; }
+  // A link that loses one data packet at every try for so long is barred. The bar lasts until a
+  // node's other links can have been found out too, or they would take turns for ever. It also lets
+  // the job work for a while before that node is back.
+  Duration lost_data() const { return std::max(2 * kMemory, 4 * suspicion); }
+  Duration bar_for_lost_data() const { return 10 * lost_data(); }
 
   // A ping around a link that takes longer has waited at a port.
   static constexpr Duration kPromptAnswer = std::chrono::milliseconds(40);

@@ -111,12 +111,34 @@ class SlowVerdicts(JobTest):
         self.assertLess(self.seconds_until_left_out("no_messages"), 9)
 
     @unsanitized
-    @known_issue
     def test_an_only_link_that_damages_all_data_is_given_up(self):
-        self.assertNotIn("never", self.play("no_data"))
+        for scene in ("no_data", "no_data_in", "no_data_out"):
+            self.assertLess(self.seconds_until_left_out(scene), 20, scene)
+
+    @unsanitized
+    def test_two_such_links_do_not_take_turns(self):
+        self.assertLess(self.seconds_until_left_out("no_data_in_a_ring"), 50)
+
+    @unsanitized
+    def test_the_job_gets_work_done_before_the_node_behind_such_a_link_is_back(self):
+        sums = self.play("no_data_and_rejoin").split(" sums\n")[:-1]
+        self.assertEqual(len(sums), 1)
+        self.assertGreater(int(sums[0]), 100)
+
+    @unsanitized
+    def test_a_link_that_damages_all_data_for_a_few_seconds_only_delays(self):
+        self.assertEqual(self.play("no_data_for_a_while"), "never\n")
+
+    @unsanitized
+    @known_issue
+    def test_two_halves_that_no_data_can_pass_between_are_isolated(self):
+        self.assertIn("was isolated", self.play("no_data_in_a_pair"))
 
     def test_a_node_that_is_back_in_reach_is_not_isolated_by_a_long_recovery(self):
         self.assertEqual(self.play("outage"), "never\n")
+
+    def test_a_minority_is_isolated_though_its_surveys_keep_beginning_again(self):
+        self.assertEqual(self.play("minority").count("was isolated"), 4)
 
 
 if __name__ == "__main__":
