@@ -45,7 +45,8 @@ def blame_everyone(job):
 
 def blame_nobody(job):
     calls = {(line["comm"], line["seq"], line["who"]): line["t"] for line in job["lines"] if line["k"] == "call"}
-    heard = {(line["comm"], line["seq"]): line for line in job["lines"] if line.get("error") == "deadline_missed"}
+    heard = {(line["comm"], line["seq"]): line for line in job["lines"]
+             if line["k"] == "return" and line["error"] == "deadline_missed"}
     for (comm, seq, _), t in calls.items():
         if (comm, seq) in heard and t > heard[comm, seq]["t"]:
             rewrite(job, heard[comm, seq], culprits="")
