@@ -196,6 +196,44 @@ The host had 32 cores, and a load of 90 to 950. The checker found 28 of 28 forge
   for `e07fd12`, and ran with the library of `bf587b6`. By reading, that takes `Call::takes_turns` from what was padding, so operations that share scratch space ran at once. With a client compiled for that library the seed held in 3 of 3 runs.
 - One stopped rank died of SIGHUP as the shell that had begun the check ended. Jobs now have a process group of their own.
 
+## An independent check of `c67e252`
+
+Someone else, who wrote none of the code or the checker, ran it with seeds from 530000: 144 jobs from 20 families, and one of `large` on 9x9 (614,438 collectives, 3,745 faults), and 35 set pieces.
+**None gave a wrong or partial result, or two outcomes.** These broke:
+
+- **M12, L6 and A13**, in `lower_half_restarted`, `copies_beside_a_thread` and `slow_operation`, as above.
+- **M12 and H1** in seeds 530026 and 530061, which never ran again once exactly half of a map had ended, with its lowest node. That is the known issue. The driver means to leave a majority, but loses count of
+  a node whose ending comes late: behind a full standard error in one, and while the order waited for a suitable call in the other. The driver was left as it is. The first seed held in 3 more runs.
+- **H4** in seed 530010: three deadlines of 4 ms named nobody, though a rank had called just after them. They were reported after 48 to 119 ms, which fits [the known issue](bug-a-late-rank-goes-unnamed.md).
+
+The checker found 28 of 28 forged records, once a crash of the self-test was fixed. Those do not try the ranks' own judgement of their buffers, so errors were also planted in a copy of the library:
+a wrong byte, a written guard, a changed input, an output that a failure did not zero, a skipped number and a plan that drops a result. Each kind was found.
+Any outage of the last 20 s may excuse an eviction. The 19 that needed one still had it when only their own incarnation's counted.
+
+The promises that the last check left out were tried on real processes:
+
+| promise | verdict | evidence |
+| --- | --- | --- |
+| S2 | held | A proxy on every link of a 2x2 changed, dropped, repeated, reordered, reflected or brought in 1,066 frames, or pieces of the stream with `encrypt`. Each connection closed within 63 ms, and every call succeeded with the right result. |
+| S3 | held | A marker showed 2,186,172 times in 149 MB without `encrypt`, and never in 178 MB with it. |
+| B2 | held | A C program that was built for `24e4f93` ran on this library, whose C functions are the same. Four threads each kept their own outcome. Each of 3,000 requests was set to null with its outcome. |
+| B3 | **broken** in Fortran | A copied request is not noticed, and waiting for the copy uses freed memory. After `q = r`, a failed `r%wait` and another `start`, `q%wait` reported success for the failed sum, in 3 of 3 runs. Assigning over an open request does not stop the program either. Unheard failures, and requests that left their scope, were deallocated or were started again, did. Python held in all four points. |
+| B5 | held | Float sums at and above the threshold had the same bits and fates in 11 runs, under Open MPI and MPICH, in 1, 2 and 4 network namespaces. |
+| B7 | held | Under both hosts no node's thread ran, and no byte was sent over TCP in 2 s, until half of the ranks took a call. Then all had nodes. `Standby` was tried only through the drop-in. |
+| T1 | held | Under eight collectives, `bench` exited with 1 for a planted wrong byte, skipped number or counted conflict, and with 0 for none. So it did for a hang, and for an allreduce's last bit on one rank. The last bit of a `reduce` or `reduce_scatter` is within the documented rounding bound, and passed. |
+| T2 | held | It exited with 1 for all 23 planted flaws, in seven collectives, and proved 300 plans of randomly damaged grids. Only `naive` was seen to conflict. |
+| T4 | held | Four network namespaces with a cable for each link gave one verdict and one code, and named the link, when it was crossed, down, deaf one way, slow or lost long packets. Sound ones passed. |
+| T6 | held in part | 23 commands of the README and the guides, three of them adapted to a small job, and the installed examples in four languages. Not run: `make`, `pip`, Slurm, `--hosts`, the testers' commands, and 1,024 real processes. |
+
+**Seed 500110 of `edges` looks starved, and not hung.** In the run that was kept, a recovery took 19 s and the next was under way, while two nodes woke 1.7 s late within one `status`. The first ended with a healthy port marked as slow.
+Run again with its faults, its longest wait was 2 s. On one core beside 100, 300 and 450 busy loops it was 5, 27 and 15 s, and outcomes kept coming. The last of those ended 5 s after its loops did.
+Beside 300, healthy ports were again found slow, and the job was still running when it was ended after 7 minutes. No run waited for 45 s, so this is not proved.
+
+**In that run one node fell silent and was evicted, twice** (M6), with no fault. Another thread of its process was not held up for even 0.3 s then, so the checker calls the first needless.
+Its node's thread may simply have had no turn on the core. That was not established, and did not show beside 100 or 450 loops.
+
+On `56435c2`, 44 more jobs from 18 families, with seeds from 530300 (54,708 collectives, 1,222 faults), had no breach. Nothing else was repeated there.
+
 ## Earlier checks
 
 The code changed while it ran.
