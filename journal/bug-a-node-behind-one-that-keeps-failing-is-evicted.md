@@ -36,4 +36,5 @@ or to let the job stand still for as long as that goes on. A wave that outlives 
 
 An independent tester ran real jobs on a line of nine, with one pausing member and one to three nodes behind the dying one. Those were evicted in 2 of 9 jobs, each time after 18 or 19 s, and in 7 of 9 at `e07fd12`.
 At `07ed893` the five timeouts ran on the awake clock of the dying node's neighbour. Where that one and another member kept pausing for 2 s, the rest had no outcome for 73 to 81 s, against 18 to 23 s before, and the node was still evicted.
+They now run on the real clock, so a pause can only end the wait sooner. `jobs.FaultsInTurn.nor_do_they_wait_longer_if_the_dying_nodes_neighbour_keeps_pausing` waited 50 s before, and 26 s now.
 The changed test only lost its mark, and is as strict.

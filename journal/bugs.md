@@ -38,7 +38,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A node behind a very slow port was evicted](bug-node-behind-a-slow-port-is-evicted.md) **open**
 - [Faults that recurred froze the job](bug-recurring-faults-freeze-the-job.md) **open**
 - [A link that damages packets was taken for one that flaps](bug-lossy-link-is-taken-for-flapping.md)
-- [A lossy link that also flapped stayed in the map](bug-a-lossy-link-that-flaps-stays-in-the-map.md)
+- [A lossy link that also flapped stayed in the map](bug-a-lossy-link-that-flaps-stays-in-the-map.md) **open**
 - [A node that was back in reach was isolated by a long recovery](bug-a-node-back-in-reach-is-isolated.md)
 - [An only link that loses its long packets was given up late or never](bug-an-only-link-that-loses-long-packets.md) **open**
 - [A node that keeps pausing notices silence late](bug-a-pausing-node-notices-silence-late.md) **open**

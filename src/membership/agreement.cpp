@@ -108,7 +108,6 @@ void Agreement::take_link_news() {
   if (ended_ || !neighbours_.take_changed()) return;
   while (const auto news = neighbours_.next_news()) {
     if (news->changed) on_link_news(*news);
-    if (news->flaps) keep_map_true();
     if (!news->slowed) continue;
     if (const LinkHealth health = neighbours_.health(news->link); health > LinkHealth::silent) {
       event_sink_.observe({EventKind::link_distrusted, epoch(),
@@ -283,7 +282,7 @@ void Agreement::on_stranded(Direction from, const Stranded& stranded) {
   const auto is_missing_behind = [&](NodeId node) {
     return missing_since_.contains(node) && node != map_.shape().neighbour(self_, from);
   };
-  if (neighbours_.awake() - recovering_since_ < timeouts_.wait_for_stranded() &&
+  if (router_.now() - recovering_since_ < timeouts_.wait_for_stranded() &&
       std::ranges::any_of(stranded.members, is_missing_behind)) {
     has_heard_missing_ = true;
     neighbours_.on_way_to_missing(from);
@@ -319,7 +318,7 @@ void Agreement::enter(Ballot ballot, std::optional<Direction> parent) {
   if (parent) wave_->heard.insert(*parent);
   if (member_state_ == MemberState::member) collectives_.freeze();
   if (!first) return;
-  recovering_since_ = neighbours_.awake();
+  recovering_since_ = router_.now();
   neighbours_.on_recovery();
   router_.close();
   announce(EventKind::frozen);

@@ -155,7 +155,7 @@ class Agreement {
 
   // These last until the next decision.
   std::optional<Wave> wave_;
-  Time recovering_since_;  // On the awake clock.
+  Time recovering_since_;  // By the real clock, since the rest wait while this node pauses too.
   std::uint64_t highest_round_ = 0;
   int repeated_surveys_ = 0;
   std::optional<Vote> vote_;

@@ -137,8 +137,6 @@ void LinkWatch::note_outage() {
   flaps_ = true;
   if (!up()) return hold_.on_flapping_while_down();
   state_ = LinkState::on_probation;
-  // Its losses would call for that map, but not if they have already got it a lower share.
-  news_.flaps = prober_.is_in_map() && prober_.share_in_map() < Share::full;
 }
 
 // A neighbour that keeps pausing says few hellos, and so takes longer to show an outage.
@@ -463,7 +461,7 @@ LinkHealth LinkWatch::health() const {
 
 std::optional<LinkWatch::News> LinkWatch::take_news() {
   news_.slowed = rate_.take_slowed();
-  if (!news_.changed && !news_.slowed && !news_.flaps) return std::nullopt;
+  if (!news_.changed && !news_.slowed) return std::nullopt;
   news_.link = prober_.link();
   news_.up = up();
   return std::exchange(news_, {});

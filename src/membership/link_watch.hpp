@@ -64,7 +64,6 @@ class LinkWatch {
     bool fell = false;     // It may be up again already.
     bool up = false;
     bool slowed = false;  // Its share was lowered.
-    bool flaps = false;   // It has had another outage, and the map only gives it a lower share.
   };
 
   // `map` is the node's latest, whichever that is at the time.

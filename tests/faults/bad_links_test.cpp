@@ -163,24 +163,6 @@ TEST(LossyLink, ThatLosesSeveralGreetingsAtOnceIsNotTakenToFlap) {
   EXPECT_THAT(run.statistics[0].cut_links, IsEmpty());
 }
 
-TEST(LossyLink, ThatHasALowerShareIsLeftOutOnceItFlaps) {
-  LongSums run({.elements = 1 << 10});
-  for (const Duration reset : {250ms, 450ms, 650ms}) {
-    run.at(reset, [&] { run.simulation.abort(link(5, 6)); });
-  }
-  run.at(1s, [&] { EXPECT_THAT(run.rates, ElementsAre("", "link 5-6 at 90%")); });
-  for (Duration cut = 1050ms; cut < 5s; cut += 1s) {
-    run.at(cut, [&] { run.simulation.cut(link(5, 6)); });
-    run.at(cut + 300ms, [&] { run.simulation.heal(link(5, 6)); });
-  }
-  run.run([&](Communicator& world, sim::Process& process) {
-    process.sleep(5s);
-    run.sum(world);
-  });
-  run.expect_only_delays();
-  EXPECT_THAT(run.statistics[0].cut_links, SizeIs(1));
-}
-
 TEST(VerySlowLink, ThatIsTheOnlyWayIsLeftToTheJob) {
   const SumJob job{.shape = {1, 2}, .speed = {.bytes_per_second = 2e6}, .elements = 1 << 18};
   const auto time_after = [&](int resets) {

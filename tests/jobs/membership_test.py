@@ -75,6 +75,10 @@ class FaultsInTurn(JobTest):
     def test_the_rest_do_not_wait_for_ever_for_a_life_that_is_long_enough(self):
         self.assertLessEqual(int(self.lives_only_during_pauses().split()[-1]), 21)
 
+    def test_nor_do_they_wait_longer_if_the_dying_nodes_neighbour_keeps_pausing(self):
+        said = self.assertEnds(self.spawn(self.program("behind_a_failing_node"), 600, 1400, "both"))
+        self.assertLessEqual(int(said.split()[-1]), 30)
+
     @known_issue
     def test_a_node_stays_behind_one_that_never_lives_through_a_recovery(self):
         self.assertNotIn("rank 8 was evicted", self.lives_only_during_pauses())
@@ -98,6 +102,13 @@ class SlowVerdicts(JobTest):
 
     def seconds_until_left_out(self, scene):
         return float(self.play(scene).split()[-1].replace("never", "inf"))
+
+    @known_issue
+    def test_a_link_that_has_a_lower_share_is_left_out_once_it_flaps(self):
+        job = self.spawn(self.program("lossy_link_flaps"))
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        self.assertIn("1 left out", job.output())
 
     def test_a_silent_node_is_left_out_after_the_timeout(self):
         self.assertEqual(self.seconds_until_left_out("death"), 3)
