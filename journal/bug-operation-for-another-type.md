@@ -6,7 +6,7 @@ result held only one rank's input. So did `custom<double>` on complex numbers. W
 **Cause.** `custom<T>` combines `count` operands of `T`, where `count` is in the buffers' elements. Nothing compared the two types.
 
 **Fix.** A `Reduction` remembers its `T`'s size and kind, and `typed()` makes the call a refusal if the size differs, or if they are different kinds of number. Signs may differ.
-At first a struct passed for any number of its size. Another tester got a wrong sum so, and that is refused too. Two structs of one size still look alike, and so do numbers for which there is no built-in operation, such as `long double`.
+At first a struct passed for any number of its size. Another tester got a wrong sum so, and that is refused too. A third got one with `long double` on a struct, so types are now compared by their names.
 No right answer can be had there. A `Call` that is filled in by hand still takes its `combine` on trust, since that has no type.
 
 **Test.** `engine.Outcome.AnOperationForOtherElementsIsRefused`. Without the fix all its calls succeed.

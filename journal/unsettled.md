@@ -41,3 +41,8 @@ One lead was no bug. A new subgroup's first call has the number 1, on all its me
 In one run of `careless.no_ending_spoils_a_success_in_cpp`, 3 of 43 jobs said nothing for 40 s, and were called hung. In the same minutes a rank of
 `runtime.Relay.ThatDropsMostOfALongFrameHasItsConnectionClosed` said nothing for 60 s. Other jobs were spinning on every core, and these took 11 to 25 s just to join.
 Both tests passed before that load and after it. Starvation is likely, but was not shown.
+
+## A blackout that went unnamed on a starved host
+
+`bench.HinderedJob.ABlackoutIsNamedAsRetransmissionsOnItsPath` failed once, under AddressSanitizer, while other programs took 99% of the machine. Ranks had waited 3.5 s for a core in that timestep,
+and the blackout lasts 2 s. By reading, `judge_path` excuses a stall that is shorter than the absence of either end, which would explain it. The report named busy cores, and pointed to the 176 retransmissions. The test is unchanged.

@@ -163,7 +163,7 @@ struct Reduction {
   std::string refusal;    // If custom() could not make it. Calls with it are `refused`.
   // What custom() made it for. A call on other elements is `refused`. A size of 0 fits any.
   std::size_t operand_size = 0;
-  Type operand_type = Type::byte;
+  std::string_view operand_kind;
 };
 
 namespace client {
@@ -190,17 +190,17 @@ void fill_or_refuse(std::string& refusal, Fill fill) noexcept {
 #endif
 }
 
-// An operation reads each element's bytes as one operand. Integers convert without a change of
-// bits.
+// It differs from type to type, but all integers share one: they convert without a change of bits.
+template <class T>
+constexpr std::string_view kind_of() {
+  return std::is_integral_v<T> || std::is_enum_v<T> ? "an integer" : __PRETTY_FUNCTION__;
+}
+
+// An operation reads each element's bytes as one operand.
 template <class Element>
 bool fits(const Reduction& op) {
-  const auto is_integer = [](Type type) {
-    return type == Type::i32 || type == Type::u32 || type == Type::i64 || type == Type::u64;
-  };
-  const Type type = type_of<Element>();
-  if (op.operand_size == 0) return true;
-  if (op.operand_size != sizeof(Element)) return false;
-  return op.operand_type == type || (is_integer(op.operand_type) && is_integer(type));
+  return op.operand_size == 0 ||
+         (op.operand_size == sizeof(Element) && op.operand_kind == kind_of<Element>());
 }
 
 // Says which operation this is where its type does not: all functions, and all std::functions, of
@@ -228,7 +228,7 @@ template <class T, class Operation>
 Reduction custom(Operation operation, std::string signature = {}) {
   Reduction made(Combine(), std::move(signature));
   made.operand_size = sizeof(T);
-  if constexpr (std::is_trivially_copyable_v<T>) made.operand_type = type_of<T>();
+  made.operand_kind = client::kind_of<std::remove_cv_t<T>>();
   client::fill_or_refuse(made.refusal, [&] {
     if (made.signature.empty()) made.signature = client::identify<T>(operation);
     made.combine = [operation](void* into, const void* from, std::size_t count) {

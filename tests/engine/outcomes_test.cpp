@@ -268,6 +268,7 @@ TEST(Outcome, AnOperationForOtherElementsIsRefused) {
     EXPECT_EQ(error(std::complex(1.0, 1.0), custom<double>(std::plus())), Error::refused);
     EXPECT_EQ(error(1.0F, custom<int>(std::plus())), Error::refused);
     EXPECT_EQ(error(std::array{1.0F, 1.0F}, custom<double>(std::plus())), Error::refused);
+    EXPECT_EQ(error(std::array{1.0, 1.0}, custom<long double>(std::plus())), Error::refused);
     EXPECT_EQ(error(1L, custom<unsigned long long>(std::plus())), Error::none);
   });
 }
