@@ -35,3 +35,13 @@ A throw may cost several forks where threads share an arena. Each lock that is t
 
 `jobs.Unwinding.an_operation_may_log_to_a_file_that_was_locked_at_the_throw` and `an_operation_may_allocate_beside_a_thread_that_does` lost a node without the fix, and
 `the_snapshot_does_not_take_a_latch_for_a_lock` gave a wrong sum. `an_operation_may_need_a_shared_mutex_that_was_held_at_the_throw` is expected to fail.
+
+## A later check
+
+An independent tester reran the first case (6 of 6 jobs right), and had no eviction from operations that shared `fflush`, `fopen`, `localtime_r`, `dlsym`, an `ofstream` or a recursive mutex with a busy thread. The three new tests' programs
+passed in all 70 jobs on a loaded machine, and no older test was changed. It found these in `d371e03`:
+
+- A `fork()` by another thread, just at the throw, held the throw up for 61 s and then cost a correct node its place, in 3 of 3 jobs. The code before did not.
+- An operation that logged to a vector under a mutex, as another thread did, lost its node in 3 of 3 jobs, probably since the snapshot found the vector half changed.
+- glibc's own read-write locks are not taken. `strerror()` in an operation, beside a thread that called `setlocale()`, lost a node in 5 of 7 jobs.
+- A mutex that serves as a latch still lets the snapshot through, as it did before, to confirm a sum whose weight the throw had left unset.

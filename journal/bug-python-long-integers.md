@@ -22,6 +22,9 @@ so a restarted rank that skipped as many calls went on out of step, and its sums
 That independent tester's restarted rank was out of step in 3 runs of 3 under the first fix, and in none under this one. 1,800 random calls on three communicators were exact, as were the longest inputs,
 and all calls across 34 changes of membership. The renamed test has the same checks as before.
 
+An independent tester reran the restarted rank's case, and checked 1,200 calls with random integers of up to 1,023 bits on each of two grids, while two ranks were killed and restarted. All were exact and counted once, and longer
+inputs were refused on all ranks. `integers_may_be_long` is the former `integers_may_have_any_length` with the same values, so it is as strict.
+
 ## Cost
 
 Such a broadcast moves 128 bytes, a sum 256, and a product, minimum or maximum 128 for each rank. A broadcast, minimum or maximum
