@@ -16,6 +16,8 @@ On a side where it is the caller, it holds on unless its own calls are refused t
 
 `jobs.DropIn.so_does_one_that_begins_after_it_woke_and_before_it_has_a_line` failed before.
 
+An independent tester reran the case twice, and tried five other such pauses, of nodes 0, 1 and 2. All the sums succeeded. A death in the pause failed them 10 s later, and so did a firewall that left a node no line.
+
 ## Cost
 
 A leader keeps two more descriptors. If calls to a node are refused, and its own are silently dropped, the first sum now waits with a warning, as for a machine that is cut off. It used to fail.

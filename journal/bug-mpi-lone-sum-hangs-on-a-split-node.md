@@ -25,6 +25,9 @@ The change that brought this stays, since the bug before it was worse: it failed
 In `tests/mpi/drop_in_test.py`, `a_rank_that_alone_made_such_a_sum_gets_no_stale_message` has its first scene again, word for word. It hung before, as did `such_a_sum_fails_if_the_others_make_another_collective`.
 The scene that had replaced it is now `nor_does_one_that_skipped_a_short_sum`. `jobs.DropIn.so_does_a_sum_where_a_nodes_ranks_are_on_two_machines` is expected to fail.
 
+An independent tester reran the case, and it ended with an error under both hosts. The restored scene is the old one, so no test is weaker. Files, windows and attribute callbacks between such sums did no harm.
+The cost below is real: a program whose root receives a message before it joins a short `MPI_Reduce` hung under both hosts, and ran before this change.
+
 ## Cost
 
 Only in such a job: one more sum of 56 bytes before each of those calls. So a short `MPI_Reduce` synchronises there, as MPI allows, and a program that needs to leave one before the others enter it hangs.

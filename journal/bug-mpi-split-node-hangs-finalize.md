@@ -9,3 +9,5 @@
 **Test.** `such_a_sum_leaves_nothing_in_the_host_that_hangs_finalize`, in `tests/mpi/drop_in_test.py`, hung before under MPICH.
 
 **Cost.** In such a job, endpoints close one after another.
+
+**Checked.** An independent tester reran the case, with and without a summary, and 8 jobs of 8 ended.

@@ -9,3 +9,5 @@
 **Test.** `such_a_sum_needs_no_communicator_to_spare`, in `tests/mpi/drop_in_test.py`, failed before under MPICH. `threads_make_such_sums_at_once` guards the tags.
 
 **Cost.** Such a job has one communicator fewer. Each sum makes a short allgather in place of a split.
+
+**Checked.** An independent tester had four threads make seeded sums at once on overlapping communicators, with a wildcard receive open. On three layouts under both hosts, the bits were those of a job with no split.
