@@ -217,7 +217,7 @@ The promises that the last check left out were tried on real processes:
 | S2 | held | A proxy on every link of a 2x2 changed, dropped, repeated, reordered, reflected or brought in 1,066 frames, or pieces of the stream with `encrypt`. Each connection closed within 63 ms, and every call succeeded with the right result. |
 | S3 | held | A marker showed 2,186,172 times in 149 MB without `encrypt`, and never in 178 MB with it. |
 | B2 | held | A C program that was built for `24e4f93` ran on this library, whose C functions are the same. Four threads each kept their own outcome. Each of 3,000 requests was set to null with its outcome. |
-| B3 | **broken** in Fortran | A copied request is not noticed, and waiting for the copy uses freed memory. After `q = r`, a failed `r%wait` and another `start`, `q%wait` reported success for the failed sum, in 3 of 3 runs. Assigning over an open request does not stop the program either. Unheard failures, and requests that left their scope, were deallocated or were started again, did. Python held in all four points. |
+| B3 | **broken** in Fortran, since fixed in part | A copied request was not noticed, and waiting for the copy used freed memory. After `q = r`, a failed `r%wait` and another `start`, `q%wait` reported success for the failed sum, in 3 of 3 runs. Assigning over an open request does not stop the program either. Unheard failures, and requests that left their scope, were deallocated or were started again, did. Python held in all four points. [Since the fix](bug-fortran-copied-request.md), the same script's stale copies stop the program, in 6 of 6 runs. Assigning over an open request still does not, and is a known issue. |
 | B5 | held | Float sums at and above the threshold had the same bits and fates in 11 runs, under Open MPI and MPICH, in 1, 2 and 4 network namespaces. |
 | B7 | held | Under both hosts no node's thread ran, and no byte was sent over TCP in 2 s, until half of the ranks took a call. Then all had nodes. `Standby` was tried only through the drop-in. |
 | T1 | held | Under eight collectives, `bench` exited with 1 for a planted wrong byte, skipped number or counted conflict, and with 0 for none. So it did for a hang, and for an allreduce's last bit on one rank. The last bit of a `reduce` or `reduce_scatter` is within the documented rounding bound, and passed. |

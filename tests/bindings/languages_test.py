@@ -87,7 +87,8 @@ class Languages(ProcessTest):
 
     def test_fortran_has_no_variable_that_threads_would_share(self):
         symbols = self.execute("nm", self.built("libgridcast_fortran.a"))
-        self.assertNotRegex(symbols, " [bd] ")
+        # The one exception is in C, and has a lock.
+        self.assertNotRegex(symbols, r" [bd] (?!spare_counters\n)")
 
 
 if __name__ == "__main__":

@@ -18,8 +18,11 @@ elseif(TARGET gridcast_fortran)
   add_executable(buffers_fortran fortran/buffers.f90)
   set_target_properties(buffers_fortran PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(buffers_fortran PRIVATE gridcast_fortran)
+  add_executable(copies_fortran fortran/copies.F90)
+  set_target_properties(copies_fortran PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_link_libraries(copies_fortran PRIVATE gridcast_fortran)
 
-  # The same program, with a module of its own between it and Gridcast's.
+  # buffers.f90 again, with a module of its own between it and Gridcast's.
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS fortran/buffers.f90)
   file(READ fortran/buffers.f90 buffers)
   string(REPLACE "use gridcast" "use between" buffers "${buffers}")

@@ -1,4 +1,4 @@
-"""Buffers that gfortran describes wrongly."""
+"""Buffers that gfortran describes wrongly, and handles that it copies."""
 from harness import BUILD, CannotRun, JobTest, known_issue, main
 
 
@@ -71,6 +71,28 @@ class Fortran(JobTest):
         for program in "buffers_fortran", "buffers_through_a_module":
             with self.subTest(program):
                 self.check("derived_blocks", program)
+
+    def ending_of(self, case):
+        job = self.launch("--grid", "1x2", "--", self.built("tests/jobs/copies_fortran"), case)
+        self.assertNotEqual(job.exit_code(), 0, job.output())
+        return job.output()
+
+    def test_a_copy_of_a_closed_request_stops_the_program(self):
+        for case in "wait", "test":
+            with self.subTest(case):
+                output = self.ending_of(case)
+                self.assertIn("a copy of one that has already given its outcome", output)
+                self.assertNotIn("FAILED", output)
+
+    def test_a_copy_of_a_freed_communicator_is_closed(self):
+        self.check("communicator", "copies_fortran")
+
+    def test_requests_and_outcomes_may_be_copied_and_moved_rightly(self):
+        self.check("correct", "copies_fortran")
+
+    @known_issue
+    def test_assigning_over_an_open_request_stops_the_program(self):
+        self.assertNotIn("FAILED: expected", self.ending_of("overwrite"))
 
     @known_issue
     def test_a_request_takes_a_scalar_of_a_derived_type(self):

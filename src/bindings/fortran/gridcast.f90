@@ -46,9 +46,10 @@ module gridcast
 
   ! Only wait() or test() closes a request. Until then its buffers must exist, and should have the
   ! `asynchronous` attribute. An open one that goes out of scope, or is started again, stops the
-  ! program. So does a copy of it.
+  ! program. So does a copy of it, once the other has been closed (tickets.c).
   type, public :: gridcast_request
     type(c_ptr), private :: handle = c_null_ptr
+    type(c_ticket), private :: ticket
   contains
     procedure :: wait, test
     final :: require_closed
@@ -67,6 +68,7 @@ module gridcast
 
   type, public, extends(with_class_forms) :: gridcast_comm
     type(c_ptr) :: handle = c_null_ptr  ! The C API's gridcast_comm*.
+    type(c_ticket), private :: ticket
   contains
     procedure :: is_open, rank => rank_of, size => size_of, members, grid, locate, free
     procedure :: barrier, reduce, allreduce, reduce_scatter, halo, start, broadcast_scalar
@@ -92,18 +94,27 @@ contains
     type(gridcast_comm), intent(out) :: world
     type(gridcast_outcome), intent(out), optional :: outcome
     call report(c_join(c_null_ptr, world%handle), outcome)
+    world%ticket = ticket_for(world%handle)
   end subroutine
 
   ! The rank leaves the job if the program ends well, or soon after its last communicator is freed.
   subroutine free(comm)
     class(gridcast_comm), intent(inout) :: comm
-    call c_free(comm%handle)
+    call c_free(held(comm))
+    call void_ticket(comm%ticket, comm%handle)
     comm%handle = c_null_ptr
   end subroutine
 
+  ! Freeing a communicator closes all copies of it.
+  type(c_ptr) function held(comm)
+    class(gridcast_comm), intent(in) :: comm
+    held = comm%handle
+    if (is_stale(comm%ticket, comm%handle)) held = c_null_ptr
+  end function
+
   logical function is_open(comm)
     class(gridcast_comm), intent(in) :: comm
-    is_open = c_associated(comm%handle)
+    is_open = c_associated(held(comm))
   end function
 
   type(c_ptr) function opened(comm)
@@ -147,14 +158,14 @@ contains
     integer, allocatable :: members(:), room(:)
     integer :: count
     allocate (room(comm%size()))
-    count = c_members(comm%handle, room)
+    count = c_members(held(comm), room)
     members = room(:count)
   end function
 
   type(gridcast_place) function locate(comm, rank)
     class(gridcast_comm), intent(in) :: comm
     integer, intent(in) :: rank
-    call report(c_locate(comm%handle, rank, locate))
+    call report(c_locate(held(comm), rank, locate))
   end function
 
   subroutine barrier(comm, outcome)
@@ -244,7 +255,7 @@ contains
     class(with_last_forms), intent(in) :: comm
     select type (comm)
     class is (gridcast_comm)
-      as_comm%handle = comm%handle
+      as_comm%handle = held(comm)
     end select
   end function
 
@@ -414,16 +425,17 @@ contains
       end if
     end if
     if (allocated(flaw) .and. present(request)) then
-      call report(c_refuse(comm%handle, what, flaw//c_null_char, request%handle), outcome)
+      call report(c_refuse(held(comm), what, flaw//c_null_char, request%handle), outcome)
     else if (allocated(flaw)) then
-      call report(c_refuse(comm%handle, what, flaw//c_null_char), outcome)
+      call report(c_refuse(held(comm), what, flaw//c_null_char), outcome)
     else if (present(request) .and. copies) then
-      call report(c_start(comm%handle, what, request%handle), outcome)
+      call report(c_start(held(comm), what, request%handle), outcome)
     else if (present(request)) then
-      call report(c_start_zero_copy(comm%handle, what, request%handle), outcome)
+      call report(c_start_zero_copy(held(comm), what, request%handle), outcome)
     else
-      call report(c_run(comm%handle, what), outcome)
+      call report(c_run(held(comm), what), outcome)
     end if
+    if (present(request)) request%ticket = ticket_for(request%handle)
   end subroutine
 
   logical function sends(comm, what)
@@ -485,14 +497,29 @@ contains
   subroutine wait(request, outcome)
     class(gridcast_request), intent(inout) :: request
     type(gridcast_outcome), intent(out), optional :: outcome
-    call report(c_wait(request%handle), outcome)
+    call collect(request, c_wait, outcome)
   end subroutine
 
   ! The status is gridcast_pending while the collective runs.
   subroutine test(request, outcome)
     class(gridcast_request), intent(inout) :: request
     type(gridcast_outcome), intent(out) :: outcome
-    call report(c_test(request%handle), outcome)
+    call collect(request, c_test, outcome)
+  end subroutine
+
+  subroutine collect(request, poll, outcome)
+    class(gridcast_request), intent(inout) :: request
+    procedure(of_request) :: poll
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(c_ptr) :: handle
+    integer(c_int) :: status
+    handle = request%handle
+    if (is_stale(request%ticket, handle)) then
+      call stop_with("this request is a copy of one that has already given its outcome")
+    end if
+    status = poll(request%handle)
+    if (.not. c_associated(request%handle)) call void_ticket(request%ticket, handle)
+    call report(status, outcome)
   end subroutine
 
   subroutine split(comm, name, colour, key, part, outcome)
@@ -501,7 +528,8 @@ contains
     integer, intent(in) :: colour, key
     type(gridcast_comm), intent(out) :: part
     type(gridcast_outcome), intent(out), optional :: outcome
-    call report(c_split(comm%handle, trim(name)//c_null_char, colour, key, part%handle), outcome)
+    call report(c_split(held(comm), trim(name)//c_null_char, colour, key, part%handle), outcome)
+    part%ticket = ticket_for(part%handle)
   end subroutine
 
   subroutine split_rows(comm, name, part, outcome)
@@ -509,7 +537,8 @@ contains
     character(*), intent(in) :: name
     type(gridcast_comm), intent(out) :: part
     type(gridcast_outcome), intent(out), optional :: outcome
-    call report(c_split_rows(comm%handle, trim(name)//c_null_char, part%handle), outcome)
+    call report(c_split_rows(held(comm), trim(name)//c_null_char, part%handle), outcome)
+    part%ticket = ticket_for(part%handle)
   end subroutine
 
   subroutine split_columns(comm, name, part, outcome)
@@ -517,7 +546,8 @@ contains
     character(*), intent(in) :: name
     type(gridcast_comm), intent(out) :: part
     type(gridcast_outcome), intent(out), optional :: outcome
-    call report(c_split_columns(comm%handle, trim(name)//c_null_char, part%handle), outcome)
+    call report(c_split_columns(held(comm), trim(name)//c_null_char, part%handle), outcome)
+    part%ticket = ticket_for(part%handle)
   end subroutine
 
   subroutine duplicate(comm, name, part, outcome)
@@ -525,7 +555,8 @@ contains
     character(*), intent(in) :: name
     type(gridcast_comm), intent(out) :: part
     type(gridcast_outcome), intent(out), optional :: outcome
-    call report(c_duplicate(comm%handle, trim(name)//c_null_char, part%handle), outcome)
+    call report(c_duplicate(held(comm), trim(name)//c_null_char, part%handle), outcome)
+    part%ticket = ticket_for(part%handle)
   end subroutine
 
   subroutine reopen(comm, name, part, outcome)
@@ -533,19 +564,21 @@ contains
     character(*), intent(in) :: name
     type(gridcast_comm), intent(out) :: part
     type(gridcast_outcome), intent(out), optional :: outcome
-    call report(c_reopen(comm%handle, trim(name)//c_null_char, part%handle), outcome)
+    call report(c_reopen(held(comm), trim(name)//c_null_char, part%handle), outcome)
+    part%ticket = ticket_for(part%handle)
   end subroutine
 
   subroutine set_deadline(comm, seconds)
     class(gridcast_comm), intent(in) :: comm
     real(c_double), intent(in) :: seconds
-    call report(c_set_deadline(comm%handle, seconds))
+    call report(c_set_deadline(held(comm), seconds))
   end subroutine
 
   subroutine rejoin(comm, world, outcome)
     class(gridcast_comm), intent(in) :: comm
     type(gridcast_comm), intent(out) :: world
     type(gridcast_outcome), intent(out), optional :: outcome
-    call report(c_rejoin(comm%handle, world%handle), outcome)
+    call report(c_rejoin(held(comm), world%handle), outcome)
+    world%ticket = ticket_for(world%handle)
   end subroutine
 end module

@@ -1,4 +1,4 @@
-! gridcast.h and describe.c, as Fortran sees them.
+! gridcast.h, describe.c and tickets.c, as Fortran sees them.
 module gridcast_c
   use, intrinsic :: iso_c_binding
   implicit none
@@ -50,6 +50,12 @@ module gridcast_c
     integer(c_size_t) :: bytes, element_size
     integer(c_int) :: type, flaw
     type(c_ptr) :: dynamic_type = c_null_ptr  ! gfortran's record of it, if it is known.
+  end type
+
+  type, bind(c) :: c_ticket
+    type(c_ptr) :: counter = c_null_ptr
+    integer(c_int64_t) :: value = 0
+    type(c_ptr) :: handle = c_null_ptr
   end type
 
   type, bind(c) :: gridcast_grid
@@ -175,6 +181,20 @@ module gridcast_c
       import
       type(*), dimension(..), asynchronous, intent(inout) :: variable
     end function
+    type(c_ticket) function ticket_for(handle) bind(c, name="gridcast_fortran_ticket_for")
+      import
+      type(c_ptr), value :: handle
+    end function
+    logical(c_bool) function is_stale(ticket, handle) bind(c, name="gridcast_fortran_is_stale")
+      import
+      type(c_ticket), intent(in) :: ticket
+      type(c_ptr), value :: handle
+    end function
+    subroutine void_ticket(ticket, handle) bind(c, name="gridcast_fortran_void_ticket")
+      import
+      type(c_ticket), intent(inout) :: ticket
+      type(c_ptr), value :: handle
+    end subroutine
     subroutine die_of_open_request() bind(c, name="gridcast_fortran_die_of_open_request")
     end subroutine
     pure integer(c_size_t) function c_strlen(text) bind(c, name="strlen")

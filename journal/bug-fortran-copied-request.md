@@ -1,0 +1,42 @@
+# A copied Fortran request reported another call's success
+
+## How it showed
+
+An independent check of the promises copied an open request, `q = r`, waited for `r`, which failed, and started `r` again. `q%wait` then reported success, with
+the first sum's output zeroed, in 3 of 3 runs. Assigning over an open request did not stop the program either.
+
+A developer found the same in communicators, by reading: after `same = part`, `part%free()` and another `duplicate`, `same` was still open, on freed memory.
+Outcomes own all of their contents, and were not affected.
+
+## Cause
+
+Both types were a bare C pointer, which an assignment copies unnoticed. Closing one freed what its copies pointed to, and the next call's handle took that memory.
+
+## Fix
+
+Each handle comes with a ticket (`tickets.c`): a counter that is never freed, and its value at the time. Closing the handle advances the counter.
+`wait` or `test` on a stale request stops the program. A stale communicator is closed, just like the one that was freed.
+Whichever copy comes first may close the handle, so `move_alloc` and a function's result work as before.
+
+A `handle` that the program takes from C, or frees in C, is as unchecked as in C. So is closing a handle while another thread is in a call on its copy.
+
+## Cost
+
+Both types grow from 8 bytes to 32, so Fortran programs must be compiled again. Opening and closing a handle each take a lock, which was not timed.
+The process keeps 16 bytes for each of the most handles that were open at once. The test that the Fortran library has no shared variable now exempts that locked list.
+
+## What is still open
+
+gfortran 12 does not finalise the left side of an assignment. So `r = q` over an open `r` drops the request, and the program goes on without its outcome.
+Only a defined assignment could notice. Both kinds were tried on a small model of the type, and broke a correct program, which grows an array of empty requests with `rs = [r]` and `rs = [rs, r, r]`:
+
+| defined assignment | result |
+| --- | --- |
+| of the request | A segmentation fault: the left side is no longer allocated. |
+| of a component of the request | The array has 1 element, and not 3. |
+
+## Tests
+
+`jobs.Fortran.a_copy_of_a_closed_request_stops_the_program` and `jobs.Fortran.a_copy_of_a_freed_communicator_is_closed` fail without the fix.
+`jobs.Fortran.requests_and_outcomes_may_be_copied_and_moved_rightly` guards correct programs.
+`jobs.Fortran.assigning_over_an_open_request_stops_the_program` is expected to fail.
