@@ -79,6 +79,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [An exception destroyed a table that an open operation used](bug-exception-destroys-a-table.md) **open**
 - [Half-filled scratch space passed for padding, and let a destroyed table through](bug-scratch-space-passed-for-padding.md)
 - [An operation that logged or allocated cost its node its place after an exception](bug-logging-operation-was-evicted.md) **open**
+- [A `fork()` beside a throw stalled it for a minute, and cost the node its place](bug-fork-beside-a-throw.md)
 - [An exit during `rejoin()` hung the whole job](bug-exit-during-rejoin.md)
 - [On AArch64, `exit()` wrote over 16 bytes of `main`'s arrays](bug-exit-on-aarch64-overwrote-main.md)
 - [A rank's exit status was heard too late](bug-exit-status-heard-late.md) **open**

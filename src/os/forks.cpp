@@ -44,16 +44,25 @@ void in_child() {
   marks().mutex.unlock();
 }
 
+// Until the lock is let go, no fork can come.
+std::unique_lock<std::mutex> prepare_to_open() {
+  Marks& all = marks();
+  [[maybe_unused]] static const int registered = ::pthread_atfork(before_fork, in_parent, in_child);
+  std::unique_lock lock(all.mutex);
+  hold_standard_descriptors();
+  return lock;
+}
+
+void mark(int descriptor) {
+  if (const std::optional<Inode> inode = inode_of(descriptor)) marks().inodes[descriptor] = *inode;
+}
+
 }  // namespace
 
 int close_on_fork(const std::function<int()>& open) {
-  Marks& all = marks();
-  [[maybe_unused]] static const int registered = ::pthread_atfork(before_fork, in_parent, in_child);
-  const std::lock_guard lock(all.mutex);
-  hold_standard_descriptors();
+  const auto lock = prepare_to_open();
   const int descriptor = open();
-  if (descriptor < 0) return descriptor;
-  if (const std::optional<Inode> inode = inode_of(descriptor)) all.inodes[descriptor] = *inode;
+  if (descriptor >= 0) mark(descriptor);
   return descriptor;
 }
 
@@ -68,6 +77,18 @@ void hold_standard_descriptors() {
 Descriptor open_socket(int family) {
   const auto open = [family] { return ::socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0); };
   return Descriptor(checked(close_on_fork(open), "socket"));
+}
+
+std::array<Descriptor, 2> open_socket_pair() {
+  std::array<int, 2> ends{};
+  const int result = [&] {
+    const auto lock = prepare_to_open();
+    if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) return -1;
+    for (const int end : ends) mark(end);
+    return 0;
+  }();
+  checked(result, "socketpair");  // A throw may take a snapshot, which needs the lock.
+  return {Descriptor(ends[0]), Descriptor(ends[1])};
 }
 
 void end_if_forked_from(pid_t rank) {

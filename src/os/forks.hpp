@@ -3,6 +3,7 @@
 // client/process_mutex.hpp has the other half: a child never uses the objects that it inherits.
 #pragma once
 
+#include <array>
 #include <functional>
 
 #include "os/descriptor.hpp"
@@ -21,6 +22,8 @@ void hold_standard_descriptors();
 
 // A stream socket that no child keeps, after fork or exec. Throws std::system_error.
 Descriptor open_socket(int family);
+// Likewise, two local ones that are connected.
+std::array<Descriptor, 2> open_socket_pair();
 
 // For wherever the program's own code returns into a call: after a custom operation or a signal
 // handler. If that forked, the child would find itself in the middle of a collective, with the

@@ -184,12 +184,8 @@ Snapshot::~Snapshot() {
 }
 
 void Snapshot::start_child(bool is_last_try) {
-  std::array<int, 2> ends{};
-  const auto open = [&] {
-    return ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0 ? ends[0] : -1;
-  };
-  line_ = Descriptor(checked(close_on_fork(open), "socketpair"));
-  const Descriptor childs_end(ends[1]);
+  auto [own_end, childs_end] = open_socket_pair();
+  line_ = std::move(own_end);
   child_ = static_cast<pid_t>(checked(::syscall(SYS_clone, 0L, 0L, 0L, 0L, 0L), "clone"));
   if (child_ == 0) serve(childs_end.get(), is_last_try);
 }

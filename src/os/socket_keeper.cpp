@@ -62,14 +62,10 @@ void reset_on_close(int socket, bool resets) {
 }
 
 std::unique_ptr<SocketKeeper> SocketKeeper::make() try {
-  std::array<int, 2> ends = {-1, -1};
-  const auto open = [&ends] {
-    ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data());
-    return ends[0];
-  };
   std::unique_ptr<SocketKeeper> keeper(new SocketKeeper);
-  keeper->line_ = Descriptor(checked(close_on_fork(open), "socketpair"));
-  const Descriptor far_end(ends[1]);
+  std::array<Descriptor, 2> ends = open_socket_pair();
+  keeper->line_ = std::move(ends[0]);
+  const Descriptor far_end = std::move(ends[1]);
   const auto has_own_table = std::make_shared<std::promise<bool>>();
   std::future<bool> answer = has_own_table->get_future();
   keeper->thread_ = start_library_thread("gridcast-keep", [line = far_end.get(), has_own_table] {

@@ -148,6 +148,10 @@ class Unwinding(JobTest):
     def test_an_operation_may_allocate_beside_a_thread_that_does(self):
         self.assertEqual(self.said_by_two("held_at_the_throw", "allocator", "env", "MALLOC_ARENA_MAX=1"), {"is right"})
 
+    @unsanitized  # They have an allocator of their own.
+    def test_another_thread_may_fork_beside_a_throw(self):
+        self.assertEqual(self.said_by_two("held_at_the_throw", "forking"), {"is right"})
+
     @unsanitized  # They hold signals back.
     def test_the_snapshot_does_not_take_a_latch_for_a_lock(self):
         self.assertEqual(self.said_by_two("held_at_the_throw", "latch"), {"failed"})

@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -94,6 +95,38 @@ std::string allocator(Job& job) {
   return said;
 }
 
+// fork() holds the allocator. Its child must not keep the rank from hearing that a snapshot, which
+// found that so, has ended. The child lives until the sum is over.
+std::string forking(Job& job) {
+  std::string said = "is right";
+  for (int round = 0; round < 120 && said == "is right"; ++round) {
+    std::array<int, 2> ends{};
+    if (::pipe(ends.data()) != 0) std::abort();
+    std::atomic<int> ready = 0;
+    const auto meet = [&] {
+      for (++ready; ready < 2;) std::this_thread::yield();
+    };
+    const auto fork_soon = [&] {
+      meet();
+      const auto then = std::chrono::steady_clock::now() + std::chrono::microseconds(round % 60);
+      while (std::chrono::steady_clock::now() < then) {
+      }
+      if (::fork() != 0) return;
+      ::close(ends[1]);
+      char none = 0;
+      std::_Exit(static_cast<int>(::read(ends[0], &none, 1)));
+    };
+    said = job.sum(std::plus<long>(), [&] {
+      const std::jthread other(fork_soon);
+      meet();
+      throw_and_catch();
+    });
+    for (const int end : ends) ::close(end);
+    ::wait(nullptr);
+  }
+  return said;
+}
+
 // The weight is not there yet at the throw, which keeps it from ever coming. A snapshot that was
 // let through the latch, whose futex is 2 like a held lock's, would confirm that sum.
 std::string latch(Job& job) {
@@ -127,8 +160,11 @@ std::string shared_mutex(Job& job) {
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
-  const std::map<std::string, std::string (*)(Job&)> modes = {
-      {"file", file}, {"allocator", allocator}, {"latch", latch}, {"shared_mutex", shared_mutex}};
+  const std::map<std::string, std::string (*)(Job&)> modes = {{"file", file},
+                                                              {"allocator", allocator},
+                                                              {"forking", forking},
+                                                              {"latch", latch},
+                                                              {"shared_mutex", shared_mutex}};
   Job job;
   std::cout << "it " + modes.at(arguments[1])(job) << std::endl;
 }
