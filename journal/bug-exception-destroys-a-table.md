@@ -18,8 +18,8 @@ unrelated exception only delays the operation until its handler ends.
 
 That left a destructor that waits for the request. With the table declared before it the program is correct, and with the table after it the sum was wrong. The
 library saw the same calls from both, so it had to look at what the operation gives. Now a hook hears of each throw before anything is destroyed (`os/throw_hook.hpp`), and
-takes a snapshot of the process (`os/snapshot.hpp`). Each later use of the operation is made both there and in the rank. If the bits agree, the result is what it would have been
-with no exception. If not, the node ends its incarnation before the result can leave. That also covers a wait after the handler has ended, a rethrow, and a table of
+takes a snapshot of the process (`os/snapshot.hpp`). Each later use of the operation is made both there and in the rank. If the bits agree, the result is what the operation
+gave as things stood at the throw. If not, the node ends its incarnation before the result can leave. That also covers a wait after the handler has ended, a rethrow, and a table of
 another thread's. And it lets an operation go on after 30 s wherever the handler waits, which ends [a hang](bug-long-handler-gave-a-wrong-sum.md).
 
 | not chosen | why not |
@@ -34,7 +34,7 @@ At first the result stood unchecked if the exception was over. A developer's tes
 no result stands unless the snapshot confirms it: the node ends its incarnation, and the call fails alike on the others. So that an operation may still log, the snapshot's files
 lead to `/dev/null`. It is not given the files to read, since a destructor may have changed them for both.
 
-A mutex, or [a lock of glibc's own](bug-logging-operation-was-evicted.md), that was held at the throw is taken from its holder there (`os/lone_thread.hpp`). What the holder had half changed can only make the answers differ, since the snapshot's is never used.
+A mutex, or [a `FILE`'s or the allocator's lock](bug-logging-operation-was-evicted.md), that was held at the throw is taken from its holder there (`os/lone_thread.hpp`). If the holder then finishes its change, the answers may differ. If it never does, [they agree](#a-step-that-the-throw-skips).
 A correct program that changes its table after the throw leaves the same memory as one whose destructor does, and is evicted too.
 
 A `zero_copy` call is not guarded. Two more gaps were at first only written down as limits. A developer's tests showed a wrong sum for each:
@@ -103,3 +103,13 @@ An independent tester reran the first case, and linked the test program in eight
 an operation whose scratch space was half filled at the throw passed a destroyed table off as padding (a wrong sum in 5 of 5 jobs), and one that logged or allocated was evicted once unconfirmed results no longer stood.
 `a_snapshot_that_waits_for_another_thread_holds_nothing_up` is less strict than it was, since it accepts a failure. Its old assertion is now the known issue `an_operation_may_need_another_thread_after_an_exception`.
 The two tests with a file are as strict, and now cover writing and reading apart.
+
+## A step that the throw skips
+
+An independent tester's program held a mutex until it had set its operation's weight, and threw before it did. The sum of 3 and 4 came out as 0, as a success, in 2 of 2 jobs, and in 1 of 1 on `e07fd12`.
+That is what the program's operation gives: its weight on that rank was 0 throughout the call, and nothing was destroyed. With a branch in place of the `throw`, so that no exception is involved, a developer
+got the same 0 in 2 of 2 jobs. So it breaks no promise, and the values that an operation has captured are not compared between ranks.
+
+To fail whenever the snapshot takes a mutex would catch this program, but not the one with the branch, and would evict correct ones that only log under a lock, which look the same.
+The documents had claimed more, and now say this. They had also said that all of glibc's own locks are taken. Its read-write locks are not: the same tester's operation, which called `strerror()` beside
+a thread in `setlocale()`, was evicted in 5 of 7 jobs. That is the known issue `an_operation_may_need_a_shared_mutex_that_was_held_at_the_throw`.

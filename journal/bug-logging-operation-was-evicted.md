@@ -16,14 +16,14 @@ where its owner's id lies. A `FILE` has half of an address there, which passed f
 A lock is now known by who waits for it: any plain lock that glibc's own code waits for is taken (`os/lone_thread.cpp`).
 
 That mended a wrong sum too, which a developer found by reading. Another library's futex that happened to be 2, such as a latch's, could pass for a mutex.
-The snapshot was then let through to a table that was not filled yet, and confirmed a sum that was made without it.
+The snapshot was then let through to a table that was not filled yet, and confirmed a sum that was made without it. Behind a real mutex [it still is](bug-exception-destroys-a-table.md#a-step-that-the-throw-skips).
 
 A heap that is half changed may crash the snapshot. So it first allocates a block, and if it finds the allocator held, another snapshot is taken, while the
 throw still waits. The 32nd is kept in any case.
 
 ## What is left
 
-Other locks are not taken: a `std::shared_mutex`, a spin lock, or the guard of a `static` that is being initialised. An operation that needs one that was held at the throw still costs its node its
+Other locks are not taken: a `std::shared_mutex`, glibc's own read-write locks, such as the locale's, a spin lock, or the guard of a `static` that is being initialised. An operation that needs one that was held at the throw still costs its node its
 place. The first could be mended, by rewriting glibc's private state for it, which was not tried. And an operation that frees a block of another arena than the thrower's may find that
 one half changed. That was not seen.
 

@@ -1,8 +1,8 @@
 // For the one thread of a snapshot (snapshot.hpp), which would wait for the others in vain.
 //
-// A timer looks at what it is doing. A mutex that it waits for, or a lock of glibc's own, can be
-// taken from its holder, who is not here. Any other such wait ends the process, and so does running
-// out of time.
+// A timer looks at what it is doing. A mutex that it waits for, or a plain lock of glibc's own, can
+// be taken from its holder, who is not here. Any other such wait ends the process, and so does
+// running out of time.
 #pragma once
 
 #include "base/time.hpp"
