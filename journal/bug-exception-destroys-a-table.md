@@ -34,7 +34,7 @@ At first the result stood unchecked if the exception was over. A developer's tes
 no result stands unless the snapshot confirms it: the node ends its incarnation, and the call fails alike on the others. So that an operation may still log, the snapshot's files
 lead to `/dev/null`. It is not given the files to read, since a destructor may have changed them for both.
 
-A mutex, or [a `FILE`'s or the allocator's lock](bug-logging-operation-was-evicted.md), that was held at the throw is taken from its holder there (`os/lone_thread.hpp`). If the holder then finishes its change, the answers may differ. If it never does, [they agree](#a-step-that-the-throw-skips).
+A mutex, or [a `FILE`'s or the allocator's lock](bug-logging-operation-was-evicted.md), that was held at the throw is taken from its holder there (`os/lone_thread.hpp`). If the holder then finishes its change, the answers may differ, or the snapshot [may crash](bug-logging-operation-was-evicted.md#what-is-left). If it never does, [they agree](#a-step-that-the-throw-skips).
 A correct program that changes its table after the throw leaves the same memory as one whose destructor does, and is evicted too.
 
 A `zero_copy` call is not guarded. Two more gaps were at first only written down as limits. A developer's tests showed a wrong sum for each:

@@ -27,6 +27,10 @@ Other locks are not taken: a `std::shared_mutex`, glibc's own read-write locks, 
 place. The first could be mended, by rewriting glibc's private state for it, which was not tried. And an operation that frees a block of another arena than the thrower's may find that
 one half changed. That was not seen.
 
+What a mutex guards may be half changed too. An independent tester's operation and a second thread logged to a `std::vector` under one, and a node was evicted in 3 of 3 jobs, and in none of the 4 that finished on `e07fd12`.
+That run was not traced, but a test that throws in the middle of such a change loses its node in the same way. No fix was tried. At the throw nothing says which mutexes the operation will need, and a later snapshot may come after the table has gone.
+To let the result stand when the snapshot crashes would bring back [the wrong sum](bug-exception-destroys-a-table.md).
+
 ## Cost
 
 A throw may cost several forks where threads share an arena. Each lock that is taken holds the call up for 0.1 s, once.
@@ -34,7 +38,8 @@ A throw may cost several forks where threads share an arena. Each lock that is t
 ## Test
 
 `jobs.Unwinding.an_operation_may_log_to_a_file_that_was_locked_at_the_throw` and `an_operation_may_allocate_beside_a_thread_that_does` lost a node without the fix, and
-`the_snapshot_does_not_take_a_latch_for_a_lock` gave a wrong sum. `an_operation_may_need_a_shared_mutex_that_was_held_at_the_throw` is expected to fail.
+`the_snapshot_does_not_take_a_latch_for_a_lock` gave a wrong sum. `an_operation_may_need_a_shared_mutex_that_was_held_at_the_throw` and
+`an_operation_may_use_a_log_that_was_half_changed_at_the_throw` are expected to fail.
 
 ## A later check
 

@@ -161,6 +161,11 @@ class Unwinding(JobTest):
     def test_an_operation_may_need_a_shared_mutex_that_was_held_at_the_throw(self):
         self.assertEqual(self.said_by_two("held_at_the_throw", "shared_mutex"), {"is right"})
 
+    @unsanitized  # They hold signals back.
+    @known_issue
+    def test_an_operation_may_use_a_log_that_was_half_changed_at_the_throw(self):
+        self.assertEqual(self.said_by_two("held_at_the_throw", "half_changed"), {"is right"})
+
     def test_an_operation_that_exits_in_the_snapshot_runs_no_exit_handler_there(self):
         self.sums("reading_and_wait")
         self.assertFalse((self.folder / "copy exited").exists())

@@ -157,14 +157,30 @@ std::string shared_mutex(Job& job) {
   });
 }
 
+// The sum does not depend on the log, which is whole whenever its mutex is free.
+std::string half_changed(Job& job) {
+  std::mutex mutex;
+  auto log = std::make_unique<std::vector<long>>();
+  const auto add = [&](long left, long right) {
+    const std::lock_guard lock(mutex);
+    log->push_back(left);
+    return left + right;
+  };
+  return job.sum(add, [&] {
+    const std::lock_guard lock(mutex);
+    log.reset();
+    std::jthread{throw_and_catch}.join();
+    log = std::make_unique<std::vector<long>>();
+  });
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
-  const std::map<std::string, std::string (*)(Job&)> modes = {{"file", file},
-                                                              {"allocator", allocator},
-                                                              {"forking", forking},
-                                                              {"latch", latch},
-                                                              {"shared_mutex", shared_mutex}};
+  const std::map<std::string, std::string (*)(Job&)> modes = {
+      {"file", file},       {"allocator", allocator},
+      {"forking", forking}, {"half_changed", half_changed},
+      {"latch", latch},     {"shared_mutex", shared_mutex}};
   Job job;
   std::cout << "it " + modes.at(arguments[1])(job) << std::endl;
 }
