@@ -94,8 +94,8 @@ class Restarts(JobTest):
         self.assertTrue(within(PATIENCE, lambda: '"rank":2,"node":2,"start":1' in events.read_text()), job.output())
         self.assertEqual(self.assertEnds(job).count("is back"), 1)
 
-    def after_a_majority_is_killed(self, *arguments):
-        job = self.launch("--grid", "3x3", "--restarts", 2, "--isolation-timeout", "3s", "--start-timeout", "3600s",
+    def after_a_majority_is_killed(self, *arguments, restarts=2):
+        job = self.launch("--grid", "3x3", "--restarts", restarts, "--isolation-timeout", "3s", "--start-timeout", "3600s",
                           "--evict-silent=false", "--event-log", "events", "--", self.program("saves_when_isolated"), *arguments)
         wait_until(lambda: job.output().count("joined") == 9, "the job")
         starts = map(json.loads, (self.folder / "events").read_text().splitlines())
@@ -112,6 +112,9 @@ class Restarts(JobTest):
         job = self.after_a_majority_is_killed("rejoin")
         wait_until(lambda: job.output().count("rejoins") == 4, "the survivors")
         self.assertIsNone(job.exit_code(6), job.output())
+
+    def test_but_not_if_their_restarts_are_used_up(self):
+        self.assertEnds(self.after_a_majority_is_killed("rejoin", restarts=1), 137)
 
     def test_a_restart_has_the_settings_with_which_the_job_began(self):
         (self.folder / "settings.toml").write_text('bandwidth = "2Gbit/s"')
