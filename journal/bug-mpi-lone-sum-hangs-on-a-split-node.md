@@ -31,3 +31,6 @@ The cost below is real: a program whose root receives a message before it joins 
 ## Cost
 
 Only in such a job: one more sum of 56 bytes before each of those calls. So a short `MPI_Reduce` synchronises there, as MPI allows, and a program that needs to leave one before the others enter it hangs.
+
+The hang of a short `MPI_Reduce` that is left early, which an independent tester showed, is a known issue. No fix was tried. The change stays, since MPI allows that wait, and mpi.md promises that a lone sum fails.
+`jobs.DropIn.a_short_reduce_may_be_left_early_where_a_nodes_ranks_are_on_two_machines` is expected to fail.

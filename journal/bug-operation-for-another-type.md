@@ -6,7 +6,8 @@ result held only one rank's input. So did `custom<double>` on complex numbers. W
 **Cause.** `custom<T>` combines `count` operands of `T`, where `count` is in the buffers' elements. Nothing compared the two types.
 
 **Fix.** A `Reduction` remembers its `T`'s size and kind, and `typed()` makes the call a refusal if the size differs, or if they are different kinds of number. Signs may differ.
-At first a struct passed for any number of its size. Another tester got a wrong sum so, and that is refused too. A third got one with `long double` on a struct, so types are now compared by their names.
+At first a struct passed for any number of its size. Another tester got a wrong sum so, and that is refused too. A third got one with `long double` on a struct, so types were then compared by their printed names.
+A fourth found that those differ for one type, between compilers and even between files, which refused correct calls. They are now compared by `typeid`. Without RTTI only sizes are.
 No right answer can be had there. A `Call` that is filled in by hand still takes its `combine` on trust, since that has no type.
 
 **Test.** `engine.Outcome.AnOperationForOtherElementsIsRefused`. Without the fix all its calls succeed.

@@ -163,7 +163,7 @@ struct Reduction {
   std::string refusal;    // If custom() could not make it. Calls with it are `refused`.
   // What custom() made it for. A call on other elements is `refused`. A size of 0 fits any.
   std::size_t operand_size = 0;
-  std::string_view operand_kind;
+  const std::type_info* operand_kind = nullptr;
 };
 
 namespace client {
@@ -190,17 +190,23 @@ void fill_or_refuse(std::string& refusal, Fill fill) noexcept {
 #endif
 }
 
-// It differs from type to type, but all integers share one: they convert without a change of bits.
+// All integers are of one kind, since they convert without a change of bits. Null without RTTI.
 template <class T>
-constexpr std::string_view kind_of() {
-  return std::is_integral_v<T> || std::is_enum_v<T> ? "an integer" : __PRETTY_FUNCTION__;
+const std::type_info* kind_of() {
+#ifdef __cpp_rtti
+  return &typeid(std::conditional_t < std::is_integral_v<T> || std::is_enum_v<T>, int, T >);
+#else
+  return nullptr;
+#endif
 }
 
 // An operation reads each element's bytes as one operand.
 template <class Element>
 bool fits(const Reduction& op) {
-  return op.operand_size == 0 ||
-         (op.operand_size == sizeof(Element) && op.operand_kind == kind_of<Element>());
+  if (op.operand_size == 0) return true;
+  const std::type_info* const kind = kind_of<Element>();
+  return op.operand_size == sizeof(Element) &&
+         (kind == nullptr || op.operand_kind == nullptr || *kind == *op.operand_kind);
 }
 
 // Says which operation this is where its type does not: all functions, and all std::functions, of
@@ -228,7 +234,7 @@ template <class T, class Operation>
 Reduction custom(Operation operation, std::string signature = {}) {
   Reduction made(Combine(), std::move(signature));
   made.operand_size = sizeof(T);
-  made.operand_kind = client::kind_of<std::remove_cv_t<T>>();
+  made.operand_kind = client::kind_of<T>();
   client::fill_or_refuse(made.refusal, [&] {
     if (made.signature.empty()) made.signature = client::identify<T>(operation);
     made.combine = [operation](void* into, const void* from, std::size_t count) {

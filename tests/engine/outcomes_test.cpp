@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "engine/opcodes.hpp"
+#include "short_vector.hpp"
 #include "simulated_job.hpp"
 
 namespace gridcast {
@@ -269,6 +270,7 @@ TEST(Outcome, AnOperationForOtherElementsIsRefused) {
     EXPECT_EQ(error(1.0F, custom<int>(std::plus())), Error::refused);
     EXPECT_EQ(error(std::array{1.0F, 1.0F}, custom<double>(std::plus())), Error::refused);
     EXPECT_EQ(error(std::array{1.0, 1.0}, custom<long double>(std::plus())), Error::refused);
+    EXPECT_EQ(error(ShortVector<double, 2>{}, sum_of_short_vectors()), Error::none);
     EXPECT_EQ(error(1L, custom<unsigned long long>(std::plus())), Error::none);
   });
 }

@@ -1,9 +1,18 @@
 // A call that is wrong by itself takes its number and fails everywhere.
 #include <gmock/gmock.h>
 
+#include "short_vector.hpp"
 #include "simulated_job.hpp"
 
 namespace gridcast {
+
+Reduction sum_of_short_vectors() {
+  using Pair = ShortVector<double>;
+  return custom<Pair>([](Pair a, Pair b) {
+    return Pair{{a.parts[0] + b.parts[0], a.parts[1] + b.parts[1]}};
+  });
+}
+
 namespace {
 
 using namespace std::chrono_literals;

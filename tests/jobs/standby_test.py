@@ -84,15 +84,26 @@ class DropIn(JobTest):
     def test_a_new_communicators_first_sum_fails_if_a_rank_finalizes_instead(self):
         self.assertIn("the call failed", self.assertEnds(self.scene("first_sum_on_a_copy_meets_finalize")))
 
-    @known_issue
-    def test_so_does_a_sum_where_a_nodes_ranks_are_on_two_machines(self):
+    def on_two_machines(self, scene, *variables):
         (self.folder / "boot_id").write_text("12345678-1234-1234-1234-123456789abc\n")
         mount = "mount --bind boot_id /proc/sys/kernel/random/boot_id"
         if self.spawn("unshare", "-m", "sh", "-c", mount).exit_code() != 0:
             self.skipTest("it needs a mount namespace")
-        job = self.scene("long_sum_meets_finalize", "env", "GRIDCAST_GRID=1x2", "GRIDCAST_THRESHOLD=0", "unshare", "-m",
+        job = self.scene(scene, "env", "GRIDCAST_GRID=1x2", *variables, "unshare", "-m",
                          "sh", "-c", f'[ $OMPI_COMM_WORLD_RANK != 3 ] || {mount}; exec "$0" "$1"')
         job.must_say("on two machines")
+        return job
+
+    @known_issue
+    def test_a_short_reduce_may_be_left_early_where_a_nodes_ranks_are_on_two_machines(self):
+        host = self.scene("short_reduce_is_left_early", drop_in=False)
+        if host.exit_code() != 0:
+            raise CannotRun(host.output())
+        self.assertEnds(self.on_two_machines("short_reduce_is_left_early", "GRIDCAST_THRESHOLD=1MB"), seconds=8)
+
+    @known_issue
+    def test_so_does_a_sum_where_a_nodes_ranks_are_on_two_machines(self):
+        job = self.on_two_machines("long_sum_meets_finalize", "GRIDCAST_THRESHOLD=0")
         job.must_say("calling")
         self.assertTrue(job.says("the call failed", 8), job.output())
 

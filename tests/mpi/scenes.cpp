@@ -1044,6 +1044,15 @@ void one_long_sum_on_a_split_node() {
   expect(rank != 0 || code != MPI_SUCCESS, "no stale message");
 }
 
+// MPI allows this to hang, but neither host does.
+void short_reduce_is_left_early() {
+  const int one = 1;
+  int total = 0;
+  if (rank == 0) MPI_Recv(&total, 1, MPI_INT, 3, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  MPI_Reduce(&one, &total, 1, MPI_INT, MPI_SUM, 0, MPI_COMM_WORLD);
+  if (rank == 3) MPI_Send(&one, 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
+}
+
 int long_sum_of_floats(MPI_Comm comm) {
   std::vector<float> values(kLong / 4, 1);
   const int code = MPI_Allreduce(MPI_IN_PLACE, values.data(), kLong / 4, MPI_FLOAT, MPI_SUM, comm);
@@ -1196,6 +1205,7 @@ int main(int argc, char** argv) {
       {"digests", digests_of_sums},
       {"wrong_sums_on_a_split_node", wrong_sums_on_a_split_node},
       {"one_long_sum_on_a_split_node", one_long_sum_on_a_split_node},
+      {"short_reduce_is_left_early", short_reduce_is_left_early},
       {"skipped_sum_on_a_split_node", skipped_sum_on_a_split_node},
       {"long_sum_meets_a_barrier", long_sum_meets_a_barrier},
       {"long_sum_meets_finalize", long_sum_meets_finalize},

@@ -1,0 +1,15 @@
+// A type that two files spell differently.
+#pragma once
+
+#include "gridcast/gridcast.hpp"
+
+namespace gridcast {
+
+template <class T, int kLength = 2>
+struct ShortVector {
+  T parts[kLength];
+};
+
+Reduction sum_of_short_vectors();
+
+}  // namespace gridcast
