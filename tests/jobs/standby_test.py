@@ -13,15 +13,15 @@ class Standby(JobTest):
 
 
 class DropIn(JobTest):
-    def scene(self, name, *wrapper, drop_in=True):
-        return self.mpirun(*wrapper, self.built("tests/scenes_openmpi"), name, drop_in=drop_in)
+    def scene(self, name, *wrapper, drop_in=True, ranks=4):
+        return self.mpirun(*wrapper, self.built("tests/scenes_openmpi"), name, drop_in=drop_in, ranks=ranks)
 
-    def mpirun(self, *command, drop_in=True):
+    def mpirun(self, *command, drop_in=True, ranks=4):
         variables = ["GRIDCAST_GRID=2x2", "GRIDCAST_PLACEMENT=nodes"]
         if drop_in:
             variables.append(f"LD_PRELOAD={self.built('libgridcast_openmpi.so')}")
         job = self.spawn("mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none",
-                         "--mca", "mpi_yield_when_idle", 1, "-n", 4, "env", *variables, *command)
+                         "--mca", "mpi_yield_when_idle", 1, "-n", ranks, "env", *variables, *command)
         # Its ranks are in groups of their own, so it must end them itself.
         self.addCleanup(lambda: (job.popen.terminate(), job.exit_code(30)))
         return job
@@ -84,22 +84,22 @@ class DropIn(JobTest):
     def test_a_new_communicators_first_sum_fails_if_a_rank_finalizes_instead(self):
         self.assertIn("the call failed", self.assertEnds(self.scene("first_sum_on_a_copy_meets_finalize")))
 
-    def on_two_machines(self, scene, *variables):
+    def on_two_machines(self, scene, *variables, ranks=4):
         (self.folder / "boot_id").write_text("12345678-1234-1234-1234-123456789abc\n")
         mount = "mount --bind boot_id /proc/sys/kernel/random/boot_id"
         if self.spawn("unshare", "-m", "sh", "-c", mount).exit_code() != 0:
             self.skipTest("it needs a mount namespace")
         job = self.scene(scene, "env", "GRIDCAST_GRID=1x2", *variables, "unshare", "-m",
-                         "sh", "-c", f'[ $OMPI_COMM_WORLD_RANK != 3 ] || {mount}; exec "$0" "$1"')
+                         "sh", "-c", f'[ $OMPI_COMM_WORLD_RANK != 3 ] || {mount}; exec "$0" "$1"', ranks=ranks)
         job.must_say("on two machines")
         return job
 
     @known_issue
     def test_a_short_reduce_may_be_left_early_where_a_nodes_ranks_are_on_two_machines(self):
-        host = self.scene("short_reduce_is_left_early", drop_in=False)
+        host = self.scene("short_reduce_is_left_early", drop_in=False, ranks=8)
         if host.exit_code() != 0:
             raise CannotRun(host.output())
-        self.assertEnds(self.on_two_machines("short_reduce_is_left_early", "GRIDCAST_THRESHOLD=1MB"), seconds=8)
+        self.assertEnds(self.on_two_machines("short_reduce_is_left_early", "GRIDCAST_GRID=2x2", ranks=8), seconds=8)
 
     @known_issue
     def test_so_does_a_sum_where_a_nodes_ranks_are_on_two_machines(self):
