@@ -13,3 +13,6 @@
 An independent tester repeated the real jobs at `07ed893`. The link was left out within 2 s in all 8, and after 8 s or never in 7 of 8 at `e07fd12`. But so was a link that only damaged one packet in five, in 3 of 3 jobs,
 and [the other fix's](bug-lossy-link-is-taken-for-flapping.md) first test failed again, in 17 of 300 runs. It failed in 0 of 300 without this fix.
 A link with a lower share greets less often, so mere losses look like outages there. To cut a link that works is worse than to keep a slow one, so the fix was undone.
+
+Another independent tester then saw that test pass in 150 of 150 runs, as at `e07fd12`. On a starved core both builds cut its link in about half of the runs.
+The test that is now expected to fail has the same faults and demands the same map, but no longer checks a sum.

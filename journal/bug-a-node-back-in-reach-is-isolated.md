@@ -11,3 +11,6 @@ because pausing members kept any survey from ending for the whole `isolation-tim
 
 **Test.** `jobs.SlowVerdicts.a_node_that_is_back_in_reach_*` failed before, and now also demands that the node keep its place. `a_minority_is_isolated_*` guards against a wait that never ends.
 In the schedule that first showed it, 3,000,010,443, nobody is isolated now. It still fails, for a wait of 66 s beside pausing members, which is [a known issue](bug-recurring-faults-freeze-the-job.md).
+
+An independent tester repeated the test's outage with real processes. The node kept its place in 2 of 2 jobs, and was isolated in the one at `e07fd12`. A real minority whose surveys kept beginning again
+was still isolated, up to 5 s later than before. The changed test is stricter than it was.

@@ -38,3 +38,5 @@ An independent tester ran real jobs on a line of nine, with one pausing member a
 At `07ed893` the five timeouts ran on the awake clock of the dying node's neighbour. Where that one and another member kept pausing for 2 s, the rest had no outcome for 73 to 81 s, against 18 to 23 s before, and the node was still evicted.
 They now run on the real clock, so a pause can only end the wait sooner. `jobs.FaultsInTurn.nor_do_they_wait_longer_if_the_dying_nodes_neighbour_keeps_pausing` waited 50 s before, and 26 s now.
 The changed test only lost its mark, and is as strict.
+
+Another independent tester repeated that real job with the real clock, once, on a starved host. The rest waited for 36 s. With only the neighbour pausing, nobody was evicted in 3 of 3 jobs, but the node behind was in one more on that starved host.

@@ -11,3 +11,6 @@ The system is unchanged.
 **Cost.** None.
 
 **Test.** `BlightSchedule.MayGiveUpASlowLinkForItsBacklog` runs that schedule, which failed before.
+
+An independent tester checked the change. The promise is older than this round, and the excuse goes by the simulator's own rate and queue, so the old test was wrong and the new one is as strict as the promise.
+Like the older excuse, it does not ask whether the link has a way round.

@@ -13,3 +13,6 @@ The outcome still comes only after the earlier call's. It cannot come sooner, si
 **Test.** `engine.LateRank.IsNamedThoughTheCallStoodBehindAnEarlierOne`, in which the call succeeded before.
 
 **Cost.** Such a call now always fails and takes a recovery, also where all had called in time and only the earlier call was slow. It used to get through during a cool-down.
+
+An independent tester ran real jobs of queued calls with mixed deadlines, beside a communicator that kept failing. At `e07fd12`, 62 of 205 calls succeeded though a rank was long late. With the fix none of 471 did,
+no outcomes differed, and each failure with a rank that late named somebody. Seed 500167 passed. No older test was changed.

@@ -11,3 +11,6 @@ though [such a circle](bug-subgroup-hung.md) should be a `mismatch`.
 `ALongWaitForOneMemberCostsOneRecovery` bounds the cost.
 
 **Cost.** A subgroup for which a blocked rank waits for 1.5 s costs one recovery, even in a correct program, however many wait and for however long.
+
+An independent tester ran real jobs on four grids. All 24 circles of two or three ranks were a `mismatch` within 5 s, while the other members never called. All 24 correct subgroups with members that
+came up to 5 s late opened, for one recovery each. No older test was changed.
