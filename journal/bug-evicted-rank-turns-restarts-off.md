@@ -22,3 +22,6 @@ and each has a restart left. A third tester found that last condition missing (`
 
 Another independent tester saw five such jobs begin afresh and exit with 0, one with two ranks a node. The older test is as strict as it was. At `5b70bcd`, a job whose killed nodes had used their last restart
 was left alone too, and so failed only after `start-timeout`, in 3 of 3 runs.
+
+At `f9c675e`, a fourth tester saw that job end in 6 s. But with `--restarts 2` it was ended too, instead of beginning afresh, in 3 of 3 runs, and in 0 of 3 before. The killed nodes time out first and use
+their last restart, some seconds before the survivors use one of theirs. `they_are_if_the_rest_rejoin` did not show it, since nobody times out there.

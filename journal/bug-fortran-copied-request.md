@@ -40,3 +40,11 @@ Only a defined assignment could notice. Both kinds were tried on a small model o
 `jobs.Fortran.a_copy_of_a_closed_request_stops_the_program` and `jobs.Fortran.a_copy_of_a_freed_communicator_is_closed` fail without the fix.
 `jobs.Fortran.requests_and_outcomes_may_be_copied_and_moved_rightly` guards correct programs.
 `jobs.Fortran.assigning_over_an_open_request_stops_the_program` is expected to fail.
+
+## A later check
+
+An independent tester reran the first case, and stale copies stopped the program in 6 of 6 runs. Four threads with 4,800 requests a rank got right sums in 3 of 3 jobs.
+The test for shared variables is as strict as it was, but for the one name, whose list is only used under its lock.
+
+The tester found one more cost. If a program assigns a live handle to the `handle` of a stale copy, and that has the freed one's address, the copy still counts as closed (7 of 7 jobs, and 0 of 2 on `e07fd12`).
+Calling `free()` on the copy first clears its ticket.

@@ -17,3 +17,6 @@ No right answer can be had there. A `Call` that is filled in by hand still takes
 **Checked.** An independent tester reran the first cases, which are refused. So are `double` on a struct of two floats, `long double` on complex numbers and the reverse, and a wrong type on one rank alone, after which the next call succeeds.
 
 With `typeid`, the fourth tester's programs pass. But at `2e5be7a` a program with buffers of `_Float16` no longer linked, since GCC 12's library has no `type_info` for it.
+
+**Checked.** At `2e5be7a`, an independent tester saw the three correct calls pass, across files and compilers, and three wrong types refused. With `-fno-rtti` those three succeeded again:
+`custom<int>` on floats gave 1.7e38 for 1 + 1.

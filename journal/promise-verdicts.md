@@ -209,6 +209,7 @@ Someone else, who wrote none of the code or the checker, ran it with seeds from 
 The checker found 28 of 28 forged records, once a crash of the self-test was fixed. Those do not try the ranks' own judgement of their buffers, so errors were also planted in a copy of the library:
 a wrong byte, a written guard, a changed input, an output that a failure did not zero, a skipped number and a plan that drops a result. Each kind was found.
 Any outage of the last 20 s may excuse an eviction. The 19 that needed one still had it when only their own incarnation's counted.
+Another independent tester found the mended self-test as strict: it only skips subgroups' lines, which have no number and made it crash. It found 28 of 28 again.
 
 The promises that the last check left out were tried on real processes:
 
