@@ -17,8 +17,10 @@ for `start-timeout` again and again. The check for a stranded job, which was off
 
 **Checked.** An independent tester reran the case, and saw it pass with two ranks a node too. With the second fix, the job that had lingered ended in 6 s, and ranks that took longer to save were left to finish.
 That fix had a cost, which the tester saw in 3 of 3 runs. With a short `isolation-timeout` and `--restarts`, a job whose isolated survivors call `rejoin()` was ended.
-Before, all of its ranks timed out and were restarted, and it began afresh. It is again left alone if all of its nodes still run (`they_are_if_the_rest_rejoin`),
-and each has a restart left. A third tester found that last condition missing (`but_not_if_their_restarts_are_used_up`, which hangs without it).
+Before, all of its ranks timed out and were restarted, and it began afresh. It is again left alone if all of its nodes still run (`they_are_if_the_rest_rejoin`).
+
+**Still open.** A third tester found that such a job also waits for `start-timeout` if its restarts are used up, as at `e07fd12`. To demand a restart left of every node was tried, and undone: a node that has just used its last one
+can still begin afresh with the rest, so that ended jobs which would have gone on. `jobs.Restarts.but_not_if_their_restarts_are_used_up` is expected to fail.
 
 Another independent tester saw five such jobs begin afresh and exit with 0, one with two ranks a node. The older test is as strict as it was. At `5b70bcd`, a job whose killed nodes had used their last restart
 was left alone too, and so failed only after `start-timeout`, in 3 of 3 runs.

@@ -20,3 +20,7 @@ With `typeid`, the fourth tester's programs pass. But at `2e5be7a` a program wit
 
 **Checked.** At `2e5be7a`, an independent tester saw the three correct calls pass, across files and compilers, and three wrong types refused. With `-fno-rtti` those three succeeded again:
 `custom<int>` on floats gave 1.7e38 for 1 + 1.
+The type is now wrapped in a template first, as that tester had tried, and the test has such a case.
+
+Without RTTI, integers are now told from other types as well. Two other types of one size still look alike there: their printed names were tried, and refused correct calls.
+`jobs.UnusualProcess.has_an_operation_for_another_type_refused_without_rtti` is expected to fail.

@@ -71,7 +71,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A caught bad_alloc on a local rank gave a wrong sum, or a hang](bug-caught-bad-alloc-loses-a-message.md)
 - [A caught bad_alloc skipped a call's number](bug-caught-bad-alloc-skips-a-call.md)
 - [A closed standard output or error hung the job](bug-closed-standard-stream-hangs-the-job.md)
-- [An operation for another element type gave a partial sum](bug-operation-for-another-type.md)
+- [An operation for another element type gave a partial sum](bug-operation-for-another-type.md) **open**
 - [`std::cout` was never flushed at exit](bug-cout-not-flushed.md)
 - [At the limit on threads, one death aborted every survivor](bug-death-aborts-survivors-at-the-thread-limit.md)
 - [A later call gave `evicted` while an earlier one was still open](bug-eviction-overtakes-an-earlier-call.md)
@@ -186,7 +186,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [With `TMP` set and no `TMPDIR`, `status` and `stop` found no job](bug-tmp-hides-the-job.md)
 - [Write errors exited with 0](bug-write-errors-exit-with-0.md)
 - [A launcher with another key was said never to have come](bug-wrong-key-forgotten.md)
-- [One evicted rank that exited with 0 turned off all restarts](bug-evicted-rank-turns-restarts-off.md)
+- [One evicted rank that exited with 0 turned off all restarts](bug-evicted-rank-turns-restarts-off.md) **open**
 - [A line of over 16 MiB was broken in silence](bug-long-line-is-broken.md)
 - [An edit of the settings file kept nodes from restarting](bug-edited-settings-file-stops-restarts.md)
 - [The launcher ignored `state` and `key_file` in the settings file](bug-launcher-ignores-paths-in-the-settings-file.md)

@@ -27,6 +27,15 @@ Two were timed again at `fbf0a6f`, after most of the later fixes:
 | its largest node, in MB | 79.9 | 81.5 |
 | `link-faults.toml`: all 15 timesteps, in s | 77.2 (77.1 to 77.6) | 77.5 (77.4 to 77.5) |
 
+And again at `5b70bcd`. The ranges of CPU overlap here, so the 9 to 11% above did not show, and why is not known.
+
+| | `24e4f93` | with the fixes |
+| --- | --- | --- |
+| Main job: a timestep over its bound (5 a run) | 1.061 (1.060 to 1.071) | 1.065 (1.064 to 1.065) |
+| its CPU, in s | 62.2 (58.0 to 67.7) | 62.5 (59.8 to 65.0) |
+| its largest node, in MB | 79.8 | 81.6 |
+| `faults.toml`: all 10 timesteps, in s | 54.8 (54.7 to 54.9) | 55.0 (55.0 to 55.1) |
+
 ## Memory and availability
 
 - A leader has seven threads for three.
@@ -48,16 +57,18 @@ Two were timed again at `fbf0a6f`, after most of the later fixes:
 - The drop-in's `MPI_Init` leaves [two idle connections](bug-mpi-waits-a-year-after-deaths.md) on each link.
 - Where a node's ranks are on two machines, the drop-in puts [a short sum](bug-mpi-lone-sum-hangs-on-a-split-node.md) before each reduction, barrier and allgather.
 - A custom operation whose code was made at run time [needs a signature](bug-run-time-code-counts-as-one.md).
+- In Python, a plain integer's minimum, maximum or product [moves 128 bytes for each rank](bug-python-long-integers.md).
+- A checkpoint that the ocean cannot read [stops it](bug-ocean-takes-a-read-error-for-damage.md) until the file is mended or moved.
 - Sums may have [other bits](bug-bits-differ-with-the-machines.md) than before.
 - Fortran's assumed-rank arguments need `allgather_any_rank` for `allgather`, and `class(*)` arrays are refused.
 
 ## Formats and protocols that changed
 
-Nodes of different versions refuse each other, as before, and C++ programs must be compiled again.
+Nodes of different versions refuse each other, as before, and C++ and Fortran programs must be compiled again.
 
 - Between nodes: the handshake, hellos, the farewell, the agreement's messages (now in pieces), a recovery's report, decisions (which hold the register), pongs, and some new kinds of message.
 - Between a leader and its local ranks: the greeting, heartbeats, calls, and operations.
 - Between launchers: their log, the greeting of `status` and `stop`, and the call that wakes a rank on standby.
-- Files: `gridcast-job`, the note that stops a job, flight recordings (version 3), and the digest of the ocean's checkpoints, whose old form is still read.
+- Files: `gridcast-job`, a rank's note that it left as an outsider, the note that stops a job, flight recordings (version 3), and the digest of the ocean's checkpoints, whose old form is still read.
 
 Each bug's own file, from [the index](bugs.md), has the rest.

@@ -46,3 +46,11 @@ Both tests passed before that load and after it. Starvation is likely, but was n
 
 `bench.HinderedJob.ABlackoutIsNamedAsRetransmissionsOnItsPath` failed once, under AddressSanitizer, while other programs took 99% of the machine. Ranks had waited 3.5 s for a core in that timestep,
 and the blackout lasts 2 s. By reading, `judge_path` excuses a stall that is shorter than the absence of either end, which would explain it. The report named busy cores, and pointed to the 176 retransmissions. The test is unchanged.
+
+## Evictions on a starved host
+
+An independent check ran a job beside 300 busy loops on its core. One node was evicted twice with no fault, while another of its threads ran on time. That was one run, and [the verdicts](promise-verdicts.md) have it.
+On another starved host, a tester saw a node behind a dying one evicted with only one member pausing, and not in three runs without that load. Neither was traced.
+`launch.OnCall.AWarningNamesTheHostAtTheFarEndOfALink` timed out in 14 of 200 runs on that host, and in none of 150 otherwise. On one starved core its link is cut in about half of the runs, at `e07fd12` too.
+
+The MPI tests' `random_calls`, with seeds 2 and 3, timed out for a tester under Open MPI alone, without the drop-in. That was not looked into.

@@ -164,6 +164,7 @@ struct Reduction {
   // What custom() made it for. A call on other elements is `refused`. A size of 0 fits any.
   std::size_t operand_size = 0;
   const std::type_info* operand_kind = nullptr;
+  bool operand_is_integer = false;  // This much is known without RTTI too.
 };
 
 namespace client {
@@ -190,11 +191,16 @@ void fill_or_refuse(std::string& refusal, Fill fill) noexcept {
 #endif
 }
 
+template <class T>
+constexpr bool kIsInteger = std::is_integral_v<T> || std::is_enum_v<T>;
+
 // All integers are of one kind, since they convert without a change of bits. Null without RTTI.
 template <class T>
 const std::type_info* kind_of() {
 #ifdef __cpp_rtti
-  return &typeid(std::conditional_t < std::is_integral_v<T> || std::is_enum_v<T>, int, T >);
+  using Kind = std::conditional_t<kIsInteger<T>, int, std::remove_cv_t<T>>;
+  return &typeid(
+      std::type_identity<Kind>);  // libstdc++ lacks that of some numbers, such as _Float16.
 #else
   return nullptr;
 #endif
@@ -204,6 +210,7 @@ const std::type_info* kind_of() {
 template <class Element>
 bool fits(const Reduction& op) {
   if (op.operand_size == 0) return true;
+  if (op.operand_is_integer != kIsInteger<Element>) return false;
   const std::type_info* const kind = kind_of<Element>();
   return op.operand_size == sizeof(Element) &&
          (kind == nullptr || op.operand_kind == nullptr || *kind == *op.operand_kind);
@@ -234,6 +241,7 @@ template <class T, class Operation>
 Reduction custom(Operation operation, std::string signature = {}) {
   Reduction made(Combine(), std::move(signature));
   made.operand_size = sizeof(T);
+  made.operand_is_integer = client::kIsInteger<T>;
   made.operand_kind = client::kind_of<T>();
   client::fill_or_refuse(made.refusal, [&] {
     if (made.signature.empty()) made.signature = client::identify<T>(operation);

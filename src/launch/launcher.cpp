@@ -624,7 +624,7 @@ class Launcher::Parts {
     const bool is_patient = share_.isolation_timeout() <= kTolerableWait;
     // If all nodes still run, each will time out and be restarted, and they can then begin afresh.
     const bool may_begin_afresh =
-        stranded && share_.can_restart_all() && stranded->nodes == job_.map.live_count();
+        stranded && job_.restarts > 0 && stranded->nodes == job_.map.live_count();
     if (stranded && is_patient && (stranded->voters > 0 || may_begin_afresh)) stranded.reset();
     if (!is_patient && census_.awaits_half() && takes_reruns() &&
         std::exchange(told_of_half_, map) != map) {

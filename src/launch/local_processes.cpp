@@ -316,11 +316,6 @@ bool LocalProcesses::may_yet_restart() const {
          std::ranges::any_of(nodes_, [](const auto& it) { return it.second.restarts_if_missed; });
 }
 
-bool LocalProcesses::can_restart_all() const {
-  return !finishing_ &&
-         std::ranges::all_of(nodes_, [](const auto& it) { return it.second.restarts_left > 0; });
-}
-
 bool LocalProcesses::may_yet_fail() const {
   return !ending_ && std::ranges::any_of(nodes_, [](const auto& it) {
     return it.second.fails_if_missed.has_value();

@@ -27,8 +27,6 @@ class LocalProcesses {
   bool any_ended() const { return any_ended_; }
   // Whether a node that ended with 0, but without leaving, waits for the others to miss it.
   bool may_yet_restart() const;
-  // Whether each of its nodes would be restarted if it died now.
-  bool can_restart_all() const;
   // The nodes that have any process left.
   std::vector<NodeId> running() const;
   Duration isolation_timeout() const { return isolation_timeout_; }

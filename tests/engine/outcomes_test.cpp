@@ -271,6 +271,12 @@ TEST(Outcome, AnOperationForOtherElementsIsRefused) {
     EXPECT_EQ(error(std::array{1.0F, 1.0F}, custom<double>(std::plus())), Error::refused);
     EXPECT_EQ(error(std::array{1.0, 1.0}, custom<long double>(std::plus())), Error::refused);
     EXPECT_EQ(error(ShortVector<double, 2>{}, sum_of_short_vectors()), Error::none);
+    Reduction without_rtti = custom<int>(std::plus());
+    without_rtti.operand_kind = nullptr;
+    EXPECT_EQ(error(1.0F, without_rtti), Error::refused);
+#ifdef __FLT16_MAX__
+    EXPECT_EQ(error(_Float16{1}, custom<_Float16>(std::plus())), Error::none);
+#endif
     EXPECT_EQ(error(1L, custom<unsigned long long>(std::plus())), Error::none);
   });
 }

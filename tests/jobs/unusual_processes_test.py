@@ -15,6 +15,11 @@ class UnusualProcess(JobTest):
     def test_may_have_more_thread_local_data_than_a_stack_holds(self):
         self.assertEnds(self.launch(*PAIRS, "--", "sh", "-c", 'ulimit -s 2048; exec "$0"', self.program("large_thread_locals")))
 
+    @unsanitized
+    @known_issue
+    def test_has_an_operation_for_another_type_refused_without_rtti(self):
+        self.assertEnds(self.launch("--grid", "1x2", "--", self.program("without_rtti")))
+
     def test_joins_again_on_a_node_of_two_ranks(self):
         self.play("joins-again")
 
