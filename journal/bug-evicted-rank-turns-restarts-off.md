@@ -27,3 +27,6 @@ was left alone too, and so failed only after `start-timeout`, in 3 of 3 runs.
 
 At `f9c675e`, a fourth tester saw that job end in 6 s. But with `--restarts 2` it was ended too, instead of beginning afresh, in 3 of 3 runs, and in 0 of 3 before. The killed nodes time out first and use
 their last restart, some seconds before the survivors use one of theirs. `they_are_if_the_rest_rejoin` did not show it, since nobody times out there.
+
+With that undone, at `4f6633c`, an independent tester saw the job that it had ended begin afresh and exit with 0, in 3 of 3 runs. The launcher's code is exactly as before the attempt.
+The test that is now expected to fail still demands the same exit code, within 20 s, and failed because the job went on waiting.
