@@ -28,3 +28,5 @@ Without RTTI, integers are now told from other types as well. Two other types of
 At `4f6633c`, an independent tester saw the `_Float16` program link and pass. Seventeen types passed with the operation and the call in different files, from GCC and Clang, with and without RTTI, but for one case:
 `custom<__int128>` on `__int128` was `refused` where one file had `-std=c++20` and the other `-std=gnu++20`, since only the latter counts it as an integer. At `e07fd12` that call succeeds.
 `custom<int>` on floats was refused in every build. The older test only gained cases.
+
+Integers of 128 bits now count as integers in every dialect, and the test has such a case. No independent tester has tried that change.

@@ -192,7 +192,12 @@ void fill_or_refuse(std::string& refusal, Fill fill) noexcept {
 }
 
 template <class T>
-constexpr bool kIsInteger = std::is_integral_v<T> || std::is_enum_v<T>;
+constexpr bool kIsInteger =
+#ifdef __SIZEOF_INT128__  // Only the GNU dialects count these as integral.
+    std::is_same_v<std::remove_cv_t<T>, __int128_t> ||
+    std::is_same_v<std::remove_cv_t<T>, __uint128_t> ||
+#endif
+    std::is_integral_v<T> || std::is_enum_v<T>;
 
 // All integers are of one kind, since they convert without a change of bits. Null without RTTI.
 template <class T>

@@ -274,6 +274,7 @@ TEST(Outcome, AnOperationForOtherElementsIsRefused) {
     Reduction without_rtti = custom<int>(std::plus());
     without_rtti.operand_kind = nullptr;
     EXPECT_EQ(error(1.0F, without_rtti), Error::refused);
+    EXPECT_EQ(error(__int128_t{1}, custom<__uint128_t>(std::plus())), Error::none);
 #ifdef __FLT16_MAX__
     EXPECT_EQ(error(_Float16{1}, custom<_Float16>(std::plus())), Error::none);
 #endif
