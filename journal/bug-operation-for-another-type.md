@@ -30,3 +30,6 @@ At `4f6633c`, an independent tester saw the `_Float16` program link and pass. Se
 `custom<int>` on floats was refused in every build. The older test only gained cases.
 
 Integers of 128 bits now count as integers in every dialect, and the test has such a case. No independent tester has tried that change.
+
+The check also refuses an operation for a struct that merely wraps the elements' type, which used to give the right answer. It cannot be told from a struct that does not.
+`different_functions_of_one_type_are_a_mismatch` made such a call, and failed. Its buffers are now of that struct, and it demands what it did.

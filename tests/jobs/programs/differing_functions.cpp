@@ -42,15 +42,17 @@ int main() {
         {"with a result", Reduction(odd ? combine_and_count<1> : combine_and_count<2>)},
         {"by reference", Reduction(odd ? std::ref(combine<1>) : std::ref(combine<2>))},
         {"of the C library", custom<double>(Binary(odd ? ::fmin : ::fmax))},
-        {"of other types", custom<double>(Binary(odd ? wide<1> : wide<2>))},
-        {"member", custom<Number>(std::function<Number(Number, Number)>(odd ? &Number::plus
-                                                                            : &Number::times))}};
-    for (const auto& [kind, operation] : operations) {
-      std::array<double, 1> total{};
-      const std::array<double, 1> mine = {1};
+        {"of other types", custom<double>(Binary(odd ? wide<1> : wide<2>))}};
+    const auto check = [&](const char* kind, auto one, const Reduction& operation) {
+      std::array<decltype(one), 1> total{};
+      const std::array mine = {one};
       const gridcast::Error error = world.allreduce(mine, total, operation).error();
-      if (error == (differs ? gridcast::Error::mismatch : gridcast::Error::none)) continue;
+      if (error == (differs ? gridcast::Error::mismatch : gridcast::Error::none)) return;
       std::cout << kind << ": " << name(error) << '\n';
-    }
+    };
+    for (const auto& [kind, operation] : operations) check(kind, 1.0, operation);
+    check("member", Number{1},
+          custom<Number>(
+              std::function<Number(Number, Number)>(odd ? &Number::plus : &Number::times)));
   }
 }
