@@ -64,6 +64,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [No subgroup opened with a node that had once restarted](bug-subgroup-never-opened-after-a-restart.md)
 - [Members of a subgroup had different failures](bug-subgroup-outcomes-differed.md)
 - [A rank that came back had another failure of a subgroup than the rest](bug-subgroup-outcome-differs-after-a-return.md)
+- [A node that was left out while it waited for a subgroup then spun](bug-node-spins-after-a-wait-for-a-subgroup.md)
 
 ## A rank's process
 

@@ -490,6 +490,7 @@ void CommTable::evict(Error why) {
   invitations_.clear();
   subgroups_ = {};
   blocked_.clear();
+  suspects_deadlock_ = false;
   frozen_since_.reset();
 }
 

@@ -48,6 +48,11 @@ TEST(SeededSchedule, HasAllRanksNameTheSameSubgroup) {
   EXPECT_THAT(run_schedule(kFirstCommunicatorSchedule + 500'018).complaints, IsEmpty());
 }
 
+// A node is isolated while its rank waits for a subgroup, and then rejoins.
+TEST(SeededSchedule, LeavesNoRequestForADecisionOverFromAnEarlierIncarnation) {
+  EXPECT_THAT(run_schedule(kFirstCommunicatorSchedule + 7'300'135).complaints, IsEmpty());
+}
+
 // Faults and their maps then often come while nodes wait for their plans.
 TEST(SeededSchedule, KeepsEveryPromiseWhenPlanningTakesTime) {
   for (std::uint64_t seed = 0; seed < 40; ++seed) {
