@@ -243,15 +243,16 @@ Someone who wrote none of the code or the checker repeated the check, with fresh
 | --- | --- | --- | --- | --- |
 | `ddf677e` | 84, from all 21 families, with `large` on 9x9 | 159,876 | 1,838 | all 35 set pieces, of which 3 broke; 28 of 28 forged records were found |
 | `4f6633c` | 21, from 8 families | 29,044 | 569 | 10 set pieces, mostly of the launcher and of restarts, which held |
+| `6496c7d`, with one more change to the header | 3 of `operations` | 7,847 | 59 | `differing_functions`, which held |
 
-Three promises are still broken, each by a [known issue](../README.md#known-issues). Their set pieces were not run again on `4f6633c`.
+Three promises are still broken, each by a [known issue](../README.md#known-issues). Their set pieces were not run again on the later commits.
 
 - **M12**, in `lower_half_restarted`: no sum in 25 s after [exactly half of the nodes, with the lowest](bug-half-the-nodes-restart.md), were killed and restarted.
 - **L6**, in `copies_beside_a_thread`: a blocking sum of 61 MiB took 127 more, for [its copies of both buffers](bug-exception-destroys-a-buffer.md).
 - **A13**, in `slow_operation`: a custom operation that slept for 8 s [held up another communicator's](bug-operations-share-scratch-space.md) for as long.
 
 In 1,712 cases of the first 67 jobs a late rank went unnamed beside another that was named, which the checker only counts.
-Not run: 32x32, the reproducers of earlier bugs, other languages, MPI, and `0465f4f`, which then changed how the header classes integers of 128 bits.
+Not run: 32x32, the reproducers of earlier bugs, other languages and MPI.
 
 ## Earlier checks
 
