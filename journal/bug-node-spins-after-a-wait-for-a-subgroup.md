@@ -9,3 +9,6 @@
 **Test.** `faults.SeededSchedule.LeavesNoRequestForADecisionOverFromAnEarlierIncarnation` is that schedule, which spun without the fix.
 
 **Cost.** None.
+
+An independent tester found no fault by reading: the flag is raised only for blocked ranks, which the same step forgets. The test passed in 3 of 3 runs, and 32 real jobs under faults had no breach.
+That tester did not run the test without the fix, or try to make a real node spin.

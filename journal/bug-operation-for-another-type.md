@@ -29,7 +29,10 @@ At `4f6633c`, an independent tester saw the `_Float16` program link and pass. Se
 `custom<__int128>` on `__int128` was `refused` where one file had `-std=c++20` and the other `-std=gnu++20`, since only the latter counts it as an integer. At `e07fd12` that call succeeds.
 `custom<int>` on floats was refused in every build. The older test only gained cases.
 
-Integers of 128 bits now count as integers in every dialect, and the test has such a case. No independent tester has tried that change.
+Integers of 128 bits now count as integers in every dialect, and the test has such a case.
 
 The check also refuses an operation for a struct that merely wraps the elements' type, which used to give the right answer. It cannot be told from a struct that does not.
 `different_functions_of_one_type_are_a_mismatch` made such a call, and failed. Its buffers are now of that struct, and it demands what it did.
+
+At `d747d32`, an independent tester saw the program of two dialects pass. With and without RTTI, `custom<__uint128_t>` summed `__int128_t` rightly, and an operation on 128 bits was refused for `long` and `long double`.
+The changed test is as strict: it has the same six operations, and demands success where they agree and `mismatch` where they differ. Its program passed in 3 of 3 jobs.

@@ -254,6 +254,9 @@ Three promises are still broken, each by a [known issue](../README.md#known-issu
 In 1,712 cases of the first 67 jobs a late rank went unnamed beside another that was named, which the checker only counts.
 Not run: 32x32, the reproducers of earlier bugs, other languages and MPI.
 
+Another independent tester repeated the random jobs on `d747d32`, after [the last fix](bug-node-spins-after-a-wait-for-a-subgroup.md), with seeds from 550000:
+32 jobs from 16 families (145,777 collectives, 911 faults) had no breach. In 123 cases a late rank went unnamed beside another. No set piece was run there, so those three promises stand as broken.
+
 ## Earlier checks
 
 The code changed while it ran.
