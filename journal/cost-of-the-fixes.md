@@ -59,6 +59,7 @@ And again at `5b70bcd`. The ranges of CPU overlap here, so the 9 to 11% above di
 - A custom operation whose code was made at run time [needs a signature](bug-run-time-code-counts-as-one.md).
 - In Python, a plain integer's minimum, maximum or product [moves 128 bytes for each rank](bug-python-long-integers.md).
 - A checkpoint that the ocean cannot read [stops it](bug-ocean-takes-a-read-error-for-damage.md) until the file is mended or moved.
+- `custom<T>` [is refused](bug-operation-for-another-type.md) on elements of another type, even where `T` merely wraps it.
 - Sums may have [other bits](bug-bits-differ-with-the-machines.md) than before.
 - Fortran's assumed-rank arguments need `allgather_any_rank` for `allgather`, and `class(*)` arrays are refused.
 
