@@ -28,12 +28,21 @@ The process keeps 16 bytes for each of the most handles that were open at once. 
 ## What is still open
 
 gfortran 12 does not finalise the left side of an assignment. So `r = q` over an open `r` drops the request, and the program goes on without its outcome.
-Only a defined assignment could notice. Both kinds were tried on a small model of the type, and broke a correct program, which grows an array of empty requests with `rs = [r]` and `rs = [rs, r, r]`:
+A defined assignment could notice. Both kinds were tried on a small model of the type, and broke a correct program, which grows an array of empty requests with `rs = [r]` and `rs = [rs, r, r]`:
 
 | defined assignment | result |
 | --- | --- |
 | of the request | A segmentation fault: the left side is no longer allocated. |
 | of a component of the request | The array has 1 element, and not 3. |
+
+A developer then found one more way to notice: gfortran 12 does finalise an *allocatable* component of the left side. On the same model that stopped `r = q`, but correct programs too:
+
+| allocatable component | result |
+| --- | --- |
+| whose final procedure stops the program if the request is open | It also stops `rs = [rs, r]` with an open request in `rs`, and a swap of two. |
+| that is polymorphic, with its type's copying routine replaced by one that counts, so that only the last copy stops the program | Those two pass. But 6 of 23 other ways to move open requests broke, all of which work without the component. `where`, `merge`, `transfer` and two structure constructors stopped the program, and passing `holders%request` as an array of explicit shape crashed it. |
+
+The compiler makes some copies as plain bytes, so no count of them is right. A check at the program's end would come after it has used the output that never came.
 
 ## Tests
 
@@ -47,4 +56,4 @@ An independent tester reran the first case, and stale copies stopped the program
 The test for shared variables is as strict as it was, but for the one name, whose list is only used under its lock.
 
 The tester found one more cost. If a program assigns a live handle to the `handle` of a stale copy, and that has the freed one's address, the copy still counts as closed (7 of 7 jobs, and 0 of 2 on `e07fd12`).
-Calling `free()` on the copy first clears its ticket.
+That is [fixed](bug-fortran-copy-with-a-live-handle.md).

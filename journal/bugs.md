@@ -116,6 +116,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A C enum of 255 was undefined behaviour before it was checked](bug-c-enum-out-of-range.md)
 - [A Fortran allocatable component travelled as its address](bug-fortran-component-travels-as-an-address.md) **open**
 - [A copied Fortran request reported another call's success](bug-fortran-copied-request.md) **open**
+- [A freed Fortran communicator's copy stayed closed when it was given a live handle](bug-fortran-copy-with-a-live-handle.md)
 - [Fortran refused empty sections, and took some assumed-size arrays for empty or short](bug-fortran-empty-and-assumed-size-arrays.md)
 - [Through a module of the program's own, Fortran's generic calls picked other forms](bug-fortran-forms-reversed-through-a-module.md)
 - [Fortran's `start` refuses a scalar of a derived type](bug-fortran-start-refuses-derived-scalars.md) **open**

@@ -87,6 +87,9 @@ class Fortran(JobTest):
     def test_a_copy_of_a_freed_communicator_is_closed(self):
         self.check("communicator", "copies_fortran")
 
+    def test_it_is_open_again_once_it_is_given_a_live_handle(self):
+        self.check("new_handle", "copies_fortran")
+
     def test_requests_and_outcomes_may_be_copied_and_moved_rightly(self):
         self.check("correct", "copies_fortran")
 

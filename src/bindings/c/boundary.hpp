@@ -6,10 +6,6 @@
 #include "gridcast/gridcast.h"
 #include "gridcast/gridcast.hpp"
 
-struct gridcast_comm {  // NOLINT(readability-identifier-naming)
-  gridcast::Communicator communicator;
-};
-
 struct gridcast_request {  // NOLINT(readability-identifier-naming)
   // Empty only while the call starts: the handle is allocated first, as that may fail.
   std::optional<gridcast::Request> request;
@@ -63,10 +59,11 @@ T* required(T* pointer, const char* what) {
   return pointer;
 }
 
-template <class Comm>
-auto& unwrap(Comm* comm) {
-  return required(comm, "the communicator")->communicator;
-}
+// A handle that has never been given out before. The others count on this rank's communicator by
+// now, so with no memory for it the rank dies.
+gridcast_comm* wrap(std::optional<Communicator> communicator) noexcept;
+Communicator& unwrap(const gridcast_comm* comm);
+void release(const gridcast_comm* comm);
 
 // Clears the place for a new handle, so that a failure leaves no stale one there.
 template <class Handle>

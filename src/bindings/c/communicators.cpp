@@ -6,12 +6,6 @@
 namespace gridcast::c {
 namespace {
 
-// The others count on this rank's communicator by now, so with no memory for it the rank dies.
-gridcast_comm* wrap(std::optional<Communicator> communicator) noexcept {
-  if (!communicator) return nullptr;
-  return std::make_unique<gridcast_comm>(gridcast_comm{std::move(*communicator)}).release();
-}
-
 template <class... Arguments>
 gridcast_status split_with(Split (Communicator::*method)(std::string_view, Arguments...),
                            gridcast_comm* comm, const char* name, gridcast_comm** part,
@@ -47,14 +41,14 @@ gridcast_status gridcast_join(const char* const* settings, gridcast_comm** world
   });
 }
 
-void gridcast_free(gridcast_comm* comm) { delete comm; }
+void gridcast_free(gridcast_comm* comm) { release(comm); }
 
-int gridcast_rank(const gridcast_comm* comm) { return comm->communicator.rank(); }
-int gridcast_size(const gridcast_comm* comm) { return comm->communicator.size(); }
-const char* gridcast_name(const gridcast_comm* comm) { return comm->communicator.name().c_str(); }
+int gridcast_rank(const gridcast_comm* comm) { return unwrap(comm).rank(); }
+int gridcast_size(const gridcast_comm* comm) { return unwrap(comm).size(); }
+const char* gridcast_name(const gridcast_comm* comm) { return unwrap(comm).name().c_str(); }
 
 gridcast_grid gridcast_get_grid(const gridcast_comm* comm) {
-  const Grid grid = comm->communicator.grid();
+  const Grid grid = unwrap(comm).grid();
   return {grid.rows, grid.columns, grid.wrap, grid.ranks_per_node};
 }
 
@@ -66,7 +60,7 @@ gridcast_status gridcast_locate(const gridcast_comm* comm, int rank, gridcast_pl
 }
 
 int gridcast_members(const gridcast_comm* comm, int* ranks) {
-  return int(std::ranges::copy(comm->communicator.members(), ranks).out - ranks);
+  return int(std::ranges::copy(unwrap(comm).members(), ranks).out - ranks);
 }
 
 gridcast_status gridcast_split(gridcast_comm* comm, const char* name, int colour, int key,
@@ -109,7 +103,7 @@ gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world) {
   });
 }
 
-int gridcast_rejoined(const gridcast_comm* comm) { return comm->communicator.rejoined(); }
+int gridcast_rejoined(const gridcast_comm* comm) { return unwrap(comm).rejoined(); }
 
 gridcast_status gridcast_reopen(gridcast_comm* comm, const char* name, gridcast_comm** part) {
   return guarded([&] {
@@ -118,8 +112,6 @@ gridcast_status gridcast_reopen(gridcast_comm* comm, const char* name, gridcast_
   });
 }
 
-uint64_t gridcast_next_sequence(const gridcast_comm* comm) {
-  return comm->communicator.next_sequence();
-}
+uint64_t gridcast_next_sequence(const gridcast_comm* comm) { return unwrap(comm).next_sequence(); }
 
-uint64_t gridcast_successes(const gridcast_comm* comm) { return comm->communicator.successes(); }
+uint64_t gridcast_successes(const gridcast_comm* comm) { return unwrap(comm).successes(); }

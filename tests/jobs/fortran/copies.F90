@@ -13,6 +13,7 @@ program copies
   if (which == "wait" .or. which == "test") call stale_request()
   if (which == "overwrite") call overwrite()
   if (which == "communicator") call stale_communicator()
+  if (which == "new_handle") call stale_copies_with_a_new_handle()
   if (which == "correct") call correct_copies()
   print "(a)", "passed"
 
@@ -61,6 +62,33 @@ contains
     same%handle = other%handle  ! As if it came from C.
     call same%barrier()
     call other%free()
+  end subroutine
+
+  ! The library has had many chances to give the new communicator the handle of a freed one.
+  subroutine stale_copies_with_a_new_handle()
+    type(gridcast_comm) :: part, stale(40), kept(40), given
+    character(8) :: name
+    integer :: i, j
+    do i = 1, size(stale)
+      write (name, "(i0)") i
+      call world%duplicate("freed"//name, part)
+      stale(i) = part
+      call part%free()
+      call world%duplicate("kept"//name, kept(i))
+    end do
+    do i = 1, size(stale)
+      call expect(.not. stale(i)%is_open(), "a copy to stay closed")
+      do j = 1, size(kept)
+        given = stale(i)
+        given%handle = kept(j)%handle
+        call expect(given%is_open(), "a copy with a live handle to be open")
+      end do
+    end do
+    do j = 1, size(kept)
+      stale(j)%handle = kept(j)%handle
+      call stale(j)%allreduce(one, sums(1), gridcast_sum)
+      call expect(sums(1) == 2 .and. kept(j)%successes() == 1, "a sum on the live communicator")
+    end do
   end subroutine
 
   subroutine correct_copies()
