@@ -152,6 +152,15 @@ constexpr Type type_of() {
   return Type::byte;
 }
 
+namespace client {
+// Tells types apart without RTTI. Each executable or shared library has its own mark for a type, so
+// two can be compared only if they also have one mark for `void`.
+struct Marks {
+  const void* of_type = nullptr;
+  const void* of_void = nullptr;
+};
+}  // namespace client
+
 // An operation for reductions: one of Op, or a function of the user's own.
 struct Reduction {
   Reduction(Op built_in) : op(built_in) {}  // NOLINT(google-explicit-constructor)
@@ -164,7 +173,9 @@ struct Reduction {
   // What custom() made it for. A call on other elements is `refused`. A size of 0 fits any.
   std::size_t operand_size = 0;
   const std::type_info* operand_kind = nullptr;
-  bool operand_is_integer = false;  // This much is known without RTTI too.
+  bool operand_is_integer = false;  // The rest is known without RTTI too.
+  bool operand_is_class = false;
+  client::Marks operand_marks;
 };
 
 namespace client {
@@ -199,26 +210,44 @@ constexpr bool kIsInteger =
 #endif
     std::is_integral_v<T> || std::is_enum_v<T>;
 
-// All integers are of one kind, since they convert without a change of bits. Null without RTTI.
+// All integers are of one kind, since they convert without a change of bits.
+template <class T>
+using OperandKind = std::conditional_t<kIsInteger<T>, int, std::remove_cv_t<T>>;
+
+// Null without RTTI.
 template <class T>
 const std::type_info* kind_of() {
 #ifdef __cpp_rtti
-  using Kind = std::conditional_t<kIsInteger<T>, int, std::remove_cv_t<T>>;
-  return &typeid(
-      std::type_identity<Kind>);  // libstdc++ lacks that of some numbers, such as _Float16.
+  // libstdc++ lacks that of some numbers, such as _Float16.
+  return &typeid(std::type_identity<OperandKind<T>>);
 #else
   return nullptr;
 #endif
+}
+
+// It is not constant, since a linker may merge equal constants.
+template <class T>
+struct __attribute__((visibility("hidden"))) Mark {
+  static inline char byte = 0;
+};
+
+template <class T>
+Marks marks_of() {
+  return {&Mark<OperandKind<T>>::byte, &Mark<void>::byte};
 }
 
 // An operation reads each element's bytes as one operand.
 template <class Element>
 bool fits(const Reduction& op) {
   if (op.operand_size == 0) return true;
-  if (op.operand_is_integer != kIsInteger<Element>) return false;
+  if (op.operand_size != sizeof(Element) || op.operand_is_integer != kIsInteger<Element> ||
+      op.operand_is_class != std::is_class_v<Element>) {
+    return false;
+  }
   const std::type_info* const kind = kind_of<Element>();
-  return op.operand_size == sizeof(Element) &&
-         (kind == nullptr || op.operand_kind == nullptr || *kind == *op.operand_kind);
+  if (kind != nullptr && op.operand_kind != nullptr) return *kind == *op.operand_kind;
+  const Marks marks = marks_of<Element>();
+  return marks.of_void != op.operand_marks.of_void || marks.of_type == op.operand_marks.of_type;
 }
 
 // Says which operation this is where its type does not: all functions, and all std::functions, of
@@ -247,7 +276,9 @@ Reduction custom(Operation operation, std::string signature = {}) {
   Reduction made(Combine(), std::move(signature));
   made.operand_size = sizeof(T);
   made.operand_is_integer = client::kIsInteger<T>;
+  made.operand_is_class = std::is_class_v<T>;
   made.operand_kind = client::kind_of<T>();
+  made.operand_marks = client::marks_of<T>();
   client::fill_or_refuse(made.refusal, [&] {
     if (made.signature.empty()) made.signature = client::identify<T>(operation);
     made.combine = [operation](void* into, const void* from, std::size_t count) {
