@@ -43,6 +43,27 @@ the first. An allocated scalar or string is a bare address, as a `c_ptr` or a st
 72 bytes, as had another with an allocatable component, and was refused. That is kept, since the address could have meant nothing to the receivers. For a `type(*)` dummy argument,
 which has lost its type before the library is called, no other way is left.
 
+### Why no fix is left
+
+A developer made one more attempt, on the condition that no more valid calls be refused. It failed. A fix must lie in the library's code or in its interfaces, and both were gone through with gfortran 12.
+
+**The code cannot tell.** One routine was compiled twice, with a component `allocatable` and with it a `pointer`, which the documents allow. It called `gather`, `allgather`, `halo` and `start`.
+The code and data of the two were identical, for a scalar, a string and an array. After the same `allocate`, so was every byte of the element. So whatever a search looks at, be it the heap or the records
+of types, to refuse the one is to refuse the other. To clear the address on the receivers would lose the component, and still succeed.
+
+**Nor can another interface.** It must give the type, and also the right address for `cells%corner`, which these calls take today. 720 declarations of a dummy argument were tried: `type(*)`, `class(*)` or `NO_ARG_CHECK`,
+in five shapes, with no attribute or with `contiguous`, `pointer`, both, `allocatable`, `value`, `volatile` or `optional`, with no intent, `in` or `out`, and with and without `bind(c)`. 105 take an array of a derived type.
+
+| declarations | does the caller's code differ for `allocatable` and `pointer`? | does it for `cells%a` and `cells%b`? |
+| --- | --- | --- |
+| 60 of `type(*)` or `NO_ARG_CHECK` | no | |
+| 38 arrays of `class(*)`, also of explicit shape or assumed size | yes | no, so such parts would have to be refused |
+| 7 elemental | yes | yes |
+
+An elemental collective fails as above. An elemental `gridcast_buffer` takes no dummy argument of assumed rank or `type(*)`, and is ambiguous beside the form that does.
+
+So only a trade is left, as `broadcast` made: forms of `class(*)` that refuse valid calls. Here they would also crash some or stop them from compiling, as the first table shows, and would still miss a `type(*)` dummy argument.
+
 ## Test
 
 `jobs.Fortran.a_scalar_with_an_allocated_component_is_refused`, `an_array_with_allocated_components_is_refused` and
