@@ -42,7 +42,7 @@ A `zero_copy` call is not guarded. Two more gaps were at first only written down
 - *A table in shared memory* was destroyed in the snapshot too. The snapshot now copies such mappings before the throw goes on (`os/unshared_memory.hpp`), up to 64 MB, and makes the rest
   inaccessible, so that an operation that needs them gets no answer. A copy without a bound could take all of a machine's memory at each throw, on each rank.
 - *A program with libstdc++ linked in* threw past the hook. Its own imports are now changed too. If it also carries the unwinder, the hook sits on the loader's `_dl_find_object`, which that calls for each frame.
-  Other libraries' imports are left alone: one may be half loaded, be bound to another unwinder, or come after the call has begun. So their throws are still missed, if they carry a C++ library.
+  Other libraries' imports are left alone: one may be half loaded, be bound to another unwinder, or come after the call has begun. If they carry a C++ library, their throws are [heard in the shared unwinder](bug-librarys-throw-goes-unheard.md), or not at all.
 
 The snapshot cannot hold what lies outside the process. A file that the operation opens by name or has mapped for reading is the same for both, and another process's exception is not heard of.
 To the rank, a destructor's change there is a correct program's change, such as another process filling the table before its first use.
@@ -54,7 +54,7 @@ To the rank, a destructor's change there is a correct program's change, such as 
 `nor_does_a_later_wait_or_a_helper_threads_call` gave wrong sums without the snapshot. `a_handler_may_wait_for_an_operation_that_writes_to_a_file` lost its node while the
 snapshot's files were closed. `nor_is_a_destroyed_table_used_that_lies_in_shared_memory` and `a_program_that_carries_its_own_libstdcxx_is_guarded_too` gave wrong sums before their mends.
 What is left is shown by `a_handler_may_wait_for_an_operation_that_reads_a_file`, `an_operation_may_need_another_thread_after_an_exception`,
-`a_table_may_lie_in_a_large_shared_mapping`, `so_is_a_throw_by_a_library_that_carries_its_own`, `a_table_may_be_filled_after_an_exception_and_before_its_first_use` and `an_exception_costs_no_copy_of_what_the_program_changes`, which are expected to fail.
+`a_table_may_lie_in_a_large_shared_mapping`, `so_is_one_by_a_library_that_carries_its_own_unwinder`, `a_table_may_be_filled_after_an_exception_and_before_its_first_use` and `an_exception_costs_no_copy_of_what_the_program_changes`, which are expected to fail.
 The second and third of those passed while results stood unchecked.
 
 An independent check tried correct programs on the snapshot. Logging, counters and `thread_local` scratch space held. These did not, and each test failed before its mend:

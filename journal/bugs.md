@@ -78,6 +78,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A later call gave `evicted` while an earlier one was still open](bug-eviction-overtakes-an-earlier-call.md)
 - [An exception destroyed the buffer of another thread's call](bug-exception-destroys-a-buffer.md) **open**
 - [An exception destroyed a table that an open operation used](bug-exception-destroys-a-table.md) **open**
+- [A throw by a library with its own libstdc++ went unheard](bug-librarys-throw-goes-unheard.md) **open**
 - [Half-filled scratch space passed for padding, and let a destroyed table through](bug-scratch-space-passed-for-padding.md)
 - [An operation that logged or allocated cost its node its place after an exception](bug-logging-operation-was-evicted.md) **open**
 - [A `fork()` beside a throw stalled it for a minute, and cost the node its place](bug-fork-beside-a-throw.md)

@@ -54,9 +54,13 @@ if(IS_ABSOLUTE "${static_cpp_library}" AND NOT GRIDCAST_SANITIZE)
     target_link_options(unwinding_with_${part} PRIVATE -static-libstdc++)
   endforeach()
   target_link_options(unwinding_with_unwinder PRIVATE -static-libgcc)
-  add_library(throws_privately MODULE libraries/throws_privately.cpp)
-  target_link_options(throws_privately PRIVATE -static-libstdc++ LINKER:--exclude-libs,ALL)
-  set_target_properties(unwinding_with_libstdcxx unwinding_with_unwinder throws_privately PROPERTIES
+  foreach(library throws_privately unwinds_privately)
+    add_library(${library} MODULE libraries/throws_privately.cpp)
+    target_link_options(${library} PRIVATE -static-libstdc++ LINKER:--exclude-libs,ALL)
+  endforeach()
+  target_link_options(unwinds_privately PRIVATE -static-libgcc)
+  set_target_properties(unwinding_with_libstdcxx unwinding_with_unwinder throws_privately
+                        unwinds_privately PROPERTIES
                         RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
                         LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 endif()

@@ -90,10 +90,20 @@ class Unwinding(JobTest):
             self.assertEqual(self.sums("waits_in_destructor", program=program), {"is right"}, program)
 
     @unsanitized
-    @known_issue
     def test_so_is_a_throw_by_a_library_that_carries_its_own(self):
         library = self.built("tests/jobs/libthrows_privately.so")
         self.assertNotIn("is WRONG", self.sums("table_and_a_librarys_throw", 1, "env", f"THROWER={library}"))
+        self.assertNotIn("is WRONG", self.sums("table_within_a_library", 1, "env", f"THROWER={library}"))
+        self.assertEqual(self.sums("throw_within_a_library", 1, "env", f"THROWER={library}"), {"is right"})
+
+    @unsanitized
+    @known_issue
+    def test_so_is_one_by_a_library_that_carries_its_own_unwinder(self):
+        library = self.built("tests/jobs/libunwinds_privately.so")
+        self.assertNotIn("is WRONG", self.sums("table_within_a_library", 1, "env", f"THROWER={library}"))
+
+    def test_a_backtrace_or_a_threads_exit_is_not_taken_for_a_throw(self):
+        self.assertEqual(self.sums("unwinds_without_a_throw"), {"is right"})
 
     def test_the_joining_threads_call_does_not_use_a_buffer_that_a_helpers_exception_has_destroyed(self):
         for ranks_per_node in 1, 2:

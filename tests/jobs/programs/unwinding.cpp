@@ -2,6 +2,7 @@
 // below. The other ranks call once rank 1 has made the file "go", and make the file "done"
 // afterwards.
 #include <dlfcn.h>
+#include <execinfo.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -186,6 +187,34 @@ void table_and_a_librarys_throw(Communicator& world) try {
   request = start_sum(world, table);
   thrower();
 } catch (int) {
+}
+
+// The library is loaded in mid-call, and catches its own exception, which may destroy the table.
+void table_within_a_library(Communicator& world, bool is_destroyed) {
+  const Ones table;
+  gridcast::Request request = start_sum(world, table);
+  void* const library = ::dlopen(std::getenv("THROWER"), RTLD_NOW);
+  const auto fail = reinterpret_cast<void (*)(double*)>(::dlsym(library, "clear_by_throwing"));
+  double other = 1;
+  fail(is_destroyed ? table.values.data() : &other);
+  let_the_others_call();
+  (void)request.wait().error();
+}
+
+// These use the unwinder too. A snapshot would take the change for an exception's work.
+void unwinds_without_a_throw(Communicator& world) {
+  const Ones table;
+  table.values[0] = 0;
+  gridcast::Request request = start_sum(world, table);
+  std::array<void*, 8> frames{};
+  ::backtrace(frames.data(), frames.size());
+  pthread_t thread{};
+  ::pthread_create(
+      &thread, nullptr, [](void* /*nothing*/) -> void* { ::pthread_exit(nullptr); }, nullptr);
+  ::pthread_join(thread, nullptr);
+  table.values[0] = 1;
+  let_the_others_call();
+  (void)request.wait().error();
 }
 
 void helper_uses_table(Communicator& world) {
@@ -576,6 +605,9 @@ int main(int /*count*/, char** arguments) try {
       {"lasting_shared_table", [](Communicator& on) { shared_table(on, 2 << 20, false); }},
       {"lasting_large_shared_table", [](Communicator& on) { shared_table(on, 128 << 20, false); }},
       {"table_and_a_librarys_throw", table_and_a_librarys_throw},
+      {"table_within_a_library", [](Communicator& on) { table_within_a_library(on, true); }},
+      {"throw_within_a_library", [](Communicator& on) { table_within_a_library(on, false); }},
+      {"unwinds_without_a_throw", unwinds_without_a_throw},
       {"helper_uses_table", helper_uses_table},
       {"helpers_buffer", helpers_buffer},
       {"lock_and_later_wait", [](Communicator& on) { with_a_locking_operation(on, false); }},
