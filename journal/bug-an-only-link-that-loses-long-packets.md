@@ -31,5 +31,6 @@ At `07ed893` the simulated link that should pass only hellos passed a survey too
 
 Another independent tester had a proxy damage every long frame of real jobs. At `e07fd12` the job stood until the run ended. With the fix, the node behind an only link was left out after 12 to 15 s,
 once after 27 s, and after up to 80 s where an end of the link kept pausing. Links that damaged up to 95% of the long frames, or all for 7 s, cost nobody its place, and no sum was wrong.
-But two such links of one node can still take turns, since one is left out as flapping and is back after about 10 s, just before the other's verdict. That held 11 of 14 jobs up for 46 s or more.
+But two such links of one node could still take turns, since one was left out as flapping and was back after about 10 s, just before the other's verdict. That held 11 of 14 jobs up for 46 s or more.
+That and the pauses have [a record of their own](bug-links-that-damage-data-take-turns.md).
 The changed test is stricter than it was. The real-time tests of damaged packets in `bench` and `runtime` passed in 20 and 30 runs.

@@ -41,6 +41,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A lossy link that also flapped stayed in the map](bug-a-lossy-link-that-flaps-stays-in-the-map.md) **open**
 - [A node that was back in reach was isolated by a long recovery](bug-a-node-back-in-reach-is-isolated.md)
 - [An only link that loses its long packets was given up late or never](bug-an-only-link-that-loses-long-packets.md) **open**
+- [Two links that damage long packets took turns, and pauses put a verdict off](bug-links-that-damage-data-take-turns.md) **open**
 - [A node that keeps pausing notices silence late](bug-a-pausing-node-notices-silence-late.md) **open**
 - [A node kept giving up its last link, and so froze the rest](bug-a-node-keeps-giving-up-its-last-link.md)
 - [A death behind a flapping link was noticed late](bug-a-death-behind-a-flapping-link-is-noticed-late.md)

@@ -3,18 +3,13 @@
 #include "base/invariant.hpp"
 
 namespace gridcast::sim {
-namespace {
-
-// From a change on a link until a new connection is made or refused.
-constexpr Duration kDialling = std::chrono::microseconds(200);
-
-}  // namespace
 
 Network::Network(const Setup& setup, Clock& clock, std::uint64_t seed)
     : shape_(setup.first_map.shape()),
       placement_(setup.placement),
       clock_(clock),
       delay_(setup.delay),
+      dialling_(setup.dialling),
       random_(seed),
       machines_(setup.noise, shape_, placement_, clock, seed),
       stations_(shape_.size()) {
@@ -235,7 +230,7 @@ void Network::link_changed(NodeId node, Direction direction) {
   if (!neighbour) return;
   notice_close(node, direction);
   notice_close(*neighbour, opposite(direction));
-  clock_.at(clock_.now() + kDialling + random_.up_to(delay_),
+  clock_.at(clock_.now() + dialling_ + random_.up_to(delay_),
             [this, node, direction] { dial(node, direction); });
 }
 

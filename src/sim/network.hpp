@@ -103,6 +103,7 @@ class Network {
   Placement placement_;
   Clock& clock_;
   Duration delay_;
+  Duration dialling_;
   Random random_;
   NoisyMachines machines_;
   std::optional<RealLinks> real_links_;  // With emulation off.

@@ -44,6 +44,8 @@ struct Setup {
   std::uint64_t seed = 0;
   Duration jitter{};  // A node or a rank wakes up to this late.
   Duration delay{};   // A connection holds what it carries for up to this long.
+  // From a change on a link until a new connection is made or refused.
+  Duration dialling = std::chrono::microseconds(200);
   Noise noise;
   // The job counts as hung once no call has finished on any rank for this long.
   Duration patience = std::chrono::seconds(200);

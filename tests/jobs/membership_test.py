@@ -152,5 +152,41 @@ class SlowVerdicts(JobTest):
         self.assertEqual(self.play("minority").count("was isolated"), 4)
 
 
+class DamagedData(JobTest):
+    def play(self, *scene):
+        job = self.spawn(self.program("damaged_data"), *scene)
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        *lost, longest_wait = job.output().splitlines()
+        return lost, int(longest_wait)
+
+    def check_that_only_its_node_is_left_out(self, scene, seconds):
+        lost, longest_wait = self.play(*scene)
+        self.assertLess(longest_wait, seconds, scene)
+        self.assertEqual(lost, ["rank 8 lost its place"], scene)
+
+    def test_two_links_that_are_slow_to_reconnect_do_not_take_turns(self):
+        for shape in ("ring", "mesh"):
+            self.check_that_only_its_node_is_left_out([shape, 200], 40)
+
+    def test_a_link_is_given_up_in_time_though_its_sender_keeps_pausing(self):
+        self.check_that_only_its_node_is_left_out(["line", 20, "pausing"], 20)
+
+    @known_issue
+    def test_so_is_one_that_is_slow_to_reconnect_as_well(self):
+        for dialling in (300, 200):
+            self.assertLess(self.play("line", dialling, "pausing")[1], 30)
+
+    def test_a_link_that_was_set_aside_is_used_once_it_is_the_only_way(self):
+        for cut in ("cut_first", "cut_second"):
+            lost, longest_wait = self.play("ring", 200, "brief", cut)
+            self.assertEqual(lost, [])
+            self.assertLess(longest_wait, 15)
+
+    def test_pauses_do_not_make_a_brief_damage_cost_a_node_its_place(self):
+        self.assertEqual(self.play("line", 20, "pausing", "brief")[0], [])
+        self.assertEqual(self.play("line", 20, "suspended")[0], [])
+
+
 if __name__ == "__main__":
     main()

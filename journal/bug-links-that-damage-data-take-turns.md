@@ -1,0 +1,28 @@
+# Two links that damage long packets took turns, and pauses put a verdict off (partly open)
+
+**How it showed.** An independent tester had a proxy damage every long frame of real jobs ([the first record](bug-an-only-link-that-loses-long-packets.md)). Two such links of one node held the job up
+for 46 s or more, and one whose end kept pausing for up to 80 s. A developer saw the first again once the proxy took 200 ms over each new connection: 47 s in 4 of 4 jobs.
+
+**Why the simulator missed it.** Each damaged packet breaks the connection, and the simulator made the next in 0.2 ms. So no hello was lost, and the link never seemed to flap.
+`Setup::dialling` now sets that time. No scene had such a link beside pauses.
+
+**Cause.** A link that is slow to reconnect has outages, so a map leaves it out as flapping before its verdict. With no data it is steady after 5 s, and back in the map after 5 s more.
+The other link, which flaps by then, is left out in its turn, 2 s before its own verdict, and what was known of it is forgotten. Only the growing back-off ended that.
+
+And the verdict's 12 s were counted on the sender's awake clock, which runs at a quarter of the rate if it pauses for 2 s in every 2.5 s.
+
+**Fix.** If a map leaves a link out that has lost the same packet twice, while none as long has crossed, it stays on probation for as long as a bar would last (`LinkWatch::set_aside_if_unjudged`).
+It still carries agreement, and is used once it is the only way. So the links are judged one after another, and that bars none which would not have been barred.
+
+The time between two losses of the packet now includes the sender's pauses, up to one suspicion timeout. It still takes 16 losses. No vote or format changes.
+
+**Cost.** A link that was left out so, and has healed, is not used for 2 minutes while there is a way round. A node that keeps pausing now loses its place to 12 s of such damage, as any other does.
+Each link still takes its own 12 s or more, so a simulated node with four of them held the job up for 22 to 107 s where a connection took up to 300 ms, and for up to 166 s at 600 ms.
+
+**Still open.** If the link is slow to reconnect and an end keeps pausing too, the packet is tried only once or twice between two pauses, and 16 losses take 40 s or more: up to 149 s at 300 ms, and over 3 minutes at 600 ms.
+To ask for fewer would bar links that are merely lossy, and was not tried.
+
+**Test.** `jobs.DamagedData.two_links_*` waited for 56 and 58 s before, and now for 27 and 26 s. `a_link_is_given_up_in_time_*` waited for 45 s, and now for 14 s.
+`a_link_that_was_set_aside_*` and `pauses_do_not_*` guard healthy nodes. `so_is_one_that_is_slow_to_reconnect_as_well` is expected to fail. All are simulated.
+
+In 12 real jobs with two such links, and connections that took 100 to 300 ms, the longest wait fell from 50 s to 28 s. In 4 with one link and a pausing end it fell from 45 s to 15 s.
