@@ -67,6 +67,8 @@ class Mailbox {
   static std::string member(Rank rank) { return "member-" + std::to_string(rank); }
   // That note becomes this one if the rank leaves after it has been told `evicted` or `isolated`.
   static std::string outsider(Rank rank) { return "outsider-" + std::to_string(rank); }
+  // The rank has finished leaving, and has not called join() since. It may be saving its results.
+  static std::string left(Rank rank) { return "left-" + std::to_string(rank); }
   // Holds the number of the latest map under which one of the rank's calls has failed.
   static std::string told_of(Rank rank) { return "told-of-" + std::to_string(rank); }
 

@@ -103,6 +103,10 @@ class Run : public launch::LauncherObserver {
     failed(process, exit, "exited without leaving, while the others went on");
   }
 
+  void restarted_in_vain(const launch::ProcessInfo& process, const launch::Exit& exit) override {
+    failed(process, exit, exit.describe() + ", and did not come back in time");
+  }
+
   void striking(const launch::Fault& fault) override {
     log_.striking(fault);
     if (launcher_.reports()) say(fault.describe());

@@ -55,6 +55,8 @@ class LauncherObserver {
   // With JobSpec::fail_fast: a process that ended with 0, but without leaving, and will not be
   // restarted, has been missed by another rank's call.
   virtual void found_dead(const ProcessInfo& /*process*/, const Exit& /*exit*/) {}
+  // The node was to be restarted for this death, and never came back into the job.
+  virtual void restarted_in_vain(const ProcessInfo& /*process*/, const Exit& /*exit*/) {}
   // Just before any fault strikes, whichever machine its nodes are on.
   virtual void striking(const Fault& /*fault*/) {}
   // Instead, for one that was due before this machine came back.

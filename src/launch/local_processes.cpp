@@ -145,6 +145,7 @@ std::vector<NodeId> LocalProcesses::restart_the_ended() {
   for (auto& [number, node] : nodes_) {
     if (ending_ || finishing_ || node.running()) continue;
     node.crashed = true;
+    node.death.reset();
     start(number, node, Disk::kept);
     numbers.push_back(number);
   }
@@ -205,6 +206,7 @@ void LocalProcesses::strike(const Fault& fault) {
     }
     kill(node);
     node.crashed = false;
+    node.death.reset();
     node.restarts_if_missed = false;
     node.restart = fault.kind == FaultKind::restart ? std::optional(fault.disk) : std::nullopt;
     if (node.restart && !node.running()) start(number, node, fault.disk);
@@ -269,11 +271,15 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   }
   const bool was_a_member = mailbox.take(bootstrap::Mailbox::member(slot.process.rank)).has_value();
   // Such a rank has neither died nor finished the job, which may go on for days.
-  const bool retired =
-      mailbox.take(bootstrap::Mailbox::outsider(slot.process.rank)).has_value() && clean;
+  const bool outsider = mailbox.take(bootstrap::Mailbox::outsider(slot.process.rank)).has_value();
+  const bool retired = outsider && clean;
+  // Leaving waits for the others, so a restart would find no job to join.
+  const bool outlived_the_job =
+      mailbox.take(bootstrap::Mailbox::left(slot.process.rank)).has_value() && !outsider;
   finishing_ = finishing_ || (clean && !was_a_member && !retired);
-  if (!exit.expected && !finishing_ && !retired && node.restarts_left > 0) {
+  if (!exit.expected && !finishing_ && !retired && !outlived_the_job && node.restarts_left > 0) {
     exit.may_restart = clean;
+    if (!node.restarts_if_missed || exit.signal != SIGKILL) node.death = {slot.process, exit};
     // The library kills the other ranks of a dead one's node.
     if (clean || (node.restarts_if_missed && exit.signal == SIGKILL)) {
       node.restarts_if_missed = true;
@@ -297,13 +303,28 @@ void LocalProcesses::restart_after_death(Node& node) {
   node.crashed = true;
   node.restart = Disk::kept;
   node.restarts_if_missed = false;
-  kill(node);
+  node.wakes_at = {};
+  clear_for_restart(node);
+}
+
+// The restart waits for a rank that has left, unless that calls join() again.
+void LocalProcesses::clear_for_restart(Node& node) {
+  const bootstrap::Mailbox mailbox(scratch_.folder());
+  for (Slot& slot : node.slots) {
+    slot.doomed = true;
+    if (!slot.child) continue;
+    slot.child->signal(mailbox.read(bootstrap::Mailbox::left(slot.process.rank)) ? SIGCONT
+                                                                                 : SIGKILL);
+  }
 }
 
 void LocalProcesses::tend(bool job_finishing) {
   if (std::has_single_bit(++times_tended_)) disks_.note_first_contents();
   link_faults_.tell();
   finishing_ = finishing_ || job_finishing;
+  for (auto& [number, node] : nodes_) {
+    if (node.restart && !ending_ && !node.paused()) clear_for_restart(node);
+  }
   if ((may_yet_restart() || may_yet_fail()) &&
       std::chrono::steady_clock::now() >= ask_witnesses_at_) {
     ask_witnesses();
@@ -369,9 +390,19 @@ void LocalProcesses::end_latecomers() {
       node.times_unadmitted = waits_to_join ? node.times_unadmitted + 1 : 0;
       if (node.times_unadmitted != kTimesAsked) continue;
       // A crash that was never made good is the job's failure.
-      node.crashed ? node.signal(SIGKILL) : kill(node);
+      if (node.death && node.death->second.status() != 0) {
+        kill(node);
+        report_not_made_good(node);
+      } else {
+        node.crashed ? node.signal(SIGKILL) : kill(node);
+      }
     }
   });
+}
+
+void LocalProcesses::report_not_made_good(Node& node) {
+  const auto death = std::exchange(node.death, std::nullopt);
+  if (death) observer_.restarted_in_vain(death->first, death->second);
 }
 
 // Since its last start. The count serves where a full disk had no room for the notes.

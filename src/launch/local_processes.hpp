@@ -69,7 +69,8 @@ class LocalProcesses {
     bool crashed = false;             // Its last death was no fault of the launcher's.
     bool restarts_if_missed = false;  // After an exit with 0 of a rank that had not left.
     std::optional<std::pair<ProcessInfo, Exit>> fails_if_missed;  // Likewise, with `fail_fast`.
-    std::optional<Disk> restart;  // Due once its processes have ended.
+    std::optional<std::pair<ProcessInfo, Exit>> death;  // For which `restarts` was last used.
+    std::optional<Disk> restart;                        // Due once its processes have ended.
 
     bool running() const;
     bool paused() const { return std::chrono::steady_clock::now() < wakes_at; }
@@ -80,6 +81,8 @@ class LocalProcesses {
   void kill(Node& node);
   void ended(NodeId number, Node& node, Slot& slot, Exit exit);
   void restart_after_death(Node& node);
+  void clear_for_restart(Node& node);
+  void report_not_made_good(Node& node);
   bool may_yet_fail() const;
   void ask_witnesses();
   void end_latecomers();

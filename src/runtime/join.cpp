@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <bit>
 #include <iostream>
@@ -43,6 +44,7 @@ class RankEndpoint final : public client::Endpoint {
         rank_(job.settings.rank),
         membership_note_(launcher_.place_of(bootstrap::Mailbox::member(rank_))),
         outsiders_note_(launcher_.place_of(bootstrap::Mailbox::outsider(rank_))),
+        left_note_(launcher_.place_of(bootstrap::Mailbox::left(rank_))),
         warn_(warn_of_unchecked_failures(job.settings)) {
     const auto start = hosts_node_ ? host_node : attach_to_node;
     const config::Settings settings = job.settings;
@@ -75,7 +77,10 @@ class RankEndpoint final : public client::Endpoint {
   }
   void finish_posting() override { node_->finish_posting(); }
   bool take_calls_back() override { return node_->take_calls_back(); }
-  void hang_up() override { node_->hang_up(); }
+  void hang_up() override {
+    if (!left_note_.empty()) ::mknod(left_note_.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
+    node_->hang_up();
+  }
   bool may_lend_buffers() override { return runtime::may_lend_buffers(); }
   void check_access(std::span<const std::byte> input, std::span<std::byte> output) override {
     node_->check_access(input, output);
@@ -115,6 +120,7 @@ class RankEndpoint final : public client::Endpoint {
   Rank rank_;
   std::filesystem::path membership_note_;  // Made early, since leaving must not need memory.
   std::filesystem::path outsiders_note_;
+  std::filesystem::path left_note_;
   std::atomic<Epoch> noted_{};
   client::Warn warn_;
   Inbox inbox_;
@@ -182,6 +188,7 @@ Communicator open_world(const JoinOptions& options) {
   const config::Settings settings = settings_to_join_with(options);
   const bootstrap::Mailbox launcher(settings.mailbox);
   launcher.leave(bootstrap::Mailbox::joining(settings.rank));
+  launcher.take(bootstrap::Mailbox::left(settings.rank));
   try {
     Communicator world = client::open_world(open_endpoint(find_job(options, settings)));
     launcher.leave(bootstrap::Mailbox::member(settings.rank));

@@ -85,6 +85,28 @@ class Restarts(JobTest):
         job = self.launch("--grid", "3x3", "--restarts", 1, "--evict-silent=false", "--", self.program("saves_after_an_eviction"))
         self.assertIn("[1] saved", self.assertEnds(job))
 
+    def await_leavers(self, count):
+        within(PATIENCE, lambda: len(list(self.folder.glob("gridcast-*/left-*"))) == count)
+
+    def test_a_failure_after_leaving_does_not_kill_a_rank_that_saves_its_results(self):
+        job = self.launch("--grid", "1x3", "--ranks-per-node", 2, "--restarts", 1, "--evict-silent=false", "--",
+                          self.program("saves_after_leaving"))
+        self.await_leavers(6)
+        (self.folder / "fail").touch()
+        job.must_say("exited with code 3")
+        (self.folder / "save").touch()
+        said = self.assertEnds(job, 3)
+        self.assertEqual(said.count("saved"), 5, said)
+        self.assertNotIn("restarted", said)
+
+    def test_a_death_whose_restart_comes_too_late_gives_the_job_its_code(self):
+        job = self.launch("--grid", "3x3", "--restarts", 1, "--evict-silent=false", "--",
+                          self.program("saves_after_leaving"), "dies")
+        job.must_say("is being restarted")
+        self.await_leavers(8)
+        (self.folder / "save").touch()
+        self.assertIn("1 rank failed; first, rank 1 ", self.assertEnds(job, 3))
+
     def test_an_evicted_rank_that_exits_with_0_does_not_turn_restarts_off(self):
         job = self.launch("--grid", "3x3", "--restarts", 1, "--evict-silent=false", "--event-log", "events", "--",
                           self.program("retires_before_a_crash"))

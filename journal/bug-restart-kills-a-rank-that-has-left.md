@@ -1,0 +1,13 @@
+# Under `--restarts`, the launcher killed a rank that had left and was saving its results
+
+**How it showed.** An independent tester's ranks all left the job, and one then failed with 3. The launcher killed the other rank of its node, whose results were never saved.
+It restarted the node into a job that was over, killed it as a latecomer, and exited with 137.
+
+**Cause.** The launcher could not tell a rank that had left from one that had never joined. And it reported its own kill of a latecomer, instead of the death that was not made good.
+
+**Fix.** A rank leaves a note once it has finished leaving, and takes it back in `join()`. A failure after that restarts nothing, unless the rank had been evicted. A restart does not kill
+a rank that has such a note, and waits for it. A latecomer's failure is the death for which it was restarted.
+
+**Tests.** `jobs.Restarts.a_failure_after_leaving_does_not_kill_a_rank_that_saves_its_results`, `jobs.Restarts.a_death_whose_restart_comes_too_late_gives_the_job_its_code`.
+
+**Cost.** A program that fails between leaving and a second `join()` is no longer restarted. An evicted rank that leaves and stays for long holds up its node's restart. If the temporary folder has no room for even an empty file, there is no note.
