@@ -65,6 +65,16 @@ Checkpoints::Survey Checkpoints::survey(int last_step) const {
       return {.objection = holds + ", which is past the last that was asked for"};
     found.steps.at(slot) = header.step;
   }
+  // A file in the other one's place would be overwritten too soon. A mere copy is no loss.
+  for (const int slot : {0, 1}) {
+    const int step = found.steps.at(slot);
+    if (step == 0 || slot_of(step) == slot) continue;
+    if (found.steps.at(slot_of(step)) != step) {
+      return {.objection = file(slot).string() + " holds step " + std::to_string(step) +
+                           ", which belongs in " + file(slot_of(step)).string()};
+    }
+    found.steps.at(slot) = 0;
+  }
   return found;
 }
 

@@ -22,8 +22,8 @@ class Checkpoints {
   // `step` is a multiple of kInterval. It replaces the checkpoint before the last.
   void save(int step, std::span<const Cell> cells) const;
   struct Survey {
-    std::array<int, 2>
-        steps{};  // That can be loaded, with 0 for a file that is missing or damaged.
+    // That can be loaded, each once, with 0 for a file that is missing or damaged.
+    std::array<int, 2> steps{};
     std::string objection = {};  // What a run up to `last_step` would destroy and not make again.
   };
   Survey survey(int last_step) const;

@@ -50,6 +50,25 @@ class OceanFiles(JobTest):
         self.assertIn("tile-2.0 holds step 50 of rank 1", self.assertEnds(self.sail("sea", 100), 2))
         self.assertEqual(self.files("sea"), saved)
 
+    def test_a_checkpoint_that_is_copied_over_the_other_counts_once(self):
+        self.assertEnds(self.sail("sea", 75))
+        shutil.copy(self.folder / "sea/tile-2.1", self.folder / "sea/tile-2.0")
+        self.assertIn("starting from step 75", self.assertEnds(self.sail("sea", 80)))
+
+    def test_nor_does_it_make_up_for_another_ranks(self):
+        calm = self.assertEnds(self.sail("sea", 50))
+        shutil.copy(self.folder / "sea/tile-2.0", self.folder / "sea/tile-2.1")
+        (self.folder / "sea/tile-3.0").unlink()
+        again = self.assertEnds(self.sail("sea", 50))
+        self.assertEqual(re.findall(r"step 50: variance.*", again), re.findall(r"step 50: variance.*", calm))
+
+    def test_a_checkpoint_that_is_only_in_the_others_place_is_not_overwritten(self):
+        self.assertEnds(self.sail("sea", 75))
+        (self.folder / "sea/tile-2.1").replace(self.folder / "sea/tile-2.0")
+        saved = self.files("sea")
+        self.assertIn("tile-2.0 holds step 75, which belongs in", self.assertEnds(self.sail("sea", 100), 2))
+        self.assertEqual(self.files("sea"), saved)
+
     def test_a_damaged_header_is_not_taken_for_another_oceans(self):
         self.assertEnds(self.sail("sea", 50))
         for offset in 0, 8, 13:  # The rows, the tile and the step.
