@@ -82,6 +82,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A throw by a library with its own libstdc++ went unheard](bug-librarys-throw-goes-unheard.md) **open**
 - [Half-filled scratch space passed for padding, and let a destroyed table through](bug-scratch-space-passed-for-padding.md)
 - [An operation that logged or allocated cost its node its place after an exception](bug-logging-operation-was-evicted.md) **open**
+- [A snapshot that could not prepare itself cost a correct node its place](bug-snapshot-allocates-too-late.md)
 - [A `fork()` beside a throw stalled it for a minute, and cost the node its place](bug-fork-beside-a-throw.md)
 - [An exit during `rejoin()` hung the whole job](bug-exit-during-rejoin.md)
 - [On AArch64, `exit()` wrote over 16 bytes of `main`'s arrays](bug-exit-on-aarch64-overwrote-main.md)

@@ -82,7 +82,8 @@ Interrupted interrupted(const mcontext_t& context) {
 #endif
 }
 
-bool waits_in_vain(const Interrupted& call) {
+// The futex may be AddressSanitizer's own, in memory that it forbids the program to read.
+[[gnu::no_sanitize_address]] bool waits_in_vain(const Interrupted& call) {
   const int operation = static_cast<int>(call.operation) & ~FUTEX_CLOCK_REALTIME;
   if (call.number != SYS_futex || call.timeout != 0 ||
       (operation != FUTEX_WAIT_PRIVATE && operation != FUTEX_WAIT_BITSET_PRIVATE)) {

@@ -126,11 +126,14 @@ void let_go_of_files(int line) {
 }
 
 // Another thread may have been halfway through changing the heap. fork() would have waited for it.
-void end_if_the_allocator_is_held() {
-  start_watching_alone(kLongestAllocation, HeldLock::ends_the_process);
+void allocate_a_block() {
   void* const volatile block = std::malloc(4096);  // Too large for the thread's own cache.
   std::free(block);
-  stop_watching_alone();
+}
+
+// A function that misses its file may exit, and the handlers are the rank's. This may allocate too.
+void end_before_exit_handlers() {
+  ::on_exit([](int /*status*/, void* /*unused*/) { end(); }, nullptr);
 }
 
 void report_progress(int line) {
@@ -145,12 +148,16 @@ void report_progress(int line) {
   if (!unshare_memory()) end();
   report_progress(line);
   die_of_alarms_and_faults();
-  if (!is_last_try) end_if_the_allocator_is_held();
-  report_progress(line);
-  // A function that misses its file may exit, and the handlers are the rank's.
-  start_watching_alone(kLongestStart, HeldLock::is_taken);
-  ::on_exit([](int /*status*/, void* /*unused*/) { end(); }, nullptr);
+  // Whatever may need a lock comes before the next report, while there can still be another try.
+  if (is_last_try) {
+    start_watching_alone(kLongestStart, HeldLock::is_taken);
+  } else {
+    start_watching_alone(kLongestAllocation, HeldLock::ends_the_process);
+    allocate_a_block();
+  }
+  end_before_exit_handlers();
   stop_watching_alone();
+  report_progress(line);
   const StandardArithmetic arithmetic;
   while (answer_one(line)) {
   }

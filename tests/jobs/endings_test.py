@@ -159,6 +159,13 @@ class Unwinding(JobTest):
         self.assertEqual(self.said_by_two("held_at_the_throw", "allocator", "env", "MALLOC_ARENA_MAX=1"), {"is right"})
 
     @unsanitized  # They have an allocator of their own.
+    def test_a_snapshot_is_made_again_if_it_cannot_prepare_itself(self):
+        said = self.said_by_two("allocator_with_classes", "")
+        if not (self.folder / "a snapshot has waited").exists():
+            raise CannotRun("no snapshot needed a zeroed block")
+        self.assertEqual(said, {"is right"})
+
+    @unsanitized  # They have an allocator of their own.
     def test_another_thread_may_fork_beside_a_throw(self):
         self.assertEqual(self.said_by_two("held_at_the_throw", "forking"), {"is right"})
 
