@@ -38,6 +38,9 @@ With a second process of node 1 admitted while the first was paused, the first d
 The tester had two objections. A launcher that was not seen to go, as after a power cut, is refused at exactly half, and the job is then ended, though that half lacks the lowest node. That is [still open](bug-half-refused-after-a-power-cut.md).
 And the argument does not cover a job under one launcher, as is now said above.
 
+A review lists the tests that went with the first fix's key: `*keyring_of_its_own`, `*after_an_evicted_node_has_left_its_machine` and `*copy_of_its_kernel_from_before_the_job`. The audit's `half-restarted` and `one-of-two-restarted`
+now kill the half without the lowest node, and so does `HalfRestarts`, whose seeds therefore draw other schedules. What they killed before is the known issue.
+
 ## The first fix, which allowed two outcomes, and was taken out
 
 An independent check found that, by argument. All of what follows is gone from the code.

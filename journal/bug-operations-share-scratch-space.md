@@ -38,4 +38,4 @@ The first of them passed under the first fix. So did `jobs.HeldOperation.*` with
 A local rank's calls, and its leader's requests for an operation, say whether it takes turns.
 
 **Checked.** An independent tester reran the three first cases of a slow operation, which held. A program built against `24e4f93` gave a wrong result while the flag for turns lay in `Call`'s padding, and is right in 3 of 3 jobs now that it is gone.
-The lock's test and `HeldOperation`'s are not as strict as before: the first is expected to fail, and the second no longer gives the holder another custom operation. That is the price above, and the README lists it. The other renamed tests assert what they did.
+The lock's test and `HeldOperation`'s are not as strict as before: the first is expected to fail, and the second no longer gives the holder another custom operation. That is the price above, and the README lists it. The other renamed tests assert what they did. But the operations of `dirties`, `throws` and `destroys` now sleep for 4 s and not 60, and the last two only on rank 0. They slept to be overtaken, and nothing overtakes them any more.

@@ -82,6 +82,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A throw by a library with its own libstdc++ went unheard](bug-librarys-throw-goes-unheard.md) **open**
 - [Half-filled scratch space passed for padding, and let a destroyed table through](bug-scratch-space-passed-for-padding.md)
 - [An operation that logged or allocated cost its node its place after an exception](bug-logging-operation-was-evicted.md) **open**
+- [A stack trace counts as a throw in a program that carries the unwinder](bug-stack-trace-counts-as-a-throw.md) **open**
 - [A snapshot that could not prepare itself cost a correct node its place](bug-snapshot-allocates-too-late.md)
 - [A `fork()` beside a throw stalled it for a minute, and cost the node its place](bug-fork-beside-a-throw.md)
 - [An exit during `rejoin()` hung the whole job](bug-exit-during-rejoin.md)
@@ -123,6 +124,10 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Fortran refused empty sections, and took some assumed-size arrays for empty or short](bug-fortran-empty-and-assumed-size-arrays.md)
 - [Through a module of the program's own, Fortran's generic calls picked other forms](bug-fortran-forms-reversed-through-a-module.md)
 - [Fortran's `start` refuses a scalar of a derived type](bug-fortran-start-refuses-derived-scalars.md) **open**
+- [Fortran's `gridcast_buffer` moved the program's allocatable array](bug-fortran-start-moves-an-allocatable-array.md) **open**
+- [A Fortran parameterized type travelled as an address](bug-fortran-parameterized-type.md)
+- [Fortran refused an array that `reshape` had allocated](bug-fortran-reshaped-array-is-refused.md) **open**
+- [Fortran refused a polymorphic array even inside `select type`](bug-fortran-select-type-array-is-refused.md)
 - [Fortran strings moved the wrong bytes](bug-fortran-strings-move-the-wrong-bytes.md) **open**
 - [Different operations counted as one if their code was made at run time](bug-run-time-code-counts-as-one.md) **open**
 - [In Python, a caught exception is a leave unless the communicator is in a `with`](bug-python-caught-exception-is-a-leave.md) **open**

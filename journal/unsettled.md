@@ -7,6 +7,8 @@ Each is a bug until it is shown not to be. None has a test, since none can be br
   In two on each side, at a load of several hundred, `mpirun` said that a rank had exited improperly. One longer job without the drop-in ran past its 40 s, where the others
   took most of that. So the host is neither blamed nor cleared. The drop-in's own code has been read for races. Two threads in `MPI_Comm_create_group` could both
   set up the parent's twin, which [is mended](bug-mpi-twin-set-up-twice.md), but they wrote the same values, so that explains nothing. 48 more jobs with three such threads a rank ended well, half under each host.
+  An independent tester has since had 3 of about 20 such jobs hang under the drop-in, and 0 of 10 without it. In the two whose stacks were taken, every working thread was in Open MPI's own constructors, nearly all in `ompi_comm_nextcid`.
+  A correct program of three ranks, whose threads duplicate overlapping communicators, hangs Open MPI 4.1.4 in that function with no drop-in, in 4 of 4 jobs. That this is what the others met is likely, and was not proved.
 - **`runtime.Processes.NothingOnDiskMatters` failed once**, under ThreadSanitizer at a load of several hundred: a node's `map.toml` still held its old text. A node that ends
   waits 2 s for its disk, as it always has, and the write may have taken longer. That was not shown, and the test is unchanged.
 - **`openmpi.Differential.random_calls_with_two_ranks_a_node_match_the_host` timed out once**, at a load of about 400, in its run without the drop-in.

@@ -128,8 +128,14 @@ contains
     allocate (one, source=wet_cell(rank, rank))
     allocate (list(1), source=one)
     allocate (anything, source=one)
-    call world%broadcast(list, 2, outcome)
+    call world%broadcast_any_rank(list, 2, outcome)
     call expect_refusal("polymorphic")
+    call world%broadcast(list, 2)
+    select type (list)
+    type is (wet_cell)
+      plain = list
+    end select
+    call expect(plain(1)%number == 2 .and. plain(1)%depth == 2, "all of a polymorphic array")
     call world%broadcast(anything, 4)
     select type (anything)
     type is (wet_cell)

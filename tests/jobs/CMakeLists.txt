@@ -27,6 +27,10 @@ elseif(TARGET gridcast_fortran)
   add_executable(copies_fortran fortran/copies.F90)
   set_target_properties(copies_fortran PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(copies_fortran PRIVATE gridcast_fortran)
+  add_executable(reshaped_fortran fortran/reshaped.f90)
+  set_target_properties(reshaped_fortran PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_compile_options(reshaped_fortran PRIVATE -O0)
+  target_link_libraries(reshaped_fortran PRIVATE gridcast_fortran)
 
   # buffers.f90 again, with a module of its own between it and Gridcast's.
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS fortran/buffers.f90)

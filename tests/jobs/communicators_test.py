@@ -63,6 +63,13 @@ class Communicators(JobTest):
         self.assertTrue(self.start_beside_threads().says("got mismatch", 10), "the ranks still wait for each other")
 
     @known_issue
+    def test_ones_repeated_failures_do_not_slow_another(self):
+        job = self.spawn(self.program("bystander"))
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        self.assertLess(float(job.output().split()[-1]), 1.01)
+
+    @known_issue
     def test_a_late_rank_is_named_though_every_survey_is_slow(self):
         if self.outcome_of(1) != "deadline_missed 5":
             raise CannotRun("the rank was not named even over quick links")

@@ -105,6 +105,15 @@ class Unwinding(JobTest):
     def test_a_backtrace_or_a_threads_exit_is_not_taken_for_a_throw(self):
         self.assertEqual(self.sums("unwinds_without_a_throw"), {"is right"})
 
+    def test_a_stack_trace_is_no_throw(self):
+        self.assertEqual(self.sums("stack_trace"), {"is right"})
+
+    @unsanitized
+    @known_issue
+    def test_nor_is_it_in_a_program_that_carries_the_unwinder(self):
+        self.built("tests/jobs/unwinding_with_unwinder")
+        self.assertEqual(self.sums("stack_trace", program="unwinding_with_unwinder"), {"is right"})
+
     def test_the_joining_threads_call_does_not_use_a_buffer_that_a_helpers_exception_has_destroyed(self):
         for ranks_per_node in 1, 2:
             self.assertEqual(self.sums("helpers_buffer", ranks_per_node), {"is right"})

@@ -1,5 +1,5 @@
 """Buffers that gfortran describes wrongly, and handles that it copies."""
-from harness import BUILD, CannotRun, JobTest, known_issue, main
+from harness import BUILD, CannotRun, JobTest, known_issue, main, unsanitized
 
 
 class Fortran(JobTest):
@@ -7,9 +7,9 @@ class Fortran(JobTest):
         job = self.launch("--grid", "1x2", "--", self.built(f"tests/jobs/{program}"), case)
         self.assertEqual(self.assertEnds(job).count("passed"), 2)
 
-    def check_known(self, case):
+    def check_known(self, case, program="buffers_fortran"):
         try:
-            self.check(case)
+            self.check(case, program)
         except AssertionError as failure:
             raise failure if "FAILED: expected" in str(failure) else CannotRun(failure)
 
@@ -54,6 +54,34 @@ class Fortran(JobTest):
 
     def test_allocated_components_are_refused_in_a_request(self):
         self.check("components_in_request")
+
+    def test_a_scalar_of_a_parameterized_type_is_refused(self):
+        self.check("parameterized")
+
+    def test_a_request_leaves_an_allocatable_array_where_it_was(self):
+        self.check("part_in_request")
+
+    def test_a_request_takes_nothing_else_for_a_packed_copy(self):
+        self.check("kinds_in_request")
+
+    @known_issue
+    def test_a_request_takes_a_substring(self):
+        self.check_known("substring_in_request")
+
+    @known_issue
+    def test_a_request_takes_a_part_of_an_only_element(self):
+        self.check_known("only_part_in_request")
+
+    def test_a_polymorphic_array_is_broadcast_inside_select_type(self):
+        self.check("selected")
+
+    def test_an_array_that_reshape_has_allocated_is_moved(self):
+        self.check("reshaped")
+
+    @unsanitized  # They keep variables off the stack.
+    @known_issue
+    def test_so_is_a_local_one_whatever_lay_on_the_stack(self):
+        self.check_known("", "reshaped_fortran")
 
     def test_what_only_looks_like_an_allocation_is_moved(self):
         self.check("lookalikes")

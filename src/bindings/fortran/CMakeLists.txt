@@ -7,7 +7,7 @@ include(forms.cmake)
 
 add_library(gridcast_fortran STATIC gridcast.f90 gridcast_buffers.F90 gridcast_c.f90
             gridcast_outcomes.f90 ${CMAKE_CURRENT_BINARY_DIR}/forms_of_types.f90 describe.c
-            gfortran_layouts.c allocation_search.c tickets.c)
+            gfortran_layouts.c allocation_search.c tickets.c buffer_of_request.f90)
 target_include_directories(gridcast_fortran PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 add_library(gridcast::fortran ALIAS gridcast_fortran)
 set_target_properties(gridcast_fortran PROPERTIES

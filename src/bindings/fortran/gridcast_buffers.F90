@@ -4,7 +4,22 @@ module gridcast_buffers
   implicit none
   private
   public :: described, shaped, classified, scalar, emptied, holds_allocations, &
-    seems_to_hold_allocations
+    seems_to_hold_allocations, gridcast_buffer
+
+  ! A request outlives the statement that starts it, and so must not be given a temporary of the
+  ! compiler's. intent(inout) makes an expression or a vector subscript a compile error. With
+  ! bind(c), a section such as cells%height comes with its stride, and not as a packed copy. But
+  ! gfortran then moves an allocatable `cells` for good, so there the copy is known and refused.
+  interface
+#ifdef __GFORTRAN__
+    type(c_buffer) function gridcast_buffer(variable)
+#else
+    type(c_buffer) function gridcast_buffer(variable) bind(c, name="gridcast_fortran_buffer")
+#endif
+      import
+      type(*), dimension(..), asynchronous, intent(inout) :: variable
+    end function
+  end interface
 
 #ifdef __GFORTRAN__
   ! In gfortran_layouts.c. Without bind(c), they get the compiler's own records.
@@ -17,6 +32,13 @@ module gridcast_buffers
       class(*) :: variable
     end function
     type(c_ptr) function gridcast_type_of_elements(array)
+      import
+      type(*), dimension(..) :: array
+    end function
+    logical function gridcast_is_whole_but_for_its_span(array)
+      type(*), dimension(..) :: array
+    end function
+    integer(c_size_t) function gridcast_size_of_extended_elements(array)
       import
       type(*), dimension(..) :: array
     end function
@@ -51,6 +73,9 @@ contains
   type(c_buffer) function shaped(array)
     type(*), dimension(..), target :: array
     shaped = c_describe(array)
+#ifdef __GFORTRAN__
+    if (shaped%flaw == strided .and. gridcast_is_whole_but_for_its_span(array)) shaped%flaw = flawless
+#endif
     if (shaped%flaw /= assumed_size) return
     shaped%flaw = flawless
     shaped%bytes = 0
@@ -59,8 +84,14 @@ contains
   ! For an assumed-shape array that its caller has passed as class(*), and for no other.
   type(c_buffer) function classified(array)
     type(*), dimension(..), target :: array
+    integer(c_size_t) :: true_size
     classified = shaped(array)
 #ifdef __GFORTRAN__
+    true_size = gridcast_size_of_extended_elements(array)
+    if (true_size > 0 .and. classified%bytes > 0) then
+      classified = c_buffer(classified%start, true_size*size(array, kind=c_size_t), true_size, &
+        classified%type, flawless)
+    end if
     if (gridcast_is_part_of_each(array) .and. classified%bytes > 0) classified%flaw = part_of_each
     if (classified%flaw == flawless) classified%dynamic_type = gridcast_type_of_elements(array)
 #endif

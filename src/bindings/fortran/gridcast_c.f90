@@ -174,13 +174,6 @@ module gridcast_c
       import
       type(*), dimension(..) :: array
     end function
-    ! A request outlives the statement that starts it, and so must not be given a temporary of the
-    ! compiler's. intent(inout) makes an expression or a vector subscript a compile error. With
-    ! bind(c), a section such as cells%height comes with its stride, and not as a packed copy.
-    type(c_buffer) function gridcast_buffer(variable) bind(c, name="gridcast_fortran_buffer")
-      import
-      type(*), dimension(..), asynchronous, intent(inout) :: variable
-    end function
     type(c_ticket) function ticket_for(handle) bind(c, name="gridcast_fortran_ticket_for")
       import
       type(c_ptr), value :: handle

@@ -36,6 +36,13 @@ program buffers
   if (which == "rare_parts") call rare_parts()
   if (which == "derived_part") call derived_part()
   if (which == "derived_scalar_in_request") call derived_scalar_in_request()
+  if (which == "part_in_request") call part_in_request()
+  if (which == "kinds_in_request") call kinds_in_request()
+  if (which == "substring_in_request") call substring_in_request()
+  if (which == "only_part_in_request") call only_part_in_request()
+  if (which == "selected") call selected()
+  if (which == "reshaped") call reshaped()
+  if (which == "parameterized") call parameterized()
   if (which == "derived_arrays") call derived_arrays()
   if (which == "derived_blocks") call derived_blocks()
   if (which == "any_rank") call any_rank()
@@ -266,6 +273,135 @@ contains
     call world%start(gridcast_broadcast, request, gridcast_buffer(corner), gridcast_buffer(corner))
     call request%wait(outcome)
     call expect(outcome%ok() .and. corner%x == 1, "the root's corner")
+  end subroutine
+
+  subroutine part_in_request()
+    type :: budget
+      real(8) :: mass, heat, salt
+    end type
+    type(budget), allocatable, asynchronous :: layers(:)
+    real(8), asynchronous :: total(3)
+    type(gridcast_request) :: request
+    allocate (layers(3), source=budget(100, 1, 7))
+    call world%start(gridcast_allreduce, request, gridcast_buffer(layers%heat), gridcast_buffer(total))
+    call request%wait(outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal")
+    call expect(all(layers%mass == 100), "the array where it was")
+    call world%allreduce(layers%heat, total, gridcast_sum)
+    call expect(all(total == 2), "the sum of the heat")
+  end subroutine
+
+  subroutine started_broadcast(data)
+    type(*), dimension(..), asynchronous :: data
+    type(gridcast_request) :: request
+    call world%start(gridcast_broadcast, request, gridcast_buffer(data), gridcast_buffer(data))
+    call request%wait(outcome)
+  end subroutine
+
+  ! None of these is a packed copy, though they are numbered from 0 as one is.
+  subroutine kinds_in_request()
+    type :: point
+      integer :: x
+    end type
+    integer, asynchronous, target :: fixed(0:2, 0:1)
+    integer, allocatable, asynchronous :: allocated(:), none(:)
+    integer, pointer, asynchronous :: pointed(:, :)
+    class(point), allocatable, asynchronous :: points(:)
+    character(4), asynchronous :: word
+    type(gridcast_request) :: request
+    allocate (allocated(0:2), none(0:-1), points(0:1))
+    fixed = rank + 1
+    call world%start(gridcast_broadcast, request, gridcast_buffer(fixed), gridcast_buffer(fixed))
+    call request%wait(outcome)
+    call expect(outcome%ok() .and. all(fixed == 1), "a fixed array")
+    allocated = rank + 1
+    call started_broadcast(allocated)
+    call expect(outcome%ok() .and. all(allocated == 1), "an allocated one")
+    fixed = rank + 2
+    pointed => fixed
+    call started_broadcast(pointed)
+    call expect(outcome%ok() .and. all(fixed == 2), "a pointer's")
+    call started_broadcast(none)
+    call expect(outcome%ok(), "an empty one")
+    points = [point(rank + 1), point(rank + 1)]
+    call world%start(gridcast_broadcast, request, gridcast_buffer(points), gridcast_buffer(points))
+    call request%wait(outcome)
+    call expect(outcome%ok() .and. points(1)%x == 1, "a polymorphic one")
+    word = repeat(letter, 4)
+    call world%start(gridcast_broadcast, request, gridcast_buffer(word), gridcast_buffer(word))
+    call request%wait(outcome)
+    call expect(outcome%ok() .and. word == "AAAA", "a whole string")
+  end subroutine
+
+  subroutine substring_in_request()
+    character(4), asynchronous :: word
+    type(gridcast_request) :: request
+    word = repeat(letter, 4)
+    call world%start(gridcast_broadcast, request, gridcast_buffer(word(2:3)), gridcast_buffer(word(2:3)))
+    call request%wait(outcome)
+    if (word /= repeat(letter, 4) .and. word /= letter//"AA"//letter) error stop "the wrong bytes"
+    call expect(outcome%ok(), "a substring")
+  end subroutine
+
+  subroutine only_part_in_request()
+    type :: point
+      integer :: x, y
+    end type
+    type(point), asynchronous :: corners(1)
+    type(gridcast_request) :: request
+    corners = point(0, rank + 1)
+    call world%start(gridcast_broadcast, request, gridcast_buffer(corners%y), gridcast_buffer(corners%y))
+    call request%wait(outcome)
+    call expect(outcome%ok() .and. corners(1)%y == 1, "a part of one element")
+  end subroutine
+
+  subroutine selected()
+    type :: cell
+      real(8) :: depth
+    end type
+    type, extends(cell) :: wet_cell
+      real(8) :: salt
+    end type
+    class(cell), allocatable :: row(:)
+    allocate (row(4), source=wet_cell(rank, rank))
+    select type (row)
+    type is (wet_cell)
+      call world%broadcast(row(::2), 0, outcome)
+      call expect(outcome%status == gridcast_refused, "a refusal of a stride")
+      call world%broadcast(row%cell, 0, outcome)
+      call expect(outcome%status == gridcast_refused, "a refusal of a part")
+      call world%broadcast(row(2:3), 0, outcome)
+      call expect(outcome%ok() .and. all(row%depth == [rank, 0, 0, rank]), "a section")
+      call expect(all(row%salt == row%depth), "all of its elements")
+      call world%broadcast(row, 1, outcome)
+      call expect(outcome%ok() .and. all(row%salt == [1, 0, 0, 1]), "the array")
+    end select
+  end subroutine
+
+  subroutine reshaped()
+    real(8), allocatable, save, asynchronous :: field(:, :)
+    real(8) :: flat(8), both(16)
+    type(gridcast_request) :: request
+    flat = rank + 1
+    field = reshape(flat, [2, 4])
+    call world%allgather(field, both, outcome=outcome)
+    call expect(outcome%ok() .and. all(both(:8) == 1) .and. all(both(9:) == 2), "an allgather")
+    call world%broadcast(field, 0, outcome)
+    call expect(outcome%ok() .and. all(field == 1), "a broadcast")
+    call world%start(gridcast_allreduce, request, gridcast_buffer(field), gridcast_buffer(flat))
+    call request%wait(outcome)
+    call expect(outcome%ok() .and. all(flat == 2), "a request")
+  end subroutine
+
+  subroutine parameterized()
+    type :: column(levels)
+      integer, len :: levels
+      real(8) :: heat(levels)
+    end type
+    type(column(4)) :: one
+    one%heat = rank
+    call world%broadcast(one, 0, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal")
   end subroutine
 
   subroutine derived_blocks()

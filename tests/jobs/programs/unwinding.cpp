@@ -10,6 +10,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
+#include <unwind.h>
 
 #include <algorithm>
 #include <atomic>
@@ -465,6 +466,23 @@ void with_a_file(Communicator& world, bool reads, bool waits_in_handler) {
   with_an_operation_that(world, use_file, waits_in_handler, unrelated);
 }
 
+// It throws nothing. Its operation could not run in a snapshot.
+void stack_trace(Communicator& world) {
+  const int file = ::open("/dev/zero", O_RDONLY);
+  const auto add = [file](double left, double right) {
+    char byte = 0;
+    if (::read(file, &byte, 1) != 1) std::exit(1);
+    return left + right;
+  };
+  std::vector<double> mine(kCount, 1);
+  gridcast::Request request = world.start(world.typed(gridcast::Collective::allreduce, mine, mine,
+                                                      0, {}, gridcast::custom<double>(add, "sum")));
+  _Unwind_Backtrace([](_Unwind_Context* /*frame*/, void* /*unused*/) { return _URC_NO_REASON; },
+                    nullptr);
+  let_the_others_call();
+  (void)request.wait().error();
+}
+
 // Says "it was held up" if the sum takes as long as a snapshot that hangs.
 void with_another_thread(Communicator& world) {
   std::vector<double> mine(kCount, 1);
@@ -619,6 +637,7 @@ int main(int /*count*/, char** arguments) try {
       {"table_and_reading", [](Communicator& on) { with_a_file(on, true, false); }},
       {"reading_and_wait", [](Communicator& on) { with_a_file(on, true, true); }},
       {"with_another_thread", with_another_thread},
+      {"stack_trace", stack_trace},
       {"rewrites_a_field", rewrites_a_field},
       {"leaves_no_child", leaves_no_child},
       {"open_buffer", open_buffer},

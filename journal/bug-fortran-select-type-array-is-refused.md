@@ -1,0 +1,12 @@
+# Fortran refused a polymorphic array even inside `select type`
+
+**How it showed.** An independent tester broadcast a `class(cell)` array inside `type is (wet_cell)`, as the refusal of a polymorphic array advises. It was refused as not contiguous (6 of 6 jobs).
+
+**Cause.** The descriptor keeps the declared type's size there, beside the dynamic type's span.
+
+**Fix.** `broadcast` and `scatter` know the dynamic type. If its size is the span, that is the elements' size. The array looks the same outside `select type`, so it is now moved whole there too.
+
+**Test.** `jobs.Fortran.a_polymorphic_array_is_broadcast_inside_select_type` fails without the fix. `bindings.Languages.a_fortran_program_has_every_collective_and_outlives_a_node` demanded a refusal of such a broadcast.
+It now demands all of the dynamic type, and the refusal from `broadcast_any_rank`.
+
+**Cost.** None was seen.
