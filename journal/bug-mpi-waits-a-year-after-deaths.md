@@ -45,7 +45,7 @@ Refusals do not count while that is open. The neighbour wakes the node by it, an
 `jobs.DropIn.a_pause_of_the_node_that_refuses_all_calls_only_delays_the_first_sum` failed before. `the_first_sum_still_fails_if_a_sleeping_node_can_have_no_line` shows that a firewall alone
 brings no endless wait. If the network forbids or drops the idle connection too, a paused node shows nothing that a dead one does not, and the start fails as before.
 
-An independent tester paused three of the nodes of 2x2 behind a firewall for 15 s, one in each job, and the sums succeeded. A death in such a pause failed them 9 s later. The changed test is stricter.
+An independent tester paused three of the nodes of 2x2 behind a firewall for 15 s, one in each job, and the sums succeeded. A death in such a pause failed them 9 s later. The changed test also demands that the sum succeeds once the node wakes. But it holds the pause for only 5 s after the warning, where it used to wait up to 300 s for the failure that it expected.
 At `bf587b6` they still failed, 3 times of 3, if that node woke while a neighbour was paused, and was then paused itself: it had let go before it had a line.
 That has been [fixed since](bug-mpi-firewalled-node-paused-after-it-woke.md).
 
