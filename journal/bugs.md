@@ -132,6 +132,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Different operations counted as one if their code was made at run time](bug-run-time-code-counts-as-one.md) **open**
 - [In Python, a caught exception is a leave unless the communicator is in a `with`](bug-python-caught-exception-is-a-leave.md) **open**
 - [Python refused two requests on different fields of one array](bug-python-disjoint-fields-refused.md)
+- [Python's broadcast of a `timedelta64` lost its unit](bug-python-duration-loses-its-unit.md)
 - [Python compared most dtypes only by their size](bug-python-dtypes-compared-by-size.md)
 - [An exception in Python could skip a call's number, or become a refusal](bug-python-exception-skips-a-number.md)
 - [Python's integers wrapped in a sum](bug-python-integers-wrap.md)

@@ -31,6 +31,12 @@ class Python(JobTest):
     def test_sums_and_products_of_integers_do_not_wrap(self):
         self.check("large_integers")
 
+    def test_a_duration_keeps_its_unit(self):
+        self.check("durations")
+
+    def test_an_endless_deadline_is_not_called_negative(self):
+        self.check("endless_deadline")
+
     def test_integers_may_be_long(self):
         self.check("long_integers")
 

@@ -96,6 +96,16 @@ def successes_of_long_integers():
     expect.assertEqual(world.successes, 5)
 
 
+def durations():
+    for unit in "ns", "s", "Y":
+        expect.assertEqual(repr(world.broadcast(numpy.timedelta64(5 + rank, unit), 0)), repr(numpy.timedelta64(5, unit)))
+
+
+def endless_deadline():
+    with expect.assertRaisesRegex(ValueError, "None for no deadline"):
+        world.set_deadline(math.inf)
+
+
 def longest_integers():
     expect.assertEqual(world.broadcast(2**5000, 0), 2**5000)
 

@@ -47,7 +47,7 @@ class Call:
         if not arrays.is_number(number):
             raise TypeError("missing 1 required argument: only a number needs no output array")
         room = numpy.array(number)
-        self.number = lambda members: room.item()
+        self.number = lambda members: room[()] if room.dtype.kind == "m" else room.item()
         return room
 
     def room_for_broadcast(self, number, is_root):

@@ -220,6 +220,8 @@ class Communicator:
 
     def set_deadline(self, seconds):
         """Later calls raise DeadlineMissed everywhere if open for this long. None: never."""
+        if seconds is not None and not float(seconds) < 9e9:  # Its nanoseconds would overflow.
+            raise ValueError("a deadline is under 9e9 seconds: give None for no deadline")
         self._handle().set_deadline(None if seconds is None else float(seconds))
 
     def rejoin(self):
