@@ -16,6 +16,7 @@
 
 #include "config/quantities.hpp"
 #include "launch/disks.hpp"
+#include "os/descriptor.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -115,14 +116,15 @@ class Child::Output : public std::enable_shared_from_this<Output> {
       : pipe_(io), pause_(io), stream_(stream), reader_(std::move(reader)) {}
 
   // Returns the end for the child to write to.
-  int open(bool terminal) {
+  os::Descriptor open(bool terminal) {
     int ends[2];
     if (!(terminal && open_terminal(ends)) && ::pipe2(ends, O_CLOEXEC) != 0) {
       throw std::system_error(errno, std::generic_category(), "cannot make a pipe");
     }
+    os::Descriptor for_child(ends[1]);
     pipe_.assign(ends[0]);
     pipe_.non_blocking(true);
-    return ends[1];
+    return for_child;
   }
 
   void follow() {
@@ -193,8 +195,7 @@ Child::Child(asio::io_context& io, const CommandLine& command, const Reader& rea
   const std::vector<std::string> entries = environment(command.variables);
   std::vector<char*> arguments = pointers(command.arguments);
   std::vector<char*> variables = pointers(entries);
-  const std::array<int, 2> ends = {outputs_[0]->open(command.terminal_output),
-                                   outputs_[1]->open(false)};
+  const std::array ends = {outputs_[0]->open(command.terminal_output), outputs_[1]->open(false)};
   const int launcher = ::getpid();
 
   // The launcher's handlers must not run in the child.
@@ -203,10 +204,10 @@ Child::Child(asio::io_context& io, const CommandLine& command, const Reader& rea
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, &before);
   pid_ = ::fork();
-  if (pid_ == 0) become(command, arguments.data(), variables.data(), launcher, ends);
+  if (pid_ == 0)
+    become(command, arguments.data(), variables.data(), launcher, {ends[0].get(), ends[1].get()});
   const int reason = errno;
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  for (const int end : ends) ::close(end);
   if (pid_ < 0) throw std::system_error(reason, std::generic_category(), "cannot start a process");
 
   ::setpgid(pid_, pid_);  // On both sides, so that the group exists whichever runs first.

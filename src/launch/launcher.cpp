@@ -598,14 +598,15 @@ class Launcher::Parts {
   // Most of those of --restarts are made at once, and so are never awaited.
   bool expects_restarts() const {
     return takes_reruns() || restarts_due_ > 0 || observer_.has_restart_due() ||
-           share_.may_yet_restart();
+           share_.may_yet_restart() || share_.has_postponed_restart();
   }
 
   // A first map needs every node. Before the job's own, the start timeout names what is missing,
   // and at its end latecomers are no failure.
   std::size_t fewest_to_begin() const {
     const bool is_settled = launcher_status_.joined && restarts_due_ == 0 &&
-                            !observer_.has_restart_due() && !share_.finishing();
+                            !observer_.has_restart_due() && !share_.finishing() &&
+                            !share_.has_postponed_restart();
     return is_settled ? job_.map.live_count() : 0;
   }
 

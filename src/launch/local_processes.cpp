@@ -1,5 +1,6 @@
 #include "launch/local_processes.hpp"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -23,6 +24,8 @@ constexpr std::size_t kMostTerminals = 256;
 // Every launcher may ask for as long as one rank writes the results, so each asks only a few nodes.
 constexpr std::size_t kWitnesses = 16;
 constexpr Duration kBetweenAskingWitnesses = std::chrono::milliseconds(200);
+
+constexpr Duration kBetweenTriesToStart = std::chrono::seconds(1);
 
 // In some programs every rank ends with _exit(0), and far apart. Those are deaths too, but a
 // restart would run a finished job again. Only a call that has to do without the node shows that it
@@ -107,6 +110,7 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
   // Read here too, so that a bad one is said once, and not by every process.
   const config::Settings settings = config::read_settings(texts);
   isolation_timeout_ = settings.timeouts.isolation;
+  start_timeout_ = settings.timeouts.start;
   reserved_ports_ = reserve_ports(layout, settings);
   const auto cores = choose_cores(layout.ranks.size(), settings);
   command_ = {find_program(job.program.at(0)), job.program, config::as_variables(texts)};
@@ -145,14 +149,14 @@ std::vector<NodeId> LocalProcesses::restart_the_ended() {
   for (auto& [number, node] : nodes_) {
     if (ending_ || finishing_ || node.running()) continue;
     node.crashed = true;
-    node.death.reset();
+    if (!node.restart) node.death.reset();
     start(number, node, Disk::kept);
     numbers.push_back(number);
   }
   return numbers;
 }
 
-void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
+void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
   if (node.starts > 0) disks_.prepare(number, disk);
   CommandLine command = command_;
   if (disk == Disk::full) command.full_folder = disks_.folder(number);
@@ -176,9 +180,52 @@ void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
     slot.process.start = node.starts;
     slot.process.pid = scratch_.groups()[slot.group] = slot.child->pid();
     slot.doomed = false;
-    ++running_;
   }
+}
+
+// The job can do without this node, so a lack of processes or descriptors must not end it.
+void LocalProcesses::postpone_restart(NodeId number, Node& node, Disk disk, std::string_view why) {
+  for (Slot& slot : node.slots) {
+    slot.child.reset();
+    scratch_.groups()[slot.group] = 0;
+  }
+  const Time now = std::chrono::steady_clock::now();
+  node.restart = disk;
+  node.tries_again_at = now + kBetweenTriesToStart;
+  if (node.gives_up_at != kNever) return;
+  node.gives_up_at = now + start_timeout_;
+  fmt::print(stderr, "gridcast: node {} cannot be restarted yet, and will be tried again: {}\n",
+             index(number), why);
+}
+
+bool LocalProcesses::has_postponed_restart() const {
+  return !ending_ && std::ranges::any_of(nodes_, [](const auto& it) {
+    return it.second.restart && !it.second.running();
+  });
+}
+
+void LocalProcesses::try_again(NodeId number, Node& node, Disk disk) {
+  const Time now = std::chrono::steady_clock::now();
+  if (finishing_ || now >= node.gives_up_at) {
+    node.restart.reset();
+    node.gives_up_at = kNever;
+    fmt::print(stderr, "gridcast: node {} could not be restarted\n", index(number));
+    report_not_made_good(node);
+  } else if (now >= node.tries_again_at) {
+    start(number, node, disk);
+  }
+}
+
+void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
+  try {
+    create_processes(number, node, disk);
+  } catch (const std::system_error& error) {
+    if (node.starts == 0) throw;
+    return postpone_restart(number, node, disk, error.what());
+  }
+  running_ += node.slots.size();
   ++node.starts;
+  node.gives_up_at = kNever;
   node.times_unadmitted = 0;
   node.restart.reset();
   node.restarts_if_missed = false;
@@ -206,6 +253,7 @@ void LocalProcesses::strike(const Fault& fault) {
     }
     kill(node);
     node.crashed = false;
+    node.gives_up_at = kNever;
     node.death.reset();
     node.restarts_if_missed = false;
     node.restart = fault.kind == FaultKind::restart ? std::optional(fault.disk) : std::nullopt;
@@ -323,7 +371,12 @@ void LocalProcesses::tend(bool job_finishing) {
   link_faults_.tell();
   finishing_ = finishing_ || job_finishing;
   for (auto& [number, node] : nodes_) {
-    if (node.restart && !ending_ && !node.paused()) clear_for_restart(node);
+    if (!node.restart || ending_) continue;
+    if (!node.running()) {
+      try_again(number, node, *node.restart);
+    } else if (!node.paused()) {
+      clear_for_restart(node);
+    }
   }
   if ((may_yet_restart() || may_yet_fail()) &&
       std::chrono::steady_clock::now() >= ask_witnesses_at_) {

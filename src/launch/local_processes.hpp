@@ -21,7 +21,9 @@ class LocalProcesses {
 
   const std::vector<NodeId>& nodes() const { return numbers_; }
   const std::filesystem::path& state() const { return disks_.root(); }
-  bool idle() const { return running_ == 0; }
+  bool idle() const { return running_ == 0 && !has_postponed_restart(); }
+  // Whether a node's processes could not be created, and are to be tried again.
+  bool has_postponed_restart() const;
   // Whether any process has finished, so that the job is coming to its end.
   bool finishing() const { return finishing_; }
   bool any_ended() const { return any_ended_; }
@@ -71,6 +73,8 @@ class LocalProcesses {
     std::optional<std::pair<ProcessInfo, Exit>> fails_if_missed;  // Likewise, with `fail_fast`.
     std::optional<std::pair<ProcessInfo, Exit>> death;  // For which `restarts` was last used.
     std::optional<Disk> restart;                        // Due once its processes have ended.
+    Time tries_again_at{};                              // If they could not be created then.
+    Time gives_up_at = kNever;
 
     bool running() const;
     bool paused() const { return std::chrono::steady_clock::now() < wakes_at; }
@@ -78,6 +82,9 @@ class LocalProcesses {
   };
 
   void start(NodeId number, Node& node, Disk disk);
+  void create_processes(NodeId number, Node& node, Disk disk);
+  void postpone_restart(NodeId number, Node& node, Disk disk, std::string_view why);
+  void try_again(NodeId number, Node& node, Disk disk);
   void kill(Node& node);
   void ended(NodeId number, Node& node, Slot& slot, Exit exit);
   void restart_after_death(Node& node);
@@ -103,6 +110,7 @@ class LocalProcesses {
   std::size_t running_ = 0;
   std::size_t times_tended_ = 0;
   Duration isolation_timeout_{};
+  Duration start_timeout_{};
   Time ask_witnesses_at_{};
   std::optional<Deserter> deserter_;
   bool fail_fast_;

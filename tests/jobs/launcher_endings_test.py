@@ -196,6 +196,36 @@ class Restarts(JobTest):
         self.assertIn("only with the map's lowest node", launcher.output())
 
 
+class RestartsThatCannotFork(JobTest):
+    def job(self, *flags, program):
+        return self.launch(*flags, "--restarts", 1, "--evict-silent=false", "--", "env", "-u", "LD_PRELOAD", *program,
+                           variables={"LD_PRELOAD": str(self.program("libfork_fails.so")),
+                                      "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"})
+
+    def test_the_job_goes_on_and_the_node_comes_back_later(self):
+        job = self.job("--grid", "1x3", "--ranks-per-node", 2,
+                       program=("sh", "-c", "echo $$ > pid-$GRIDCAST_RANK; exec $0", self.program("says_when_whole")))
+        wait_until(lambda: job.output().count("] whole") == 6, "the job")
+        (self.folder / "no-fork").touch()
+        (self.folder / "one-more-fork").touch()
+        os.kill(int((self.folder / "pid-4").read_text()), signal.SIGKILL)
+        job.must_say("cannot start a process")
+        (self.folder / "no-fork").unlink()
+        (self.folder / "enough").touch()
+        self.assertIn("[5] whole again", self.assertEnds(job))
+
+    def test_the_death_fails_the_job_if_the_others_finish_first(self):
+        script = ("if [ $GRIDCAST_RANK = 1 ]; then touch no-fork; exit 3; fi;"
+                  "until [ -e enough ]; do sleep 0.05; done; echo finished")
+        job = self.job("--grid", "1x2", program=("sh", "-c", script))
+        job.must_say("cannot start a process")
+        (self.folder / "enough").touch()
+        self.assertIn("[0] finished", self.assertEnds(job, 3))
+
+    def test_it_is_not_tried_for_ever(self):
+        self.assertEnds(self.job("--start-timeout", "2s", program=("sh", "-c", "touch no-fork; exit 3")), 3)
+
+
 class SplitByADeath(JobTest):
     def kill_the_middle(self, machines):
         launchers = [self.launch("--grid", "5x1", "--wrap", "false", "--evict-silent=false", *self.cluster(machine, machines), "--",
