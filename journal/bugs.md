@@ -221,6 +221,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Under `--restarts`, the launcher killed a rank that had left and was saving its results](bug-restart-kills-a-rank-that-has-left.md)
 - [The ocean counted a copied checkpoint twice](bug-ocean-counts-a-copied-checkpoint-twice.md)
 - [One failed `fork()` at a restart killed the whole job](bug-failed-fork-at-a-restart-kills-the-job.md)
+- [The launcher overrode `listen` in a variable or the settings file](bug-launcher-overrides-listen.md)
 
 ## Strangers and keys
 

@@ -50,7 +50,9 @@ config::SettingTexts common_settings(const JobSpec& job, const JobLayout& layout
   texts.insert(job.settings.begin(), job.settings.end());
   texts["placement"] = config::placement_text(layout.placement, job.map.shape());
   if (!job.cluster.wiring.empty()) texts.emplace("emulate", "false");
-  if (layout.listen_everywhere) texts.emplace("listen", "0.0.0.0");
+  if (layout.listen_everywhere && config::given_text(job.settings, "listen").empty()) {
+    texts.emplace("listen", "0.0.0.0");
+  }
   return texts;
 }
 
@@ -115,7 +117,7 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
   const auto cores = choose_cores(layout.ranks.size(), settings);
   command_ = {find_program(job.program.at(0)), job.program, config::as_variables(texts)};
   command_.terminal_output = job.terminal_output;
-  command_.fixed_addresses = job.fixed_addresses && !texts.contains("listen") &&
+  command_.fixed_addresses = job.fixed_addresses && settings.listen.empty() &&
                              layout.addresses.front().main.host.starts_with("127.");
 
   for (std::size_t at = 0; at < layout.ranks.size(); ++at) {

@@ -1,8 +1,11 @@
 """A job ends when it is told to, goes on when it should, and is refused if it makes no sense."""
+import contextlib
 import json
 import os
+import random
 import resource
 import signal
+import socket
 import subprocess
 from pathlib import Path
 
@@ -455,6 +458,30 @@ class Starting(JobTest):
         (self.folder / "settings.toml").write_text(f'state = "kept"\nkey_file = "{self.key}"')
         script = f"cmp $GRIDCAST_KEY_FILE {self.key} && [ $GRIDCAST_STATE -ef kept ]"
         self.assertEnds(self.launch("--settings", "settings.toml", "--", "sh", "-c", script))
+
+
+class AMachineWhoseOwnNameIsLoopback(JobTest):
+    def free_ports(self):
+        """The first of four that nobody has on any address, away from those of other tests."""
+        while True:
+            first = random.randint(5000, 6900)
+            with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+                for port in range(first, first + 4):
+                    stack.enter_context(socket.socket()).bind(("", port))
+                return first
+
+    def test_its_nodes_listen_where_a_variable_or_the_file_says(self):
+        own = f"{self.network}.7"
+        (self.folder / "settings.toml").write_text(f'listen = "{own}"')
+        # The launcher takes 0.0.0.0 for another machine's address, but calls to it stay on this one.
+        for flags, variables, seen in (((), {"GRIDCAST_LISTEN": own}, own), (("--settings", "settings.toml"), {}, "file"),
+                                       ((), {}, "0.0.0.0")):
+            port = self.free_ports()
+            launchers = [self.launch("--grid", "2x1", "--dead", 1, "--hosts", f"{self.network}.1,0.0.0.0", "--machine", machine, "--port", port,
+                                     "--key-file", self.key, *flags, "--", "sh", "-c", "echo ${GRIDCAST_LISTEN:-file}",
+                                     variables=variables) for machine in range(2)]
+            self.assertIn(f"[0] {seen}\n", self.assertEnds(launchers[0]))
+            self.assertEnds(launchers[1])
 
 
 class BadInput(JobTest):

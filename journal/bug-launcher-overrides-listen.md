@@ -1,0 +1,11 @@
+# The launcher overrode `listen` in a variable or the settings file
+
+**How it showed.** On an independent tester's machine, whose own name resolved to loopback, nodes listened on 0.0.0.0 despite `GRIDCAST_LISTEN` or the settings file.
+
+**Cause.** The launcher's default for such a machine gave way only to a flag, and was then passed on as a variable.
+
+**Fix.** It gives way to all three. So does the benchmark's test of whether a job stays on loopback, and may go without address randomization.
+
+**Test.** `jobs.AMachineWhoseOwnNameIsLoopback.its_nodes_listen_where_a_variable_or_the_file_says`.
+
+**Cost.** As with the flag, such a machine's nodes still call each other at its loopback name, where they then do not listen. Those links are reported as cut. Give `--hosts` as addresses instead.
