@@ -351,9 +351,23 @@ class Launcher::Parts {
     ending_.order = launcher_status_.order;
     if (launcher_status_.order) stop();
     if (ending_.signal != 0) return;
-    answer_reruns(mailbox_, [this] {
-      return phase_ == Phase::running ? share_.restart_the_ended() : std::vector<NodeId>();
-    });
+    if (!came_back_in_vain()) {
+      answer_reruns(mailbox_, [this] {
+        return phase_ == Phase::running ? share_.restart_the_ended() : std::vector<NodeId>();
+      });
+    } else if (take_rerun(mailbox_)) {
+      tell(
+          "none of this launcher's ranks got in, so it gives way to the command that was run "
+          "again");
+      end_processes(SIGTERM);
+      ending_.signal = SIGTERM;
+    }
+  }
+
+  // Its settings or its environment may be what keeps them out, and a restart would have the same.
+  bool came_back_in_vain() const {
+    return phase_ == Phase::running && rejoins_ && share_.any_ended() && !share_.finishing() &&
+           !launcher_status_.stopped && !mailbox_.read(bootstrap::Mailbox::kJoined);
   }
 
   template <class Test>
@@ -685,8 +699,8 @@ Launcher::Launcher(const JobSpec& given, LauncherObserver& observer) {
     parts_ = std::make_unique<Parts>(job, observer);
   } catch (const std::exception&) {
     // Its ports are taken if an earlier launcher runs. But a full disk stops it before it knows.
-    hand_over_to_earlier_launcher(job);
-    throw;
+    if (!hand_over_to_earlier_launcher(job)) throw;
+    parts_ = std::make_unique<Parts>(job, observer);
   }
 }
 

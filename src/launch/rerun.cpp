@@ -40,17 +40,20 @@ void accept_reruns(const JobSpec& job, const bootstrap::Mailbox& mailbox) {
 
 void refuse_reruns(const bootstrap::Mailbox& mailbox) { mailbox.take(kIdentity); }
 
+bool take_rerun(const bootstrap::Mailbox& mailbox) { return mailbox.take(kRequest).has_value(); }
+
 void answer_reruns(const bootstrap::Mailbox& mailbox,
                    const std::function<std::vector<NodeId>()>& restart) {
-  if (!mailbox.take(kRequest)) return;
+  if (!take_rerun(mailbox)) return;
   const std::vector<NodeId> nodes = restart();
   const std::string answer = nodes.empty() ? "" : observe::listed_nodes(nodes);
   if (!mailbox.leave(kAnswer, answer) && !nodes.empty()) mailbox.leave(kShortAnswer);
 }
 
-void hand_over_to_earlier_launcher(const JobSpec& job) {
-  if (job.cluster.key_file.empty()) return;  // A job on one machine ends with its ranks.
+bool hand_over_to_earlier_launcher(const JobSpec& job) {
+  if (job.cluster.key_file.empty()) return false;  // A job on one machine ends with its ranks.
   const std::string own = identity(job);
+  bool has_ended = false;
   for (const std::filesystem::path& folder : running_launchers()) {
     const bootstrap::Mailbox earlier(folder);
     if (earlier.read(kIdentity) != own) continue;
@@ -67,11 +70,14 @@ void hand_over_to_earlier_launcher(const JobSpec& job) {
             "`gridcast status` says how the job is, and `gridcast stop` ends it");
       }
       throw HandedOver(fmt::format(
-          "this machine's earlier launcher is still running, and has restarted {}. Their output "
-          "and the job's result appear where it was started",
+          "this machine's earlier launcher is still running, and has restarted {}, with its own "
+          "settings. Their output and the job's result appear where it was started. For other "
+          "settings, interrupt it first",
           *nodes));
     }
+    has_ended = has_ended || !ScratchFolder::in_use(folder);
   }
+  return has_ended;
 }
 
 }  // namespace gridcast::launch

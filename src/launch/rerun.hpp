@@ -18,12 +18,14 @@ struct HandedOver : std::runtime_error {
 // Lets a later launcher of the same job and command find this one.
 void accept_reruns(const JobSpec& job, const bootstrap::Mailbox& mailbox);
 void refuse_reruns(const bootstrap::Mailbox& mailbox);
+// Whether one has asked. It gets no answer, and takes this launcher's place once that has ended.
+bool take_rerun(const bootstrap::Mailbox& mailbox);
 // Calls `restart` if one has asked. It returns the nodes that it has restarted.
 void answer_reruns(const bootstrap::Mailbox& mailbox,
                    const std::function<std::vector<NodeId>()>& restart);
 
-// Throws HandedOver, or std::invalid_argument if no node needed it. Returns if there is no such
-// launcher, or it ends meanwhile.
-void hand_over_to_earlier_launcher(const JobSpec& job);
+// Throws HandedOver, or std::invalid_argument if no node needed it. Returns true if that launcher
+// ends instead, and false if there is none or it does not answer.
+bool hand_over_to_earlier_launcher(const JobSpec& job);
 
 }  // namespace gridcast::launch

@@ -229,6 +229,25 @@ class RestartsThatCannotFork(JobTest):
         self.assertEnds(self.job("--start-timeout", "2s", program=("sh", "-c", "touch no-fork; exit 3")), 3)
 
 
+class ComingBack(JobTest):
+    def on(self, machine, *flags):
+        return self.launch("--grid", "3x2", "--evict-silent=false", *self.cluster(machine, 3), *flags, "--",
+                           self.program("says_when_whole"))
+
+    def test_the_right_command_takes_the_place_of_one_with_a_wrong_setting(self):
+        launchers = [self.on(machine, "--latency", "30us") for machine in range(3)]
+        wait_until(lambda: all(it.output().count("] whole") == 2 for it in launchers), "the job")
+        launchers[2].end()
+        wrong = self.on(2)
+        wrong.must_say("exited with code 4")
+        launchers[2] = self.on(2, "--latency", "30us")
+        self.assertTrue(launchers[2].says("] whole again"), launchers[2].output())
+        self.assertIn("gives way", self.assertEnds(wrong, 143))
+        (self.folder / "enough").touch()
+        for launcher in launchers:
+            self.assertEnds(launcher)
+
+
 class SplitByADeath(JobTest):
     def kill_the_middle(self, machines):
         launchers = [self.launch("--grid", "5x1", "--wrap", "false", "--evict-silent=false", *self.cluster(machine, machines), "--",
