@@ -42,7 +42,8 @@ GossipLog::GossipLog(asio::io_context& io, const JobLayout& layout, const config
       acceptor_(io),
       life_(random_life()),
       launcher_statuses_(layout.machines.size()),
-      heard_at_(layout.machines.size()) {
+      heard_at_(layout.machines.size()),
+      found_nobody_at_(layout.machines.size()) {
   if (layout.machines.size() > 1) listen();
 }
 
@@ -79,6 +80,7 @@ void GossipLog::drop_closed_peers() {
     if (channel.open()) return false;
     if (!peer->called) return true;
     const auto machine = static_cast<std::uint32_t>(*peer->called);
+    if (channel.found_nobody()) found_nobody_at_[machine] = ticks_;
     if (channel.found_nobody() && finishing_since_) {
       need_no_more_.insert(launcher_statuses_[machine].life);
     }
@@ -383,6 +385,10 @@ bool GossipLog::vacant(std::size_t machine) const {
   };
   return launcher_statuses_[machine].left ||
          (silent_ticks(machine) > kReplacedTicks && std::ranges::any_of(peers_, replaces_it));
+}
+
+bool GossipLog::port_is_closed(std::size_t machine) const {
+  return found_nobody_at_[machine] > heard_at_[machine] + kReplacedTicks;
 }
 
 bool GossipLog::seen_to_go(std::size_t machine) const {

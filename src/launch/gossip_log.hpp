@@ -94,6 +94,8 @@ class GossipLog {
   // holds its very port. One with its address elsewhere may be a spare for a machine that is cut
   // off.
   bool vacant(std::size_t machine) const;
+  // Whether a call to it has been refused, well after it was last heard. A paused one's is not.
+  bool port_is_closed(std::size_t machine) const;
   // Whether its launcher has left, or was found gone too soon to have taken this one for lost.
   // Otherwise it may have ended the run without this one.
   bool seen_to_go(std::size_t machine) const;
@@ -219,6 +221,7 @@ class GossipLog {
   std::size_t repeats_ = 0;
   std::vector<LauncherStatus> launcher_statuses_;
   std::vector<std::size_t> heard_at_;  // The tick at which each machine's beat last rose.
+  std::vector<std::size_t> found_nobody_at_;
   std::set<std::uint32_t> refused_by_;
   std::set<std::uint64_t> seen_to_go_;  // Lives.
   std::size_t ticks_ = 0;

@@ -524,17 +524,40 @@ class Launcher::Parts {
     close();
   }
 
+  std::vector<NodeId> nodes_on(std::size_t machine) const {
+    std::vector<NodeId> nodes;
+    for (std::size_t node = 0; node < layout_.machine_of_node.size(); ++node) {
+      if (layout_.machine_of_node[node] == machine) nodes.push_back(node_id(node));
+    }
+    return nodes;
+  }
+
+  // No launcher is left to report the ranks that die with theirs. But silence alone is not enough,
+  // since a paused launcher's ranks run on.
+  void fail_fast_for_machines() {
+    bool any_silent = false;
+    const auto gone = machines_that([&](const LauncherStatus& it, std::size_t machine) {
+      if (it.idle) return false;
+      if (gossip_log_.vacant(machine)) return true;
+      if (!gossip_log_.lost(machine)) return false;
+      any_silent = true;
+      return gossip_log_.port_is_closed(machine) || share_.job_goes_on_without(nodes_on(machine));
+    });
+    share_.follow_the_map(any_silent);
+    if (gone.empty()) return;
+    mailbox_.order_stop(
+        {1, fmt::format("--fail-fast was given, and the ranks on {} were lost", first_few(gone))});
+  }
+
   void watch_machines() {
+    if (job_.fail_fast) fail_fast_for_machines();
     for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
       const LauncherStatus& launcher_status = gossip_log_.launcher_statuses()[machine];
       const std::string& name = layout_.machines[machine].name;
       if (!gossip_log_.lost(machine)) {
         if (missed_.erase(machine) > 0) tell(name + " is back");
       } else if (!launcher_status.idle && missed_.insert(machine).second) {
-        std::vector<NodeId> nodes;
-        for (std::size_t node = 0; node < layout_.machine_of_node.size(); ++node) {
-          if (layout_.machine_of_node[node] == machine) nodes.push_back(node_id(node));
-        }
+        const std::vector<NodeId> nodes = nodes_on(machine);
         const std::string with = nodes.empty() ? "" : ", with " + observe::listed_nodes(nodes);
         // This machine may be the one that is cut off, so silence does not show that the other is
         // down.

@@ -36,6 +36,18 @@ bool misses(const engine::Status& witness, NodeId node) {
          (witness.called_under == witness.epoch && std::ranges::count(witness.dead, node) > 0);
 }
 
+std::set<NodeId> dead_in_latest_map(const std::vector<bootstrap::AdminReply>& replies) {
+  std::set<NodeId> dead;
+  Epoch latest{};
+  for (const bootstrap::AdminReply& reply : replies) {
+    const std::optional<engine::Status>& status = reply.status;
+    if (!status || !status->member || status->epoch <= latest) continue;
+    latest = status->epoch;
+    dead = {status->dead.begin(), status->dead.end()};
+  }
+  return dead;
+}
+
 std::vector<NodeId> nodes_of(const std::vector<Rank>& ranks, int ranks_per_node) {
   std::vector<NodeId> nodes;
   for (const Rank rank : ranks) {
@@ -380,11 +392,22 @@ void LocalProcesses::tend(bool job_finishing) {
       clear_for_restart(node);
     }
   }
-  if ((may_yet_restart() || may_yet_fail()) &&
+  if ((may_yet_restart() || may_yet_fail() || follows_the_map_) &&
       std::chrono::steady_clock::now() >= ask_witnesses_at_) {
     ask_witnesses();
   }
   if (finishing_ && !seeking_latecomers_) end_latecomers();
+}
+
+void LocalProcesses::follow_the_map(bool on) {
+  follows_the_map_ = on;
+  if (!on) out_of_the_map_.clear();
+}
+
+bool LocalProcesses::job_goes_on_without(const std::vector<NodeId>& nodes) const {
+  const auto is_out = [this](NodeId node) { return out_of_the_map_.contains(node); };
+  const auto was_started = [this](NodeId node) { return std::ranges::count(all_nodes_, node) > 0; };
+  return std::ranges::all_of(nodes, is_out) && std::ranges::any_of(nodes, was_started);
 }
 
 bool LocalProcesses::may_yet_restart() const {
@@ -408,6 +431,7 @@ void LocalProcesses::ask_witnesses() {
   ask_witnesses_at_ = kNever;
   errands_.ask(std::move(questions), [this](const std::vector<bootstrap::AdminReply>& replies) {
     ask_witnesses_at_ = std::chrono::steady_clock::now() + kBetweenAskingWitnesses;
+    out_of_the_map_ = follows_the_map_ ? dead_in_latest_map(replies) : std::set<NodeId>();
     for (auto& [number, node] : nodes_) {
       const auto says_so = [dead = number](const bootstrap::AdminReply& reply) {
         return reply.status && misses(*reply.status, dead);

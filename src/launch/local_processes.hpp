@@ -1,6 +1,8 @@
 // This machine's nodes as processes: starting, pausing, killing and restarting them.
 #pragma once
 
+#include <set>
+
 #include "config/settings.hpp"
 #include "launch/child.hpp"
 #include "launch/disks.hpp"
@@ -51,6 +53,10 @@ class LocalProcesses {
   void end(int signal);
   // After SIGCHLD.
   void collect();
+  // While this is on, tend() asks some nodes for their map.
+  void follow_the_map(bool on);
+  // By the latest map that they have given since. False for no nodes.
+  bool job_goes_on_without(const std::vector<NodeId>& nodes) const;
   // A few times a second.
   void tend(bool job_finishing);
 
@@ -113,6 +119,8 @@ class LocalProcesses {
   Duration start_timeout_{};
   Time ask_witnesses_at_{};
   std::optional<Deserter> deserter_;
+  std::set<NodeId> out_of_the_map_;
+  bool follows_the_map_ = false;
   bool fail_fast_;
   std::int64_t input_begins_;  // Where standard input stood at first, or -1 if it is no file.
   bool any_ended_ = false;

@@ -303,6 +303,48 @@ class FailFast(JobTest):
         self.assertEnds(job)
 
 
+class FailFastOnSeveralMachines(JobTest):
+    def machines(self, count, *flags):
+        launchers = [self.launch("--grid", f"{count}x1", "--fail-fast", *flags, *self.cluster(machine, count), "--", "sh", "-c",
+                                 "echo $$ > pid-$GRIDCAST_RANK; exec $0", self.program("says_when_whole"))
+                     for machine in range(count)]
+        for launcher in launchers:
+            launcher.must_say("] whole")
+        return launchers
+
+    def assertEnded(self, launchers):
+        for launcher in launchers:
+            self.assertIn("--fail-fast was given", self.assertEnds(launcher, 1))
+
+    def test_ranks_that_die_with_their_launcher_end_the_job(self):
+        *others, last = self.machines(2, "--evict-silent=false")
+        last.signal(signal.SIGKILL)
+        self.assertEnded(others)
+
+    def test_so_do_those_of_an_interrupted_one(self):
+        *others, last = self.machines(3, "--evict-silent=false")
+        last.signal(signal.SIGINT)
+        self.assertEnded(others)
+
+    def test_so_do_those_of_a_machine_that_falls_silent(self):
+        *others, last = self.machines(3, "--suspicion-timeout", "15s")
+        last.signal(signal.SIGSTOP)
+        os.kill(int((self.folder / "pid-2").read_text()), signal.SIGSTOP)
+        self.assertEnded(others)
+
+    def test_a_launcher_that_is_only_paused_does_not(self):
+        launchers = self.machines(3, "--evict-silent=false")
+        launchers[2].signal(signal.SIGSTOP)
+        launchers[0].must_say("has fallen silent")
+        self.assertIsNone(launchers[0].exit_code(6), launchers[0].output())
+        launchers[2].signal(signal.SIGCONT)
+        for launcher in launchers[:2]:
+            launcher.must_say("is back")
+        (self.folder / "enough").touch()
+        for launcher in launchers:
+            self.assertEnds(launcher)
+
+
 class OneTaskARank(JobTest):
     def tasks(self, grid, count):
         """As mpirun starts them, with two ranks a node."""

@@ -1,0 +1,12 @@
+# `--fail-fast` ignored ranks that died with their launcher
+
+**How it showed.** An independent tester killed one of three launchers, or interrupted it. The others named the machine, and ran the job to its end without its ranks.
+
+**Cause.** Only the launcher that collects a failed rank acted on the flag.
+
+**Fix.** Any launcher ends the job, with 1, if a machine that still had ranks has been interrupted or replaced. So it does if one has been silent for 15 s, and either its launcher's port is closed
+or the map has none of its nodes. A launcher that is only paused ends nothing.
+
+**Tests.** `jobs.FailFastOnSeveralMachines`.
+
+**Cost.** With the flag, a machine that is cut off for 15 s and evicted ends the job too, since a power cut looks the same. If it falls silent and no map can be made without it, the job waits, as for a cut.
