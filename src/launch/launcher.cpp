@@ -228,6 +228,7 @@ class Launcher::Parts {
   // Timers that are due together fire in any order, so each is a nanosecond after the one before.
   void strike_at(Duration age, const Fault& fault) {
     if (fault.kind == FaultKind::restart) ++restarts_due_;
+    if (fault.kind == FaultKind::kill || fault.kind == FaultKind::restart) share_.expect_kills();
     after({}, [=, this, place = Duration(faults_timed_++)] {
       const Time due = run_began() + age;
       at(due + place, [=, this] {
@@ -242,6 +243,7 @@ class Launcher::Parts {
 
   // Times are kept from the first, so that machines do not drift apart.
   void strike_next(const std::shared_ptr<RandomFaults>& faults, Time previous) {
+    share_.expect_kills();
     std::optional<TimedFault> next = faults->next();
     if (!next) return;
     const Time due = previous + next->after;
@@ -318,7 +320,7 @@ class Launcher::Parts {
     // First, so that the ends that follow an abort are known to be no failures of their own.
     if (phase_ != Phase::closing) take_orders();
     // Once a tick at most: thousands of processes may end at once, and each time all are looked at.
-    if (std::exchange(children_ended_, false)) share_.collect();
+    if (std::exchange(children_ended_, false) || share_.holds_an_end()) share_.collect();
     if (phase_ == Phase::gathering) gather();
     if (phase_ == Phase::running) supervise();
     // Should this launcher be ended now, only those that have answered are known to have its order.

@@ -25,6 +25,8 @@ constexpr std::size_t kMostTerminals = 256;
 constexpr std::size_t kWitnesses = 16;
 constexpr Duration kBetweenAskingWitnesses = std::chrono::milliseconds(200);
 
+// Launchers start, and so strike, tens of milliseconds apart.
+constexpr Duration kLongestLagOfAStrike = std::chrono::seconds(2);
 constexpr Duration kBetweenTriesToStart = std::chrono::seconds(1);
 
 // In some programs every rank ends with _exit(0), and far apart. Those are deaths too, but a
@@ -115,6 +117,7 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
                      return found != nodes_.end() && found->second.running() &&
                             !found->second.paused();
                    }),
+      ranks_per_node_(job.ranks_per_node),
       fail_fast_(job.fail_fast),
       input_begins_(::lseek(STDIN_FILENO, 0, SEEK_CUR)) {
   config::SettingTexts texts = files;
@@ -285,10 +288,27 @@ void LocalProcesses::resume(const Fault& pause) {
 void LocalProcesses::end(int signal) {
   ending_ = true;
   for (auto& [number, node] : nodes_) {
-    for (Slot& slot : node.slots) slot.doomed = true;
+    for (Slot& slot : node.slots) slot.doomed = slot.doomed || !slot.held_until;
     node.signal(signal);
     node.signal(SIGCONT);
   }
+}
+
+// Another launcher that has ranks of this node may strike first, and the library then kills these.
+// So that end counts only once this launcher's own strike would have come.
+std::optional<Exit> LocalProcesses::collect(const Node& node, Slot& slot) const {
+  if (!slot.child) return std::nullopt;
+  const Time now = std::chrono::steady_clock::now();
+  if (!slot.held_until) {
+    const std::optional<Exit> exit = slot.child->collect();
+    const bool may_be_asked_for = expects_kills_ && std::ssize(node.slots) < ranks_per_node_;
+    if (!exit || exit->signal != SIGKILL || !may_be_asked_for) return exit;
+    slot.held_until = now + kLongestLagOfAStrike;
+    scratch_.groups()[slot.group] = 0;
+  }
+  if (!slot.doomed && !ending_ && now < *slot.held_until) return std::nullopt;
+  slot.held_until.reset();
+  return Exit{.signal = SIGKILL};
 }
 
 // One failure brings on others, so the cause must be reported first. Nodes are taken in the order
@@ -303,7 +323,7 @@ void LocalProcesses::collect() {
   std::map<NodeId, Time> first_ends;
   for (auto& [number, node] : nodes_) {
     for (Slot& slot : node.slots) {
-      const std::optional<Exit> exit = slot.child ? slot.child->collect() : std::nullopt;
+      const std::optional<Exit> exit = collect(node, slot);
       if (!exit) continue;
       ends.push_back({&slot, *exit});
       Time& first = first_ends.try_emplace(number, kNever).first->second;
@@ -317,6 +337,13 @@ void LocalProcesses::collect() {
   for (const auto& [slot, exit] : ends) {
     ended(slot->process.node, nodes_.at(slot->process.node), *slot, exit);
   }
+}
+
+bool LocalProcesses::holds_an_end() const {
+  return expects_kills_ && std::ranges::any_of(nodes_, [](const auto& it) {
+           return std::ranges::any_of(it.second.slots,
+                                      [](const Slot& slot) { return slot.held_until.has_value(); });
+         });
 }
 
 void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {

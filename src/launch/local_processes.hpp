@@ -51,7 +51,10 @@ class LocalProcesses {
   void resume(const Fault& pause);
   // Sends every process `signal`, and starts none again.
   void end(int signal);
-  // After SIGCHLD.
+  // Says that `kill` or `restart` faults may come, here and under the other launchers.
+  void expect_kills() { expects_kills_ = true; }
+  bool holds_an_end() const;
+  // After SIGCHLD, and often while it holds an end.
   void collect();
   // While this is on, tend() asks some nodes for their map.
   void follow_the_map(bool on);
@@ -67,6 +70,7 @@ class LocalProcesses {
     std::optional<int> core;
     std::unique_ptr<Child> child;
     bool doomed = false;
+    std::optional<Time> held_until = {};  // It has been killed, and that has not been reported yet.
   };
   struct Node {
     std::vector<Slot> slots;
@@ -92,6 +96,7 @@ class LocalProcesses {
   void postpone_restart(NodeId number, Node& node, Disk disk, std::string_view why);
   void try_again(NodeId number, Node& node, Disk disk);
   void kill(Node& node);
+  std::optional<Exit> collect(const Node& node, Slot& slot) const;
   void ended(NodeId number, Node& node, Slot& slot, Exit exit);
   void restart_after_death(Node& node);
   void clear_for_restart(Node& node);
@@ -121,6 +126,8 @@ class LocalProcesses {
   std::optional<Deserter> deserter_;
   std::set<NodeId> out_of_the_map_;
   bool follows_the_map_ = false;
+  bool expects_kills_ = false;
+  int ranks_per_node_;
   bool fail_fast_;
   std::int64_t input_begins_;  // Where standard input stood at first, or -1 if it is no file.
   bool any_ended_ = false;

@@ -346,14 +346,17 @@ class FailFastOnSeveralMachines(JobTest):
 
 
 class OneTaskARank(JobTest):
-    def tasks(self, grid, count):
+    def start_tasks(self, grid, count, *words):
         """As mpirun starts them, with two ranks a node."""
-        launchers = [self.launch("--grid", grid, "--ranks-per-node", 2, "--evict-silent=false", "--hosts", f"{self.network}.1",
-                                 "--port", self.port, "--key-file", self.key, "--", "sh", "-c",
-                                 "echo $$ > pid-$GRIDCAST_RANK; exec $0", self.program("barriers_until_told"),
-                                 variables={"OMPI_COMM_WORLD_SIZE": str(count), "OMPI_COMM_WORLD_LOCAL_SIZE": str(count),
-                                            "OMPI_COMM_WORLD_RANK": str(task), "OMPI_COMM_WORLD_LOCAL_RANK": str(task)})
-                     for task in range(count)]
+        return [self.launch("--grid", grid, "--ranks-per-node", 2, "--evict-silent=false", "--hosts", f"{self.network}.1",
+                            "--port", self.port, "--key-file", self.key, *words,
+                            variables={"OMPI_COMM_WORLD_SIZE": str(count), "OMPI_COMM_WORLD_LOCAL_SIZE": str(count),
+                                       "OMPI_COMM_WORLD_RANK": str(task), "OMPI_COMM_WORLD_LOCAL_RANK": str(task)})
+                for task in range(count)]
+
+    def tasks(self, grid, count):
+        launchers = self.start_tasks(grid, count, "--", "sh", "-c", "echo $$ > pid-$GRIDCAST_RANK; exec $0",
+                                     self.program("barriers_until_told"))
         for rank, launcher in enumerate(launchers):
             launcher.must_say(f"[{rank}] joined")
         return launchers
@@ -363,6 +366,20 @@ class OneTaskARank(JobTest):
         kill_together([int((self.folder / f"pid-{rank}").read_text()) for rank in (2, 4)])
         said = "".join(self.assertEnds(launcher, 137) for launcher in launchers)
         self.assertIn("only 1 of the 3 nodes", said)
+
+    def with_a_kill_of_node_1(self, first_to_die):
+        """One rank dies as the library would kill it, had its node's other task struck a second early."""
+        (self.folder / "faults.toml").write_text('fault = [{ kind = "kill", nodes = [1], after = "1s" }]')
+        script = f"case $GRIDCAST_RANK in {first_to_die}) kill -9 $$;; 2|3) exec sleep 1000;; esac"
+        return self.start_tasks("1x2", 4, "--faults", "faults.toml", "--", "sh", "-c", script)
+
+    def test_a_kill_that_was_asked_for_is_no_failure_whichever_task_strikes_first(self):
+        for launcher in self.with_a_kill_of_node_1(first_to_die=3):
+            self.assertEnds(launcher)
+
+    def test_but_that_of_another_node_is(self):
+        for launcher in self.with_a_kill_of_node_1(first_to_die=1):
+            self.assertEnds(launcher, 137)
 
     def test_status_and_stop_find_the_job(self):
         launchers = self.tasks("1x2", 4)
