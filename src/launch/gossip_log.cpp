@@ -230,6 +230,7 @@ void GossipLog::take(Peer& from, News news) {
 
 void GossipLog::take(Peer& from, Farewell farewell) {
   from.farewell_answer_due = from.farewell_answer_due || !farewell.is_answer;
+  from.launcher_statuses_due = from.launcher_statuses_due || !farewell.is_answer;  // For its echo.
   if (from.who) need_no_more_.insert(from.who->life);
 }
 
@@ -347,6 +348,14 @@ void GossipLog::take(Peer& from, const Beats& beats) {
 
 void GossipLog::merge(const std::vector<LauncherStatus>& theirs) {
   if (theirs.size() != launcher_statuses_.size()) return;
+  const auto gave_up = [this](const LauncherStatus& it) {
+    return std::ranges::count(it.ended_without, layout_.self) > 0;
+  };
+  if (const LauncherStatus& echo = theirs[layout_.self];
+      echo.life == life_ && echo.beat > echoed_beat_ && std::ranges::none_of(theirs, gave_up)) {
+    echoed_beat_ = echo.beat;
+    echoed_idle_ = echo.idle;
+  }
   for (std::size_t machine = 0; machine < theirs.size(); ++machine) {
     LauncherStatus& known = launcher_statuses_[machine];
     if (machine == layout_.self) {
@@ -396,6 +405,17 @@ bool GossipLog::seen_to_go(std::size_t machine) const {
   return former.left || seen_to_go_.contains(former.life);
 }
 
+bool GossipLog::was_given_up() const {
+  return launcher_statuses_.size() > 1 && frozen_at_ && echoed_beat_ <= *frozen_at_ &&
+         !echoed_idle_;
+}
+
+void GossipLog::note_freeze() {
+  if (Time::clock::now() - ticked_at_ > kTick * (kLostTicks - 2 * kBeatTicks)) {
+    frozen_at_ = beat_at_tick_;
+  }
+}
+
 void GossipLog::note_those_gone() {
   constexpr std::size_t kSoonTicks = kLostTicks / 3;
   const Time now = Time::clock::now();
@@ -423,6 +443,7 @@ void GossipLog::tick() {
   for (const auto& peer : peers_) {
     if (peer->channel->tick() > kSilentChannelTicks) peer->channel->close();
   }
+  note_freeze();
   note_those_gone();
   drop_closed_peers();
   if (finishing_since_ && !hanging_up_) hang_up_once_heard();
@@ -436,6 +457,7 @@ void GossipLog::tick() {
       (*std::next(peers_.begin(), ticks_ / kBeatTicks % peers_.size()))->holdings_due = true;
     }
   }
+  beat_at_tick_ = launcher_statuses_[layout_.self].beat;
   if (news_) spread_launcher_statuses();
 }
 

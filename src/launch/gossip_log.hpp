@@ -66,9 +66,11 @@ struct LauncherStatus {
   std::optional<bootstrap::StopOrder> order;  // Likewise.
   // The machines that refuse its key. It calls only a few, and the others would think them absent.
   std::vector<std::uint32_t> refused_by;
+  std::vector<std::uint32_t> ended_without;  // The machines that were lost when it ended the run.
   auto fields() {
     return std::tie(beat, life, job, command, command_less_folder, port, joining, joined, left,
-                    idle, finishing, stopped, any_ended, census, stranded, order, refused_by);
+                    idle, finishing, stopped, any_ended, census, stranded, order, refused_by,
+                    ended_without);
   }
   bool operator==(const LauncherStatus&) const = default;
 };
@@ -99,6 +101,9 @@ class GossipLog {
   // Whether its launcher has left, or was found gone too soon to have taken this one for lost.
   // Otherwise it may have ended the run without this one.
   bool seen_to_go(std::size_t machine) const;
+  // Whether this launcher was frozen for long enough to be lost, and has not been heard since by
+  // any that still waited for it.
+  bool was_given_up() const;
   // The machines whose launcher hung up on this one's signature, when it last answered.
   const std::set<std::uint32_t>& refused_by() const { return refused_by_; }
 
@@ -183,6 +188,7 @@ class GossipLog {
   bool is_outside(const Peer& peer) const;
   bool was_there(const Introduction& who) const;
   bool replaces(const Peer& peer, std::size_t machine) const;
+  void note_freeze();
   void note_those_gone();
   void enter(RunId run, Duration age);
   static void start_afresh(Peer& peer);
@@ -228,6 +234,10 @@ class GossipLog {
   Time ticked_at_ = Time::clock::now();
   std::size_t fresh_from_ =
       0;  // A tick. Beats before it may have waited while this one was frozen.
+  std::uint64_t beat_at_tick_ = 0;
+  std::optional<std::uint64_t> frozen_at_;  // Its own beat.
+  std::uint64_t echoed_beat_ = 0;  // These two are its own standing, as others have sent it back.
+  bool echoed_idle_ = false;
   bool accepting_ = false;
   bool news_ = false;
   std::optional<std::size_t> finishing_since_;  // A tick, at which verdicts of loss stand still.

@@ -332,6 +332,10 @@ class Launcher::Parts {
     gossip_log_.tick();
     if (phase_ == Phase::closing && (gossip_log_.finished() || farewell_is_over())) {
       gossip_log_.deliver();
+      // Then the others have ended with 1, or will.
+      if (saw_the_end_ && ending_.lost.empty() && gossip_log_.was_given_up()) {
+        ending_.lost = {layout_.machines[layout_.self].name + " (this one, which was frozen)"};
+      }
       return io_.stop();
     }
     at(Clock::now() + GossipLog::kTick, [this] { tick(); });
@@ -507,6 +511,11 @@ class Launcher::Parts {
     if (!machines_that(busy).empty()) return;
     ending_.lost = machines_that([](const LauncherStatus& it, auto) { return !it.idle; });
     ending_.too_late = came_too_late();
+    for (std::uint32_t machine = 0; machine < launcher_statuses.size(); ++machine) {
+      if (!launcher_statuses[machine].idle) launcher_status_.ended_without.push_back(machine);
+    }
+    gossip_log_.stand(launcher_status_);
+    saw_the_end_ = true;
     close();
   }
 
@@ -713,6 +722,7 @@ class Launcher::Parts {
   std::size_t restarts_due_ = 0;  // Of those.
   bool children_ended_ = false;
   bool rejoins_ = false;
+  bool saw_the_end_ = false;
   Epoch told_of_half_{};      // The map.
   bool left_untold_ = false;  // It has left, so a stop order would no longer reach the others.
 };

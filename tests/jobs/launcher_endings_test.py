@@ -345,6 +345,35 @@ class FailFastOnSeveralMachines(JobTest):
             self.assertEnds(launcher)
 
 
+class PausedLaunchers(JobTest):
+    def machines(self, count=3):
+        launchers = [self.launch("--grid", f"{count}x1", *self.cluster(machine, count), "--", "sh", "-c",
+                                 "echo up; until [ -e enough ]; do sleep 0.05; done") for machine in range(count)]
+        for launcher in launchers:
+            launcher.must_say("] up")
+        return launchers
+
+    def test_one_that_the_others_have_given_up_ends_with_their_code(self):
+        *others, last = self.machines()
+        last.signal(signal.SIGSTOP)
+        (self.folder / "enough").touch()
+        for launcher in others:
+            self.assertIn("were lost", self.assertEnds(launcher, 1))
+        last.signal(signal.SIGCONT)
+        self.assertIn("were lost", self.assertEnds(last, 1))
+
+    def test_all_may_be_paused_together_over_the_end(self):
+        launchers = self.machines()
+        for launcher in launchers:
+            launcher.signal(signal.SIGSTOP)
+        (self.folder / "enough").touch()
+        self.assertIsNone(launchers[0].exit_code(17))
+        for launcher in launchers:
+            launcher.signal(signal.SIGCONT)
+        for launcher in launchers:
+            self.assertEnds(launcher)
+
+
 class OneTaskARank(JobTest):
     def start_tasks(self, grid, count, *words):
         """As mpirun starts them, with two ranks a node."""

@@ -1,0 +1,12 @@
+# A launcher that was paused over the job's end exited with 0, and the others with 1
+
+**How it showed.** An independent tester stopped one of three launchers for 22 s, during which all ranks finished. The others took its machine for lost. Once woken, it exited with 0 in silence.
+
+**Cause.** It read the others' last standings, which were idle, and could not tell that they had ended without it.
+
+**Fix.** The others cannot tell such a pause from a lost machine, so their 1 stands. A launcher that finds that it was frozen for 14 s or more now needs a later standing of its own to come back, from launchers that have not
+ended without it. Otherwise it counts itself as lost.
+
+**Tests.** `jobs.PausedLaunchers.one_that_the_others_have_given_up_ends_with_their_code`, and `all_may_be_paused_together_over_the_end` for the other side.
+
+**Cost.** A launcher's standing has one more field. If a rank of the frozen launcher failed, that one exits with its code, which the others never heard.
