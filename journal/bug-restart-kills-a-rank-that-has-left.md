@@ -8,6 +8,7 @@ It restarted the node into a job that was over, killed it as a latecomer, and ex
 **Fix.** A rank leaves a note once it has finished leaving, and takes it back in `join()`. A failure after that restarts nothing, unless the rank had been evicted. A restart does not kill
 a rank that has such a note, and waits for it. A latecomer's failure is the death for which it was restarted.
 
-**Tests.** `jobs.Restarts.a_failure_after_leaving_does_not_kill_a_rank_that_saves_its_results`, `jobs.Restarts.a_death_whose_restart_comes_too_late_gives_the_job_its_code`.
+**Tests.** `jobs.Restarts.a_failure_after_leaving_does_not_kill_a_rank_that_saves_its_results`, `jobs.Restarts.a_restart_waits_for_a_rank_that_has_left_until_it_joins_again`,
+`jobs.Restarts.a_death_whose_restart_comes_too_late_gives_the_job_its_code`.
 
 **Cost.** A program that fails between leaving and a second `join()` is no longer restarted. An evicted rank that leaves and stays for long holds up its node's restart. If the temporary folder has no room for even an empty file, there is no note.

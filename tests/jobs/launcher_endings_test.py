@@ -102,6 +102,18 @@ class Restarts(JobTest):
         self.assertEqual(said.count("saved"), 5, said)
         self.assertNotIn("restarted", said)
 
+    def test_a_restart_waits_for_a_rank_that_has_left_until_it_joins_again(self):
+        # Rank 0 leaves and takes back the note as the library does, for a rank that was evicted.
+        script = """[ -e died ] && exec echo back; note=$GRIDCAST_MAILBOX/left-0
+                    if [ $GRIDCAST_RANK = 1 ]; then until [ -e $note ]; do sleep 0.05; done; touch died; exit 3; fi
+                    touch $note; until [ -e save ]; do sleep 0.05; done; echo saved; rm $note; exec sleep 1000"""
+        job = self.launch("--ranks-per-node", 2, "--restarts", 1, "--", "sh", "-c", script)
+        job.must_say("is being restarted")
+        (self.folder / "save").touch()
+        said = self.assertEnds(job)
+        self.assertIn("[0] saved", said)
+        self.assertIn("[0] back", said)
+
     def test_a_death_whose_restart_comes_too_late_gives_the_job_its_code(self):
         job = self.launch("--grid", "3x3", "--restarts", 1, "--evict-silent=false", "--",
                           self.program("saves_after_leaving"), "dies")
