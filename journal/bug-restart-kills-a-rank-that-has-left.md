@@ -11,4 +11,9 @@ a rank that has such a note, and waits for it. A latecomer's failure is the deat
 **Tests.** `jobs.Restarts.a_failure_after_leaving_does_not_kill_a_rank_that_saves_its_results`, `jobs.Restarts.a_restart_waits_for_a_rank_that_has_left_until_it_joins_again`,
 `jobs.Restarts.a_death_whose_restart_comes_too_late_gives_the_job_its_code`.
 
-**Cost.** A program that fails between leaving and a second `join()` is no longer restarted. An evicted rank that leaves and stays for long holds up its node's restart. If the temporary folder has no room for even an empty file, there is no note.
+**A regression.** At first, a job whose ranks all failed after leaving no longer began afresh, as `launch.Strangers.CannotTakeANodesPortBeforeItListensOrWhileItRestarts` showed. Under one launcher it does again:
+`jobs.Restarts.a_job_all_of_whose_ranks_fail_after_leaving_begins_afresh`.
+
+**A changed test.** `launch.WholeJob.ANodeRestartedTooLateIsEndedAndCountsAsFailed` expected the launcher's own SIGKILL. It now expects the code and the story of the rank's death, which came first.
+
+**Cost.** Under several launchers such a job is no longer run again. Nor is a rank that fails between leaving and a second `join()`. An evicted rank that leaves and stays for long holds up its node's restart. If the temporary folder has no room for even an empty file, there is no note.

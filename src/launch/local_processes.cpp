@@ -244,6 +244,7 @@ void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
   ++node.starts;
   node.gives_up_at = kNever;
   node.times_unadmitted = 0;
+  node.failed_after_leaving = false;
   node.restart.reset();
   node.restarts_if_missed = false;
   node.fails_if_missed.reset();
@@ -376,6 +377,8 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
       restart_after_death(node);
     }
   }
+  node.failed_after_leaving =
+      node.failed_after_leaving || (outlived_the_job && !exit.expected && !clean);
   exit.restarting = node.restart && !ending_;
   if (fail_fast_ && clean && was_a_member && !exit.expected && !exit.restarting) {
     node.fails_if_missed = {slot.process, exit};
@@ -385,6 +388,25 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   if (for_good && !deserter_) deserter_ = {slot.process.rank, exit, was_joining};
   observer_.ended(slot.process, exit);
   if (node.restart && !ending_ && !node.running()) start(number, node, *node.restart);
+  if (running_ == 0) begin_afresh_if_none_finished();
+}
+
+// Restarted nodes can make a job of their own only if they are all of its nodes.
+void LocalProcesses::begin_afresh_if_none_finished() {
+  const auto is_due = [this](const auto& it) {
+    const Node& node = it.second;
+    return node.failed_after_leaving && node.restarts_left > 0 &&
+           std::ssize(node.slots) == ranks_per_node_;
+  };
+  if (ending_ || finishing_ || nodes_.size() < all_nodes_.size()) return;
+  if (!std::ranges::all_of(nodes_, is_due)) return;
+  fmt::print(stderr, "gridcast: no rank has finished, so all nodes are being restarted\n");
+  for (auto& [number, node] : nodes_) {
+    --node.restarts_left;
+    node.crashed = true;
+    node.death.reset();
+    start(number, node, Disk::kept);
+  }
 }
 
 void LocalProcesses::restart_after_death(Node& node) {

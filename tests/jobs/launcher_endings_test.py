@@ -102,6 +102,11 @@ class Restarts(JobTest):
         self.assertEqual(said.count("saved"), 5, said)
         self.assertNotIn("restarted", said)
 
+    def test_a_job_all_of_whose_ranks_fail_after_leaving_begins_afresh(self):
+        job = self.launch("--grid", "2x2", "--restarts", 1, "--evict-silent=false", "--", "sh", "-c",
+                          '"$0" return && ! mkdir failed-$GRIDCAST_RANK', self.program("ends_with_zero"))
+        self.assertEqual(self.assertEnds(job).count("began"), 8)
+
     def test_a_restart_waits_for_a_rank_that_has_left_until_it_joins_again(self):
         # Rank 0 leaves and takes back the note as the library does, for a rank that was evicted.
         script = """[ -e died ] && exec echo back; note=$GRIDCAST_MAILBOX/left-0

@@ -81,8 +81,10 @@ TEST_F(WholeJob, ANodeRestartedTooLateIsEndedAndCountsAsFailed) {
       if [ $GRIDCAST_RANK != 4 ]; then random-client 1 1000 ./stop && touch over; exit; fi
       [ -e died ] || { GRIDCAST_STRIKE=kill:committed:3 random-client 1 1000 ./stop; touch died; exit 1; }
       touch stop; await test -e over; exec random-client 1 1000 ./stop' > history)sh");
-  EXPECT_EQ(result.code, 128 + SIGKILL) << result.output;
-  EXPECT_THAT(result.output, HasSubstr("1 rank failed; first, rank 4"));
+  EXPECT_EQ(result.code, 1) << result.output;
+  EXPECT_THAT(result.output,
+              HasSubstr("1 rank failed; first, rank 4 on node 4 at (1,1) exited with "
+                        "code 1, and did not come back in time"));
 }
 
 // One task a machine, and one a rank.
