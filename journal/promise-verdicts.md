@@ -257,6 +257,54 @@ Not run: 32x32, the reproducers of earlier bugs, other languages and MPI.
 Another independent tester repeated the random jobs on `d747d32`, after [the last fix](bug-node-spins-after-a-wait-for-a-subgroup.md), with seeds from 550000:
 32 jobs from 16 families (145,777 collectives, 911 faults) had no breach. In 123 cases a late rank went unnamed beside another. No set piece was run there, so those three promises stand as broken.
 
+## An independent check of `a1d7ac8`
+
+An independent tester ran the check with seeds from 600000: 129 jobs from 20 families (205,855 collectives, 3,244 faults), one on 32x32 (10,526 collectives, 9 faults) and 35 set pieces.
+The checker found 28 of 28 forged records. A second program and checker ran nested splits and subgroups on several threads, beside a thread that abandons, kills or stops the leader:
+56 jobs, 317,558 collectives and 7,579 lost incarnations. Where a node had several ranks it did not split by colour. **Nothing gave a wrong or partial result, or two outcomes.**
+
+Four bugs were new, and had no test on that commit. Each repeated on real processes.
+
+- **`abandon()` of a local rank's `split()` kills its node** (E7, O7, M15), if the leader is paused in mid-work. The split's colours are not among the buffers that are taken back, so the leader finds them out of reach.
+  4 of 4 jobs died within 55 pauses of 0.5 s. With `allgather` or `duplicate`, 250 pauses each did no harm.
+- **A communicator that only a lost rank held is kept for ever, and so is its parent**, which the others have closed (L9), unless that rank reopens them. After 800 rejoins another node held 16 MB, and a round with one rejoin took 282 ms.
+  With a survivor in it, or with `reopen()`, that was 1.7 MB and 4 ms.
+- **A custom operation that takes under a second at each use keeps borrowed links** (A13). On a 4x4 with one cut, 15 uses of 0.8 s held up another row's built-in reduction for 13 s. Uses of 1.5 s did so for 1.1 s.
+- **A late rank's node holds a window for each communicator** (L5): 2.4 GB for one broadcast on each of 2,000, and 14 MB for the same calls on one.
+
+*Known* means that its tests among the README's known issues showed it. All 42 that were run did. Those of Fortran, Python and the drop-in were not run.
+
+| promise | verdict | evidence |
+| --- | --- | --- |
+| A1, E3 | **broken**, known | `Unwinding.nor_does_one_that_is_zero_copy` and its like. Held for 1,244,075 outputs, and 3,574 exceptions beside open calls. |
+| A2 to A12, A14 to A16, D1 | held | 216,381 collectives; 68,810 sums' bits; 47,859 repeats, and 2,187 across jobs; 55,189 failures; 1,631 thin halos; 1,910 reductions of large elements; 286 lossy, corrupt or reset links |
+| A13 | **broken** | Above, and the set piece `slow_operation`, which is known |
+| A17, E6 | held in part | Reproducers only |
+| O1, O2, O3, O5, O6 | held | 321,529, 2,106 and 1,478,276 checks; `held_output`, `order_at_eviction` |
+| O4 | **broken**, known | `SharedScratch.one_may_wait_for_a_lock_that_is_held_across_the_others_call`. Held for 17,909 communicators. |
+| O7, M15, E7 | **broken** | Above. O7 also by `LostPartner.abandon_needs_no_memory_to_return_though_the_leader_is_stopped`. Held for 254 abandoned or dropped calls, 64 stopped local ranks and 4,433 endings. |
+| M1, M2, M3 | held | 199,453, 218,899 and 1,805 checks |
+| M4, M5, M8, M9, M10 | held | 409 short pauses; 4,566 checks of reruns and cuts; 106 partitions and scattered cuts; 48 calls that raced an eviction; set pieces |
+| M6, M7, M17, M20, M21 | **broken**, known | The tests of `SlowPorts`, `SlowVerdicts`, `FaultsInTurn`, `Proxies` and `WorstSignal`. Held in 2,840 checks of departures, 447 of long waits and 11,090 under recurring faults. |
+| M11, M13, M14, M16, M18, M19 | held | 5,556 and 1,216 checks; 395 restarts with six kinds of disk; set pieces |
+| M12, H1 | **broken**, known | Exactly half ended, with the lowest node: in `lower_half_restarted`, in seeds 600030 and 600031, where `halves` draws that half on one column, and in 600091, where six of twelve ended while a pause held up the recovery. Held in the other 127 jobs. |
+| L1, L2 | held | No conflict in 2,635 ranks' counters |
+| L3, L4, L7, L8 | held in part | The 32x32 job, whose sockets were not listed; `emulated_links`; forced algorithms |
+| L5, L9 | **broken** | Above. L9 also by two known tests of `UnusualProcess`. `growth` held. |
+| L6 | **broken**, known | `copies_beside_a_thread`. Held for 4,090 ranks' peaks. |
+| H2, H3, H5, H6, H7 | held | 784, 828 and 3,002 checks; set pieces |
+| H4 | **broken**, known | Seed 600090 named nobody for a deadline of 4 ms that was reported after 292 ms, which fits the known issue. 2,728 checks, and 791 late ranks that a later one hid. |
+| H8 | **broken**, known | `Communicators.they_hear_of_it_beside_threads_that_never_will`. Held in 34 checks. |
+| C1, C3, C4 | held | 13,846, 10,314 and 114,785 checks. C2 is as for A, O, M and H. |
+| E1, E4, E5 | held | Set pieces; 11 forks |
+| E2, J2, T3 | **broken**, known | The tests of `LeavingOrDying`, `FailFast` and `SlowPorts`. 113 other endings and 46 launchers' codes held. |
+| J1, J3, J13, T5 | held | 127 jobs left nothing; 39 exits with 0; 4 calm jobs |
+| J4, J5, J8, J9, J10, D2, D4, S1, S4, S5, S6 | held in part | Set pieces on one machine. J5 is **broken** by the known `Restarts.but_not_if_their_restarts_are_used_up`. |
+| J6, J7, J11, J12, D3, S2, S3, B1 to B7, T1, T2, T4, T6 | not checked | |
+
+Of 59 reproducers of earlier bugs in the core and the runtime, 57 held. One no longer builds, and one needs ThreadSanitizer. Five of the 57 need their cores to themselves, and were first run by mistake beside other jobs.
+Three then showed evictions, false cuts or a stall, and two could not run. Four held on cores of their own, and the fifth beside light jobs.
+
 ## Earlier checks
 
 The code changed while it ran.
