@@ -1,4 +1,4 @@
-# A lossy link that also flapped stays in the map (open)
+# A lossy link that also flapped stays in the map (partly open)
 
 **How it showed.** An independent check of [another fix](bug-lossy-link-is-taken-for-flapping.md) cut a link for 300 ms in every second, which also reset or damaged packets. It stayed in the map at 90%.
 
@@ -6,7 +6,7 @@
 
 **Tried, and undone.** An outage of a link that flaps, and that the map holds at a lower share, asked for a map if there was a way round.
 
-**Test.** `jobs.SlowVerdicts.a_link_that_has_a_lower_share_is_left_out_once_it_flaps`, which is simulated, passed with that fix and is expected to fail.
+**Test.** `jobs.SlowVerdicts.a_link_that_has_a_lower_share_is_left_out_once_it_flaps`, which is simulated, passed with that fix and failed once it was undone.
 
 **Cost.** None.
 
@@ -15,4 +15,13 @@ and [the other fix's](bug-lossy-link-is-taken-for-flapping.md) first test failed
 A link with a lower share greets less often, so mere losses look like outages there. To cut a link that works is worse than to keep a slow one, so the fix was undone.
 
 Another independent tester then saw that test pass in 150 of 150 runs, as at `e07fd12`. On a starved core both builds cut its link in about half of the runs.
-The test that is now expected to fail has the same faults and demands the same map, but no longer checks a sum.
+That test has the same faults and demands the same map as it first did, but no longer checks a sum.
+
+**A second fix.** Only outages that one connection has outlasted ask for the map, from the second on, and only on a link that is known to be lossy (`LinkWatch::note_cut`). A damaged packet always breaks the connection,
+so mere losses never ask. The test passes again. It costs a map, and no format changes.
+
+A developer ran real jobs with such cuts for 30 s. A link that also damaged 3% or 10% of its packets was left out in 12 of 12, and in 6 of 12 before. One that damaged 20% or 30% and was never cut stayed in all of 18 jobs of 12 to 34 s.
+The other fix's first test passed in 80 of 80 runs.
+
+**Still open.** A cut in which the connection breaks does not count. So a link that damages 30% stayed in 1 of 6 of those jobs, and in 0 of 6 before, and one that damages less can take 10 s or more to go.
+`jobs.SlowVerdicts.so_it_is_if_each_cut_breaks_its_connection` is expected to fail.

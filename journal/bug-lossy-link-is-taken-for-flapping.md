@@ -16,4 +16,4 @@ An independent check found the link left out in 0 of 12 longer jobs, and in 9 of
 
 **Cost.** That check also found that a link which is cut for 300 ms in every second, and also resets or damages packets, now stays in the map at 90% (4 of 4 jobs, all of which
 finished). It used to be left out, as it still is if the cuts last 600 ms.
-That is [still open](bug-a-lossy-link-that-flaps-stays-in-the-map.md).
+That is [partly open](bug-a-lossy-link-that-flaps-stays-in-the-map.md).

@@ -112,15 +112,16 @@ void LinkWatch::watch_neighbour(const Hello& hello, Time now) {
 // A sleeping neighbour loses no hellos, so a gap in their numbers is an outage of the link. But one
 // that damages packets breaks its connections, and can lose the greetings of several in no time.
 void LinkWatch::watch_steadiness(const Hello& hello, Time now) {
-  const bool lost_greetings =
-      std::exchange(was_disconnected_, false) && now - last_hello_ < timeouts_.link;
+  const bool was_disconnected = std::exchange(was_disconnected_, false);
+  const bool lost_greetings = was_disconnected && now - last_hello_ < timeouts_.link;
   const bool ends_outage = of_one_process(their_last_name_, hello.session) && !lost_greetings &&
                            hello.number - hellos_heard_ > kHellosInAnOutage;
   ++steady_hellos_;
   if (ends_outage || hello.session != their_session_) unsettle(now);
   if (ends_outage) note_outage();
+  if (ends_outage && !was_disconnected) note_cut();
   if (!is_steady(now)) return;
-  has_had_outage_ = flaps_ = false;
+  has_had_outage_ = has_been_cut_ = flaps_ = false;
   if (!stays_barred(now)) news_.changed |= hold_.on_steady();
 }
 
@@ -137,6 +138,15 @@ void LinkWatch::note_outage() {
   flaps_ = true;
   if (!up()) return hold_.on_flapping_while_down();
   state_ = LinkState::on_probation;
+}
+
+// A link's losses call for the map that leaves it out, unless they have already got it a lower
+// share. Only an outage that one connection has outlasted calls for it then: damaged packets break
+// the connection, and can pass for outages.
+void LinkWatch::note_cut() {
+  if (!std::exchange(has_been_cut_, true) || !up()) return;
+  news_.flaps |= rate_.health() == LinkHealth::lossy && prober_.is_in_map() &&
+                 prober_.share_in_map() < Share::full;
 }
 
 // A neighbour that keeps pausing says few hellos, and so takes longer to show an outage.
@@ -411,7 +421,7 @@ void LinkWatch::forgive(Time now) {
   if (has_late_hellos(now)) replaced_at_.reset();
   hold_.forgive();
   barred_until_ = set_aside_until_ = {};
-  has_had_outage_ = flaps_ = false;
+  has_had_outage_ = has_been_cut_ = flaps_ = false;
   back_off_ = {};
   if (state_ == LinkState::gone) state_ = LinkState::down;
   if (state_ == LinkState::on_probation) state_ = LinkState::up;
@@ -474,7 +484,7 @@ LinkHealth LinkWatch::health() const {
 
 std::optional<LinkWatch::News> LinkWatch::take_news() {
   news_.slowed = rate_.take_slowed();
-  if (!news_.changed && !news_.slowed) return std::nullopt;
+  if (!news_.changed && !news_.slowed && !news_.flaps) return std::nullopt;
   news_.link = prober_.link();
   news_.up = up();
   return std::exchange(news_, {});

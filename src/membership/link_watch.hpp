@@ -64,6 +64,7 @@ class LinkWatch {
     bool fell = false;     // It may be up again already.
     bool up = false;
     bool slowed = false;  // Its share was lowered.
+    bool flaps = false;   // It keeps being cut, and the map only gives it a lower share.
   };
 
   // `map` is the node's latest, whichever that is at the time.
@@ -133,6 +134,7 @@ class LinkWatch {
   void unsettle(Time now);
   void watch_steadiness(const Hello& hello, Time now);
   void note_outage();
+  void note_cut();
   bool is_steady(Time now) const;
   bool is_waited_for(Time now) const;
   bool is_only_way();
@@ -198,6 +200,7 @@ class LinkWatch {
   std::int64_t steady_hellos_ = 0;
   bool has_had_outage_ = false;      // Since it was last steady.
   bool flaps_ = false;               // It has had more than one.
+  bool has_been_cut_ = false;        // One of them broke no connection.
   std::optional<Time> replaced_at_;  // When the neighbour's process last gave way to another.
   std::uint8_t their_relapses_ = 0;
   bool they_distrust_ = false;

@@ -103,12 +103,18 @@ class SlowVerdicts(JobTest):
     def seconds_until_left_out(self, scene):
         return float(self.play(scene).split()[-1].replace("never", "inf"))
 
-    @known_issue
-    def test_a_link_that_has_a_lower_share_is_left_out_once_it_flaps(self):
-        job = self.spawn(self.program("lossy_link_flaps"))
+    def check_that_the_lossy_link_is_left_out(self, *arguments):
+        job = self.spawn(self.program("lossy_link_flaps"), *arguments)
         if job.exit_code() != 0:
             raise CannotRun(job.output())
         self.assertIn("1 left out", job.output())
+
+    def test_a_link_that_has_a_lower_share_is_left_out_once_it_flaps(self):
+        self.check_that_the_lossy_link_is_left_out()
+
+    @known_issue
+    def test_so_it_is_if_each_cut_breaks_its_connection(self):
+        self.check_that_the_lossy_link_is_left_out("reset")
 
     def test_a_silent_node_is_left_out_after_the_timeout(self):
         self.assertEqual(self.seconds_until_left_out("death"), 3)
