@@ -110,6 +110,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A slow custom operation held up calls that did not need it](bug-slow-operation-holds-up-other-calls.md)
 - [Small requests pinned large buffers](bug-small-requests-pin-large-buffers.md)
 - [A stopped leader hung its local ranks for ever](bug-stopped-leader-hangs-local-ranks.md) **open**
+- [Abandoning a local rank's split killed its node](bug-abandoned-split-kills-its-node.md)
 - [A stopped local rank's many requests stopped with it](bug-stopped-rank-holds-up-its-many-requests.md) **open**
 - [A signal handler that threw hung its rank](bug-throwing-signal-handler-hangs-a-rank.md)
 - [A program with megabytes of thread-local data crashed in `join()`](bug-large-thread-locals-crash-join.md)

@@ -112,8 +112,8 @@ Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
       pending.choices.assign(handle.identity().size + 1, choice);
       call.element = sizeof choice;
       call.count = 1;
-      call.input = address_of(pending.choices.data());
-      call.output = call.input + sizeof choice;
+      call.input = address_of(pending.node_input().data());
+      call.output = address_of(pending.node_output().data());
     }
     return call;
   };

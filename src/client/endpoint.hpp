@@ -39,7 +39,8 @@ class Endpoint {
 
   // False if exit() may have destroyed the buffers of a call that this thread begins now.
   virtual bool may_lend_buffers() { return true; }
-  // Ends the rank if its node could use these, though the program itself could not.
+  // Ends the rank if its node could use these, though the program itself could not. They are all
+  // that take_calls_back() knows of the call that is posted next.
   virtual void check_access(std::span<const std::byte> /*input*/, std::span<std::byte> /*output*/) {
   }
   // During exit(): returns once the node has stopped for good. Its last notice comes a little

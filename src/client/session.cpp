@@ -445,9 +445,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
                     {.error = spent.error, .culprits = spent.culprits, .reason = spent.reason});
   }
   if (halted_) return;
-  if (call.refusal.empty()) {
-    endpoint_->check_access(pending.buffers.node_input(), pending.buffers.node_output());
-  }
+  if (call.refusal.empty()) endpoint_->check_access(pending.node_input(), pending.node_output());
   endpoint_->post(std::move(call));
   lock.unlock();
   endpoint_->finish_posting();

@@ -79,6 +79,15 @@ struct PendingCall {
   std::shared_ptr<const OutcomeData> outcome;
   std::optional<engine::Opened> created;
 
+  // All of this rank's memory that the node may read or write for the call.
+  std::span<const std::byte> node_input() const {
+    return choices.empty() ? buffers.node_input() : std::as_bytes(std::span(choices).first(1));
+  }
+  std::span<std::byte> node_output() {
+    return choices.empty() ? buffers.node_output()
+                           : std::as_writable_bytes(std::span(choices).subspan(1));
+  }
+
   bool has_output_to_write() const {
     return holds_buffers && style == CallStyle::copying_request && !buffers.output().empty();
   }

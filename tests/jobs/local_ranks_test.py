@@ -148,8 +148,8 @@ class LostPartner(JobTest):
         job[2].signal(signal.SIGCONT)
         self.assertTrue(job[3].says("abandoned"), job.output())
 
-    def abandon_in_mid_call(self, *arguments):
-        job = self.ranks([self.program("leader_stops_in_a_call"), *arguments], "2x2", ranks_per_node=2,
+    def abandon_in_mid_call(self, *arguments, program="leader_stops_in_a_call"):
+        job = self.ranks([self.program(program), *arguments], "2x2", ranks_per_node=2,
                          suspicion_timeout="60s").start()
         job.must_say(range(8), "joined")
         self.wait_for_stop(job[2])
@@ -170,6 +170,14 @@ class LostPartner(JobTest):
     @unsanitized
     def test_nor_does_it_have_their_custom_operation_run(self):
         self.abandon_in_mid_call("read", "custom")
+
+    @unsanitized
+    def test_a_leader_that_was_about_to_read_an_abandoned_splits_colour_lives(self):
+        self.abandon_in_mid_call("read", program="leader_stops_in_a_split")
+
+    @unsanitized
+    def test_so_does_one_that_was_about_to_write_the_others_colours(self):
+        self.abandon_in_mid_call("write", program="leader_stops_in_a_split")
 
     def test_abandon_frees_a_thread_whose_calls_have_filled_a_stopped_leaders_socket(self):
         job = self.join("flood")
