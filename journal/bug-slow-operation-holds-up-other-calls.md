@@ -21,3 +21,4 @@ once](bug-operation-runs-twice-at-once.md).
 **Cost.** Operations of different communicators could then [run at once](bug-operations-share-scratch-space.md), which gave wrong sums. That part is undone, so outside the drop-in
 a slow operation again holds up its rank's other custom operations. Other communicators can still wait a second for a
 borrower's operation, and each such operation costs a recovery. A local rank's answers name their communicator.
+That recovery has since gone: such a call [no longer borrows](bug-slow-operation-keeps-borrowed-links.md).

@@ -108,6 +108,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A second join() failed on nodes of several ranks](bug-second-join-fails.md)
 - [A long signal handler got its node evicted](bug-signal-handler-silences-node.md) **open**
 - [A slow custom operation held up calls that did not need it](bug-slow-operation-holds-up-other-calls.md)
+- [An operation with many slow uses kept borrowed links](bug-slow-operation-keeps-borrowed-links.md)
 - [Small requests pinned large buffers](bug-small-requests-pin-large-buffers.md)
 - [A stopped leader hung its local ranks for ever](bug-stopped-leader-hangs-local-ranks.md) **open**
 - [Abandoning a local rank's split killed its node](bug-abandoned-split-kills-its-node.md)

@@ -42,6 +42,7 @@ And again at `5b70bcd`. The ranges of CPU overlap here, so the 9 to 11% above di
 - A blocking call [copies both its buffers](bug-exception-destroys-a-buffer.md) if the program has several threads, other than OpenMP's idle ones, and is refused if there is no memory for that. **The promise of a fixed window (L6) did not allow that.**
 - A throw while a custom operation's call is open [takes a snapshot of the process](bug-exception-destroys-a-table.md), which L6 did not allow either. A rank whose operation cannot run there is evicted.
 - A rank's custom operations [take turns](bug-operations-share-scratch-space.md), however long one takes.
+- Once the world has been split, a call with a custom operation [borrows no links](bug-slow-operation-keeps-borrowed-links.md), and can take 2.5 times as long.
 - A node that keeps stalling [may be evicted](bug-recurring-faults-freeze-the-job.md), where it used to freeze the job.
 - A machine cannot come back with another command, or to a run that has lost its majority. The ocean ends once a rank has been missing for 30 s.
 - A slow port [is named later, and less often](bug-slow-port-gets-healthy-ones-blamed.md).

@@ -89,6 +89,7 @@ Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
            static_cast<std::uint32_t>(calls.front().issue->collective));
   awaits_generation_ = calls.front().issue->collective == Collective::split ||
                        !calls.front().issue->subgroup.empty();
+  has_custom_operation_ = calls.front().issue->op == Op::custom;
   needs_register_ = awaits_generation_ && !view.calls.parent;
   differ_ = std::ranges::any_of(calls.subspan(1), [&](const LocalCall& call) {
     return fingerprint(*call.issue) != label_.check;
@@ -186,7 +187,7 @@ void Attempt::on_packet(fabric::Packet packet) {
       ++children_cleared_;
       break;
     case Opcode::go:
-      return on_go();
+      return on_go(packet.label.tag != 0);
     case Opcode::matched:
       return on_matched(packet.label.tag);
     case Opcode::prepared:
@@ -247,7 +248,8 @@ bool Attempt::advance() {
 void Attempt::advance_lease() {
   const bool is_call_root = !view_.calls.parent;
   if (lease_ == Lease::wanted && is_call_root && all_called() && !differ_) {
-    if (!context_.grid_is_shared) return on_go();
+    if (!context_.grid_is_shared) return on_go(false);
+    if (has_custom_operation_) return on_go(true);
     lease_ = Lease::queued;
     context_.lender.ask_for_turn(label_.owner);
   }
@@ -258,7 +260,7 @@ void Attempt::advance_lease() {
   }
   lease_ = Lease::cleared;
   announce(EventKind::borrowed);
-  is_call_root ? on_go() : send(*view_.calls.parent, Opcode::links_cleared);
+  is_call_root ? on_go(false) : send(*view_.calls.parent, Opcode::links_cleared);
 }
 
 void Attempt::begin_clearing() {
@@ -268,10 +270,11 @@ void Attempt::begin_clearing() {
   send_down(view_.calls, Opcode::clear_links);
 }
 
-void Attempt::on_go() {
+void Attempt::on_go(bool by_relays) {
   if (std::exchange(lease_, Lease::held) == Lease::held) return;
   if (execution_) execution_->limit_untried_routes(SIZE_MAX);
-  send_down(view_.calls, Opcode::go);
+  if (execution_ && by_relays) execution_->borrow_no_links();
+  send_down(view_.calls, Opcode::go, by_relays ? 1 : 0);
 }
 
 void Attempt::advance_commit() {

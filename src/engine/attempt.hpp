@@ -26,8 +26,9 @@
 // - If other communicators share the grid, all data waits. The call root waits for its turn
 //   (see lender.hpp), and then has every member clear its links: clear_links, links_cleared. It
 //   asks only once all members have called, so the borrower depends on no program's next move, and
-//   always gives back, by a recovery if a custom operation is slow. It borrows only its members'
-//   links, so the other nodes may go on sending.
+//   always gives back. It borrows only its members' links, so the other nodes may go on sending.
+// - A custom operation may take any time, and other communicators must not wait for that. So on a
+//   shared grid its `go` says to borrow nothing. The same routes are then relayed.
 //
 // Until its plan is made (see planned.hpp), an attempt only keeps what comes for it. To the other
 // members it is like one whose ranks are late.
@@ -126,7 +127,7 @@ class Attempt {
   void begin_clearing();
   void on_called(const fabric::Packet& packet);
   void on_plans_differ(std::string_view who);
-  void on_go();
+  void on_go(bool by_relays);
   void on_root_holds();
   void on_result_is_held();
   void on_matched(std::uint32_t generation);
@@ -169,6 +170,7 @@ class Attempt {
   bool committed_ = false;
 
   Lease lease_ = Lease::held;
+  bool has_custom_operation_ = false;
   bool starts_before_go_ = false;
   std::size_t children_cleared_ = 0;
 };

@@ -9,8 +9,6 @@ namespace {
 
 using membership::EventKind;
 
-constexpr Duration kLongestOperationOfABorrower = std::chrono::seconds(1);
-
 LocalView view_on(NodeContext& context, const Map& map, CommunicatorId id, const RankList& roster) {
   const NodeConfig& config = context.config;
   return {id, freed_aside(context.host, config.rank_maps->rank_map(config, map, roster)),
@@ -337,12 +335,6 @@ Time CommState::decision_due() const {
   Time first = kNever;
   for (const Caller& caller : callers_) {
     if (!caller.queue.empty()) first = std::min(first, caller.queue.front().deadline);
-  }
-  // A borrower holds up every other communicator, and a custom operation may take any time. A
-  // recovery takes the links back, and the call asks for them again once the operation returns.
-  if (attempt_ && context_.router.lent_to() == static_cast<std::uint64_t>(id())) {
-    const std::optional<Time> began = context_.host.operation_began(callers_.front().slot, id());
-    if (began) first = std::min(first, *began + kLongestOperationOfABorrower);
   }
   return first;
 }

@@ -55,8 +55,7 @@ class CommState {
   // With no call queued, advance() has nothing to do, and no deadline can pass.
   bool idle() const;
   bool has_call_from(Slot slot) const;  // Closing is none.
-  // When a deadline passes or borrowed links are due back, or the present if the calls are known to
-  // disagree.
+  // When a deadline passes, or the present if the calls are known to disagree.
   Time decision_due() const;
   bool has_ended() const { return ended_; }
 

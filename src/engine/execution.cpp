@@ -63,6 +63,7 @@ void Execution::resume(std::shared_ptr<const plan::Program> rerouted) {
       std::ranges::equal(program_->recv_channels, rerouted->recv_channels, same_channel) &&
       std::ranges::equal(program_->send_channels, rerouted->send_channels, same_channel));
   program_ = std::move(rerouted);
+  borrows_no_links_ = false;
   note_routes();
   outbox_.clear();
   ahead_.clear();
@@ -185,7 +186,8 @@ bool Execution::empty_outbox() {
     const std::size_t turn = channel.split ? next_path(*channel.split) : 0;
     const plan::SplitPath* path = channel.split ? &program_->splits[*channel.split][turn] : nullptr;
     const Route& route = path ? path->route : channel.route;
-    const bool relayed = path ? path->relayed : channel.relayed;
+    const bool relayed =
+        (path ? path->relayed : channel.relayed) || (borrows_no_links_ && route.hops() > 1);
     const bool is_untried =
         send_channels_[outbox_.front().send_channel].credited == 0 && route.hops() > 1;
     if (is_untried && bytes_for_untried_routes_ == 0) return false;

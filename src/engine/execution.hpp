@@ -41,6 +41,9 @@ class Execution {
   // yet been seen to deliver.
   void limit_untried_routes(std::size_t bytes) { bytes_for_untried_routes_ = bytes; }
 
+  // Until the next map, all that passes through other nodes takes their ports.
+  void borrow_no_links() { borrows_no_links_ = true; }
+
   void on_data(fabric::Packet packet);
   void on_credit(const fabric::Packet& packet);
   void on_resend(const fabric::Packet& packet);
@@ -160,6 +163,7 @@ class Execution {
   std::vector<Index> unflushed_;
   base::Fifo<Outgoing> outbox_;
   std::size_t bytes_for_untried_routes_ = SIZE_MAX;
+  bool borrows_no_links_ = false;
   std::size_t work_ = 0;  // Since run() began, in bytes.
 };
 

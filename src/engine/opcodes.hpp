@@ -20,7 +20,7 @@ enum class Opcode : std::uint32_t {
   links_cleared,
   // Down the call tree.
   clear_links,
-  go,
+  go,       // `tag` is 1 if the routes that would borrow links are to be relayed.
   matched,  // `tag` is the highest generation of all.
   result_is_held,
   // Up the commit tree, and down it. A gather or a reduce may swap the trees (see attempt.hpp).

@@ -115,5 +115,58 @@ TEST(BorrowersThatOverlap, GoOnByRelaysWhenCutsPartTheirMembers) {
   });
 }
 
+// A long sum by a custom operation on a damaged grid, which a link's cut may interrupt. Each row
+// sums one number after another meanwhile.
+struct CustomSum {
+  Duration took{};
+  Duration longest_of_a_row{};
+  std::vector<double> total;
+};
+
+CustomSum custom_sum(const std::string& algorithm, bool has_rows, std::optional<Duration> cut) {
+  Map map({4, 4});
+  map.set_live(node_id(6), false);
+  CustomSum sum;
+  const sim::Setup setup{.first_map = map, .algorithms = {{Collective::allreduce, algorithm}}};
+  sim::Simulation simulation(setup, [&](sim::Process& process) {
+    Communicator world = process.join();
+    std::optional<Communicator> row;
+    if (has_rows) row = world.split_rows().communicator;
+    std::vector<double> values(1'000'000, 1 / (3.0 + world.rank()));
+    const Time began = process.now();
+    Request request = world.start(
+        world.typed(Collective::allreduce, values, values, 0, {}, custom<double>(std::plus())));
+    for (int round = 0; row && round < 5; ++round) {
+      process.sleep(10ms);
+      const Time called = process.now();
+      std::array one = {1};
+      EXPECT_TRUE(row->allreduce(one, one, Op::min));
+      sum.longest_of_a_row = std::max(sum.longest_of_a_row, process.now() - called);
+    }
+    EXPECT_TRUE(request.wait());
+    sum.took = std::max(sum.took, process.now() - began);
+    sum.total = values;
+    expect_no_conflict(world);
+  });
+  if (cut) simulation.after(*cut, [&] { simulation.cut({node_id(8), node_id(9)}); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  return sum;
+}
+
+TEST(ACustomOperation, LeavesOtherCommunicatorsTheirLinks) {
+  for (const char* algorithm : {"row-column", "snake"}) {
+    const CustomSum sum = custom_sum(algorithm, true, std::nullopt);
+    EXPECT_LT(sum.longest_of_a_row, sum.took / 2) << algorithm;
+  }
+}
+
+TEST(ACustomOperation, GivesTheSameBitsByRelaysAsOverBorrowedLinks) {
+  for (const char* algorithm : {"row-column", "snake"}) {
+    const CustomSum alone = custom_sum(algorithm, false, std::nullopt);
+    EXPECT_TRUE(custom_sum(algorithm, true, std::nullopt).total == alone.total);
+    EXPECT_TRUE(custom_sum(algorithm, true, alone.took / 2).total == alone.total);
+  }
+}
+
 }  // namespace
 }  // namespace gridcast

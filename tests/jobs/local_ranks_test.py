@@ -276,6 +276,9 @@ class HeldOperation(JobTest):
     def test_gives_borrowed_links_back(self):
         self.play(("--grid", "3x3", "--wrap", "off"), "borrowed")
 
+    def test_holds_up_no_other_row_though_each_use_is_brief(self):
+        self.play(("--grid", "3x3", "--wrap", "off"), "briefly")
+
 
 class SharedScratch(JobTest):
     def job(self, mode):

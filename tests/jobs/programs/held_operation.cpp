@@ -3,6 +3,7 @@
 //   same-rank RANK   That rank runs it, polls the call, and sums on another communicator.
 //   borrowed         The last rank of a 3x3 mesh runs it, under a plan that borrows links, and the
 //                    first row sums.
+//   briefly          Likewise, but each of its many uses gives up waiting after 200 ms.
 //   order RANK       The call misses a deadline meanwhile. Neither that outcome nor the next call's
 //                    bytes may come before the operation has returned.
 //   again RANK       That rank sums on another communicator with the same operation, which must
@@ -106,6 +107,30 @@ void under_borrowed_links(Communicator& world) {
   require(sum.wait() && field == std::vector<long>(field.size(), world.size()), "the held sum");
 }
 
+void briefly_under_borrowed_links(Communicator& world) {
+  Communicator row = world.split_rows().communicator.value();
+  const bool is_holder = world.rank() == world.size() - 1;
+  bool was_released = false;
+  const gridcast::Reduction add(
+      [&](void* into, const void* from, std::size_t count) {
+        if (is_holder && !was_released) {
+          make_file("held");
+          std::this_thread::sleep_for(200ms);
+          was_released = ::access("released", F_OK) == 0;
+        }
+        for (std::size_t i = 0; i < count; ++i)
+          static_cast<long*>(into)[i] += static_cast<const long*>(from)[i];
+      },
+      "add");
+  std::vector<long> field(1 << 21, 1);
+  Request sum = world.start(world.typed(Collective::allreduce, field, field, 0, {}, add));
+  wait_for_file("held");
+  if (world.rank() < row.size()) count_ranks(row, gridcast::Op::sum);
+  if (world.rank() == 0) make_file("released");
+  require(sum.wait() && field == std::vector<long>(field.size(), world.size()), "the held sum");
+  require(!is_holder || was_released, "the first row waited for all uses of the operation");
+}
+
 }  // namespace
 
 int main(int /*argc*/, char** argv) {
@@ -113,6 +138,8 @@ int main(int /*argc*/, char** argv) {
   Communicator world = gridcast::join();
   if (mode == "borrowed") {
     under_borrowed_links(world);
+  } else if (mode == "briefly") {
+    briefly_under_borrowed_links(world);
   } else if (mode == "again") {
     with_the_same_operation(world, std::stoi(argv[2]));
   } else {
