@@ -12,6 +12,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A reduction of large custom elements hung, or took too much memory](bug-large-elements-hang.md)
 - [Planning had no bound](bug-planning-has-no-bound.md)
 - [Planning silenced a node, and the job stalled by itself](bug-planning-silences-a-node.md)
+- [A late rank's node held a window for each communicator](bug-late-rank-buffers-a-window-per-communicator.md)
 - [A node waited for the lock of its planner's memory](bug-node-waits-for-its-planners-lock.md)
 - [Hundreds of planners on one core kept a node from its turn](bug-planners-crowd-out-nodes.md)
 - [A port that had healed stayed slow in the map](bug-healed-port-stays-slow.md)

@@ -43,6 +43,7 @@ And again at `5b70bcd`. The ranges of CPU overlap here, so the 9 to 11% above di
 - A throw while a custom operation's call is open [takes a snapshot of the process](bug-exception-destroys-a-table.md), which L6 did not allow either. A rank whose operation cannot run there is evicted.
 - A rank's custom operations [take turns](bug-operations-share-scratch-space.md), however long one takes.
 - Once the world has been split, a call with a custom operation [borrows no links](bug-slow-operation-keeps-borrowed-links.md), and can take 2.5 times as long.
+- Beyond 16 calls that wait for late ranks, a node's data [waits until all have called](bug-late-rank-buffers-a-window-per-communicator.md).
 - A node that keeps stalling [may be evicted](bug-recurring-faults-freeze-the-job.md), where it used to freeze the job.
 - A machine cannot come back with another command, or to a run that has lost its majority. The ocean ends once a rank has been missing for 30 s.
 - A slow port [is named later, and less often](bug-slow-port-gets-healthy-ones-blamed.md).

@@ -239,10 +239,11 @@ bool Attempt::advance() {
     if (view_.calls.parent) send(*view_.calls.parent, Opcode::dated, generation_);
   }
   if (lease_ != Lease::held) advance_lease();
-  const bool may_send = lease_ == Lease::held || starts_before_go_;
-  const bool more = execution_ && may_send && execution_->run();
+  const bool has_routes = execution_ && (lease_ == Lease::held || starts_before_go_);
+  const bool awaits_match = has_routes && !matched_ && !execution_->gets_head_start();
+  const bool more = has_routes && !awaits_match && execution_->run();
   advance_commit();
-  return more;
+  return more || (awaits_match && matched_);
 }
 
 void Attempt::advance_lease() {
@@ -308,6 +309,7 @@ void Attempt::on_result_is_held() {
 void Attempt::on_matched(std::uint32_t generation) {
   if (std::exchange(matched_, true)) return;
   generation_ = generation;
+  if (execution_) execution_->end_head_start();
   announce(EventKind::matched);
   send_down(view_.calls, Opcode::matched, generation);
 }

@@ -16,7 +16,8 @@
 //
 // In a long collective, what goes down a tree takes its shortcuts too, and so comes several times.
 //
-// Data does not wait for any of these, unless the plan borrows links. A rank with another call
+// Data waits for `matched` if the node has many other calls that do not (see NodeContext).
+// Otherwise it waits for none of these, unless the plan borrows links. A rank with another call
 // would run another plan over the same links, so such a plan needs `go` from the call root:
 //
 // - While the world is the only communicator, a router passes only the data of the call that its

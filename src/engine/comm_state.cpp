@@ -149,7 +149,10 @@ void CommState::on_packet(fabric::Packet packet) {
   if (opcode_of(packet) == Opcode::inviting) return;
   const std::uint32_t ahead = packet.label.sequence - static_cast<std::uint32_t>(next_);
   if (ahead == 0 && attempt_) return attempt_->on_packet(std::move(packet));
-  if (ahead <= 1) early_.push_back(std::move(packet));
+  if (ahead > 1) return;
+  // With only its header left it counts as lost, and the attempt will ask for it again.
+  if (!early_bytes_.take(packet.payload.size)) packet.payload = {};
+  early_.push_back(std::move(packet));
 }
 
 // See engine::Closing.
@@ -218,6 +221,7 @@ bool CommState::try_to_start() {
   }
   announced_.reset();
   attempt_.emplace(context_, view_, next_, calls, resumption_ ? &*resumption_ : nullptr);
+  early_bytes_.give_back();
   for (fabric::Packet& packet : std::exchange(early_, {})) on_packet(std::move(packet));
   return true;
 }
@@ -397,6 +401,7 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& admitted,
   }
   attempt_.reset();
   early_.clear();
+  early_bytes_.give_back();
 
   std::optional<Failure> failure = change_of_members(*view_.rank_map, map, admitted);
   has_newcomer_ = has_newcomer_ || (failure && !failure->came.empty());

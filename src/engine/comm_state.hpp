@@ -122,6 +122,7 @@ class CommState {
   std::optional<Resumption> resumption_;     // Of `next_`.
   std::optional<Sequence> last_begun_;       // From its first byte.
   std::vector<fabric::Packet> early_;        // At most a window from each channel.
+  Quota::Share early_bytes_{context_.early_bytes};
   MissedFailures failures_;
   // By world rank: the last number that failed because it left or came.
   std::map<Rank, Sequence> last_changes_;

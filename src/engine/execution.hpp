@@ -8,6 +8,8 @@
 //   A link lost a packet. The packet's header arrives in its place (see fabric::LinkSession). The
 //   reader answers with `resend`, and the writer sends that one packet again.
 //
+//   A node that had not begun the call had no room for a packet. It keeps the header, likewise.
+//
 //   A new map dropped all packets. Every reader says `resend`, and every writer waits for that
 //   and goes on from there.
 //
@@ -43,6 +45,10 @@ class Execution {
 
   // Until the next map, all that passes through other nodes takes their ports.
   void borrow_no_links() { borrows_no_links_ = true; }
+
+  // Whether it may run before its call is matched. See NodeContext::head_starts.
+  bool gets_head_start() { return !head_start_.empty() || head_start_.take(1); }
+  void end_head_start() { head_start_.give_back(); }
 
   void on_data(fabric::Packet packet);
   void on_credit(const fabric::Packet& packet);
@@ -144,6 +150,7 @@ class Execution {
   NodeContext& context_;
   NodeId self_;
   fabric::Router& router_;
+  Quota::Share head_start_{context_.head_starts};
 
   std::vector<RecvChannel> recv_channels_;
   std::vector<SendChannel> send_channels_;

@@ -5,6 +5,7 @@
 
 #include "engine/lender.hpp"
 #include "engine/node.hpp"
+#include "engine/quota.hpp"
 #include "engine/slowdown_reporter.hpp"
 #include "fabric/router.hpp"
 
@@ -29,6 +30,10 @@ struct NodeContext {
   std::uint64_t resent_bytes = 0;
   std::uint64_t reruns = 0;
   std::set<Collective> known_to_fall_back;  // The algorithm that was asked for could not run.
+  // These two bound what a late rank costs in memory, however many communicators wait for it.
+  // Nothing that all members have called waits for either, so they cannot cause a deadlock.
+  Quota head_starts{16};        // Calls that move data before they are known to be matched.
+  Quota early_bytes{64 << 20};  // Kept for calls that this node has not begun.
   Lender lender{config.node, router};
   SlowdownReporter slowdown_reporter{config, host};
 

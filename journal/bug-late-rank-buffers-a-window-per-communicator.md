@@ -1,0 +1,22 @@
+# A late rank's node held a window for each communicator
+
+**How it showed.** An independent tester started a broadcast on each of 2,000 communicators while the receiver was late. Its node grew to 2.3 GB.
+
+**Cause.** Data sets out before all members have called. Each call had a window, and nothing bounded their sum.
+
+**Fix.** Two quotas for each node (`engine/node_context.hpp`).
+
+- Only 16 of its calls move data before they are matched. The others wait until all members have called. This also bounds what a late rank
+  costs the senders, and the members that have called.
+- It keeps 64 MB for calls that it has not begun, however many nodes send. Of further packets it keeps the header, and asks for
+  them again once it has begun, as it does for a lost one.
+
+Matching needs no data, and a matched call waits for neither quota. So ranks may still make their calls in any order.
+
+**What is not bounded.** A call that all members have made has its windows, as before. So a program that runs thousands of long calls at once, each on
+its own communicator, can hold a window for each.
+
+**Test.** `engine.ALateRank.IsSentNoMoreOnManyCommunicatorsThanOnAFew` and `KeepsOnlySoMuchOfWhatManyNodesSendAndAsksAgainForTheRest` fail without the fix.
+In those, and in `GetsItAllThoughTheMapChangesBeforeOrAfterItCalls`, the late rank takes the calls in reverse.
+
+**Cost.** Beyond the 16th, a call's data waits for a trip up the call tree and down. Beyond 64 MB, it crosses twice.
