@@ -8,4 +8,7 @@
 
 **Test.** `jobs.AMachineWhoseOwnNameIsLoopback.its_nodes_listen_where_a_variable_or_the_file_says`.
 
-**Cost.** As with the flag, such a machine's nodes still call each other at its loopback name, where they then do not listen. Those links are reported as cut. Give `--hosts` as addresses instead.
+**What that brought.** Such a machine's nodes still called each other at its loopback name, where they no longer listened, so those links were cut. The flag had always done that. They now call the address in `listen`.
+`and_call_each_other_there` fails without that.
+
+**Cost.** None was seen.

@@ -148,6 +148,11 @@ bool on_loopback(const Machine& machine) {
   return asio::ip::make_address(machine.address.host).is_loopback();
 }
 
+bool is_any_address(const std::string& host) {
+  asio::error_code unreadable;
+  return asio::ip::make_address(host, unreadable).is_unspecified();
+}
+
 }  // namespace
 
 JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
@@ -185,6 +190,9 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   if (!given.placement_given) {
     placement = placement.with_machines_of(by_host(hosts, machines.size(), machine_of_node));
   }
+  // This machine's nodes are then not to be found at its loopback name.
+  const bool listens_elsewhere =
+      listen_everywhere && !given.listen.empty() && !is_any_address(given.listen);
   std::map<std::string, std::size_t> ports_taken;
   for (std::size_t node = addresses.size(); node < nodes; ++node) {
     const std::string& host = machines[machine_of_node[node]].address.host;
@@ -193,7 +201,8 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
       throw std::invalid_argument(
           fmt::format("--port {} leaves too few ports above it", first_port));
     }
-    addresses.push_back({{host, static_cast<std::uint16_t>(port)}});
+    const bool has_moved = listens_elsewhere && host == machines[self].address.host;
+    addresses.push_back({{has_moved ? given.listen : host, static_cast<std::uint16_t>(port)}});
   }
   for (std::size_t node = 0; node < nodes && hosts.size() > 1; ++node) {
     std::string& name = addresses[node].host_name;

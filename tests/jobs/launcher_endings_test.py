@@ -585,12 +585,12 @@ class Starting(JobTest):
 
 
 class AMachineWhoseOwnNameIsLoopback(JobTest):
-    def free_ports(self):
-        """The first of four that nobody has on any address, away from those of other tests."""
+    def free_ports(self, count=4):
+        """The first of so many that nobody has on any address, away from those of other tests."""
         while True:
             first = random.randint(5000, 6900)
             with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-                for port in range(first, first + 4):
+                for port in range(first, first + count):
                     stack.enter_context(socket.socket()).bind(("", port))
                 return first
 
@@ -606,6 +606,14 @@ class AMachineWhoseOwnNameIsLoopback(JobTest):
                                      variables=variables) for machine in range(2)]
             self.assertIn(f"[0] {seen}\n", self.assertEnds(launchers[0]))
             self.assertEnds(launchers[1])
+
+    def test_and_call_each_other_there(self):
+        port = self.free_ports(6)
+        launchers = [self.launch("--grid", "2x2", "--dead", "2,3", "--hosts", f"{self.network}.1,0.0.0.0", "--machine", machine,
+                                 "--port", port, "--key-file", self.key, "--start-timeout", "60s", "--", self.built("examples/sum_cpp"),
+                                 variables={"GRIDCAST_LISTEN": f"{self.network}.7"}) for machine in range(2)]
+        for launcher in launchers:
+            self.assertEnds(launcher)
 
 
 class BadInput(JobTest):
