@@ -12,3 +12,5 @@ A developer had four threads of a C program open and free 400,000 handles a rank
 
 **Cost.** C's `gridcast_comm*` no longer points to anything. It was always opaque. The process keeps up to 64 bytes for each of the most handles that were open at once, and making one looks through those that are open.
 A call on a freed handle, which was undefined, now gives `GRIDCAST_INVALID_ARGUMENT`, or ends the program if it has no status to give.
+
+An independent tester had four threads of a C program open, use and free 1,200 communicators a rank, in 3 of 3 jobs. Every sum was right, and a barrier on a freed handle gave `GRIDCAST_INVALID_ARGUMENT`. The new test passed 40 times in parallel with others.

@@ -9,3 +9,5 @@
 **Test.** `jobs.Fortran.a_scalar_of_a_parameterized_type_is_refused` fails without the fix.
 
 **Cost.** Each element of a parameterized type is copied twice before it is sent.
+
+An independent tester saw the first case refused at `-O0` and `-O2`, and so were arrays and allocatable scalars of such a type, and one with a string. A type whose parameter is only the kind of its numbers is still broadcast rightly.

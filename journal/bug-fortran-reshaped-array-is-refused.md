@@ -12,3 +12,5 @@ Both are refused alike on all ranks. `field(:, :)` will do.
 **Test.** `jobs.Fortran.an_array_that_reshape_has_allocated_is_moved` fails without the fix. `so_is_a_local_one_whatever_lay_on_the_stack` is expected to fail.
 
 **Cost.** None was seen.
+
+An independent tester saw the first case pass at `-O0` and `-O2`, and arrays from `pack`, `cshift` and `eoshift` too. Strided sections and pointers to parts were refused or moved rightly, never wrongly.

@@ -10,3 +10,6 @@
 It now demands all of the dynamic type, and the refusal from `broadcast_any_rank`.
 
 **Cost.** None was seen.
+
+An independent tester saw the first case pass, and polymorphic sections, components and dummy arguments were broadcast rightly or refused. The changed test is as strict, since it checks both components and keeps a refusal.
+Inside `select type`, `gather` and `allgather` still refuse such an array, and so does `scatter` if the share of one rank is empty (6 of 6 jobs, as before the fix). `row(1:n)` will do.

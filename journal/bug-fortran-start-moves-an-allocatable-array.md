@@ -20,3 +20,7 @@ gfortran 12 also crashes on `gridcast_buffer(waves%im)` of an allocatable `waves
 
 **Test.** `jobs.Fortran.a_request_leaves_an_allocatable_array_where_it_was` fails without the fix, and `a_request_takes_nothing_else_for_a_packed_copy` bounds it.
 `a_request_takes_a_substring` and `a_request_takes_a_part_of_an_only_element` are expected to fail.
+
+An independent tester gave `start` and `broadcast` about 200 kinds of buffer at `88fcb99` and before the fix. No array was moved any more, and the only wrong bytes were in a case that gfortran passes wrongly to any routine: `wet%cell` for a `class(cell)` dummy argument.
+The fix has one more cost: after `state%view => layers%heat`, `start` refuses the whole array `state%u` too (6 of 6 jobs, and none before), as it does a contiguous pointer that the routine also points at a part.
+The crash of gfortran on `waves%im` also comes where `waves` is not allocatable.

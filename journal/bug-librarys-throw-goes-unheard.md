@@ -17,3 +17,6 @@ Once a process has made a call with a custom operation on copies, an ordinary th
 An exception that it catches itself may call nothing outside it but `malloc` and the loader's search for a frame, which a backtrace calls too. Its imports could be changed only once it is loaded, and it may be loaded,
 and throw, in mid-call. Two narrower ways were not built. To change the imports of every library that is loaded as a call begins would write into some that another thread has half loaded. To listen where libstdc++ looks at a frame
 would hear only the exceptions that leave the library, and would take each thread's exit for one.
+
+An independent tester had such a library throw beside open sums, from the calling thread and from another, and every sum was right. Backtraces, also from a profiling signal, and cancelled threads cost no rank its place.
+The new and changed tests passed 40 times in parallel.

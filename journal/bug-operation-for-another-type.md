@@ -61,3 +61,6 @@ Only a name could tell the types apart there, and these ways to one were tried:
 | Have the assembler print the byte's symbol | It gives the mangled name too, but correct programs no longer compile: with GCC's `-mcmodel=large`, or with Clang if a type's name is not ASCII. Each processor needs its own code. |
 
 To refuse what cannot be compared would refuse the correct program that takes its operation from a library.
+
+An independent tester tried operations for 11 types on each of them in 12 programs, from GCC and Clang, with and without RTTI. No right type was refused, and within one executable every wrong one was.
+Wrong ones passed only across a shared library where one side had no RTTI, which is the known issue.

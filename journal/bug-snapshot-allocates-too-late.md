@@ -13,3 +13,6 @@ An operation that itself allocates under such an allocator can still meet a held
 **Test.** `jobs.Unwinding.a_snapshot_is_made_again_if_it_cannot_prepare_itself` fails without the fix. The test that first showed it is unchanged.
 
 **Cost.** A throw takes another fork if the list of exit handlers was locked just then.
+
+An independent tester threw beside open sums while other threads registered and ran exit handlers, allocated or loaded libraries, and every sum was right. The new test passed 40 times in parallel with others.
+The first case, under AddressSanitizer, was not run again, since its build did not finish in time.
