@@ -13,3 +13,6 @@ It now demands all of the dynamic type, and the refusal from `broadcast_any_rank
 
 An independent tester saw the first case pass, and polymorphic sections, components and dummy arguments were broadcast rightly or refused. The changed test is as strict, since it checks both components and keeps a refusal.
 Inside `select type`, `gather` and `allgather` still refuse such an array, and so does `scatter` if the share of one rank is empty (6 of 6 jobs, as before the fix). `row(1:n)` will do.
+
+**Since then.** A scatter's empty share gets the true size too, and the first test has that case. `gather` and `allgather` [do not know the type](bug-fortran-component-travels-as-an-address.md), and to them the array is
+a pointer to a part of each element. That is still open, and `it_is_gathered_there_too` is expected to fail.

@@ -14,9 +14,11 @@ A `class(*)` argument was tried instead. It does not give a derived type's span,
 - A part of each element that happens to be contiguous, since there is one element, or one component. Its copy is like any other. `layers(1)%heat` will do.
 - A substring, an allocatable string that is a component, or a string of wide characters. The caller adds the true length as a hidden argument, but not if the string came through a `type(*)` dummy argument, and the function
   cannot tell whether it is there. So it is trusted only where the descriptor agrees. An array of one will do.
+- Any array that is reached through a variable whose pointer is somewhere given such a part, as `state%u` is after `state%view => layers%heat`. An independent tester found that, and
+  `a_request_takes_an_array_beside_a_pointer_to_a_part` is expected to fail. The function gets only gfortran's copy, so no body of it can do better.
 - A pointer or allocatable dummy argument of assumed rank that is numbered from 0, as a copy is.
 
-gfortran 12 also crashes on `gridcast_buffer(waves%im)` of an allocatable `waves`, which was refused before. Programs must be compiled again.
+gfortran 12 also crashes on `gridcast_buffer(waves%im)` for some arrays `waves`, which was refused before. Programs must be compiled again.
 
 **Test.** `jobs.Fortran.a_request_leaves_an_allocatable_array_where_it_was` fails without the fix, and `a_request_takes_nothing_else_for_a_packed_copy` bounds it.
 `a_request_takes_a_substring` and `a_request_takes_a_part_of_an_only_element` are expected to fail.

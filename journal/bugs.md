@@ -130,7 +130,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Fortran's `gridcast_buffer` moved the program's allocatable array](bug-fortran-start-moves-an-allocatable-array.md) **open**
 - [A Fortran parameterized type travelled as an address](bug-fortran-parameterized-type.md)
 - [Fortran refused an array that `reshape` had allocated](bug-fortran-reshaped-array-is-refused.md) **open**
-- [Fortran refused a polymorphic array even inside `select type`](bug-fortran-select-type-array-is-refused.md)
+- [Fortran refused a polymorphic array even inside `select type`](bug-fortran-select-type-array-is-refused.md) **open**
 - [Fortran strings moved the wrong bytes](bug-fortran-strings-move-the-wrong-bytes.md) **open**
 - [Different operations counted as one if their code was made at run time](bug-run-time-code-counts-as-one.md) **open**
 - [In Python, a caught exception is a leave unless the communicator is in a `with`](bug-python-caught-exception-is-a-leave.md) **open**

@@ -75,6 +75,14 @@ class Fortran(JobTest):
     def test_a_polymorphic_array_is_broadcast_inside_select_type(self):
         self.check("selected")
 
+    @known_issue
+    def test_it_is_gathered_there_too(self):
+        self.check_known("selected_in_gather")
+
+    @known_issue
+    def test_a_request_takes_an_array_beside_a_pointer_to_a_part(self):
+        self.check_known("beside_a_pointer")
+
     def test_an_array_that_reshape_has_allocated_is_moved(self):
         self.check("reshaped")
 

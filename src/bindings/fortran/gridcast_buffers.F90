@@ -88,9 +88,9 @@ contains
     classified = shaped(array)
 #ifdef __GFORTRAN__
     true_size = gridcast_size_of_extended_elements(array)
-    if (true_size > 0 .and. classified%bytes > 0) then
-      classified = c_buffer(classified%start, true_size*size(array, kind=c_size_t), true_size, &
-        classified%type, flawless)
+    if (true_size > 0) then
+      classified = c_buffer(classified%start, true_size*product(max(0_c_size_t, &
+        shape(array, c_size_t))), true_size, classified%type, flawless)
     end if
     if (gridcast_is_part_of_each(array) .and. classified%bytes > 0) classified%flaw = part_of_each
     if (classified%flaw == flawless) classified%dynamic_type = gridcast_type_of_elements(array)

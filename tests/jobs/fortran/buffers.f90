@@ -40,6 +40,8 @@ program buffers
   if (which == "kinds_in_request") call kinds_in_request()
   if (which == "substring_in_request") call substring_in_request()
   if (which == "only_part_in_request") call only_part_in_request()
+  if (which == "selected_in_gather") call selected_in_gather()
+  if (which == "beside_a_pointer") call beside_a_pointer()
   if (which == "selected") call selected()
   if (which == "reshaped") call reshaped()
   if (which == "parameterized") call parameterized()
@@ -376,6 +378,49 @@ contains
       call world%broadcast(row, 1, outcome)
       call expect(outcome%ok() .and. all(row%salt == [1, 0, 0, 1]), "the array")
     end select
+    deallocate (row)
+    allocate (wet_cell :: row(2*rank))
+    select type (row)
+    type is (wet_cell)
+      call world%scatter([wet_cell(1, 2), wet_cell(3, 4)], row, 0, [0, 2], outcome)
+      call expect(outcome%ok() .and. sum(row%salt) == 6*rank, "a scatter with an empty share")
+    end select
+  end subroutine
+
+  subroutine selected_in_gather()
+    type :: cell
+      real(8) :: depth
+    end type
+    type, extends(cell) :: wet_cell
+      real(8) :: salt
+    end type
+    class(cell), allocatable :: row(:)
+    type(wet_cell) :: both(4)
+    allocate (row(2), source=wet_cell(rank, rank))
+    select type (row)
+    type is (wet_cell)
+      call world%allgather(row, both, outcome=outcome)
+      call expect(outcome%ok() .and. all(both%salt == [0, 0, 1, 1]), "an allgather")
+    end select
+  end subroutine
+
+  subroutine beside_a_pointer()
+    type :: budget
+      real(8) :: mass, heat
+    end type
+    type :: model
+      real(8) :: u(2)
+      real(8), pointer :: view(:)
+    end type
+    type(budget), target :: layers(3)
+    type(model), asynchronous :: run
+    type(gridcast_request) :: request
+    run%u = rank + 1
+    run%view => layers%heat
+    call world%start(gridcast_broadcast, request, gridcast_buffer(run%u), gridcast_buffer(run%u))
+    call request%wait(outcome)
+    if (outcome%ok() .and. any(run%u /= 1)) error stop "the wrong bytes"
+    call expect(outcome%ok(), "a whole array")
   end subroutine
 
   subroutine reshaped()
