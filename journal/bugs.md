@@ -151,6 +151,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A fatal error under Open MPI sometimes gave no reason](bug-fatal-mpi-error-lost-its-message.md)
 - [`MPI_Cart_map` gave another rank than `MPI_Cart_create`](bug-mpi-cart-map-disagrees.md)
 - [A duplicate inside a copy callback hung an MPI job](bug-mpi-duplicate-in-a-copy-callback.md)
+- [A sum in a delete callback was wrong, crashed or hung](bug-mpi-sum-in-a-delete-callback.md)
 - [An error handler that throws was called twice](bug-mpi-error-handler-called-twice.md)
 - [Calls from the callbacks of MPI_Finalize hung](bug-mpi-finalize-callbacks-hang.md)
 - [Fortran's `MPI_FINALIZE` crashed in a library that was opened at run time](bug-mpi-fortran-finalize-in-a-plugin.md)

@@ -91,6 +91,13 @@ class Calls(MpiTest):
     def test_a_copy_callback_may_duplicate_another_communicator(self):
         self.assertEqual(self.calls(self.scene("nested_dup")), (128, 0))
 
+    def test_a_delete_callback_may_sum_on_the_communicator_that_is_being_freed(self):
+        self.assertEqual(self.calls(self.scene("sum_in_a_delete_callback")), (24, 0))
+
+    def test_a_delete_callback_may_sum_though_ranks_have_made_different_numbers_of_keys(self):
+        self.assertEqual(self.calls(self.scene("delete_callbacks_with_keys_that_differ")),
+                         (12, 8) if HOST == "openmpi" else (16, 0))
+
     def test_buffers_may_be_absolute_addresses(self):
         self.assertEqual(self.calls(self.scene("absolute_addresses")), (4, 0))
 

@@ -759,6 +759,59 @@ void at_finalize(MPI_Comm_delete_attr_function* callback) {
   MPI_Comm_set_attr(MPI_COMM_SELF, key, nullptr);
 }
 
+// A newer attribute is deleted first, and MPICH gives its memory to the twin of the half.
+void sum_in_a_delete_callback() {
+  const auto on_free = [](MPI_Comm comm, int, void*, void*) {
+    MPI_Comm half = MPI_COMM_NULL;
+    MPI_Comm_split(comm, rank / 2, 0, &half);
+    int ones = 1;
+    MPI_Allreduce(MPI_IN_PLACE, &ones, 1, MPI_INT, MPI_SUM, half);
+    sum_ones(comm);
+    return MPI_Comm_free(&half);
+  };
+  std::array<int, 2> keys{};
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, on_free, &keys[0], nullptr);
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, MPI_COMM_NULL_DELETE_FN, &keys[1], nullptr);
+  for (const auto release : {MPI_Comm_free, MPI_Comm_disconnect}) {
+    MPI_Comm comm = split(0);
+    for (const int key : keys) MPI_Comm_set_attr(comm, key, nullptr);
+    release(&comm);
+  }
+  // MPICH runs the callback only once the request is freed.
+  MPI_Comm comm = split(0);
+  for (const int key : keys) MPI_Comm_set_attr(comm, key, nullptr);
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Send_init(nullptr, 0, MPI_INT, rank, 0, comm, &request);
+  MPI_Comm_free(&comm);
+  MPI_Request_free(&request);
+}
+
+// Open MPI deletes a duplicate's attributes in an order that depends on the numbers of their keys.
+void delete_callbacks_with_keys_that_differ() {
+  static bool fails = false;
+  const auto on_free = [](MPI_Comm comm, int, void*, void*) -> int {
+    sum_ones(comm);
+    MPI_Comm kept = MPI_COMM_NULL;
+    MPI_Comm_dup(comm, &kept);
+    sum_ones(kept);
+    return fails ? MPI_ERR_OTHER : MPI_SUCCESS;
+  };
+  int key = 0;
+  for (int unused = 0; unused < 7 * rank; ++unused)
+    MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, MPI_COMM_NULL_DELETE_FN, &key, nullptr);
+  MPI_Comm_create_keyval(MPI_COMM_DUP_FN, on_free, &key, nullptr);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm parent = split(0);
+  MPI_Comm_set_attr(parent, key, nullptr);
+  for (const bool fails_now : {false, true}) {
+    fails = fails_now;
+    MPI_Comm copy = MPI_COMM_NULL;
+    MPI_Comm_dup(parent, &copy);
+    if (MPI_Comm_free(&copy) != MPI_SUCCESS) sum_ones(copy);  // MPICH drops the error.
+  }
+  fails = false;
+}
+
 // Rank 0 makes by hand the calls that the others leave to MPI_Finalize.
 void calls_from_finalize() {
   sum_ones(MPI_COMM_WORLD, kLong / 4);
@@ -1188,6 +1241,8 @@ int main(int argc, char** argv) {
       {"operations_that_seldom_differ", operations_that_seldom_differ},
       {"operations_made_at_run_time", operations_made_at_run_time},
       {"own_operation_on_columns", own_operation_on_columns},
+      {"sum_in_a_delete_callback", sum_in_a_delete_callback},
+      {"delete_callbacks_with_keys_that_differ", delete_callbacks_with_keys_that_differ},
       {"calls_from_finalize", calls_from_finalize},
       {"failing_callback_in_finalize", failing_callback_in_finalize},
       {"late_poller", late_poller},

@@ -1,5 +1,5 @@
-// The ways to make a communicator. They cost Gridcast nothing: a child only gets a twin, whose id
-// all its ranks work out alike from the parent's. Intercommunicators get none.
+// The ways to make and free a communicator. They cost Gridcast nothing: a child only gets a twin,
+// whose id all its ranks work out alike from the parent's. Intercommunicators get none.
 #include "cartesian.hpp"
 #include "twins.hpp"
 
@@ -35,12 +35,25 @@ int construct(Host host, MPI_Comm parent, MPI_Comm* child, Arguments... argument
   });
 }
 
+// `arguments` are the host's, and hold `child` too.
 template <class Host, class... Arguments>
-int duplicate(Host host, MPI_Comm parent, Arguments... arguments) {
+int duplicate(Host host, MPI_Comm parent, const MPI_Comm* child, Arguments... arguments) {
   return guarded(parent, [&](Twin* twin) {
-    const TwinPromise promise(twin);
-    return host(parent, arguments...);
+    // In a delete callback, only some ranks may have the attribute left to copy.
+    const TwinPromise promise(kForOpenMpi && Freeing::of(parent) != nullptr ? nullptr : twin);
+    const int code = host(parent, arguments...);
+    if (code == MPI_SUCCESS) promise.kept_for(*child);
+    return code;
   });
+}
+
+template <class Host>
+int release(Host host, MPI_Comm* comm) {
+  if (comm == nullptr) return host(comm);
+  Freeing freeing(*comm);
+  const int code = host(comm);
+  if (code != MPI_SUCCESS && *comm != MPI_COMM_NULL) freeing.undo();
+  return code;
 }
 
 // The hosts never reorder. So the ranks are put in order by a split, which they then keep.
@@ -61,22 +74,28 @@ int create_placed(MPI_Comm parent, int dimensions, const int* lengths, const int
 
 }  // namespace
 
+GRIDCAST_ENTRY(Comm_free)(MPI_Comm* comm) { return release(GRIDCAST_HOST(Comm_free), comm); }
+
+GRIDCAST_ENTRY(Comm_disconnect)(MPI_Comm* comm) {
+  return release(GRIDCAST_HOST(Comm_disconnect), comm);
+}
+
 GRIDCAST_ENTRY(Comm_dup)(MPI_Comm parent, MPI_Comm* child) {
-  return duplicate(GRIDCAST_HOST(Comm_dup), parent, child);
+  return duplicate(GRIDCAST_HOST(Comm_dup), parent, child, child);
 }
 
 GRIDCAST_ENTRY(Comm_dup_with_info)(MPI_Comm parent, MPI_Info info, MPI_Comm* child) {
-  return duplicate(GRIDCAST_HOST(Comm_dup_with_info), parent, info, child);
+  return duplicate(GRIDCAST_HOST(Comm_dup_with_info), parent, child, info, child);
 }
 
 GRIDCAST_ENTRY(Comm_idup)(MPI_Comm parent, MPI_Comm* child, MPI_Request* request) {
-  return duplicate(GRIDCAST_HOST(Comm_idup), parent, child, request);
+  return duplicate(GRIDCAST_HOST(Comm_idup), parent, child, child, request);
 }
 
 #if MPI_VERSION >= 4
 GRIDCAST_ENTRY(Comm_idup_with_info)
 (MPI_Comm parent, MPI_Info info, MPI_Comm* child, MPI_Request* request) {
-  return duplicate(GRIDCAST_HOST(Comm_idup_with_info), parent, info, child, request);
+  return duplicate(GRIDCAST_HOST(Comm_idup_with_info), parent, child, info, child, request);
 }
 #endif
 

@@ -19,6 +19,10 @@ struct Twins {
   Twin* of_world = nullptr;
   std::mutex mutex;
   std::set<Twin*> opened;
+  // An attribute ties a twin's life to its communicator's, but cannot serve to find it. A delete
+  // callback may make calls, and MPICH would then search a list that it has partly freed.
+  std::mutex handles_mutex;
+  std::map<MPI_Comm, Twin*> by_handle;
 };
 
 // Never destroyed: a rank that exits without MPI_Finalize must not wait for the others.
@@ -52,23 +56,59 @@ constexpr const char* kOutOfStep =
     "ranks disagreed on a length or a call, and the communicator is out of step for good";
 
 thread_local TwinPromise* innermost_promise = nullptr;
+thread_local Freeing* innermost_freeing = nullptr;
+
+// In a forked child the mutex may have been held at the fork, and the table half changed.
+Twin* look_up(MPI_Comm comm) {
+  Twins& all = twins();
+  std::unique_lock lock(all.handles_mutex, std::try_to_lock);
+  if (!lock && in_forked_child()) {
+    Twin* twin = nullptr;
+    int found = 0;
+    PMPI_Comm_get_attr(comm, all.keyval, &twin, &found);
+    return found != 0 ? twin : nullptr;
+  }
+  if (!lock) lock.lock();
+  const auto found = all.by_handle.find(comm);
+  return found != all.by_handle.end() ? found->second : nullptr;
+}
+
+void list(MPI_Comm comm, Twin* twin) noexcept {
+  const std::scoped_lock lock(twins().handles_mutex);
+  twins().by_handle[comm] = twin;
+}
+
+void unlist(MPI_Comm comm) {
+  const std::scoped_lock lock(twins().handles_mutex);
+  twins().by_handle.erase(comm);
+}
+
+void attach(MPI_Comm comm, Twin* twin) noexcept {
+  PMPI_Comm_set_attr(comm, twins().keyval, twin);
+  list(comm, twin);
+}
+
+void destroy(Twin* given) {
+  const std::unique_ptr<Twin> twin(given);
+  const std::scoped_lock lock(twins().mutex);
+  twins().opened.erase(twin.get());
+}
 
 // The host calls this wherever it copies attributes. Open MPI does so in MPI_Comm_create_group too,
 // which only some of the parent's ranks call. So a twin is made here only if one was promised.
 int duplicate(MPI_Comm /*comm*/, int /*keyval*/, void* /*state*/, void* parent, void* child,
               int* copies) noexcept {
-  const std::optional<TwinId> id = TwinPromise::redeem(static_cast<Twin*>(parent));
-  if (id) *static_cast<void**>(child) = std::make_unique<Twin>(*id).release();
-  *copies = id ? 1 : 0;
+  Twin* const twin = TwinPromise::redeem(static_cast<Twin*>(parent));
+  if (twin != nullptr) *static_cast<void**>(child) = twin;
+  *copies = twin != nullptr ? 1 : 0;
   return MPI_SUCCESS;
 }
 
 // The host calls this however the communicator is freed.
-int forget(MPI_Comm /*comm*/, int /*keyval*/, void* value, void* /*state*/) {
+int forget(MPI_Comm comm, int /*keyval*/, void* value, void* /*state*/) {
   if (in_forked_child()) return MPI_SUCCESS;  // The mutex may have been held at the fork.
-  const std::unique_ptr<Twin> twin(static_cast<Twin*>(value));
-  const std::scoped_lock lock(twins().mutex);
-  twins().opened.erase(twin.get());
+  unlist(comm);                               // Soon another thread may be given this handle.
+  if (!Freeing::adopts(comm, static_cast<Twin*>(value))) destroy(static_cast<Twin*>(value));
   return MPI_SUCCESS;
 }
 
@@ -253,17 +293,14 @@ Twin* twin_of(MPI_Comm comm) {
   const Twins& all = twins();
   if (!all.serving || comm == MPI_COMM_NULL || comm == MPI_Comm{}) return nullptr;
   if (comm == MPI_COMM_WORLD) return all.of_world;
-  Twin* twin = nullptr;
-  int found = 0;
-  PMPI_Comm_get_attr(comm, all.keyval, &twin, &found);
-  if (found == 0) return nullptr;
-  twin->bind(comm);
+  const Freeing* const freeing = Freeing::of(comm);
+  Twin* const twin = freeing != nullptr && freeing->adopted() ? freeing->adopted() : look_up(comm);
+  if (twin != nullptr) twin->bind(comm);
   return twin;
 }
 
 void make_twin(MPI_Comm comm, TwinId id) noexcept {
-  if (comm != MPI_COMM_NULL)
-    PMPI_Comm_set_attr(comm, twins().keyval, std::make_unique<Twin>(id).release());
+  if (comm != MPI_COMM_NULL) attach(comm, std::make_unique<Twin>(id).release());
 }
 
 TwinPromise::TwinPromise(Twin* parent)
@@ -273,9 +310,38 @@ TwinPromise::TwinPromise(Twin* parent)
 
 TwinPromise::~TwinPromise() { innermost_promise = outer_; }
 
-std::optional<TwinId> TwinPromise::redeem(const Twin* parent) {
-  if (innermost_promise == nullptr || innermost_promise->parent_ != parent) return std::nullopt;
-  return std::exchange(innermost_promise->id_, std::nullopt);
+void TwinPromise::kept_for(MPI_Comm child) const {
+  if (made_ != nullptr) list(child, made_);
+}
+
+Twin* TwinPromise::redeem(const Twin* parent) {
+  TwinPromise* const it = innermost_promise;
+  if (it == nullptr || it->parent_ != parent || !it->id_ || it->made_ != nullptr) return nullptr;
+  return it->made_ = std::make_unique<Twin>(*it->id_).release();
+}
+
+Freeing::Freeing(MPI_Comm comm) : comm_(comm), outer_(std::exchange(innermost_freeing, this)) {}
+
+Freeing::~Freeing() {
+  innermost_freeing = outer_;
+  if (adopted_ != nullptr) destroy(adopted_);
+}
+
+// Some ranks may have come to the twin's attribute before the one whose callback failed.
+void Freeing::undo() {
+  if (adopted_ != nullptr) attach(comm_, std::exchange(adopted_, nullptr));
+}
+
+Freeing* Freeing::of(MPI_Comm comm) {
+  Freeing* it = innermost_freeing;
+  while (it != nullptr && it->comm_ != comm) it = it->outer_;
+  return it;
+}
+
+bool Freeing::adopts(MPI_Comm comm, Twin* twin) {
+  Freeing* const it = of(comm);
+  if (it != nullptr) it->adopted_ = twin;
+  return it != nullptr;
 }
 
 }  // namespace gridcast::mpi

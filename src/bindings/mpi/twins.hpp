@@ -114,13 +114,40 @@ class TwinPromise {
   TwinPromise(const TwinPromise&) = delete;
   ~TwinPromise();
 
-  // Gives the id only once.
-  static std::optional<TwinId> redeem(const Twin* parent);
+  // The host's call has succeeded. Both hosts give the handle at once, even in MPI_Comm_idup.
+  void kept_for(MPI_Comm child) const;
+  // Makes the twin only once.
+  static Twin* redeem(const Twin* parent);
 
  private:
   const Twin* parent_;
   std::optional<TwinId> id_;
+  Twin* made_ = nullptr;
   TwinPromise* outer_;
+};
+
+// Lasts while this thread frees a communicator, and keeps its twin for the program's delete
+// callbacks. Open MPI deletes a duplicate's attributes in an order that differs from rank to rank.
+// MPICH may delete them in a later call, but the twin's is the oldest, and goes last.
+class Freeing {
+ public:
+  explicit Freeing(MPI_Comm comm);
+  Freeing(const Freeing&) = delete;
+  ~Freeing();
+
+  // Null until the host has deleted the twin's attribute.
+  Twin* adopted() const { return adopted_; }
+  // The host has failed, so the communicator lives on.
+  void undo();
+
+  // Null unless this thread is freeing `comm`.
+  static Freeing* of(MPI_Comm comm);
+  static bool adopts(MPI_Comm comm, Twin* twin);
+
+ private:
+  MPI_Comm comm_;
+  Twin* adopted_ = nullptr;
+  Freeing* outer_;
 };
 
 }  // namespace gridcast::mpi
