@@ -173,6 +173,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 ## The launcher, the benchmark and the ocean
 
 - [With a full temporary folder, `abort()` and `stop` did not end the job](bug-abort-lost-on-a-full-temporary-folder.md)
+- [A launcher was blind to a library of another version](bug-launcher-blind-to-another-version.md)
 - [Bad input hung the launcher, or crashed its ranks](bug-bad-input-hangs-the-launcher.md)
 - [The benchmark passed though a restarted or evicted node could not join](bug-benchmark-passes-without-a-restarted-node.md)
 - [The launcher killed a restarted rank that was saving its state](bug-launcher-kills-a-saving-rank.md)

@@ -48,6 +48,12 @@ std::optional<std::string> Mailbox::read(std::string_view name) const {
   return text;
 }
 
+bool Mailbox::is_of_another_version(std::string_view later, std::string_view version) const {
+  if (folder_.empty()) return false;
+  std::error_code error;
+  return exists(folder_ / later, error) && !exists(folder_ / version, error) && !error;
+}
+
 std::optional<std::string> Mailbox::take(std::string_view name) const {
   std::optional<std::string> text = read(name);
   if (text) ::unlink((folder_ / name).c_str());

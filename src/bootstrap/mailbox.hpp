@@ -36,6 +36,10 @@ class Mailbox {
   static constexpr std::string_view kState = "state-folder";
   // The launcher's too. Ranks then keep a note told_of(), by which their failures are put in order.
   static constexpr std::string_view kSeveralMachines = "several-machines";
+  // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
+  // So each looks for the other's note. Raise the numbers with any change to these formats.
+  static constexpr std::string_view kLauncherVersion = "launcher-version-1";  // Before kState.
+  static constexpr std::string_view kLibraryVersion = "library-version-1";    // Before kJoined.
 
   // With an empty `folder` there is no launcher, and notes go nowhere.
   explicit Mailbox(std::filesystem::path folder) : folder_(std::move(folder)) {}
@@ -50,6 +54,8 @@ class Mailbox {
   // gone. The text ends at a zero byte. The file keeps its room, so this works on a full disk.
   void rewrite(std::string_view name, std::string_view text) const;
   std::optional<std::string> read(std::string_view name) const;
+  // Whether `later` is there, but not the note that this version would have left before it.
+  bool is_of_another_version(std::string_view later, std::string_view version) const;
   // Reads it and removes it.
   std::optional<std::string> take(std::string_view name) const;
 

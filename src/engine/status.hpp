@@ -72,6 +72,7 @@ struct Status {
   Duration run_queue_wait{};  // Of all the threads of the node's process.
   Duration stolen{};          // From each core of its machine, on average, since that started.
 
+  // A change to these, or to their parts, needs new versions in bootstrap/mailbox.hpp.
   auto fields() {
     return std::tie(node, emulated, epoch, called_under, member, recovering, needs_majority,
                     leaving, dead, cuts, rates, weaknesses, neighbours, communicators, successes,

@@ -167,7 +167,8 @@ class Launcher::Parts {
     }
     // By now the share has made the state folder, and checked who controls it.
     leave_all_directions();
-    mailbox_.leave(bootstrap::Mailbox::kState, share_.state().string());
+    if (mailbox_.leave(bootstrap::Mailbox::kLauncherVersion))
+      mailbox_.leave(bootstrap::Mailbox::kState, share_.state().string());
     mailbox_.open_stop_pipe();
     note_absent({});
   }
@@ -431,7 +432,7 @@ class Launcher::Parts {
   std::string not_come(const std::vector<std::string>& absent) const {
     return fmt::format(
         "these machines {}: {}. Run the same command there. If it runs, check that TCP ports from "
-        "{} up are open",
+        "{} up are open, and that it is this version of Gridcast",
         Clock::now() < give_up_at_ ? "have not come yet" : "never came", first_few(absent),
         layout_.machines.front().address.port);
   }
@@ -496,6 +497,7 @@ class Launcher::Parts {
       share_.tend(std::ranges::any_of(launcher_statuses, &LauncherStatus::finishing));
     watch_majority();
     watch_joining();
+    watch_version();
     if (!launcher_status_.stopped && ending_.signal == 0) watch_machines();
     if (share_.idle() && !launcher_status_.idle) observer_.idle();
     gossip_log_.deliver();
@@ -602,6 +604,22 @@ class Launcher::Parts {
         {std::max(exit.status(), 1),
          fmt::format("rank {} {} before it joined, and the others cannot start without it", rank,
                      exit.describe())});
+  }
+
+  // A job that this machine comes back to has the other launchers, and may have run for days.
+  void watch_version() {
+    if (has_checked_version_ || !mailbox_.read(bootstrap::Mailbox::kJoined)) return;
+    has_checked_version_ = true;
+    if (!mailbox_.is_of_another_version(bootstrap::Mailbox::kJoined,
+                                        bootstrap::Mailbox::kLibraryVersion)) {
+      return;
+    }
+    const std::string why = fmt::format(
+        "the program's library on {} is of another version than the gridcast command, which "
+        "cannot watch over it. Use the two from one installation",
+        layout_.machines[layout_.self].name);
+    if (rejoins_) return tell("warning: " + why);
+    mailbox_.order_stop({2, why});
   }
 
   void watch_majority() {
@@ -722,6 +740,7 @@ class Launcher::Parts {
   std::size_t restarts_due_ = 0;  // Of those.
   bool children_ended_ = false;
   bool rejoins_ = false;
+  bool has_checked_version_ = false;
   bool saw_the_end_ = false;
   Epoch told_of_half_{};      // The map.
   bool left_untold_ = false;  // It has left, so a stop order would no longer reach the others.

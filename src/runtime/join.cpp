@@ -187,13 +187,22 @@ std::unique_ptr<client::Endpoint> open_endpoint(bootstrap::JobConfig job) try {
 Communicator open_world(const JoinOptions& options) {
   const config::Settings settings = settings_to_join_with(options);
   const bootstrap::Mailbox launcher(settings.mailbox);
+  if (launcher.is_of_another_version(bootstrap::Mailbox::kState,
+                                     bootstrap::Mailbox::kLauncherVersion)) {
+    throw JoinError(
+        "the gridcast command is of another version than this program's library, and could not "
+        "watch over the job. Use the two from one installation");
+  }
   launcher.leave(bootstrap::Mailbox::joining(settings.rank));
   launcher.take(bootstrap::Mailbox::left(settings.rank));
   try {
     Communicator world = client::open_world(open_endpoint(find_job(options, settings)));
     launcher.leave(bootstrap::Mailbox::member(settings.rank));
     launcher.take(bootstrap::Mailbox::outsider(settings.rank));  // Of an earlier join().
-    if (!launcher.read(bootstrap::Mailbox::kJoined)) launcher.leave(bootstrap::Mailbox::kJoined);
+    if (!launcher.read(bootstrap::Mailbox::kJoined) &&
+        launcher.leave(bootstrap::Mailbox::kLibraryVersion)) {
+      launcher.leave(bootstrap::Mailbox::kJoined);
+    }
     return world;
   } catch (const JoinError&) {
     launcher.take(bootstrap::Mailbox::joining(settings.rank));

@@ -69,6 +69,20 @@ TEST_F(GridcastRun, GivesUpRestartingAfterTheStatedNumber) {
             "[0] try\n[0] try\n[0] try\n");
 }
 
+TEST_F(GridcastRun, EndsAJobWhoseLibraryIsOfAnotherVersion) {
+  const Result result = run("gridcast run -- sh -c 'touch $GRIDCAST_MAILBOX/joined; sleep 30'");
+  EXPECT_EQ(result.code, 2);
+  EXPECT_THAT(result.output, HasSubstr("is of another version than the gridcast command"));
+}
+
+TEST_F(GridcastRun, ALibraryRefusesALauncherOfAnotherVersion) {
+  const Result result =
+      run("gridcast run -- sh -c 'rm -f $GRIDCAST_MAILBOX/launcher-version-*; "
+          "exec " GRIDCAST_PLANNED_RANK " p'");
+  EXPECT_NE(result.code, 0);
+  EXPECT_THAT(result.output, HasSubstr("is of another version than this program's library"));
+}
+
 class Ended : public Shell, public testing::WithParamInterface<const char*> {};
 
 TEST_P(Ended, LeavesNoProcessOrFile) {
