@@ -155,6 +155,12 @@ def _events(folder):
     return [json.loads(line) for line in lines if line.endswith("\n")]
 
 
+def _running(events):
+    """The starts of the processes that have not ended, by rank. The others' ids may be strangers'."""
+    last = {event["rank"]: event for event in events if event["event"] in ("start", "end")}
+    return {rank: event for rank, event in last.items() if event["event"] == "start"}
+
+
 def _note_stop(folder, node, since):
     """Of a process that the launcher did not stop, and that is about to go on."""
     with open(folder / "stops", "a") as stops:
@@ -162,8 +168,8 @@ def _note_stop(folder, node, since):
 
 
 def _wake_sleepers(scenario, events, asleep, folder):
-    for event in events:
-        if event["event"] == "start" and event["node"] in scenario.strikes:
+    for event in _running(events).values():
+        if event["node"] in scenario.strikes:
             try:
                 stat = pathlib.Path(f"/proc/{event['pid']}/stat").read_text()
             except OSError:
@@ -177,14 +183,15 @@ def _wake_sleepers(scenario, events, asleep, folder):
 
 
 def _send_due_signals(scenario, pending, events, folder):
-    pids = {event["rank"]: event["pid"] for event in events if event["event"] == "start"}
+    running = _running(events)
     while pending and events and time.monotonic() > events[0]["time_ns"] / 1e9 + pending[0][0]:
         due, rank, number = pending.pop(0)
         if number == signal.SIGCONT:
             stopped = max(at for at, whom, _ in scenario.signals if whom == rank and at < due)
             _note_stop(folder, rank // scenario.ranks_per_node, events[0]["time_ns"] / 1e9 + stopped)
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pids[rank], number)
+        if rank in running:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(running[rank]["pid"], number)
 
 
 def _watch(scenario, launcher, folder):

@@ -74,13 +74,17 @@ class Machine:
     def _pids(self):
         return [int(pid) for pid in shell(f"ip netns pids m{self.index}").split()]
 
+    def _launcher_pids(self):
+        """Once it has been waited for, its id may be another's."""
+        return [self.launcher.pid] if self.launcher.returncode is None else []
+
     def _inside(self, command):
         return shell(f"ip netns exec m{self.index} {command}")
 
     def power_off(self):
         """Nobody hears of it, and its next kernel knows none of its connections."""
         shell(f"ip link del to{self.index}")
-        send(signal.SIGKILL, [self.launcher.pid, *self._pids()])
+        send(signal.SIGKILL, [*self._launcher_pids(), *self._pids()])
         shell(f"ip netns del m{self.index}")
         self.powered = False
 
@@ -95,7 +99,7 @@ class Machine:
         return self._stop(self._pids())
 
     def stop_launcher(self):
-        return self._stop([self.launcher.pid])
+        return self._stop(self._launcher_pids())
 
     def _filter(self, rules):
         self.tables += 1

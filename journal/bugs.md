@@ -174,6 +174,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 
 - [With a full temporary folder, `abort()` and `stop` did not end the job](bug-abort-lost-on-a-full-temporary-folder.md)
 - [A launcher was blind to a library of another version](bug-launcher-blind-to-another-version.md)
+- [A signal could go to an id that had been given out again](bug-signal-to-a-reused-id.md)
 - [Bad input hung the launcher, or crashed its ranks](bug-bad-input-hangs-the-launcher.md)
 - [The benchmark passed though a restarted or evicted node could not join](bug-benchmark-passes-without-a-restarted-node.md)
 - [The launcher killed a restarted rank that was saving its state](bug-launcher-kills-a-saving-rank.md)

@@ -169,9 +169,15 @@ class Job:
         return "\n".join(tables)
 
     def send(self, pid, number):
+        """Only to a descendant: the process may have been reaped, and its id given to a stranger."""
         try:
-            os.kill(pid, number)
-        except ProcessLookupError:
+            ancestor = pid
+            while ancestor not in (0, os.getpid()):
+                with open(f"/proc/{ancestor}/stat", "rb") as stat:
+                    ancestor = int(stat.read().rpartition(b") ")[2].split()[1])
+            if ancestor and pid != ancestor:
+                os.kill(pid, number)
+        except (FileNotFoundError, ProcessLookupError):
             pass
 
     def turn(self):

@@ -188,8 +188,9 @@ class Child::Output : public std::enable_shared_from_this<Output> {
   bool is_amid_line_ = false;
 };
 
-Child::Child(asio::io_context& io, const CommandLine& command, const Reader& reader)
-    : pidfd_(io),
+Child::Child(asio::io_context& io, const CommandLine& command, const Reader& reader, int& group)
+    : group_(group),
+      pidfd_(io),
       outputs_{std::make_shared<Output>(io, OutputStream::out, reader),
                std::make_shared<Output>(io, OutputStream::error, reader)} {
   const std::vector<std::string> entries = environment(command.variables);
@@ -211,6 +212,7 @@ Child::Child(asio::io_context& io, const CommandLine& command, const Reader& rea
   if (pid_ < 0) throw std::system_error(reason, std::generic_category(), "cannot start a process");
 
   ::setpgid(pid_, pid_);  // On both sides, so that the group exists whichever runs first.
+  group_ = pid_;
   for (const auto& output : outputs_) output->follow();
   watch_for_end();
 }
@@ -226,9 +228,14 @@ void Child::watch_for_end() {
 
 Child::~Child() {
   for (const auto& output : outputs_) output->close();
-  if (pid_ == 0) return;
+  if (pid_ != 0) kill_and_reap();
+}
+
+// Once it is reaped, another group may get its number.
+void Child::kill_and_reap() {
   signal(SIGKILL);
-  ::waitpid(pid_, nullptr, 0);
+  group_ = 0;
+  ::waitpid(std::exchange(pid_, 0), nullptr, 0);
 }
 
 void Child::signal(int number) const {
@@ -241,8 +248,7 @@ std::optional<Exit> Child::collect() {
   siginfo_t info{};
   ::waitid(P_PID, pid_, &info, WEXITED | WNOHANG | WNOWAIT);
   if (info.si_pid == 0) return std::nullopt;
-  signal(SIGKILL);  // Before it is reaped, while no other group can have its number.
-  ::waitpid(std::exchange(pid_, 0), nullptr, 0);
+  kill_and_reap();
   for (const auto& output : outputs_) output->drain();
   if (info.si_code == CLD_EXITED) return Exit{.code = info.si_status};
   return Exit{.signal = info.si_status};

@@ -35,8 +35,8 @@ class Child {
     std::function<bool(OutputStream)> has_room;  // A process's last lines are taken regardless.
   };
 
-  // Throws std::system_error.
-  Child(asio::io_context& io, const CommandLine& command, const Reader& reader);
+  // Throws std::system_error. `group` holds the group's id, but only while no other can have that.
+  Child(asio::io_context& io, const CommandLine& command, const Reader& reader, int& group);
   ~Child();
 
   int pid() const { return pid_; }
@@ -51,8 +51,10 @@ class Child {
   class Output;
 
   void watch_for_end();
+  void kill_and_reap();
 
   int pid_ = 0;
+  int& group_;
   asio::posix::stream_descriptor pidfd_;
   std::shared_ptr<Time> ended_at_ = std::make_shared<Time>(kNever);
   std::array<std::shared_ptr<Output>, 2> outputs_;

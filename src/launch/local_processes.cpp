@@ -193,19 +193,16 @@ void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
                                            : observer_.wrote_part(slot.process, stream, text);
                                },
                                [this](OutputStream stream) { return observer_.has_room(stream); }};
-    slot.child = std::make_unique<Child>(io_, command, reader);
+    slot.child = std::make_unique<Child>(io_, command, reader, scratch_.groups()[slot.group]);
     slot.process.start = node.starts;
-    slot.process.pid = scratch_.groups()[slot.group] = slot.child->pid();
+    slot.process.pid = slot.child->pid();
     slot.doomed = false;
   }
 }
 
 // The job can do without this node, so a lack of processes or descriptors must not end it.
 void LocalProcesses::postpone_restart(NodeId number, Node& node, Disk disk, std::string_view why) {
-  for (Slot& slot : node.slots) {
-    slot.child.reset();
-    scratch_.groups()[slot.group] = 0;
-  }
+  for (Slot& slot : node.slots) slot.child.reset();
   const Time now = std::chrono::steady_clock::now();
   node.restart = disk;
   node.tries_again_at = now + kBetweenTriesToStart;
@@ -305,7 +302,6 @@ std::optional<Exit> LocalProcesses::collect(const Node& node, Slot& slot) const 
     const bool may_be_asked_for = expects_kills_ && std::ssize(node.slots) < ranks_per_node_;
     if (!exit || exit->signal != SIGKILL || !may_be_asked_for) return exit;
     slot.held_until = now + kLongestLagOfAStrike;
-    scratch_.groups()[slot.group] = 0;
   }
   if (!slot.doomed && !ending_ && now < *slot.held_until) return std::nullopt;
   slot.held_until.reset();
@@ -349,7 +345,6 @@ bool LocalProcesses::holds_an_end() const {
 
 void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   slot.child.reset();
-  scratch_.groups()[slot.group] = 0;
   --running_;
   any_ended_ = true;
   exit.expected = slot.doomed;

@@ -72,8 +72,12 @@ void ScratchFolder::watch(int lifeline) {
   while (::read(STDIN_FILENO, &nothing, 1) != 0) {
   }
 
+  // The leaders die with the launcher, and may be reaped before this wakes. So a number may have
+  // been given out again. Ours were all in this session.
   for (const int group : groups_) {
-    if (group != 0) ::kill(-group, SIGKILL);
+    if (group == 0) continue;
+    const int session = ::getsid(group);
+    if (session < 0 || session == ::getsid(0)) ::kill(-group, SIGKILL);
   }
   // A dying process may still create a file.
   constexpr int kTries = 50;

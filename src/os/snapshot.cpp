@@ -198,6 +198,11 @@ void Snapshot::start_child(bool is_last_try) {
 }
 
 void Snapshot::end_child() const {
+  // The program may have reaped it, with __WALL. Its number may then be another process's.
+  siginfo_t info{};
+  if (::waitid(P_PID, child_, &info, WEXITED | WNOHANG | WNOWAIT | __WCLONE) != 0 &&
+      errno == ECHILD)
+    return;
   ::kill(child_, SIGKILL);
   ::waitpid(child_, nullptr, __WALL);
 }
