@@ -25,3 +25,6 @@ The other fix's first test passed in 80 of 80 runs.
 
 **Still open.** A cut in which the connection breaks does not count. So a link that damages 30% stayed in 1 of 6 of those jobs, and in 0 of 6 before, and one that damages less can take 10 s or more to go.
 `jobs.SlowVerdicts.so_it_is_if_each_cut_breaks_its_connection` is expected to fail.
+
+An independent tester saw a link that damaged 10% and kept being cut left out in 6 of 6 real jobs, and in 4 of 6 at `a1d7ac8`. One that damaged 5% to 30% and was never cut stayed in 30 of 30 on both builds,
+also beside pauses, stalls or slowness, though on overloaded cores both builds often left it out. The test that passes again demands what it did.

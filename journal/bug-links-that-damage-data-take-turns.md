@@ -26,3 +26,7 @@ To ask for fewer would bar links that are merely lossy, and was not tried.
 `a_link_that_was_set_aside_*` and `pauses_do_not_*` guard healthy nodes. `so_is_one_that_is_slow_to_reconnect_as_well` is expected to fail. All are simulated.
 
 In 12 real jobs with two such links, and connections that took 100 to 300 ms, the longest wait fell from 50 s to 28 s. In 4 with one link and a pausing end it fell from 45 s to 15 s.
+
+An independent tester saw real jobs wait 28 s for two such links, against 47 s at `a1d7ac8`, and 15 s against 45 s for one with a pausing end, and no sum was wrong.
+But a healed link stays set aside even if the node's other link then damages 80% of its long packets: each sum took 8 to 22 s in 4 of 4 jobs, where `a1d7ac8` used the healed link and waited 4 s at most.
+And a node that pauses for 2 s in every 2.5 s, behind an only link that damages 95%, lost its place in 7 of 9 jobs, and in 0 of 6 at `a1d7ac8`, which went on at a sum in about 10 s.

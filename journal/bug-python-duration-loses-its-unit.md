@@ -9,3 +9,6 @@
 **Test.** `jobs.Python.a_duration_keeps_its_unit` and `an_endless_deadline_is_not_called_negative` fail without the fix.
 
 **Cost.** Durations in the other units come back as `timedelta64` too, and no longer as `datetime.timedelta`.
+
+An independent tester broadcast durations of eleven units and `NaT` in a real job, and each kept its unit. Ranks that gave different units got a mismatch, and other numbers came back as plain ones.
+Deadlines of up to 8.99e9 s worked, and longer ones, infinity and NaN raised `ValueError`, or `OverflowError` for an integer that no float can hold.
