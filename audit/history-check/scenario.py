@@ -269,7 +269,8 @@ def draw_fault(s, grid, kind, rng):
     if kind in ("kill", "kill_rank", "kill_row") or kind in ENDINGS or kind == "slow_combine":
         fault.update(nodes=row if kind == "kill_row" else [node], **{"for": 0})
     elif kind == "kill_half":
-        order = sorted(grid.nodes, key=rng.choice([lambda n: n, lambda n: n % grid.columns]), reverse=True)
+        by_columns = rng.choice([False, True]) and grid.columns > 1
+        order = sorted(grid.nodes, key=lambda n: n % grid.columns if by_columns else n, reverse=True)
         fault.update(nodes=order[:len(order) // 2], **{"for": 0})
     elif kind == "many_slow":
         fault.update(kind="slow", links=rng.sample(grid.links, len(grid.links) // 5), share=rng.choice([0.1, 0.3, 0.6]))
