@@ -268,7 +268,7 @@ Four bugs were new, and had no test on that commit. Each repeated on real proces
 - **`abandon()` of a local rank's `split()` kills its node** (E7, O7, M15), if the leader is paused in mid-work. The split's colours are not among the buffers that are taken back, so the leader finds them out of reach.
   4 of 4 jobs died within 55 pauses of 0.5 s. With `allgather` or `duplicate`, 250 pauses each did no harm.
 - **A communicator that only a lost rank held is kept for ever, and so is its parent**, which the others have closed (L9), unless that rank reopens them. After 800 rejoins another node held 16 MB, and a round with one rejoin took 282 ms.
-  With a survivor in it, or with `reopen()`, that was 1.7 MB and 4 ms.
+  With a survivor in it, or with `reopen()`, that was 1.7 MB and 4 ms. It has since been [fixed where names repeat](bug-lost-ranks-communicators-pile-up.md).
 - **A custom operation that takes under a second at each use keeps borrowed links** (A13). On a 4x4 with one cut, 15 uses of 0.8 s held up another row's built-in reduction for 13 s. Uses of 1.5 s did so for 1.1 s.
 - **A late rank's node holds a window for each communicator** (L5): 2.4 GB for one broadcast on each of 2,000, and 14 MB for the same calls on one.
 
@@ -287,7 +287,7 @@ Four bugs were new, and had no test on that commit. Each repeated on real proces
 | M4, M5, M8, M9, M10 | held | 409 short pauses; 4,566 checks of reruns and cuts; 106 partitions and scattered cuts; 48 calls that raced an eviction; set pieces |
 | M6, M7, M17, M20, M21 | **broken**, known | The tests of `SlowPorts`, `SlowVerdicts`, `FaultsInTurn`, `Proxies` and `WorstSignal`. Held in 2,840 checks of departures, 447 of long waits and 11,090 under recurring faults. |
 | M11, M13, M14, M16, M18, M19 | held | 5,556 and 1,216 checks; 395 restarts with six kinds of disk; set pieces |
-| M12, H1 | **broken**, known | Exactly half ended, with the lowest node: in `lower_half_restarted`, in seeds 600030 and 600031, where `halves` draws that half on one column, and in 600091, where six of twelve ended while a pause held up the recovery. Held in the other 127 jobs. |
+| M12, H1 | **broken**, known | Exactly half ended, with the lowest node: in `lower_half_restarted`, in seeds 600030 and 600031, where `halves` draws that half on one column, and in 600091, where six of twelve ended while a pause held up the recovery. Held in the other 127 jobs. `halves` was meant to spare node 0, and now does on one column too, so those two seeds now kill the other half. Grids of more columns draw what they did. |
 | L1, L2 | held | No conflict in 2,635 ranks' counters |
 | L3, L4, L7, L8 | held in part | The 32x32 job, whose sockets were not listed; `emulated_links`; forced algorithms |
 | L5, L9 | **broken** | Above. L9 also by two known tests of `UnusualProcess`. `growth` held. |

@@ -31,18 +31,42 @@ bool holds_whole_nodes(const std::vector<Rank>& roster, int ranks_per_node) {
   return std::ranges::all_of(ranks_on, [&](auto node) { return node.second == ranks_per_node; });
 }
 
-// No program can hold a parent that has been closed, so the world stands in for it. The world's own
-// children stay later in the list, and so win a clash of names.
-void adopt_orphans(std::vector<engine::Opened>& all) {
-  const auto is_orphan = [&](const engine::Opened& child) {
-    return std::ranges::count(all, child.parent, &engine::Opened::id) == 0;
-  };
-  auto place = all.begin() + 1;
-  for (auto child = place; child != all.end(); ++child) {
-    if (!is_orphan(*child)) continue;
-    child->parent = engine::CommunicatorId::world;
-    std::rotate(place++, child, child + 1);
+// A rank's communicators that it has not reopened: the world, and then the rest, oldest first.
+using Dormant = std::vector<engine::Opened>;
+
+// No program can hold a parent that has been closed. Its children are marked as their own parents,
+// and the world stands in for it.
+void mark_orphans(Dormant& all) {
+  for (engine::Opened& child : all) {
+    if (std::ranges::count(all, child.parent, &engine::Opened::id) == 0) child.parent = child.id;
   }
+}
+
+bool is_orphan(const engine::Opened& opened) {
+  return opened.parent == opened.id && opened.id != engine::CommunicatorId::world;
+}
+
+// Whether one reopen() would ask for either.
+bool are_namesakes(const engine::Opened& one, const engine::Opened& other) {
+  return one.name == other.name &&
+         (one.parent == other.parent || (is_orphan(one) && is_orphan(other)));
+}
+
+// Whether no node held it at this admission, which then began its numbers afresh.
+bool lost_all_members(const engine::Opened& opened) {
+  return opened.successes == 0 && opened.next != 0 && static_cast<std::uint32_t>(opened.next) == 0;
+}
+
+// Whether no member holds it, and all of them would be given a later one in its place, or in that
+// of a parent for which the world does not stand in.
+bool is_superseded(const Dormant& all, Dormant::const_iterator one) {
+  if (!lost_all_members(*one)) return false;
+  const auto hides = [&](const engine::Opened& later) {
+    return are_namesakes(*one, later) && one->roster.expand() == later.roster.expand();
+  };
+  if (std::any_of(one + 1, all.end(), hides)) return true;
+  const auto parent = std::ranges::find(all.begin(), one, one->parent, &engine::Opened::id);
+  return parent != one && !parent->is_let_go && is_superseded(all, parent);
 }
 
 // It reads only what no other thread writes.
@@ -143,10 +167,12 @@ void Session::on_notice(engine::Notice notice) noexcept {
     conclude(*call.mapped(), std::move(*finished));
     conclude_calls_in_line(call.key().first);
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
-    adopt_orphans(admitted->communicators);
+    mark_orphans(admitted->communicators);
+    may_have_hidden_ = true;
     admitted_ = std::move(*admitted);
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
     unwanted_.insert(closing->communicator);
+    may_have_hidden_ = true;
     close_unwanted();
   } else if (auto* counted = std::get_if<engine::NodeCounters>(&notice)) {
     latest_count_ = std::move(*counted);
@@ -189,13 +215,48 @@ void Session::close_unwanted() {
   std::vector<engine::Opened>& dormant = admitted_->communicators;
   for (auto next = unwanted_.begin(); next != unwanted_.end();) {
     const engine::CommunicatorId id = *next++;
-    if (std::ranges::count(dormant, id, &engine::Opened::parent) > 0) continue;
+    const auto is_child = [&](const auto& other) { return other.parent == id && other.id != id; };
+    if (std::ranges::any_of(dormant, is_child)) continue;
     if (std::erase_if(dormant, [&](const auto& opened) { return opened.id == id; }) > 0) {
       endpoint_->post(engine::Close{id});
     }
     unwanted_.erase(id);
     next = unwanted_.begin();
   }
+}
+
+// A program that makes new communicators instead of reopening the old would leave those to pile up
+// on every node. This closes the ones that a later namesake hides, if no rank can be using them.
+void Session::close_hidden() {
+  if (!admitted_ || ended_ || halted_ || !std::exchange(may_have_hidden_, false)) return;
+  Dormant& dormant = admitted_->communicators;
+  const auto close = [&](Dormant::iterator one) {
+    const engine::CommunicatorId id = one->id;
+    endpoint_->post(engine::Close{id});
+    unwanted_.erase(id);
+    for (engine::Opened& child : dormant) {
+      if (child.parent == id) child.parent = child.id;
+    }
+    return dormant.erase(one);
+  };
+  for (auto one = dormant.begin(); one != dormant.end();) {
+    const auto hides = [&](const engine::Opened& later) { return are_namesakes(*one, later); };
+    const bool is_unwanted = unwanted_.contains(one->id);
+    one->is_let_go = one->is_let_go || is_unwanted;
+    // The world already stands in for it, so its children lose nothing.
+    const bool goes = is_unwanted ? std::any_of(one + 1, dormant.end(), hides)
+                                  : one->is_let_go && is_superseded(dormant, one);
+    one = goes ? close(one) : one + 1;
+  }
+  // Children first.
+  for (auto one = dormant.end(); one != dormant.begin();) {
+    --one;
+    const auto is_child = [&](const engine::Opened& later) { return later.parent == one->id; };
+    if (is_superseded(dormant, one) && std::none_of(one + 1, dormant.end(), is_child)) {
+      one = close(one);
+    }
+  }
+  close_unwanted();
 }
 
 void Session::conclude(PendingCall& pending, engine::Finished finished) noexcept {
@@ -361,7 +422,9 @@ std::shared_ptr<CommStatus> Session::reopen(const CommIdentity& parent, std::str
     return opened.id != parent.id && opened.parent == parent.id && opened.name == name;
   };
   // The world stands in for a parent that others have let go of, though not all have closed it yet.
+  // Its own children win a clash of names.
   const auto is_wanted_orphan = [&](const engine::Opened& opened) {
+    if (is_orphan(opened)) return opened.name == name;
     const auto own = std::ranges::find(dormant, opened.parent, &engine::Opened::id);
     return opened.name == name && own != dormant.end() && own->id != parent.id &&
            (own->is_let_go || unwanted_.contains(own->id));
@@ -426,6 +489,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
     pending.buffers = {};  // exit() may have destroyed them, so they are not zeroed either.
   }
   post_closes();
+  if (call.collective == Collective::split) close_hidden();
   refuse_if_buffers_are_held(pending, call);
   pending.holds_buffers = pending.style != CallStyle::blocking;
   if (pending.holds_buffers && !pending.buffers.output().empty()) {

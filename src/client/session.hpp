@@ -100,6 +100,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void release_buffers(PendingCall& pending);
   void give_up_on_leader();
   void close_unwanted();
+  void close_hidden();
   void watch(OutcomeData& failure);
   void note_ending(const CommIdentity& communicator, Error error) noexcept;
   std::shared_ptr<CommHandle> admission(Lock& lock);
@@ -128,6 +129,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::string refusal_;
   std::optional<engine::Admitted> admitted_;   // Its communicators are those not yet reopened.
   std::set<engine::CommunicatorId> unwanted_;  // Of those, the ones that others have closed.
+  bool may_have_hidden_ = false;               // Whether close_hidden() has anything new to see.
   std::map<std::pair<engine::CommunicatorId, Sequence>, PendingCall*> open_calls_;
   // The requests that hold an output, by where it begins. No two of those overlap.
   std::map<const std::byte*, PendingCall*> held_outputs_;

@@ -35,6 +35,28 @@ class Communicators(JobTest):
         wait_until(lambda: "found" in job[0].output() or "lost" in job[0].output(), "rank 0 to come back")
         self.assertIn("found", job[0].output())
 
+    def kept_after_rejoins(self, scene):
+        """How many more communicators the nodes hold after 40 rejoins than after 10."""
+        job = self.spawn(self.program("never_reopened"), scene)
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        return int(job.output())
+
+    def test_those_of_lost_ranks_do_not_pile_up_behind_later_namesakes(self):
+        for scene in "alone", "at_once", "nested", "two_nodes":
+            self.assertEqual(self.kept_after_rejoins(scene), 0, scene)
+
+    @known_issue
+    def test_nor_do_those_that_each_have_a_name_of_their_own(self):
+        self.assertEqual(self.kept_after_rejoins("own_names"), 0)
+
+    def test_none_is_forgotten_that_can_be_reopened_or_that_a_survivor_holds(self):
+        for scene in "held", "other_ranks", "unclosed_parent":
+            self.assertEnds(self.spawn(self.program("never_reopened"), scene))
+
+    def test_the_world_gives_the_later_of_two_whose_parents_were_closed_at_different_times(self):
+        self.assertEnds(self.spawn(self.program("never_reopened"), "latest"))
+
     def outcome_of(self, *arguments):
         job = self.spawn(self.program("cannot_tell"), *arguments)
         if job.exit_code() != 0:
