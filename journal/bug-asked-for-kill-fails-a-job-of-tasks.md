@@ -9,3 +9,5 @@
 **Tests.** `jobs.OneTaskARank.a_kill_that_was_asked_for_is_no_failure_whichever_task_strikes_first`, and `but_that_of_another_node_is` for the other side.
 
 **Cost.** There, any other SIGKILL is reported 2 s late, and is excused if the node was about to be killed anyway. A launcher that starts its ranks over 2 s after the others could still report a failure.
+
+An independent tester reran the case, and got 0 in 10 runs of 10. Eleven other jobs of one task a rank, with restarts, random faults, crashes or `--fail-fast`, had the same codes as before the fix.

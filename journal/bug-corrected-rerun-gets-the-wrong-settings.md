@@ -9,3 +9,5 @@ restarted them. That had the wrong settings, so they failed again.
 Any other launcher has settings that are known to fit the job. It restarts its nodes with those, and the new command now says so.
 
 **Test.** `jobs.ComingBack.the_right_command_takes_the_place_of_one_with_a_wrong_setting`.
+
+An independent tester ran the right command 0.2 s and 3 s after the wrong one, and all ranks finished, 3 times of 3. A second copy of a right command was still refused, and did no harm.

@@ -10,3 +10,6 @@ or the map has none of its nodes. A launcher that is only paused ends nothing.
 **Tests.** `jobs.FailFastOnSeveralMachines`.
 
 **Cost.** With the flag, a machine that is cut off for 15 s and evicted ends the job too, since a power cut looks the same. If it falls silent and no map can be made without it, the job waits, as for a cut.
+
+An independent tester saw a killed launcher and an interrupted one end the job with 1. A cut of 10 s, a launcher paused for 20 s in the middle of the job, and the loss of one whose ranks had ended did not.
+But with the fix as first written, a launcher that was killed while it waited for the others, and never had a rank, ended the job if the last machine came before its command was run again (5 of 5; the job ran before).

@@ -9,3 +9,5 @@
 **Tests.** `jobs.RestartsThatCannotFork`.
 
 **Cost.** A launcher with nothing else to run stays for up to `start-timeout`. A process that is created, and then cannot start its threads, still uses up a restart.
+
+An independent tester filled `ulimit -u` again, and the survivors finished 3 times of 3. The node came back in time once, and otherwise the job had the code of its death.

@@ -12,3 +12,5 @@
 `and_call_each_other_there` fails without that.
 
 **Cost.** None was seen.
+
+An independent tester saw the nodes listen where the variable or the file said. With two such machines, the first fix alone kept a job from starting (6 of 6). Since the nodes call each other at that address, it has run 3 times of 3.

@@ -10,3 +10,6 @@ ended without it. Otherwise it counts itself as lost.
 **Tests.** `jobs.PausedLaunchers.one_that_the_others_have_given_up_ends_with_their_code`, and `all_may_be_paused_together_over_the_end` for the other side.
 
 **Cost.** A launcher's standing has one more field. If a rank of the frozen launcher failed, that one exits with its code, which the others never heard.
+
+An independent tester paused one of three launchers over the end for twelve lengths from 13.5 s to 17 s, and all three always had the same code.
+But with the fix as first written, when two of the three were paused for 20 s, those two exited with 0 and the third with 1, as before it (6 of 6).

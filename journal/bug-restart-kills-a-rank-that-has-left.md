@@ -17,3 +17,7 @@ a rank that has such a note, and waits for it. A latecomer's failure is the deat
 **A changed test.** `launch.WholeJob.ANodeRestartedTooLateIsEndedAndCountsAsFailed` expected the launcher's own SIGKILL. It now expects the code and the story of the rank's death, which came first.
 
 **Cost.** Under several launchers such a job is no longer run again. Nor is a rank that fails between leaving and a second `join()`. An evicted rank that leaves and stays for long holds up its node's restart. If the temporary folder has no room for even an empty file, there is no note.
+
+An independent tester saw the first case end with 3 and save its results, 3 times of 3, and found the changed test as strict as before, and right to expect the first failure.
+But with the fix as first written, a rank that dropped its communicator in the middle of a job, and failed 2 s later, had left by then and was not restarted, though the others went on (6 of 6; it was before).
+A job whose ranks all gave up that way after a death was ended with restarts unused, under one launcher too if the dead rank was slow to come back, and so was one with a death between two `join()`s.
