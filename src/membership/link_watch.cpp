@@ -344,12 +344,10 @@ void LinkWatch::on_heartbeat(bool is_last_link, Time now) {
   if (their_session_ != 0 && useless_for >= timeout(is_last_link, now)) return new_session(now);
   if (useless_for >= timeouts_.late_hello() && has_patience())
     prober_.send_by_other_links(StillInReach{});
-  const bool is_trusted = now >= std::max(trusted_at_, set_aside_until_) && !flaps_;
-  if (state_ == LinkState::on_probation && is_trusted) state_ = LinkState::up;
+  if (state_ == LinkState::on_probation && now >= trusted_at_ && !flaps_) state_ = LinkState::up;
   if (up()) rate_.on_heartbeat(now);
   if (up() && timeouts_.evicts_silent_nodes)
-    loses_data_ |=
-        lost_data_.on_heartbeat(prober_.session(), timeouts_, now, prober_.router().now());
+    loses_data_ |= lost_data_.on_heartbeat(prober_.session(), timeouts_, now);
   // Hellos alone would fill a port that crawls, and the neighbour has those before still to hear.
   const bool is_backed_up = prober_.router().is_backed_up(prober_.link());
   if (is_backed_up && now - said_hello_at_ < timeouts_.suspicion / 3) return;
@@ -379,17 +377,6 @@ void LinkWatch::on_new_map(Time now) {
   const bool keeps_bar = stays_barred(now);
   hold_.on_new_map(prober_.has_live_neighbour());
   if (keeps_bar) hold_.bar();
-  set_aside_if_unjudged(now);
-}
-
-// A link that loses all long data can be left out for its outages before LostDataTest has judged
-// it. With no data it soon seems well, and would take the place of another such link just before
-// that one's verdict. On probation it is still used once it is the only way.
-void LinkWatch::set_aside_if_unjudged(Time now) {
-  if (!up() || !timeouts_.evicts_silent_nodes || prober_.is_in_map()) return;
-  if (!prober_.has_live_neighbour() || !LostDataTest::suspects(prober_.session())) return;
-  state_ = LinkState::on_probation;
-  set_aside_until_ = now + timeouts_.bar_for_lost_data();
 }
 
 bool LinkWatch::needs_ticks() const {
@@ -420,7 +407,7 @@ void LinkWatch::forgive(Time now) {
   // Its first hello over this link may come much later, and would pass for a fresh death.
   if (has_late_hellos(now)) replaced_at_.reset();
   hold_.forgive();
-  barred_until_ = set_aside_until_ = {};
+  barred_until_ = {};
   has_had_outage_ = has_been_cut_ = flaps_ = false;
   back_off_ = {};
   if (state_ == LinkState::gone) state_ = LinkState::down;

@@ -149,7 +149,6 @@ class LinkWatch {
   bool is_clogged();
   void give_up(Time now);
   void note_loss(Time now);
-  void set_aside_if_unjudged(Time now);
 
   void new_session(Time now, Fault fault = Fault::unknown);
   void begin_link_session();
@@ -192,7 +191,6 @@ class LinkWatch {
   Time last_excused_;        // When a missing acknowledgement was last known to be only in a queue.
   bool loses_data_ = false;  // By either end's finding, until the link goes down.
   Time barred_until_;        // For that.
-  Time set_aside_until_;     // For the suspicion of it.
   Time came_up_at_;
   Time recovery_began_;
   Time calm_until_;

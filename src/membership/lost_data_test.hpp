@@ -16,28 +16,17 @@ namespace gridcast::membership {
 
 class LostDataTest {
  public:
-  // Returns whether the link is now known to be at fault. `now` is on the node's awake clock.
-  bool on_heartbeat(fabric::LinkSession& session, const Timeouts& timeouts, Time now,
-                    Time real_now) {
+  // Returns whether the link is now known to be at fault. Times are on the node's awake clock.
+  bool on_heartbeat(fabric::LinkSession& session, const Timeouts& timeouts, Time now) {
     std::optional<fabric::LinkSession::LostData>& lost = session.lost_data();
     if (!lost) {
       if (now - last_lost_ >= 2 * kMostPatience * timeouts.suspicion) patience_ = 1;
       return false;
     }
-    if (!std::exchange(lost->is_watched, true)) {
-      lasted_ = {};
-      last_lost_ = now;
-      really_last_lost_ = real_now;
-    }
-    if (std::exchange(times_, lost->times) != lost->times) {
-      // This node's harmless pauses count, since the rest wait meanwhile. A longer one counts as
-      // one timeout.
-      const Duration passed = real_now - std::exchange(really_last_lost_, real_now);
-      lasted_ +=
-          std::max(now - std::exchange(last_lost_, now), std::min(passed, timeouts.suspicion));
-    }
+    if (!std::exchange(lost->is_watched, true)) since_ = last_lost_ = now;
+    if (std::exchange(times_, lost->times) != lost->times) last_lost_ = now;
     if (now - last_lost_ < patience_ * timeouts.suspicion)
-      return times_ >= kTooManyLosses && lasted_ >= timeouts.lost_data();
+      return times_ >= kTooManyLosses && last_lost_ - since_ >= timeouts.lost_data();
 
     // It has arrived after all, or its call is over. Or else each try takes longer than this.
     patience_ = std::min(2 * patience_, kMostPatience);
@@ -45,18 +34,12 @@ class LostDataTest {
     return false;
   }
 
-  // A single loss says nothing: any outage brings one.
-  static bool suspects(fabric::LinkSession& session) {
-    return session.lost_data() && session.lost_data()->times > 1;
-  }
-
  private:
   static constexpr std::uint64_t kTooManyLosses = 16;
   static constexpr int kMostPatience = 16;
 
-  Duration lasted_{};  // From the packet's first loss to its last.
+  Time since_;
   Time last_lost_;
-  Time really_last_lost_;
   std::uint64_t times_ = 0;
   int patience_ = 1;  // In suspicion timeouts, for the packet to be lost once more.
 };

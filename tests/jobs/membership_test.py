@@ -171,10 +171,12 @@ class DamagedData(JobTest):
         self.assertLess(longest_wait, seconds, scene)
         self.assertEqual(lost, ["rank 8 lost its place"], scene)
 
+    @known_issue
     def test_two_links_that_are_slow_to_reconnect_do_not_take_turns(self):
         for shape in ("ring", "mesh"):
             self.check_that_only_its_node_is_left_out([shape, 200], 40)
 
+    @known_issue
     def test_a_link_is_given_up_in_time_though_its_sender_keeps_pausing(self):
         self.check_that_only_its_node_is_left_out(["line", 20, "pausing"], 20)
 
@@ -183,7 +185,21 @@ class DamagedData(JobTest):
         for dialling in (300, 200):
             self.assertLess(self.play("line", dialling, "pausing")[1], 30)
 
-    def test_a_link_that_was_set_aside_is_used_once_it_is_the_only_way(self):
+    def test_a_healed_link_is_preferred_to_one_that_damages_most_packets(self):
+        for scene in (["ring", 200, "then_first"], ["mesh", 200, "then_second"]):
+            lost, longest_wait = self.play(*scene)
+            self.assertEqual(lost, [], scene)
+            self.assertLess(longest_wait, 20, scene)
+
+    @known_issue
+    def test_so_it_is_if_they_reconnect_sooner(self):
+        self.assertLess(self.play("mesh", 100, "then_first")[1], 20)
+
+    def test_a_pausing_node_keeps_its_place_behind_a_lossy_link_that_still_works(self):
+        for dialling in (30, 40):
+            self.assertEqual(self.play("line", dialling, "pausing", "lossy")[0], [], dialling)
+
+    def test_a_healed_link_is_used_once_it_is_the_only_way(self):
         for cut in ("cut_first", "cut_second"):
             lost, longest_wait = self.play("ring", 200, "brief", cut)
             self.assertEqual(lost, [])

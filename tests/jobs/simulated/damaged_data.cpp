@@ -9,6 +9,10 @@
 //   suspended   The whole job is stopped for 30 s, in the midst of a damage that lasts 4 s more.
 //   cut_first   Its first link is cut for good, 25 s after the damage began.
 //   cut_second  Or its second.
+//   lossy       One long packet in twenty gets through, and the sums are short.
+//   then_first  Only the second link is damaged, for 5 s. 20 s later, the first begins to damage
+//               80% of the long packets.
+//   then_second Or the other way round.
 #include <iostream>
 #include <set>
 
@@ -28,6 +32,16 @@ int main(int count, char** arguments) {
   Duration heals = kEnd;
   if (extras.contains("brief")) heals = kFault + 8s;
   if (extras.contains("suspended")) heals = kFault + 34s;
+  const bool is_lossy = extras.contains("lossy");
+  std::optional<Link> later;
+  if (extras.contains("then_first")) later = links.front();
+  if (extras.contains("then_second")) later = links.back();
+  if (later) heals = kFault + 5s;
+  const auto share_damaged = [&](Link link, Duration time) {
+    if (link == later) return time >= kFault + 25s ? 0.8 : 0;
+    if (time < kFault || time >= heals) return 0.0;
+    return is_lossy ? 0.95 : 1;
+  };
   std::optional<sim::Simulation> simulation;
   Time last_sum = sim::kStart + kFault;
   Duration longest_wait{};
@@ -37,13 +51,13 @@ int main(int count, char** arguments) {
                    .dialling = std::chrono::milliseconds(std::stoi(arguments[2]))};
   setup.tamper = [&](const fabric::Packet& packet) {
     const Duration time = simulation->now() - sim::kStart;
-    const bool is_damaged =
-        time >= kFault && time < heals && packet.source == kLast && packet.payload.size > 1000;
-    for (const Link& link : links) simulation->corrupt(link, is_damaged ? 1 : 0);
+    const bool is_exposed = packet.source == kLast && packet.payload.size > 1000;
+    for (const Link& link : links)
+      simulation->corrupt(link, is_exposed ? share_damaged(link, time) : 0);
   };
   simulation.emplace(setup, [&](sim::Process& process) {
     Communicator world = process.join();
-    const std::vector<float> mine(20'000);
+    const std::vector<float> mine(is_lossy ? 4'000 : 20'000);
     std::vector<float> total(mine.size());
     for (;; process.sleep(200ms)) {
       const Outcome sum = world.allreduce(mine, total, Op::sum);
