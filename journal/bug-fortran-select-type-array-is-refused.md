@@ -16,3 +16,5 @@ Inside `select type`, `gather` and `allgather` still refuse such an array, and s
 
 **Since then.** A scatter's empty share gets the true size too, and the first test has that case. `gather` and `allgather` [do not know the type](bug-fortran-component-travels-as-an-address.md), and to them the array is
 a pointer to a part of each element. That is still open, and `it_is_gathered_there_too` is expected to fail.
+
+An independent tester then made 567 scatters and broadcasts inside `select type`, with empty shares, empty sections and other lower bounds, at `-O0` and at `-O2`. None was refused or wrong, and an empty array where elements were due still failed.

@@ -14,3 +14,4 @@
 **Cost.** None was seen.
 
 An independent tester saw the nodes listen where the variable or the file said. With two such machines, the first fix alone kept a job from starting (6 of 6). Since the nodes call each other at that address, it has run 3 times of 3.
+A second tester ran 11 jobs on two or three such machines, with `listen` as a flag, a variable or in a file, on one machine or on all, as `0.0.0.0` and `::`, and with a node killed. All ended with 0, and `gridcast status` reached every live node.

@@ -36,3 +36,9 @@ The tester's program now holds 1.7 MB after 800 rounds, and is as quick as one t
 ## Cost
 
 One pass over a rank's unopened communicators, at its first split after an admission or after another's closing. No message or format changed.
+
+## An independent check
+
+An independent tester found two regressions in the fix as first made, each in at least 3 real jobs of 3, and in none before it. The world's `reopen()` gave a later namesake that every rank had destroyed, with its parent,
+if no call had followed, and a survivor waited for ever on the true one; two children of the world itself did that before the fix too. And one whose parent was closed counted as hidden by its own child of the same
+name and ranks, so the next split closed its children, under other names too. Of 72 random jobs that split, lose nodes and reopen, four met that second bug, and the rest found every communicator that they looked for.
