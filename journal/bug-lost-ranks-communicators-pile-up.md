@@ -22,6 +22,9 @@ the one before, and still does until that split, or if a survivor holds it.
 
 The new test showed another bug. The world gave the child of a parent that had ended by the admission, though a later namesake's parent had been closed since. It now gives the later.
 
+An independent tester found that this closed the children of a communicator that had no parent left, and a child of its own name, by which it seemed hidden. That is mended, and
+`one_without_a_parent_is_not_hidden_by_its_own_child` fails without the mend. It also made [an older bug](bug-reopen-gives-a-destroyed-namesake.md) easier to meet.
+
 ## Still open
 
 One that no later namesake of the same ranks hides is kept, since `reopen()` may ask for it at any time. A program that never will looks the same. Its closed parent can be kept too, so that a rank

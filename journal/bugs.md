@@ -60,6 +60,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A communicator whose members all restart vanishes](bug-communicator-forgotten.md)
 - [`reopen()` found nothing once the parent was destroyed](bug-reopen-after-closed-parent.md)
 - [`reopen()` gave the older of two subgroups of one name](bug-reopen-gave-older-subgroup.md)
+- [`reopen()` gave a namesake that all its members had destroyed](bug-reopen-gives-a-destroyed-namesake.md)
 - [Communicators that only lost ranks held piled up](bug-lost-ranks-communicators-pile-up.md) **open**
 - [One of two threads that opened the same subgroup hung](bug-subgroup-from-two-threads.md)
 - [`subgroup()` hung on other arguments or a leaver](bug-subgroup-hung.md) **open**

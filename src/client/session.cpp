@@ -48,8 +48,8 @@ bool is_orphan(const engine::Opened& opened) {
 
 // Whether one reopen() would ask for either.
 bool are_namesakes(const engine::Opened& one, const engine::Opened& other) {
-  return one.name == other.name &&
-         (one.parent == other.parent || (is_orphan(one) && is_orphan(other)));
+  return one.name == other.name && is_orphan(one) == is_orphan(other) &&
+         (is_orphan(one) || one.parent == other.parent);
 }
 
 // Whether no node held it at this admission, which then began its numbers afresh.
@@ -62,7 +62,8 @@ bool lost_all_members(const engine::Opened& opened) {
 bool is_superseded(const Dormant& all, Dormant::const_iterator one) {
   if (!lost_all_members(*one)) return false;
   const auto hides = [&](const engine::Opened& later) {
-    return are_namesakes(*one, later) && one->roster.expand() == later.roster.expand();
+    return !later.is_let_go && are_namesakes(*one, later) &&
+           one->roster.expand() == later.roster.expand();
   };
   if (std::any_of(one + 1, all.end(), hides)) return true;
   const auto parent = std::ranges::find(all.begin(), one, one->parent, &engine::Opened::id);
@@ -429,9 +430,19 @@ std::shared_ptr<CommStatus> Session::reopen(const CommIdentity& parent, std::str
     return opened.name == name && own != dormant.end() && own->id != parent.id &&
            (own->is_let_go || unwanted_.contains(own->id));
   };
-  auto latest = std::find_if(dormant.rbegin(), dormant.rend(), is_wanted);
-  if (latest == dormant.rend() && parent.id == engine::CommunicatorId::world) {
-    latest = std::find_if(dormant.rbegin(), dormant.rend(), is_wanted_orphan);
+  // One that others have let go of may be still here only because its closing is not over. It is
+  // of use as the way to a child, and so is given if there is no other.
+  auto latest = dormant.rend();
+  for (const bool may_be_let_go : {false, true}) {
+    const auto look_for = [&](const auto& is_match) {
+      if (latest != dormant.rend()) return;
+      latest = std::find_if(dormant.rbegin(), dormant.rend(), [&](const engine::Opened& opened) {
+        return is_match(opened) &&
+               (may_be_let_go || !(opened.is_let_go || unwanted_.contains(opened.id)));
+      });
+    };
+    look_for(is_wanted);
+    if (parent.id == engine::CommunicatorId::world) look_for(is_wanted_orphan);
   }
   if (latest == dormant.rend()) return nullptr;
   auto status = open(*latest, parent);

@@ -54,6 +54,16 @@ class Communicators(JobTest):
         for scene in "held", "other_ranks", "unclosed_parent":
             self.assertEnds(self.spawn(self.program("never_reopened"), scene))
 
+    def test_one_without_a_parent_is_not_hidden_by_its_own_child(self):
+        self.assertEnds(self.spawn(self.program("never_reopened"), "own_namesake"))
+
+    def test_reopen_passes_over_a_namesake_that_the_others_have_destroyed(self):
+        for scene in "direct", "orphan":
+            (self.folder / scene).mkdir()
+            job = self.launch("--grid", "2x2", "--", "env", "-C", scene, self.program("destroyed_namesake"), scene)
+            with self.subTest(scene):
+                self.assertIn("it has 5 successes", self.assertEnds(job))
+
     def test_the_world_gives_the_later_of_two_whose_parents_were_closed_at_different_times(self):
         self.assertEnds(self.spawn(self.program("never_reopened"), "latest"))
 

@@ -91,6 +91,23 @@ void look_late(const std::string& scene, Communicator& world, sim::Process& proc
   meet(world);
 }
 
+// The last rank's communicator has no parent left, and a child of its own name.
+void look_below_a_namesake(Communicator& world, sim::Process& process) {
+  const Communicator outer =
+      *world.duplicate("setup").communicator->split("work", world.rank()).communicator;
+  const Split inner = Communicator(outer).duplicate("work");
+  const Split halo = Communicator(outer).duplicate("halo");
+  meet(world);
+  process.sleep(1s);
+  lose(world, kLast, process);
+  require(world.duplicate("more").communicator.has_value(), "a split failed");
+  if (world.rank() == kLast) {
+    Communicator again = world.reopen("work").value();
+    require(again.reopen("work") && again.reopen("halo"), "a child is gone");
+  }
+  meet(world);
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
@@ -100,6 +117,7 @@ int main(int /*count*/, char** arguments) {
   std::ptrdiff_t growth = 0;
   sim::Simulation simulation({.first_map = Map({2, 3, true})}, [&](sim::Process& process) {
     Communicator world = process.join();
+    if (scene == "own_namesake") return look_below_a_namesake(world, process);
     if (!has_rounds) return look_late(scene, world, process);
     for (int round = 1; round <= kRounds; ++round) {
       play_round(scene, round, world, process);

@@ -1,0 +1,12 @@
+# `reopen()` gave a namesake that all its members had destroyed
+
+**How it showed.** An independent tester's program made rows, and later made and destroyed more rows of the same name. A rank was killed before the next call, and reopened the destroyed ones. It got `mismatch`,
+and the survivor in its true row waited (7 of 7 jobs). [Another fix](bug-lost-ranks-communicators-pile-up.md) had just brought the same about where the two had different parents.
+
+**Cause.** Closing is put off until a rank's next call, so the later one was still in the admission, marked as let go. `reopen()` took the latest without a look at that mark.
+
+**Fix.** It prefers one that nobody has let go of. Nor does one that has been let go of hide an earlier one.
+
+**Test.** `jobs.Communicators.reopen_passes_over_a_namesake_that_the_others_have_destroyed` fails in both forms without the fix.
+
+**Cost.** None was seen.
