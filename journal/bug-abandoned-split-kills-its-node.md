@@ -13,3 +13,6 @@ other: a node reaches a rank's memory only through a call's input and output, an
 `so_does_one_that_was_about_to_write_the_others_colours`.
 
 **Cost.** None.
+
+An independent tester reran the first case with 200 pauses of the leader: all 205 abandoned splits were followed by a rejoin, and no rank died. Each new test passed 20 times of 20 on a busy host.
+On the old source, both lost two ranks.

@@ -20,3 +20,7 @@ its own communicator, can hold a window for each.
 In those, and in `GetsItAllThoughTheMapChangesBeforeOrAfterItCalls`, the late rank takes the calls in reverse.
 
 **Cost.** Beyond the 16th, a call's data waits for a trip up the call tree and down. Beyond 64 MB, it crosses twice.
+
+An independent tester reran the first case on real processes, and the node now peaked at 50 MB. In 146 jobs of up to 200 communicators, with calls in different orders, late ranks, cuts,
+pauses and kills, there was no hang, wrong result, differing float sum or link conflict, and both tests above do fail on the old source. **What is not bounded does break the promise of 2 GB a node (L5):** with 3,200
+reductions of one 2 MB input, each on its own communicator, a rank without output whose custom operation was slow grew to 2.3 GB, as it did before the fix, and to 17 MB with one communicator.

@@ -15,3 +15,6 @@ fail without the fix. `GivesTheSameBitsByRelaysAsOverBorrowedLinks` guards the b
 
 **Cost.** Such a call is slower even if its operation is quick. In 48 simulated reductions of 16 kB and 2 MB, on 4x4 to 16x16, healthy and damaged, most took
 as long as before. The others took 1.2 to 2.5 times as long as in a world that was never split. `go` has a new flag.
+
+An independent tester reran the first case on real processes, and the other row's sum now took under 0.1 s. Custom sums beside built-in ones on damaged grids, under pauses, cuts and kills, kept their bits and
+shared no link. Both tests that are said to fail without the fix do so.
