@@ -13,3 +13,6 @@ or the map has none of its nodes. A launcher that is only paused ends nothing.
 
 An independent tester saw a killed launcher and an interrupted one end the job with 1. A cut of 10 s, a launcher paused for 20 s in the middle of the job, and the loss of one whose ranks had ended did not.
 But with the fix as first written, a launcher that was killed while it waited for the others, and never had a rank, ended the job if the last machine came before its command was run again (5 of 5; the job ran before).
+
+**The cure of that.** The run began on the dead launcher's last standing, which was not idle. A standing now has one more field, which says that the ranks were started, and only then does the loss count.
+Test: `jobs.FailFastOnSeveralMachines.a_launcher_that_is_lost_before_it_has_any_does_not`.

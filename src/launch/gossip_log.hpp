@@ -54,6 +54,7 @@ struct LauncherStatus {
   std::uint64_t command = 0;  // Another, of the program and its arguments,
   std::uint64_t command_less_folder = 0;  // and one that machines should share.
   std::uint64_t port = 0;  // Another, of its address and the running kernel in which it holds that.
+  bool began = false;      // It has started its ranks.
   bool joining = false;    // Some rank of its has called join(),
   bool joined = false;     // and some call has returned.
   bool left = false;       // It was interrupted.
@@ -68,8 +69,8 @@ struct LauncherStatus {
   std::vector<std::uint32_t> refused_by;
   std::vector<std::uint32_t> ended_without;  // The machines that were lost when it ended the run.
   auto fields() {
-    return std::tie(beat, life, job, command, command_less_folder, port, joining, joined, left,
-                    idle, finishing, stopped, any_ended, census, stranded, order, refused_by,
+    return std::tie(beat, life, job, command, command_less_folder, port, began, joining, joined,
+                    left, idle, finishing, stopped, any_ended, census, stranded, order, refused_by,
                     ended_without);
   }
   bool operator==(const LauncherStatus&) const = default;

@@ -483,6 +483,7 @@ class Launcher::Parts {
     gossip_log_.deliver();  // What is heard before the start is old, and the rest is news.
     observer_.beginning(!rejoins_ && !gossip_log_.came_back());
     phase_ = Phase::running;
+    launcher_status_.began = true;
     leave_all_directions();
     census_.name_job(run_name());
     returns_.name_job(run_name());
@@ -550,7 +551,7 @@ class Launcher::Parts {
   void fail_fast_for_machines() {
     bool any_silent = false;
     const auto gone = machines_that([&](const LauncherStatus& it, std::size_t machine) {
-      if (it.idle) return false;
+      if (it.idle || !it.began) return false;
       if (gossip_log_.vacant(machine)) return true;
       if (!gossip_log_.lost(machine)) return false;
       any_silent = true;
