@@ -241,7 +241,6 @@ void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
   ++node.starts;
   node.gives_up_at = kNever;
   node.times_unadmitted = 0;
-  node.failed_after_leaving = false;
   node.restart.reset();
   node.restarts_if_missed = false;
   node.fails_if_missed.reset();
@@ -358,22 +357,28 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   // Such a rank has neither died nor finished the job, which may go on for days.
   const bool outsider = mailbox.take(bootstrap::Mailbox::outsider(slot.process.rank)).has_value();
   const bool retired = outsider && clean;
-  // Leaving waits for the others, so a restart would find no job to join.
-  const bool outlived_the_job =
-      mailbox.take(bootstrap::Mailbox::left(slot.process.rank)).has_value() && !outsider;
-  finishing_ = finishing_ || (clean && !was_a_member && !retired);
-  if (!exit.expected && !finishing_ && !retired && !outlived_the_job && node.restarts_left > 0) {
+  // A rank may leave alone, or join again, so this does not show that the job is over.
+  const bool had_left = mailbox.take(bootstrap::Mailbox::left(slot.process.rank)).has_value();
+  const bool was_waited_for = had_left && exit.expected && node.restart && node.death;
+  const bool never_got_back =
+      node.failed_after_leaving && node.death && !was_a_member && !had_left && !clean;
+  finishing_ = finishing_ || (clean && !was_a_member && !retired && !was_waited_for);
+  if (!exit.expected && !finishing_ && !retired && node.restarts_left > 0) {
     exit.may_restart = clean;
-    if (!node.restarts_if_missed || exit.signal != SIGKILL) node.death = {slot.process, exit};
+    if (!never_got_back && (!node.restarts_if_missed || exit.signal != SIGKILL)) {
+      node.death = {slot.process, exit};
+      node.failed_after_leaving = had_left;
+    }
     // The library kills the other ranks of a dead one's node.
     if (clean || (node.restarts_if_missed && exit.signal == SIGKILL)) {
       node.restarts_if_missed = true;
     } else {
       restart_after_death(node);
     }
+  } else if (never_got_back && !exit.expected) {
+    exit.expected = true;
+    report_not_made_good(node);
   }
-  node.failed_after_leaving =
-      node.failed_after_leaving || (outlived_the_job && !exit.expected && !clean);
   exit.restarting = node.restart && !ending_;
   if (fail_fast_ && clean && was_a_member && !exit.expected && !exit.restarting) {
     node.fails_if_missed = {slot.process, exit};
@@ -382,26 +387,8 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   const bool was_joining = mailbox.take(bootstrap::Mailbox::joining(slot.process.rank)).has_value();
   if (for_good && !deserter_) deserter_ = {slot.process.rank, exit, was_joining};
   observer_.ended(slot.process, exit);
-  if (node.restart && !ending_ && !node.running()) start(number, node, *node.restart);
-  if (running_ == 0) begin_afresh_if_none_finished();
-}
-
-// Restarted nodes can make a job of their own only if they are all of its nodes.
-void LocalProcesses::begin_afresh_if_none_finished() {
-  const auto is_due = [this](const auto& it) {
-    const Node& node = it.second;
-    return node.failed_after_leaving && node.restarts_left > 0 &&
-           std::ssize(node.slots) == ranks_per_node_;
-  };
-  if (ending_ || finishing_ || nodes_.size() < all_nodes_.size()) return;
-  if (!std::ranges::all_of(nodes_, is_due)) return;
-  fmt::print(stderr, "gridcast: no rank has finished, so all nodes are being restarted\n");
-  for (auto& [number, node] : nodes_) {
-    --node.restarts_left;
-    node.crashed = true;
-    node.death.reset();
-    start(number, node, Disk::kept);
-  }
+  if (!node.restart || ending_ || node.running()) return;
+  was_waited_for ? try_again(number, node, *node.restart) : start(number, node, *node.restart);
 }
 
 void LocalProcesses::restart_after_death(Node& node) {
@@ -429,6 +416,9 @@ void LocalProcesses::tend(bool job_finishing) {
   link_faults_.tell();
   finishing_ = finishing_ || job_finishing;
   for (auto& [number, node] : nodes_) {
+    if (node.failed_after_leaving && !node.restart && has_joined(node, {})) {
+      node.failed_after_leaving = false;
+    }
     if (!node.restart || ending_) continue;
     if (!node.running()) {
       try_again(number, node, *node.restart);

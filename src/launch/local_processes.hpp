@@ -78,9 +78,9 @@ class LocalProcesses {
     int restarts_left = 0;
     Time wakes_at{};  // From its longest pause, which a kill ends.
     int times_unadmitted = 0;
-    bool crashed = false;  // Its last death was no fault of the launcher's.
-    bool failed_after_leaving = false;
-    bool restarts_if_missed = false;  // After an exit with 0 of a rank that had not left.
+    bool crashed = false;               // Its last death was no fault of the launcher's.
+    bool failed_after_leaving = false;  // That is `death`, and no rank has got in since.
+    bool restarts_if_missed = false;    // After an exit with 0 of a rank that had not left.
     std::optional<std::pair<ProcessInfo, Exit>> fails_if_missed;  // Likewise, with `fail_fast`.
     std::optional<std::pair<ProcessInfo, Exit>> death;  // For which `restarts` was last used.
     std::optional<Disk> restart;                        // Due once its processes have ended.
@@ -100,7 +100,6 @@ class LocalProcesses {
   std::optional<Exit> collect(const Node& node, Slot& slot) const;
   void ended(NodeId number, Node& node, Slot& slot, Exit exit);
   void restart_after_death(Node& node);
-  void begin_afresh_if_none_finished();
   void clear_for_restart(Node& node);
   void report_not_made_good(Node& node);
   bool may_yet_fail() const;
