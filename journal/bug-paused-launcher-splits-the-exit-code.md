@@ -13,3 +13,6 @@ ended without it. Otherwise it counts itself as lost.
 
 An independent tester paused one of three launchers over the end for twelve lengths from 13.5 s to 17 s, and all three always had the same code.
 But with the fix as first written, when two of the three were paused for 20 s, those two exited with 0 and the third with 1, as before it (6 of 6).
+
+**Still open.** By reading: the two echo each other's standings, and the third has gone before either hears how it ended. Trusting no echo from a launcher that was frozen would fail a job
+whose launchers were all paused together. No fix has been tried. Test: `jobs.PausedLaunchers.so_do_two_that_were_paused_together`, which is expected to fail.

@@ -100,7 +100,41 @@ class Restarts(JobTest):
         (self.folder / "save").touch()
         said = self.assertEnds(job, 3)
         self.assertEqual(said.count("saved"), 5, said)
-        self.assertNotIn("restarted", said)
+        self.assertIn("1 rank failed; first, rank 1 ", said)
+
+    def test_a_failure_after_leaving_keeps_its_code_if_the_restarts_find_no_job(self):
+        job = self.launch("--grid", "1x3", "--restarts", 2, "--evict-silent=false", "--", "sh", "-c",
+                          'mkdir ran-$GRIDCAST_RANK || export GRIDCAST_START_TIMEOUT=1s; exec $0', self.program("saves_after_leaving"))
+        self.await_leavers(3)
+        (self.folder / "fail").touch()
+        job.must_say("did not come back in time")
+        (self.folder / "save").touch()
+        said = self.assertEnds(job, 3)
+        self.assertEqual(said.count("saved"), 2, said)
+
+    def test_a_rank_that_fails_after_leaving_is_restarted_for_the_next_job(self):
+        # The others wait in their second join() for rank 3, which skips the first job in its second life.
+        job = self.launch("--grid", "2x2", "--restarts", 1, "--evict-silent=false", "--", "sh", "-c",
+                          '''if mkdir ran-$GRIDCAST_RANK; then "$0" return; touch out-$GRIDCAST_RANK; [ $GRIDCAST_RANK = 3 ] && exit 3; fi
+                             until [ $(ls -d out-* | wc -l) = 4 ]; do sleep 0.05; done; exec "$0" return''', self.program("ends_with_zero"))
+        self.assertEqual(self.assertEnds(job).count("began"), 8)
+
+    def test_ranks_that_all_fail_after_leaving_begin_afresh_on_several_machines(self):
+        launchers = [self.launch("--grid", "3x1", "--restarts", 1, "--evict-silent=false", *self.cluster(machine, 3), "--", "sh", "-c",
+                                 '"$0" return && ! mkdir failed-$GRIDCAST_RANK', self.program("ends_with_zero")) for machine in range(3)]
+        for launcher in launchers:
+            self.assertEqual(self.assertEnds(launcher).count("began"), 2)
+
+    def test_so_does_a_job_with_one_such_rank_on_every_node(self):
+        job = self.launch("--grid", "1x3", "--ranks-per-node", 2, "--restarts", 1, "--evict-silent=false", "--", "sh", "-c",
+                          '''"$0" return && mkdir ran-$GRIDCAST_RANK || exit 0
+                             until [ $(ls -d ran-* | wc -l) = 6 ]; do sleep 0.05; done
+                             [ $((GRIDCAST_RANK % 2)) = 1 ] && exit 3; until [ -e save ]; do sleep 0.05; done; echo saved''',
+                          self.program("ends_with_zero"))
+        wait_until(lambda: job.output().count("is being restarted") == 3, "three restarts")
+        (self.folder / "save").touch()
+        said = self.assertEnds(job)
+        self.assertEqual((said.count("saved"), said.count("began")), (3, 12), said)
 
     def test_a_job_all_of_whose_ranks_fail_after_leaving_begins_afresh(self):
         job = self.launch("--grid", "2x2", "--restarts", 1, "--evict-silent=false", "--", "sh", "-c",
@@ -349,6 +383,22 @@ class FailFastOnSeveralMachines(JobTest):
         os.kill(int((self.folder / "pid-2").read_text()), signal.SIGSTOP)
         self.assertEnded(others)
 
+    def test_a_launcher_that_is_lost_before_it_has_any_does_not(self):
+        def launch(machine):
+            return self.launch("--grid", "3x1", "--fail-fast", "--evict-silent=false", *self.cluster(machine, 3), "--",
+                               self.program("ends_with_zero"), "return")
+        first, lost = launch(0), launch(1)
+        for launcher in first, lost:
+            launcher.must_say(f"have not come yet: {self.network}.3")
+        lost.signal(signal.SIGKILL)
+        last = launch(2)
+        for launcher in first, last:
+            launcher.must_say("has fallen silent")
+            self.assertNotIn("--fail-fast was given", launcher.output())
+        self.assertIsNone(first.exit_code(2), first.output())
+        for launcher in first, last, launch(1):
+            self.assertEnds(launcher)
+
     def test_a_launcher_that_is_only_paused_does_not(self):
         launchers = self.machines(3, "--evict-silent=false")
         launchers[2].signal(signal.SIGSTOP)
@@ -378,6 +428,18 @@ class PausedLaunchers(JobTest):
             self.assertIn("were lost", self.assertEnds(launcher, 1))
         last.signal(signal.SIGCONT)
         self.assertIn("were lost", self.assertEnds(last, 1))
+
+    @known_issue
+    def test_so_do_two_that_were_paused_together(self):
+        first, *others = self.machines()
+        for launcher in others:
+            launcher.signal(signal.SIGSTOP)
+        (self.folder / "enough").touch()
+        self.assertIn("were lost", self.assertEnds(first, 1))
+        for launcher in others:
+            launcher.signal(signal.SIGCONT)
+        for launcher in others:
+            self.assertEnds(launcher, 1)
 
     def test_all_may_be_paused_together_over_the_end(self):
         launchers = self.machines()
