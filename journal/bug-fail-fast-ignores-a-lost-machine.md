@@ -16,3 +16,6 @@ But with the fix as first written, a launcher that was killed while it waited fo
 
 **The cure of that.** The run began on the dead launcher's last standing, which was not idle. A standing now has one more field, which says that the ranks were started, and only then does the loss count.
 Test: `jobs.FailFastOnSeveralMachines.a_launcher_that_is_lost_before_it_has_any_does_not`.
+
+Another independent tester saw 7 of 7 jobs run whose launcher was killed or interrupted before it had ranks, and 14 of 14 end with 1 where it was killed later, even by its rank's first command.
+But with the fix as it then stood, a killed launcher whose command was run again within a second went unnoticed, and the job exited with 0 (9 of 9, and likewise before the cure). After 3 s or more it ended with 1.

@@ -42,3 +42,6 @@ With the attempt, `a_healed_link_is_preferred_*` waited for 40 s in both scenes,
 It needs no earlier damage of the other link: without that, the waits were 6 to 36 s at 50 to 150 ms. The cause was not looked for. `so_it_is_if_they_reconnect_sooner` is expected to fail.
 
 After the undoing, the tester's real jobs made about 390 sums in 100 s beside the worse link, and waited 3 s at most (4 jobs). The pausing node kept its place in 4 of 4, at 8 to 12 sums in 100 s, with one wait of 40 s.
+
+An independent tester found the undoing whole: `src/membership` differs from its state before the attempt only by the later fix for lossy links that are cut, whose test still passes. In 6 real jobs behind a proxy no sum was wrong.
+A healed link beside one that damages 80% cost 3 s at most, as at `a1d7ac8`. Two links that damage everything cost 49 and 60 s, against 79 and 87 s there. The pausing node was tried only in the simulated tests.

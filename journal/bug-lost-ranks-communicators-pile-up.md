@@ -25,6 +25,9 @@ The new test showed another bug. The world gave the child of a parent that had e
 An independent tester found that this closed the children of a communicator that had no parent left, and a child of its own name, by which it seemed hidden. That is mended, and
 `one_without_a_parent_is_not_hidden_by_its_own_child` fails without the mend. It also made [an older bug](bug-reopen-gives-a-destroyed-namesake.md) easier to meet.
 
+Another independent tester saw a rank that was lost 400 times keep 2 namesakes if it held its communicator each time. But with that older bug's fix as first written, it kept all 400 if it dropped the handle just before,
+since one that has been let go of then hid none. It had kept 2 before that fix, and 400 at `a1d7ac8`.
+
 ## Still open
 
 One that no later namesake of the same ranks hides is kept, since `reopen()` may ask for it at any time. A program that never will looks the same. Its closed parent can be kept too, so that a rank
