@@ -24,3 +24,5 @@ In those, and in `GetsItAllThoughTheMapChangesBeforeOrAfterItCalls`, the late ra
 An independent tester reran the first case on real processes, and the node now peaked at 50 MB. In 146 jobs of up to 200 communicators, with calls in different orders, late ranks, cuts,
 pauses and kills, there was no hang, wrong result, differing float sum or link conflict, and both tests above do fail on the old source. **What is not bounded does break the promise of 2 GB a node (L5):** with 3,200
 reductions of one 2 MB input, each on its own communicator, a rank without output whose custom operation was slow grew to 2.3 GB, as it did before the fix, and to 17 MB with one communicator.
+
+That is still open, and `jobs.UnusualProcess.costs_its_node_no_window_for_each_communicator_with_a_call_open` is expected to fail. No fix was tried. A limit on matched calls needs all nodes to agree on which go first, or two could each wait for the other's.

@@ -8,6 +8,6 @@
 
 **Tests.** `mpich.Calls.a_delete_callback_may_sum_on_the_communicator_that_is_being_freed` and `openmpi.Calls.a_delete_callback_may_sum_though_ranks_have_made_different_numbers_of_keys` fail without the fix.
 
-**Cost.** A call on another communicator than the world takes a mutex. Under Open MPI, a duplicate that is made of a communicator in its own delete callback has no twin, so its calls go to the host.
+**Cost.** A call on another communicator than the world takes a mutex.
 
-An independent tester found the three first cases mended, and no wrong sum in C and Fortran programs that made and freed communicators in many ways, with sums in their delete callbacks, under both hosts. But three unusual programs that ran rightly before this fix then failed, 3 of 3 each: under MPICH, a copy callback that made and freed a window on the parent led to 4 for a sum of 8 ones, as a success; under Open MPI, a job hung if one rank duplicated in a delete callback and the others did so just before `MPI_Comm_free`; and under both, a rank crashed after its error handler left `MPI_Comm_free` by `longjmp`. With or without the fix, `MPI_Comm_free` under MPICH returned success though a delete callback had failed, where MPICH alone returns the error.
+An independent tester found the three first cases mended, and no wrong sum in C and Fortran programs that made and freed communicators in many ways, with sums in their delete callbacks, under both hosts. But three unusual programs that ran rightly before this fix then failed, 3 of 3 each: under MPICH, a copy callback that made and freed a window on the parent led to 4 for a sum of 8 ones, as a success; under Open MPI, a job hung if one rank duplicated in a delete callback and the others did so just before `MPI_Comm_free`; and under both, a rank crashed after its error handler left `MPI_Comm_free` by `longjmp`. With or without the fix, `MPI_Comm_free` under MPICH returned success though a delete callback had failed, where MPICH alone returns the error. The three [are fixed](bug-mpi-twin-in-a-copied-attribute.md), and the last [is open](bug-mpich-loses-a-delete-callbacks-error.md).

@@ -12,7 +12,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A reduction of large custom elements hung, or took too much memory](bug-large-elements-hang.md)
 - [Planning had no bound](bug-planning-has-no-bound.md)
 - [Planning silenced a node, and the job stalled by itself](bug-planning-silences-a-node.md)
-- [A late rank's node held a window for each communicator](bug-late-rank-buffers-a-window-per-communicator.md)
+- [A late rank's node held a window for each communicator](bug-late-rank-buffers-a-window-per-communicator.md) **open**
 - [A node waited for the lock of its planner's memory](bug-node-waits-for-its-planners-lock.md)
 - [Hundreds of planners on one core kept a node from its turn](bug-planners-crowd-out-nodes.md)
 - [A port that had healed stayed slow in the map](bug-healed-port-stays-slow.md)
@@ -154,6 +154,8 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [`MPI_Cart_map` gave another rank than `MPI_Cart_create`](bug-mpi-cart-map-disagrees.md)
 - [A duplicate inside a copy callback hung an MPI job](bug-mpi-duplicate-in-a-copy-callback.md)
 - [A sum in a delete callback was wrong, crashed or hung](bug-mpi-sum-in-a-delete-callback.md)
+- [A window in a copy callback gave a wrong sum, and two more callbacks hung or crashed](bug-mpi-twin-in-a-copied-attribute.md)
+- [Under MPICH, the drop-in hides a delete callback's error](bug-mpich-loses-a-delete-callbacks-error.md) **open**
 - [An error handler that throws was called twice](bug-mpi-error-handler-called-twice.md)
 - [Calls from the callbacks of MPI_Finalize hung](bug-mpi-finalize-callbacks-hang.md)
 - [Fortran's `MPI_FINALIZE` crashed in a library that was opened at run time](bug-mpi-fortran-finalize-in-a-plugin.md)

@@ -33,6 +33,19 @@ class DropIn(JobTest):
             raise CannotRun(host.output())
         self.assertEnds(self.scene("worker_at_exit"))
 
+    @known_issue
+    def test_a_delete_callbacks_error_is_returned_under_mpich(self):
+        def output(*variables):
+            job = self.spawn("mpirun.mpich", "-n", 1, "env", "GRIDCAST_GRID=1x1", "GRIDCAST_SUMMARY=1", *variables,
+                             self.built("tests/scenes_mpich"), "failing_delete_callback")
+            if job.exit_code() != 0:
+                raise CannotRun(job.output())
+            return job.output()
+
+        if "the free failed" not in output():
+            raise CannotRun("MPICH alone does not return the error")
+        self.assertIn("the free failed", output(f"LD_PRELOAD={self.built('libgridcast_mpich.so')}"))
+
     def assertToldApart(self, number, element):
         """Rank 3 multiplies where the others add. `number` is of ctypes, and `element` is what MPI is told."""
         if not os.path.exists("/usr/lib/python3/dist-packages/mpi4py"):

@@ -87,6 +87,15 @@ class UnusualProcess(JobTest):
     def test_costs_its_node_no_memory_for_each_subgroup_that_it_has_closed(self):
         self.assertEqual(self.bytes_for_each("many_subgroups"), 0)
 
+    @unsanitized
+    @known_issue
+    def test_costs_its_node_no_window_for_each_communicator_with_a_call_open(self):
+        job = self.launch("--grid", "1x3", "--wrap=false", "--suspicion-timeout", "60s", "--fail-fast", "--", self.program("many_open_calls"))
+        job.exit_code()
+        if "it is small" not in job.output() and "it has grown" not in job.output():
+            raise CannotRun(job.output())
+        self.assertIn("it is small", job.output())
+
 
 @unsanitized  # They stand in for the same functions of the C library.
 class WorstSignal(JobTest):

@@ -96,7 +96,16 @@ class Calls(MpiTest):
 
     def test_a_delete_callback_may_sum_though_ranks_have_made_different_numbers_of_keys(self):
         self.assertEqual(self.calls(self.scene("delete_callbacks_with_keys_that_differ")),
-                         (12, 8) if HOST == "openmpi" else (16, 0))
+                         (20, 0) if HOST == "openmpi" else (16, 0))
+
+    def test_a_copy_callback_may_make_a_window_on_the_parent(self):
+        self.assertEqual(self.calls(self.scene("window_in_a_copy_callback")), (8, 0))
+
+    def test_one_rank_may_duplicate_in_a_delete_callback_and_the_others_before_it(self):
+        self.assertEqual(self.calls(self.scene("one_rank_duplicates_in_a_delete_callback")), (128, 0))
+
+    def test_an_error_handler_may_jump_out_of_a_free(self):
+        self.assertEqual(self.calls(self.scene("error_handler_jumps_out_of_a_free")), (12, 0))
 
     def test_buffers_may_be_absolute_addresses(self):
         self.assertEqual(self.calls(self.scene("absolute_addresses")), (4, 0))

@@ -10,6 +10,7 @@
 #include <array>
 #include <atomic>
 #include <cfenv>
+#include <csetjmp>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -20,6 +21,7 @@
 #include <mutex>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
 namespace {
@@ -807,9 +809,103 @@ void delete_callbacks_with_keys_that_differ() {
     fails = fails_now;
     MPI_Comm copy = MPI_COMM_NULL;
     MPI_Comm_dup(parent, &copy);
-    if (MPI_Comm_free(&copy) != MPI_SUCCESS) sum_ones(copy);  // MPICH drops the error.
+    if (MPI_Comm_free(&copy) != MPI_SUCCESS) sum_ones(copy);  // Only under Open MPI.
   }
   fails = false;
+}
+
+// The host duplicates the parent for the window, in the midst of the program's own duplication.
+void window_in_a_copy_callback() {
+  const auto copy = [](MPI_Comm parent, int, void*, void*, void*, int* copied) -> int {
+    static bool is_inside = false;
+    *copied = 0;
+    if (std::exchange(is_inside, true)) return MPI_SUCCESS;
+    void* base = nullptr;
+    MPI_Win window = MPI_WIN_NULL;
+    MPI_Win_allocate(8, 1, MPI_INFO_NULL, parent, &base, &window);
+    is_inside = false;
+    return MPI_Win_free(&window);
+  };
+  int key = 0;
+  MPI_Comm_create_keyval(copy, MPI_COMM_NULL_DELETE_FN, &key, nullptr);
+  MPI_Comm parent = split(0);
+  MPI_Comm_set_attr(parent, key, nullptr);
+  MPI_Comm child = MPI_COMM_NULL;
+  MPI_Comm_dup(parent, &child);
+  MPI_Comm half = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &half);
+  int ones = 1;
+  MPI_Allreduce(MPI_IN_PLACE, &ones, 1, MPI_INT, MPI_SUM, half);
+  sum_ones(child);
+}
+
+int sum_on_duplicates(MPI_Comm comm, int /*key*/, void* /*value*/, void* /*state*/) {
+  static bool is_inside = false;  // The duplicates have the attribute too.
+  if (std::exchange(is_inside, true)) return MPI_SUCCESS;
+  std::array<MPI_Comm, 2> copies{};
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Comm_dup(comm, copies.data());
+  MPI_Comm_idup(comm, &copies[1], &request);
+  for (int done = 0; done == 0;) MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+  for (MPI_Comm& copy : copies) {
+    sum_ones(copy);
+    MPI_Comm_free(&copy);
+  }
+  is_inside = false;
+  return MPI_SUCCESS;
+}
+
+// Under Open MPI, the key's number decides whether its callback runs before the drop-in's own.
+void one_rank_duplicates_in_a_delete_callback() {
+  for (int made = 0, key = 0; made < 16; ++made) {
+    MPI_Comm_create_keyval(MPI_COMM_DUP_FN, sum_on_duplicates, &key, nullptr);
+    MPI_Comm parent = split(0);
+    if (rank == 0) MPI_Comm_set_attr(parent, key, nullptr);
+    MPI_Comm comm = MPI_COMM_NULL;
+    MPI_Comm_dup(parent, &comm);
+    if (rank != 0) sum_on_duplicates(comm, key, nullptr, nullptr);
+    MPI_Comm_free(&comm);
+  }
+}
+
+std::jmp_buf before_the_free;
+
+// NOLINTBEGIN(cert-err52-cpp): a C program's error handler may do so.
+void jump_to_before_the_free(MPI_Comm* /*comm*/, int* /*code*/, ...) {
+  std::longjmp(before_the_free, 1);
+}
+
+void error_handler_jumps_out_of_a_free() {
+  static MPI_Comm comm = split(0);
+  static bool fails = true;
+  const auto on_free = [](MPI_Comm, int, void*, void*) -> int {
+    return std::exchange(fails, false) ? MPI_ERR_OTHER : MPI_SUCCESS;
+  };
+  int key = 0;
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, on_free, &key, nullptr);
+  MPI_Comm_set_attr(comm, key, nullptr);
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  MPI_Comm_create_errhandler(jump_to_before_the_free, &handler);
+  for (MPI_Comm each : {MPI_COMM_WORLD, comm}) MPI_Comm_set_errhandler(each, handler);
+  static MPI_Comm world = MPI_COMM_WORLD;
+  if (setjmp(before_the_free) == 0) MPI_Comm_free(&world);
+  if (setjmp(before_the_free) == 0) MPI_Comm_free(&comm);
+  for (int round = 0; round < 3; ++round) {
+    if (comm == MPI_COMM_NULL) comm = split(0);
+    sum_ones(comm);
+    MPI_Comm_free(&comm);
+  }
+}
+// NOLINTEND(cert-err52-cpp)
+
+void failing_delete_callback() {
+  const auto on_free = [](MPI_Comm, int, void*, void*) -> int { return MPI_ERR_OTHER; };
+  int key = 0;
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, on_free, &key, nullptr);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm comm = split(0);
+  MPI_Comm_set_attr(comm, key, nullptr);
+  std::puts(MPI_Comm_free(&comm) == MPI_SUCCESS ? "the free succeeded" : "the free failed");
 }
 
 // Rank 0 makes by hand the calls that the others leave to MPI_Finalize.
@@ -1243,6 +1339,10 @@ int main(int argc, char** argv) {
       {"own_operation_on_columns", own_operation_on_columns},
       {"sum_in_a_delete_callback", sum_in_a_delete_callback},
       {"delete_callbacks_with_keys_that_differ", delete_callbacks_with_keys_that_differ},
+      {"window_in_a_copy_callback", window_in_a_copy_callback},
+      {"one_rank_duplicates_in_a_delete_callback", one_rank_duplicates_in_a_delete_callback},
+      {"error_handler_jumps_out_of_a_free", error_handler_jumps_out_of_a_free},
+      {"failing_delete_callback", failing_delete_callback},
       {"calls_from_finalize", calls_from_finalize},
       {"failing_callback_in_finalize", failing_callback_in_finalize},
       {"late_poller", late_poller},

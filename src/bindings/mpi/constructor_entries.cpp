@@ -11,7 +11,6 @@ namespace {
 // the leftovers of a parent that is out of step.
 template <class Make>
 int guarded(MPI_Comm parent, Make make) {
-  const TwinPromise none(nullptr);  // This may be a copy callback, inside a duplication.
   Twin* twin = twin_of(parent);
   if (twin == nullptr) return make(nullptr);
   if (in_forked_child()) return refuse_forked_child();
@@ -39,20 +38,21 @@ int construct(Host host, MPI_Comm parent, MPI_Comm* child, Arguments... argument
 template <class Host, class... Arguments>
 int duplicate(Host host, MPI_Comm parent, const MPI_Comm* child, Arguments... arguments) {
   return guarded(parent, [&](Twin* twin) {
-    // In a delete callback, only some ranks may have the attribute left to copy.
-    const TwinPromise promise(kForOpenMpi && Freeing::of(parent) != nullptr ? nullptr : twin);
+    if (twin == nullptr) return host(parent, arguments...);
+    const TwinId id = twin->next_child();
+    const Duplicating duplicating(parent);
     const int code = host(parent, arguments...);
-    if (code == MPI_SUCCESS) promise.kept_for(*child);
+    if (code == MPI_SUCCESS) make_twin_of_duplicate(*child, id);
     return code;
   });
 }
 
 template <class Host>
 int release(Host host, MPI_Comm* comm) {
-  if (comm == nullptr) return host(comm);
+  if (comm == nullptr || in_forked_child()) return host(comm);
   Freeing freeing(*comm);
   const int code = host(comm);
-  if (code != MPI_SUCCESS && *comm != MPI_COMM_NULL) freeing.undo();
+  if (code == MPI_SUCCESS || *comm == MPI_COMM_NULL) freeing.succeed();
   return code;
 }
 

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <set>
+#include <thread>
 #include <utility>
 
 #include "access.hpp"
@@ -13,16 +14,26 @@
 namespace gridcast::mpi {
 namespace {
 
+struct Listed {
+  std::unique_ptr<Twin> twin;
+  std::thread::id freed_by = {};
+  // The host may then give the handle to another thread at any time.
+  bool has_lost_its_mark = false;
+
+  bool is_freed_here() const { return freed_by == std::this_thread::get_id(); }
+};
+
 struct Twins {
   std::atomic<bool> serving = false;
   int keyval = MPI_KEYVAL_INVALID;
   Twin* of_world = nullptr;
   std::mutex mutex;
   std::set<Twin*> opened;
-  // An attribute ties a twin's life to its communicator's, but cannot serve to find it. A delete
-  // callback may make calls, and MPICH would then search a list that it has partly freed.
+  // An attribute, the *mark*, tells when a communicator ends. It cannot hold the twin: the host
+  // copies it to communicators of its own too, and in a delete callback MPICH would search for it
+  // in a list that it has partly freed.
   std::mutex handles_mutex;
-  std::map<MPI_Comm, Twin*> by_handle;
+  std::map<MPI_Comm, Listed> by_handle;
 };
 
 // Never destroyed: a rank that exits without MPI_Finalize must not wait for the others.
@@ -55,67 +66,61 @@ Rank first_world_rank(MPI_Comm comm) {
 constexpr const char* kOutOfStep =
     "ranks disagreed on a length or a call, and the communicator is out of step for good";
 
-thread_local TwinPromise* innermost_promise = nullptr;
-thread_local Freeing* innermost_freeing = nullptr;
+// These two need `handles_mutex`.
+Listed* listed(MPI_Comm comm) {
+  const auto found = twins().by_handle.find(comm);
+  return found != twins().by_handle.end() ? &found->second : nullptr;
+}
 
-// In a forked child the mutex may have been held at the fork, and the table half changed.
+std::unique_ptr<Twin> unlist(MPI_Comm comm) {
+  auto node = twins().by_handle.extract(comm);
+  return node ? std::move(node.mapped().twin) : nullptr;
+}
+
+// In a forked child the mutex may have been held at the fork, and the table half changed. Any twin
+// will do there, since it takes no call.
 Twin* look_up(MPI_Comm comm) {
   Twins& all = twins();
   std::unique_lock lock(all.handles_mutex, std::try_to_lock);
   if (!lock && in_forked_child()) {
-    Twin* twin = nullptr;
+    void* value = nullptr;
     int found = 0;
-    PMPI_Comm_get_attr(comm, all.keyval, &twin, &found);
-    return found != 0 ? twin : nullptr;
+    PMPI_Comm_get_attr(comm, all.keyval, &value, &found);
+    return found != 0 ? new Twin(0) : nullptr;
   }
   if (!lock) lock.lock();
-  const auto found = all.by_handle.find(comm);
-  return found != all.by_handle.end() ? found->second : nullptr;
+  const Listed* const it = listed(comm);
+  return it != nullptr && (!it->has_lost_its_mark || it->is_freed_here()) ? it->twin.get()
+                                                                          : nullptr;
 }
 
-void list(MPI_Comm comm, Twin* twin) noexcept {
-  const std::scoped_lock lock(twins().handles_mutex);
-  twins().by_handle[comm] = twin;
-}
-
-void unlist(MPI_Comm comm) {
-  const std::scoped_lock lock(twins().handles_mutex);
-  twins().by_handle.erase(comm);
-}
-
-void attach(MPI_Comm comm, Twin* twin) noexcept {
-  PMPI_Comm_set_attr(comm, twins().keyval, twin);
-  list(comm, twin);
-}
-
-void destroy(Twin* given) {
-  const std::unique_ptr<Twin> twin(given);
-  const std::scoped_lock lock(twins().mutex);
-  twins().opened.erase(twin.get());
-}
-
-// The host calls this wherever it copies attributes. Open MPI does so in MPI_Comm_create_group too,
-// which only some of the parent's ranks call. So a twin is made here only if one was promised.
-int duplicate(MPI_Comm /*comm*/, int /*keyval*/, void* /*state*/, void* parent, void* child,
-              int* copies) noexcept {
-  Twin* const twin = TwinPromise::redeem(static_cast<Twin*>(parent));
-  if (twin != nullptr) *static_cast<void**>(child) = twin;
-  *copies = twin != nullptr ? 1 : 0;
-  return MPI_SUCCESS;
-}
+void mark(MPI_Comm comm) { PMPI_Comm_set_attr(comm, twins().keyval, nullptr); }
 
 // The host calls this however the communicator is freed.
-int forget(MPI_Comm comm, int /*keyval*/, void* value, void* /*state*/) {
+int forget(MPI_Comm comm, int /*keyval*/, void* /*value*/, void* /*state*/) {
   if (in_forked_child()) return MPI_SUCCESS;  // The mutex may have been held at the fork.
-  unlist(comm);                               // Soon another thread may be given this handle.
-  if (!Freeing::adopts(comm, static_cast<Twin*>(value))) destroy(static_cast<Twin*>(value));
+  std::unique_ptr<Twin> ended;                // It outlives the lock.
+  const std::scoped_lock lock(twins().handles_mutex);
+  if (Listed* const it = listed(comm); it != nullptr && it->is_freed_here()) {
+    it->has_lost_its_mark = true;
+  } else {
+    ended = unlist(comm);
+  }
   return MPI_SUCCESS;
+}
+
+bool has_lost_its_mark_here(MPI_Comm comm) {
+  const std::scoped_lock lock(twins().handles_mutex);
+  const Listed* const it = listed(comm);
+  return it != nullptr && it->has_lost_its_mark && it->is_freed_here();
 }
 
 }  // namespace
 
 Twin::~Twin() {
   if (watched_as_) retire_steps(*watched_as_);
+  const std::scoped_lock lock(twins().mutex);
+  twins().opened.erase(this);
 }
 
 // Threads may come here at once, by MPI_Comm_create_group. In a forked child the mutexes may have
@@ -274,10 +279,10 @@ void Twin::agree_to_pass_on(std::string_view function, std::string_view reason) 
 
 void open_twins() {
   Twins& all = twins();
-  PMPI_Comm_create_keyval(duplicate, forget, &all.keyval, nullptr);
-  all.of_world = new Twin(0);
+  PMPI_Comm_create_keyval(MPI_COMM_DUP_FN, forget, &all.keyval, nullptr);
+  make_twin(MPI_COMM_WORLD, 0);
+  all.of_world = look_up(MPI_COMM_WORLD);
   all.of_world->bind(MPI_COMM_WORLD);
-  PMPI_Comm_set_attr(MPI_COMM_WORLD, all.keyval, all.of_world);
   all.serving = true;
 }
 
@@ -293,55 +298,57 @@ Twin* twin_of(MPI_Comm comm) {
   const Twins& all = twins();
   if (!all.serving || comm == MPI_COMM_NULL || comm == MPI_Comm{}) return nullptr;
   if (comm == MPI_COMM_WORLD) return all.of_world;
-  const Freeing* const freeing = Freeing::of(comm);
-  Twin* const twin = freeing != nullptr && freeing->adopted() ? freeing->adopted() : look_up(comm);
+  Twin* const twin = look_up(comm);
   if (twin != nullptr) twin->bind(comm);
   return twin;
 }
 
 void make_twin(MPI_Comm comm, TwinId id) noexcept {
-  if (comm != MPI_COMM_NULL) attach(comm, std::make_unique<Twin>(id).release());
+  if (comm == MPI_COMM_NULL) return;
+  mark(comm);
+  make_twin_of_duplicate(comm, id);
 }
 
-TwinPromise::TwinPromise(Twin* parent)
-    : parent_(parent), outer_(std::exchange(innermost_promise, this)) {
-  if (parent != nullptr) id_ = parent->next_child();
+void make_twin_of_duplicate(MPI_Comm comm, TwinId id) noexcept {
+  std::unique_ptr<Twin> ended;  // It outlives the lock.
+  const std::scoped_lock lock(twins().handles_mutex);
+  ended = unlist(comm);
+  twins().by_handle[comm].twin = std::make_unique<Twin>(id);
 }
 
-TwinPromise::~TwinPromise() { innermost_promise = outer_; }
-
-void TwinPromise::kept_for(MPI_Comm child) const {
-  if (made_ != nullptr) list(child, made_);
+Duplicating::Duplicating(MPI_Comm parent)
+    : parent_(parent), lends_a_mark_(has_lost_its_mark_here(parent)) {
+  if (lends_a_mark_) mark(parent_);
 }
 
-Twin* TwinPromise::redeem(const Twin* parent) {
-  TwinPromise* const it = innermost_promise;
-  if (it == nullptr || it->parent_ != parent || !it->id_ || it->made_ != nullptr) return nullptr;
-  return it->made_ = std::make_unique<Twin>(*it->id_).release();
+Duplicating::~Duplicating() {
+  if (lends_a_mark_) PMPI_Comm_delete_attr(parent_, twins().keyval);
 }
 
-Freeing::Freeing(MPI_Comm comm) : comm_(comm), outer_(std::exchange(innermost_freeing, this)) {}
+Freeing::Freeing(MPI_Comm comm) : comm_(comm) {
+  std::unique_ptr<Twin> ended;  // It outlives the lock.
+  const std::scoped_lock lock(twins().handles_mutex);
+  Listed* const it = listed(comm);
+  if (it == nullptr) return;
+  if (it->has_lost_its_mark && !it->is_freed_here()) {
+    ended = unlist(comm);
+  } else {
+    it->freed_by = std::this_thread::get_id();
+  }
+}
 
+// If the host has failed, some ranks may have come to the mark before the callback that failed.
 Freeing::~Freeing() {
-  innermost_freeing = outer_;
-  if (adopted_ != nullptr) destroy(adopted_);
-}
-
-// Some ranks may have come to the twin's attribute before the one whose callback failed.
-void Freeing::undo() {
-  if (adopted_ != nullptr) attach(comm_, std::exchange(adopted_, nullptr));
-}
-
-Freeing* Freeing::of(MPI_Comm comm) {
-  Freeing* it = innermost_freeing;
-  while (it != nullptr && it->comm_ != comm) it = it->outer_;
-  return it;
-}
-
-bool Freeing::adopts(MPI_Comm comm, Twin* twin) {
-  Freeing* const it = of(comm);
-  if (it != nullptr) it->adopted_ = twin;
-  return it != nullptr;
+  if (!has_succeeded_ && has_lost_its_mark_here(comm_)) mark(comm_);
+  std::unique_ptr<Twin> ended;  // It outlives the lock.
+  const std::scoped_lock lock(twins().handles_mutex);
+  Listed* const it = listed(comm_);
+  if (it == nullptr || !it->is_freed_here()) return;
+  if (has_succeeded_ && it->has_lost_its_mark) {
+    ended = unlist(comm_);
+  } else {
+    *it = {std::move(it->twin)};
+  }
 }
 
 }  // namespace gridcast::mpi

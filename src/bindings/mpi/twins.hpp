@@ -103,51 +103,39 @@ void close_twins();
 // Null if `comm` has none, which is then so on all its ranks.
 Twin* twin_of(MPI_Comm comm);
 void make_twin(MPI_Comm comm, TwinId id) noexcept;
+// The host has copied the parent's mark (see twins.cpp). So `comm` is not touched, as the child of
+// MPI_Comm_idup may not be. Both hosts give its handle at once.
+void make_twin_of_duplicate(MPI_Comm comm, TwinId id) noexcept;
 
-// While it lasts, this thread's duplicate of `parent` gets a twin, as the host copies the
-// attributes. That is the only way for MPI_Comm_idup, whose child may not be touched until it is
-// complete. The program's own copy callbacks may make communicators meanwhile, so promises nest.
-class TwinPromise {
+// Lasts while the host duplicates a communicator that has a twin. In a delete callback its mark may
+// be gone, and is put back for the host to copy.
+class Duplicating {
  public:
-  // With no parent, nothing gets a twin.
-  explicit TwinPromise(Twin* parent);
-  TwinPromise(const TwinPromise&) = delete;
-  ~TwinPromise();
-
-  // The host's call has succeeded. Both hosts give the handle at once, even in MPI_Comm_idup.
-  void kept_for(MPI_Comm child) const;
-  // Makes the twin only once.
-  static Twin* redeem(const Twin* parent);
+  explicit Duplicating(MPI_Comm parent);
+  Duplicating(const Duplicating&) = delete;
+  ~Duplicating();
 
  private:
-  const Twin* parent_;
-  std::optional<TwinId> id_;
-  Twin* made_ = nullptr;
-  TwinPromise* outer_;
+  MPI_Comm parent_;
+  bool lends_a_mark_;
 };
 
 // Lasts while this thread frees a communicator, and keeps its twin for the program's delete
 // callbacks. Open MPI deletes a duplicate's attributes in an order that differs from rank to rank.
-// MPICH may delete them in a later call, but the twin's is the oldest, and goes last.
+// MPICH may delete them in a later call, but the mark is the oldest, and goes last. Nothing points
+// to this, since an error handler may leave by longjmp().
 class Freeing {
  public:
   explicit Freeing(MPI_Comm comm);
   Freeing(const Freeing&) = delete;
   ~Freeing();
 
-  // Null until the host has deleted the twin's attribute.
-  Twin* adopted() const { return adopted_; }
-  // The host has failed, so the communicator lives on.
-  void undo();
-
-  // Null unless this thread is freeing `comm`.
-  static Freeing* of(MPI_Comm comm);
-  static bool adopts(MPI_Comm comm, Twin* twin);
+  // Otherwise the communicator lives on.
+  void succeed() { has_succeeded_ = true; }
 
  private:
   MPI_Comm comm_;
-  Twin* adopted_ = nullptr;
-  Freeing* outer_;
+  bool has_succeeded_ = false;
 };
 
 }  // namespace gridcast::mpi

@@ -1,0 +1,16 @@
+# A window in a copy callback gave a wrong sum, and two more callbacks hung or crashed
+
+**How it showed.** An independent tester of [the table of twins](bug-mpi-sum-in-a-delete-callback.md) found three programs that had run rightly before it, 3 of 3 each. Under MPICH, a copy callback
+made and freed a window on the parent, and a later sum of 8 ones gave 4, as a success. Under Open MPI, a job hung if one rank duplicated in a delete callback and the others did so just before
+`MPI_Comm_free`. Under both, a rank crashed after its error handler had left `MPI_Comm_free` by `longjmp`.
+
+**Cause.** A duplicate's twin was made when the host copied the drop-in's attribute. But the host also copies it for a window's own communicator, which then took the twin and destroyed it, while the table
+still gave it to the duplicate. In a delete callback there may be no attribute to copy, so such duplicates got no twin. And a thread kept a list of what it was freeing on its stack.
+
+**Fix.** The table owns the twins, and notes which thread is freeing one. The attribute holds nothing, and only tells when a communicator ends. A duplicate gets its twin once the host's call has returned.
+
+**Tests.** `mpich.Calls.a_copy_callback_may_make_a_window_on_the_parent`, `openmpi.Calls.one_rank_may_duplicate_in_a_delete_callback_and_the_others_before_it` and, under both hosts,
+`Calls.an_error_handler_may_jump_out_of_a_free` fail without the fix. The tester's own programs were lost, so these were written from its report.
+`a_delete_callback_may_sum_though_ranks_have_made_different_numbers_of_keys` now demands that Gridcast takes all 20 calls under Open MPI, where 8 went to the host.
+
+**Cost.** None.
