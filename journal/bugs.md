@@ -234,6 +234,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [The launcher overrode `listen` in a variable or the settings file](bug-launcher-overrides-listen.md)
 - [A machine that came back with a wrong setting could not be brought back by the right command](bug-corrected-rerun-gets-the-wrong-settings.md)
 - [`--fail-fast` ignored ranks that died with their launcher](bug-fail-fast-ignores-a-lost-machine.md)
+- [`--fail-fast` missed ranks whose launcher was run again at once](bug-fail-fast-misses-a-quick-return.md)
 - [With one task a rank, a kill that was asked for failed the job](bug-asked-for-kill-fails-a-job-of-tasks.md)
 - [A launcher that was paused over the job's end exited with 0, and the others with 1](bug-paused-launcher-splits-the-exit-code.md)
 

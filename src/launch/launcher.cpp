@@ -551,7 +551,10 @@ class Launcher::Parts {
   void fail_fast_for_machines() {
     bool any_silent = false;
     const auto gone = machines_that([&](const LauncherStatus& it, std::size_t machine) {
+      const auto former = lives_with_ranks_.extract(machine);
+      if (former && former.mapped() != it.life) return true;
       if (it.idle || !it.began) return false;
+      lives_with_ranks_[machine] = it.life;
       if (gossip_log_.vacant(machine)) return true;
       if (!gossip_log_.lost(machine)) return false;
       any_silent = true;
@@ -734,7 +737,8 @@ class Launcher::Parts {
   Ending ending_;
   std::string refusal_;
   std::optional<std::string> absent_;
-  std::set<std::size_t> missed_;  // Machines whose loss has been told.
+  std::set<std::size_t> missed_;                           // Machines whose loss has been told.
+  std::map<std::size_t, std::uint64_t> lives_with_ranks_;  // By machine, when last looked at.
   std::size_t ticks_ = 0;
   std::size_t ticks_in_vain_ = 0;
   std::size_t faults_timed_ = 0;

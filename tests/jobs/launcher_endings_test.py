@@ -372,6 +372,13 @@ class FailFastOnSeveralMachines(JobTest):
         last.signal(signal.SIGKILL)
         self.assertEnded(others)
 
+    def test_so_they_do_if_its_command_is_run_again_at_once(self):
+        *others, last = self.machines(3, "--evict-silent=false")
+        last.signal(signal.SIGKILL)
+        last.exit_code()
+        self.spawn(*last.popen.args)
+        self.assertEnded(others)
+
     def test_so_do_those_of_an_interrupted_one(self):
         *others, last = self.machines(3, "--evict-silent=false")
         last.signal(signal.SIGINT)
