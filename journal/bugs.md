@@ -130,6 +130,8 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Through a module of the program's own, Fortran's generic calls picked other forms](bug-fortran-forms-reversed-through-a-module.md)
 - [Fortran's `start` refuses a scalar of a derived type](bug-fortran-start-refuses-derived-scalars.md) **open**
 - [Fortran's `gridcast_buffer` moved the program's allocatable array](bug-fortran-start-moves-an-allocatable-array.md) **open**
+- [A failure zeroed the input of a Fortran call in place on `cells%depth`](bug-fortran-in-place-part-zeroed-by-a-failure.md)
+- [Optimized Fortran read a request's output before the wait](bug-fortran-request-output-stale.md)
 - [A Fortran parameterized type travelled as an address](bug-fortran-parameterized-type.md)
 - [Fortran refused an array that `reshape` had allocated](bug-fortran-reshaped-array-is-refused.md) **open**
 - [Fortran refused a polymorphic array even inside `select type`](bug-fortran-select-type-array-is-refused.md) **open**

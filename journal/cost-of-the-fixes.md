@@ -63,6 +63,7 @@ And again at `5b70bcd`. The ranges of CPU overlap here, so the 9 to 11% above di
 - A checkpoint that the ocean cannot read [stops it](bug-ocean-takes-a-read-error-for-damage.md) until the file is mended or moved.
 - `custom<T>` [is refused](bug-operation-for-another-type.md) on elements of another type, even where `T` merely wraps it.
 - Sums may have [other bits](bug-bits-differ-with-the-machines.md) than before.
+- A Fortran call [copies its output first](bug-fortran-in-place-part-zeroed-by-a-failure.md), and a failure does not zero one that may be a copy of the input.
 - Fortran's assumed-rank arguments need `allgather_any_rank` for `allgather`, and `class(*)` arrays are refused.
 
 ## Formats and protocols that changed

@@ -212,6 +212,13 @@ GRIDCAST_NODISCARD gridcast_status gridcast_start_zero_copy(gridcast_comm* comm,
  * Leave out its buffers unless both are real memory. With a `request` it only starts. */
 GRIDCAST_NODISCARD gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call,
                                                    const char* reason, gridcast_request** request);
+/* For the Fortran module, whose buffers may be the compiler's copies of one variable. It is the
+ * four above with Call::may_be_packed. With a `refusal` it refuses, and with a `request` it only
+ * starts. */
+GRIDCAST_NODISCARD gridcast_status gridcast_issue_packed(gridcast_comm* comm,
+                                                         const gridcast_call* call, int zero_copy,
+                                                         const char* refusal,
+                                                         gridcast_request** request);
 /* With any outcome, these give the buffers back, free the request and set it to NULL. Freeing the
  * communicator leaves its requests open. */
 GRIDCAST_NODISCARD gridcast_status gridcast_wait(gridcast_request** request);

@@ -127,6 +127,10 @@ struct Call {
   // 26.8 without, and at 64 KiB it gained about 1% at most. Turn it on for long calls whose buffers
   // are never freed, or where memory is short. See journal/endings.md.
   bool zero_copy = false;
+  // For a wrapper whose buffers may be its compiler's copies, so that a call in place does not look
+  // like one. If the output holds any value but 0 that the input holds too, a failure then leaves
+  // it as it was. That can cost a copy of the output, even with `zero_copy`.
+  bool may_be_packed = false;
 };
 
 // Names a function by its place in its executable or library, which is the same in every process.

@@ -1,6 +1,8 @@
 #include "client/call_buffers.hpp"
 
 #include <algorithm>
+#include <cstring>
+#include <vector>
 
 #include "fabric/payload.hpp"
 
@@ -28,7 +30,43 @@ bool may_leave_gaps(Collective collective) {
          collective == Collective::halo;
 }
 
+// The least that two parts of a variable can have in common. Half of a complex number is a part.
+// So is a substring, and a copy of a structure need not have its padding.
+std::size_t unit_of(Type type) {
+  if (type == Type::f64 || type == Type::i64 || type == Type::c128) return 8;
+  return type == Type::f32 || type == Type::i32 || type == Type::c64 ? 4 : 1;
+}
+
 }  // namespace
+
+bool may_be_copies_of_one(std::span<const std::byte> first, std::span<const std::byte> second,
+                          Type type) noexcept try {
+  if (first.size() > second.size()) std::swap(first, second);
+  const std::size_t unit = unit_of(type);
+  // A hash table of the values in `first`, in which 0 marks a free slot.
+  std::vector<std::uint64_t> table(unit == 1 ? 1024 : first.size() / unit * 3 / 2 + 1);
+  const auto value_at = [&](const std::byte& start) {
+    std::uint64_t value = 0;
+    std::memcpy(&value, &start, unit);
+    return value;
+  };
+  const auto slot_for = [&](std::uint64_t value) -> std::uint64_t& {
+    const std::uint64_t mixed = (value ^ value >> 32) * 0x9e3779b97f4a7c15;
+    std::size_t at = (mixed ^ mixed >> 32) % table.size();
+    while (table[at] != 0 && table[at] != value) at = (at + 1) % table.size();
+    return table[at];
+  };
+  for (std::size_t at = 0; at + unit <= first.size(); at += unit) {
+    const std::uint64_t value = value_at(first[at]);
+    slot_for(value) = value;
+  }
+  for (std::size_t at = 0; at + unit <= second.size(); at += unit) {
+    if (slot_for(value_at(second[at])) != 0) return true;
+  }
+  return false;
+} catch (const std::bad_alloc&) {
+  return true;
+}
 
 CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> output)
     : input_(input),
@@ -71,9 +109,28 @@ CallBuffers CallBuffers::copied(Collective collective, std::span<const std::byte
   return buffers;
 }
 
+void CallBuffers::allow_for_packing(Type type, const std::function<ScratchBuffer()>& take_spare) {
+  // Two copies never overlap, and zeros do no harm to zeros.
+  if (input_.empty() || output_.empty() || !shared_.empty()) return;
+  if (node_output_.data() == output_.data()) {
+    if (std::ranges::all_of(output_, [](std::byte one) { return one == std::byte{}; })) return;
+    scratch_ = at_least(output_.size(), take_spare());
+    fabric::copy_bytes(output_, scratch_.bytes.get());
+  }
+  packed_type_ = type;
+}
+
+// What the output held before the call.
+std::span<const std::byte> CallBuffers::earlier_output() const {
+  return node_output_.data() == output_.data() ? std::span(scratch_.bytes.get(), output_.size())
+                                               : output_;
+}
+
 ScratchBuffer CallBuffers::settle(bool success, Endpoint& endpoint) {
   if (success) {
     if (node_output_.data() != output_.data()) fabric::copy_bytes(node_output_, output_.data());
+  } else if (packed_type_ && may_be_copies_of_one(node_input_, earlier_output(), *packed_type_)) {
+    if (node_output_.data() == output_.data()) fabric::copy_bytes(earlier_output(), output_.data());
   } else if (shared_.empty()) {
     endpoint.zero(output_);
   } else {

@@ -13,6 +13,11 @@ struct ScratchBuffer {
   std::size_t size = 0;
 };
 
+// Whether two buffers of such elements may be copies of variables that overlap, as far as zeroing
+// would harm: they have a value other than 0 in common, or there is no memory to find out.
+bool may_be_copies_of_one(std::span<const std::byte> first, std::span<const std::byte> second,
+                          Type type) noexcept;
+
 // Of two buffers that overlap, the smaller gets a stand-in.
 class CallBuffers {
  public:
@@ -28,6 +33,9 @@ class CallBuffers {
   static CallBuffers copied(Collective collective, std::span<const std::byte> input,
                             std::span<std::byte> output, ScratchBuffer spare);
 
+  // For Call::may_be_packed. It must come before the node has the buffers.
+  void allow_for_packing(Type type, const std::function<ScratchBuffer()>& take_spare);
+
   bool empty() const { return input_.empty() && output_.empty(); }
   std::span<const std::byte> input() const { return input_; }
   std::span<std::byte> output() const { return output_; }
@@ -39,6 +47,8 @@ class CallBuffers {
   ScratchBuffer settle(bool success, Endpoint& endpoint);
 
  private:
+  std::span<const std::byte> earlier_output() const;
+
   std::span<const std::byte> input_;
   std::span<std::byte> output_;
   std::span<std::byte> shared_;  // The bytes of the output that are also input.
@@ -47,6 +57,7 @@ class CallBuffers {
   ScratchBuffer scratch_;
   std::unique_ptr<engine::InputCopy> copy_;
   bool copy_is_lazy_ = false;
+  std::optional<Type> packed_type_;  // Set if zeroing the output might destroy the input.
 };
 
 }  // namespace gridcast::client

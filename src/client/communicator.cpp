@@ -48,7 +48,7 @@ Request post(CommHandle& handle, const Call& call, Prepare prepare,
   std::terminate();
 }
 
-CallBuffers buffers_for(const client::CheckedCall& call, CallStyle style,
+CallBuffers buffers_for(const client::CheckedCall& call, bool may_be_packed, CallStyle style,
                         client::Session& session) {
   if (call.input.empty() && call.output.empty()) return {};
   // A request may stay open for long, and the next large call would then need a second spare.
@@ -57,18 +57,23 @@ CallBuffers buffers_for(const client::CheckedCall& call, CallStyle style,
     return style == CallStyle::blocking ? session.take_spare()
                                         : session.take_spare(2 * needed + kSmall);
   };
-  if (style == CallStyle::copying_request) {
-    return CallBuffers::copied(call.issue.collective, call.input, call.output,
-                               take_spare(call.input.size() + call.output.size()));
-  }
   const std::size_t smaller = std::min(call.input.size(), call.output.size());
-  return {call.input, call.output, [&] { return take_spare(smaller); }, session.hosts_node()};
+  CallBuffers buffers =
+      style == CallStyle::copying_request
+          ? CallBuffers::copied(call.issue.collective, call.input, call.output,
+                                take_spare(call.input.size() + call.output.size()))
+          : CallBuffers(
+                call.input, call.output, [&] { return take_spare(smaller); }, session.hosts_node());
+  if (may_be_packed) {
+    buffers.allow_for_packing(call.issue.type, [&] { return take_spare(call.output.size()); });
+  }
+  return buffers;
 }
 
 Request begin(CommHandle& handle, const Call& call, CallStyle style, bool takes_turns = true) {
   const auto prepare = [&](PendingCall& pending) {
     client::CheckedCall checked = client::check(call, handle.identity());
-    pending.buffers = buffers_for(checked, style, *handle.session);
+    pending.buffers = buffers_for(checked, call.may_be_packed, style, *handle.session);
     pending.combine = call.combine;
     if (style == CallStyle::copying_request && call.combine) {
       pending.combine = pending.unwinding.emplace(std::move(pending.combine))

@@ -31,6 +31,13 @@ elseif(TARGET gridcast_fortran)
   set_target_properties(reshaped_fortran PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_compile_options(reshaped_fortran PRIVATE -O0)
   target_link_libraries(reshaped_fortran PRIVATE gridcast_fortran)
+  add_executable(optimized_fortran fortran/optimized.f90)
+  set_target_properties(optimized_fortran PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_compile_options(optimized_fortran PRIVATE -O2)
+  target_link_libraries(optimized_fortran PRIVATE gridcast_fortran)
+  add_executable(packed_fortran fortran/packed.f90)
+  set_target_properties(packed_fortran PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_link_libraries(packed_fortran PRIVATE gridcast_fortran)
 
   # buffers.f90 again, with a module of its own between it and Gridcast's.
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS fortran/buffers.f90)

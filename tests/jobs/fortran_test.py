@@ -108,6 +108,16 @@ class Fortran(JobTest):
             with self.subTest(program):
                 self.check("derived_blocks", program)
 
+    def test_an_optimized_program_reads_a_requests_output_after_the_wait(self):
+        self.check("", "optimized_fortran")
+
+    def test_a_failure_leaves_the_input_of_a_call_in_place_on_a_part(self):
+        for fault in "mismatch", "refusal", "deadline", "death":
+            with self.subTest(fault):
+                job = self.launch("--grid", "1x3", "--", self.built("tests/jobs/packed_fortran"), fault)
+                self.assertIsNotNone(job.exit_code(), job.output())
+                self.assertEqual(job.output().count("passed"), 2 if fault == "death" else 3, job.output())
+
     def ending_of(self, case):
         job = self.launch("--grid", "1x2", "--", self.built("tests/jobs/copies_fortran"), case)
         self.assertNotEqual(job.exit_code(), 0, job.output())

@@ -166,6 +166,20 @@ gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call, 
   });
 }
 
+gridcast_status gridcast_issue_packed(gridcast_comm* comm, const gridcast_call* call, int zero_copy,
+                                      const char* refusal, gridcast_request** request) {
+  if (request != nullptr) *request = nullptr;
+  return attempted([&] {
+    Call packed = filled(translated(unwrap(comm), call), [&](Call& result) {
+      if (refusal != nullptr) result.refusal = *refusal != '\0' ? refusal : "no reason was given";
+    });
+    packed.zero_copy = zero_copy != 0;
+    packed.may_be_packed = true;
+    return request ? start(unwrap(comm), std::move(packed), request)
+                   : remember(unwrap(comm).run(packed));
+  });
+}
+
 gridcast_status gridcast_wait(gridcast_request** request) {
   return collect(request, [](Request& open) { return open.wait(); });
 }

@@ -313,7 +313,7 @@ contains
   subroutine move(comm, collective, input, output, root, counts, outcome)
     class(gridcast_comm), intent(in) :: comm
     integer, intent(in) :: collective, root
-    type(c_buffer), intent(in) :: input, output
+    type(c_buffer), target, intent(in) :: input, output
     integer, intent(in), optional :: counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
     type(c_buffer) :: from, to
@@ -384,7 +384,7 @@ contains
     class(gridcast_comm), intent(in) :: comm
     integer, intent(in) :: collective
     type(gridcast_request), intent(out) :: request
-    type(c_buffer), intent(in), optional :: input, output
+    type(c_buffer), target, intent(in), optional :: input, output
     integer, intent(in), optional :: op, root, counts(:)
     type(gridcast_outcome), intent(out), optional :: outcome
     logical, intent(in), optional :: zero_copy
@@ -407,7 +407,7 @@ contains
     type(c_call), value :: what
     type(gridcast_outcome), intent(out), optional :: outcome
     type(gridcast_request), intent(out), optional :: request
-    type(c_buffer), intent(in), optional :: input, output
+    type(c_buffer), target, intent(in), optional :: input, output
     integer, intent(in), optional :: counts(:)
     logical, intent(in), optional :: zero_copy
     integer(c_size_t), allocatable, target :: wide_counts(:)
@@ -425,15 +425,13 @@ contains
       end if
     end if
     if (allocated(flaw) .and. present(request)) then
-      call report(c_refuse(held(comm), what, flaw//c_null_char, request%handle), outcome)
+      call report(c_issue(held(comm), what, 0, flaw//c_null_char, request%handle), outcome)
     else if (allocated(flaw)) then
-      call report(c_refuse(held(comm), what, flaw//c_null_char), outcome)
-    else if (present(request) .and. copies) then
-      call report(c_start(held(comm), what, request%handle), outcome)
+      call report(c_issue(held(comm), what, 0, flaw//c_null_char), outcome)
     else if (present(request)) then
-      call report(c_start_zero_copy(held(comm), what, request%handle), outcome)
+      call report(c_issue(held(comm), what, merge(0, 1, copies), request=request%handle), outcome)
     else
-      call report(c_run(held(comm), what), outcome)
+      call report(c_issue(held(comm), what, 0), outcome)
     end if
     if (present(request)) request%ticket = ticket_for(request%handle)
   end subroutine

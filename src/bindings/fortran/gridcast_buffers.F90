@@ -10,6 +10,7 @@ module gridcast_buffers
   ! compiler's. intent(inout) makes an expression or a vector subscript a compile error. With
   ! bind(c), a section such as cells%height comes with its stride, and not as a packed copy. But
   ! gfortran then moves an allocatable `cells` for good, so there the copy is known and refused.
+  ! Without `target`, its optimizer takes it that no later call, such as wait(), changes `variable`.
   interface
 #ifdef __GFORTRAN__
     type(c_buffer) function gridcast_buffer(variable)
@@ -17,7 +18,7 @@ module gridcast_buffers
     type(c_buffer) function gridcast_buffer(variable) bind(c, name="gridcast_fortran_buffer")
 #endif
       import
-      type(*), dimension(..), asynchronous, intent(inout) :: variable
+      type(*), dimension(..), asynchronous, target, intent(inout) :: variable
     end function
   end interface
 

@@ -133,29 +133,13 @@ module gridcast_c
       type(c_ptr), value :: comm
       integer(c_int) :: ranks(*)
     end function
-    integer(c_int) function c_run(comm, spelled) bind(c, name="gridcast_run")
+    integer(c_int) function c_issue(comm, spelled, zero_copy, refusal, request) &
+      bind(c, name="gridcast_issue_packed")
       import
       type(c_ptr), value :: comm
-      type(c_call) :: spelled
-    end function
-    integer(c_int) function c_start(comm, spelled, request) bind(c, name="gridcast_start")
-      import
-      type(c_ptr), value :: comm
-      type(c_call) :: spelled
-      type(c_ptr) :: request
-    end function
-    integer(c_int) function c_start_zero_copy(comm, spelled, request) &
-      bind(c, name="gridcast_start_zero_copy")
-      import
-      type(c_ptr), value :: comm
-      type(c_call) :: spelled
-      type(c_ptr) :: request
-    end function
-    integer(c_int) function c_refuse(comm, spelled, reason, request) bind(c, name="gridcast_refuse")
-      import
-      type(c_ptr), value :: comm
-      type(c_call) :: spelled
-      character(kind=c_char) :: reason(*)
+      type(c_call), target :: spelled
+      integer(c_int), value :: zero_copy
+      character(kind=c_char), optional :: refusal(*)
       type(c_ptr), optional :: request
     end function
     integer(c_int) function c_split(comm, name, colour, key, part) bind(c, name="gridcast_split")
@@ -172,7 +156,7 @@ module gridcast_c
     end function
     type(c_buffer) function c_describe(array) bind(c, name="gridcast_fortran_describe")
       import
-      type(*), dimension(..) :: array
+      type(*), dimension(..), target :: array
     end function
     type(c_ticket) function ticket_for(handle) bind(c, name="gridcast_fortran_ticket_for")
       import

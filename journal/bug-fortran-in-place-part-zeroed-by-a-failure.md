@@ -1,0 +1,20 @@
+# A failure zeroed the input of a Fortran call in place on `cells%depth`
+
+**How it showed.** An independent tester killed a node during `allreduce(cells%depth, cells%depth)`. Every survivor's depths were then 0, and the retry gave 0 as a success, in every run.
+So it was with every collective that has two buffers, every kind of failure, and where only one of the two is a part.
+
+**Cause.** gfortran packs each such argument into a temporary of its own. The library saw a separate output and zeroed it, and the compiler copied the zeros over the input.
+
+**Fix.** A copy cannot always be recognized: it may be made for a wrapper of the program's, and then looks like any array. But copies of variables that overlap have a value in common.
+So the module marks all its calls (`Call::may_be_packed`, through `gridcast_issue_packed`). After a failure such a call's output is zeroed only if it had no value but 0 in common with the input, and is otherwise left as it was.
+Numbers are compared whole, complex ones by halves, and other types by bytes, since substrings may overlap and padding may differ.
+It is done in the client and not in the module, which could not have put an output back safely if that belonged to an open request.
+
+**Test.** `jobs.Fortran.a_failure_leaves_the_input_of_a_call_in_place_on_a_part` makes 16 calls fail by a mismatch, a refusal, a deadline and a death. Without the fix, 14 of them lose their input. The other two check that a separate output is still zeroed.
+
+**Cost.**
+
+- An output that is in truth separate is left as it was, and not zeroed, if it shares a value with the input, as after `total = mine`. For strings and derived types that is the usual case. This narrows the promise,
+  and cannot be avoided: those bytes and addresses are just what a wrapper passes on for a call in place. Nothing of the failed call is ever in such an output.
+- A Fortran call that did not already work on copies makes one of its output, unless that is all zeros or overlaps the input. That goes for `zero_copy` too. It was not timed.
+- A failure builds a table of the smaller buffer's values, of up to three times its size. With no memory for that, the output is left as it was.
