@@ -25,6 +25,13 @@ class Fortran(JobTest):
     def test_an_empty_section_is_an_empty_buffer(self):
         self.check("empty")
 
+    def test_so_is_an_empty_part_or_expression(self):
+        self.check("empty_parts")
+
+    @known_issue
+    def test_both_buffers_may_be_empty_parts(self):
+        self.check_known("two_empty_parts")
+
     def test_a_scalar_with_an_allocated_component_is_refused(self):
         self.check("component")
 

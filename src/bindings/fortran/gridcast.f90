@@ -413,9 +413,16 @@ contains
     integer(c_size_t), allocatable, target :: wide_counts(:)
     character(:), allocatable :: flaw
     logical :: copies
+    type(c_buffer) :: from, to
     copies = .true.
     if (present(zero_copy)) copies = .not. zero_copy
-    if (present(input)) call attach(what, input, output, sends(comm, what), flaw)
+    if (present(input)) then
+      from = input
+      to = output
+      if (may_be_empty(input) .and. holds_nothing(comm, what, .true., output, counts)) from%flaw = flawless
+      if (may_be_empty(output) .and. holds_nothing(comm, what, .false., input, counts)) to%flaw = flawless
+      call attach(what, from, to, sends(comm, what), flaw)
+    end if
     if (present(counts)) then
       wide_counts = counts
       if (size(counts) /= comm%size() .or. any(counts < 0)) then
@@ -435,6 +442,31 @@ contains
     end if
     if (present(request)) request%ticket = ticket_for(request%handle)
   end subroutine
+
+  ! gfortran's copy of an empty part or expression has the very descriptor of a(0:*).
+  logical function may_be_empty(buffer)
+    type(c_buffer), intent(in) :: buffer
+    may_be_empty = buffer%flaw == assumed_size .and. buffer%bytes == 0
+  end function
+
+  ! Whether the call's other arguments show that none of its input, or of its output, is used.
+  logical function holds_nothing(comm, what, is_input, other, counts)
+    class(gridcast_comm), intent(in) :: comm
+    type(c_call), intent(in) :: what
+    logical, intent(in) :: is_input
+    type(c_buffer), intent(in) :: other
+    integer, intent(in), optional :: counts(:)
+    logical :: gathers, scatters
+    gathers = any(what%collective == [gridcast_gather, gridcast_allgather])
+    scatters = any(what%collective == [gridcast_scatter, gridcast_reduce_scatter])
+    ! In a broadcast no rank uses both buffers, so the other says nothing.
+    holds_nothing = other%flaw == flawless .and. other%bytes == 0 .and. &
+      what%collective /= gridcast_broadcast
+    if (.not. (present(counts) .and. (gathers .or. scatters))) return
+    holds_nothing = all(counts == 0)
+    if (size(counts) /= comm%size()) return
+    if (gathers .eqv. is_input) holds_nothing = counts(comm%rank() + 1) == 0
+  end function
 
   logical function sends(comm, what)
     class(gridcast_comm), intent(in) :: comm

@@ -23,6 +23,8 @@ program buffers
   if (which == "unlimited") call unlimited()
   if (which == "assumed_size") call assumed_sizes()
   if (which == "empty") call empty_sections()
+  if (which == "empty_parts") call empty_parts()
+  if (which == "two_empty_parts") call two_empty_parts()
   if (which == "component") call component()
   if (which == "components_in_array") call components_in_array()
   if (which == "components_in_blocks") call components_in_blocks()
@@ -131,6 +133,45 @@ contains
     call world%allreduce(water%none, water%none, gridcast_sum)
     call world%allreduce(water%levels, water%levels, gridcast_sum)
     call expect(all(water%levels == 2), "a sum")
+  end subroutine
+
+  subroutine empty_parts()
+    type :: cell
+      real(8) :: depth, salt
+    end type
+    type(cell), allocatable :: cells(:)
+    real(8), allocatable :: none(:), total(:)
+    real(8) :: whole(3)
+    allocate (cells(merge(3, 0, rank == 0)), none(0), total(0))
+    whole = 1
+    call world%reduce_scatter(whole, cells%depth, gridcast_sum, [3, 0], outcome)
+    call expect(outcome%ok() .and. all(cells%depth == 2), "a share or none")
+    call world%allgather_any_rank(cells%depth, whole, [3, 0], outcome)
+    call expect(outcome%ok() .and. all(whole == 2), "a block or none")
+    call world%allreduce(2*none, total, gridcast_sum, outcome)
+    call expect(outcome%ok(), "a sum of an empty expression")
+    call world%allgather(none, cells(:0)%depth, outcome=outcome)
+    call expect(outcome%ok(), "no blocks")
+    call share_assumed_size(whole)
+  end subroutine
+
+  subroutine share_assumed_size(a)
+    real(8) :: a(0:*), none(0)
+    call world%reduce_scatter([1d0, 1d0], a, gridcast_sum, [2, 0], outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of a share in a(0:*)")
+    call world%allgather_any_rank(none, a, [0, 1], outcome)
+    call expect(outcome%status == gridcast_refused .and. size(outcome%culprits) == 2, &
+                "a refusal of blocks in a(0:*)")
+  end subroutine
+
+  subroutine two_empty_parts()
+    type :: cell
+      real(8) :: depth, salt
+    end type
+    type(cell), allocatable :: cells(:)
+    allocate (cells(0))
+    call world%allreduce(cells%depth, cells%salt, gridcast_sum, outcome)
+    call expect(outcome%ok(), "an empty sum")
   end subroutine
 
   subroutine component()
