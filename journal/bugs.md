@@ -58,6 +58,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 ## Communicators
 
 - [A communicator whose members all restart vanishes](bug-communicator-forgotten.md)
+- [`reopen()` gave the older of two namesakes, if the later was split while all its members were away](bug-reopen-misorders-a-split-made-while-away.md)
 - [`reopen()` found nothing once the parent was destroyed](bug-reopen-after-closed-parent.md)
 - [`reopen()` gave the older of two subgroups of one name](bug-reopen-gave-older-subgroup.md)
 - [`reopen()` gave a namesake that all its members had destroyed](bug-reopen-gives-a-destroyed-namesake.md)

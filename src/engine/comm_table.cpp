@@ -54,7 +54,7 @@ bool catch_up(CommState::Start& start, const membership::Decision& decision,
 // No call has begun, so the router passes no data yet (see attempt.hpp).
 CommTable::CommTable(NodeContext& context, Register::Send send_register_news)
     : context_(context),
-      register_(context.config.first_map.shape(), context.config.ranks_per_node,
+      register_(context.config.first_map.shape(), context.config.ranks_per_node, context.generation,
                 std::move(send_register_news)) {
   context_.router.pass_only(fabric::Label{});
 }

@@ -44,6 +44,7 @@ void Register::move_to(const Map& map, const plan::Branch& tree, const Families&
 void Register::enter(Family family) {
   const auto is_live = [&](Rank rank) { return map_.live(node_id(rank / ranks_per_node_)); };
   const SplitRecord& split_record = family.split_record;
+  generation_ = std::max(generation_, split_record.generation + 1);
   for (std::size_t i = 0; i < split_record.rosters.size(); ++i) {
     const auto child = family.children.find(split_record.child(i));
     if (child != family.children.end() && child->second == Family::State::vacant &&

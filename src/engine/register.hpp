@@ -47,8 +47,12 @@ class Register {
  public:
   using Send = std::function<void(Direction, base::Bytes)>;
 
-  Register(const Shape& shape, Slot ranks_per_node, Send send)
-      : map_(shape), ranks_per_node_(ranks_per_node), send_(std::move(send)) {}
+  // It keeps `generation` above that of every family that it has entered.
+  Register(const Shape& shape, Slot ranks_per_node, std::uint32_t& generation, Send send)
+      : map_(shape),
+        ranks_per_node_(ranks_per_node),
+        generation_(generation),
+        send_(std::move(send)) {}
 
   // `tree` is this node's place in the world's call tree.
   void move_to(const Map& map, const plan::Branch& tree, const Families& families);
@@ -95,6 +99,7 @@ class Register {
 
   Map map_;
   Slot ranks_per_node_;
+  std::uint32_t& generation_;
   Send send_;
   std::vector<Direction> tree_links_;
   Families families_;

@@ -67,6 +67,13 @@ class Communicators(JobTest):
     def test_the_world_gives_the_later_of_two_whose_parents_were_closed_at_different_times(self):
         self.assertEnds(self.spawn(self.program("never_reopened"), "latest"))
 
+    def test_reopen_gives_a_namesake_that_was_split_while_all_the_older_ones_members_were_away(self):
+        for calls in "012345":
+            (self.folder / calls).mkdir()
+            job = self.launch("--grid", "2x2", "--restarts", 1, "--", "env", "-C", calls, self.program("split_while_away"), calls)
+            with self.subTest(calls):
+                self.assertIn("it reopened 4 ranks", self.assertEnds(job))
+
     def outcome_of(self, *arguments):
         job = self.spawn(self.program("cannot_tell"), *arguments)
         if job.exit_code() != 0:
