@@ -158,6 +158,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [`MPI_Cart_map` gave another rank than `MPI_Cart_create`](bug-mpi-cart-map-disagrees.md)
 - [A duplicate inside a copy callback hung an MPI job](bug-mpi-duplicate-in-a-copy-callback.md)
 - [A sum in a delete callback was wrong, crashed or hung](bug-mpi-sum-in-a-delete-callback.md)
+- [A session that outlived `MPI_Finalize` aborted or hung the job](bug-mpi-session-outlives-finalize.md)
 - [A window in a copy callback gave a wrong sum, and two more callbacks hung or crashed](bug-mpi-twin-in-a-copied-attribute.md)
 - [Under MPICH, the drop-in hides a delete callback's error](bug-mpich-loses-a-delete-callbacks-error.md) **open**
 - [An error handler that throws was called twice](bug-mpi-error-handler-called-twice.md)

@@ -156,6 +156,12 @@ class Calls(MpiTest):
         options = ["--mca", "async_mpi_finalize", "1"] if HOST == "openmpi" else []
         self.scene("failing_callback_in_finalize", options=options, **BY_THE_RULE)
 
+    def test_a_session_may_outlive_finalize(self):
+        if HOST == "openmpi":
+            self.skipTest("it has no sessions")
+        for scene in "all_hold_a_session", "one_holds_a_session":
+            self.assertEqual(self.calls(self.scene(scene, threshold=0, **BY_THE_RULE), False), (2, 0))
+
     def test_an_error_handler_that_throws_is_called_once(self):
         self.scene("throwing_handler")
 

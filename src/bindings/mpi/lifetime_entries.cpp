@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <cstdlib>
+#include <mutex>
 #include <utility>
 
 #include "job.hpp"
@@ -39,6 +40,18 @@ void end_service() noexcept {
 int last_callback(MPI_Comm /*comm*/, int /*keyval*/, void* /*value*/, void* /*state*/) {
   end_service();
   return MPI_SUCCESS;
+}
+
+// While a session is open, MPICH's MPI_Finalize runs no callback and waits for nobody. It leaves
+// both to the last MPI_Session_finalize, and so does the drop-in.
+std::mutex sessions_mutex;
+int open_sessions = 0;
+bool is_finalized = false;
+
+void leave_if_nothing_is_open() {
+  if (!is_finalized || open_sessions > 0) return;
+  close_twins();  // If a callback of the program's failed, the host may have skipped ours.
+  finish_leaving();
 }
 
 template <class Host, class... Arguments>
@@ -80,10 +93,30 @@ GRIDCAST_ENTRY(Finalize)() {
   // A child comes here through the exit handlers and destructors that it has inherited.
   if (in_forked_child()) return MPI_SUCCESS;
   const int code = GRIDCAST_HOST(Finalize)();
-  close_twins();  // If a callback of the program's failed, the host may have skipped ours.
-  finish_leaving();
+  const std::scoped_lock lock(sessions_mutex);
+  is_finalized = true;
+  leave_if_nothing_is_open();
   return code;
 }
+
+#if MPI_VERSION >= 4
+GRIDCAST_ENTRY(Session_init)(MPI_Info info, MPI_Errhandler handler, MPI_Session* session) {
+  const int code = GRIDCAST_HOST(Session_init)(info, handler, session);
+  if (code != MPI_SUCCESS || in_forked_child()) return code;
+  const std::scoped_lock lock(sessions_mutex);
+  ++open_sessions;
+  return code;
+}
+
+GRIDCAST_ENTRY(Session_finalize)(MPI_Session* session) {
+  const int code = GRIDCAST_HOST(Session_finalize)(session);
+  if (code != MPI_SUCCESS || in_forked_child()) return code;
+  const std::scoped_lock lock(sessions_mutex);
+  --open_sessions;
+  leave_if_nothing_is_open();
+  return code;
+}
+#endif
 
 #ifdef OPEN_MPI
 // Open MPI's own loop over a communicator's attributes, in whatever language they were set. It
