@@ -33,3 +33,5 @@ One job gave the code of a restarted rank whose `join()` timed out, though anoth
 But with the cure as first written, a rank that had saved and exited with 0 was run again in vain, and so emptied a file that it opens at its start (6 of 6; 0 of 3 before the cure; `a1d7ac8` killed it before it saved).
 The tester found the test's old assertion wrong by the documents at `a1d7ac8`, which promise a restart until a rank has finished. The new test still fails if the saver is killed, and asks more about the blame.
 It is weaker in one way: neither it nor seven related tests fail if the node is restarted after another node's rank has finished.
+
+[Both are mended since](bug-restart-reruns-a-rank-that-has-finished.md): a rank that was waited for and exits with 0 does finish the job, and is not run again. That also replaced `so_does_a_job_with_one_such_rank_on_every_node`.

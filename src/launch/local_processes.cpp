@@ -359,10 +359,9 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   const bool retired = outsider && clean;
   // A rank may leave alone, or join again, so this does not show that the job is over.
   const bool had_left = mailbox.take(bootstrap::Mailbox::left(slot.process.rank)).has_value();
-  const bool was_waited_for = had_left && exit.expected && node.restart && node.death;
   const bool never_got_back =
       node.failed_after_leaving && node.death && !was_a_member && !had_left && !clean;
-  finishing_ = finishing_ || (clean && !was_a_member && !retired && !was_waited_for);
+  finishing_ = finishing_ || (clean && !was_a_member && !retired);
   if (!exit.expected && !finishing_ && !retired && node.restarts_left > 0) {
     exit.may_restart = clean;
     if (!never_got_back && (!node.restarts_if_missed || exit.signal != SIGKILL)) {
@@ -388,7 +387,8 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   if (for_good && !deserter_) deserter_ = {slot.process.rank, exit, was_joining};
   observer_.ended(slot.process, exit);
   if (!node.restart || ending_ || node.running()) return;
-  was_waited_for ? try_again(number, node, *node.restart) : start(number, node, *node.restart);
+  // Only a fault that was asked for restarts a node once any rank has finished.
+  node.death ? try_again(number, node, *node.restart) : start(number, node, *node.restart);
 }
 
 void LocalProcesses::restart_after_death(Node& node) {

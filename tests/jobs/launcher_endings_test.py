@@ -125,16 +125,57 @@ class Restarts(JobTest):
         for launcher in launchers:
             self.assertEqual(self.assertEnds(launcher).count("began"), 2)
 
-    def test_so_does_a_job_with_one_such_rank_on_every_node(self):
+    def with_a_failure_and_a_saver_on_every_node(self, savers_code):
         job = self.launch("--grid", "1x3", "--ranks-per-node", 2, "--restarts", 1, "--evict-silent=false", "--", "sh", "-c",
                           '''"$0" return && mkdir ran-$GRIDCAST_RANK || exit 0
                              until [ $(ls -d ran-* | wc -l) = 6 ]; do sleep 0.05; done
-                             [ $((GRIDCAST_RANK % 2)) = 1 ] && exit 3; until [ -e save ]; do sleep 0.05; done; echo saved''',
-                          self.program("ends_with_zero"))
+                             [ $((GRIDCAST_RANK % 2)) = 1 ] && exit 3; until [ -e save ]; do sleep 0.05; done; echo saved; exit $1''',
+                          self.program("ends_with_zero"), savers_code)
         wait_until(lambda: job.output().count("is being restarted") == 3, "three restarts")
         (self.folder / "save").touch()
-        said = self.assertEnds(job)
+        return job
+
+    def test_so_does_a_job_whose_ranks_that_were_waited_for_all_fail_too(self):
+        said = self.assertEnds(self.with_a_failure_and_a_saver_on_every_node(4))
         self.assertEqual((said.count("saved"), said.count("began")), (3, 12), said)
+
+    def test_but_not_one_in_which_they_finish(self):
+        said = self.assertEnds(self.with_a_failure_and_a_saver_on_every_node(0), 3)
+        self.assertEqual((said.count("saved"), said.count("began")), (3, 6), said)
+
+    def with_a_restart_that_waits_for_rank_0(self):
+        """All have left, and rank 1 has failed. The others write their results and end when end() says so."""
+        job = self.launch("--grid", "2x1", "--ranks-per-node", 2, "--restarts", 1, "--evict-silent=false", "--event-log", "events", "--",
+                          "sh", "-c", '''exec > result-$GRIDCAST_RANK; "$0" return > /dev/null; touch out-$GRIDCAST_RANK
+                                         until [ -s code-$GRIDCAST_RANK ]; do sleep 0.05; done; echo saved; exit $(cat code-$GRIDCAST_RANK)''',
+                          self.program("ends_with_zero"))
+        wait_until(lambda: len(list(self.folder.glob("out-*"))) == 4, "all to leave")
+        self.end(1, 3)
+        job.must_say("is being restarted")
+        return job
+
+    def logged(self, event):
+        """The ranks of these events, so far."""
+        lines = (self.folder / "events").read_text().split("\n")[:-1]
+        return sorted(it["rank"] for it in map(json.loads, lines) if it["event"] == event)
+
+    def end(self, rank, code):
+        (self.folder / f"code-{rank}").write_text(str(code))
+        wait_until(lambda: rank in self.logged("end"), f"the end of rank {rank}")
+
+    def check_that_nothing_is_run_again(self, *ends):
+        job = self.with_a_restart_that_waits_for_rank_0()
+        for rank, code in ends:
+            self.end(rank, code)
+        self.assertIn("1 rank failed; first, rank 1 ", self.assertEnds(job, 3))
+        self.assertEqual(self.logged("start"), [0, 1, 2, 3])
+        self.assertEqual((self.folder / "result-0").read_text(), "saved\n")
+
+    def test_a_rank_that_was_waited_for_and_exits_with_0_is_not_run_again(self):
+        self.check_that_nothing_is_run_again((0, 0), (2, 0), (3, 0))
+
+    def test_a_restart_that_waits_is_given_up_once_another_nodes_rank_has_finished(self):
+        self.check_that_nothing_is_run_again((2, 0), (0, 4), (3, 0))
 
     def test_a_job_all_of_whose_ranks_fail_after_leaving_begins_afresh(self):
         job = self.launch("--grid", "2x2", "--restarts", 1, "--evict-silent=false", "--", "sh", "-c",
