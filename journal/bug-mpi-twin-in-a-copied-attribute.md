@@ -14,3 +14,9 @@ still gave it to the duplicate. In a delete callback there may be no attribute t
 `a_delete_callback_may_sum_though_ranks_have_made_different_numbers_of_keys` now demands that Gridcast takes all 20 calls under Open MPI, where 8 went to the host.
 
 **Cost.** None.
+
+An independent tester wrote the three first cases afresh in C. Each failed before the fix and passed with it, 3 of 3. The two with callbacks also passed in Fortran under both hosts, and in mpi4py under Open MPI
+(there was none for MPICH), and 24 runs that made and freed communicators at random, half of them on three threads, gave no wrong sum. The test with the changed counts is as strict: its scene makes the same 20 calls,
+checks every sum, and still hangs on the source that had no table. **But the fix broke one unusual program under Open MPI**, in which a delete callback duplicates, and a copy callback of that duplication duplicates
+its parent. The inner call deleted the attribute that the outer one had put back. The job aborted (4 of 4), or with `MPI_ERRORS_RETURN` got 4 for a sum on a duplicate of `MPI_COMM_SELF`, as a success (3 of 4, and the fourth hung).
+And as before the fix, a job under Open MPI hung (3 of 3) if its ranks had made different numbers of keys, an error handler jumped out of a failed free, and another thread then used that communicator.
