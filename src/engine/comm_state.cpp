@@ -73,6 +73,12 @@ SplitRecord CommState::dated(SplitRecord split_record) const {
   return split_record;
 }
 
+SplitRecord CommState::record_of_split() const {
+  SplitRecord made = split_record_of(first_call(), *view_.rank_map, context_.host.memory());
+  if (split_record_) made.origin = split_record_->is_subgroup() ? id() : split_record_->origin;
+  return dated(std::move(made));
+}
+
 bool CommState::is_pending_subgroup() const {
   return next_ == 0 && split_record_ && split_record_->is_subgroup();
 }
@@ -198,10 +204,7 @@ bool CommState::advance() {
 bool CommState::register_offspring() {
   Register& known = keeper_.job_register();
   if (!announced_) {
-    announced_ =
-        known.open(dated(is_pending_subgroup() ? *split_record_
-                                               : split_record_of(first_call(), *view_.rank_map,
-                                                                 context_.host.memory())));
+    announced_ = known.open(is_pending_subgroup() ? dated(*split_record_) : record_of_split());
   }
   if (!known.is_known_to_all(*announced_)) return false;
   attempt_->on_registered();
@@ -382,7 +385,7 @@ std::optional<SplitRecord> CommState::offspring() const {
   if (!attempt_ || !attempt_->prepared() || first_call().issue->collective != Collective::split) {
     return std::nullopt;
   }
-  return dated(split_record_of(first_call(), *view_.rank_map, context_.host.memory()));
+  return record_of_split();
 }
 
 void CommState::settle(const CommProgress* verdict) {

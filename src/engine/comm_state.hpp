@@ -102,6 +102,7 @@ class CommState {
   void spread_closing();
   void tell_neighbours_in_tree(Opcode opcode);
   SplitRecord dated(SplitRecord split_record) const;
+  SplitRecord record_of_split() const;
   std::optional<Failure> fate_of_subgroup(const std::optional<Failure>& change, const Map& map,
                                           const CommProgress* verdict, const Failure* spent);
   void succeed();

@@ -449,6 +449,8 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
   std::map<CommunicatorId, SplitRecord> split_records = verdicts.split_records;
   for (const auto& [id, family] : verdicts.families) split_records.emplace(id, family.split_record);
   for (const auto& [id, split_record] : split_records) {
+    if (split_record.origin != CommunicatorId::world)
+      subgroups_.note_admission(split_record.origin);
     std::ranges::move(own_children(std::make_shared<SplitRecord>(split_record)),
                       std::back_inserter(starts));
   }

@@ -17,10 +17,12 @@ struct SplitRecord {
   // A logical clock: of two communicators that a rank is in, the one that it opened later has the
   // higher.
   std::uint32_t generation = 0;
+  // The subgroup that it descends from, if any, and else the world. See subgroup_ledger.hpp.
+  CommunicatorId origin{};
 
   bool is_within(int world_size) const;  // Ask of one from the wire.
   CommunicatorId child(std::size_t roster) const;
-  auto fields() { return std::tie(parent, sequence, name, rosters, generation); }
+  auto fields() { return std::tie(parent, sequence, name, rosters, generation, origin); }
 };
 
 // The node must hold the output of `split`.

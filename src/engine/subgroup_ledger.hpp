@@ -20,6 +20,9 @@
 //    rank, its node asks for a decision. This fails those that wait, rank by rank, for a circle.
 //    The word of step 1 may never reach that node. So a blocked rank's node also asks for a
 //    decision if none has named the rank's own subgroup, and step 3 then tells all its members.
+// 7. Its id comes of its name and ranks alone, and its splits' ids of that and their numbers. So it
+//    must not open again while any descendant is open, even if all its members have restarted.
+//    Each descendant's record names it, and a node that is admitted counts those names as spent.
 #pragma once
 
 #include <set>
@@ -33,7 +36,7 @@ class SubgroupLedger {
   // Returns false if that rank has called for it before.
   bool note_call(CommunicatorId id, Slot slot);
   void note_failure(CommunicatorId id, const Failure& failure) { failures_.emplace(id, failure); }
-  // The node was admitted to it, so it was opened before these ranks were there.
+  // It or a descendant was open at the admission, so it was opened before these ranks were there.
   void note_admission(CommunicatorId id) { admitted_to_.insert(id); }
 
   std::optional<Failure> failure_of(CommunicatorId id) const;

@@ -384,6 +384,38 @@ TEST(Subgroups, AMemberThatLeavesInsteadIsAMismatch) {
   }
 }
 
+// Its splits would get the ids of the first one's. Only rank 0 is in what is left of that.
+TEST(Subgroups, ANameStaysSpentThroughRestartsWhileADescendantIsOpen) {
+  constexpr std::array kRanks = {0, 1};
+  for (const int depth : {1, 2, 3}) {
+    int refusals = 0;
+    sim::Simulation simulation({.first_map = Map({3, 3})}, [&](sim::Process& process) {
+      Communicator world = process.join();
+      Communicator all = find_or_make_all(world);
+      std::optional<Communicator> kept;
+      if (world.rank() < 2 && !world.rejoined()) {
+        kept = all.subgroup("team", kRanks).communicator.value();
+        for (int level = 1; level <= depth; ++level) {
+          kept = kept->split("work", level == depth ? -world.rank() : 0).communicator;
+        }
+      }
+      await_all(all, process);
+      if (world.rank() < 2) {
+        refusals += all.subgroup("team", kRanks).outcome.error() == Error::refused ? 1 : 0;
+        if (world.rank() == 0) kept = world.reopen("work");
+        if (kept) expect_sum_of_ones(*kept);
+        EXPECT_EQ(kept.has_value(), world.rank() == 0);
+        EXPECT_TRUE(all.subgroup("other team", kRanks).outcome);
+      }
+      await_all(all, process);
+    });
+    simulation.after(1s, [&] { simulation.restart(node_id(0)); });
+    simulation.after(depth == 2 ? 3s : 1s, [&] { simulation.restart(node_id(1)); });
+    EXPECT_EQ(simulation.run(), std::nullopt) << depth;
+    EXPECT_EQ(refusals, 2) << depth;
+  }
+}
+
 // Rank 0 has opened many more than the others, so that no node's own count would do.
 TEST(Subgroups, ReopeningGivesTheLatestOfAName) {
   constexpr int kNames = 12;
