@@ -9,7 +9,7 @@ and the survivor in its true row waited (7 of 7 jobs). [Another fix](bug-lost-ra
 
 **Test.** `jobs.Communicators.reopen_passes_over_a_namesake_that_the_others_have_destroyed` fails in both forms without the fix.
 
-**Cost.** None was seen.
+**Cost.** It brought [two regressions](bug-reopen-passes-over-what-was-unwound.md), whose file has the rule as it now stands.
 
 An independent tester found a regression in the fix as first written. A rank that fails by an exception lets go of its communicators as it unwinds, and the mark outlives it. If the later of two namesakes had no other member,
 the restarted rank was given the earlier. Its own sum then went into the others' call, which succeeded with 1003 for four ones (5 of 5 real jobs; 0 of 5 before the fix, at `a1d7ac8`, with SIGKILL, or with a survivor in the later one).

@@ -57,17 +57,23 @@ bool lost_all_members(const engine::Opened& opened) {
   return opened.successes == 0 && opened.next != 0 && static_cast<std::uint32_t>(opened.next) == 0;
 }
 
+// A failing rank lets go of a child along with its parent, which is then no more closed than if the
+// rank had been killed. The whole rule is in journal/bug-reopen-passes-over-what-was-unwound.md.
+bool world_stands_in(const engine::Opened& parent, const engine::Opened& child) {
+  return parent.will_close || (parent.is_let_go && !child.is_let_go);
+}
+
 // Whether no member holds it, and all of them would be given a later one in its place, or in that
 // of a parent for which the world does not stand in.
 bool is_superseded(const Dormant& all, Dormant::const_iterator one) {
   if (!lost_all_members(*one)) return false;
   const auto hides = [&](const engine::Opened& later) {
-    return !later.is_let_go && are_namesakes(*one, later) &&
+    return !later.will_close && are_namesakes(*one, later) &&
            one->roster.expand() == later.roster.expand();
   };
   if (std::any_of(one + 1, all.end(), hides)) return true;
   const auto parent = std::ranges::find(all.begin(), one, one->parent, &engine::Opened::id);
-  return parent != one && !parent->is_let_go && is_superseded(all, parent);
+  return parent != one && !world_stands_in(*parent, *one) && is_superseded(all, parent);
 }
 
 // It reads only what no other thread writes.
@@ -173,6 +179,7 @@ void Session::on_notice(engine::Notice notice) noexcept {
     admitted_ = std::move(*admitted);
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
     unwanted_.insert(closing->communicator);
+    mark_as_closing(closing->communicator);
     may_have_hidden_ = true;
     close_unwanted();
   } else if (auto* counted = std::get_if<engine::NodeCounters>(&notice)) {
@@ -209,6 +216,13 @@ void Session::give_up_on_leader() {
   endpoint_->warn("calls now fail, since this node's leader has not run for `isolation-timeout`");
 }
 
+void Session::mark_as_closing(engine::CommunicatorId id) {
+  if (!admitted_) return;
+  for (engine::Opened& opened : admitted_->communicators) {
+    if (opened.id == id) opened.is_let_go = opened.will_close = true;
+  }
+}
+
 // Closes what the program has not reopened and others have closed, but not while it is the way to a
 // child that may still be wanted.
 void Session::close_unwanted() {
@@ -242,11 +256,14 @@ void Session::close_hidden() {
   };
   for (auto one = dormant.begin(); one != dormant.end();) {
     const auto hides = [&](const engine::Opened& later) { return are_namesakes(*one, later); };
-    const bool is_unwanted = unwanted_.contains(one->id);
-    one->is_let_go = one->is_let_go || is_unwanted;
+    const auto needs_it = [&](const engine::Opened& later) {
+      return later.parent == one->id && !world_stands_in(*one, later);
+    };
     // The world already stands in for it, so its children lose nothing.
-    const bool goes = is_unwanted ? std::any_of(one + 1, dormant.end(), hides)
-                                  : one->is_let_go && is_superseded(dormant, one);
+    const bool goes = unwanted_.contains(one->id)
+                          ? std::any_of(one + 1, dormant.end(), hides)
+                          : one->is_let_go && is_superseded(dormant, one) &&
+                                std::none_of(one + 1, dormant.end(), needs_it);
     one = goes ? close(one) : one + 1;
   }
   // Children first.
@@ -419,30 +436,29 @@ std::shared_ptr<CommStatus> Session::reopen(const CommIdentity& parent, std::str
   const Lock lock(mutex_);
   if (!admitted_ || !is_current(parent)) return nullptr;
   std::vector<engine::Opened>& dormant = admitted_->communicators;
-  const auto is_wanted = [&](const engine::Opened& opened) {
-    return opened.id != parent.id && opened.parent == parent.id && opened.name == name;
+  const auto is_own = [&](const engine::Opened& opened) {
+    return opened.id != parent.id && opened.parent == parent.id;
   };
-  // The world stands in for a parent that others have let go of, though not all have closed it yet.
-  // Its own children win a clash of names.
-  const auto is_wanted_orphan = [&](const engine::Opened& opened) {
-    if (is_orphan(opened)) return opened.name == name;
-    const auto own = std::ranges::find(dormant, opened.parent, &engine::Opened::id);
-    return opened.name == name && own != dormant.end() && own->id != parent.id &&
-           (own->is_let_go || unwanted_.contains(own->id));
-  };
-  // One that others have let go of may be still here only because its closing is not over. It is
-  // of use as the way to a child, and so is given if there is no other.
+  // One that will close is of use as the way to a child, and so is given if there is no other. So
+  // is the child of a parent that a lost rank may have let go of only because it was failing.
   auto latest = dormant.rend();
-  for (const bool may_be_let_go : {false, true}) {
+  for (const bool is_last_resort : {false, true}) {
+    // The world stands in for a parent that others have let go of, though not all have closed it
+    // yet. Its own children win a clash of names.
+    const auto is_adopted = [&](const engine::Opened& opened) {
+      if (is_orphan(opened)) return true;
+      const auto own = std::ranges::find(dormant, opened.parent, &engine::Opened::id);
+      return own != dormant.end() && own->id != parent.id &&
+             (is_last_resort ? own->is_let_go : world_stands_in(*own, opened));
+    };
     const auto look_for = [&](const auto& is_match) {
       if (latest != dormant.rend()) return;
       latest = std::find_if(dormant.rbegin(), dormant.rend(), [&](const engine::Opened& opened) {
-        return is_match(opened) &&
-               (may_be_let_go || !(opened.is_let_go || unwanted_.contains(opened.id)));
+        return opened.name == name && (is_last_resort || !opened.will_close) && is_match(opened);
       });
     };
-    look_for(is_wanted);
-    if (parent.id == engine::CommunicatorId::world) look_for(is_wanted_orphan);
+    look_for(is_own);
+    if (parent.id == engine::CommunicatorId::world) look_for(is_adopted);
   }
   if (latest == dormant.rend()) return nullptr;
   auto status = open(*latest, parent);

@@ -99,6 +99,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void hand_back_buffers(PendingCall& pending) noexcept;
   void release_buffers(PendingCall& pending);
   void give_up_on_leader();
+  void mark_as_closing(engine::CommunicatorId id);
   void close_unwanted();
   void close_hidden();
   void watch(OutcomeData& failure);

@@ -50,6 +50,7 @@ CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, co
       next_(start.next),
       successes_(start.successes),
       is_let_go_(start.is_let_go),
+      will_close_(start.will_close),
       has_newcomer_(start.is_newcomer) {
   const RankMap& rank_map = *view_.rank_map;
   const auto node_of = [&](Rank rank) { return rank_map.node_of(rank); };
@@ -115,7 +116,8 @@ std::map<Slot, Opened> CommState::opened() const {
                         .rank = caller.rank,
                         .next = next_,
                         .successes = successes_,
-                        .is_let_go = is_let_go_};
+                        .is_let_go = is_let_go_,
+                        .will_close = will_close_};
   }
   return all;
 }
@@ -136,7 +138,7 @@ void CommState::issue(Slot slot, CollectiveArgs call) {
 }
 
 void CommState::close(Slot slot) {
-  if (Caller* caller = caller_in(slot)) caller->closing = is_let_go_ = true;
+  if (Caller* caller = caller_in(slot)) caller->closing = is_let_go_ = will_close_ = true;
   hand_out_failures();
 }
 
@@ -354,6 +356,7 @@ CommProgress CommState::report(Time surveyed) {
                         .root_gone = attempt_ && attempt_->root_gone(),
                         .is_last = attempt_ && !busy()};
   progress.some_let_go = is_let_go_;
+  progress.will_close = will_close_;
   progress.some_closed = some_closed();
   progress.untold = RankList({untold_.begin(), untold_.end()});
   progress.some_came_back = is_pending_subgroup() && context_.came_back;

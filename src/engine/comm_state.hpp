@@ -30,6 +30,7 @@ class CommState {
     std::uint64_t successes = 0;
     bool is_newcomer = false;
     bool is_let_go = false;
+    bool will_close = false;
   };
 
   CommState(NodeContext& context, Owner& keeper, const Start& start, const Map& map);
@@ -43,7 +44,7 @@ class CommState {
   void issue(Slot slot, CollectiveArgs call);
   // From now on the rank's calls are all `leave`, until one succeeds.
   void close(Slot slot);
-  void let_go() { is_let_go_ = true; }
+  void let_go() { is_let_go_ = will_close_ = true; }
   // Tells all nodes of those two, if they have not heard. Not to be called during a recovery.
   void update_register();
   void on_packet(fabric::Packet packet);
@@ -131,6 +132,7 @@ class CommState {
   bool was_named_ = false;      // By a decision, as a pending subgroup.
   bool said_inviting_ = false;  // Under this map.
   bool is_let_go_;
+  bool will_close_;
   bool ended_ = false;
   bool has_newcomer_;          // Some member came back after the split, and may never reopen this.
   bool said_closing_ = false;  // Under this map. A recovery drops what is on its way.

@@ -44,6 +44,7 @@ bool catch_up(CommState::Start& start, const membership::Decision& decision,
     return true;
   }
   start.is_let_go = verdict->some_let_go;
+  start.will_close = verdict->will_close;
   start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
   start.successes = verdict->successes + (verdict->all_prepared && !verdict->root_gone ? 1 : 0);
   return !verdict->all_prepared || !verdict->is_last;

@@ -122,10 +122,13 @@ struct Opened {
   Rank rank = 0;
   Sequence next = 0;
   std::uint64_t successes = 0;
-  bool is_let_go = false;  // By some other rank, before this one was admitted.
+  bool is_let_go = false;  // By some rank, before this one was admitted.
+  // By one that was still there at an admission. One that was lost first may have been failing.
+  bool will_close = false;
 
   auto fields() {
-    return std::tie(id, parent, name, roster, members, rank, next, successes, is_let_go);
+    return std::tie(id, parent, name, roster, members, rank, next, successes, is_let_go,
+                    will_close);
   }
 };
 

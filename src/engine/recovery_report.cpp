@@ -21,6 +21,7 @@ RankList without(const RankList& all, const RankList& some) {
 
 void add_progress(CommProgress& all, CommProgress other) {
   all.some_let_go = other.some_let_go = all.some_let_go || other.some_let_go;
+  all.will_close = other.will_close = all.will_close || other.will_close;
   all.some_closed = other.some_closed = all.some_closed || other.some_closed;
   if (other.next != all.next) {
     if (other.next > all.next) all = std::move(other);

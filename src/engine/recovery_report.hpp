@@ -40,6 +40,7 @@ struct CommProgress {
   std::pair<Duration, Rank> latest_caller{Duration::max(), 0};
   Refusals refusals;         // Among the callers.
   bool some_let_go = false;  // Some rank has destroyed its last handle.
+  bool will_close = false;   // See Opened.
   bool some_closed = false;
   // Of a pending subgroup: the members of whose leaving or coming some caller had not been told.
   RankList untold;
@@ -66,8 +67,9 @@ struct CommProgress {
   auto fields() {
     return std::tie(next, successes, some_lag, some_begun, some_have_not_called, all_prepared,
                     root_gone, is_last, missed_deadline, overdue, all_reported_after_deadline,
-                    callers, forms, latest_caller, refusals, plans_differ, some_let_go, some_closed,
-                    untold, some_came_back, was_named, blocked, blocked_elsewhere, is_deadlocked);
+                    callers, forms, latest_caller, refusals, plans_differ, some_let_go, will_close,
+                    some_closed, untold, some_came_back, was_named, blocked, blocked_elsewhere,
+                    is_deadlocked);
   }
 };
 

@@ -64,6 +64,20 @@ class Communicators(JobTest):
             with self.subTest(scene):
                 self.assertIn("it has 5 successes", self.assertEnds(job))
 
+    def after_unwinding(self, scene):
+        (self.folder / scene).mkdir()
+        job = self.launch("--grid", "3x3", "--", "env", "-C", scene, self.program("unwound_namesake"), scene)
+        return self.assertEnds(job)
+
+    def test_reopen_gives_the_latest_although_its_lost_members_had_unwound_it(self):
+        for scene, size, ranks in ("alone", 1, 1), ("in_turn", 2, 2), ("orphan", 9, 1):
+            with self.subTest(scene):
+                output = self.after_unwinding(scene)
+                self.assertEqual(output.count(f"size {size}"), ranks, output)
+
+    def test_those_that_lost_ranks_had_unwound_do_not_pile_up(self):
+        self.assertRegex(self.after_unwinding("pile"), r"kept [1-4]\b")
+
     def test_the_world_gives_the_later_of_two_whose_parents_were_closed_at_different_times(self):
         self.assertEnds(self.spawn(self.program("never_reopened"), "latest"))
 
