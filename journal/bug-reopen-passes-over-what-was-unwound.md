@@ -31,11 +31,12 @@ A rank's next split closes what is *hidden*:
 - One that another member has closed, if there is a later namesake.
 - One that no node held at the admission, if a later namesake of the same ranks is not closing. Its descendants go with it, but for those that the world would give under 2.
 
-## What no rule can tell
+## Still open
 
 A handle that was destroyed for good looks like one that a failure unwound, until its rank either calls or dies. So a temporary that all its members destroyed just before they were all lost is given again. A program
 has to bear that anyway, since the loss may come a moment sooner. Conversely, a member that has begun to fail, and has not yet died when another is admitted, counts as closing what it has unwound by then. That
 matters only if it has not also unwound an older namesake. `reopen()` cannot wait to find out, since that member may be waiting for this rank.
+`jobs.Communicators.it_does_so_while_a_member_that_has_unwound_it_is_yet_to_die` is expected to fail. Up to the `reopen()`, its ranks do what those of the earlier fix's test do, which needs the opposite answer.
 
 ## Tests
 

@@ -75,6 +75,10 @@ class Communicators(JobTest):
                 output = self.after_unwinding(scene)
                 self.assertEqual(output.count(f"size {size}"), ranks, output)
 
+    @known_issue
+    def test_it_does_so_while_a_member_that_has_unwound_it_is_yet_to_die(self):
+        self.assertIn("size 2", self.after_unwinding("still_failing"))
+
     def test_those_that_lost_ranks_had_unwound_do_not_pile_up(self):
         self.assertRegex(self.after_unwinding("pile"), r"kept [1-4]\b")
 

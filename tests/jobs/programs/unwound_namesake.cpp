@@ -41,11 +41,40 @@ void lose(Communicator& world, int first, std::vector<Communicator>& held, const
   meet(world, kRanks);
 }
 
+// The last rank comes back after its partner has unwound their communicator, and before it is lost.
+void come_back_beside_a_failing_rank(Communicator& world) {
+  const Communicator older = world.duplicate("part").communicator.value();
+  auto pair = world.split("part", world.rank() >= kLast - 1 ? 0 : -1).communicator;
+  meet(world, kRanks);
+  if (world.rank() == kLast) {
+    await("unwound");
+    world.abandon();
+    world = world.rejoin();
+    pair = world.reopen("part");
+    std::cout << "size " << pair.value().size() << std::endl;
+    std::ofstream{"reopened"};
+  } else if (world.rank() == kLast - 1) {
+    pair.reset();
+    (void)world.statistics();  // Its node has then heard.
+    std::ofstream{"unwound"};
+    await("reopened");
+    world.abandon();
+    world = world.rejoin();
+    std::ofstream{"back"};
+  }
+  await("back");
+  meet(world, kRanks);
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
   const std::string scene = arguments[1];
   Communicator world = gridcast::join();
+  if (scene == "still_failing") {
+    come_back_beside_a_failing_rank(world);
+    return 0;
+  }
   const int first = scene == "in_turn" ? kLast - 1 : kLast;
   const int colour = world.rank() >= first ? 1 : 0;
   std::vector<Communicator> held;
