@@ -17,4 +17,4 @@ It is done in the client and not in the module, which could not have put an outp
 - An output that is in truth separate is left as it was, and not zeroed, if it shares a value with the input, as after `total = mine`. For strings and derived types that is the usual case. This narrows the promise,
   and cannot be avoided: those bytes and addresses are just what a wrapper passes on for a call in place. Nothing of the failed call is ever in such an output.
 - A Fortran call that did not already work on copies makes one of its output, unless that is all zeros or overlaps the input. That goes for `zero_copy` too. It was not timed.
-- A failure builds a table of the smaller buffer's values, of up to three times its size. With no memory for that, the output is left as it was.
+- A failure builds a table of the smaller buffer's values, of up to 3 MiB. With no memory for that, or [if a buffer is over 1 MiB](bug-fortran-failure-makes-the-root-late.md), the output is left as it was.

@@ -128,8 +128,9 @@ struct Call {
   // are never freed, or where memory is short. See journal/endings.md.
   bool zero_copy = false;
   // For a wrapper whose buffers may be its compiler's copies, so that a call in place does not look
-  // like one. If the output holds any value but 0 that the input holds too, a failure then leaves
-  // it as it was. That can cost a copy of the output, even with `zero_copy`.
+  // like one. If the output holds any value but 0 that the input holds too, or either is over
+  // 1 MiB, a failure then leaves it as it was. That can cost a copy of the output, even with
+  // `zero_copy`.
   bool may_be_packed = false;
 };
 

@@ -42,6 +42,10 @@ std::size_t unit_of(Type type) {
 bool may_be_copies_of_one(std::span<const std::byte> first, std::span<const std::byte> second,
                           Type type) noexcept try {
   if (first.size() > second.size()) std::swap(first, second);
+  if (first.empty()) return false;
+  // A search takes far longer than a call, and would make this rank late for the next one.
+  constexpr std::size_t kLongestSearch = 1 << 20;
+  if (second.size() > kLongestSearch) return true;
   const std::size_t unit = unit_of(type);
   // A hash table of the values in `first`, in which 0 marks a free slot.
   std::vector<std::uint64_t> table(unit == 1 ? 1024 : first.size() / unit * 3 / 2 + 1);
@@ -113,7 +117,9 @@ void CallBuffers::allow_for_packing(Type type, const std::function<ScratchBuffer
   // Two copies never overlap, and zeros do no harm to zeros.
   if (input_.empty() || output_.empty() || !shared_.empty()) return;
   if (node_output_.data() == output_.data()) {
-    if (std::ranges::all_of(output_, [](std::byte one) { return one == std::byte{}; })) return;
+    const bool is_uniform =
+        std::memcmp(output_.data(), output_.data() + 1, output_.size() - 1) == 0;
+    if (is_uniform && output_.front() == std::byte{}) return;
     scratch_ = at_least(output_.size(), take_spare());
     fabric::copy_bytes(output_, scratch_.bytes.get());
   }

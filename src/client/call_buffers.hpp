@@ -14,7 +14,7 @@ struct ScratchBuffer {
 };
 
 // Whether two buffers of such elements may be copies of variables that overlap, as far as zeroing
-// would harm: they have a value other than 0 in common, or there is no memory to find out.
+// would harm: they have a value other than 0 in common, or it would take too much to find out.
 bool may_be_copies_of_one(std::span<const std::byte> first, std::span<const std::byte> second,
                           Type type) noexcept;
 

@@ -13,6 +13,7 @@ program packed
   type(cell), target :: cells(12), before(12)
   complex(8), target :: waves(12)
   real(8) :: separate(12)
+  real(8), allocatable :: long(:), long_total(:)
   character(8) :: fault, name
   integer :: form, rank, i, status
 
@@ -46,7 +47,14 @@ program packed
     call expect(all(cells%depth == before%depth .and. cells%name == before%name), "intact cells")
     call expect(all(waves == cmplx(before%depth, 35, 8)), "intact waves")
   end do
+  ! These are too long to search for a common value, which would make the rank late.
+  allocate (long(2**17 + 1), source=1d0)
+  allocate (long_total(size(long)), source=-1d0)
   call world%barrier(outcome)
+  if (fault == "mismatch") then
+    call world%allreduce(long, long_total, merge(gridcast_max, gridcast_sum, rank == 2), outcome)
+    call expect(outcome%status == status .and. all(long_total == -1), "a long output as it was")
+  end if
   print "(a)", "passed"
 
 contains
