@@ -6,7 +6,7 @@ So it was with every collective that has two buffers, every kind of failure, and
 **Cause.** gfortran packs each such argument into a temporary of its own. The library saw a separate output and zeroed it, and the compiler copied the zeros over the input.
 
 **Fix.** A copy cannot always be recognized: it may be made for a wrapper of the program's, and then looks like any array. But copies of variables that overlap have a value in common.
-So the module marks all its calls (`Call::may_be_packed`, through `gridcast_issue_packed`). After a failure such a call's output is zeroed only if it had no value but 0 in common with the input, and is otherwise left as it was.
+So the module marks all its calls (through `gridcast_issue_packed`; a first version put the mark in `Call`, where earlier programs leave junk). After a failure such a call's output is zeroed only if it had no value but 0 in common with the input, and is otherwise left as it was.
 Numbers are compared whole, complex ones by halves, and other types by bytes, since substrings may overlap and padding may differ.
 It is done in the client and not in the module, which could not have put an output back safely if that belonged to an open request.
 

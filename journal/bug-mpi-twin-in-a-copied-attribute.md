@@ -20,3 +20,7 @@ An independent tester wrote the three first cases afresh in C. Each failed befor
 checks every sum, and still hangs on the source that had no table. **But the fix broke one unusual program under Open MPI**, in which a delete callback duplicates, and a copy callback of that duplication duplicates
 its parent. The inner call deleted the attribute that the outer one had put back. The job aborted (4 of 4), or with `MPI_ERRORS_RETURN` got 4 for a sum on a duplicate of `MPI_COMM_SELF`, as a success (3 of 4, and the fourth hung).
 And as before the fix, a job under Open MPI hung (3 of 3) if its ranks had made different numbers of keys, an error handler jumped out of a failed free, and another thread then used that communicator.
+
+**A bug of the fix.** Under Open MPI, a duplication in a delete callback puts the attribute back for a while. If a copy callback duplicated the same parent meanwhile, that took it away again. An independent tester's job then
+aborted, or gave 4 for a sum of 1 on a later communicator with the same handle. The table now notes that the attribute is back, and drops a twin after any free that succeeds under that host.
+`openmpi.Calls.a_copy_callback_may_duplicate_its_parent_inside_a_delete_callback` fails without that.

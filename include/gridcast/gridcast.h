@@ -213,7 +213,7 @@ GRIDCAST_NODISCARD gridcast_status gridcast_start_zero_copy(gridcast_comm* comm,
 GRIDCAST_NODISCARD gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call,
                                                    const char* reason, gridcast_request** request);
 /* For the Fortran module, whose buffers may be the compiler's copies of one variable. It is the
- * four above with Call::may_be_packed. With a `refusal` it refuses, and with a `request` it only
+ * four above, but spares such an output. With a `refusal` it refuses, and with a `request` it only
  * starts. */
 GRIDCAST_NODISCARD gridcast_status gridcast_issue_packed(gridcast_comm* comm,
                                                          const gridcast_call* call, int zero_copy,

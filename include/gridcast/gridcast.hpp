@@ -29,6 +29,7 @@ namespace client {
 struct Access;
 struct CommHandle;
 struct DropInAccess;
+struct FortranAccess;
 struct PendingCall;
 struct OutcomeData;
 }  // namespace client
@@ -127,11 +128,6 @@ struct Call {
   // 26.8 without, and at 64 KiB it gained about 1% at most. Turn it on for long calls whose buffers
   // are never freed, or where memory is short. See journal/endings.md.
   bool zero_copy = false;
-  // For a wrapper whose buffers may be its compiler's copies, so that a call in place does not look
-  // like one. If the output holds any value but 0 that the input holds too, or either is over
-  // 1 MiB, a failure then leaves it as it was. That can cost a copy of the output, even with
-  // `zero_copy`.
-  bool may_be_packed = false;
 };
 
 // Names a function by its place in its executable or library, which is the same in every process.
@@ -438,6 +434,9 @@ class GRIDCAST_API Communicator {
   Split subgroup(std::string_view name, std::span<const Rank> ranks, Outcome (*wait)(Request&));
   void post_bulletin(std::string_view text);
   std::vector<std::string> bulletins() const;
+  friend struct client::FortranAccess;  // It explains the next two.
+  Request start_with(const Call& call, bool may_be_packed);
+  Outcome run_with(const Call& call, bool may_be_packed);
 
   Communicator() = default;
   std::shared_ptr<client::CommHandle> handle_;

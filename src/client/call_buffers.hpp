@@ -33,7 +33,8 @@ class CallBuffers {
   static CallBuffers copied(Collective collective, std::span<const std::byte> input,
                             std::span<std::byte> output, ScratchBuffer spare);
 
-  // For Call::may_be_packed. It must come before the node has the buffers.
+  // For Fortran, whose buffers may be the compiler's copies of one variable. It must come before
+  // the node has the buffers.
   void allow_for_packing(Type type, const std::function<ScratchBuffer()>& take_spare);
 
   bool empty() const { return input_.empty() && output_.empty(); }

@@ -169,14 +169,15 @@ engine::CollectiveArgs refusal(Collective collective, const std::exception& erro
           .refusal = std::move(reason)};
 }
 
-CallBuffers refused_buffers(const Call& call, const CommIdentity& communicator) {
+CallBuffers refused_buffers(const Call& call, bool may_be_packed,
+                            const CommIdentity& communicator) {
   // With no valid root, this rank may have been meant as it, and hold the only copy of the data.
   const bool root_is_unknown = call.root < 0 || call.root >= communicator.size;
   if (call.collective == Collective::broadcast && root_is_unknown) return {};
   const engine::Role role = engine::role_of(call.collective, communicator.rank == call.root);
   const bool has_input = role.input != Holds::nothing || root_is_unknown;
   // This is decided now, since a request's input may be gone by the time of its outcome.
-  if (call.may_be_packed && has_input && role.output != Holds::nothing &&
+  if (may_be_packed && has_input && role.output != Holds::nothing &&
       may_be_copies_of_one(call.input, call.output, call.type)) {
     return {call.input, {}};
   }

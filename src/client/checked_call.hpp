@@ -19,6 +19,6 @@ void check_rank(Rank rank, std::string_view role, const CommIdentity& communicat
 // What is issued in place of a call that `error` stopped.
 engine::CollectiveArgs refusal(Collective collective, const std::exception& error);
 // The buffers that a refused call would have used, so that it fails as any other call does.
-CallBuffers refused_buffers(const Call& call, const CommIdentity& communicator);
+CallBuffers refused_buffers(const Call& call, bool may_be_packed, const CommIdentity& communicator);
 
 }  // namespace gridcast::client

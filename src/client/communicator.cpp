@@ -22,7 +22,7 @@ engine::Address address_of(const void* pointer) {
 // number: a rank that skipped one would match each later call with the others' previous one.
 template <class Prepare>
 Request post(CommHandle& handle, const Call& call, Prepare prepare,
-             CallStyle style = CallStyle::blocking) try {
+             CallStyle style = CallStyle::blocking, bool may_be_packed = false) try {
   auto pending = std::make_shared<PendingCall>();
   pending->session = handle.session;
   pending->status = handle.status;
@@ -30,7 +30,7 @@ Request post(CommHandle& handle, const Call& call, Prepare prepare,
   engine::CollectiveArgs issue;
   const auto refuse = [&](const std::exception& error) {
     issue = client::refusal(call.collective, error);
-    pending->buffers = client::refused_buffers(call, handle.identity());
+    pending->buffers = client::refused_buffers(call, may_be_packed, handle.identity());
   };
   try {
     issue = prepare(*pending);
@@ -70,10 +70,11 @@ CallBuffers buffers_for(const client::CheckedCall& call, bool may_be_packed, Cal
   return buffers;
 }
 
-Request begin(CommHandle& handle, const Call& call, CallStyle style, bool takes_turns = true) {
+Request begin(CommHandle& handle, const Call& call, CallStyle style, bool may_be_packed,
+              bool takes_turns = true) {
   const auto prepare = [&](PendingCall& pending) {
     client::CheckedCall checked = client::check(call, handle.identity());
-    pending.buffers = buffers_for(checked, call.may_be_packed, style, *handle.session);
+    pending.buffers = buffers_for(checked, may_be_packed, style, *handle.session);
     pending.combine = call.combine;
     if (style == CallStyle::copying_request && call.combine) {
       pending.combine = pending.unwinding.emplace(std::move(pending.combine))
@@ -88,7 +89,7 @@ Request begin(CommHandle& handle, const Call& call, CallStyle style, bool takes_
     checked.issue.takes_turns = takes_turns;
     return std::move(checked.issue);
   };
-  return post(handle, call, prepare, style);
+  return post(handle, call, prepare, style, may_be_packed);
 }
 
 // The others count on this rank's communicator, which cannot be had twice. So with no memory for it
@@ -167,22 +168,29 @@ Rank Communicator::world_rank(Rank rank) const {
   return handle_->identity().world_rank(rank);
 }
 
-Request Communicator::start(const Call& call) {
+Request Communicator::start(const Call& call) { return start_with(call, false); }
+Outcome Communicator::run(const Call& call) { return run_with(call, false); }
+
+Request Communicator::start_with(const Call& call, bool may_be_packed) {
   const bool copies = !call.zero_copy && handle_->session->can_copy_buffers();
-  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::zero_copy_request);
+  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::zero_copy_request,
+               may_be_packed);
 }
 
 Request Communicator::start_out_of_turn(const Call& call) {
-  return begin(*handle_, call, CallStyle::zero_copy_request, false);
+  return begin(*handle_, call, CallStyle::zero_copy_request, /*may_be_packed=*/false,
+               /*takes_turns=*/false);
 }
 
 // The buffers may belong to another thread, where an exception may destroy them in mid-call. So
 // the call is refused if there is no memory for the copies.
-Outcome Communicator::run(const Call& call) {
+Outcome Communicator::run_with(const Call& call, bool may_be_packed) {
   const std::size_t bytes = call.input.size() + call.output.size();
   const bool copies =
       bytes > 0 && !call.zero_copy && handle_->session->buffers_may_be_another_threads(bytes);
-  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::blocking).wait();
+  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::blocking,
+               may_be_packed)
+      .wait();
 }
 
 Split Communicator::split(std::string_view name, int colour, int key) {

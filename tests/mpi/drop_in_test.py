@@ -104,6 +104,9 @@ class Calls(MpiTest):
     def test_one_rank_may_duplicate_in_a_delete_callback_and_the_others_before_it(self):
         self.assertEqual(self.calls(self.scene("one_rank_duplicates_in_a_delete_callback")), (128, 0))
 
+    def test_a_copy_callback_may_duplicate_its_parent_inside_a_delete_callback(self):
+        self.assertEqual(self.calls(self.scene("nested_duplicates_in_a_delete_callback")), (128, 0))
+
     def test_an_error_handler_may_jump_out_of_a_free(self):
         self.assertEqual(self.calls(self.scene("error_handler_jumps_out_of_a_free")), (12, 0))
 

@@ -868,6 +868,28 @@ void one_rank_duplicates_in_a_delete_callback() {
   }
 }
 
+// Again the key's number decides which callback runs first, so many are tried.
+void nested_duplicates_in_a_delete_callback() {
+  static bool nests = false;
+  const auto copy = [](MPI_Comm parent, int, void*, void*, void* value, int* copied) -> int {
+    *static_cast<void**>(value) = nullptr;
+    *copied = 1;
+    if (!std::exchange(nests, false)) return MPI_SUCCESS;
+    MPI_Comm inner = MPI_COMM_NULL;
+    MPI_Comm_dup(parent, &inner);
+    return MPI_Comm_free(&inner);
+  };
+  for (int made = 0, key = 0; made < 16; ++made) {
+    MPI_Comm_create_keyval(copy, sum_on_duplicates, &key, nullptr);
+    MPI_Comm parent = split(0);
+    MPI_Comm_set_attr(parent, key, nullptr);
+    MPI_Comm comm = MPI_COMM_NULL;
+    MPI_Comm_dup(parent, &comm);
+    nests = true;
+    MPI_Comm_free(&comm);
+  }
+}
+
 std::jmp_buf before_the_free;
 
 // NOLINTBEGIN(cert-err52-cpp): a C program's error handler may do so.
@@ -908,9 +930,9 @@ void failing_delete_callback() {
   std::puts(MPI_Comm_free(&comm) == MPI_SUCCESS ? "the free succeeded" : "the free failed");
 }
 
-#if MPI_VERSION >= 4
 // Half of the ranks make the job's first long sum, once the others are in MPI_Finalize.
-void session_outlives_finalize(bool holds_one) {
+void session_outlives_finalize([[maybe_unused]] bool holds_one) {
+#if MPI_VERSION >= 4
   MPI_Session session = MPI_SESSION_NULL;
   if (holds_one) MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &session);
   MPI_Comm half = MPI_COMM_NULL;
@@ -924,8 +946,8 @@ void session_outlives_finalize(bool holds_one) {
   MPI_Finalize();
   if (holds_one) MPI_Session_finalize(&session);
   std::exit(0);
-}
 #endif
+}
 
 // Rank 0 makes by hand the calls that the others leave to MPI_Finalize.
 void calls_from_finalize() {
@@ -1315,86 +1337,85 @@ extern "C" [[gnu::visibility("default")]] int PMPI_Comm_rank(MPI_Comm comm, int*
 
 int main(int argc, char** argv) {
   const std::map<std::string, void (*)()> scenes = {
-    {"pending_send", pending_send},
-    {"mismatch", mismatch},
-    {"handled_mismatch", handled_mismatch},
-    {"refusals", refusals},
-    {"one_to_the_host", one_rank_goes_to_the_host},
-    {"arithmetic", different_arithmetic},
-    {"barrier_meets_finalize", a_barrier_meets_finalize},
-    {"exit_handler", sums_in_an_exit_handler},
-    {"room", room_that_differs_from_the_block},
-    {"absolute_addresses", long_array_of_structs_at_an_absolute_address},
-    {"spellings", one_signature_in_many_spellings},
-    {"left_to_the_host", left_to_the_host},
-    {"threads", threads},
-    {"operation_waits_for_a_lock", operation_waits_for_a_lock},
-    {"new_parent", two_threads_meet_a_new_parent},
-    {"nested_dup", duplicate_in_a_copy_callback},
-    {"sums", sums},
-    {"pause", pause_rank_1<2>},
-    {"long_pause", pause_rank_1<9>},
-    {"early_pause", pause_before_nodes_run},
-    {"sum_meets_finalize", the_first_long_sum_meets_finalize},
-    {"late_pause", pause_once_nodes_run},
-    {"short_then_long", short_sums_and_then_a_long_one},
-    {"first_call_on_a_few", first_call_on_a_few_ranks},
-    {"own_operation", own_operation},
-    {"unused_communicators", unused_communicators},
-    {"placed", placed},
-    {"choices", choices},
-    {"across_the_threshold", across_the_threshold},
-    {"long_mismatch", long_mismatch},
-    {"aliases", aliases},
-    {"fork", forked_child},
-    {"death", death<3>},
-    {"two_deaths", death<2>},
-    {"early_death_of_2", death_before_the_nodes_run<2>},
-    {"early_death_of_3", death_before_the_nodes_run<3>},
-    {"pause_after_a_death", pause_after_a_death},
-    {"own_operations_that_differ", own_operations_that_differ},
-    {"operations_that_seldom_differ", operations_that_seldom_differ},
-    {"operations_made_at_run_time", operations_made_at_run_time},
-    {"own_operation_on_columns", own_operation_on_columns},
-    {"sum_in_a_delete_callback", sum_in_a_delete_callback},
-    {"delete_callbacks_with_keys_that_differ", delete_callbacks_with_keys_that_differ},
-    {"window_in_a_copy_callback", window_in_a_copy_callback},
-    {"one_rank_duplicates_in_a_delete_callback", one_rank_duplicates_in_a_delete_callback},
-    {"error_handler_jumps_out_of_a_free", error_handler_jumps_out_of_a_free},
-    {"failing_delete_callback", failing_delete_callback},
-#if MPI_VERSION >= 4
-    {"all_hold_a_session", [] { session_outlives_finalize(true); }},
-    {"one_holds_a_session", [] { session_outlives_finalize(rank == 3); }},
-#endif
-    {"calls_from_finalize", calls_from_finalize},
-    {"failing_callback_in_finalize", failing_callback_in_finalize},
-    {"late_poller", late_poller},
-    {"late_poller_in_finalize", late_poller_in_finalize},
-    {"late_first_call_on_a_few_ranks", late_first_call_on_a_few_ranks},
-    {"throwing_handler", throwing_handler},
-    {"short_of_memory", short_of_memory},
-    {"worker_at_exit", worker_at_exit},
-    {"no_thread_to_spare", first_sum_on_a_copy_with_no_thread_to_spare},
-    {"refused_link", first_sum_beside_a_refused_link<2>},
-    {"paused_behind_a_firewall", first_sum_beside_a_refused_link<1>},
-    {"woken_and_paused_behind_a_firewall", first_sum_with_two_pauses_and_a_firewall},
-    {"asleep_behind_a_firewall", first_sum_beside_a_sleeper_that_refuses_calls},
-    {"digest", digest_of_a_long_sum},
-    {"digests", digests_of_sums},
-    {"wrong_sums_on_a_split_node", wrong_sums_on_a_split_node},
-    {"one_long_sum_on_a_split_node", one_long_sum_on_a_split_node},
-    {"short_reduce_is_left_early", short_reduce_is_left_early},
-    {"skipped_sum_on_a_split_node", skipped_sum_on_a_split_node},
-    {"long_sum_meets_a_barrier", long_sum_meets_a_barrier},
-    {"long_sum_meets_finalize", long_sum_meets_finalize},
-    {"no_communicator_to_spare", long_sum_with_no_communicator_to_spare},
-    {"long_sum_and_late_poller", long_sum_and_late_poller},
-    {"threads_sum_floats", threads_sum_floats},
-    {"offsets", long_maximum_of_offsets},
-    {"one_long_broadcast", one_long_broadcast_on_a_copy},
-    {"halves", halves_that_choose_differently},
-    {"one_long_sum", one_long_sum},
-    {"first_sum_on_a_copy_meets_finalize", first_sum_on_a_copy_meets_finalize},
+      {"pending_send", pending_send},
+      {"mismatch", mismatch},
+      {"handled_mismatch", handled_mismatch},
+      {"refusals", refusals},
+      {"one_to_the_host", one_rank_goes_to_the_host},
+      {"arithmetic", different_arithmetic},
+      {"barrier_meets_finalize", a_barrier_meets_finalize},
+      {"exit_handler", sums_in_an_exit_handler},
+      {"room", room_that_differs_from_the_block},
+      {"absolute_addresses", long_array_of_structs_at_an_absolute_address},
+      {"spellings", one_signature_in_many_spellings},
+      {"left_to_the_host", left_to_the_host},
+      {"threads", threads},
+      {"operation_waits_for_a_lock", operation_waits_for_a_lock},
+      {"new_parent", two_threads_meet_a_new_parent},
+      {"nested_dup", duplicate_in_a_copy_callback},
+      {"sums", sums},
+      {"pause", pause_rank_1<2>},
+      {"long_pause", pause_rank_1<9>},
+      {"early_pause", pause_before_nodes_run},
+      {"sum_meets_finalize", the_first_long_sum_meets_finalize},
+      {"late_pause", pause_once_nodes_run},
+      {"short_then_long", short_sums_and_then_a_long_one},
+      {"first_call_on_a_few", first_call_on_a_few_ranks},
+      {"own_operation", own_operation},
+      {"unused_communicators", unused_communicators},
+      {"placed", placed},
+      {"choices", choices},
+      {"across_the_threshold", across_the_threshold},
+      {"long_mismatch", long_mismatch},
+      {"aliases", aliases},
+      {"fork", forked_child},
+      {"death", death<3>},
+      {"two_deaths", death<2>},
+      {"early_death_of_2", death_before_the_nodes_run<2>},
+      {"early_death_of_3", death_before_the_nodes_run<3>},
+      {"pause_after_a_death", pause_after_a_death},
+      {"own_operations_that_differ", own_operations_that_differ},
+      {"operations_that_seldom_differ", operations_that_seldom_differ},
+      {"operations_made_at_run_time", operations_made_at_run_time},
+      {"own_operation_on_columns", own_operation_on_columns},
+      {"sum_in_a_delete_callback", sum_in_a_delete_callback},
+      {"delete_callbacks_with_keys_that_differ", delete_callbacks_with_keys_that_differ},
+      {"window_in_a_copy_callback", window_in_a_copy_callback},
+      {"one_rank_duplicates_in_a_delete_callback", one_rank_duplicates_in_a_delete_callback},
+      {"error_handler_jumps_out_of_a_free", error_handler_jumps_out_of_a_free},
+      {"nested_duplicates_in_a_delete_callback", nested_duplicates_in_a_delete_callback},
+      {"failing_delete_callback", failing_delete_callback},
+      {"all_hold_a_session", [] { session_outlives_finalize(true); }},
+      {"one_holds_a_session", [] { session_outlives_finalize(rank == 3); }},
+      {"calls_from_finalize", calls_from_finalize},
+      {"failing_callback_in_finalize", failing_callback_in_finalize},
+      {"late_poller", late_poller},
+      {"late_poller_in_finalize", late_poller_in_finalize},
+      {"late_first_call_on_a_few_ranks", late_first_call_on_a_few_ranks},
+      {"throwing_handler", throwing_handler},
+      {"short_of_memory", short_of_memory},
+      {"worker_at_exit", worker_at_exit},
+      {"no_thread_to_spare", first_sum_on_a_copy_with_no_thread_to_spare},
+      {"refused_link", first_sum_beside_a_refused_link<2>},
+      {"paused_behind_a_firewall", first_sum_beside_a_refused_link<1>},
+      {"woken_and_paused_behind_a_firewall", first_sum_with_two_pauses_and_a_firewall},
+      {"asleep_behind_a_firewall", first_sum_beside_a_sleeper_that_refuses_calls},
+      {"digest", digest_of_a_long_sum},
+      {"digests", digests_of_sums},
+      {"wrong_sums_on_a_split_node", wrong_sums_on_a_split_node},
+      {"one_long_sum_on_a_split_node", one_long_sum_on_a_split_node},
+      {"short_reduce_is_left_early", short_reduce_is_left_early},
+      {"skipped_sum_on_a_split_node", skipped_sum_on_a_split_node},
+      {"long_sum_meets_a_barrier", long_sum_meets_a_barrier},
+      {"long_sum_meets_finalize", long_sum_meets_finalize},
+      {"no_communicator_to_spare", long_sum_with_no_communicator_to_spare},
+      {"long_sum_and_late_poller", long_sum_and_late_poller},
+      {"threads_sum_floats", threads_sum_floats},
+      {"offsets", long_maximum_of_offsets},
+      {"one_long_broadcast", one_long_broadcast_on_a_copy},
+      {"halves", halves_that_choose_differently},
+      {"one_long_sum", one_long_sum},
+      {"first_sum_on_a_copy_meets_finalize", first_sum_on_a_copy_meets_finalize},
   };
   const auto scene = scenes.at(argv[1]);
   int provided = 0;

@@ -2,6 +2,18 @@
 
 #include "boundary.hpp"
 
+// Fortran's buffers may be the compiler's copies, so that a call in place does not look like one.
+// If the output holds any value but 0 that the input holds too, or either is over 1 MiB, a failure
+// leaves it as it was.
+struct gridcast::client::FortranAccess {
+  static Request start(Communicator& communicator, const Call& call, bool may_be_packed) {
+    return communicator.start_with(call, may_be_packed);
+  }
+  static Outcome run(Communicator& communicator, const Call& call, bool may_be_packed) {
+    return communicator.run_with(call, may_be_packed);
+  }
+};
+
 namespace gridcast::c {
 namespace {
 
@@ -53,14 +65,15 @@ Call translated(const Communicator& communicator, const gridcast_call* call) {
 }
 
 // With nowhere to keep a request, the call is refused, and its outcome is returned at once.
-gridcast_status start(Communicator& communicator, Call call, gridcast_request** request) {
+gridcast_status start(Communicator& communicator, Call call, gridcast_request** request,
+                      bool may_be_packed = false) {
   std::unique_ptr<gridcast_request> made;
   call = filled(std::move(call), [&](Call& /*call*/) {
     required(request, "the place for the request");
     made = std::make_unique<gridcast_request>();
   });
-  if (!made) return remember(communicator.run(call));
-  made->request = communicator.start(call);
+  if (!made) return remember(client::FortranAccess::run(communicator, call, may_be_packed));
+  made->request = client::FortranAccess::start(communicator, call, may_be_packed);
   *request = made.release();
   return remember(GRIDCAST_OK);
 }
@@ -174,9 +187,8 @@ gridcast_status gridcast_issue_packed(gridcast_comm* comm, const gridcast_call* 
       if (refusal != nullptr) result.refusal = *refusal != '\0' ? refusal : "no reason was given";
     });
     packed.zero_copy = zero_copy != 0;
-    packed.may_be_packed = true;
-    return request ? start(unwrap(comm), std::move(packed), request)
-                   : remember(unwrap(comm).run(packed));
+    return request ? start(unwrap(comm), std::move(packed), request, true)
+                   : remember(client::FortranAccess::run(unwrap(comm), packed, true));
   });
 }
 

@@ -109,6 +109,12 @@ int forget(MPI_Comm comm, int /*keyval*/, void* /*value*/, void* /*state*/) {
   return MPI_SUCCESS;
 }
 
+void mark_again(MPI_Comm comm) {
+  mark(comm);
+  const std::scoped_lock lock(twins().handles_mutex);
+  if (Listed* const it = listed(comm)) it->has_lost_its_mark = false;
+}
+
 bool has_lost_its_mark_here(MPI_Comm comm) {
   const std::scoped_lock lock(twins().handles_mutex);
   const Listed* const it = listed(comm);
@@ -318,7 +324,7 @@ void make_twin_of_duplicate(MPI_Comm comm, TwinId id) noexcept {
 
 Duplicating::Duplicating(MPI_Comm parent)
     : parent_(parent), lends_a_mark_(has_lost_its_mark_here(parent)) {
-  if (lends_a_mark_) mark(parent_);
+  if (lends_a_mark_) mark_again(parent_);
 }
 
 Duplicating::~Duplicating() {
@@ -339,15 +345,16 @@ Freeing::Freeing(MPI_Comm comm) : comm_(comm) {
 
 // If the host has failed, some ranks may have come to the mark before the callback that failed.
 Freeing::~Freeing() {
-  if (!has_succeeded_ && has_lost_its_mark_here(comm_)) mark(comm_);
+  if (!has_succeeded_ && has_lost_its_mark_here(comm_)) mark_again(comm_);
   std::unique_ptr<Twin> ended;  // It outlives the lock.
   const std::scoped_lock lock(twins().handles_mutex);
   Listed* const it = listed(comm_);
   if (it == nullptr || !it->is_freed_here()) return;
-  if (has_succeeded_ && it->has_lost_its_mark) {
+  // Open MPI never puts the callbacks off.
+  if (has_succeeded_ && (kForOpenMpi || it->has_lost_its_mark)) {
     ended = unlist(comm_);
   } else {
-    *it = {std::move(it->twin)};
+    it->freed_by = {};
   }
 }
 
