@@ -478,7 +478,10 @@ class Launcher::Parts {
     }
 
     rejoins_ = std::ranges::any_of(gossip_log_.launcher_statuses(), &LauncherStatus::joined);
-    if (rejoins_) tell("this machine rejoins the running job");
+    if (rejoins_) {
+      tell("this machine rejoins the running job");
+      share_.note_first_map();
+    }
     started_at_ = Clock::now();
     gossip_log_.deliver();  // What is heard before the start is old, and the rest is news.
     observer_.beginning(!rejoins_ && !gossip_log_.came_back());
@@ -592,8 +595,10 @@ class Launcher::Parts {
   void watch_joining() {
     const std::vector<LauncherStatus>& launcher_statuses = gossip_log_.launcher_statuses();
     // Each repeats it, so that it is not forgotten with the machine that said it first.
-    if (std::ranges::any_of(launcher_statuses, &LauncherStatus::joined))
+    if (std::ranges::any_of(launcher_statuses, &LauncherStatus::joined)) {
       launcher_status_.joined = true;
+      share_.note_first_map();
+    }
     if (launcher_status_.stopped || launcher_status_.joined) return;
     launcher_status_.joined = mailbox_.read(bootstrap::Mailbox::kJoined).has_value();
     launcher_status_.joining = mailbox_.any_joining();

@@ -361,10 +361,15 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   const bool had_left = mailbox.take(bootstrap::Mailbox::left(slot.process.rank)).has_value();
   const bool never_got_back =
       node.failed_after_leaving && node.death && !was_a_member && !had_left && !clean;
-  finishing_ = finishing_ || (clean && !was_a_member && !retired);
+  // A wrapper may exit with 0 though its rank was killed before it got in, or inside join().
+  const bool stayed_out = !was_a_member && !had_left && !outsider &&
+                          (job_had_a_map_ || mailbox.read(bootstrap::Mailbox::kJoined));
+  const bool had_not_left = was_a_member || stayed_out;
+  finishing_ = finishing_ || (clean && !had_not_left && !retired);
   if (!exit.expected && !finishing_ && !retired && node.restarts_left > 0) {
     exit.may_restart = clean;
-    if (!never_got_back && (!node.restarts_if_missed || exit.signal != SIGKILL)) {
+    const bool earlier_death_stands = never_got_back || (clean && stayed_out && node.death);
+    if (!earlier_death_stands && (!node.restarts_if_missed || exit.signal != SIGKILL)) {
       node.death = {slot.process, exit};
       node.failed_after_leaving = had_left;
     }
@@ -379,7 +384,7 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
     report_not_made_good(node);
   }
   exit.restarting = node.restart && !ending_;
-  if (fail_fast_ && clean && was_a_member && !exit.expected && !exit.restarting) {
+  if (fail_fast_ && clean && had_not_left && !exit.expected && !exit.restarting) {
     node.fails_if_missed = {slot.process, exit};
   }
   const bool for_good = !exit.expected && !exit.restarting;

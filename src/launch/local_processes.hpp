@@ -53,6 +53,8 @@ class LocalProcesses {
   void end(int signal);
   // Says that `kill` or `restart` faults may come, here and under the other launchers.
   void expect_kills() { expects_kills_ = true; }
+  // Says that the job has had its first map, though no rank here may have got in.
+  void note_first_map() { job_had_a_map_ = true; }
   bool holds_an_end() const;
   // After SIGCHLD, and often while it holds an end.
   void collect();
@@ -131,6 +133,7 @@ class LocalProcesses {
   int ranks_per_node_;
   bool fail_fast_;
   std::int64_t input_begins_;  // Where standard input stood at first, or -1 if it is no file.
+  bool job_had_a_map_ = false;
   bool any_ended_ = false;
   bool finishing_ = false;
   bool ending_ = false;

@@ -211,6 +211,32 @@ class Restarts(JobTest):
         self.assertTrue(within(PATIENCE, lambda: '"rank":2,"node":2,"start":1' in events.read_text()), job.output())
         self.assertEqual(self.assertEnds(job).count("is back"), 1)
 
+    def under_a_wrapper_that_hides_deaths(self, *flags):
+        """It always exits with 0. While there is a file named "doomed", one rank is killed before it has joined."""
+        return self.launch("--grid", "3x1", "--restarts", 2, "--evict-silent=false", *flags, "--", "sh", "-c",
+                           '''sh -c 'rm doomed 2> /dev/null && kill -9 $$; echo $$ > pid-$GRIDCAST_RANK; exec $0' "$0" | cat''',
+                           self.program("says_when_whole"))
+
+    def test_a_restart_that_ends_with_0_before_it_has_joined_is_restarted_again(self):
+        job = self.under_a_wrapper_that_hides_deaths()
+        wait_until(lambda: job.output().count("] whole") == 3, "the job")
+        (self.folder / "doomed").touch()
+        os.kill(int((self.folder / "pid-2").read_text()), signal.SIGKILL)
+        self.assertTrue(job.says("[2] whole again"), job.output())
+        (self.folder / "enough").touch()
+        self.assertEqual(self.assertEnds(job).count("rank 2 exited without leaving"), 2)
+
+    def test_so_is_the_first_start_on_a_machine_that_came_back(self):
+        launchers = [self.under_a_wrapper_that_hides_deaths(*self.cluster(machine, 3)) for machine in range(3)]
+        wait_until(lambda: all("] whole" in it.output() for it in launchers), "the job")
+        launchers[2].end()
+        (self.folder / "doomed").touch()
+        launchers[2] = self.under_a_wrapper_that_hides_deaths(*self.cluster(2, 3))
+        self.assertTrue(launchers[2].says("[2] whole again"), launchers[2].output())
+        (self.folder / "enough").touch()
+        for launcher in launchers:
+            self.assertEnds(launcher)
+
     def after_a_majority_is_killed(self, *arguments, restarts=2):
         job = self.launch("--grid", "3x3", "--restarts", restarts, "--isolation-timeout", "3s", "--start-timeout", "3600s",
                           "--evict-silent=false", "--event-log", "events", "--", self.program("saves_when_isolated"), *arguments)
