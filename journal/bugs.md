@@ -242,6 +242,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [The ocean counted a copied checkpoint twice](bug-ocean-counts-a-copied-checkpoint-twice.md)
 - [One failed `fork()` at a restart killed the whole job](bug-failed-fork-at-a-restart-kills-the-job.md)
 - [The launcher overrode `listen` in a variable or the settings file](bug-launcher-overrides-listen.md)
+- [With `listen` set, no job of several nodes started on one machine](bug-listen-breaks-a-job-on-one-machine.md)
 - [A machine that came back with a wrong setting could not be brought back by the right command](bug-corrected-rerun-gets-the-wrong-settings.md)
 - [`--fail-fast` ignored ranks that died with their launcher](bug-fail-fast-ignores-a-lost-machine.md)
 - [`--fail-fast` missed ranks whose launcher was run again at once](bug-fail-fast-misses-a-quick-return.md)

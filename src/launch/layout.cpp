@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <asio/io_context.hpp>
 #include <asio/ip/address.hpp>
+#include <asio/ip/tcp.hpp>
+#include <set>
 
 #include "config/quantities.hpp"
 #include "config/settings.hpp"
@@ -153,6 +156,28 @@ bool is_any_address(const std::string& host) {
   return asio::ip::make_address(host, unreadable).is_unspecified();
 }
 
+// For a job on this machine alone whose nodes all listen on one address, and so cannot share a
+// port. The kernel picks ports that are free on every address, so that other jobs are not in the
+// way.
+Wiring addresses_at(const std::string& listen, std::size_t nodes) {
+  constexpr std::size_t kTriesForEach = 100;
+  using asio::ip::tcp;
+  const tcp::endpoint any_port(listen.find(':') == std::string::npos ? tcp::v4() : tcp::v6(), 0);
+  const std::string host = is_any_address(listen) ? "127.0.0.1" : listen;
+  asio::io_context io;
+  std::set<std::uint16_t> ports;
+  Wiring addresses;
+  for (std::size_t tries = 0; addresses.size() < nodes; ++tries) {
+    if (tries == kTriesForEach * nodes) {
+      throw std::invalid_argument("too few ports are free for `listen`; choose some with --port");
+    }
+    // Closed at once, since there may be more nodes than this process may have descriptors.
+    const std::uint16_t port = tcp::socket(io, any_port).local_endpoint().port();
+    if (ports.insert(port).second) addresses.push_back({{host, port}});
+  }
+  return addresses;
+}
+
 }  // namespace
 
 JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
@@ -161,9 +186,12 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
       job.cluster.machine.empty() ? this_task() : std::nullopt;
   tasks = task.has_value();
   Hosts hosts = find_hosts(job.cluster, addresses, task);
-  if (hosts.empty()) {
-    hosts = {"127.0.0.1"};
-    if (job.cluster.first_port == 0) addresses = config::loopback_addresses(nodes);
+  const config::Settings given = given_settings(job);
+  const bool alone = hosts.empty();
+  if (alone) hosts = {"127.0.0.1"};
+  if (alone && job.cluster.first_port == 0) {
+    addresses = given.listen.empty() ? config::loopback_addresses(nodes)
+                                     : addresses_at(given.listen, nodes);
   }
 
   // Each launcher has a port of its own, and each host's nodes have the ports after all those.
@@ -171,7 +199,6 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   machines = list_machines(hosts, task ? task->count : hosts.size(), first_port);
   if (!job.cluster.wiring.empty())
     refuse_launchers_ports(addresses, hosts, machines.size(), first_port);
-  const config::Settings given = given_settings(job);
   job_name = given.job_name;
   if (job_name.empty()) {
     // Hosts count as they were written, since machines may resolve a name differently.
@@ -192,7 +219,7 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   }
   // This machine's nodes are then not to be found at its loopback name.
   const bool listens_elsewhere =
-      listen_everywhere && !given.listen.empty() && !is_any_address(given.listen);
+      (alone || listen_everywhere) && !given.listen.empty() && !is_any_address(given.listen);
   std::map<std::string, std::size_t> ports_taken;
   for (std::size_t node = addresses.size(); node < nodes; ++node) {
     const std::string& host = machines[machine_of_node[node]].address.host;

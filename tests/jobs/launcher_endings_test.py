@@ -752,6 +752,20 @@ class AMachineWhoseOwnNameIsLoopback(JobTest):
             self.assertEnds(launcher)
 
 
+class ListenOnOneMachine(JobTest):
+    def sum(self, *flags, **options):
+        return self.launch("--grid", "2x2", "--transport", "tcp", "--evict-silent=false", *flags, "--", self.built("examples/sum_cpp"), **options)
+
+    def test_jobs_run_side_by_side_wherever_they_listen(self):
+        own = f"{self.network}.7"
+        for job in (self.sum("--listen", "0.0.0.0"), self.sum("--listen", "127.0.0.1"), self.sum("--listen", own),
+                    self.sum(variables={"GRIDCAST_LISTEN": own})):
+            self.assertEnds(job)
+
+    def test_nodes_are_called_where_they_listen_with_a_port_given_too(self):
+        self.assertEnds(self.sum("--listen", f"{self.network}.7", "--port", self.port))
+
+
 class BadInput(JobTest):
     def check_refused(self, reason, *flags):
         job = self.launch("--grid", "1x2", *flags, "--", "touch", "started")

@@ -1,0 +1,12 @@
+# With `listen` set, no job of several nodes started on one machine
+
+**How it showed.** An independent tester ran `gridcast run --grid 2x2 --listen 0.0.0.0`, and likewise with `::` and `127.0.0.1`. The ranks could not listen, or called the wrong node, and the job failed (11 of 11).
+
+**Cause.** On one machine, all nodes have one port, each on a loopback address of its own. `listen` gave them all the same address too.
+With `--port` they had ports of their own, but were called at 127.0.0.1, whatever `listen` said.
+
+**Fix.** With `listen` and no `--port`, each node gets a free port that the kernel picks, so several such jobs can run at once. Nodes are called at the address in `listen`, or at 127.0.0.1 if that stands for all addresses.
+
+**Tests.** `jobs.ListenOnOneMachine.jobs_run_side_by_side_wherever_they_listen` and `nodes_are_called_where_they_listen_with_a_port_given_too`. Both fail without the fix. The tester's script passes.
+
+**Cost.** Another program can take such a port in the moment before the launcher reserves it. The job is then refused with 2, before anything starts.
