@@ -29,7 +29,7 @@ Tests, in `jobs.Restarts`: `a_rank_that_fails_after_leaving_is_restarted_for_the
 The first test of all no longer asks that nothing is restarted, which was the mistake. It asks instead that only the failed rank is blamed.
 
 Another independent tester ran 152 real jobs with failures after leaving, under one to four launchers. No rank that saved was killed, none hung, the launchers agreed, and the code was 0 exactly if every rank's last life ended with 0.
-One job gave the code of a restarted rank whose `join()` timed out, though another rank had failed for good 6 s before. That is not explained.
+One job gave the code of a restarted rank whose `join()` timed out, though another rank had failed for good 6 s before. That was [explained and mended later](bug-latecomer-is-blamed-first.md).
 But with the cure as first written, a rank that had saved and exited with 0 was run again in vain, and so emptied a file that it opens at its start (6 of 6; 0 of 3 before the cure; `a1d7ac8` killed it before it saved).
 The tester found the test's old assertion wrong by the documents at `a1d7ac8`, which promise a restart until a rank has finished. The new test still fails if the saver is killed, and asks more about the blame.
 It is weaker in one way: neither it nor seven related tests fail if the node is restarted after another node's rank has finished.

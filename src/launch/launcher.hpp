@@ -27,6 +27,7 @@ struct Exit {
   bool restarting = false;
   bool had_a_call_open = false;  // That is a death, whatever the code.
   bool may_restart = false;      // It had code 0 and had not left. It restarts if the job goes on.
+  bool never_got_in = false;     // The job had begun, and its join() failed or was never called.
   Epoch told_of{};  // On several machines: the latest map under which a call of its had failed.
 
   int status() const;            // As a shell gives it.

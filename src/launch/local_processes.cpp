@@ -389,6 +389,7 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   }
   const bool for_good = !exit.expected && !exit.restarting;
   const bool was_joining = mailbox.take(bootstrap::Mailbox::joining(slot.process.rank)).has_value();
+  exit.never_got_in = stayed_out && !was_joining;
   if (for_good && !deserter_) deserter_ = {slot.process.rank, exit, was_joining};
   observer_.ended(slot.process, exit);
   if (!node.restart || ending_ || node.running()) return;

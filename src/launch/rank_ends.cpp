@@ -26,14 +26,15 @@ std::vector<RankFailure> in_order(std::vector<RankFailure> all) {
 
 std::string RankEnds::failed(const ProcessInfo& process, const Exit& exit, std::string story) {
   succeeded_.erase(process.rank);
-  return base::to_printable(
-      Line(RankFailure{.epoch = std::max(exit.told_of, epoch_at_start_[process.rank]),
-                       .stamp = ++clock_,
-                       .rank = process.rank,
-                       .node = process.node,
-                       .code = exit.status(),
-                       .restarting = exit.restarting,
-                       .story = std::move(story)}));
+  // A rank that never got in was told of no map, however late it fails, and has caused none.
+  const Epoch earliest = exit.never_got_in ? latest_epoch_ : epoch_at_start_[process.rank];
+  return base::to_printable(Line(RankFailure{.epoch = std::max(exit.told_of, earliest),
+                                             .stamp = ++clock_,
+                                             .rank = process.rank,
+                                             .node = process.node,
+                                             .code = exit.status(),
+                                             .restarting = exit.restarting,
+                                             .story = std::move(story)}));
 }
 
 std::string RankEnds::successes() {

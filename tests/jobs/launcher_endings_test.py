@@ -154,9 +154,9 @@ class Restarts(JobTest):
         job.must_say("is being restarted")
         return job
 
-    def logged(self, event):
+    def logged(self, event, log="events"):
         """The ranks of these events, so far."""
-        lines = (self.folder / "events").read_text().split("\n")[:-1]
+        lines = (self.folder / log).read_text().split("\n")[:-1]
         return sorted(it["rank"] for it in map(json.loads, lines) if it["event"] == event)
 
     def end(self, rank, code):
@@ -201,6 +201,23 @@ class Restarts(JobTest):
         self.await_leavers(8)
         (self.folder / "save").touch()
         self.assertIn("1 rank failed; first, rank 1 ", self.assertEnds(job, 3))
+
+    def test_a_restart_that_never_gets_in_is_not_blamed_before_an_earlier_failure(self):
+        # Rank 1 dies in the job, so rank 0 has been told of a later map when it fails.
+        script = """[ $GRIDCAST_RANK = 1 ] && [ -e first-life ] && { until [ -e late ]; do sleep 0.05; done; exit 9; }
+                    "$0" dies || exit; [ $GRIDCAST_RANK != 0 ] || { until [ -e fail ]; do sleep 0.05; done; exit 5; }"""
+        launchers = [self.launch("--grid", "3x2", "--restarts", 1, "--evict-silent=false", *self.cluster(machine, 2), "--event-log", f"events-{machine}",
+                                 "--", "sh", "-c", script, self.program("saves_after_leaving")) for machine in range(2)]
+        launchers[0].must_say("is being restarted")
+        (self.folder / "save").touch()
+        # The first launcher restarts nothing once one of its ranks has finished.
+        wait_until(lambda: 2 in self.logged("end", "events-0"), "a finish")
+        (self.folder / "fail").touch()
+        for launcher in launchers:
+            launcher.must_say("exited with code 5")
+        (self.folder / "late").touch()
+        for launcher in launchers:
+            self.assertIn("2 ranks failed; first, rank 0 ", self.assertEnds(launcher, 5))
 
     def test_an_evicted_rank_that_exits_with_0_does_not_turn_restarts_off(self):
         job = self.launch("--grid", "3x3", "--restarts", 1, "--evict-silent=false", "--event-log", "events", "--",
