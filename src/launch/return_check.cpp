@@ -9,8 +9,7 @@ constexpr std::size_t kTicksBetweenAsking = 20;
 // A launcher that thaws first reads the beats that were sent while it was frozen.
 constexpr std::size_t kStaleTicks = 5;
 
-std::optional<NodeCount> those_at_work(const std::vector<bootstrap::AdminReply>& replies,
-                                       std::size_t grid_size) {
+const engine::Status* with_latest_map(const std::vector<bootstrap::AdminReply>& replies) {
   const engine::Status* latest = nullptr;
   for (const bootstrap::AdminReply& reply : replies) {
     const std::optional<engine::Status>& status = reply.status;
@@ -18,6 +17,22 @@ std::optional<NodeCount> those_at_work(const std::vector<bootstrap::AdminReply>&
       latest = &*status;
     }
   }
+  return latest;
+}
+
+bool has_a_node_in_map(const JobLayout& layout, std::size_t machine, const engine::Status& status) {
+  for (std::size_t node = 0; node < layout.machine_of_node.size(); ++node) {
+    if (layout.machine_of_node[node] == machine &&
+        std::ranges::count(status.dead, node_id(node)) == 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::optional<NodeCount> those_at_work(const std::vector<bootstrap::AdminReply>& replies,
+                                       std::size_t grid_size) {
+  const engine::Status* const latest = with_latest_map(replies);
   if (latest == nullptr) return std::nullopt;
   NodeCount count{.epoch = latest->epoch, .map_size = grid_size - latest->dead.size()};
   for (const bootstrap::AdminReply& reply : replies) {
@@ -101,7 +116,10 @@ void ReturnCheck::ask_nodes(std::vector<Introduction> newcomers) {
     refuses_a_half_ = false;
     for (const Introduction& newcomer : newcomers) {
       if (is_half ? !gossip_log_.seen_to_go(newcomer.machine) : !count || count->lacks_majority()) {
-        refuses_a_half_ = is_half;
+        // The half does not wait for a machine that its map has dropped.
+        if (is_half && has_a_node_in_map(layout_, newcomer.machine, *with_latest_map(replies))) {
+          refuses_a_half_ = true;
+        }
         gossip_log_.refuse(newcomer, "too few of its nodes are at work for it to go on");
       } else if (objection(newcomer).empty()) {
         gossip_log_.admit(newcomer);

@@ -254,6 +254,25 @@ class HalfUnderALauncher(JobTest):
         kill_together([paused, *self.pids_of(5, [3])])
         self.assertTrue(launchers[0].says(WAITS), launchers[0].output())
 
+    def test_are_awaited_though_a_machine_outside_the_map_is_refused(self):
+        self.grid = ("--grid", "3x1", "--evict-silent=false")
+        launchers = [self.machine(number, *self.cluster(number, 3), "--state", f"state-{number}") for number in range(3)]
+        for rank, launcher in enumerate(launchers):
+            launcher.must_say(f"[{rank}] whole")
+        freeze([launchers[2].pid])  # So nobody sees it go.
+        self.kill_ranks(2, [2])
+        for launcher in launchers[:2]:
+            launcher.must_say(f"{self.network}.3 has fallen silent")
+        launchers[2].end()
+        wait_until(lambda: self.spawn(GRIDCAST, "status", "state-0").says("torus without node 2"), "a map without it")
+        self.kill_ranks(1, [1])
+        launchers[1].must_say("was ended by SIGKILL")
+        launchers[2] = self.machine(3, *self.cluster(2, 3))
+        launchers[2].must_say("too few of its nodes are at work")
+        self.assertIsNone(launchers[0].exit_code(10), launchers[0].output())
+        self.assertEnds(self.machine(4, *self.cluster(1, 3)))
+        self.assertFinishes(*launchers)
+
 
 if __name__ == "__main__":
     main()
