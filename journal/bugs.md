@@ -241,6 +241,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Under `--restarts`, a rank that had saved its results and exited with 0 was run again](bug-restart-reruns-a-rank-that-has-finished.md)
 - [A restarted rank that ended with 0 before it had joined turned all restarts off](bug-unjoined-restart-turns-restarts-off.md)
 - [A restarted rank that never got in was blamed before ranks that had failed earlier](bug-latecomer-is-blamed-first.md)
+- [On one machine, the launcher blames a rank that only followed a slow death](bug-one-machine-blames-a-follower.md) **open**
 - [The ocean counted a copied checkpoint twice](bug-ocean-counts-a-copied-checkpoint-twice.md)
 - [One failed `fork()` at a restart killed the whole job](bug-failed-fork-at-a-restart-kills-the-job.md)
 - [The launcher overrode `listen` in a variable or the settings file](bug-launcher-overrides-listen.md)

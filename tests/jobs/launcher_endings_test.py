@@ -364,6 +364,26 @@ class RestartsThatCannotFork(JobTest):
         self.assertEnds(self.job("--start-timeout", "2s", program=("sh", "-c", "touch no-fork; exit 3")), 3)
 
 
+class Blame(JobTest):
+    def check_a_slow_death(self, *flags_of_machines):
+        """Rank 1 leaves the others' call to fail, and is slow to end with 3. They give up with 1."""
+        (self.folder / "save").touch()
+        script = '"$0" dies && exit 1; until [ -e late ]; do sleep 0.05; done; exit 3'
+        launchers = [self.launch("--grid", "2x2", "--evict-silent=false", *flags, "--", "sh", "-c", script,
+                                 self.program("saves_after_leaving")) for flags in flags_of_machines]
+        launchers[0].must_say("exited with code 1")
+        (self.folder / "late").touch()
+        for launcher in launchers:
+            self.assertEnds(launcher, 3)
+
+    def test_goes_to_a_rank_that_is_slow_to_die_and_not_to_those_that_follow(self):
+        self.check_a_slow_death(self.cluster(0, 2), self.cluster(1, 2))
+
+    @known_issue
+    def test_and_does_so_on_one_machine_too(self):
+        self.check_a_slow_death([])
+
+
 class ComingBack(JobTest):
     def on(self, machine, *flags):
         return self.launch("--grid", "3x2", "--evict-silent=false", *self.cluster(machine, 3), *flags, "--",
