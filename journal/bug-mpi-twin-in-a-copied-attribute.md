@@ -24,3 +24,6 @@ And as before the fix, a job under Open MPI hung (3 of 3) if its ranks had made 
 **A bug of the fix.** Under Open MPI, a duplication in a delete callback puts the attribute back for a while. If a copy callback duplicated the same parent meanwhile, that took it away again. An independent tester's job then
 aborted, or gave 4 for a sum of 1 on a later communicator with the same handle. The table now notes that the attribute is back, and drops a twin after any free that succeeds under that host.
 `openmpi.Calls.a_copy_callback_may_duplicate_its_parent_inside_a_delete_callback` fails without that.
+
+The hang after a jump is fixed too: the attribute is now put back as soon as a callback has failed, before the error handler runs. That needs an Open MPI that lets the drop-in hear of the failure, as Debian's does.
+`openmpi.Calls.another_thread_may_sum_after_a_jump_out_of_a_free_that_failed` fails without it.

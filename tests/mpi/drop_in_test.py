@@ -102,10 +102,15 @@ class Calls(MpiTest):
         self.assertEqual(self.calls(self.scene("window_in_a_copy_callback")), (8, 0))
 
     def test_one_rank_may_duplicate_in_a_delete_callback_and_the_others_before_it(self):
-        self.assertEqual(self.calls(self.scene("one_rank_duplicates_in_a_delete_callback")), (128, 0))
+        self.assertEqual(self.calls(self.scene("one_rank_duplicates_in_a_delete_callback")), (512, 0))
 
     def test_a_copy_callback_may_duplicate_its_parent_inside_a_delete_callback(self):
-        self.assertEqual(self.calls(self.scene("nested_duplicates_in_a_delete_callback")), (128, 0))
+        self.assertEqual(self.calls(self.scene("nested_duplicates_in_a_delete_callback")), (512, 0))
+
+    def test_another_thread_may_sum_after_a_jump_out_of_a_free_that_failed(self):
+        if HOST == "mpich":
+            self.skipTest("its free does not fail")
+        self.assertEqual(self.calls(self.scene("thread_sums_after_a_jump")), (256, 0))
 
     def test_an_error_handler_may_jump_out_of_a_free(self):
         self.assertEqual(self.calls(self.scene("error_handler_jumps_out_of_a_free")), (12, 0))

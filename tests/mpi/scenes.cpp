@@ -857,7 +857,7 @@ int sum_on_duplicates(MPI_Comm comm, int /*key*/, void* /*value*/, void* /*state
 
 // Under Open MPI, the key's number decides whether its callback runs before the drop-in's own.
 void one_rank_duplicates_in_a_delete_callback() {
-  for (int made = 0, key = 0; made < 16; ++made) {
+  for (int made = 0, key = 0; made < 64; ++made) {
     MPI_Comm_create_keyval(MPI_COMM_DUP_FN, sum_on_duplicates, &key, nullptr);
     MPI_Comm parent = split(0);
     if (rank == 0) MPI_Comm_set_attr(parent, key, nullptr);
@@ -879,7 +879,7 @@ void nested_duplicates_in_a_delete_callback() {
     MPI_Comm_dup(parent, &inner);
     return MPI_Comm_free(&inner);
   };
-  for (int made = 0, key = 0; made < 16; ++made) {
+  for (int made = 0, key = 0; made < 64; ++made) {
     MPI_Comm_create_keyval(copy, sum_on_duplicates, &key, nullptr);
     MPI_Comm parent = split(0);
     MPI_Comm_set_attr(parent, key, nullptr);
@@ -916,6 +916,26 @@ void error_handler_jumps_out_of_a_free() {
     if (comm == MPI_COMM_NULL) comm = split(0);
     sum_ones(comm);
     MPI_Comm_free(&comm);
+  }
+}
+
+// Ranks' keys have different numbers, so the drop-in's own callback has run on only some.
+void thread_sums_after_a_jump() {
+  const auto on_free = [](MPI_Comm, int, void*, void*) -> int { return MPI_ERR_OTHER; };
+  static int key = 0;
+  for (int unused = 0; unused < 7 * rank; ++unused)
+    MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, MPI_COMM_NULL_DELETE_FN, &key, nullptr);
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  MPI_Comm_create_errhandler(jump_to_before_the_free, &handler);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, handler);
+  for (static int made = 0; made < 64; ++made) {
+    MPI_Comm_create_keyval(MPI_COMM_DUP_FN, on_free, &key, nullptr);
+    MPI_Comm parent = split(0);
+    MPI_Comm_set_attr(parent, key, nullptr);
+    static MPI_Comm comm = MPI_COMM_NULL;
+    MPI_Comm_dup(parent, &comm);
+    if (setjmp(before_the_free) == 0) MPI_Comm_free(&comm);
+    std::thread([] { sum_ones(comm); }).join();
   }
 }
 // NOLINTEND(cert-err52-cpp)
@@ -1384,6 +1404,7 @@ int main(int argc, char** argv) {
       {"one_rank_duplicates_in_a_delete_callback", one_rank_duplicates_in_a_delete_callback},
       {"error_handler_jumps_out_of_a_free", error_handler_jumps_out_of_a_free},
       {"nested_duplicates_in_a_delete_callback", nested_duplicates_in_a_delete_callback},
+      {"thread_sums_after_a_jump", thread_sums_after_a_jump},
       {"failing_delete_callback", failing_delete_callback},
       {"all_hold_a_session", [] { session_outlives_finalize(true); }},
       {"one_holds_a_session", [] { session_outlives_finalize(rank == 3); }},
@@ -1421,7 +1442,8 @@ int main(int argc, char** argv) {
   int provided = 0;
   const bool has_threads = scene == threads || scene == threads_sum_floats ||
                            scene == worker_at_exit || scene == operation_waits_for_a_lock ||
-                           scene == two_threads_meet_a_new_parent;
+                           scene == two_threads_meet_a_new_parent ||
+                           scene == thread_sums_after_a_jump;
   MPI_Init_thread(&argc, &argv, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);

@@ -126,6 +126,8 @@ extern "C" GRIDCAST_API int ompi_attr_delete_all(int kind, void* object, void* a
       reinterpret_cast<decltype(&ompi_attr_delete_all)>(dlsym(RTLD_NEXT, __func__));
   const int code = next(kind, object, attributes);
   if (object == MPI_COMM_SELF) end_service();
+  if (code != MPI_SUCCESS && !in_forked_child())
+    Freeing::note_failure(static_cast<MPI_Comm>(object));
   return code;
 }
 #endif

@@ -343,9 +343,13 @@ Freeing::Freeing(MPI_Comm comm) : comm_(comm) {
   }
 }
 
-// If the host has failed, some ranks may have come to the mark before the callback that failed.
+// Some ranks may have come to the mark before the callback that failed.
+void Freeing::note_failure(MPI_Comm comm) {
+  if (has_lost_its_mark_here(comm)) mark_again(comm);
+}
+
 Freeing::~Freeing() {
-  if (!has_succeeded_ && has_lost_its_mark_here(comm_)) mark_again(comm_);
+  if (!has_succeeded_) note_failure(comm_);
   std::unique_ptr<Twin> ended;  // It outlives the lock.
   const std::scoped_lock lock(twins().handles_mutex);
   Listed* const it = listed(comm_);

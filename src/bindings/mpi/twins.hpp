@@ -132,6 +132,8 @@ class Freeing {
 
   // Otherwise the communicator lives on.
   void succeed() { has_succeeded_ = true; }
+  // A delete callback has failed, and the error handler that comes next may never return.
+  static void note_failure(MPI_Comm comm);
 
  private:
   MPI_Comm comm_;
