@@ -12,3 +12,6 @@ Forms of assumed shape for each rank would tell them apart, but would make an as
 **Test.** `jobs.Fortran.so_is_an_empty_part_or_expression` fails without the fix. `both_buffers_may_be_empty_parts` is expected to fail.
 
 **Cost.** None.
+
+An independent tester of the fix found that `gather_any_rank` and `scatter_any_rank` still refused a rank other than the root whose two buffers were both empty parts, though `counts` showed it. The buffer that only the root
+uses now counts as holding nothing elsewhere. `jobs.Fortran.so_is_an_empty_part_or_expression` fails without that.

@@ -18,3 +18,6 @@ It is done in the client and not in the module, which could not have put an outp
   and cannot be avoided: those bytes and addresses are just what a wrapper passes on for a call in place. Nothing of the failed call is ever in such an output.
 - A Fortran call that did not already work on copies makes one of its output, unless that is all zeros or overlaps the input. That goes for `zero_copy` too. It was not timed.
 - A failure builds a table of the smaller buffer's values, of up to 3 MiB. With no memory for that, or [if a buffer is over 1 MiB](bug-fortran-failure-makes-the-root-late.md), the output is left as it was.
+
+**Still open.** The saved promise A9 says that a separate output is zeroed, so what this costs is listed as a known issue. `jobs.Fortran.a_failure_zeroes_a_separate_output_that_equals_the_input`
+and `a_failure_zeroes_a_long_separate_output` are expected to fail.

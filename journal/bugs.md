@@ -133,7 +133,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Through a module of the program's own, Fortran's generic calls picked other forms](bug-fortran-forms-reversed-through-a-module.md)
 - [Fortran's `start` refuses a scalar of a derived type](bug-fortran-start-refuses-derived-scalars.md) **open**
 - [Fortran's `gridcast_buffer` moved the program's allocatable array](bug-fortran-start-moves-an-allocatable-array.md) **open**
-- [A failure zeroed the input of a Fortran call in place on `cells%depth`](bug-fortran-in-place-part-zeroed-by-a-failure.md)
+- [A failure zeroed the input of a Fortran call in place on `cells%depth`](bug-fortran-in-place-part-zeroed-by-a-failure.md) **open**
 - [After one failure of a long call, a Fortran root was late for every retry](bug-fortran-failure-makes-the-root-late.md)
 - [Optimized Fortran read a request's output before the wait](bug-fortran-request-output-stale.md)
 - [Fortran refused an empty part or expression](bug-fortran-empty-part-is-refused.md) **open**

@@ -125,6 +125,14 @@ class Fortran(JobTest):
                 self.assertIsNotNone(job.exit_code(), job.output())
                 self.assertEqual(job.output().count("passed"), 2 if fault == "death" else 3, job.output())
 
+    @known_issue
+    def test_a_failure_zeroes_a_separate_output_that_equals_the_input(self):
+        self.check_known("equal_output")
+
+    @known_issue
+    def test_a_failure_zeroes_a_long_separate_output(self):
+        self.check_known("long_output")
+
     def ending_of(self, case):
         job = self.launch("--grid", "1x2", "--", self.built("tests/jobs/copies_fortran"), case)
         self.assertNotEqual(job.exit_code(), 0, job.output())

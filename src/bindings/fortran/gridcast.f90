@@ -466,6 +466,8 @@ contains
     holds_nothing = all(counts == 0)
     if (size(counts) /= comm%size()) return
     if (gathers .eqv. is_input) holds_nothing = counts(comm%rank() + 1) == 0
+    if ((gathers .neqv. is_input) .and. comm%rank() /= what%root) &
+      holds_nothing = holds_nothing .or. any(what%collective == [gridcast_gather, gridcast_scatter])
   end function
 
   logical function sends(comm, what)

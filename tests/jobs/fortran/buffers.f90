@@ -25,6 +25,8 @@ program buffers
   if (which == "empty") call empty_sections()
   if (which == "empty_parts") call empty_parts()
   if (which == "two_empty_parts") call two_empty_parts()
+  if (which == "equal_output") call failed_sum(1, 1d0)
+  if (which == "long_output") call failed_sum(2**17 + 1, -1d0)
   if (which == "component") call component()
   if (which == "components_in_array") call components_in_array()
   if (which == "components_in_blocks") call components_in_blocks()
@@ -148,11 +150,35 @@ contains
     call expect(outcome%ok() .and. all(cells%depth == 2), "a share or none")
     call world%allgather_any_rank(cells%depth, whole, [3, 0], outcome)
     call expect(outcome%ok() .and. all(whole == 2), "a block or none")
+    call parts_on_the_root_alone()
     call world%allreduce(2*none, total, gridcast_sum, outcome)
     call expect(outcome%ok(), "a sum of an empty expression")
     call world%allgather(none, cells(:0)%depth, outcome=outcome)
     call expect(outcome%ok(), "no blocks")
     call share_assumed_size(whole)
+  end subroutine
+
+  subroutine parts_on_the_root_alone()
+    type :: cell
+      real(8) :: depth, salt
+    end type
+    type(cell), allocatable :: cells(:), global(:)
+    allocate (cells(merge(3, 0, rank == 0)), global(merge(3, 0, rank == 0)), source=cell(0, 0))
+    cells%depth = 7
+    call world%gather_any_rank(cells%depth, global%depth, 0, [3, 0], outcome)
+    call expect(outcome%ok() .and. all(global%depth == 7), "a gather into a part")
+    call world%scatter_any_rank(global%depth, cells%salt, 0, [3, 0], outcome)
+    call expect(outcome%ok() .and. all(cells%salt == 7), "a scatter from a part")
+  end subroutine
+
+  subroutine failed_sum(length, earlier)
+    integer, intent(in) :: length
+    real(8), intent(in) :: earlier
+    real(8), allocatable :: mine(:), total(:)
+    allocate (mine(length), source=1d0)
+    allocate (total(length), source=earlier)
+    call world%allreduce(mine, total, merge(gridcast_max, gridcast_sum, rank == 0), outcome)
+    call expect(all(total == 0), "a zeroed output")
   end subroutine
 
   subroutine share_assumed_size(a)
