@@ -56,3 +56,18 @@ On another starved host, a tester saw a node behind a dying one evicted with onl
 `launch.OnCall.AWarningNamesTheHostAtTheFarEndOfALink` timed out in 14 of 200 runs on that host, and in none of 150 otherwise. On one starved core its link is cut in about half of the runs, at `e07fd12` too.
 
 The MPI tests' `random_calls`, with seeds 2 and 3, timed out for a tester under Open MPI alone, without the drop-in. That was not looked into.
+
+## A benchmark's digests that differed between machines
+
+In 2 of 119 runs of `bench` on several machines with faults, one machine's result gave another `digest` than the rest for one gather or scatter, shortly before a node was evicted.
+No rank's own check found a wrong byte. By reading, that digest sums the parts of the ranks whose reports have come when the timestep is settled, and the report of a rank that misses the closing barrier
+may reach some launchers in time and not others. That was not shown, and nothing was changed.
+
+## Leads that nobody has followed
+
+Independent testers saw or read these, and had no time to make them repeat.
+
+- A finished job waited, it seems for `start-timeout`, if a machine came back too late, if one rank of a restarted node died before joining, or if a rank skipped a second `join()`.
+- Fortran's packed copies escape the check that a call does not use an open request's output.
+- Python refuses `b""` for a buffer that only the root uses.
+- Making and freeing many communicators under MPICH was still going on after 70 s on crowded cores.
