@@ -15,3 +15,6 @@ Forms of assumed shape for each rank would tell them apart, but would make an as
 
 An independent tester of the fix found that `gather_any_rank` and `scatter_any_rank` still refused a rank other than the root whose two buffers were both empty parts, though `counts` showed it. The buffer that only the root
 uses now counts as holding nothing elsewhere. `jobs.Fortran.so_is_an_empty_part_or_expression` fails without that.
+
+**An independent check.** The first case passes. After that second fix, so do 33 valid calls with empty parts and expressions, of which some have two dimensions or a root that owns nothing. Ten calls that would
+use an `a(0:*)`, and three with an array that is not allocated, are all refused.

@@ -13,3 +13,5 @@ A routine of the program's that returns with a request open must itself declare 
 **Test.** `jobs.Fortran.an_optimized_program_reads_a_requests_output_after_the_wait` fails without the fix. It also passed, by hand, with the module and the program optimized together by `-O3 -flto`.
 
 **Cost.** Programs must be compiled again.
+
+**An independent check.** The first case passes in all five builds. So did the requests of a program built with `-O2`, copying and `zero_copy`, closed by `wait` or by `test`, under kills and pauses.
