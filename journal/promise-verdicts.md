@@ -305,6 +305,64 @@ Four bugs were new, and had no test on that commit. Each repeated on real proces
 Of 59 reproducers of earlier bugs in the core and the runtime, 57 held. One no longer builds, and one needs ThreadSanitizer. Five of the 57 need their cores to themselves, and were first run by mistake beside other jobs.
 Three then showed evictions, false cuts or a stall, and two could not run. Four held on cores of their own, and the fifth beside light jobs.
 
+## An independent check of `fcd28e5`, `8904da2` and `4aeb7c8`
+
+An independent tester ran the check with seeds from 700000. The checker found 28 of 28 forged records.
+
+| commit | random jobs | collectives | faults | besides |
+| --- | --- | --- | --- | --- |
+| `fcd28e5` | 116, from all 21 families | 387,774 | 2,993 | 35 set pieces; 50 tests of known issues; 44 reproducers of earlier bugs in the core and the runtime |
+| `fcd28e5` | 1, on 32x32 | 96 | 12 | 24,072 plans of random grids, most of them damaged, which were all proved |
+| `8904da2` | 36 | 152,179 | 786 | 7 set pieces |
+| `4aeb7c8` | 32 | 105,909 | 794 | 5 set pieces |
+
+A second program and checker kept calls open on up to 70 splits and subgroups at once, with late ranks, under faults: 35 jobs on the first two commits, with 1,204,149 collectives, 761 faults and 7,247 admissions to a communicator.
+A third split, reopened and dropped communicators at random, with deadlines, through 2,805 starts and rejoins in 32 jobs. Two of those ended early, as they had taken half of the nodes with the lowest.
+**None of these jobs gave a wrong or partial result.** But three bugs were new, and the first two were found by reading. The third program missed the first, though it could reach it.
+
+- **A subgroup that was opened again gave its children the old one's ids** (A1, A2, C4, M11, E7), in every run on the first two commits: one allgather succeeded with different bytes on two ranks. Other forms aborted both ranks, or lost the child.
+  [It was fixed](bug-subgroup-child-id-reused.md). On `4aeb7c8` the second opening is refused, and none of the four forms shows.
+- **`reopen()` gave the older of two namesakes** (M13), in 3 of 6 programs. [It was fixed](bug-reopen-misorders-a-split-made-while-away.md), and all 6 held on `8904da2`.
+- **A rank that came back got `membership_changed` for a subgroup that its earlier self had opened, and `refused` when it asked again** (C3), in seed 700411 on `4aeb7c8`, which held in 3 more runs, and in 3 of 3 runs of a small program. The first failure is not kept, and names the rank in `left()` alone (M2).
+  No other rank is calling then, and no data is wrong. It had no test on that commit.
+
+*Known* means that its tests among the README's known issues showed it on `fcd28e5`. All 50 that were run did. Those of Fortran, Python and the drop-in were not run. The counts are the first checker's, over all three commits.
+
+| promise | verdict | evidence |
+| --- | --- | --- |
+| A1, E3 | **broken**, known | `Unwinding.nor_does_one_that_is_zero_copy` and its like. A1 also by the ids above, until their fix. Held for 3,169,086 outputs, 13,200 exceptions beside open calls, and a broadcast of 4.3 GiB. |
+| A2, C4, M11, E7 | were **broken**; fixed since | The ids above. Held for 645,958 collectives, in 255,373 and 10,572 checks, after 629 restarts with six kinds of disk, and for 6,191 endings. E7 is still broken by the known `Unwinding.a_table_that_is_unmapped_does_not_crash_its_rank`. |
+| A3 to A12, A14 to A16, D1 | held | 208,877 sums' bits; 156,774 repeats, and 6,256 across jobs; 146,518 failures; 10,391 thin halos; 5,594 reductions of large elements; 344 lossy, corrupt or reset links |
+| A13, O4 | **broken**, known | The three tests of `SharedScratch`, and `slow_operation`. Held for 43,702 communicators and 103 slow operations. |
+| A17, E6 | held in part | Reproducers only |
+| O1, O2, O3, O5, O6 | held | 787,490, 5,401 and 3,721,104 checks; `held_output`, `order_at_eviction` |
+| O7 | **broken**, known | `LostPartner.abandon_needs_no_memory_to_return_though_the_leader_is_stopped`. Held for 488 abandoned or dropped calls. |
+| M1, M2, M3 | held, but for the subgroup above | 606,630, 650,437 and 5,695 checks |
+| M4, M5, M8, M9, M10 | held | 533 short pauses; 6,460 checks of reruns and cuts; 134 partitions and scattered cuts; 152 calls that raced an eviction; set pieces |
+| M6, M7, M17, M20, M21 | **broken**, known | The tests of `SlowPorts`, `SlowVerdicts`, `DamagedData`, `FaultsInTurn`, `Proxies` and `WorstSignal`. Held in 5,520 checks of departures, 509 of long waits and 64,241 under recurring faults. |
+| M12, H1 | **broken**, known | `lower_half_restarted`, and the tests of `HalfTheNodes` and `HalfUnderALauncher`. Held in all 185 jobs. |
+| M13 | **broken**, known | Above, and on `4aeb7c8` `Communicators.it_does_so_while_a_member_that_has_unwound_it_is_yet_to_die`. Held in 2,269 checks. |
+| M14, M15, M16, M18, M19 | held | 54 stopped local ranks, and a set piece each |
+| L1, L2 | held | No conflict in 3,639 ranks' counters |
+| L3, L4, L7, L8 | held in part | The 32x32 job, whose sockets were not listed; `emulated_links`; forced algorithms |
+| L5, L6, L9 | **broken**, known | `copies_beside_a_thread`, two tests of `UnusualProcess`, and `Communicators.nor_do_those_that_each_have_a_name_of_their_own`. Held for 5,944 ranks' peaks. |
+| H2, H3, H5, H6, H7 | held | 2,474, 3,737 and 4,950 checks; set pieces. The slowing that H6 allows is a known issue. |
+| H4 | **broken**, known | Seed 700027 named nobody for a deadline of 1 ms that was reported after 35 ms, which fits the known issue. 7,563 checks, and 3,716 late ranks that a later one hid. |
+| H8 | **broken**, known | `Communicators.they_hear_of_it_beside_threads_that_never_will`. Held in 51 checks. |
+| C1 | held | 32,844 checks. C2 is as for A, O, M and H. |
+| C3 | **broken** | Above. Held in the rest of 26,997 checks. |
+| E1, E4, E5 | held | Set pieces; 44 forks |
+| E2, J2, J5, J7, T3 | **broken**, known | The tests of `LeavingOrDying`, `FailFast`, `Restarts`, `PausedLaunchers` and `SlowPorts`. 66 launchers' codes held. |
+| J1, J3, J13, T5 | held | 185 jobs left nothing; 78 exits with 0; 6 calm jobs |
+| J4, J8, J9, J10, D2, D4, S1, S4, S5, S6, T2 | held in part | Set pieces on one machine; the plans above, in which no flaw was planted |
+| J6, J11, J12, D3, S2, S3, B1 to B7, T1, T4, T6 | not checked | |
+
+Three more failures were the check's own, and each case held once it was run again:
+
+- `growth` counted 31 descriptors where it had counted 30. In a loop of mismatches a node keeps saving its flight recording: 420 of 5,499 counts were 31, with that file or its folder seen open, and none was higher. So that set piece fails now and then.
+- `ocean` was begun before the example had been built.
+- One reproducer needed another library on its link line.
+
 ## Earlier checks
 
 The code changed while it ran.
