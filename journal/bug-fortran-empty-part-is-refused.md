@@ -18,3 +18,5 @@ uses now counts as holding nothing elsewhere. `jobs.Fortran.so_is_an_empty_part_
 
 **An independent check.** The first case passes. After that second fix, so do 33 valid calls with empty parts and expressions, of which some have two dimensions or a root that owns nothing. Ten calls that would
 use an `a(0:*)`, and three with an array that is not allocated, are all refused.
+
+Another independent tester gathered and scattered parts and expressions on three ranks, with every root and all counts from 0 to 2. All 648 calls were right, and an array of assumed size was still refused unless all counts were 0.

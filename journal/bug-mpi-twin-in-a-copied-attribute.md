@@ -27,3 +27,6 @@ aborted, or gave 4 for a sum of 1 on a later communicator with the same handle. 
 
 The hang after a jump is fixed too: the attribute is now put back as soon as a callback has failed, before the error handler runs. That needs an Open MPI that lets the drop-in hear of the failure, as Debian's does.
 `openmpi.Calls.another_thread_may_sum_after_a_jump_out_of_a_free_that_failed` fails without it.
+
+An independent tester found nothing wrong with these two fixes. The first cases passed, as did 15 programs under Open MPI and 4 under MPICH. In one, a delete callback duplicates and then fails, three times in a row,
+and another thread sums after each jump. A fifth under MPICH, which jumps out of an error handler, fails an assertion of the host's with or without the drop-in.

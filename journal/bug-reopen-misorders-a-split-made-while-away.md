@@ -10,3 +10,5 @@ Once restarted, it reopened the older one, in 3 of 6 programs. Its calls then su
 **Test.** `jobs.Communicators.reopen_gives_a_namesake_that_was_split_while_all_the_older_ones_members_were_away` fails without the fix.
 
 **Cost.** None.
+
+An independent tester ran the first case again, and `reopen()` gave the later in 6 of 6 programs. It gave the latest throughout 204 real jobs of random splits and restarts too, though those made no split while a rank was away.

@@ -46,3 +46,14 @@ The first also guards that the child of an unwound parent does not displace a tr
 ## Cost
 
 One more flag for each communicator in a recovery's report and in an admission, which changes the protocol.
+
+## An independent check
+
+An independent tester found both first cases mended. In 204 real jobs of random splits, subgroups and closings, with eight rounds of kills or exceptions each, every `reopen()` agreed with a model. Before the fix,
+11 of 12 such jobs with exceptions failed. But three programs got a wrong communicator in 5 of 5 jobs each, as they did before the fix, and in none if the exception was a SIGKILL instead:
+
+- A rank had a request open when an exception unwound the later namesake. That closed it for good, so the rank was given the older, and the others had a successful 1008 for nine ones.
+- The *closing* mark outlived the rank that made it, on a node that was admitted while that rank was failing. After 100 good calls a third member was killed, and was given the older: 1006 for seven ones.
+- The *dropped* mark stayed on a communicator that was reopened and used. After a later kill the world stood in for it, and gave its new child for a true orphan. That rank's sum was 1 for nine ones, and the others waited.
+
+With two ranks a node, 1 of 24 random jobs met what looks like the last, and did so again in 2 of 6 runs.
