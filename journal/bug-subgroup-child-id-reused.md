@@ -18,5 +18,6 @@ A subgroup that is itself still open was already spent by the admission. That le
 
 **Cost.** A split's record is one id longer, which changes the protocol. A program that ran its set-up again after all members of such a subgroup had restarted must now reopen the child, or use another name.
 
-An independent tester ran the first cases again, and all ended well. In 204 real jobs of random splits, subgroups, closings and eight rounds of restarts, a fresh name was never refused, one with an open descendant
+An independent tester ran the first cases again. The second `subgroup()` is now refused, and no result was wrong. One of the programs then waits for a restart that it no longer causes.
+In 204 real jobs of random splits, subgroups, closings and eight rounds of restarts, a fresh name was never refused, one with an open descendant
 always was, and all members had the same error.
