@@ -25,6 +25,6 @@ and `a_failure_zeroes_a_long_separate_output` are expected to fail.
 **An independent check.** The first case passes. Fortran ranks, one to three a node, made 12 kinds of call under a deadline, in place on a part and not, blocking and as requests, through 83 kills and 53 pauses.
 All 178,000 outcomes had the right buffers, where the earlier source had 57 wrong in 20 s. An open request that went out of scope, or was left by `exit`, was a plain death. The check found two bugs of the fix, both since fixed: the mark in `Call`, which
 also broke the build of the tests, and [the slow search](bug-fortran-failure-makes-the-root-late.md). One cost remains that is not named above. With no memory for the copy, a blocking sum of two plain arrays that used to run is `refused`,
-and so is each retry, until the program zeroes the output itself (64 MiB each, with 40 MB to spare).
+and so is each retry, until the program zeroes the output itself (64 MiB each, with 40 MB to spare). That is a known issue too: `jobs.Fortran.a_blocking_call_holds_no_copy_of_a_separate_output`.
 
 With the mark out of `Call`, an independent tester saw the first case still keep its input at `-O2`, and a C++ program that was compiled with the header from before the mark run correctly on the new library.

@@ -133,6 +133,10 @@ class Fortran(JobTest):
     def test_a_failure_zeroes_a_long_separate_output(self):
         self.check_known("long_output")
 
+    @known_issue
+    def test_a_blocking_call_holds_no_copy_of_a_separate_output(self):
+        self.check_known("no_copy")
+
     def ending_of(self, case):
         job = self.launch("--grid", "1x2", "--", self.built("tests/jobs/copies_fortran"), case)
         self.assertNotEqual(job.exit_code(), 0, job.output())

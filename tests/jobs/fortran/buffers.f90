@@ -27,6 +27,7 @@ program buffers
   if (which == "two_empty_parts") call two_empty_parts()
   if (which == "equal_output") call failed_sum(1, 1d0)
   if (which == "long_output") call failed_sum(2**17 + 1, -1d0)
+  if (which == "no_copy") call sum_without_a_copy()
   if (which == "component") call component()
   if (which == "components_in_array") call components_in_array()
   if (which == "components_in_blocks") call components_in_blocks()
@@ -169,6 +170,28 @@ contains
     call expect(outcome%ok() .and. all(global%depth == 7), "a gather into a part")
     call world%scatter_any_rank(global%depth, cells%salt, 0, [3, 0], outcome)
     call expect(outcome%ok() .and. all(cells%salt == 7), "a scatter from a part")
+  end subroutine
+
+  integer function peak_kilobytes()
+    character(200) :: line
+    integer :: unit
+    open (newunit=unit, file="/proc/self/status", action="read")
+    line = ""
+    do while (line(:6) /= "VmHWM:")
+      read (unit, "(a)") line
+    end do
+    close (unit)
+    read (line(8:), *) peak_kilobytes
+  end function
+
+  subroutine sum_without_a_copy()
+    real(8), allocatable :: mine(:), total(:)
+    integer :: before
+    allocate (mine(2**23), source=1d0)
+    allocate (total(size(mine)), source=-1d0)
+    before = peak_kilobytes()
+    call world%allreduce(mine, total, gridcast_sum)
+    call expect(peak_kilobytes() - before < 48*1024, "no copy of 64 MiB")
   end subroutine
 
   subroutine failed_sum(length, earlier)
