@@ -70,7 +70,7 @@ And again at `5b70bcd`. The ranges of CPU overlap here, so the 9 to 11% above di
 
 Nodes of different versions refuse each other, as before, and C++ and Fortran programs must be compiled again.
 
-- Between nodes: the handshake, hellos, the farewell, the agreement's messages (now in pieces), a recovery's report, decisions (which hold the register), pongs, and some new kinds of message.
+- Between nodes: the handshake, hellos, the farewell, the agreement's messages (now in pieces), a recovery's report, decisions (which hold the register), the records of splits, pongs, and some new kinds of message.
 - Between a leader and its local ranks: the greeting, heartbeats, calls, and operations.
 - Between launchers: their log, the greeting of `status` and `stop`, and the call that wakes a rank on standby.
 - Files: `gridcast-job`, a rank's note that it left as an outsider, the note that stops a job, flight recordings (version 3), and the digest of the ocean's checkpoints, whose old form is still read.

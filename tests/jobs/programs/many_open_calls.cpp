@@ -45,7 +45,7 @@ int main() {
   if (is_slow) {
     const auto has_grown = [&] { return peak_megabytes() - before > 50; };
     for (int looks = 0; looks < 400 && !has_grown(); ++looks) std::this_thread::sleep_for(100ms);
-std::cout << (has_grown() ? "it has grown" : "it is small") << std::endl;
+    std::cout << (has_grown() ? "it has grown" : "it is small") << std::endl;
     std::_Exit(1);
   }
   for (gridcast::Request& request : requests) {
