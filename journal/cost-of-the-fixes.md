@@ -36,6 +36,14 @@ And again at `5b70bcd`. The ranges of CPU overlap here, so the 9 to 11% above di
 | its largest node, in MB | 79.8 | 81.6 |
 | `faults.toml`: all 10 timesteps, in s | 54.8 (54.7 to 54.9) | 55.0 (55.0 to 55.1) |
 
+The main job once more at `e6f3c9f`, on a noisier host:
+
+| | `24e4f93` | with the fixes |
+| --- | --- | --- |
+| A timestep over its bound (5 a run) | 1.068 (1.063 to 1.075) | 1.069 (1.067 to 1.072) |
+| its CPU, in s | 75.6 (72.5 to 82.4) | 78.7 (72.9 to 83.8) |
+| its largest node, in MB | 79.9 | 81.7 |
+
 ## Memory and availability
 
 - A leader has seven threads for three.
