@@ -9,4 +9,5 @@ With `--port` they had ports of their own, but were called at 127.0.0.1, whateve
 
 **Tests.** `jobs.ListenOnOneMachine.jobs_run_side_by_side_wherever_they_listen` and `nodes_are_called_where_they_listen_with_a_port_given_too`. Both fail without the fix. The tester's script passes.
 
-**Cost.** Another program can take such a port in the moment before the launcher reserves it. The job is then refused with 2, before anything starts.
+**Cost.** Another program can take such a port in the moment before the launcher reserves it. An independent tester saw jobs that started together refused for that, 11 of 24 on 8x8.
+So the launcher now picks again, up to 100 times. `so_do_large_ones_that_start_together` failed 3 of 3 without that.

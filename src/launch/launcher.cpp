@@ -759,12 +759,22 @@ class Launcher::Parts {
 Launcher::Launcher(const JobSpec& given, LauncherObserver& observer) {
   const JobSpec job = with_paths_from_settings(given);
   if (job.spools_output) listen_for_stop_while_finishing(nullptr);  // An earlier job's folder goes.
+  const auto make_parts = [&] {
+    constexpr int kMostPicks = 100;
+    for (int picks = 1;; ++picks) {
+      try {
+        return std::make_unique<Parts>(job, observer);
+      } catch (const config::PortTaken&) {
+        if (picks == kMostPicks || !JobLayout(job).has_picked_ports) throw;
+      }
+    }
+  };
   try {
-    parts_ = std::make_unique<Parts>(job, observer);
+    parts_ = make_parts();
   } catch (const std::exception&) {
     // Its ports are taken if an earlier launcher runs. But a full disk stops it before it knows.
     if (!hand_over_to_earlier_launcher(job)) throw;
-    parts_ = std::make_unique<Parts>(job, observer);
+    parts_ = make_parts();
   }
 }
 

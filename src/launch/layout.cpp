@@ -192,6 +192,7 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   if (alone && job.cluster.first_port == 0) {
     addresses = given.listen.empty() ? config::loopback_addresses(nodes)
                                      : addresses_at(given.listen, nodes);
+    has_picked_ports = !given.listen.empty();
   }
 
   // Each launcher has a port of its own, and each host's nodes have the ports after all those.

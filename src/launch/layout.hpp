@@ -21,6 +21,8 @@ struct JobLayout {
   std::vector<Machine> machines;
   std::size_t self = 0;
   bool tasks = false;  // Slurm or mpirun started the launchers, and joins their output.
+  bool has_picked_ports =
+      false;  // They were free, but others may take them until they are reserved.
   std::vector<config::NodeAddress> addresses;  // By NodeId.
   std::vector<std::size_t> machine_of_node;    // That of its leader.
   std::vector<Rank> ranks;                     // This machine's, without those of dead nodes.

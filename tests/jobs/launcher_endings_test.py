@@ -799,6 +799,15 @@ class ListenOnOneMachine(JobTest):
                     self.sum(variables={"GRIDCAST_LISTEN": own})):
             self.assertEnds(job)
 
+    def test_so_do_large_ones_that_start_together(self):
+        command = "touch started-$0; until [ -e go ]; do sleep 1; done"
+        jobs = [self.launch("--grid", "12x12", "--listen", f"{self.network}.7", "--", "sh", "-c", command, number) for number in range(6)]
+        within(100, lambda: all((self.folder / f"started-{number}").exists() or job.exit_code(0) is not None
+                                for number, job in enumerate(jobs)))
+        (self.folder / "go").touch()
+        for job in jobs:
+            self.assertEnds(job)
+
     def test_nodes_are_called_where_they_listen_with_a_port_given_too(self):
         self.assertEnds(self.sum("--listen", f"{self.network}.7", "--port", self.port))
 
