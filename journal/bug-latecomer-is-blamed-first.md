@@ -12,3 +12,6 @@ It lived that long because the other rank of its node had ended without joining.
 **Test.** `jobs.Restarts.a_restart_that_never_gets_in_is_not_blamed_before_an_earlier_failure`. Without the fix the job exits with 9.
 
 **Cost.** None was seen. A rank that is killed inside `join()` is ordered as before, since it may have voted. So is one that was in the job and made no call under the later map: launchers share no clock, and cannot tell it from a cause that was noticed late.
+
+**An independent check.** Under two, three and six launchers, a restart that timed out in `join()` or failed before it was blamed after the earlier failure in 6 of 6 jobs, and in none of 6 at `fcd28e5`.
+One that really failed first was still blamed first (3 of 3). The launchers always agreed on the code.

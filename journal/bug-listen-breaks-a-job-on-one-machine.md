@@ -11,3 +11,6 @@ With `--port` they had ports of their own, but were called at 127.0.0.1, whateve
 
 **Cost.** Another program can take such a port in the moment before the launcher reserves it. An independent tester saw jobs that started together refused for that, 11 of 24 on 8x8.
 So the launcher now picks again, up to 100 times. `so_do_large_ones_that_start_together` failed 3 of 3 without that.
+
+**An independent check.** Jobs ran with ten forms of IPv4 and IPv6 address, with and without `--port`, and a name was refused with 2. Restarts, `status` and `stop` worked.
+But jobs that start at the same moment pick the same ports, and are then refused with 2: 2 of 48 jobs of 4x4, 11 of 24 of 8x8 and 4 of 6 of 16x16. Without `listen`, none of 24 was. So the fix falls short of "any number of jobs can run at once".

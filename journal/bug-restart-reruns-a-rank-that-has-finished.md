@@ -15,3 +15,8 @@ The failure for which it was due becomes the job's. The tester's script now keep
 Its assertions are kept in `so_does_a_job_whose_ranks_that_were_waited_for_all_fail_too`, where the savers exit with 4.
 
 **Cost.** A job in which some ranks fail after leaving and the others exit with 0 no longer begins afresh. It ends with the failure's code, as it always did if the others exited first.
+
+**An independent check.** The first case kept its file (3 of 3). In 160 real jobs with random endings, under one to four launchers, no rank that had saved and exited with 0 was run again, no saver was killed, and nothing was restarted after a finish.
+In 159 the launchers agreed, and the code was 0 exactly if the last life of every rank ended with 0. The other had lost half of its nodes, and waited for the command to be run again, as documented.
+The tester found the old test wrong: the saved promise restarts "until any rank has finished", and that test demanded a restart after ranks had left and exited with 0. Its replacement is as strict, with the same grid, timing and assertions.
+Each of four planted mistakes failed at least one of the four tests: killing the savers, restarting after a finish, the old exception, and never restarting after a wait.

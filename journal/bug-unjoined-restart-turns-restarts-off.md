@@ -11,3 +11,8 @@ by `--restarts` and by `--fail-fast`: it counts once another rank makes a call w
 **Tests.** `jobs.Restarts.a_restart_that_ends_with_0_before_it_has_joined_is_restarted_again` and `so_is_the_first_start_on_a_machine_that_came_back`. Without the fix the rank never comes back.
 
 **Cost.** A restarted program that chooses to exit with 0 instead of joining is restarted until its restarts are used up, if the others go on making calls. If the temporary folder has no room for even an empty file, so is one that leaves alone.
+
+**An independent check.** The first case ended with 0 and the same bits. A restart whose `join()` throws or times out under a wrapper now comes back too, and `--fail-fast` ends the job once its restarts are used up.
+In 27 cases on one machine and 12 under two to six launchers, each compared with `fcd28e5`, programs that never join, chains of programs and ranks that leave alone ended as before, also under `--fail-fast`.
+Two things changed, both as documented. A rank that calls `_exit(0)` while it waits to leave is now restarted if the others go on. A job whose second program loses a rank inside `join()` ends with 1 in seconds, where a wrapper had hidden a start timeout.
+A death inside the very first `join()`, after the vote and before any rank has got in, would by the code still count as a finish. 60 timed kills did not hit that moment.
