@@ -234,6 +234,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [With one task a rank, a job that had lost its majority was not ended](bug-node-counted-once-for-each-task.md)
 - [A spare machine that was refused ended a job whose other half was only cut off](bug-spare-machine-ends-a-cut-job.md)
 - [A refused machine that was outside the map ended a job that waited for half of its nodes](bug-refused-bystander-ends-a-job.md)
+- [A launcher that had just come back let the next job into a stopped one](bug-returned-launcher-vouches-for-a-silent-machine.md)
 - [`gridcast status` blamed nobody in two jobs that were stuck](bug-status-blames-nobody.md)
 - [A job whose survivors were split by deaths was not ended](bug-split-survivors-wait.md)
 - [A restarted rank 0 got input that was already used up](bug-restarted-rank-gets-used-input.md)

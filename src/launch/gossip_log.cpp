@@ -337,17 +337,19 @@ void GossipLog::stand(LauncherStatus launcher_status) {
 
 void GossipLog::take(Peer& from, std::vector<LauncherStatus> theirs) {
   from.heard = std::move(theirs);
-  merge(from.heard);
+  merge(from);
 }
 
 void GossipLog::take(Peer& from, const Beats& beats) {
   if (beats.size() != from.heard.size()) return;
   for (std::size_t at = 0; at < beats.size(); ++at) from.heard[at].beat = beats[at];
-  merge(from.heard);
+  merge(from);
 }
 
-void GossipLog::merge(const std::vector<LauncherStatus>& theirs) {
+void GossipLog::merge(const Peer& from) {
+  const std::vector<LauncherStatus>& theirs = from.heard;
   if (theirs.size() != launcher_statuses_.size()) return;
+  if (from.who) heard_first_hand_at_[from.who->life] = ticks_;
   const auto gave_up = [this](const LauncherStatus& it) {
     return std::ranges::count(it.ended_without, layout_.self) > 0;
   };
@@ -421,9 +423,10 @@ void GossipLog::note_those_gone() {
   const Time now = Time::clock::now();
   if (now - std::exchange(ticked_at_, now) > kTick * kSoonTicks) fresh_from_ = ticks_ + kBeatTicks;
   const auto note = [this](std::size_t machine) {
-    if (heard_at_[machine] >= fresh_from_ && silent_ticks(machine) <= kSoonTicks) {
-      seen_to_go_.insert(launcher_statuses_[machine].life);
-    }
+    const auto heard = heard_first_hand_at_.find(launcher_statuses_[machine].life);
+    if (heard == heard_first_hand_at_.end()) return;
+    const std::size_t last = std::min(heard->second, heard_at_[machine]);
+    if (last >= fresh_from_ && ticks_ - last <= kSoonTicks) seen_to_go_.insert(heard->first);
   };
   for (const auto& peer : peers_) {
     if (peer->called && peer->channel->found_nobody()) note(*peer->called);

@@ -207,7 +207,7 @@ class GossipLog {
   void take(Peer& from, std::vector<LauncherStatus> theirs);
   void take(Peer& from, const Beats& beats);
   void take(Peer& from, const Holdings& theirs);
-  void merge(const std::vector<LauncherStatus>& theirs);
+  void merge(const Peer& from);
   void spread_launcher_statuses();
   void hang_up_once_heard();
 
@@ -228,6 +228,8 @@ class GossipLog {
   std::size_t repeats_ = 0;
   std::vector<LauncherStatus> launcher_statuses_;
   std::vector<std::size_t> heard_at_;  // The tick at which each machine's beat last rose.
+  // By life. What others pass on may be old, so only this shows when a launcher was still there.
+  std::map<std::uint64_t, std::size_t> heard_first_hand_at_;
   std::vector<std::size_t> found_nobody_at_;
   std::set<std::uint32_t> refused_by_;
   std::set<std::uint64_t> seen_to_go_;  // Lives.

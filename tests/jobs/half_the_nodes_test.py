@@ -231,6 +231,31 @@ class HalfUnderALauncher(JobTest):
         self.assertNotIn("the sum is", misses.output())
         self.assertNotIn("this machine rejoins", new.output())
 
+    def test_nor_are_they_on_the_word_of_a_launcher_that_has_just_come_back(self):
+        def on(machine, **options):
+            return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), f"--event-log=events-{machine}",
+                               f"--state=state-{machine}", "--", self.program("sums_its_input"), **options)
+
+        misses, stops, leaves = on(0), on(1), on(2)
+        for launcher in misses, stops, leaves:
+            launcher.must_say("] joined")
+        leaves.signal(signal.SIGINT)
+        leaves.exit_code()
+        for machine in 0, 1:
+            wait_until(lambda: self.spawn(GRIDCAST, "status", f"state-{machine}").says("torus without node 2"), "a map without it")
+        frozen = [*self.pids_of(0, [0]), misses.pid]
+        freeze(frozen)
+        stops.must_say("has fallen silent")
+        self.spawn(GRIDCAST, "stop", "state-1").exit_code()
+        stops.exit_code()
+        for pid in frozen:
+            os.kill(pid, signal.SIGCONT)
+        on(2, variables={"INPUT": "100"}).must_say("this machine rejoins")
+        misses.exit_code(2)  # Meanwhile it finds the second machine's port closed.
+        new = on(1, variables={"INPUT": "100"})
+        wait_until(lambda: "rejoin" in new.output() or misses.exit_code(0) is not None, "an answer")
+        self.assertNotIn("this machine rejoins", new.output())
+
     def test_are_awaited_though_a_machine_was_once_refused(self):
         launchers = [self.machine(number, *self.cluster(number, 4)) for number in range(4)]
         for rank, launcher in enumerate(launchers):
