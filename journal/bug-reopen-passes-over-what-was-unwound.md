@@ -17,6 +17,8 @@ A communicator that a rank has not reopened is in one of three states:
 - *Closing* (`will_close`): a member that was still there at an admission had let go of it, or one has closed it since.
 - *Dropped* (`is_let_go` alone): a member let go of it, and all members were lost before its next call. It counts as open, as if that member had died a moment sooner.
 
+An exception's unwinding [makes no mark](bug-reopen-unwinding-with-a-call-open-closes-for-good.md). A node hands on the marks of its admission only [until a rank there reopens it](bug-reopen-marks-outlive-the-failed-rank.md).
+
 The world *stands in* for a parent that has ended or is closing. It does for a dropped one too, if the child has no mark: a failing rank would have dropped both.
 
 `reopen(name)` gives the latest of the first kind that there is:
@@ -34,7 +36,7 @@ A rank's next split closes what is *hidden*:
 ## Still open
 
 A handle that was destroyed for good looks like one that a failure unwound, until its rank either calls or dies. So a temporary that all its members destroyed just before they were all lost is given again. A program
-has to bear that anyway, since the loss may come a moment sooner. Conversely, a member that has begun to fail, and has not yet died when another is admitted, counts as closing what it has unwound by then. That
+has to bear that anyway, since the loss may come a moment sooner. Conversely, a member that has begun to fail without an exception, and has not yet died when another is admitted, counts as closing what it has unwound by then. That
 matters only if it has not also unwound an older namesake. `reopen()` cannot wait to find out, since that member may be waiting for this rank.
 `jobs.Communicators.it_does_so_while_a_member_that_has_unwound_it_is_yet_to_die` is expected to fail. Up to the `reopen()`, its ranks do what those of the earlier fix's test do, which needs the opposite answer.
 
@@ -57,3 +59,5 @@ An independent tester found both first cases mended. In 204 real jobs of random 
 - The *dropped* mark stayed on a communicator that was reopened and used. After a later kill the world stood in for it, and gave its new child for a true orphan. That rank's sum was 1 for nine ones, and the others waited.
 
 With two ranks a node, 1 of 24 random jobs met what looks like the last, and did so again in 2 of 6 runs.
+
+[The first](bug-reopen-unwinding-with-a-call-open-closes-for-good.md) and [the other two](bug-reopen-marks-outlive-the-failed-rank.md) have been mended since.

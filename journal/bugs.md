@@ -63,6 +63,9 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [`reopen()` gave the older of two subgroups of one name](bug-reopen-gave-older-subgroup.md)
 - [`reopen()` gave a namesake that all its members had destroyed](bug-reopen-gives-a-destroyed-namesake.md)
 - [`reopen()` passed over what a failing rank had unwound](bug-reopen-passes-over-what-was-unwound.md) **open**
+- [A rank that failed with a call open closed its communicators for good](bug-reopen-unwinding-with-a-call-open-closes-for-good.md) **open**
+- [The marks of a failed rank misled `reopen()` for ever](bug-reopen-marks-outlive-the-failed-rank.md)
+- [A rank that came back had two different failures of its old subgroup](bug-subgroup-failure-not-repeated-after-a-return.md)
 - [Communicators that only lost ranks held piled up](bug-lost-ranks-communicators-pile-up.md) **open**
 - [A subgroup that was opened again gave its children the ids of the old one's](bug-subgroup-child-id-reused.md)
 - [One of two threads that opened the same subgroup hung](bug-subgroup-from-two-threads.md)

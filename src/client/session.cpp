@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <exception>
 #include <iterator>
 #include <utility>
 
@@ -462,6 +463,7 @@ std::shared_ptr<CommStatus> Session::reopen(const CommIdentity& parent, std::str
   }
   if (latest == dormant.rend()) return nullptr;
   auto status = open(*latest, parent);
+  if (latest->is_let_go && !halted_ && !leaving_) endpoint_->post(engine::Reopen{latest->id});
   dormant.erase(std::next(latest).base());
   close_unwanted();
   return status;
@@ -472,8 +474,10 @@ void Session::close(const CommIdentity& communicator) {
   const Lock lock(mutex_);
   if (communicator.id == engine::CommunicatorId::world) return;
   closes_.emplace_back(communicator.incarnation, communicator.id);
-  // With a call open there may be no next one until the others have heard.
-  if (!puts_off_closes_ || !open_calls_.empty()) return post_closes();
+  // Until the rank calls or waits again, an exception is to the others what a kill would be.
+  if (std::uncaught_exceptions() > 0) return;
+  // The call that another thread waits for may not end until the others have heard.
+  if (!puts_off_closes_ || awaited_calls_ > 0) return post_closes();
   if (is_current(communicator) && !halted_) endpoint_->post(engine::Close{communicator.id, true});
 }
 
@@ -561,7 +565,15 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
   if (ProcessMutex::interrupted()) return evicted(pending.report);
   Lock lock(mutex_);
   if (pending.unwinding) pending.unwinding->note_survival();
-  wait_until(lock, timeout, [&] { return pending.outcome != nullptr; });
+  if (!pending.outcome && !halted_) post_closes();
+  {
+    struct Count {
+      int& calls;
+      ~Count() { --calls; }
+    };
+    const Count count{++awaited_calls_};
+    wait_until(lock, timeout, [&] { return pending.outcome != nullptr; });
+  }
   // The node may have sent the outcome and begun a later call, whose bytes the caller could see.
   const bool has_successor = pending.status->next > pending.report.sequence + 1;
   if (!pending.outcome && has_successor) hear_outcomes_so_far(lock);

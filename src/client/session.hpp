@@ -29,8 +29,9 @@ class Session : public std::enable_shared_from_this<Session> {
   using Heir = std::function<void(std::unique_ptr<Session>)>;
   void when_released(Heir heir) { heir_ = std::move(heir); }
   void never_leave() { never_leaves_ = true; }
-  // The node then hears that a communicator is closed only with the rank's next call. A failing
-  // program closes its communicators too, and their members must hear of a death, not a mismatch.
+  // The node then hears that a communicator is closed only when the rank next calls or waits. A
+  // failing program closes its communicators too, and their members must hear of a death, not a
+  // mismatch. What an exception unwinds is put off in any case.
   void put_off_closes() { puts_off_closes_ = true; }
 
   // Waits for the other ranks to leave too. With a call still open, it does nothing.
@@ -117,6 +118,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Heir heir_;
   bool never_leaves_ = false;
   bool puts_off_closes_ = false;
+  int awaited_calls_ = 0;
   std::vector<std::pair<int, engine::CommunicatorId>> closes_;  // With their incarnations.
 
   int incarnation_ = 0;

@@ -138,7 +138,10 @@ void CommState::issue(Slot slot, CollectiveArgs call) {
 }
 
 void CommState::close(Slot slot) {
-  if (Caller* caller = caller_in(slot)) caller->closing = is_let_go_ = will_close_ = true;
+  if (Caller* caller = caller_in(slot)) {
+    caller->closing = true;
+    let_go();
+  }
   hand_out_failures();
 }
 
@@ -150,6 +153,7 @@ void CommState::update_register() {
   if (!state || view_.calls.parent) return;
   if (some_closed()) return known.close(id());
   if (is_let_go_ && state != Family::State::let_go) known.let_go(id());
+  if (!is_let_go_ && state == Family::State::let_go) known.hold(id());
 }
 
 void CommState::on_packet(fabric::Packet packet) {

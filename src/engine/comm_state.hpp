@@ -44,8 +44,10 @@ class CommState {
   void issue(Slot slot, CollectiveArgs call);
   // From now on the rank's calls are all `leave`, until one succeeds.
   void close(Slot slot);
-  void let_go() { is_let_go_ = will_close_ = true; }
-  // Tells all nodes of those two, if they have not heard. Not to be called during a recovery.
+  void let_go() { is_let_go_here_ = is_let_go_ = will_close_ = true; }
+  // Ends the marks that came with the admission. A rank that still means them reports them itself.
+  void reopen() { is_let_go_ = will_close_ = is_let_go_here_; }
+  // Tells all nodes of those three, if they have not heard. Not to be called during a recovery.
   void update_register();
   void on_packet(fabric::Packet packet);
   // Returns whether more could be done at once. Not to be called during a recovery.
@@ -133,6 +135,7 @@ class CommState {
   bool said_inviting_ = false;  // Under this map.
   bool is_let_go_;
   bool will_close_;
+  bool is_let_go_here_ = false;  // By a rank of this incarnation.
   bool ended_ = false;
   bool has_newcomer_;          // Some member came back after the split, and may never reopen this.
   bool said_closing_ = false;  // Under this map. A recovery drops what is on its way.

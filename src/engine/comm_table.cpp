@@ -108,7 +108,8 @@ std::optional<Failure> CommTable::open_subgroup(Slot slot, const CollectiveArgs&
   CommState* comm = find(id);
   const bool is_new_here = !comm && !subgroups_.is_spent(id);
   if (std::optional<Failure> failure = subgroups_.failure_of(id)) return failure;
-  if (!subgroups_.note_call(id, slot)) return name_is_spent(roster.size());
+  if (!subgroups_.note_call(id, slot))
+    return subgroups_.answer_to(id, slot).value_or(name_is_spent(roster.size()));
   if (is_new_here) {
     const auto split_record =
         std::make_shared<SplitRecord>(SplitRecord::subgroup(call.name, call.subgroup));
@@ -121,7 +122,13 @@ std::optional<Failure> CommTable::open_subgroup(Slot slot, const CollectiveArgs&
   }
   // The others opened it with this rank's earlier self, and are not calling now.
   if (untold.empty()) return name_is_spent(roster.size());
-  return Failure{Error::membership_changed, RankList(untold)};
+  std::vector<Rank> came;
+  std::ranges::copy_if(untold, std::back_inserter(came), [&](Rank place) {
+    return parent->map().live(node_id(roster[place] / context_.config.ranks_per_node));
+  });
+  const Failure failure{Error::membership_changed, RankList(untold), RankList(came)};
+  subgroups_.note_answer(id, slot, failure);
+  return failure;
 }
 
 // Under the old map, like any communicator whose ranks have yet to call.
@@ -210,6 +217,13 @@ void CommTable::let_go(CommunicatorId id) {
   CommState* comm = find(id);
   if (!comm) return;
   comm->let_go();
+  update_register(*comm);
+}
+
+void CommTable::reopen(CommunicatorId id) {
+  CommState* comm = find(id);
+  if (!comm) return;
+  comm->reopen();
   update_register(*comm);
 }
 

@@ -25,6 +25,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void issue(Slot slot, CollectiveArgs call);
   void close(Slot slot, CommunicatorId id);
   void let_go(CommunicatorId id);
+  void reopen(CommunicatorId id);
   void note_blocked(Slot slot, CommunicatorId id) { blocked_[slot] = {id}; }
   // For good: also those that are opened later, as by an admission that was under way.
   void close_all(Slot slot);

@@ -110,7 +110,14 @@ struct Blocked {
   auto fields() { return std::tie(subgroup); }
 };
 
-using Command = std::variant<CollectiveArgs, Close, NodeRequest, membership::Bulletin, Blocked>;
+// The program holds it again, although it was marked as let go at the admission.
+struct Reopen {
+  CommunicatorId communicator{};
+  auto fields() { return std::tie(communicator); }
+};
+
+using Command =
+    std::variant<CollectiveArgs, Close, NodeRequest, membership::Bulletin, Blocked, Reopen>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

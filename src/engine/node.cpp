@@ -139,6 +139,8 @@ void Node::Parts::obey(Slot slot, Command command) {
     return close->is_put_off ? comms_.let_go(close->communicator)
                              : comms_.close(slot, close->communicator);
   }
+  if (const auto* reopen = std::get_if<Reopen>(&command))
+    return comms_.reopen(reopen->communicator);
   if (const auto* bulletin = std::get_if<membership::Bulletin>(&command)) {
     return agreement_.spread(*bulletin, std::nullopt);
   }

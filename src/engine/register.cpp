@@ -101,9 +101,15 @@ void Register::hear(std::optional<Direction> from, const News& news) {
     count_answer(family);  // This node's own.
   } else if (const auto* const ending = std::get_if<Ending>(&news)) {
     forget(ending->id);
-  } else if (const CommunicatorId id = std::get<LettingGo>(news).id; state_of(id)) {
-    families_.at(family_of_.at(id)).children.at(id) = Family::State::let_go;
+  } else if (const auto* const holding = std::get_if<Holding>(&news)) {
+    set_state(holding->id, Family::State::open);
+  } else {
+    set_state(std::get<LettingGo>(news).id, Family::State::let_go);
   }
+}
+
+void Register::set_state(CommunicatorId id, Family::State state) {
+  if (state_of(id)) families_.at(family_of_.at(id)).children.at(id) = state;
 }
 
 void Register::count_answer(CommunicatorId family) {

@@ -6,6 +6,7 @@
 //   Opening    from the call root of a split or a subgroup, to all
 //   Noted      back, once all beyond a link have it. Only then is that call root prepared.
 //   LettingGo  from a communicator's call root, once a rank there has destroyed its last handle
+//   Holding    likewise, if it is marked as let go but not there, as after a reopen()
 //   Ending     likewise, once a rank there has closed it. No call on it can succeed after that.
 //
 // So before any rank has a new communicator, all live nodes have its entry. A recovery keeps the
@@ -58,9 +59,10 @@ class Register {
   void move_to(const Map& map, const plan::Branch& tree, const Families& families);
   void on_news(Direction from, const base::Bytes& bytes);
 
-  // These three tell all nodes. The first returns what to ask is_known_to_all() about.
+  // These four tell all nodes. The first returns what to ask is_known_to_all() about.
   CommunicatorId open(const SplitRecord& split_record);
   void let_go(CommunicatorId id) { hear(std::nullopt, LettingGo{id}); }
+  void hold(CommunicatorId id) { hear(std::nullopt, Holding{id}); }
   void close(CommunicatorId id) { hear(std::nullopt, Ending{id}); }
   bool is_known_to_all(CommunicatorId family) const { return !echoes_.contains(family); }
   // Only on this node.
@@ -86,7 +88,11 @@ class Register {
     CommunicatorId id{};
     auto fields() { return std::tie(id); }
   };
-  using News = std::variant<Opening, Noted, LettingGo, Ending>;
+  struct Holding {
+    CommunicatorId id{};
+    auto fields() { return std::tie(id); }
+  };
+  using News = std::variant<Opening, Noted, LettingGo, Ending, Holding>;
 
   struct Echo {
     std::optional<Direction> back;  // None where the news began.
@@ -96,6 +102,7 @@ class Register {
   void hear(std::optional<Direction> from, const News& news);
   void count_answer(CommunicatorId family);
   void enter(Family family);
+  void set_state(CommunicatorId id, Family::State state);
 
   Map map_;
   Slot ranks_per_node_;

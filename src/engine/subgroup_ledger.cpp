@@ -17,6 +17,11 @@ std::optional<Failure> SubgroupLedger::failure_of(CommunicatorId id) const {
   return kept == failures_.end() ? std::nullopt : std::optional(kept->second);
 }
 
+std::optional<Failure> SubgroupLedger::answer_to(CommunicatorId id, Slot slot) const {
+  const auto kept = answers_.find({id, slot});
+  return kept == answers_.end() ? std::nullopt : std::optional(kept->second);
+}
+
 bool SubgroupLedger::is_spent(CommunicatorId id) const {
   const auto has_called = [&](const auto& slot) {
     return std::ranges::binary_search(slot.second, id);

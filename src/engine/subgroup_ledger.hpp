@@ -36,10 +36,15 @@ class SubgroupLedger {
   // Returns false if that rank has called for it before.
   bool note_call(CommunicatorId id, Slot slot);
   void note_failure(CommunicatorId id, const Failure& failure) { failures_.emplace(id, failure); }
+  // A failure that only this rank had, since the others had opened it with its earlier self.
+  void note_answer(CommunicatorId id, Slot slot, const Failure& failure) {
+    answers_.emplace(std::pair(id, slot), failure);
+  }
   // It or a descendant was open at the admission, so it was opened before these ranks were there.
   void note_admission(CommunicatorId id) { admitted_to_.insert(id); }
 
   std::optional<Failure> failure_of(CommunicatorId id) const;
+  std::optional<Failure> answer_to(CommunicatorId id, Slot slot) const;
   // Whether this node has had it open. It never opens it again.
   bool is_spent(CommunicatorId id) const;
 
@@ -47,6 +52,7 @@ class SubgroupLedger {
   // Each is sorted. They only ever grow, and a set would take six times the room.
   std::map<Slot, std::vector<CommunicatorId>> called_;
   std::map<CommunicatorId, Failure> failures_;
+  std::map<std::pair<CommunicatorId, Slot>, Failure> answers_;
   std::set<CommunicatorId> admitted_to_;
 };
 

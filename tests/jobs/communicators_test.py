@@ -79,6 +79,39 @@ class Communicators(JobTest):
     def test_it_does_so_while_a_member_that_has_unwound_it_is_yet_to_die(self):
         self.assertIn("size 2", self.after_unwinding("still_failing"))
 
+    def test_it_does_so_if_an_exception_is_what_that_member_fails_by(self):
+        self.assertIn("size 2", self.after_unwinding("still_throwing"))
+
+    def test_a_rank_that_fails_with_a_call_open_closes_nothing(self):
+        for scene in "throws_with_a_call", "returns_with_a_call":
+            with self.subTest(scene):
+                self.assertIn("size 1", self.after_unwinding(scene))
+
+    @unsanitized  # ThreadSanitizer starts no thread after a fork.
+    def test_nor_does_an_exception_where_closing_is_otherwise_not_put_off(self):
+        job = self.ranks([self.program("unwound_namesake"), "throws_in_a_fork"], "3x3").start()
+        self.assertIn("size 1", self.assertEnds(job[8]))
+
+    @known_issue
+    def test_nor_does_one_whose_destructors_make_a_call(self):
+        self.assertIn("size 1", self.after_unwinding("calls_as_it_unwinds"))
+
+    def test_one_that_goes_on_to_wait_for_that_call_does_close_it(self):
+        for scene in "catches_and_waits", "destroys_and_waits":
+            with self.subTest(scene):
+                self.assertIn("mismatch", self.after_unwinding(scene))
+
+    def test_one_that_a_failing_rank_destroyed_is_not_passed_over_once_it_has_been_reopened(self):
+        output = self.after_unwinding("outlived")
+        self.assertEqual(output.count("size 3"), 3, output)
+
+    def test_nor_does_the_world_stand_in_for_it(self):
+        self.assertIn("size 9", self.after_unwinding("used_again"))
+
+    def test_a_rank_that_came_back_has_the_same_failure_each_time_that_it_asks_for_its_old_subgroup(self):
+        output = self.assertEnds(self.launch("--grid", "2x2", "--", self.program("finding_communicators"), "ask_twice"))
+        self.assertEqual(output.count("membership_changed came 1"), 2, output)
+
     def test_those_that_lost_ranks_had_unwound_do_not_pile_up(self):
         self.assertRegex(self.after_unwinding("pile"), r"kept [1-4]\b")
 

@@ -100,6 +100,27 @@ void all_members_restart(Communicator& world) {
   }
 }
 
+// A rank that has come back asks twice for a subgroup that its earlier self had opened.
+void ask_twice_after_a_return(Communicator& world) {
+  const std::vector<gridcast::Rank> team{0, 1};
+  Communicator all = world.duplicate("all").communicator.value();
+  std::optional<Communicator> group;
+  if (world.rank() < 2) group = all.subgroup("team", team).communicator;
+  while (!world.barrier()) continue;
+  if (world.rank() == 1) {
+    world.abandon();
+    world = world.rejoin();
+    all = world.reopen("all").value();
+    for (int i = 0; i < 2; ++i) {
+      const gridcast::Outcome outcome = all.subgroup("team", team).outcome;
+      std::cout << name(outcome.error()) << " came " << outcome.came().size() << std::endl;
+    }
+    std::ofstream{"asked"};
+  }
+  await("asked");
+  while (!world.barrier()) continue;
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
@@ -107,6 +128,7 @@ int main(int /*count*/, char** arguments) {
       {"two_threads", two_threads},
       {"other_names", other_names},
       {"other_names_beside_a_thread", other_names_beside_a_thread},
+      {"ask_twice", ask_twice_after_a_return},
       {"closed_parent", closed_parent},
       {"all_members_restart", all_members_restart}};
   Communicator world = gridcast::join();

@@ -1,10 +1,16 @@
 // usage: unwound_namesake SCENE, on 3x3. The last ranks destroy their handles, as a failing program
 // does, and are lost before their next call. They say what reopen() then gives them.
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
+#include <map>
 #include <thread>
+#include <utility>
 
 namespace {
 
@@ -20,6 +26,23 @@ void await(const std::string& file) {
 
 void meet(Communicator& world, int members) {
   while (!world.barrier() || std::ssize(world.members()) != members) continue;
+}
+
+void destroy(std::optional<Communicator>& communicator, bool by_exception) {
+  try {
+    const auto last = std::exchange(communicator, std::nullopt);
+    if (by_exception) throw std::runtime_error("failing");
+  } catch (const std::runtime_error&) {  // The caller goes on to be lost.
+  }
+}
+
+void come_back(Communicator& world) {
+  world.abandon();
+  world = world.rejoin();
+}
+
+void say_size(const std::optional<Communicator>& communicator) {
+  std::cout << "size " + std::to_string(communicator.value().size()) + "\n" << std::flush;
 }
 
 // Those from `first` on come back one by one, once all of them are gone.
@@ -42,7 +65,7 @@ void lose(Communicator& world, int first, std::vector<Communicator>& held, const
 }
 
 // The last rank comes back after its partner has unwound their communicator, and before it is lost.
-void come_back_beside_a_failing_rank(Communicator& world) {
+void come_back_beside_a_failing_rank(Communicator& world, bool by_exception) {
   const Communicator older = world.duplicate("part").communicator.value();
   auto pair = world.split("part", world.rank() >= kLast - 1 ? 0 : -1).communicator;
   meet(world, kRanks);
@@ -54,7 +77,7 @@ void come_back_beside_a_failing_rank(Communicator& world) {
     std::cout << "size " << pair.value().size() << std::endl;
     std::ofstream{"reopened"};
   } else if (world.rank() == kLast - 1) {
-    pair.reset();
+    destroy(pair, by_exception);
     (void)world.statistics();  // Its node has then heard.
     std::ofstream{"unwound"};
     await("reopened");
@@ -66,13 +89,122 @@ void come_back_beside_a_failing_rank(Communicator& world) {
   meet(world, kRanks);
 }
 
+void fail_alone(Communicator& world, bool by_exception, bool has_call_open) {
+  const Communicator older = world.duplicate("part").communicator.value();
+  auto own = world.split("part", world.rank()).communicator;
+  meet(world, kRanks);
+  if (world.rank() == kLast) {
+    std::optional<gridcast::Request> request;
+    if (has_call_open) request = world.start({.collective = gridcast::Collective::barrier});
+    destroy(own, by_exception);
+    (void)world.statistics();
+    std::this_thread::sleep_for(100ms);  // The other nodes hear of that.
+    come_back(world);
+    own = world.reopen("part");
+    say_size(own);
+    std::ofstream{"back"};
+  }
+  await("back");
+  meet(world, kRanks);
+}
+
+void call_while_unwinding(Communicator& world) {
+  struct LastCall {
+    Communicator& on;
+    ~LastCall() { (void)on.barrier().error(); }
+  };
+  const Communicator older = world.duplicate("part").communicator.value();
+  auto log = world.split("log", world.rank()).communicator;
+  auto own = world.split("part", world.rank()).communicator;
+  meet(world, kRanks);
+  if (world.rank() == kLast) {
+    try {
+      const LastCall call{log.value()};
+      const auto last = std::exchange(own, std::nullopt);
+      throw std::runtime_error("failing");
+    } catch (const std::runtime_error&) {
+      come_back(world);
+    }
+    own = world.reopen("part");
+    say_size(own);
+    std::ofstream{"back"};
+  }
+  await("back");
+  meet(world, kRanks);
+}
+
+// The first rank's call can end only once the last has closed `part`, and is ahead of the one that
+// the last waits for.
+void go_on_to_wait(Communicator& world, bool by_exception) {
+  auto part = world.split("part", world.rank() % kLast == 0 ? 0 : -1).communicator;
+  if (world.rank() == 0) std::cout << name(part->barrier().error()) << std::endl;
+  gridcast::Request request = world.start({.collective = gridcast::Collective::barrier});
+  destroy(part, by_exception);
+  if (!request.wait()) gridcast::abort(2);
+}
+
+// Of three members, the last is admitted while the second is failing. Both reopen it, and only then
+// is the first lost, which alone has an older namesake.
+void outlive_a_failing_rank(Communicator& world) {
+  const int member = world.rank() - (kLast - 2);
+  const auto older = world.split("part", member <= 0 ? 0 : -1).communicator;
+  auto later = world.split("part", member >= 0 ? 0 : -1).communicator;
+  meet(world, kRanks);
+  if (member == 1) {
+    later.reset();
+    (void)world.statistics();
+    std::ofstream{"turn-2"};
+  }
+  if (member >= 0) {
+    await("turn-" + std::to_string(member));
+    come_back(world);
+    later = world.reopen("part");
+    say_size(later);
+    (void)world.statistics();
+    std::ofstream{"turn-" + std::to_string(member - 1)};
+  }
+  await("turn--1");
+  meet(world, kRanks);
+}
+
+// The last rank reopens what it had unwound, and gives that a child with the name of a true orphan.
+void use_what_was_unwound(Communicator& world) {
+  std::vector<Communicator> held;
+  const auto orphan = world.duplicate("closed").communicator->duplicate("part").communicator;
+  held.push_back(world.split("own", world.rank()).communicator.value());
+  lose(world, kLast, held, "first-");
+  if (held.empty()) held.push_back(world.reopen("own").value());
+  const auto child = held.front().duplicate("part").communicator;
+  std::vector<Communicator> none;
+  lose(world, kLast, none, "second-");
+  if (world.rank() == kLast) say_size(held.emplace_back(world.reopen("part").value()));
+  meet(world, kRanks);
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
   const std::string scene = arguments[1];
+  // As under another launcher, a forked process puts off nothing for the sake of its exit status.
+  if (scene == "throws_in_a_fork" && ::fork() != 0) {
+    int status = 1;
+    ::wait(&status);
+    return status == 0 ? 0 : 1;
+  }
   Communicator world = gridcast::join();
-  if (scene == "still_failing") {
-    come_back_beside_a_failing_rank(world);
+  const std::map<std::string, std::function<void()>> scenes = {
+      {"still_failing", [&] { come_back_beside_a_failing_rank(world, false); }},
+      {"still_throwing", [&] { come_back_beside_a_failing_rank(world, true); }},
+      {"calls_as_it_unwinds", [&] { call_while_unwinding(world); }},
+      {"throws_in_a_fork", [&] { fail_alone(world, true, false); }},
+      {"throws_with_a_call", [&] { fail_alone(world, true, true); }},
+      {"returns_with_a_call", [&] { fail_alone(world, false, true); }},
+      {"catches_and_waits", [&] { go_on_to_wait(world, true); }},
+      {"destroys_and_waits", [&] { go_on_to_wait(world, false); }},
+      {"outlived", [&] { outlive_a_failing_rank(world); }},
+      {"used_again", [&] { use_what_was_unwound(world); }}};
+  if (scenes.contains(scene)) {
+    scenes.at(scene)();
     return 0;
   }
   const int first = scene == "in_turn" ? kLast - 1 : kLast;
