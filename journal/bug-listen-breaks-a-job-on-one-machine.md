@@ -14,3 +14,6 @@ So the launcher now picks again, up to 100 times. `so_do_large_ones_that_start_t
 
 **An independent check.** Jobs ran with ten forms of IPv4 and IPv6 address, with and without `--port`, and a name was refused with 2. Restarts, `status` and `stop` worked.
 But jobs that start at the same moment pick the same ports, and are then refused with 2: 2 of 48 jobs of 4x4, 11 of 24 of 8x8 and 4 of 6 of 16x16. Without `listen`, none of 24 was. So the fix falls short of "any number of jobs can run at once".
+
+**An independent tester** ran that case again, and 24 of 24 jobs started. So did 62 more, from 4x4 to 32x32 and up to 16 at once, which left no scratch folder behind. One gap is left: near the hard limit on open files the launcher reserves
+only some of the ports, and so does not notice that the others are taken. With a limit of 1,024, 5 of 6 jobs on 15x16, three at once, failed in `join()` with "Address already in use". Without `listen`, none of 3 did.

@@ -11,3 +11,12 @@ and took it for a fresh beat. It then found that port closed, and so had "seen i
 **Test.** `jobs.HalfUnderALauncher.nor_are_they_on_the_word_of_a_launcher_that_has_just_come_back` fails without the fix.
 
 **Cost.** Each launcher is connected to only some of the others. If exactly half of the machines go at once, one whose neighbours all went with it is not let back in.
+
+**An independent tester** ran the first case again in both orders, and the runs were kept apart (6 of 6). Up to half of 2 to 8 machines were killed or interrupted and run again, and were let back in, in 28 cases. Three things did not hold.
+
+- The cost is larger than is said above. Only the launchers that *call* a machine find its port closed. With machines 3, 5, 6 and 7 of eight killed, and run again 7 s later, machine 7 was refused and the job was ended,
+  though two of its neighbours had survived (7 of 7, and 0 of 6 before the fix).
+- An older bug mixes runs, since "seen to go" is never taken back. The second of two machines answered with TCP resets for 1.5 s, and the job recovered. 15 s later that machine was cut off, and the job was stopped there.
+  The next job was let in, and a sum of old and new inputs succeeded (3 of 3). So it did when the cut itself was made of resets (3 of 3). Both happen before the fix too. A silent cut, or one with ICMP errors, kept the runs apart.
+- Before the first map, a launcher that has just come back still counts towards "most of the machines". The third of four was interrupted, and the job was stopped on the fourth while that was cut off. The next job was let in on both,
+  and summed old and new inputs (2 of 2, and before the fix too). On the fourth alone it was refused. This is the documented rule, but it has the same effect as this bug.
