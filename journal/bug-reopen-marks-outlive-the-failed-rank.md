@@ -14,3 +14,6 @@ Besides, an exception now [makes no mark](bug-reopen-unwinding-with-a-call-open-
 If all members are then lost, it counts as open.
 
 The tester's random jobs agreed with their model in all 118 runs, with one and two ranks a node. In 40 of those the ranks destroyed their handles and exited with 1, in place of an exception.
+
+A second independent tester found both first cases mended, in 5 of 5 jobs each. Another 40 random jobs with kills and exceptions agreed with the model. What did break is in
+[the part about exceptions](bug-reopen-unwinding-with-a-call-open-closes-for-good.md).

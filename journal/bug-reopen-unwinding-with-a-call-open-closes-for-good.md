@@ -16,3 +16,12 @@ No call on that can succeed, so it gets `mismatch` and no wrong answer. A member
 
 **Still open.** A destructor or handler that calls or waits does close what was unwound, though the rank then dies. Holding the word back longer would hang the job, since the others may be in a call on the unwound
 communicator, and must fail there before they come to this one. `nor_does_one_whose_destructors_make_a_call` is expected to fail.
+
+**An independent check** found the first case mended, also with ranks started by hand. Jobs without faults that destroy communicators with requests open, or in a caught exception, ran as before: in C, in Python,
+on three threads, and under both drop-ins. But it found three regressions, each in 5 of 5 jobs, and in none before the fix:
+
+- An exception unwinds a child, and the handler's `return 1` then destroys its parent. Only the parent is marked, so the world stands in for it and gives that child for a true orphan. The restarted rank had a
+  successful 1 for nine ones, and the others waited. Python does the same if only the child is in a `with`. So did 1 of 30 random jobs that fail in this way, by the look of it.
+- One thread waits on the world while another's caught exception destroys a communicator on which the other ranks are calling. They used to get `mismatch`, and now the job hangs, with no fault.
+- All ranks leave a scope by a caught exception, and one is killed and is back before the others' next call. If the scope held a later namesake, that rank gets the `mismatch` that is named above, but the others wait
+  on the older one without an error. If it held the parent of a child that lives on, the world's `reopen()` gives nothing for that child.

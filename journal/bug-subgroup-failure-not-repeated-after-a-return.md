@@ -10,3 +10,5 @@ that failure again. The first also had the rank in `left()` and not in `came()`.
 **Test.** `jobs.Communicators.a_rank_that_came_back_has_the_same_failure_each_time_that_it_asks_for_its_old_subgroup` fails without the fix.
 
 **Cost.** One kept failure for each such rank and name, until the node's incarnation ends.
+
+An independent tester ran the first case again. In 3 of 3 jobs both answers were `membership_changed`, with the rank in `left()` and in `came()`.
