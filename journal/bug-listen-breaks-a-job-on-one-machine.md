@@ -17,3 +17,6 @@ But jobs that start at the same moment pick the same ports, and are then refused
 
 **An independent tester** ran that case again, and 24 of 24 jobs started. So did 62 more, from 4x4 to 32x32 and up to 16 at once, which left no scratch folder behind. One gap is left: near the hard limit on open files the launcher reserves
 only some of the ports, and so does not notice that the others are taken. With a limit of 1,024, 5 of 6 jobs on 15x16, three at once, failed in `join()` with "Address already in use". Without `listen`, none of 3 did.
+
+**Still open.** Near its limit on open files, a launcher holds only some of the ports that it has picked, so another job can take the rest. No fix was tried.
+`jobs.ListenOnOneMachine.all_its_ports_are_held_for_it_near_the_limit_on_open_files` is expected to fail.

@@ -20,3 +20,6 @@ and took it for a fresh beat. It then found that port closed, and so had "seen i
   The next job was let in, and a sum of old and new inputs succeeded (3 of 3). So it did when the cut itself was made of resets (3 of 3). Both happen before the fix too. A silent cut, or one with ICMP errors, kept the runs apart.
 - Before the first map, a launcher that has just come back still counts towards "most of the machines". The third of four was interrupted, and the job was stopped on the fourth while that was cut off. The next job was let in on both,
   and summed old and new inputs (2 of 2, and before the fix too). On the fourth alone it was refused. This is the documented rule, but it has the same effect as this bug.
+
+**Still open.** That refusal is wider than the cost above says: it is enough that all the launchers that call a machine went with it. Calling a machine once its own connection closes might mend it, and was not tried.
+`jobs.HalfUnderALauncher.come_back_on_eight_machines_whichever_they_are` is expected to fail. The fix stays, since mixed runs are worse.

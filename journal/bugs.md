@@ -64,6 +64,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [`reopen()` gave a namesake that all its members had destroyed](bug-reopen-gives-a-destroyed-namesake.md)
 - [`reopen()` passed over what a failing rank had unwound](bug-reopen-passes-over-what-was-unwound.md) **open**
 - [A rank that failed with a call open closed its communicators for good](bug-reopen-unwinding-with-a-call-open-closes-for-good.md) **open**
+- [A handler's `return` made an orphan of what its exception had unwound](bug-handlers-return-makes-an-orphan.md) **open**
 - [The marks of a failed rank misled `reopen()` for ever](bug-reopen-marks-outlive-the-failed-rank.md)
 - [A rank that came back had two different failures of its old subgroup](bug-subgroup-failure-not-repeated-after-a-return.md)
 - [Communicators that only lost ranks held piled up](bug-lost-ranks-communicators-pile-up.md) **open**
@@ -237,7 +238,8 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [With one task a rank, a job that had lost its majority was not ended](bug-node-counted-once-for-each-task.md)
 - [A spare machine that was refused ended a job whose other half was only cut off](bug-spare-machine-ends-a-cut-job.md)
 - [A refused machine that was outside the map ended a job that waited for half of its nodes](bug-refused-bystander-ends-a-job.md)
-- [A launcher that had just come back let the next job into a stopped one](bug-returned-launcher-vouches-for-a-silent-machine.md)
+- [One refused call marked a live launcher as gone for good](bug-refused-call-marks-a-launcher-gone.md) **open**
+- [A launcher that had just come back let the next job into a stopped one](bug-returned-launcher-vouches-for-a-silent-machine.md) **open**
 - [`gridcast status` blamed nobody in two jobs that were stuck](bug-status-blames-nobody.md)
 - [A job whose survivors were split by deaths was not ended](bug-split-survivors-wait.md)
 - [A restarted rank 0 got input that was already used up](bug-restarted-rank-gets-used-input.md)
@@ -249,7 +251,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [The ocean counted a copied checkpoint twice](bug-ocean-counts-a-copied-checkpoint-twice.md)
 - [One failed `fork()` at a restart killed the whole job](bug-failed-fork-at-a-restart-kills-the-job.md)
 - [The launcher overrode `listen` in a variable or the settings file](bug-launcher-overrides-listen.md)
-- [With `listen` set, no job of several nodes started on one machine](bug-listen-breaks-a-job-on-one-machine.md)
+- [With `listen` set, no job of several nodes started on one machine](bug-listen-breaks-a-job-on-one-machine.md) **open**
 - [A machine that came back with a wrong setting could not be brought back by the right command](bug-corrected-rerun-gets-the-wrong-settings.md)
 - [`--fail-fast` ignored ranks that died with their launcher](bug-fail-fast-ignores-a-lost-machine.md)
 - [`--fail-fast` missed ranks whose launcher was run again at once](bug-fail-fast-misses-a-quick-return.md)

@@ -118,6 +118,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Heir heir_;
   bool never_leaves_ = false;
   bool puts_off_closes_ = false;
+  bool has_unwound_ = false;  // One of `closes_`.
   int awaited_calls_ = 0;
   std::vector<std::pair<int, engine::CommunicatorId>> closes_;  // With their incarnations.
 

@@ -349,7 +349,10 @@ void GossipLog::take(Peer& from, const Beats& beats) {
 void GossipLog::merge(const Peer& from) {
   const std::vector<LauncherStatus>& theirs = from.heard;
   if (theirs.size() != launcher_statuses_.size()) return;
-  if (from.who) heard_first_hand_at_[from.who->life] = ticks_;
+  if (from.who) {
+    heard_first_hand_at_[from.who->life] = ticks_;
+    seen_to_go_.erase(from.who->life);  // A firewall can refuse a call too.
+  }
   const auto gave_up = [this](const LauncherStatus& it) {
     return std::ranges::count(it.ended_without, layout_.self) > 0;
   };

@@ -101,6 +101,26 @@ class Communicators(JobTest):
             with self.subTest(scene):
                 self.assertIn("mismatch", self.after_unwinding(scene))
 
+    def test_so_does_one_whose_other_thread_is_waiting_already(self):
+        self.assertIn("mismatch", self.after_unwinding("catches_beside_a_wait"))
+
+    def test_a_handlers_return_does_not_make_an_orphan_of_what_the_exception_unwound(self):
+        self.assertIn("size 9", self.after_unwinding("two_steps"))
+
+    def after_a_catch(self, scene):
+        try:
+            return self.after_unwinding(scene)
+        except AssertionError as failure:
+            raise CannotRun(failure)
+
+    @known_issue
+    def test_reopen_passes_over_a_namesake_that_all_have_unwound_and_survived(self):
+        self.assertIn("size 9", self.after_a_catch("caught_namesake"))
+
+    @known_issue
+    def test_it_finds_the_child_of_such_a_parent(self):
+        self.assertIn("size 9", self.after_a_catch("caught_parent"))
+
     def test_one_that_a_failing_rank_destroyed_is_not_passed_over_once_it_has_been_reopened(self):
         output = self.after_unwinding("outlived")
         self.assertEqual(output.count("size 3"), 3, output)

@@ -2,8 +2,10 @@
 import json
 import os
 import select
+import shutil
 import signal
 import socket
+import time
 from pathlib import Path
 
 from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until, within
@@ -255,6 +257,65 @@ class HalfUnderALauncher(JobTest):
         new = on(1, variables={"INPUT": "100"})
         wait_until(lambda: "rejoin" in new.output() or misses.exit_code(0) is not None, "an answer")
         self.assertNotIn("this machine rejoins", new.output())
+
+    def next_job_after_resets(self, heals):
+        """A firewall answers the launchers with resets. Then the first machine misses a stop. Returns what the next job says."""
+        holder = self.spawn("unshare", "-n", "sh", "-c", "ip link set lo up && echo ready && exec sleep 1000")
+        if not holder.says("ready") or not shutil.which("nft"):
+            self.skipTest("it needs a network namespace and nft")
+        inside = ("nsenter", "-t", holder.pid, "-n")
+
+        def on(machine, **options):
+            return self.spawn(*inside, GRIDCAST, "run", "--grid", "2x1", "--evict-silent=false", *self.cluster(machine, 2),
+                              f"--event-log=events-{machine}", f"--state=state-{machine}", "--", self.program("sums_its_input"), **options)
+
+        def nft(script):
+            if self.spawn(*inside, "nft", script).exit_code() != 0:
+                self.skipTest("the kernel has no such firewall")
+
+        misses, stops = on(0), on(1)
+        for launcher in misses, stops:
+            launcher.must_say("] joined")
+        frozen = [*self.pids_of(0, [0]), misses.pid]
+        nft("add table ip t; add chain ip t c { type filter hook input priority 0; }; "
+            f"add rule ip t c tcp dport {self.port}-{self.port + 1} reject with tcp reset")
+        time.sleep(4)
+        if heals:
+            nft("flush ruleset")
+            time.sleep(8)
+        freeze(frozen)
+        nft("flush ruleset")
+        stops.must_say("has fallen silent")
+        self.spawn(*inside, GRIDCAST, "stop", "state-1").exit_code()
+        stops.exit_code()
+        new = on(1, variables={"INPUT": "100"})
+        for pid in frozen:
+            os.kill(pid, signal.SIGCONT)
+        wait_until(lambda: "rejoin" in new.output() or misses.exit_code(0) is not None, "an answer")
+        return new.output()
+
+    def test_nor_because_calls_to_their_launcher_were_once_refused(self):
+        self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=True))
+
+    @unsanitized
+    @known_issue
+    def test_nor_if_the_cut_itself_began_with_resets(self):
+        self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=False))
+
+    @unsanitized
+    @known_issue
+    def test_come_back_on_eight_machines_whichever_they_are(self):
+        self.grid = ("--grid", "8x2", "--evict-silent=false")
+        launchers = [self.machine(number, *self.cluster(number, 8)) for number in range(8)]
+        for number, launcher in enumerate(launchers):
+            launcher.must_say(f"[{2 * number}] whole")
+            launcher.must_say(f"[{2 * number + 1}] whole")
+        gone = 3, 5, 6, 7  # Among them are all that call the last.
+        kill_together([pid for number in gone for pid in (launchers[number].pid, *self.pids_of(number, range(16)))])
+        time.sleep(8)
+        back = [self.machine(8 + number, *self.cluster(number, 8)) for number in gone]
+        wait_until(lambda: "rejoin" in back[-1].output() or launchers[0].exit_code(0) is not None, "an answer")
+        self.assertIn("this machine rejoins", back[-1].output())
 
     def test_are_awaited_though_a_machine_was_once_refused(self):
         launchers = [self.machine(number, *self.cluster(number, 4)) for number in range(4)]

@@ -808,6 +808,19 @@ class ListenOnOneMachine(JobTest):
         for job in jobs:
             self.assertEnds(job)
 
+    @known_issue
+    def test_all_its_ports_are_held_for_it_near_the_limit_on_open_files(self):
+        command = '[ $GRIDCAST_RANK != 0 ] || { cp "$GRIDCAST_ADDRESSES" addresses; echo copied; }; exec sleep 1000'
+        job = self.spawn("sh", "-c", 'ulimit -n 1024 && exec "$@"', "sh", GRIDCAST, "run", "--grid", "15x16",
+                         "--listen", f"{self.network}.7", "--", "sh", "-c", command)
+        job.must_say("copied")
+        free = 0
+        for place in (self.folder / "addresses").read_text().split():
+            with socket.socket() as rival, contextlib.suppress(OSError):
+                rival.bind((f"{self.network}.7", int(place.rpartition(":")[2])))
+                free += 1
+        self.assertEqual(free, 0)
+
     def test_nodes_are_called_where_they_listen_with_a_port_given_too(self):
         self.assertEnds(self.sum("--listen", f"{self.network}.7", "--port", self.port))
 

@@ -181,6 +181,57 @@ void use_what_was_unwound(Communicator& world) {
   meet(world, kRanks);
 }
 
+// An exception unwinds a child, and its handler's `return` the parent. There is a true orphan too.
+void fail_in_two_steps(Communicator& world) {
+  auto orphan = world.duplicate("closed").communicator->duplicate("part").communicator;
+  auto own = world.split("own", world.rank()).communicator;
+  auto child = own->duplicate("part").communicator;
+  meet(world, kRanks);
+  if (world.rank() == kLast) {
+    destroy(child, true);
+    destroy(own, false);
+    (void)world.statistics();
+    std::this_thread::sleep_for(100ms);  // The other nodes hear of that.
+    come_back(world);
+    orphan = world.reopen("part");
+    say_size(orphan);
+    std::ofstream{"back"};
+  }
+  await("back");
+  meet(world, kRanks);
+}
+
+// As in go_on_to_wait(), but the wait has already begun on another thread.
+void catch_beside_a_wait(Communicator& world) {
+  auto part = world.split("part", world.rank() % kLast == 0 ? 0 : -1).communicator;
+  if (world.rank() == 0) std::cout << name(part->barrier().error()) << std::endl;
+  const std::jthread worker([&] {
+    std::this_thread::sleep_for(300ms);
+    destroy(part, true);
+  });
+  if (!world.barrier()) gridcast::abort(2);
+}
+
+// All ranks are done with `temporary` by an exception. One comes back before the others' next call.
+void come_back_after_a_catch(Communicator& world, bool is_parent) {
+  auto temporary = is_parent ? world.duplicate("setup").communicator : std::nullopt;
+  auto part = temporary.value_or(world).duplicate("part").communicator;
+  if (!is_parent) temporary = world.split("part", world.rank() % 2).communicator;
+  meet(world, kRanks);
+  destroy(temporary, true);
+  (void)world.statistics();
+  std::ofstream{"caught-" + std::to_string(world.rank())};
+  if (world.rank() == kLast) {
+    for (int rank = 0; rank < kRanks; ++rank) await("caught-" + std::to_string(rank));
+    come_back(world);
+    part = world.reopen("part");
+    if (part) say_size(part);
+    std::ofstream{"back"};
+  }
+  await("back");
+  meet(world, kRanks);
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
@@ -201,6 +252,10 @@ int main(int /*count*/, char** arguments) {
       {"returns_with_a_call", [&] { fail_alone(world, false, true); }},
       {"catches_and_waits", [&] { go_on_to_wait(world, true); }},
       {"destroys_and_waits", [&] { go_on_to_wait(world, false); }},
+      {"two_steps", [&] { fail_in_two_steps(world); }},
+      {"catches_beside_a_wait", [&] { catch_beside_a_wait(world); }},
+      {"caught_namesake", [&] { come_back_after_a_catch(world, false); }},
+      {"caught_parent", [&] { come_back_after_a_catch(world, true); }},
       {"outlived", [&] { outlive_a_failing_rank(world); }},
       {"used_again", [&] { use_what_was_unwound(world); }}};
   if (scenes.contains(scene)) {

@@ -1,0 +1,18 @@
+# A handler's `return` made an orphan of what its exception had unwound, and a close beside a waiting thread hung
+
+**How it showed.** An independent tester of [the fix for unwinding](bug-reopen-unwinding-with-a-call-open-closes-for-good.md) found three programs that had run rightly before it, 5 of 5 each.
+
+1. An exception unwound a child, and `catch (...) { return 1; }` then destroyed its parent. After the restart the world gave that child in place of a true orphan of its name, and a sum of nine ones succeeded with 1.
+2. A caught exception destroyed a communicator while another thread waited for a call that could end only once the others had heard of that. The job hung.
+3. All ranks left a scope by a caught exception, and one came back before the others' next call. It was given that scope's namesake, and the others hung. If the scope had held a live child's parent, it was given nothing.
+
+**Cause.** That fix tells the node nothing of what an exception unwinds. But it did tell of the parent, and a dropped parent with an unmarked child looks closed. And it kept silent even while a thread was waiting.
+
+**Fix.** After an exception, later closes are kept back too, until the rank calls or waits. If a thread is waiting already, all are told at once.
+
+**Tests.** In `jobs.Communicators`, `a_handlers_return_does_not_make_an_orphan_of_what_the_exception_unwound` and `so_does_one_whose_other_thread_is_waiting_already` fail without the fix.
+
+**Cost.** A rank that fails while another of its threads waits for a call closes what it unwinds, as it did before. That is the known issue of a failing rank that still waits.
+
+**Still open.** The third. Until its next call, a rank that has caught an exception looks like one that is failing, and taking it for the former gave wrong sums, which is worse.
+`reopen_passes_over_a_namesake_that_all_have_unwound_and_survived` and `it_finds_the_child_of_such_a_parent` are expected to fail.

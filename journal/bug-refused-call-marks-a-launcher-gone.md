@@ -1,0 +1,15 @@
+# One refused call marked a live launcher as gone for good, and the next job was let into a stopped one
+
+**How it showed.** A firewall on one of an independent tester's two machines answered with resets for 1.5 s, and the job recovered. Later that machine was cut off, and the job was stopped there.
+The next job, with another input, was let in, and a sum of old and new inputs succeeded (3 of 3).
+
+**Cause.** A refused call counts as having [seen a launcher go](bug-half-refused-after-a-power-cut.md), and nothing took that back.
+
+**Fix.** Hearing from that launcher again does.
+
+**Test.** `jobs.HalfUnderALauncher.nor_because_calls_to_their_launcher_were_once_refused` fails without the fix.
+
+**Cost.** None.
+
+**Still open.** If the cut itself begins with resets, and the stop is missed, the runs are mixed (3 of 3). The first machine sees a reset, a refused call and then a new launcher, just as if the old one had been killed.
+Refusing that would keep every killed machine of two from coming back. `nor_if_the_cut_itself_began_with_resets` is expected to fail.
