@@ -312,7 +312,8 @@ class HalfUnderALauncher(JobTest):
             launcher.must_say(f"[{2 * number + 1}] whole")
         gone = 3, 5, 6, 7  # Among them are all that call the last.
         kill_together([pid for number in gone for pid in (launchers[number].pid, *self.pids_of(number, range(16)))])
-        time.sleep(8)
+        for launcher in launchers[:2]:
+            launcher.must_say(f"{self.network}.8 has fallen silent")
         back = [self.machine(8 + number, *self.cluster(number, 8)) for number in gone]
         wait_until(lambda: "rejoin" in back[-1].output() or launchers[0].exit_code(0) is not None, "an answer")
         self.assertIn("this machine rejoins", back[-1].output())
