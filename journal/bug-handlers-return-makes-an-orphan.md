@@ -16,3 +16,11 @@
 
 **Still open.** The third. Until its next call, a rank that has caught an exception looks like one that is failing, and taking it for the former gave wrong sums, which is worse.
 `reopen_passes_over_a_namesake_that_all_have_unwound_and_survived` and `it_finds_the_child_of_such_a_parent` are expected to fail.
+
+**An independent tester** ran the first two cases again, and 10 of 10 jobs were right. So were 70 random jobs that reopen after exceptions and kills, of which 4 had the seed that fails before the fix.
+But the fix has two regressions, each in 5 of 5 jobs, and in none with the `Session::close()` of `291c6b2`:
+
+- **The cost above is a wrong answer.** One thread waits for a call, while another's exception unwinds the later of two namesakes and its handler calls `exit(1)`. The restarted rank was given the older,
+  and the others had a successful 1008 for nine ones. With no waiting thread, or with SIGKILL, the sum was 9. A waiting thread might tell of such closes only after a grace, which was not tried.
+- **Unrelated closes are kept back too.** All ranks handle an exception that unwinds one communicator, and then destroy another plainly. One is killed, and is back before the others' next call.
+  If the second was a later namesake, that rank was given it and had `mismatch`, and the others hung. If it was a parent, `reopen()` gave nothing for its live child. Without the exception both were right.

@@ -363,6 +363,24 @@ Three more failures were the check's own, and each case held once it was run aga
 - `ocean` was begun before the example had been built.
 - One reproducer needed another library on its link line.
 
+## An independent check of `db68931`
+
+An independent tester ran the check for 5 minutes, with seeds from 900000: 35 set pieces, and 46 random jobs from 19 families, with 90,890 collectives, 1,188 faults and 1,592 maps.
+**No random job had a breach.** None had over 36 nodes. The checker found 28 of 28 forged records.
+
+| promise | verdict | evidence |
+| --- | --- | --- |
+| A1, A2, A5, A7, A8, A9 | held in the check | 557,628, 90,890, 178,791, 28,874, 23,982 and 22,898 checks |
+| O1, O2, O3 | held | 124,989, 797 and 656,753 checks |
+| M1, M2, M3, M5, M11 | held | 84,569, 91,897, 285, 1,564 and 2,826 checks |
+| H2, H3, H5, C1, C3, C4, L1, L2 | held | 393, 395, 1,687, 4,986, 3,939, 48,532, 51 and 765 checks |
+| M6, M7, M20, H1, H4, H8, L5, E7, J2 | held here, but have known issues | 1,445, 128, 17,852, 46, 1,371, 4, 16, 1,496 and 16 checks |
+| M12, L6, A13 | **broken**, known | `lower_half_restarted`, `copies_beside_a_thread` and `slow_operation` |
+| M13 | **broken** | Held in 565 checks. Programs of the tester's own showed [two regressions](bug-handlers-return-makes-an-orphan.md), one with a wrong sum. |
+
+A cut that begins with resets [still mixes two runs](bug-refused-call-marks-a-launcher-gone.md), as is known. The other promises had only their set pieces, if any.
+One more failure was the check's own: `ocean` was begun before the example had been built, and held once it was.
+
 ## Earlier checks
 
 The code changed while it ran.
