@@ -381,6 +381,48 @@ An independent tester ran the check for 5 minutes, with seeds from 900000: 35 se
 A cut that begins with resets [still mixes two runs](bug-refused-call-marks-a-launcher-gone.md), as is known. The other promises had only their set pieces, if any.
 One more failure was the check's own: `ocean` was begun before the example had been built, and held once it was.
 
+## An independent check of `41f2ac3` and `db68931`
+
+An independent tester ran the check with seeds from 800000, in all 21 families. On `41f2ac3` the checker found 28 of 28 forged records.
+
+| commit | random jobs | collectives | faults | besides |
+| --- | --- | --- | --- | --- |
+| `41f2ac3` | 112 | 366,332 | 2,938 | 35 set pieces; 78 tests of known issues; 98 reproducers of earlier bugs; 2,760 simulated schedules of all seven families |
+| `41f2ac3` | 1, on 32x32 | 104 | 23 | |
+| `db68931` | 47 | 137,129 | 1,103 | 35 set pieces; 83 tests of known issues; the 98 reproducers; 1,860 schedules |
+
+**None of these jobs gave a wrong or partial result, and no new bug showed.** They did not meet the bugs of `reopen()` after an exception, or of launchers that mix runs, which other testers found on these commits.
+*Known* means that it is among the README's known issues. Every one of their tests showed its bug. The counts are over both commits.
+
+| promise | verdict | evidence |
+| --- | --- | --- |
+| A1, E3, E7 | **broken**, known | The tests of `Unwinding`, and others under "Wrong results". Held for 2,763,394 outputs, 19,819 exceptions beside open calls and 5,581 endings. |
+| A2 to A8, A10 to A12, A14 to A16, D1 | held in these jobs | 503,565 collectives; 162,707 sums' bits; 129,855 repeats, and 6,135 across jobs; 5,653 thin halos; 6,082 reductions of large elements; 301 lossy, corrupt or reset links |
+| A9 | **broken** in Fortran, known | `Fortran.a_failure_zeroes_a_long_separate_output`. Held for 113,542 failures. |
+| A13, O4 | **broken**, known | `slow_operation`, and the tests of `SharedScratch`. Held for 39,429 communicators. |
+| O1, O2, O3, O5, O6 | held | 912,132, 5,652 and 3,250,765 checks; set pieces |
+| O7, H8 | **broken**, known | Their tests, as in the last check. Held for 497 abandoned or dropped calls, and in 36 checks. |
+| M1 to M5, M8 to M11, M14 to M16, M18, M19 | held | 467,539, 508,195 and 2,659 checks of the first three; 460 short pauses; 152 partitions and scattered cuts; 346 restarts with six kinds of disk; set pieces |
+| M6, M7, M17, M20, M21 | **broken**, known | Their tests. On `db68931`, schedule 3080010068 had a wait of 41 s among members that kept pausing: 1 of 140 of its family, and the only schedule that failed. Held in 5,781 checks of departures, 434 of long waits and 27,334 under recurring faults. |
+| M12, H1 | **broken**, known | `lower_half_restarted`. Held in all 160 jobs. |
+| M13 | **broken**, known | The tests of `Communicators` for `reopen()`. Held in 2,159 checks. |
+| L1, L2 | held | No conflict in 3,185 ranks' counters |
+| L5, L6, L9 | **broken**, known | `copies_beside_a_thread`, and the tests of `UnusualProcess`. Held for 5,215 ranks' peaks. |
+| H2, H3, H5, H6, H7 | held | 1,610, 1,765 and 3,551 checks; set pieces. The slowing that H6 allows is a known issue. |
+| H4 | **broken**, known | Seeds 800059 and 803035 named nobody for deadlines of 1 and 4 ms that were reported after 25 to 163 ms, which fits the known issue. 32 of 5,316 checks. |
+| C1, C3, C4 | held | 29,436, 24,290 and 236,314 checks. C2 is as for A, O, M and H. |
+| E1, E4, E5, J1, J3, J13, T5 | held | Set pieces; 25 forks; 160 jobs left nothing |
+| E2, J2, J5, J6, J7, T3, B1, B3, B4 | **broken**, known | Their tests. The one reproducer that still shows is [a worker's sum after `exit()`](bug-mpi-worker-dies-at-exit.md). 66 launchers' codes held. |
+| A17, E6, L3, L4, L7, L8, J4, J8, J9, J10, D2, D4, S1, S4, S5, S6 | held in part | Set pieces on one machine, reproducers, and the 32x32 job, whose sockets were not listed |
+| The rest | not checked | But for their reproducers |
+
+Three failures were the check's own:
+
+- Seed 800013 was reported under M6, on `41f2ac3`. Rank 2 was stopped inside `rejoin()`. Its node was admitted, and a second later rank 3 called `abandon()`. Rank 2 then ran again, returned from `rejoin()` and got `evicted`, as it should.
+  The checker looks for an `abandon()` only from 0.1 s before that return. It was not changed.
+- The set piece `launcher` once raised an error, as a process ended while it read `/proc`. It held in two more runs.
+- One reproducer needs another library on its link line, and held with it. A 99th needs ThreadSanitizer and was not run, nor were those that need the whole host.
+
 ## Earlier checks
 
 The code changed while it ran.
