@@ -8,11 +8,11 @@
 
 **Cause.** That fix tells the node nothing of what an exception unwinds. But it did tell of the parent, and a dropped parent with an unmarked child looks closed. And it kept silent even while a thread was waiting.
 
-**Fix.** After an exception, later closes are kept back too, until the rank calls or waits. If a thread is waiting already, all are told at once.
+**Fix.** After an exception, later closes are kept back too, until the rank calls or waits.
 
-**Tests.** In `jobs.Communicators`, `a_handlers_return_does_not_make_an_orphan_of_what_the_exception_unwound` and `so_does_one_whose_other_thread_is_waiting_already` fail without the fix.
+**Tests.** In `jobs.Communicators`, `a_handlers_return_does_not_make_an_orphan_of_what_the_exception_unwound` fails without the fix.
 
-**Cost.** A rank that fails while another of its threads waits for a call closes what it unwinds, as it did before. That is the known issue of a failing rank that still waits.
+**Cost.** After a caught exception has destroyed any communicator, plain closes go unheard too until the next call.
 
 **Still open.** The third. Until its next call, a rank that has caught an exception looks like one that is failing, and taking it for the former gave wrong sums, which is worse.
 `reopen_passes_over_a_namesake_that_all_have_unwound_and_survived` and `it_finds_the_child_of_such_a_parent` are expected to fail.
@@ -24,3 +24,7 @@ But the fix has two regressions, each in 5 of 5 jobs, and in none with the `Sess
   and the others had a successful 1008 for nine ones. With no waiting thread, or with SIGKILL, the sum was 9. A waiting thread might tell of such closes only after a grace, which was not tried.
 - **Unrelated closes are kept back too.** All ranks handle an exception that unwinds one communicator, and then destroy another plainly. One is killed, and is back before the others' next call.
   If the second was a later namesake, that rank was given it and had `mismatch`, and the others hung. If it was a parent, `reopen()` gave nothing for its live child. Without the exception both were right.
+
+**The fix of the second was undone.** It told the node at once if a thread was waiting. That ended the hang, but gave the wrong sum above, which is worse. `a_rank_that_fails_while_its_other_thread_waits_closes_nothing`
+fails with it. So the hang is open, and `so_does_one_whose_other_thread_is_waiting_already` is expected to fail. Telling the node after a delay was not tried, and would still be wrong for a slow handler.
+The plain closes that go unheard are open too: `it_passes_over_one_that_all_have_closed_after_such_an_exception`.

@@ -12,7 +12,7 @@ nine ones (5 of 5 jobs, and none with SIGKILL). The same happened with no reques
 `it_does_so_if_an_exception_is_what_that_member_fails_by` fail without the fix. `one_that_goes_on_to_wait_for_that_call_does_close_it` guards against a hang.
 
 **Cost.** A rank that catches the exception and goes on looks like a failing one until its next call or wait. A member that is admitted meanwhile is given the unwound communicator in place of an older namesake.
-No call on that can succeed, so it gets `mismatch` and no wrong answer. A member that is calling on it hears of the mismatch only then, too. [Two more bugs of this fix](bug-handlers-return-makes-an-orphan.md) were mended.
+No call on that can succeed, so it gets `mismatch` and no wrong answer. A member that is calling on it hears of the mismatch only then, too. A wait that another thread had already begun does not count, which [can hang the job](bug-handlers-return-makes-an-orphan.md).
 
 **Still open.** A destructor or handler that calls or waits does close what was unwound, though the rank then dies. Holding the word back longer would hang the job, since the others may be in a call on the unwound
 communicator, and must fail there before they come to this one. `nor_does_one_whose_destructors_make_a_call` is expected to fail.

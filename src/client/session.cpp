@@ -474,13 +474,12 @@ void Session::close(const CommIdentity& communicator) {
   const Lock lock(mutex_);
   if (communicator.id == engine::CommunicatorId::world) return;
   closes_.emplace_back(communicator.incarnation, communicator.id);
-  // The call that another thread waits for may not end until the others have heard.
-  if (awaited_calls_ > 0) return post_closes();
   // Until the rank calls or waits again, an exception is to the others what a kill would be. That
   // goes for what its handler destroys too.
   has_unwound_ = has_unwound_ || std::uncaught_exceptions() > 0;
   if (has_unwound_) return;
-  if (!puts_off_closes_) return post_closes();
+  // The call that another thread waits for may not end until the others have heard.
+  if (!puts_off_closes_ || awaited_calls_ > 0) return post_closes();
   if (is_current(communicator) && !halted_) endpoint_->post(engine::Close{communicator.id, true});
 }
 

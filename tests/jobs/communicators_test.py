@@ -101,8 +101,14 @@ class Communicators(JobTest):
             with self.subTest(scene):
                 self.assertIn("mismatch", self.after_unwinding(scene))
 
+    @known_issue
     def test_so_does_one_whose_other_thread_is_waiting_already(self):
-        self.assertIn("mismatch", self.after_unwinding("catches_beside_a_wait"))
+        job = self.launch("--grid", "3x3", "--", self.program("unwound_namesake"), "catches_beside_a_wait")
+        job.must_say("[8] caught")
+        self.assertIn("mismatch", self.assertEnds(job, seconds=5))
+
+    def test_a_rank_that_fails_while_its_other_thread_waits_closes_nothing(self):
+        self.assertIn("size 1", self.after_unwinding("fails_beside_a_wait"))
 
     def test_a_handlers_return_does_not_make_an_orphan_of_what_the_exception_unwound(self):
         self.assertIn("size 9", self.after_unwinding("two_steps"))
@@ -116,6 +122,10 @@ class Communicators(JobTest):
     @known_issue
     def test_reopen_passes_over_a_namesake_that_all_have_unwound_and_survived(self):
         self.assertIn("size 9", self.after_a_catch("caught_namesake"))
+
+    @known_issue
+    def test_it_passes_over_one_that_all_have_closed_after_such_an_exception(self):
+        self.assertIn("size 9", self.after_a_catch("closed_after_a_catch"))
 
     @known_issue
     def test_it_finds_the_child_of_such_a_parent(self):

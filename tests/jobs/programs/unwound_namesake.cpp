@@ -205,20 +205,49 @@ void fail_in_two_steps(Communicator& world) {
 void catch_beside_a_wait(Communicator& world) {
   auto part = world.split("part", world.rank() % kLast == 0 ? 0 : -1).communicator;
   if (world.rank() == 0) std::cout << name(part->barrier().error()) << std::endl;
+  const auto before = world.next_sequence();
   const std::jthread worker([&] {
-    std::this_thread::sleep_for(300ms);
+    while (world.next_sequence() == before) std::this_thread::sleep_for(10ms);
+    std::this_thread::sleep_for(2s);
     destroy(part, true);
+    std::cout << "caught" << std::endl;
   });
   if (!world.barrier()) gridcast::abort(2);
 }
 
-// All ranks are done with `temporary` by an exception. One comes back before the others' next call.
-void come_back_after_a_catch(Communicator& world, bool is_parent) {
+void fail_beside_a_wait(Communicator& world) {
+  const Communicator older = world.duplicate("part").communicator.value();
+  auto own = world.split("part", world.rank()).communicator;
+  meet(world, kRanks);
+  if (world.rank() == kLast) {
+    const auto before = world.next_sequence();
+    std::thread waiter([&] { (void)world.barrier().error(); });
+    while (world.next_sequence() == before) std::this_thread::sleep_for(10ms);
+    std::this_thread::sleep_for(2s);  // By then it waits.
+    destroy(own, true);
+    (void)world.statistics();
+    std::this_thread::sleep_for(100ms);  // The other nodes hear of that.
+    world.abandon();
+    waiter.join();
+    world = world.rejoin();
+    own = world.reopen("part");
+    say_size(own);
+    std::ofstream{"back"};
+  }
+  await("back");
+  meet(world, kRanks);
+}
+
+// All ranks are done with `temporary`, by an exception or after one. One comes back before the
+// others' next call.
+void come_back_after_a_catch(Communicator& world, bool is_parent, bool is_unwound = true) {
+  auto other = world.duplicate("other").communicator;
   auto temporary = is_parent ? world.duplicate("setup").communicator : std::nullopt;
   auto part = temporary.value_or(world).duplicate("part").communicator;
   if (!is_parent) temporary = world.split("part", world.rank() % 2).communicator;
   meet(world, kRanks);
-  destroy(temporary, true);
+  if (!is_unwound) destroy(other, true);
+  destroy(temporary, is_unwound);
   (void)world.statistics();
   std::ofstream{"caught-" + std::to_string(world.rank())};
   if (world.rank() == kLast) {
@@ -256,6 +285,8 @@ int main(int /*count*/, char** arguments) {
       {"catches_beside_a_wait", [&] { catch_beside_a_wait(world); }},
       {"caught_namesake", [&] { come_back_after_a_catch(world, false); }},
       {"caught_parent", [&] { come_back_after_a_catch(world, true); }},
+      {"closed_after_a_catch", [&] { come_back_after_a_catch(world, false, false); }},
+      {"fails_beside_a_wait", [&] { fail_beside_a_wait(world); }},
       {"outlived", [&] { outlive_a_failing_rank(world); }},
       {"used_again", [&] { use_what_was_unwound(world); }}};
   if (scenes.contains(scene)) {
