@@ -28,3 +28,11 @@ But the fix has two regressions, each in 5 of 5 jobs, and in none with the `Sess
 **The fix of the second was undone.** It told the node at once if a thread was waiting. That ended the hang, but gave the wrong sum above, which is worse. `a_rank_that_fails_while_its_other_thread_waits_closes_nothing`
 fails with it. So the hang is open, and `so_does_one_whose_other_thread_is_waiting_already` is expected to fail. Telling the node after a delay was not tried, and would still be wrong for a slow handler.
 The plain closes that go unheard are open too: `it_passes_over_one_that_all_have_closed_after_such_an_exception`.
+
+**An independent check of the undoing (`7da3271`).** The wrong sum is gone in 5 of 5 jobs, the orphan has not come back, and 62 fuzzed jobs held. The changed `so_does_one_whose_other_thread_is_waiting_already` still shows its bug,
+and is as strict. It hangs in 3 of 3 runs, and in one that was given 25 s. With the `Session` of the commit before, it ends with `mismatch` within its 5 s, 3 of 3, and the new test of the wrong sum fails.
+But the README of that commit says too little of two things, each seen in 3 of 3 jobs:
+
+- **The hang is wider.** It also comes if the communicator is destroyed plainly, after a caught exception has destroyed another. That is new: before the undoing, and before closes were kept back, it gave `mismatch`.
+- **Another thread can still cause the wrong sum**, 1008 for nine ones, as it could before. It does if it polls with `test()`, if it begins a call during the handler, or if it waits while the rank destroys the later
+  namesake plainly and exits with 1. That is the known issue of a failing rank that still calls or waits, whose entry lost the words "or on another thread".

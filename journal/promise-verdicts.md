@@ -423,6 +423,13 @@ Three failures were the check's own:
 - The set piece `launcher` once raised an error, as a process ended while it read `/proc`. It held in two more runs.
 - One reproducer needs another library on its link line, and held with it. A 99th needs ThreadSanitizer and was not run, nor were those that need the whole host.
 
+## An independent check of `7da3271`
+
+An independent tester ran the check for 5 minutes, with seeds from 950000: 35 set pieces, and 70 random jobs with 612,965 collectives. The tester's own time limit ended it before its summary, so a job that was still
+running went unjudged. **None gave a wrong or partial result.** All six breaches fit known issues. Three are the set pieces `lower_half_restarted` (M12), `copies_beside_a_thread` (L6) and `slow_operation` (A13).
+Seeds 950011 and 950058 named nobody for deadlines of 1 ms that were reported after 13 and 82 ms (H4). In seed 950010 (H1, E7), three nodes of six, the lowest among them, called `abandon()` within one map,
+as a pause had held one of those calls back. The launcher then ended the job, which is M12's limit. Apart from these jobs, [a new hang and three known ways to a wrong sum](bug-handlers-return-makes-an-orphan.md) showed.
+
 ## Earlier checks
 
 The code changed while it ran.
