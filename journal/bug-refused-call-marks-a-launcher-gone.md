@@ -11,8 +11,8 @@ The next job, with another input, was let in, and a sum of old and new inputs su
 
 **Cost.** None.
 
-**Still open.** If the cut itself begins with resets, and the stop is missed, the runs are mixed (3 of 3). The first machine sees a reset, a refused call and then a new launcher, just as if the old one had been killed.
-Refusing that would keep every killed machine of two from coming back. `nor_if_the_cut_itself_began_with_resets` is expected to fail.
+**What this left.** If the cut itself began with resets, and the stop was missed, the runs were mixed (3 of 3). The first machine sees a reset, a refused call and then a new launcher, just as if the old one had been killed.
+Refusing that would keep every killed machine of two from coming back. The stopped machine now [remembers the stop](bug-missed-stop-lets-the-next-job-in.md).
 
 **An independent tester** ran the first case again, and the runs were kept apart in 3 of 3. So they were when the silent cut came only 1.5 s after the resets, or after four spells of them (2 of 2 each).
 A cut that begins with resets still mixed them. Half of the machines came back in 16 of 16 jobs, 15 of them on two machines: up to 20 s after a kill or an interrupt,

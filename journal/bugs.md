@@ -238,7 +238,8 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [With one task a rank, a job that had lost its majority was not ended](bug-node-counted-once-for-each-task.md)
 - [A spare machine that was refused ended a job whose other half was only cut off](bug-spare-machine-ends-a-cut-job.md)
 - [A refused machine that was outside the map ended a job that waited for half of its nodes](bug-refused-bystander-ends-a-job.md)
-- [One refused call marked a live launcher as gone for good](bug-refused-call-marks-a-launcher-gone.md) **open**
+- [One refused call marked a live launcher as gone for good](bug-refused-call-marks-a-launcher-gone.md)
+- [Machines that had missed a stop took in the next job](bug-missed-stop-lets-the-next-job-in.md) **open**
 - [A launcher that had just come back let the next job into a stopped one](bug-returned-launcher-vouches-for-a-silent-machine.md) **open**
 - [`gridcast status` blamed nobody in two jobs that were stuck](bug-status-blames-nobody.md)
 - [A job whose survivors were split by deaths was not ended](bug-split-survivors-wait.md)

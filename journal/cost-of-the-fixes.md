@@ -54,6 +54,7 @@ The main job once more at `e6f3c9f`, on a noisier host:
 - Beyond 16 calls that wait for late ranks, a node's data [waits until all have called](bug-late-rank-buffers-a-window-per-communicator.md).
 - A node that keeps stalling [may be evicted](bug-recurring-faults-freeze-the-job.md), where it used to freeze the job.
 - A machine cannot come back with another command, or to a run that has lost its majority. The ocean ends once a rank has been missing for 30 s.
+- Nor can it come back to a run that [was stopped on it](bug-missed-stop-lets-the-next-job-in.md), until a file is removed.
 - A slow port [is named later, and less often](bug-slow-port-gets-healthy-ones-blamed.md).
 - A recovery waits up to 15 s longer for members [behind a node that keeps dying](bug-a-node-behind-one-that-keeps-failing-is-evicted.md).
 - A link or node that fails twice in quick succession comes back about 5 s later.
@@ -81,6 +82,6 @@ Nodes of different versions refuse each other, as before, and C++ and Fortran pr
 - Between nodes: the handshake, hellos, the farewell, the agreement's messages (now in pieces), a recovery's report, decisions (which hold the register), the records of splits, pongs, and some new kinds of message.
 - Between a leader and its local ranks: the greeting, heartbeats, calls, and operations.
 - Between launchers: their log, the greeting of `status` and `stop`, and the call that wakes a rank on standby.
-- Files: `gridcast-job`, a rank's note that it left as an outsider, the note that stops a job, flight recordings (version 3), and the digest of the ocean's checkpoints, whose old form is still read.
+- Files: `gridcast-job`, a rank's note that it left as an outsider, the note that stops a job, the one that remembers a stop, flight recordings (version 3), and the digest of the ocean's checkpoints, whose old form is still read.
 
 Each bug's own file, from [the index](bugs.md), has the rest.

@@ -38,6 +38,7 @@ GossipLog::GossipLog(asio::io_context& io, const JobLayout& layout, const config
     : io_(io),
       layout_(layout),
       key_(key),
+      stop_notes_(key, layout.self),
       listener_(std::move(listener)),
       acceptor_(io),
       life_(random_life()),
@@ -150,6 +151,10 @@ bool GossipLog::was_there(const Introduction& who) const {
 
 void GossipLog::begin_run() { enter(static_cast<RunId>(random_life() | 1), {}); }
 
+bool GossipLog::note_stop() const {
+  return run_ == RunId::none || launcher_statuses_.size() == 1 || stop_notes_.leave(run_);
+}
+
 void GossipLog::enter(RunId run, Duration age) {
   run_ = run;
   began_ = Time::clock::now() - age;
@@ -212,8 +217,13 @@ void GossipLog::take(Peer& from, const Introduction& who) {
   start_afresh(from);
 }
 
-void GossipLog::take(Peer& /*from*/, const Invitation& invitation) {
+void GossipLog::take(Peer& from, const Invitation& invitation) {
   if (run_ != RunId::none || finishing_since_) return;
+  if (const auto note = stop_notes_.find(invitation.run)) {
+    from.refusal = "it was stopped on this machine (to rejoin it all the same, remove " +
+                   note->string() + " and run this again)";
+    return;
+  }
   // Those were of launchers that may not be in the run. Its own standings follow.
   for (std::size_t machine = 0; machine < launcher_statuses_.size(); ++machine) {
     if (machine != layout_.self) launcher_statuses_[machine] = {};
@@ -468,6 +478,7 @@ void GossipLog::tick() {
 }
 
 void GossipLog::finish() {
+  if (std::ranges::all_of(launcher_statuses_, &LauncherStatus::stopped)) stop_notes_.remove(run_);
   finishing_since_ = ticks_;
   spread_launcher_statuses();
 }

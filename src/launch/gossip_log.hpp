@@ -33,6 +33,7 @@
 #include "launch/job_locator.hpp"
 #include "launch/layout.hpp"
 #include "launch/majority_check.hpp"
+#include "launch/stop_notes.hpp"
 
 namespace gridcast::launch {
 
@@ -110,6 +111,9 @@ class GossipLog {
 
   RunId run() const { return run_; }
   void begin_run();
+  // Keeps the next launcher on this machine out of this run, unless all machines turn out to have
+  // stopped too. Returns whether it could.
+  bool note_stop() const;
   // When the run began, on this machine's clock.
   Time began() const { return began_; }
   // Whether this launcher was admitted to a run that had begun without it.
@@ -214,6 +218,7 @@ class GossipLog {
   asio::io_context& io_;
   const JobLayout& layout_;
   config::Key key_;
+  StopNotes stop_notes_;
   Listener listener_;
   asio::ip::tcp::acceptor acceptor_;
   std::list<std::shared_ptr<Peer>> peers_;

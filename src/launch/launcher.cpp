@@ -356,6 +356,12 @@ class Launcher::Parts {
       }
     }
     ending_.order = launcher_status_.order;
+    if (launcher_status_.order && !launcher_status_.stopped && !gossip_log_.note_stop()) {
+      tell(fmt::format(
+          "warning: no note of this stop can be left in {}. Before the next job, see that this one "
+          "has ended on every machine",
+          ScratchFolder::parent().string()));
+    }
     if (launcher_status_.order) stop();
     if (ending_.signal != 0) return;
     if (!came_back_in_vain()) {

@@ -212,6 +212,14 @@ class HalfUnderALauncher(JobTest):
                    launchers[0].exit_code(0) is not None, "an answer")
         self.assertIn("whole again", back.output())
 
+    def stop_notes(self):
+        return list(self.folder.glob("stopped-gridcast-*"))
+
+    def forget_the_stop(self):
+        """As a reboot may. The other machines must then keep the runs apart by themselves."""
+        for note in self.stop_notes():
+            note.unlink()
+
     def test_are_not_replaced_by_the_next_jobs_after_a_stop_that_the_rest_missed(self):
         def on(machine, **options):
             return self.launch("--grid", "2x1", *self.cluster(machine, 2), f"--event-log=events-{machine}",
@@ -225,6 +233,7 @@ class HalfUnderALauncher(JobTest):
         stops.must_say("has fallen silent")
         self.spawn(GRIDCAST, "stop", "state-1").exit_code()
         stops.exit_code()
+        self.forget_the_stop()
         (self.folder / "enough").touch()
         new = on(1, variables={"INPUT": "100"})
         for pid in frozen:
@@ -250,6 +259,7 @@ class HalfUnderALauncher(JobTest):
         stops.must_say("has fallen silent")
         self.spawn(GRIDCAST, "stop", "state-1").exit_code()
         stops.exit_code()
+        self.forget_the_stop()
         for pid in frozen:
             os.kill(pid, signal.SIGCONT)
         on(2, variables={"INPUT": "100"}).must_say("this machine rejoins")
@@ -258,7 +268,7 @@ class HalfUnderALauncher(JobTest):
         wait_until(lambda: "rejoin" in new.output() or misses.exit_code(0) is not None, "an answer")
         self.assertNotIn("this machine rejoins", new.output())
 
-    def next_job_after_resets(self, heals):
+    def next_job_after_resets(self, heals, forgets):
         """A firewall answers the launchers with resets. Then the first machine misses a stop. Returns what the next job says."""
         holder = self.spawn("unshare", "-n", "sh", "-c", "ip link set lo up && echo ready && exec sleep 1000")
         if not holder.says("ready") or not shutil.which("nft"):
@@ -288,6 +298,8 @@ class HalfUnderALauncher(JobTest):
         stops.must_say("has fallen silent")
         self.spawn(*inside, GRIDCAST, "stop", "state-1").exit_code()
         stops.exit_code()
+        if forgets:
+            self.forget_the_stop()
         new = on(1, variables={"INPUT": "100"})
         for pid in frozen:
             os.kill(pid, signal.SIGCONT)
@@ -295,12 +307,46 @@ class HalfUnderALauncher(JobTest):
         return new.output()
 
     def test_nor_because_calls_to_their_launcher_were_once_refused(self):
-        self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=True))
+        self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=True, forgets=True))
+
+    def test_nor_if_the_cut_itself_began_with_resets(self):
+        self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=False, forgets=False))
 
     @unsanitized
     @known_issue
-    def test_nor_if_the_cut_itself_began_with_resets(self):
-        self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=False))
+    def test_nor_if_the_stop_was_then_forgotten(self):
+        self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=False, forgets=True))
+
+    def test_nor_does_a_majority_that_missed_a_stop_take_in_the_next_job(self):
+        def on(machine, **options):
+            return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), f"--event-log=events-{machine}",
+                               f"--state=state-{machine}", "--", self.program("sums_its_input"), **options)
+
+        launchers = [on(machine) for machine in range(3)]
+        for launcher in launchers:
+            launcher.must_say("] joined")
+        frozen = [pid for machine in (0, 1) for pid in (*self.pids_of(machine, [machine]), launchers[machine].pid)]
+        freeze(frozen)
+        launchers[2].must_say("has fallen silent")
+        self.spawn(GRIDCAST, "stop", "state-2").exit_code()
+        launchers[2].exit_code()
+        for pid in frozen:
+            os.kill(pid, signal.SIGCONT)
+        new = on(2, variables={"INPUT": "100"})
+        wait_until(lambda: "stopped on this machine" in new.output() or "this machine rejoins" in new.output(), "an answer")
+        self.assertNotIn("this machine rejoins", new.output())
+        new.end()
+        (note,) = self.stop_notes()
+        self.assertIn(str(note), new.output())
+        note.unlink()
+        on(2).must_say("this machine rejoins")
+
+    def test_a_stop_that_all_have_heard_leaves_no_note(self):
+        launchers = self.two_machines()
+        self.assertEnds(self.spawn(GRIDCAST, "stop"))
+        for launcher in launchers:
+            launcher.exit_code()
+        self.assertEqual(self.stop_notes(), [])
 
     @unsanitized
     @known_issue
