@@ -1,3 +1,4 @@
+#include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "bench/rank/gauges.hpp"
@@ -210,6 +211,63 @@ TEST(ResultBuilder, TrustsNoOtherMachinesClock) {
   results.add(0, {.timings = {{0, {{at(10), at(12)}}}}, .closers = 2, .closed = 1}, at(13));
   results.add(0, {.timings = {{1, {{at(9000), at(9003)}}}}, .closers = 2, .closed = 1}, at(14));
   EXPECT_EQ(results.conclude().timesteps.at(0).seconds, 3);
+}
+
+// As the result file has them, for one timestep.
+std::vector<std::string> written_digests(const BenchConfig& config, const Result& result,
+                                         std::size_t timestep) {
+  std::stringstream file;
+  write_json(file, config.workload, result);
+  const nlohmann::json json = nlohmann::json::parse(file);
+  std::vector<std::string> all;
+  for (const nlohmann::json& step : json.at("timesteps").at(timestep).at("steps")) {
+    all.push_back(step.at("digest").dump());
+  }
+  return all;
+}
+
+std::vector<std::string> written_digests(const std::string& text, std::size_t timestep) {
+  const BenchConfig config = produce(text);
+  return written_digests(config, run_simulated(config), timestep);
+}
+
+TEST(Digests, AreLeftOutIfARankDiesWithItsPartUnreported) {
+  const char* steps = R"(
+    {op = 'scatter', bytes = '4kB'}, {op = 'gather', bytes = '4kB', root = 1},
+    {op = 'gather', bytes = '4kB', root = 0}, {op = 'allreduce', bytes = '4kB'},
+    {op = 'allreduce', bytes = '4kB', over = 'columns'}, {op = 'compute', time = '2s'})";
+  const char* kill = "{kind = 'kill', timestep = 0, after = '1s', nodes = [1]}";
+  const std::vector calm = written_digests(workload_text("shape = '3x3'", steps), 0);
+  EXPECT_THAT(calm, testing::Each(testing::Ne("null")));
+  EXPECT_THAT(written_digests(workload_text("shape = '3x3'", steps, kill), 0),
+              ElementsAre("null", "null", calm[2], calm[3], calm[4], calm[5]));
+  EXPECT_THAT(written_digests(workload_text("shape = '3x3'", steps, kill), 1),
+              testing::Each(testing::Ne("null")));
+  // Here it is a whole column, of whose call nothing is heard at all.
+  EXPECT_EQ(written_digests(workload_text("shape = '1x3'", steps, kill), 0).at(4), "null");
+}
+
+TEST(Digests, DoNotDifferWithWhetherAnEvictedRanksReportCameInTime) {
+  const BenchConfig config =
+      produce(workload_text("shape = '1x3'", "{op = 'scatter', bytes = '24B'}", "", 1));
+  constexpr Rank kEvicted = 2;
+  const auto digest_after = [&](const std::vector<Rank>& reporters) {
+    FaultTimeline timeline({});
+    ResultBuilder results(config.workload, config.script, 0, timeline, config.progress);
+    for (const Rank rank : reporters) {
+      PartTotals totals{.absent = {{0, {}}, {1, {kEvicted}}}};
+      totals.returns[{0, 1}] = {.own_digests = workload::mix(7, rank)};
+      if (rank != kEvicted) {
+        totals.returns[{0, 3}] = {.call_index = Return::kClosing, .members = 1};
+        totals.closers = 2;
+        totals.closed = 1;
+      }
+      results.add(0, std::move(totals), {});
+    }
+    return written_digests(config, results.conclude(), 0).at(0);
+  };
+  EXPECT_NE(digest_after({kEvicted, 0, 1}), "null");
+  EXPECT_EQ(digest_after({0, 1, kEvicted}), "null");
 }
 
 }  // namespace

@@ -18,6 +18,7 @@ void Return::add(const Return& more) {
   split = split || more.split || call_index != more.call_index || error != more.error ||
           members != more.members || shared_digest != more.shared_digest;
   own_digests += more.own_digests;
+  reporters += more.reporters;
   if (left.empty()) left = more.left;
 }
 

@@ -22,12 +22,13 @@ struct Return {
   std::uint64_t members = 0;  // A key of PartTotals::absent.
   std::uint64_t shared_digest = 0;
   std::uint64_t own_digests = 0;  // Summed over the ranks.
+  std::uint32_t reporters = 1;    // How many ranks this speaks for.
   std::vector<Rank> left;
   bool split = false;
 
   void add(const Return& more);
   auto fields() {
-    return std::tie(call_index, error, members, shared_digest, own_digests, left, split);
+    return std::tie(call_index, error, members, shared_digest, own_digests, reporters, left, split);
   }
 };
 

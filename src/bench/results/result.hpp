@@ -18,8 +18,9 @@ struct StepResult {
   double bound_seconds = 0;
   std::uint64_t failures = 0;
   std::uint64_t digest = 0;
-  Rank root = 0;              // The last one.
-  bool lacks_a_time = false;  // A rank left meanwhile, and may have been the slowest.
+  bool digest_is_whole = false;  // Not if it lacks a result whose rank did not report in time.
+  Rank root = 0;                 // The last one.
+  bool lacks_a_time = false;     // A rank left meanwhile, and may have been the slowest.
   // Of the parts that the step ran in, so they are its own only if steps are kept apart.
   std::uint64_t wrong_results = 0;
   std::uint64_t link_conflicts = 0;

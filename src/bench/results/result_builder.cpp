@@ -1,6 +1,7 @@
 #include "bench/results/result_builder.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace gridcast::bench {
 namespace {
@@ -19,6 +20,36 @@ bool lacks_a_rank(const PartTotals& totals) {
   return totals.closed < totals.closers ||
          std::ranges::any_of(totals.returns,
                              [](const auto& call) { return !call.second.left.empty(); });
+}
+
+// Whether the ranks that have reported a success hold all of its result between them.
+bool covers_the_result(const Return& returned, const workload::CallParams& call) {
+  if (returned.reporters >= call.members.size() || returned.shared_digest != 0) return true;
+  const workload::StepOp op = call.step().op;
+  if (op == workload::StepOp::gather || op == workload::StepOp::reduce) {
+    return returned.own_digests != 0;  // Only the root has one.
+  }
+  return op == workload::StepOp::barrier;
+}
+
+// The ids of the groups that had a member at some time in a part, by the kind of group.
+std::map<workload::Over, std::set<std::uint32_t>> groups_present(const PartTotals& totals,
+                                                                 const Shape& shape,
+                                                                 int ranks_per_node) {
+  const workload::RankGroup world{shape, ranks_per_node};
+  std::set<std::uint64_t> memberships;
+  for (const auto& [call, returned] : totals.returns) {
+    if (call.first == world.id()) memberships.insert(returned.members);
+  }
+  std::map<workload::Over, std::set<std::uint32_t>> groups;
+  for (const std::uint64_t members : memberships) {
+    for (const Rank rank : world.all_but(totals.absent.at(members))) {
+      for (const auto over : {workload::Over::all, workload::Over::rows, workload::Over::columns}) {
+        groups[over].insert(workload::RankGroup::holding(rank, shape, ranks_per_node, over).id());
+      }
+    }
+  }
+  return groups;
 }
 
 // A call may have run under either map, so its bound must count on whatever worked in one of them.
@@ -145,6 +176,12 @@ void ResultBuilder::enter_returns(workload::PartNumber number, const PartTotals&
   const std::vector<workload::CallIndex> call_indices =
       script_.part(number).call_indices(timestep.timestep);
   std::map<std::uint32_t, std::map<std::uint32_t, double>> bounds;  // By step, then by group.
+  auto present = groups_present(totals, map_.shape(), workload_.ranks_per_node);
+  std::map<std::uint32_t, std::set<std::uint32_t>> undigested;  // By step, the groups still owed.
+  for (const workload::Part::Run& run : script_.part(number).runs) {
+    const workload::WorkloadStep& step = script_.steps[run.step];
+    if (step.calls_library()) undigested[run.step] = present[step.over];
+  }
   timestep.steps[call_indices.front().step].failures += std::exchange(failures_carried_, 0);
   for (const auto& [call, returned] : totals.returns) {
     if (returned.error != Error::none && returned.call_index == Return::kClosing) {
@@ -161,11 +198,17 @@ void ResultBuilder::enter_returns(workload::PartNumber number, const PartTotals&
       if (params.call_index.repeat + 1 < params.step().repeat) continue;
       StepResult& step = timestep.steps[params.call_index.step];
       step.digest += returned.shared_digest + workload::mix(group.id(), returned.own_digests);
+      if (covers_the_result(returned, params)) {
+        undigested[params.call_index.step].erase(group.id());
+      } else {
+        undigested[params.call_index.step].insert(group.id());
+      }
       if (group.line == 0) step.root = params.root();
     }
   }
   for (const workload::Part::Run& run : script_.part(number).runs) {
     const workload::WorkloadStep& step = script_.steps[run.step];
+    timestep.steps[run.step].digest_is_whole = undigested[run.step].empty();
     double largest = 0;
     for (const auto& [group, bound] : bounds[run.step]) largest = std::max(largest, bound);
     timestep.steps[run.step].bound_seconds +=

@@ -150,7 +150,7 @@ Json timestep_json(const TimestepResult& timestep, const workload::Workload& wor
   Json steps = Json::array();
   for (std::uint32_t number = 0; number < timestep.steps.size(); ++number) {
     const StepResult& step = timestep.steps[number];
-    const bool has_bits = !run_info.steps_without_bits.contains(number);
+    const bool has_bits = step.digest_is_whole && !run_info.steps_without_bits.contains(number);
     steps.push_back({{"op", workload::name_in(workload::kOpNames, workload.steps[number].op)},
                      {"algorithm", step.algorithm},
                      {"seconds", step.seconds},
