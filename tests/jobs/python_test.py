@@ -50,6 +50,9 @@ class Python(JobTest):
     def test_a_buffer_that_only_the_root_uses_may_be_any_empty_array(self):
         self.check("empty_buffers")
 
+    def test_or_any_other_empty_buffer(self):
+        self.check("empty_bytes")
+
     def test_a_destructor_may_make_a_call_at_shutdown(self):
         job = self.check("call_at_shutdown")
         self.assertTrue(job.all_say(range(4), "the sum is 4"), job.output())

@@ -143,6 +143,23 @@ def empty_buffers():
     world.gather(numpy.ones(1, "i4"), numpy.empty(0) if rank else numpy.empty(4, "i4"), 0)
 
 
+def empty_bytes():
+    for nothing in b"", bytearray(), memoryview(b""):
+        mine, whole = numpy.ones(1), numpy.zeros(4)
+        world.gather(mine, nothing if rank else whole, 0)
+        expect.assertEqual(whole.sum(), 0 if rank else 4)
+        world.reduce(mine, nothing if rank else mine, "sum", 0)
+        expect.assertEqual(mine[0], 1 if rank else 4)
+        world.scatter(nothing if rank else numpy.arange(4.0), mine, 0)
+        expect.assertEqual(mine[0], rank)
+    # Without another buffer, the empty one is all that says what the elements are.
+    mine = None if rank else bytearray(1)
+    world.scatter(b"" if rank else b"a", mine, 0, counts=[1, 0, 0, 0])
+    expect.assertEqual(mine, None if rank else b"a")
+    with expect.assertRaises(gridcast.Refused):
+        world.gather(b"a", b"", 0)
+
+
 class Model:
     def __init__(self):
         self.world, self.write = world, os.write

@@ -21,7 +21,12 @@ def in_fortran_order(buffer):
 
 
 def is_empty(buffer):
-    return isinstance(buffer, numpy.ndarray) and buffer.size == 0
+    if isinstance(buffer, numpy.ndarray):
+        return buffer.size == 0
+    try:
+        return buffer is not None and memoryview(buffer).nbytes == 0
+    except TypeError:  # It is no buffer, for which pair() refuses it.
+        return False
 
 
 def _view(buffer, role):

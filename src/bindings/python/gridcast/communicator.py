@@ -166,11 +166,11 @@ class Communicator:
 
     @_collective
     def scatter(self, call, blocks, mine, root, counts=None):
-        call.fill(self._at_root(blocks, root), mine, root, counts)
+        call.fill(self._at_root(blocks, root, mine), mine, root, counts)
 
     @_collective
     def gather(self, call, mine, blocks, root, counts=None):
-        call.fill(mine, self._at_root(blocks, root), root, counts)
+        call.fill(mine, self._at_root(blocks, root, mine), root, counts)
 
     @_collective
     def allgather(self, call, mine, blocks, counts=None):
@@ -178,7 +178,7 @@ class Communicator:
 
     @_collective
     def reduce(self, call, mine, total, op, root):
-        call.fill_elementwise(mine, self._at_root(total, root), root).reduce_with(op)
+        call.fill_elementwise(mine, self._at_root(total, root, mine), root).reduce_with(op)
 
     @_collective
     def allreduce(self, call, mine, total=None, op="sum"):
@@ -248,9 +248,10 @@ class Communicator:
             raise ValueError("the communicator is closed")
         return self._native
 
-    def _at_root(self, buffer, root):
-        """Elsewhere it may be empty, whatever its dtype and order."""
-        return None if root != self.rank and arrays.is_empty(buffer) else buffer
+    def _at_root(self, buffer, root, mine):
+        """Elsewhere it may be empty, whatever its dtype and order, if `mine` gives those."""
+        is_unused = root != self.rank and mine is not None and arrays.is_empty(buffer)
+        return None if is_unused else buffer
 
     def _issue(self, call, wait):
         if not wait:
