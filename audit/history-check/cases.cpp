@@ -97,12 +97,28 @@ void order_in_a_node(Communicator world) {
   say("total " + std::to_string(total[0]));
 }
 
+// After a failure, a thread of the node's saves its flight recording under `state`. So this counts
+// at a moment when nothing there is open. What has leaked is still open after a minute, and counts.
+int count_descriptors() {
+  const std::string state = std::filesystem::current_path() / "state";
+  for (const double latest = now() + 60;; std::this_thread::sleep_for(1ms)) {
+    int count = 0;
+    bool is_saving = false;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      std::error_code has_closed;
+      const std::string target = std::filesystem::read_symlink(entry, has_closed);
+      is_saving = is_saving || has_closed || target.starts_with(state);
+      ++count;
+    }
+    if (!is_saving || now() > latest) return count;
+  }
+}
+
 void say_size(const char* when) {
-  const auto count = [](const char* folder) {
-    return std::to_string(std::distance(std::filesystem::directory_iterator(folder), {}));
-  };
+  const int files = count_descriptors();
+  const auto threads = std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
   say(std::string(when) + " heap " + std::to_string(mallinfo2().uordblks + mallinfo2().hblkhd) +
-      " files " + count("/proc/self/fd") + " threads " + count("/proc/self/task"));
+      " files " + std::to_string(files) + " threads " + std::to_string(threads));
 }
 
 void repeat(Communicator world, const std::string& what) {

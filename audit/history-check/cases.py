@@ -15,6 +15,8 @@ import sys
 import time
 from pathlib import Path
 
+from job import running
+
 CASES = {}
 PATIENCE = 60
 BUILD = PROGRAM = None
@@ -263,7 +265,7 @@ def growth():
     for what in ("sum", "split", "subgroup", "mismatch"):
         _, said = launch("--grid 2x2", "repeat", what)
         before, after = ([int(n) for n in re.search(rf"\[0\] {when} heap (\d+) files (\d+) threads (\d+)", said).groups()] for when in ("before", "after"))
-        if after[0] - before[0] > 1 << 20 or after[1:] > before[1:]:
+        if after[0] - before[0] > 1 << 20 or after[1] > before[1] or after[2] > before[2]:
             grown.append(f"3,500 more of '{what}' took heap, files and threads from {before} to {after}")
         print(what, before, after, file=sys.stderr)
     expect(not grown, "; ".join(grown))
@@ -292,8 +294,7 @@ def launcher():
     expect(job.code() == 137, "a job with no majority did not end with 137")
     job = Launched("--grid 3x3", PROGRAM, "loop").sums(9)
     job.process.kill()
-    running = lambda: [path for path in Path("/proc").glob("[0-9]*/exe") if os.path.realpath(path) == PROGRAM]
-    until(lambda: not running() and not list(Path().glob("gridcast-*")), "a killed launcher's ranks and folder to go")
+    until(lambda: not running(PROGRAM) and not list(Path().glob("gridcast-*")), "a killed launcher's ranks and folder to go")
 
 
 @case

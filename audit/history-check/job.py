@@ -28,6 +28,16 @@ QUIET_SECONDS = 45  # With every fault mended, no record may stand still for lon
 MOST_SECONDS = 240
 
 
+def running(*programs):
+    """The ids of the processes that run one of these. Any process may end while it is looked at."""
+    found = []
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+            if os.readlink(f"/proc/{pid}/exe") in programs:
+                found.append(pid)
+    return found
+
+
 class SlowReader:
     """A pipe that is full, but for a moment in every ten seconds. A process waits for its lines before it ends."""
 
@@ -400,8 +410,7 @@ class Job:
     def left_behind(self):
         def alive():
             self.turn()
-            return [p.parent.name for p in Path("/proc").glob("[0-9]*/exe")
-                    if os.path.realpath(p) in (self.command[0], self.gridcast)]
+            return running(self.command[0], self.gridcast)
         until = now() + 5
         while alive() and now() < until:
             pass
