@@ -36,3 +36,6 @@ But the README of that commit says too little of two things, each seen in 3 of 3
 - **The hang is wider.** It also comes if the communicator is destroyed plainly, after a caught exception has destroyed another. That is new: before the undoing, and before closes were kept back, it gave `mismatch`.
 - **Another thread can still cause the wrong sum**, 1008 for nine ones, as it could before. It does if it polls with `test()`, if it begins a call during the handler, or if it waits while the rank destroys the later
   namesake plainly and exits with 1. That is the known issue of a failing rank that still calls or waits, whose entry lost the words "or on another thread".
+
+Each of those now has a test that is expected to fail. The hang's is `so_does_one_that_destroys_it_plainly_after_a_catch_beside_such_a_thread`, whose job ends with `mismatch` if the exception is left out.
+The wrong sum's are [with that issue](bug-reopen-unwinding-with-a-call-open-closes-for-good.md). The scenes with a waiting thread used to give it 2 s to begin its wait. They now also see that it sleeps.

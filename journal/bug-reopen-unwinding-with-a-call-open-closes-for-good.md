@@ -16,6 +16,8 @@ No call on that can succeed, so it gets `mismatch` and no wrong answer. A member
 
 **Still open.** A destructor or handler that calls or waits does close what was unwound, though the rank then dies. Holding the word back longer would hang the job, since the others may be in a call on the unwound
 communicator, and must fail there before they come to this one. `nor_does_one_whose_destructors_make_a_call` is expected to fail.
+Another thread does the same if it polls or calls, or if it waits while the rank fails without an exception. For those, `nor_does_one_whose_other_thread_polls`, `nor_does_one_whose_other_thread_makes_a_call`
+and `nor_does_one_that_fails_without_an_exception_beside_that_thread` are expected to fail.
 
 **An independent check** found the first case mended, also with ranks started by hand. Jobs without faults that destroy communicators with requests open, or in a caught exception, ran as before: in C, in Python,
 on three threads, and under both drop-ins. But it found three regressions, each in 5 of 5 jobs, and in none before the fix:

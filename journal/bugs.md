@@ -132,6 +132,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A C enum of 255 was undefined behaviour before it was checked](bug-c-enum-out-of-range.md)
 - [A Fortran allocatable component travelled as its address](bug-fortran-component-travels-as-an-address.md) **open**
 - [A copied Fortran request reported another call's success](bug-fortran-copied-request.md) **open**
+- [A Fortran call on a copy of an open request's output is not refused](bug-fortran-copy-of-an-open-output.md) **open**
 - [A freed Fortran communicator's copy stayed closed when it was given a live handle](bug-fortran-copy-with-a-live-handle.md)
 - [Fortran refused empty sections, and took some assumed-size arrays for empty or short](bug-fortran-empty-and-assumed-size-arrays.md)
 - [Through a module of the program's own, Fortran's generic calls picked other forms](bug-fortran-forms-reversed-through-a-module.md)
@@ -155,6 +156,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Ctrl-C did nothing in Python's join() and rejoin()](bug-python-join-ignores-ctrl-c.md)
 - [Python refused long integers, or took them for a mismatch](bug-python-long-integers.md) **open**
 - [Python overwrote fields that it was not given](bug-python-overwrites-fields.md)
+- [Python refused `b""` for a buffer that only the root uses](bug-python-refuses-empty-bytes.md)
 - [Python refused two valid calls](bug-python-refuses-valid-calls.md)
 
 ## The MPI drop-in
@@ -192,6 +194,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A launcher was blind to a library of another version](bug-launcher-blind-to-another-version.md)
 - [A signal could go to an id that had been given out again](bug-signal-to-a-reused-id.md)
 - [Bad input hung the launcher, or crashed its ranks](bug-bad-input-hangs-the-launcher.md)
+- [The benchmark gave the digest of part of a result as if it were whole](bug-benchmark-gives-a-partial-digest.md)
 - [The benchmark passed though a restarted or evicted node could not join](bug-benchmark-passes-without-a-restarted-node.md)
 - [The launcher killed a restarted rank that was saving its state](bug-launcher-kills-a-saving-rank.md)
 - [One death with exit code 0 turned off all restarts](bug-death-with-zero-stops-restarts.md)
@@ -272,6 +275,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 ## Tests and checkers
 
 - [The audit missed a rank that was silently replaced](bug-audit-misses-a-quick-restart.md)
+- [Two of the audit's set pieces failed by their own reading of `/proc`](bug-set-pieces-misread-proc.md)
 - [The test client lost step on a subgroup that started afresh](bug-test-client-miscounts-a-fresh-subgroup.md)
 - [The test of a node on two machines hung inside MPICH](bug-test-of-a-split-node-hangs-in-the-host.md)
 - [A race in the test of endings](bug-race-in-the-test-of-endings.md)

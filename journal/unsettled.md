@@ -61,13 +61,27 @@ The MPI tests' `random_calls`, with seeds 2 and 3, timed out for a tester under 
 
 In 2 of 119 runs of `bench` on several machines with faults, one machine's result gave another `digest` than the rest for one gather or scatter, shortly before a node was evicted.
 No rank's own check found a wrong byte. By reading, that digest sums the parts of the ranks whose reports have come when the timestep is settled, and the report of a rank that misses the closing barrier
-may reach some launchers in time and not others. That was not shown, and nothing was changed.
+may reach some launchers in time and not others. That has since been brought about, and [is fixed](bug-benchmark-gives-a-partial-digest.md).
 
 ## Leads that nobody has followed
 
 Independent testers saw or read these, and had no time to make them repeat.
 
 - A finished job waited, it seems for `start-timeout`, if a machine came back too late, if one rank of a restarted node died before joining, or if a rank skipped a second `join()`.
-- Fortran's packed copies escape the check that a call does not use an open request's output.
-- Python refuses `b""` for a buffer that only the root uses.
-- Making and freeing many communicators under MPICH was still going on after 70 s on crowded cores.
+
+Three more have been followed:
+
+- Fortran's packed copies escape the check that a call does not use an open request's output. That is [a known issue](bug-fortran-copy-of-an-open-output.md) now.
+- Python refused `b""` for a buffer that only the root uses. That [is fixed](bug-python-refuses-empty-bytes.md).
+- Making and freeing many communicators under MPICH was still going on after 70 s on crowded cores. The host alone is as slow there. It spins while it waits, so each of its exchanges costs a time slice
+  once ranks share a core. The tester's program was not kept. These are the ms that another took to duplicate or split the world, sum one integer on that, and free it, over 100 rounds:
+
+  | ranks | cores | MPICH 4.0 alone | the drop-in | the drop-in, taking every sum over emulated links |
+  | --- | --- | --- | --- | --- |
+  | 2 | 3 | 0.01 | 0.03 | 0.6 |
+  | 4 | 3 | 16 | 16 | 15 |
+  | 2 | 1 | 16 | 16 | 12 |
+  | 4 | 1 | 67 | 65 | 58 |
+
+  Without the sum, all three took 12 to 14 ms in the middle rows, and 48 to 52 in the last. So about a thousand rounds fill 70 s. Nothing grows: over 40,000 rounds in the first row's setting, the last quarter took as long as the first
+  (0.007, 0.008 and 0.75 ms).

@@ -107,8 +107,26 @@ class Communicators(JobTest):
         job.must_say("[8] caught")
         self.assertIn("mismatch", self.assertEnds(job, seconds=5))
 
+    @known_issue
+    def test_so_does_one_that_destroys_it_plainly_after_a_catch_beside_such_a_thread(self):
+        job = self.launch("--grid", "3x3", "--", self.program("unwound_namesake"), "closes_after_a_catch_beside_a_wait")
+        job.must_say("[8] caught")
+        self.assertIn("mismatch", self.assertEnds(job, seconds=5))
+
     def test_a_rank_that_fails_while_its_other_thread_waits_closes_nothing(self):
         self.assertIn("size 1", self.after_unwinding("fails_beside_a_wait"))
+
+    @known_issue
+    def test_nor_does_one_that_fails_without_an_exception_beside_that_thread(self):
+        self.assertIn("size 1", self.after_a_catch("returns_beside_a_wait"))
+
+    @known_issue
+    def test_nor_does_one_whose_other_thread_polls(self):
+        self.assertIn("size 1", self.after_a_catch("fails_beside_a_poll"))
+
+    @known_issue
+    def test_nor_does_one_whose_other_thread_makes_a_call(self):
+        self.assertIn("size 1", self.after_a_catch("fails_beside_a_call"))
 
     def test_a_handlers_return_does_not_make_an_orphan_of_what_the_exception_unwound(self):
         self.assertIn("size 9", self.after_unwinding("two_steps"))

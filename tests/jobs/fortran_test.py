@@ -68,6 +68,13 @@ class Fortran(JobTest):
     def test_a_request_leaves_an_allocatable_array_where_it_was(self):
         self.check("part_in_request")
 
+    def test_a_call_takes_a_part_of_an_array_that_only_equals_an_open_requests_output(self):
+        self.check("part_of_another_array")
+
+    @known_issue
+    def test_a_part_of_an_open_requests_output_is_refused(self):
+        self.check_known("part_of_an_open_output")
+
     def test_a_request_takes_nothing_else_for_a_packed_copy(self):
         self.check("kinds_in_request")
 

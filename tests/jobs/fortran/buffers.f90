@@ -42,6 +42,8 @@ program buffers
   if (which == "derived_part") call derived_part()
   if (which == "derived_scalar_in_request") call derived_scalar_in_request()
   if (which == "part_in_request") call part_in_request()
+  if (which == "part_of_another_array") call part_beside_a_request(is_held=.false.)
+  if (which == "part_of_an_open_output") call part_beside_a_request(is_held=.true.)
   if (which == "kinds_in_request") call kinds_in_request()
   if (which == "substring_in_request") call substring_in_request()
   if (which == "only_part_in_request") call only_part_in_request()
@@ -365,6 +367,30 @@ contains
     call world%start(gridcast_broadcast, request, gridcast_buffer(corner), gridcast_buffer(corner))
     call request%wait(outcome)
     call expect(outcome%ok() .and. corner%x == 1, "the root's corner")
+  end subroutine
+
+  ! The library gets the same packed copy of either array's real parts.
+  subroutine part_beside_a_request(is_held)
+    logical, intent(in) :: is_held
+    complex(8), asynchronous :: waves(3), sums(3), other(3)
+    real(8) :: total(3)
+    type(gridcast_request) :: request
+    waves = (1, 1)
+    sums = (5, 5)
+    other = sums
+    call world%start(gridcast_allreduce, request, gridcast_buffer(waves), gridcast_buffer(sums))
+    if (is_held) then
+      call world%allreduce(sums%re, total, gridcast_sum, outcome)
+    else
+      call world%allreduce(other%re, total, gridcast_sum, outcome)
+    end if
+    call request%wait()
+    if (is_held) then
+      if (outcome%ok()) print *, "the sum of the parts is", total(1)
+      call expect(outcome%status == gridcast_refused, "a refusal")
+    else
+      call expect(outcome%ok() .and. all(total == 10), "the sum of the other array's parts")
+    end if
   end subroutine
 
   subroutine part_in_request()

@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <filesystem>
 #include <fstream>
 #include <functional>
@@ -22,6 +23,16 @@ constexpr int kLast = kRanks - 1;
 
 void await(const std::string& file) {
   while (!std::filesystem::exists(file)) std::this_thread::sleep_for(10ms);
+}
+
+// For a thread whose call has taken its number. One that only lacks a core does not sleep.
+void await_its_wait(pid_t thread) {
+  std::this_thread::sleep_for(2s);
+  for (int in_a_row = 0; in_a_row < 10; std::this_thread::sleep_for(10ms)) {
+    std::string line;
+    std::getline(std::ifstream("/proc/self/task/" + std::to_string(thread) + "/stat"), line);
+    in_a_row = line.find(") S ") != std::string::npos ? in_a_row + 1 : 0;
+  }
 }
 
 void meet(Communicator& world, int members) {
@@ -202,34 +213,64 @@ void fail_in_two_steps(Communicator& world) {
 }
 
 // As in go_on_to_wait(), but the wait has already begun on another thread.
-void catch_beside_a_wait(Communicator& world) {
+void catch_beside_a_wait(Communicator& world, bool is_unwound) {
+  auto other = world.duplicate("other").communicator;
   auto part = world.split("part", world.rank() % kLast == 0 ? 0 : -1).communicator;
   if (world.rank() == 0) std::cout << name(part->barrier().error()) << std::endl;
   const auto before = world.next_sequence();
   const std::jthread worker([&] {
     while (world.next_sequence() == before) std::this_thread::sleep_for(10ms);
-    std::this_thread::sleep_for(2s);
-    destroy(part, true);
+    await_its_wait(::getpid());
+    if (!is_unwound) destroy(other, true);
+    destroy(part, is_unwound);
     std::cout << "caught" << std::endl;
   });
   if (!world.barrier()) gridcast::abort(2);
 }
 
-void fail_beside_a_wait(Communicator& world) {
+void fail_beside_a_wait(Communicator& world, bool by_exception) {
   const Communicator older = world.duplicate("part").communicator.value();
   auto own = world.split("part", world.rank()).communicator;
   meet(world, kRanks);
   if (world.rank() == kLast) {
     const auto before = world.next_sequence();
-    std::thread waiter([&] { (void)world.barrier().error(); });
+    std::atomic<pid_t> waiters_id = 0;
+    std::thread waiter([&] {
+      waiters_id = ::gettid();
+      (void)world.barrier().error();
+    });
     while (world.next_sequence() == before) std::this_thread::sleep_for(10ms);
-    std::this_thread::sleep_for(2s);  // By then it waits.
-    destroy(own, true);
+    await_its_wait(waiters_id);
+    destroy(own, by_exception);
     (void)world.statistics();
     std::this_thread::sleep_for(100ms);  // The other nodes hear of that.
     world.abandon();
     waiter.join();
     world = world.rejoin();
+    own = world.reopen("part");
+    say_size(own);
+    std::ofstream{"back"};
+  }
+  await("back");
+  meet(world, kRanks);
+}
+
+// Between the exception and the rank's end, another thread polls a request, or makes a call.
+void fail_beside_a_busy_thread(Communicator& world, bool polls) {
+  const Communicator older = world.duplicate("part").communicator.value();
+  auto log = world.split("log", world.rank()).communicator;
+  auto own = world.split("part", world.rank()).communicator;
+  meet(world, kRanks);
+  if (world.rank() == kLast) {
+    std::optional<gridcast::Request> request;
+    if (polls) request = world.start({.collective = gridcast::Collective::barrier});
+    destroy(own, true);
+    std::thread([&] {
+      if (polls ? request->test().has_value() : !log->barrier()) gridcast::abort(2);
+    }).join();
+    (void)world.statistics();
+    std::this_thread::sleep_for(100ms);  // The other nodes hear of that.
+    come_back(world);
     own = world.reopen("part");
     say_size(own);
     std::ofstream{"back"};
@@ -282,11 +323,15 @@ int main(int /*count*/, char** arguments) {
       {"catches_and_waits", [&] { go_on_to_wait(world, true); }},
       {"destroys_and_waits", [&] { go_on_to_wait(world, false); }},
       {"two_steps", [&] { fail_in_two_steps(world); }},
-      {"catches_beside_a_wait", [&] { catch_beside_a_wait(world); }},
+      {"catches_beside_a_wait", [&] { catch_beside_a_wait(world, true); }},
+      {"closes_after_a_catch_beside_a_wait", [&] { catch_beside_a_wait(world, false); }},
       {"caught_namesake", [&] { come_back_after_a_catch(world, false); }},
       {"caught_parent", [&] { come_back_after_a_catch(world, true); }},
       {"closed_after_a_catch", [&] { come_back_after_a_catch(world, false, false); }},
-      {"fails_beside_a_wait", [&] { fail_beside_a_wait(world); }},
+      {"fails_beside_a_wait", [&] { fail_beside_a_wait(world, true); }},
+      {"returns_beside_a_wait", [&] { fail_beside_a_wait(world, false); }},
+      {"fails_beside_a_poll", [&] { fail_beside_a_busy_thread(world, true); }},
+      {"fails_beside_a_call", [&] { fail_beside_a_busy_thread(world, false); }},
       {"outlived", [&] { outlive_a_failing_rank(world); }},
       {"used_again", [&] { use_what_was_unwound(world); }}};
   if (scenes.contains(scene)) {
