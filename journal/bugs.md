@@ -181,6 +181,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [The drop-in compared neither a program's own operation nor its type](bug-mpi-own-operation-not-compared.md) **open**
 - [A program's own operation was very slow on a column type](bug-mpi-own-operation-slow-on-columns.md)
 - [The drop-in named no stopped rank but a node's first](bug-mpi-stopped-second-rank-unnamed.md)
+- [Two communicators from `MPI_Comm_create_group` got one name](bug-mpi-groups-get-one-name.md)
 - [Two threads could both set up a communicator's twin](bug-mpi-twin-set-up-twice.md)
 - [A node behind a firewall that woke, and was then paused, was taken for dead](bug-mpi-firewalled-node-paused-after-it-woke.md)
 - [The drop-in waited for a year after deaths](bug-mpi-waits-a-year-after-deaths.md)

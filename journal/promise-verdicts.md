@@ -419,7 +419,7 @@ An independent tester ran the check with seeds from 800000, in all 21 families. 
 Three failures were the check's own:
 
 - Seed 800013 was reported under M6, on `41f2ac3`. Rank 2 was stopped inside `rejoin()`. Its node was admitted, and a second later rank 3 called `abandon()`. Rank 2 then ran again, returned from `rejoin()` and got `evicted`, as it should.
-  The checker looks for an `abandon()` only from 0.1 s before that return. It was not changed.
+  The checker looks for an `abandon()` only from 0.1 s before that return. Another independent check scripted that order, and got the same false report. The checker now counts from the first of the node's ranks to return.
 - The set piece `launcher` once raised an error, as a process ended while it read `/proc`. It held in two more runs.
 - One reproducer needs another library on its link line, and held with it. A 99th needs ThreadSanitizer and was not run, nor were those that need the whole host.
 

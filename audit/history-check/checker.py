@@ -415,7 +415,9 @@ class Checker:
         for (node, _, _), line in nodes_out.items():
             rank, pid, life = line["who"]
             asked = self.out[rank, pid, life - 1]["t"] if (rank, pid, life - 1) in self.out else started[rank, pid]
-            if any(n == node and max(asked, joined[line["who"]] - 0.1) < t < line["t"] + 0.5 for n, t in self.killings):
+            # A rank that was stopped inside rejoin() hears of the admission later than the node's others.
+            admitted = min(t for who, t in joined.items() if self.node(who[0]) == node and who[2] == life and t >= asked)
+            if any(n == node and max(asked, admitted - 0.1) < t < line["t"] + 0.5 for n, t in self.killings):
                 self.counts["departures by a killing"] += 1
                 continue
             if line["error"] == "isolated" and any(end["code"] == 0 and end["t"] < line["t"] for end in self.exits):

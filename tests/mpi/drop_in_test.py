@@ -88,6 +88,9 @@ class Calls(MpiTest):
     def test_only_one_of_two_threads_sets_up_a_new_parents_twin(self):
         self.scene("new_parent")
 
+    def test_a_group_is_not_taken_for_a_longer_one_that_begins_with_it(self):
+        self.assertEqual(self.calls(self.scene("groups_that_begin_alike")), (12, 0))
+
     def test_a_copy_callback_may_duplicate_another_communicator(self):
         self.assertEqual(self.calls(self.scene("nested_dup")), (128, 0))
 

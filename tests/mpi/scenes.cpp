@@ -467,6 +467,36 @@ void two_threads_meet_a_new_parent() {
   sum_ones(parent);
 }
 
+MPI_Comm group_of_the_first(int ranks) {
+  MPI_Group world = MPI_GROUP_NULL;
+  MPI_Group group = MPI_GROUP_NULL;
+  MPI_Comm_group(MPI_COMM_WORLD, &world);
+  MPI_Group_incl(world, ranks, std::array{0, 1, 2, 3}.data(), &group);
+  MPI_Comm made = MPI_COMM_NULL;
+  MPI_Comm_create_group(MPI_COMM_WORLD, group, 0, &made);
+  return made;
+}
+
+// The third group of ranks 0, 1 and 2 must not pass for the start of the group 0, 1, 2 and 3.
+void groups_that_begin_alike() {
+  const auto sum_on_three = [](MPI_Comm comm) {
+    int sum = 1;
+    MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, comm);
+    expect(sum == 3, "three ranks in the sum");
+  };
+  MPI_Comm part = MPI_COMM_NULL;
+  MPI_Comm_split(group_of_the_first(4), rank / 3, 0, &part);
+  if (rank == 3) return;
+  sum_on_three(part);
+  for (int made = 0; made < 3; ++made) {
+    MPI_Comm child = MPI_COMM_NULL;
+    MPI_Comm grandchild = MPI_COMM_NULL;
+    MPI_Comm_dup(group_of_the_first(3), &child);
+    MPI_Comm_dup(child, &grandchild);
+    sum_on_three(grandchild);
+  }
+}
+
 void sums() {
   for (int i = 0; i < 10; ++i) sum_ones(MPI_COMM_WORLD, 100'000);
 }
@@ -1383,6 +1413,7 @@ int main(int argc, char** argv) {
       {"first_call_on_a_few", first_call_on_a_few_ranks},
       {"own_operation", own_operation},
       {"unused_communicators", unused_communicators},
+      {"groups_that_begin_alike", groups_that_begin_alike},
       {"placed", placed},
       {"choices", choices},
       {"across_the_threshold", across_the_threshold},

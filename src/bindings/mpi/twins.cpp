@@ -161,8 +161,10 @@ TwinId Twin::next_child() { return mix(id_, ++children_); }
 
 // Threads may make such calls at once, if their tags differ.
 TwinId Twin::next_child(MPI_Group group, int tag) noexcept {
-  TwinId id = mix(mix(id_, 0), tag);
-  for (const Rank rank : world_ranks_of_group(group)) id = mix(id, rank);
+  const std::vector<Rank> ranks = world_ranks_of_group(group);
+  // Without their number, the count below could pass for one more rank.
+  TwinId id = mix(mix(mix(id_, 0), tag), ranks.size());
+  for (const Rank rank : ranks) id = mix(id, rank);
   const std::scoped_lock lock(twins().mutex);
   return mix(id, ++children_of_groups_[id]);
 }
