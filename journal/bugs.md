@@ -145,6 +145,8 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A Fortran parameterized type travelled as an address](bug-fortran-parameterized-type.md)
 - [Fortran refused an array that `reshape` had allocated](bug-fortran-reshaped-array-is-refused.md) **open**
 - [Fortran refused a polymorphic array even inside `select type`](bug-fortran-select-type-array-is-refused.md) **open**
+- [A Fortran broadcast through a pointer to a part moved whole elements](bug-fortran-pointer-to-a-part.md) **open**
+- [A Fortran call on `state%waves%re` moved both parts](bug-fortran-complex-part-of-a-component.md) **open**
 - [Fortran strings moved the wrong bytes](bug-fortran-strings-move-the-wrong-bytes.md) **open**
 - [Different operations counted as one if their code was made at run time](bug-run-time-code-counts-as-one.md) **open**
 - [In Python, a caught exception is a leave unless the communicator is in a `with`](bug-python-caught-exception-is-a-leave.md) **open**

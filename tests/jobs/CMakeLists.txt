@@ -38,6 +38,13 @@ elseif(TARGET gridcast_fortran)
   add_executable(packed_fortran fortran/packed.f90)
   set_target_properties(packed_fortran PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(packed_fortran PRIVATE gridcast_fortran)
+  foreach(level O0 O2)
+    add_executable(parts_fortran_${level} fortran/parts.f90)
+    set_target_properties(parts_fortran_${level} PROPERTIES
+                          RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+    target_compile_options(parts_fortran_${level} PRIVATE -${level})
+    target_link_libraries(parts_fortran_${level} PRIVATE gridcast_fortran)
+  endforeach()
 
   # buffers.f90 again, with a module of its own between it and Gridcast's.
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS fortran/buffers.f90)

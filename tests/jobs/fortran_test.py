@@ -41,6 +41,37 @@ class Fortran(JobTest):
     def test_a_part_of_each_element_is_not_taken_for_another(self):
         self.check("parts_of_elements")
 
+    def check_parts(self, case):
+        for level in "O0", "O2":
+            self.check(case, f"parts_fortran_{level}")
+
+    def test_a_pointer_to_a_part_leaves_the_other_parts_alone(self):
+        self.check_parts("pointers")
+
+    def test_a_pointer_to_an_only_part_or_to_nothing_is_moved(self):
+        self.check_parts("whole_pointers")
+
+    def test_a_gather_from_a_pointer_to_a_part_reads_nothing_beyond_the_array(self):
+        self.check_parts("pointer_in_gather")
+
+    def test_a_complex_part_of_a_component_leaves_the_other_alone(self):
+        self.check_parts("complex_parts")
+
+    def test_so_does_its_refusal_beside_a_real_input(self):
+        self.check_parts("complex_outputs")
+
+    @known_issue
+    def test_a_sum_in_place_on_a_complex_part_of_a_component_leaves_the_other_alone(self):
+        self.check_known("complex_sum", "parts_fortran_O0")
+
+    @known_issue
+    def test_a_pointer_to_a_part_may_pass_through_a_dummy_argument(self):
+        self.check_known("pointer_through_a_dummy", "parts_fortran_O0")
+
+    @known_issue
+    def test_a_section_of_a_pointer_to_a_part_moves_its_own_element(self):
+        self.check_known("section_of_a_pointer", "parts_fortran_O0")
+
     def test_an_array_with_allocated_components_is_refused(self):
         self.check("components_in_array")
 

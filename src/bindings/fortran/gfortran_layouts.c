@@ -61,10 +61,13 @@ const void* gridcast_type_of_elements_(const struct Array* array) {
   return may_allocate(type_after(array)) ? type_after(array) : NULL;
 }
 
+int gridcast_has_parts_(const struct Array* array) {
+  return array->type == kComplex || array->type == kDerived;
+}
+
 /* cells%depth has the descriptor of `cells` and the type of `depth`, and waves%im likewise. */
 int gridcast_is_part_of_each_(const struct Array* array) {
-  return (array->type == kComplex || array->type == kDerived) &&
-         type_after(array)->size < array->element_size;
+  return gridcast_has_parts_(array) && type_after(array)->size < array->element_size;
 }
 
 /* A polymorphic array keeps its declared type's size, even inside `select type`. This is the true

@@ -18,6 +18,7 @@
 ! - cells%depth comes to class(*) at the address of `cells`. So the intrinsic types have their own
 !   forms, which come first. The standard forbids that overlap. gfortran lets it pass if `comm` is
 !   optional, and is in another place in each list (overlapping_forms.f90). Callers never see that.
+!   A pointer to such a part may still have the type of `cells`, so each type's body knows its own.
 ! - Other parts of elements must be refused, and only the caller's own descriptor gives them away. A
 !   procedure that has a class(*) array can only pass on a new one. So the forms are external, and
 !   their bodies take the same argument as a plain descriptor.
@@ -486,6 +487,18 @@ contains
     has_allocations = seems_to_hold_allocations(input, output)
   end function
 
+  ! Of two buffers that differ in type, whether one may be described with memory that is not its own,
+  ! which the refusal must neither zero nor read. state%waves%re comes as all of `waves`. As `mine`
+  ! of a gather, a pointer to cells%depth comes as whole cells, which end beyond the array.
+  logical function may_be_only_a_part(what, input, output)
+    type(c_call), intent(in) :: what
+    type(c_buffer), intent(in) :: input, output
+    may_be_only_a_part = any(input%type == [f32, f64] .and. output%type == [c64, c128])
+    if (all(what%collective /= [gridcast_gather, gridcast_allgather])) return
+    if (all(input%type /= [raw_bytes, c64, c128])) return
+    may_be_only_a_part = input%element_size > output%element_size
+  end function
+
   subroutine attach(what, input, output, is_sent, flaw)
     type(c_call), intent(inout) :: what
     type(c_buffer), intent(in) :: input, output
@@ -498,6 +511,7 @@ contains
         "array of its own, or call broadcast_any_rank or scatter_any_rank"
     else if (input%type /= output%type .or. input%element_size /= output%element_size) then
       flaw = "the input and the output differ in type or kind"
+      if (may_be_only_a_part(what, input, output)) return
     else if (any([input%flaw, output%flaw] == assumed_size)) then
       flaw = "an assumed-size array has no length: pass a section, such as a(1:n). An empty "// &
         "section such as a(5:3) looks like one: pass a(5:4)"

@@ -3,7 +3,7 @@ module gridcast_buffers
   use gridcast_c
   implicit none
   private
-  public :: described, shaped, classified, scalar, emptied, holds_allocations, &
+  public :: described, shaped, typed, classified, scalar, emptied, holds_allocations, &
     seems_to_hold_allocations, gridcast_buffer
 
   ! A request outlives the statement that starts it, and so must not be given a temporary of the
@@ -43,6 +43,9 @@ module gridcast_buffers
       import
       type(*), dimension(..) :: array
     end function
+    logical function gridcast_has_parts(array)
+      type(*), dimension(..) :: array
+    end function
     logical function gridcast_is_part_of_each(array)
       type(*), dimension(..) :: array
     end function
@@ -80,6 +83,24 @@ contains
     if (shaped%flaw /= assumed_size) return
     shaped%flaw = flawless
     shaped%bytes = 0
+  end function
+
+  ! For one that its caller has passed as the intrinsic type of `mold`, or as strings of `length`
+  ! such characters. A pointer to cells%depth may have the type and element size of `cells`, and
+  ! state%waves%im has those of `waves`, and its address too.
+  type(c_buffer) function typed(array, mold, length)
+    type(*), dimension(..), target :: array, mold
+    integer(c_size_t), intent(in), optional :: length
+    type(c_buffer) :: element
+    typed = shaped(array)
+#ifdef __GFORTRAN__
+    if (.not. gridcast_has_parts(array)) return
+    element = c_describe(mold)
+    if (present(length)) element%element_size = length*element%element_size
+    if (typed%element_size /= element%element_size .and. typed%bytes > 0) typed%flaw = strided
+    typed%element_size = element%element_size
+    typed%type = element%type
+#endif
   end function
 
   ! For an assumed-shape array that its caller has passed as class(*), and for no other.

@@ -18,6 +18,9 @@ module gridcast_c
     enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max
   end enum
   enum, bind(c)
+    enumerator :: raw_bytes = 0, f32 = 5, f64, c64, c128
+  end enum
+  enum, bind(c)
     enumerator :: flawless = 0, strided, assumed_size, maybe_polymorphic, maybe_substring, &
       part_of_each
   end enum
