@@ -26,3 +26,5 @@ A later independent check only read the fix, and found nothing.
 On two machines and before the first map, one that goes silent without a trace, as in a power cut, cannot come
 back: the job must be stopped and started again. Nothing can tell it from one that was cut off and ended the
 run.
+
+The same condition [now holds for any number of machines](bug-next-job-let-in-before-the-first-map.md).

@@ -19,7 +19,7 @@ and took it for a fresh beat. It then found that port closed, and so had "seen i
 - An older bug mixes runs, since "seen to go" is never taken back. The second of two machines answered with TCP resets for 1.5 s, and the job recovered. 15 s later that machine was cut off, and the job was stopped there.
   The next job was let in, and a sum of old and new inputs succeeded (3 of 3). So it did when the cut itself was made of resets (3 of 3). Both happen before the fix too. A silent cut, or one with ICMP errors, kept the runs apart.
 - Before the first map, a launcher that has just come back still counts towards "most of the machines". The third of four was interrupted, and the job was stopped on the fourth while that was cut off. The next job was let in on both,
-  and summed old and new inputs (2 of 2, and before the fix too). On the fourth alone it was refused. This is the documented rule, but it has the same effect as this bug.
+  and summed old and new inputs (2 of 2, and before the fix too). On the fourth alone it was refused. That was the documented rule, but it had the same effect as this bug, and [is fixed](bug-next-job-let-in-before-the-first-map.md).
 
 **Still open.** That refusal is wider than the cost above says: it is enough that all the launchers that call a machine went with it. Calling a machine once its own connection closes might mend it, and was not tried.
 `jobs.HalfUnderALauncher.come_back_on_eight_machines_whichever_they_are` is expected to fail. The fix stays, since mixed runs are worse.

@@ -95,10 +95,10 @@ void ReturnCheck::judge_by_machines(const Introduction& newcomer, std::size_t wa
     const bool is_fresh = gossip_log_.silent_ticks(machine) <= waited - kStaleTicks;
     if (is_fresh && machine != newcomer.machine && !gossip_log_.vacant(machine)) ++heard;
   }
-  if (2 * heard > all || (2 * heard == all && gossip_log_.seen_to_go(newcomer.machine))) {
+  if (2 * heard >= all && gossip_log_.seen_to_go(newcomer.machine)) {
     gossip_log_.admit(newcomer);
   } else if (waited > kTicksBetweenAsking) {
-    gossip_log_.refuse(newcomer, 2 * heard == all
+    gossip_log_.refuse(newcomer, 2 * heard >= all
                                      ? "it may have ended while its machines were out of touch"
                                      : "most of its machines are gone");
   }

@@ -8,9 +8,9 @@
 // 3. The run can go on: asked now, enough nodes of its latest map still have their votes, and are
 //    not leaving. Exactly half are enough only with the map's lowest node, and if the newcomer's
 //    predecessor was seen to go. Else the run may have been stopped while they were out of touch.
-//    Before the first map, no rank may have finished, and most of the machines must
-//    have been heard from since the newcomer called. Half will do if its machine's last launcher
-//    was seen to go.
+//    Before the first map, no rank may have finished, at least half of the machines must have been
+//    heard from since the newcomer called, and its predecessor must have been seen to go. That map
+//    needs every node, so a run that was stopped on any machine then never has one.
 //
 // A launcher that was frozen or cut off may not know of 2, so 3 rests on nothing that it remembers.
 #pragma once

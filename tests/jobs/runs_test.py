@@ -180,6 +180,65 @@ class BeforeTheFirstMap(JobTest):
         self.assertEqual((self.folder / "events-1").read_text().count('"event":"start"'), 2)
 
 
+class BeforeTheFirstMapOnFourMachines(JobTest):
+    def on(self, machine, **options):
+        script = "echo up; until [ -e go ]; do sleep 0.05; done; exec $0"
+        return self.launch("--grid", "4x1", "--evict-silent=false", *self.cluster(machine, 4), f"--state=state-{machine}",
+                           "--", "sh", "-c", script, self.program("sums_its_input"), **options)
+
+    def all_four(self):
+        launchers = [self.on(machine) for machine in range(4)]
+        for launcher in launchers:
+            launcher.must_say("] up")
+        return launchers
+
+    def stop_unheard(self, stops, others):
+        """On the last machine."""
+        for launcher in others:
+            launcher.signal(signal.SIGSTOP)
+        for number in range(len(others)):
+            stops.must_say(f"{self.network}.{number + 1} has fallen silent")
+        self.spawn(GRIDCAST, "stop", "state-3").exit_code()
+        stops.exit_code()
+        for launcher in others:
+            launcher.signal(signal.SIGCONT)
+
+    def assertLastIsKeptOut(self):
+        new = self.on(3, variables={"INPUT": "100"})
+        within(PATIENCE, lambda: "it may have ended" in new.output() or "] up" in new.output())
+        self.assertFalse(new.says("] up", 3), new.output())  # Any one of the others could let it in.
+        self.assertIn("it may have ended", new.output())
+
+    def test_a_launcher_that_has_just_come_back_does_not_let_the_next_job_in(self):
+        first, second, leaves, stops = self.all_four()
+        leaves.signal(signal.SIGINT)
+        leaves.exit_code()
+        for launcher in first, second:
+            launcher.must_say("was interrupted")
+        self.stop_unheard(stops, [first, second])
+        self.on(2, variables={"INPUT": "100"}).must_say("] up")
+        self.assertLastIsKeptOut()
+
+    def test_nor_do_most_of_the_machines_if_they_have_missed_a_stop(self):
+        *others, stops = self.all_four()
+        self.stop_unheard(stops, others)
+        self.assertLastIsKeptOut()
+
+    def test_two_that_were_seen_to_go_both_come_back(self):
+        launchers = self.all_four()
+        launchers[2].signal(signal.SIGINT)
+        launchers[2].exit_code()
+        launchers[3].end()
+        launchers[1].must_say("has fallen silent")
+        launchers[2:] = self.on(2), self.on(3)
+        for launcher in launchers:
+            self.assertTrue(launcher.says("] up"), launcher.output())
+        (self.folder / "enough").touch()
+        (self.folder / "go").touch()
+        for launcher in launchers:
+            self.assertIn("the sum is 4\n", self.assertEnds(launcher))
+
+
 class Reruns(JobTest):
     def on(self, machine, *before, **options):
         script = "[ $GRIDCAST_RANK = 1 ] && mkdir crashed && exit 3; exec sleep 1000"
