@@ -11,3 +11,4 @@
 **Cost.** Such a pair no longer runs a job. The version must be raised by hand. A machine that comes back with an earlier library only warns, rather than end the running job. A launcher that has ranks of both versions may not notice the earlier.
 
 An independent tester saw both mixed pairs refused, with the reason, and nothing else refused: programs that are not Gridcast's, chains of programs, nested launchers, restarts and ranks in process namespaces of their own all ran. An earlier library still went unnoticed if its job ended at once, or if it came second in a chain (2 of 2 each). All of this was on one machine.
+Those two [have been fixed](bug-earlier-library-goes-unnoticed.md), and so has the case of ranks of both versions.

@@ -10,4 +10,4 @@
 
 **What is left.** If the ids wrap between a launcher's SIGKILL and its watcher's waking, a new group can still be hit, if it is of the same session or has lost its leader.
 
-An independent tester ended 320 launchers by SIGKILL and other signals, while their ranks had children, were stopped or were being restarted, and found no process or folder left. Only where a rank had left its group and then begun a session of its own did its children outlive the launcher, in 5 of 16 runs, against none before. In ten jobs of the history check, the harness withheld no signal from a process that still existed, and four of the audit's scenarios with signals and lost machines passed.
+An independent tester ended 320 launchers by SIGKILL and other signals, while their ranks had children, were stopped or were being restarted, and found no process or folder left. Only where a rank had left its group and then begun a session of its own did its children outlive the launcher, in 5 of 16 runs, against none before. That [is fixed](bug-children-of-a-new-session-outlive-the-launcher.md). In ten jobs of the history check, the harness withheld no signal from a process that still existed, and four of the audit's scenarios with signals and lost machines passed.

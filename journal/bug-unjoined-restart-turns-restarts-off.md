@@ -15,4 +15,4 @@ by `--restarts` and by `--fail-fast`: it counts once another rank makes a call w
 **An independent check.** The first case ended with 0 and the same bits. A restart whose `join()` throws or times out under a wrapper now comes back too, and `--fail-fast` ends the job once its restarts are used up.
 In 27 cases on one machine and 12 under two to six launchers, each compared with `fcd28e5`, programs that never join, chains of programs and ranks that leave alone ended as before, also under `--fail-fast`.
 Two things changed, both as documented. A rank that calls `_exit(0)` while it waits to leave is now restarted if the others go on. A job whose second program loses a rank inside `join()` ends with 1 in seconds, where a wrapper had hidden a start timeout.
-A death inside the very first `join()`, after the vote and before any rank has got in, would by the code still count as a finish. 60 timed kills did not hit that moment.
+A death inside the very first `join()`, after the vote and before any rank has got in, would by the code still count as a finish. 60 timed kills did not hit that moment. It has since been [brought about and fixed](bug-wrapper-hides-a-death-in-the-first-join.md).

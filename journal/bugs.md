@@ -196,6 +196,8 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [With a full temporary folder, `abort()` and `stop` did not end the job](bug-abort-lost-on-a-full-temporary-folder.md)
 - [A launcher was blind to a library of another version](bug-launcher-blind-to-another-version.md)
 - [A signal could go to an id that had been given out again](bug-signal-to-a-reused-id.md)
+- [A launcher missed an earlier library if its job ended at once, or it came second](bug-earlier-library-goes-unnoticed.md)
+- [The children of a rank that began a session outlived a killed launcher](bug-children-of-a-new-session-outlive-the-launcher.md)
 - [Bad input hung the launcher, or crashed its ranks](bug-bad-input-hangs-the-launcher.md)
 - [The benchmark gave the digest of part of a result as if it were whole](bug-benchmark-gives-a-partial-digest.md)
 - [The benchmark passed though a restarted or evicted node could not join](bug-benchmark-passes-without-a-restarted-node.md)
@@ -247,6 +249,9 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [One refused call marked a live launcher as gone for good](bug-refused-call-marks-a-launcher-gone.md)
 - [Machines that had missed a stop took in the next job](bug-missed-stop-lets-the-next-job-in.md) **open**
 - [A launcher that had just come back let the next job into a stopped one](bug-returned-launcher-vouches-for-a-silent-machine.md) **open**
+- [Before the first map, most of the machines let the next job into a stopped one](bug-next-job-let-in-before-the-first-map.md)
+- [A finished job waited for `start-timeout`](bug-finished-job-waits-for-a-join.md) **open**
+- [A wrapper's exit with 0 hid a death inside the first `join()`](bug-wrapper-hides-a-death-in-the-first-join.md)
 - [`gridcast status` blamed nobody in two jobs that were stuck](bug-status-blames-nobody.md)
 - [A job whose survivors were split by deaths was not ended](bug-split-survivors-wait.md)
 - [A restarted rank 0 got input that was already used up](bug-restarted-rank-gets-used-input.md)

@@ -68,6 +68,7 @@ may reach some launchers in time and not others. That has since been brought abo
 Independent testers saw or read these, and had no time to make them repeat.
 
 - A finished job waited, it seems for `start-timeout`, if a machine came back too late, if one rank of a restarted node died before joining, or if a rank skipped a second `join()`.
+  All three have since been [brought about](bug-finished-job-waits-for-a-join.md). They are fixed where whole nodes wait, and a known issue where a node lacks a rank.
 
 Three more have been followed:
 

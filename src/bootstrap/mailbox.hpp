@@ -30,16 +30,17 @@ struct StopOrder {
 class Mailbox {
  public:
   static constexpr std::string_view kJoining = "joining-";  // And a rank that has called join().
-  static constexpr std::string_view kJoined = "joined";     // The job has had its first map.
+  static constexpr std::string_view kJoined = "joined-2";   // The job has had its first map.
   // These two are the launcher's: the machines that it cannot reach, and its state folder.
   static constexpr std::string_view kAbsent = "absent";
   static constexpr std::string_view kState = "state-folder";
   // The launcher's too. Ranks then keep a note told_of(), by which their failures are put in order.
   static constexpr std::string_view kSeveralMachines = "several-machines";
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
-  // So each looks for the other's note. Raise the numbers with any change to these formats.
-  static constexpr std::string_view kLauncherVersion = "launcher-version-1";  // Before kState.
-  static constexpr std::string_view kLibraryVersion = "library-version-1";    // Before kJoined.
+  // So a library looks for this note. Raise the number with any change to these formats.
+  static constexpr std::string_view kLauncherVersion = "launcher-version-2";  // Before kState.
+  // What a library that does not look for that note leaves in place of kJoined.
+  static constexpr std::string_view kEarlierLibraryJoined = "joined";
 
   // With an empty `folder` there is no launcher, and notes go nowhere.
   explicit Mailbox(std::filesystem::path folder) : folder_(std::move(folder)) {}
@@ -67,6 +68,7 @@ class Mailbox {
 
   static std::string joining(Rank rank) { return std::string(kJoining) + std::to_string(rank); }
   bool any_joining() const;
+  bool any_joined() const { return read(kJoined) || read(kEarlierLibraryJoined); }
   // The rank exits with a call open, which is a death whatever its exit code.
   static std::string dying(Rank rank) { return "dying-" + std::to_string(rank); }
   // The rank has joined, and not begun to leave. So even a death that runs none of our code shows.

@@ -380,7 +380,7 @@ class Launcher::Parts {
   // Its settings or its environment may be what keeps them out, and a restart would have the same.
   bool came_back_in_vain() const {
     return phase_ == Phase::running && rejoins_ && share_.any_ended() && !share_.finishing() &&
-           !launcher_status_.stopped && !mailbox_.read(bootstrap::Mailbox::kJoined);
+           !launcher_status_.stopped && !mailbox_.any_joined();
   }
 
   template <class Test>
@@ -533,8 +533,8 @@ class Launcher::Parts {
 
   // Then that run's result is not this command's, which may well have been meant as a new job.
   bool came_too_late() const {
-    return rejoins_ && !layout_.ranks.empty() && !ending_.order && ending_.stranded.empty() &&
-           !mailbox_.read(bootstrap::Mailbox::kJoined);
+    return rejoins_ && !layout_.ranks.empty() && !ending_.order &&
+           (ending_.stranded.empty() || share_.finishing()) && !mailbox_.any_joined();
   }
 
   // An interrupted machine is lost to the job, and the others go on.
@@ -606,7 +606,7 @@ class Launcher::Parts {
       share_.note_first_map();
     }
     if (launcher_status_.stopped || launcher_status_.joined) return;
-    launcher_status_.joined = mailbox_.read(bootstrap::Mailbox::kJoined).has_value();
+    launcher_status_.joined = mailbox_.any_joined();
     launcher_status_.joining = mailbox_.any_joining();
     const auto& deserter = share_.deserter();
     const bool in_vain =
@@ -623,18 +623,15 @@ class Launcher::Parts {
 
   // A job that this machine comes back to has the other launchers, and may have run for days.
   void watch_version() {
-    if (has_checked_version_ || !mailbox_.read(bootstrap::Mailbox::kJoined)) return;
-    has_checked_version_ = true;
-    if (!mailbox_.is_of_another_version(bootstrap::Mailbox::kJoined,
-                                        bootstrap::Mailbox::kLibraryVersion)) {
-      return;
-    }
+    if (has_told_of_version_ || !mailbox_.read(bootstrap::Mailbox::kEarlierLibraryJoined)) return;
+    has_told_of_version_ = true;
     const std::string why = fmt::format(
         "the program's library on {} is of another version than the gridcast command, which "
         "cannot watch over it. Use the two from one installation",
         layout_.machines[layout_.self].name);
     if (rejoins_) return tell("warning: " + why);
     mailbox_.order_stop({2, why});
+    take_orders();  // If all ranks have ended, no later tick would.
   }
 
   void watch_majority() {
@@ -683,11 +680,11 @@ class Launcher::Parts {
   }
 
   // A first map needs every node. Before the job's own, the start timeout names what is missing,
-  // and at its end latecomers are no failure.
+  // and at its end restarted latecomers are no failure.
   std::size_t fewest_to_begin() const {
     const bool is_settled = launcher_status_.joined && restarts_due_ == 0 &&
-                            !observer_.has_restart_due() && !share_.finishing() &&
-                            !share_.has_postponed_restart();
+                            !observer_.has_restart_due() && !share_.has_postponed_restart() &&
+                            (!share_.finishing() || share_.has_a_first_start_outside());
     return is_settled ? job_.map.live_count() : 0;
   }
 
@@ -756,7 +753,7 @@ class Launcher::Parts {
   std::size_t restarts_due_ = 0;  // Of those.
   bool children_ended_ = false;
   bool rejoins_ = false;
-  bool has_checked_version_ = false;
+  bool has_told_of_version_ = false;
   bool saw_the_end_ = false;
   Epoch told_of_half_{};      // The map.
   bool left_untold_ = false;  // It has left, so a stop order would no longer reach the others.

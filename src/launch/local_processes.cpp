@@ -194,6 +194,7 @@ void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
                                },
                                [this](OutputStream stream) { return observer_.has_room(stream); }};
     slot.child = std::make_unique<Child>(io_, command, reader, scratch_.groups()[slot.group]);
+    scratch_.note_new_leader();
     slot.process.start = node.starts;
     slot.process.pid = slot.child->pid();
     slot.doomed = false;
@@ -362,8 +363,9 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   const bool never_got_back =
       node.failed_after_leaving && node.death && !was_a_member && !had_left && !clean;
   // A wrapper may exit with 0 though its rank was killed before it got in, or inside join().
+  const bool was_joining = mailbox.take(bootstrap::Mailbox::joining(slot.process.rank)).has_value();
   const bool stayed_out = !was_a_member && !had_left && !outsider &&
-                          (job_had_a_map_ || mailbox.read(bootstrap::Mailbox::kJoined));
+                          (was_joining || job_had_a_map_ || mailbox.any_joined());
   const bool had_not_left = was_a_member || stayed_out;
   finishing_ = finishing_ || (clean && !had_not_left && !retired);
   if (!exit.expected && !finishing_ && !retired && node.restarts_left > 0) {
@@ -388,7 +390,6 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
     node.fails_if_missed = {slot.process, exit};
   }
   const bool for_good = !exit.expected && !exit.restarting;
-  const bool was_joining = mailbox.take(bootstrap::Mailbox::joining(slot.process.rank)).has_value();
   exit.never_got_in = stayed_out && !was_joining;
   if (for_good && !deserter_) deserter_ = {slot.process.rank, exit, was_joining};
   observer_.ended(slot.process, exit);
@@ -516,6 +517,12 @@ void LocalProcesses::end_latecomers() {
         node.crashed ? node.signal(SIGKILL) : kill(node);
       }
     }
+  });
+}
+
+bool LocalProcesses::has_a_first_start_outside() const {
+  return std::ranges::any_of(nodes_, [this](const auto& it) {
+    return it.second.starts == 1 && it.second.running() && !has_joined(it.second, {});
   });
 }
 

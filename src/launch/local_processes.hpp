@@ -31,6 +31,8 @@ class LocalProcesses {
   bool any_ended() const { return any_ended_; }
   // Whether a node that ended with 0, but without leaving, waits for the others to miss it.
   bool may_yet_restart() const;
+  // Whether a node that was never restarted runs, with no rank that is in the job or was evicted.
+  bool has_a_first_start_outside() const;
   // The nodes that have any process left.
   std::vector<NodeId> running() const;
   Duration isolation_timeout() const { return isolation_timeout_; }

@@ -9,6 +9,8 @@
 
 #include <csignal>
 #include <cstring>
+#include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "base/invariant.hpp"
@@ -18,6 +20,28 @@ namespace {
 
 os::Descriptor open_folder(const std::filesystem::path& folder) {
   return os::Descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+void* shared_memory(std::size_t bytes) {
+  void* shared = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  GRIDCAST_ASSERT(shared != MAP_FAILED);
+  return shared;
+}
+
+bool is_in_another_session(int process) {
+  const int session = ::getsid(process);
+  return session >= 0 && session != ::getsid(0);
+}
+
+// False if that cannot be read.
+bool had_started(int process, std::int64_t by_tick) {
+  constexpr int kStartTimeField = 22;  // See proc(5). The second field is the name, in brackets.
+  std::string text;
+  std::getline(std::ifstream("/proc/" + std::to_string(process) + "/stat"), text, '\0');
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  for (int field = 3; field < kStartTimeField; ++field) fields >> text;
+  std::int64_t start = 0;
+  return fields >> start && start <= by_tick;
 }
 
 }  // namespace
@@ -42,11 +66,10 @@ ScratchFolder::ScratchFolder(std::size_t groups) {
   lock_ = open_folder(folder_);
   ::flock(lock_.get(), LOCK_EX);
 
-  void* shared = ::mmap(nullptr, (groups + 1) * sizeof(int), PROT_READ | PROT_WRITE,
-                        MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   int ends[2];
-  GRIDCAST_ASSERT(shared != MAP_FAILED && ::pipe2(ends, O_CLOEXEC) == 0);
-  groups_ = {static_cast<int*>(shared), groups + 1};
+  GRIDCAST_ASSERT(::pipe2(ends, O_CLOEXEC) == 0);
+  groups_ = {static_cast<int*>(shared_memory((groups + 1) * sizeof(int))), groups + 1};
+  latest_start_ = static_cast<std::int64_t*>(shared_memory(sizeof(*latest_start_)));
   lifeline_ = ends[1];
   watcher_ = ::fork();
   GRIDCAST_ASSERT(watcher_ >= 0);
@@ -60,6 +83,14 @@ ScratchFolder::~ScratchFolder() {
   while (::waitpid(watcher_, nullptr, 0) < 0 && errno == EINTR) {
   }
   ::munmap(groups_.data(), groups_.size_bytes());
+  ::munmap(latest_start_, sizeof(*latest_start_));
+}
+
+void ScratchFolder::note_new_leader() const {
+  timespec now{};
+  ::clock_gettime(CLOCK_BOOTTIME, &now);
+  const std::int64_t per_second = ::sysconf(_SC_CLK_TCK);
+  *latest_start_ = now.tv_sec * per_second + now.tv_nsec * per_second / std::nano::den;
 }
 
 void ScratchFolder::watch(int lifeline) {
@@ -73,11 +104,12 @@ void ScratchFolder::watch(int lifeline) {
   }
 
   // The leaders die with the launcher, and may be reaped before this wakes. So a number may have
-  // been given out again. Ours were all in this session.
+  // been given out again. Ours all began in this session, but one may have left it.
   for (const int group : groups_) {
     if (group == 0) continue;
-    const int session = ::getsid(group);
-    if (session < 0 || session == ::getsid(0)) ::kill(-group, SIGKILL);
+    const bool is_unknown = is_in_another_session(group) && !had_started(group, *latest_start_);
+    // Its start is unknown, too, if it was reaped just then.
+    if (!is_unknown || !is_in_another_session(group)) ::kill(-group, SIGKILL);
   }
   // A dying process may still create a file.
   constexpr int kTries = 50;

@@ -2,6 +2,7 @@
 // is killed: a watcher process waits for that, then kills the groups and removes the folder.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <span>
 
@@ -24,6 +25,8 @@ class ScratchFolder {
   const std::filesystem::path& folder() const { return folder_; }
   // Shared with the watcher. 0 is no group.
   std::span<int> groups() const { return groups_; }
+  // After each is listed. A process that began later than the last of these calls leads none.
+  void note_new_leader() const;
 
  private:
   [[noreturn]] void watch(int lifeline);
@@ -31,6 +34,7 @@ class ScratchFolder {
   std::filesystem::path folder_;
   os::Descriptor lock_;
   std::span<int> groups_;
+  std::int64_t* latest_start_ = nullptr;  // Shared too. In clock ticks since the machine's boot.
   int lifeline_ = -1;
   int watcher_ = 0;
 };

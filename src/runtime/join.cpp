@@ -199,10 +199,7 @@ Communicator open_world(const JoinOptions& options) {
     Communicator world = client::open_world(open_endpoint(find_job(options, settings)));
     launcher.leave(bootstrap::Mailbox::member(settings.rank));
     launcher.take(bootstrap::Mailbox::outsider(settings.rank));  // Of an earlier join().
-    if (!launcher.read(bootstrap::Mailbox::kJoined) &&
-        launcher.leave(bootstrap::Mailbox::kLibraryVersion)) {
-      launcher.leave(bootstrap::Mailbox::kJoined);
-    }
+    if (!launcher.read(bootstrap::Mailbox::kJoined)) launcher.leave(bootstrap::Mailbox::kJoined);
     return world;
   } catch (const JoinError&) {
     launcher.take(bootstrap::Mailbox::joining(settings.rank));

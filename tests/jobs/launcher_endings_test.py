@@ -7,6 +7,7 @@ import resource
 import signal
 import socket
 import subprocess
+import sys
 from pathlib import Path
 
 from half_the_nodes_test import kill_together
@@ -403,6 +404,79 @@ class ComingBack(JobTest):
             self.assertEnds(launcher)
 
 
+class WaitingToJoinAFinishedJob(JobTest):
+    flags = "--start-timeout", "3600s", "--evict-silent=false"
+
+    def test_a_machine_that_came_back_too_late_is_ended(self):
+        def on(machine):
+            script = "if [ -e late ]; then until [ -e go ]; do sleep 0.05; done; fi; exec $0"
+            return self.launch("--grid", "3x1", *self.flags, *self.cluster(machine, 3), f"--event-log=events-{machine}", "--",
+                               "sh", "-c", script, self.program("sums_its_input"))
+
+        launchers = [on(machine) for machine in range(3)]
+        for launcher in launchers:
+            launcher.must_say("] joined")
+        launchers[2].end()
+        (self.folder / "late").touch()
+        launchers[2] = on(2)
+        launchers[2].must_say("this machine rejoins")
+        (self.folder / "enough").touch()
+        wait_until(lambda: all('"end"' in (self.folder / f"events-{machine}").read_text() for machine in range(2)), "the job's end")
+        (self.folder / "go").touch()
+        for launcher in launchers:
+            self.assertEnds(launcher, 1)
+
+    def with_a_second_program_that_one_rank_skips(self, rank, ranks_per_node):
+        script = f""""$0" return; touch out-$GRIDCAST_RANK; until [ $(ls -d out-* | wc -l) = {3 * ranks_per_node} ]; do sleep 0.05; done
+                     [ $GRIDCAST_RANK = {rank} ] && exec echo skips; exec "$0" return"""
+        job = self.launch("--grid", "3x1", "--ranks-per-node", ranks_per_node, *self.flags, "--", "sh", "-c", script, self.program("ends_with_zero"))
+        job.must_say("skips")
+        return job
+
+    def test_so_are_ranks_that_wait_in_a_second_join_for_one_that_has_finished(self):
+        self.assertIn("the job was ended", self.assertEnds(self.with_a_second_program_that_one_rank_skips(1, ranks_per_node=1), 1))
+
+    @known_issue
+    def test_so_they_are_if_its_node_has_other_ranks(self):
+        self.assertEnds(self.with_a_second_program_that_one_rank_skips(2, ranks_per_node=2), 1, seconds=20)
+
+    @known_issue
+    def test_so_is_a_restarted_rank_whose_nodes_other_rank_died_before_joining(self):
+        script = "echo $$ > pid-$GRIDCAST_RANK; [ $GRIDCAST_RANK = 4 ] && [ -e doomed ] && exit 7; exec $0"
+        job = self.launch("--grid", "3x1", "--ranks-per-node", 2, "--restarts", 1, *self.flags, "--", "sh", "-c", script,
+                          self.program("sums_its_input"))
+        wait_until(lambda: job.output().count("] joined") == 6, "the job")
+        (self.folder / "doomed").touch()
+        os.kill(int((self.folder / "pid-4").read_text()), signal.SIGKILL)
+        job.must_say("exited with code 7")
+        (self.folder / "enough").touch()
+        wait_until(lambda: job.output().count("the sum is") == 4, "the job's end")
+        self.assertIsNotNone(job.exit_code(20), job.output())
+
+
+class AKilledLauncher(JobTest):
+    def test_leaves_no_child_of_a_rank_that_began_a_session(self):
+        rank = """import os, time
+os.setpgid(0, os.getpgid(os.getppid()))
+os.setsid()
+launcher = os.getppid()
+if os.fork() == 0:
+    print("pids", launcher, os.getpid(), "said", flush=True)
+time.sleep(1000)"""
+        # It adopts the rank and never reaps it, so that the launcher's watcher is sure to find it still there.
+        parent = """import ctypes, subprocess, sys, time
+PR_SET_CHILD_SUBREAPER = 36
+ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+launcher = subprocess.Popen(sys.argv[1:])
+time.sleep(1000)"""
+        job = self.spawn(sys.executable, "-c", parent, GRIDCAST, "run", "--", sys.executable, "-c", rank)
+        job.must_say("said")
+        launcher, child = map(int, job.output().partition("pids")[2].split()[:2])
+        self.addCleanup(os.kill, child, signal.SIGKILL)
+        os.kill(launcher, signal.SIGKILL)
+        self.assertTrue(within(PATIENCE, lambda: ") Z" in Path(f"/proc/{child}/stat").read_text()))
+
+
 class SplitByADeath(JobTest):
     def kill_the_middle(self, machines):
         launchers = [self.launch("--grid", "5x1", "--wrap", "false", "--evict-silent=false", *self.cluster(machine, machines), "--",
@@ -747,6 +821,23 @@ class Starting(JobTest):
                      esac; exec "$0" """
         job = self.launch("--grid", "2x2", "--start-timeout", "3600s", "--", "sh", "-c", script, self.program("endless_barriers"))
         self.assertIn("rank 0 exited with code 7 before it joined", self.assertEnds(job, 7))
+
+    def test_such_a_death_is_no_finish_though_a_wrapper_exits_with_0(self):
+        def on(machine):
+            script = """if [ $GRIDCAST_RANK = 2 ] && mkdir died; then
+                          "$0" & until [ -e $GRIDCAST_MAILBOX/joining-2 ]; do sleep 0.05; done; kill -9 $!; wait; exit 0
+                        fi; until [ -e go ]; do sleep 0.05; done; exec "$0" """
+            return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), f"--event-log=events-{machine}", "--",
+                               "sh", "-c", script, self.program("sums_its_input"))
+
+        launchers = [on(machine) for machine in range(3)]
+        events = self.folder / "events-2"
+        wait_until(lambda: events.exists() and '"end"' in events.read_text(), "the death")
+        self.assertEnds(on(2))  # Once a rank has finished, this restarts nothing.
+        (self.folder / "enough").touch()
+        (self.folder / "go").touch()
+        for launcher in launchers:
+            self.assertIn("the sum is 3\n", self.assertEnds(launcher))
 
     def test_the_settings_file_may_be_dev_null(self):
         self.assertEnds(self.launch("--settings", "/dev/null", "--", "true"))

@@ -75,6 +75,21 @@ TEST_F(GridcastRun, EndsAJobWhoseLibraryIsOfAnotherVersion) {
   EXPECT_THAT(result.output, HasSubstr("is of another version than the gridcast command"));
 }
 
+TEST_F(GridcastRun, FailsSuchAJobThoughItEndsAtOnce) {
+  for (int time = 0; time < 5; ++time) {
+    const Result result = run("gridcast run -- sh -c ': > $GRIDCAST_MAILBOX/joined'");
+    EXPECT_EQ(result.code, 2);
+    EXPECT_THAT(result.output, HasSubstr("is of another version than the gridcast command"));
+  }
+}
+
+TEST_F(GridcastRun, EndsSuchAJobThoughAProgramOfThisVersionCameFirst) {
+  const Result result = run("gridcast run -- sh -c '" GRIDCAST_PLANNED_RANK
+                            " p; touch $GRIDCAST_MAILBOX/joined; sleep 30'");
+  EXPECT_EQ(result.code, 2);
+  EXPECT_THAT(result.output, HasSubstr("is of another version than the gridcast command"));
+}
+
 TEST_F(GridcastRun, ALibraryRefusesALauncherOfAnotherVersion) {
   const Result result =
       run("gridcast run -- sh -c 'rm -f $GRIDCAST_MAILBOX/launcher-version-*; "
