@@ -7,11 +7,12 @@ Both were let into the old run, and a sum of old and new inputs succeeded (2 of 
 Not counting it would have mended only that order of events: three machines that had all missed the stop let the fourth in as well.
 
 **Fix.** Before the first map, a launcher is let in only if its machine's last one was seen to go, however many machines are heard. That map needs every node, so a run that was stopped on one machine never has one.
+The stopped machine's [own note of the stop](bug-missed-stop-lets-the-next-job-in.md) keeps it out too, but a reboot may remove that. This rule needs no disk.
 
-**Tests.** `jobs.BeforeTheFirstMapOnFourMachines.*`. The two with a stop fail without the fix. The third shows that machines which were killed or interrupted still come back.
+**Tests.** `jobs.BeforeTheFirstMapOnFourMachines.*`. The two with a stop remove that note, and fail without the fix. The third shows that machines which were killed or interrupted still come back.
 The tester's case, with each machine in a network namespace, summed 1, 1, 100 and 100 to 202 before the fix. Now the fourth machine is refused.
 
 **Cost.** Availability. A machine that falls silent before the first map, as in a power cut, can no longer come back: the job must be stopped and started again, as it had to be on two machines. It has made no call by then.
 The same goes for a killed one if [all the launchers that call it](bug-returned-launcher-vouches-for-a-silent-machine.md) went with it, and for the whole life of a job whose programs never join.
 
-**What is left.** A cut that [begins with resets](bug-refused-call-marks-a-launcher-gone.md) still passes for a launcher's going. After the first map nothing has changed: a run that a majority carries on is not ended by a stop that it never hears of.
+**What is left.** A cut that [begins with resets](bug-refused-call-marks-a-launcher-gone.md) still passes for a launcher's going. Then, and after the first map, only the note keeps the runs apart, which is a known issue.

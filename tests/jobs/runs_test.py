@@ -193,13 +193,15 @@ class BeforeTheFirstMapOnFourMachines(JobTest):
         return launchers
 
     def stop_unheard(self, stops, others):
-        """On the last machine."""
+        """On the last machine, which then forgets it, as in a reboot."""
         for launcher in others:
             launcher.signal(signal.SIGSTOP)
         for number in range(len(others)):
             stops.must_say(f"{self.network}.{number + 1} has fallen silent")
         self.spawn(GRIDCAST, "stop", "state-3").exit_code()
         stops.exit_code()
+        for note in self.folder.glob("stopped-gridcast-*"):
+            note.unlink()
         for launcher in others:
             launcher.signal(signal.SIGCONT)
 
