@@ -140,7 +140,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Fortran's `gridcast_buffer` moved the program's allocatable array](bug-fortran-start-moves-an-allocatable-array.md) **open**
 - [A failure zeroed the input of a Fortran call in place on `cells%depth`](bug-fortran-in-place-part-zeroed-by-a-failure.md) **open**
 - [After one failure of a long call, a Fortran root was late for every retry](bug-fortran-failure-makes-the-root-late.md)
-- [Optimized Fortran read a request's output before the wait](bug-fortran-request-output-stale.md)
+- [Optimized Fortran read a request's output before the wait](bug-fortran-request-output-stale.md) **open**
 - [Fortran refused an empty part or expression](bug-fortran-empty-part-is-refused.md) **open**
 - [A Fortran parameterized type travelled as an address](bug-fortran-parameterized-type.md)
 - [Fortran refused an array that `reshape` had allocated](bug-fortran-reshaped-array-is-refused.md) **open**

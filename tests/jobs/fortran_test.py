@@ -156,6 +156,16 @@ class Fortran(JobTest):
     def test_an_optimized_program_reads_a_requests_output_after_the_wait(self):
         self.check("", "optimized_fortran")
 
+    def test_so_it_does_if_another_routine_started_the_request(self):
+        for case in "target", "both_asynchronous":
+            with self.subTest(case):
+                self.check(case, "started_fortran")
+
+    @unsanitized  # They change what the optimizer does.
+    @known_issue
+    def test_it_is_enough_that_the_starting_routines_buffers_are_asynchronous(self):
+        self.check_known("dummy_asynchronous", "started_fortran")
+
     def test_a_failure_leaves_the_input_of_a_call_in_place_on_a_part(self):
         for fault in "mismatch", "refusal", "deadline", "death":
             with self.subTest(fault):
