@@ -269,6 +269,11 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [`--fail-fast` missed ranks whose launcher was run again at once](bug-fail-fast-misses-a-quick-return.md)
 - [With one task a rank, a kill that was asked for failed the job](bug-asked-for-kill-fails-a-job-of-tasks.md)
 - [A launcher that was paused over the job's end exited with 0, and the others with 1](bug-paused-launcher-splits-the-exit-code.md)
+- [The launcher killed a program that had set a short `isolation-timeout` to save its state](bug-launcher-ignores-the-programs-isolation-timeout.md)
+- [A program's own `job-name` or `key-file` blinded the launcher](bug-programs-own-job-name-blinds-the-launcher.md)
+- [A rank that was killed with its node is taken for the cause](bug-wrapper-gets-a-killed-sibling-blamed.md) **open**
+- [A machine with only dead nodes ended a failed job with another exit code](bug-machine-with-only-dead-nodes-splits-the-exit-code.md)
+- [What a launcher said before it gave up outlived it, and a script's jobs mixed](bug-launcher-that-gave-up-still-counts-as-come.md)
 
 ## Strangers and keys
 

@@ -55,6 +55,7 @@ The main job once more at `e6f3c9f`, on a noisier host:
 - A node that keeps stalling [may be evicted](bug-recurring-faults-freeze-the-job.md), where it used to freeze the job.
 - A machine cannot come back with another command, or to a run that has lost its majority. The ocean ends once a rank has been missing for 30 s.
 - Nor can it come back to a run that [was stopped on it](bug-missed-stop-lets-the-next-job-in.md), until a file is removed.
+- On several machines, a command that starts nothing [ends 4 s later](bug-launcher-that-gave-up-still-counts-as-come.md).
 - A slow port [is named later, and less often](bug-slow-port-gets-healthy-ones-blamed.md).
 - A recovery waits up to 15 s longer for members [behind a node that keeps dying](bug-a-node-behind-one-that-keeps-failing-is-evicted.md).
 - A link or node that fails twice in quick succession comes back about 5 s later.

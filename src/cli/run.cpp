@@ -169,7 +169,7 @@ class Run : public launch::LauncherObserver {
   }
 
   // Temporary state folders are about to go, and the flight recordings with them.
-  void begin_story() const {
+  void begin_story() const try {
     const auto lines =
         observe::tell_story(observe::load_recordings({&launcher_.state(), 1}).readable, hosts_);
     for (std::size_t line = 0; line < std::min(lines.size(), kFailuresTold); ++line) {
@@ -178,6 +178,8 @@ class Run : public launch::LauncherObserver {
     if (lines.size() > kFailuresTold) {
       fmt::print(stderr, "gridcast: for the whole story, use --state and then `gridcast story`\n");
     }
+  } catch (const std::filesystem::filesystem_error& error) {
+    fmt::print(stderr, "gridcast: the story cannot be told: {}\n", error.what());
   }
 
   int conclude(const launch::Ending& ending) {

@@ -40,12 +40,14 @@ Disks::Disks(const fs::path& state, const fs::path& scratch, const std::vector<N
       copies_(scratch / "first"),
       uncopied_(nodes.begin(), nodes.end()) {
   fs::create_directory(copies_);
+  try {
+    // All of a machine's nodes may be declared dead.
+    if (nodes.empty()) observe::make_state_folder(folder(NodeId{}).parent_path());
+    for (const NodeId node : nodes) observe::make_node_folder(folder(node));
+  } catch (const std::runtime_error& error) {
+    throw std::invalid_argument(error.what());
+  }
   for (const NodeId node : nodes) {
-    try {
-      observe::make_node_folder(folder(node));
-    } catch (const std::runtime_error& error) {
-      throw std::invalid_argument(error.what());
-    }
     std::error_code ignored;
     fs::permissions(folder(node), fs::perms::owner_all, fs::perm_options::add, ignored);
   }

@@ -483,6 +483,13 @@ void GossipLog::finish() {
   spread_launcher_statuses();
 }
 
+void GossipLog::fall_silent() {
+  hanging_up_ = true;
+  acceptor_.close();
+  for (const auto& peer : peers_) peer->channel->close();
+  drop_closed_peers();
+}
+
 void GossipLog::hang_up_once_heard() {
   const auto awaited = [this](std::size_t machine) {
     const LauncherStatus& other = launcher_statuses_[machine];

@@ -58,7 +58,7 @@ struct LauncherStatus {
   bool began = false;      // It has started its ranks.
   bool joining = false;    // Some rank of its has called join(),
   bool joined = false;     // and some call has returned.
-  bool left = false;       // It was interrupted.
+  bool left = false;       // It was interrupted, or gave up before the run began.
   bool idle = false;
   bool finishing = false;
   bool stopped = false;
@@ -132,6 +132,8 @@ class GossipLog {
   void deliver();
   // Sends what is left. Ticks must go on until it is finished().
   void finish();
+  // After finish(), drops whatever is still unsent.
+  void fall_silent();
   bool finished() const { return hanging_up_ && peers_.empty(); }
 
  private:

@@ -25,6 +25,9 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kGrace = std::chrono::seconds(2);  // Between asking to end, and SIGKILL.
 // For the others to hear how this machine's share ended. By then they would take it for lost.
 constexpr Duration kLongestFarewell = std::chrono::seconds(15);
+// Launchers of no run cannot tell one command from the next. So those that end without one stay
+// this long, which is well beyond their farewells, before a script can start its next command.
+constexpr Duration kLeastStayWithoutARun = 2 * kGrace;
 constexpr std::size_t kTendTicks = 2;
 constexpr std::size_t kCensusTicks = 10;
 // When to say which machines are awaited: after 2 s, and then every 20.
@@ -34,9 +37,6 @@ constexpr std::size_t kReminderTicks = 400;
 constexpr std::size_t kDeserterTicks = 30;
 // A rank that died inside join() may have voted first, so that map may still be on its way.
 constexpr std::size_t kDeadJoinerTicks = 200;
-// With an isolation timeout up to this, a stranded job is left to hear `isolated` and act on it,
-// for as long as it has a member that could.
-constexpr Duration kTolerableWait = std::chrono::minutes(1);
 
 std::size_t checked_size(const JobLayout& layout) {
   check_capacity(layout.ranks.size());
@@ -52,16 +52,17 @@ config::SettingTexts write_files(const JobSpec& job, const JobLayout& layout,
         "(umask 077; head -c 32 /dev/urandom > job.key)");
   }
   // Ranks read copies, so that restarts still work if the user's files are replaced.
-  const std::filesystem::path key = scratch.folder() / "key";
+  const std::filesystem::path key = scratch.folder() / bootstrap::Mailbox::kKeyFile;
   if (given.empty()) {
     config::Key::create_file(key);
   } else {
     config::Key::read(given);
     std::filesystem::copy_file(given, key);
   }
-  config::write_addresses(scratch.folder() / "addresses", layout.addresses);
+  const std::filesystem::path addresses = scratch.folder() / bootstrap::Mailbox::kAddresses;
+  config::write_addresses(addresses, layout.addresses);
   config::SettingTexts files = {{"key-file", key},
-                                {"addresses", scratch.folder() / "addresses"},
+                                {"addresses", addresses},
                                 {"mailbox", scratch.folder()},
                                 {"job-name", layout.job_name}};
   if (const std::string settings = config::given_text(job.settings, "settings");
@@ -179,10 +180,11 @@ class Launcher::Parts {
   GossipLog& gossip_log() { return gossip_log_; }
 
   bool reports() const {
-    // A signal to every task leaves the report with the first.
+    // A signal to every task leaves the report with the first, and so does giving up.
+    const bool leaves_too = ending_.signal != 0 || !ending_.never_came.empty();
     const auto before = [&](const LauncherStatus& it, std::size_t machine) {
       return machine < layout_.self && it.beat > 0 &&
-             (!gossip_log_.lost(machine) || (it.left && ending_.signal != 0));
+             (!gossip_log_.lost(machine) || (it.left && leaves_too));
     };
     return !layout_.tasks || machines_that(before).empty();
   }
@@ -331,7 +333,11 @@ class Launcher::Parts {
       return !it.idle && !it.left && (it.beat == 0 || gossip_log_.lost(at) || is_untold);
     }));
     gossip_log_.tick();
-    if (phase_ == Phase::closing && (gossip_log_.finished() || farewell_is_over())) {
+    const bool has_closed =
+        phase_ == Phase::closing && (gossip_log_.finished() || farewell_is_over());
+    if (has_closed && holds_back_the_next_command()) {
+      gossip_log_.fall_silent();
+    } else if (has_closed) {
       gossip_log_.deliver();
       // Then the others have ended with 1, or will.
       if (saw_the_end_ && ending_.lost.empty() && gossip_log_.was_given_up()) {
@@ -345,6 +351,15 @@ class Launcher::Parts {
   bool farewell_is_over() const {
     const bool hurried = ending_.signal != 0 || gossip_log_.run() == RunId::none;
     return Clock::now() > closed_at_ + (hurried ? kGrace : kLongestFarewell);
+  }
+
+  // mpirun and Slurm wait for all tasks anyway.
+  bool holds_back_the_next_command() const {
+    const auto has_met = [this](const LauncherStatus& it, std::size_t machine) {
+      return machine != layout_.self && it.beat > 0;
+    };
+    return !run_has_begun() && ending_.signal == 0 && !layout_.tasks &&
+           Clock::now() < closed_at_ + kLeastStayWithoutARun && !machines_that(has_met).empty();
   }
 
   void take_orders() {
@@ -468,7 +483,8 @@ class Launcher::Parts {
   void wait_because(const std::string& why) {
     if (Clock::now() >= give_up_at_ || launcher_status_.stopped) {
       ending_.never_came = why;
-      return close();
+      // Those that wait longer must not count this machine as having come.
+      return run_has_begun() || launcher_status_.stopped ? close() : leave();
     }
     if (ticks_ % kReminderTicks != kFirstReminderTick) return;
     const auto left = std::chrono::ceil<std::chrono::seconds>(give_up_at_ - Clock::now());
@@ -496,6 +512,7 @@ class Launcher::Parts {
     leave_all_directions();
     census_.name_job(run_name());
     returns_.name_job(run_name());
+    mailbox_.leave(bootstrap::Mailbox::kJobName, run_name());
     share_.start(run_name());
     for (auto& [delay, action] : std::exchange(postponed_, {})) after(delay, std::move(action));
   }

@@ -38,6 +38,9 @@ bool misses(const engine::Status& witness, NodeId node) {
          (witness.called_under == witness.epoch && std::ranges::count(witness.dead, node) > 0);
 }
 
+// A wrapper that does not `exec` its program passes the signal on as an exit code.
+bool was_killed(const Exit& exit) { return exit.status() == Exit{.signal = SIGKILL}.status(); }
+
 std::set<NodeId> dead_in_latest_map(const std::vector<bootstrap::AdminReply>& replies) {
   std::set<NodeId> dead;
   Epoch latest{};
@@ -300,12 +303,13 @@ std::optional<Exit> LocalProcesses::collect(const Node& node, Slot& slot) const 
   if (!slot.held_until) {
     const std::optional<Exit> exit = slot.child->collect();
     const bool may_be_asked_for = expects_kills_ && std::ssize(node.slots) < ranks_per_node_;
-    if (!exit || exit->signal != SIGKILL || !may_be_asked_for) return exit;
+    if (!exit || !was_killed(*exit) || !may_be_asked_for) return exit;
+    slot.held = *exit;
     slot.held_until = now + kLongestLagOfAStrike;
   }
   if (!slot.doomed && !ending_ && now < *slot.held_until) return std::nullopt;
   slot.held_until.reset();
-  return Exit{.signal = SIGKILL};
+  return slot.held;
 }
 
 // One failure brings on others, so the cause must be reported first. Nodes are taken in the order
@@ -328,7 +332,7 @@ void LocalProcesses::collect() {
     }
   }
   std::ranges::stable_sort(ends, {}, [&](const End& end) {
-    return std::tuple(first_ends.at(end.slot->process.node), end.exit.signal == SIGKILL,
+    return std::tuple(first_ends.at(end.slot->process.node), was_killed(end.exit),
                       end.slot->child->ended_at());
   });
   for (const auto& [slot, exit] : ends) {
@@ -371,12 +375,12 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   if (!exit.expected && !finishing_ && !retired && node.restarts_left > 0) {
     exit.may_restart = clean;
     const bool earlier_death_stands = never_got_back || (clean && stayed_out && node.death);
-    if (!earlier_death_stands && (!node.restarts_if_missed || exit.signal != SIGKILL)) {
+    if (!earlier_death_stands && (!node.restarts_if_missed || !was_killed(exit))) {
       node.death = {slot.process, exit};
       node.failed_after_leaving = had_left;
     }
     // The library kills the other ranks of a dead one's node.
-    if (clean || (node.restarts_if_missed && exit.signal == SIGKILL)) {
+    if (clean || (node.restarts_if_missed && was_killed(exit))) {
       node.restarts_if_missed = true;
     } else {
       restart_after_death(node);

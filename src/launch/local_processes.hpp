@@ -75,6 +75,7 @@ class LocalProcesses {
     std::unique_ptr<Child> child;
     bool doomed = false;
     std::optional<Time> held_until = {};  // It has been killed, and that has not been reported yet.
+    Exit held = {};                       // How it ended then.
   };
   struct Node {
     std::vector<Slot> slots;

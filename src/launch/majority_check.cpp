@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "config/quantities.hpp"
+
 namespace gridcast::launch {
 namespace {
 
@@ -10,12 +12,19 @@ namespace {
 // report of the first was heard.
 constexpr std::uint64_t kConfirmations = 3;
 
+// The program may have given a timeout that its launcher does not know of.
+bool is_soon_isolated(const bootstrap::AdminReply& reply) {
+  const auto timeout = reply.job.find("isolation-timeout");
+  return timeout != reply.job.end() && config::parse_time(timeout->second) <= kTolerableWait;
+}
+
 std::optional<NodeCount> count_of(const std::vector<bootstrap::AdminReply>& replies,
                                   std::size_t grid_size) {
   NodeCount count;
   for (const bootstrap::AdminReply& reply : replies) {
     const std::optional<engine::Status>& status = reply.status;
     if (!status || !status->needs_majority) return std::nullopt;
+    if (status->member && is_soon_isolated(reply)) return std::nullopt;
     const bool is_in_map = std::ranges::count(status->dead, status->node) == 0;
     count.add({.epoch = status->epoch,
                .map_size = grid_size - status->dead.size(),

@@ -5,7 +5,8 @@
 //
 // 1. Every running node answers. One that is paused may hold a later map than all the others, and
 //    one that has left the job may be writing its results.
-// 2. Each says that it needs a majority, so that none of its ranks can end by itself.
+// 2. Each says that it needs a majority, so that none of its ranks can end by itself. No member
+//    has an isolation timeout that is worth waiting for.
 // 3. Those that may have a vote on the latest map that any holds are under half of that map. Nodes
 //    that start later have none. Exactly half are too few as well, unless they have the map's
 //    lowest node, and the rest have been started again or may yet be. If none holds a map
@@ -18,6 +19,10 @@
 #include "launch/admin_client.hpp"
 
 namespace gridcast::launch {
+
+// With an isolation timeout up to this, a stranded job is left to hear `isolated` and act on it,
+// for as long as it has a member that could.
+constexpr Duration kTolerableWait = std::chrono::minutes(1);
 
 // Of nodes that all need a majority.
 struct NodeCount {

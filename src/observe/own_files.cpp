@@ -38,11 +38,15 @@ void make_trusted_folder(const fs::path& folder) {
 
 }  // namespace
 
-void make_node_folder(const fs::path& node_folder) {
-  const fs::path state = node_folder.parent_path();
+void make_state_folder(const fs::path& state) {
   std::error_code reported_below;
   fs::create_directories(state.parent_path(), reported_below);
   make_trusted_folder(state);
+}
+
+void make_node_folder(const fs::path& node_folder) {
+  make_state_folder(node_folder.parent_path());
+  std::error_code reported_below;
   if (fs::is_symlink(node_folder, reported_below)) refuse(node_folder, "is a symbolic link");
   make_trusted_folder(node_folder);
 }

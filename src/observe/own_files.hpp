@@ -6,6 +6,9 @@
 
 namespace gridcast::observe {
 
+// If need be. Throws std::runtime_error if another user controls it.
+void make_state_folder(const std::filesystem::path& state);
+
 // Makes a node's folder and the state folder around it, if need be. Throws std::runtime_error if
 // another user controls either, or if the node's folder is a symbolic link.
 void make_node_folder(const std::filesystem::path& node_folder);

@@ -319,6 +319,7 @@ bootstrap::AdminReply Driver::serve(const bootstrap::AdminRequest& request) {
   job["bandwidth"] = config::rate_text(settings_.speed.bytes_per_second);
   job["heartbeat"] = config::time_text(settings_.timeouts.heartbeat);
   job["suspicion-timeout"] = config::time_text(settings_.timeouts.suspicion);
+  job["isolation-timeout"] = config::time_text(settings_.timeouts.isolation);
   return {.status = status(), .job = std::move(job)};
 }
 
