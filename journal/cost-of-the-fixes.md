@@ -58,6 +58,7 @@ The main job once more at `e6f3c9f`, on a noisier host:
 - On several machines, a command that starts nothing [ends 4 s later](bug-launcher-that-gave-up-still-counts-as-come.md).
 - A slow port [is named later, and less often](bug-slow-port-gets-healthy-ones-blamed.md).
 - A recovery waits up to 15 s longer for members [behind a node that keeps dying](bug-a-node-behind-one-that-keeps-failing-is-evicted.md).
+- A second process of a node that is in the job [costs a recovery every 5 to 10 s](bug-a-node-answers-a-survey-twice.md), while it keeps asking to join.
 - A link or node that fails twice in quick succession comes back about 5 s later.
 - A job on several machines that loses [exactly half](bug-half-the-nodes-restart.md) of its nodes for good, but not the lowest, waits for `isolation-timeout`.
 - A rank that waits for one subgroup for over a second, while another waits for it, [costs one or two recoveries](bug-subgroup-hung.md). With no other, it [costs one](bug-subgroup-circle-goes-unseen.md).

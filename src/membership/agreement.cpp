@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kAnnounceAfter = std::chrono::seconds(1);
 // The next survey may be held up too, or none may ever be quick enough.
 constexpr int kMostRepeatedSurveys = 3;
+// Up to as much again is added by chance, so that one of two joiners comes back first.
+constexpr Duration kStepAsideFor = std::chrono::seconds(5);
 
 template <class T>
 void append(std::vector<T>& all, const std::vector<T>& more) {
@@ -79,7 +81,8 @@ void Agreement::advance() {
   neighbours_.advance();
   if (ended_) return;
   take_link_news();
-  if (member_state_ == MemberState::joiner && settled_in()) seek_admission();
+  if (aside_until_ && neighbours_.awake() >= *aside_until_) rejoin();
+  if (member_state_ == MemberState::joiner && !aside_until_ && settled_in()) seek_admission();
   if (std::vector<NodeId> answers = roll_call_.take_news(); !answers.empty()) {
     neighbours_.flood(RollAnswers{epoch(), std::move(answers)}, std::nullopt);
   }
@@ -254,6 +257,8 @@ void Agreement::on_wave(Direction from, WaveMessage message) {
     on_stalled(*stalled);
   } else if (const auto* proposal = std::get_if<Proposal>(&message.body)) {
     if (wave_->phase == Phase::reported) accept(proposal->decision);
+  } else if (const auto* twice = std::get_if<AnsweredTwice>(&message.body)) {
+    on_answered_twice(*twice);
   } else if (std::holds_alternative<WaitIsOver>(message.body)) {
     wave_->wait_is_over = true;
   } else {
@@ -392,6 +397,13 @@ void Agreement::report() {
     send_wave(*wave_->parent, std::move(wave_->findings));
     return;
   }
+  const AnsweredTwice twice{those_who_answered_twice(map_.shape(), wave_->findings)};
+  const bool is_again = std::exchange(had_two_answers_, !twice.nodes.empty());
+  if (had_two_answers_) {
+    if (is_again) return on_answered_twice(twice);
+    lead();  // After a restart, only the new process is left to answer.
+    return spread_survey();
+  }
   if (last_ && !wave_->findings.some_were_members &&
       wave_->findings.joiners.size() == first_map_.live_count()) {
     return forget_dead_map();
@@ -410,6 +422,18 @@ void Agreement::report() {
                 assessment.has_quorum, assessment.unreached, assessment.has_held_links,
                 wave_->findings.missing_were_heard});
   }
+}
+
+// This wave ends here. The next begins as links go down: a joiner's, or those of one that has
+// ended.
+void Agreement::on_answered_twice(const AnsweredTwice& twice) {
+  wave_->phase = Phase::reported;
+  for (const Direction child : wave_->children) send_wave(child, twice);
+  if (member_state_ != MemberState::joiner || std::ranges::count(twice.nodes, self_) == 0) return;
+  const auto more = nonce_ * (wave_->ballot.round + 1) % kStepAsideFor.count();
+  aside_until_ = neighbours_.awake() + kStepAsideFor + Duration(more);
+  wave_.reset();
+  neighbours_.set_retired(true);
 }
 
 // Every node keeps these clocks, so that they run on when the leader changes.
@@ -532,6 +556,7 @@ void Agreement::begin_epoch() {
   vote_.reset();
   highest_round_ = 0;
   repeated_surveys_ = 0;
+  had_two_answers_ = false;
   missing_since_.clear();
   has_heard_missing_ = false;
   stranded_.clear();
@@ -577,6 +602,7 @@ void Agreement::take_member_state(const Decision& decision, bool is_next) {
 void Agreement::retire(Error why) {
   if (member_state_ == MemberState::retired) return;
   member_state_ = MemberState::retired;
+  aside_until_.reset();
   wave_.reset();
   router_.close();
   announce(why == Error::isolated ? EventKind::isolated : EventKind::evicted);
@@ -587,6 +613,7 @@ void Agreement::retire(Error why) {
 // The highest round is kept, so that this process never uses one ballot twice.
 void Agreement::rejoin() {
   member_state_ = MemberState::joiner;
+  aside_until_.reset();
   joining_since_ = neighbours_.awake();
   answered_as_joiner_.clear();
   missing_since_.clear();

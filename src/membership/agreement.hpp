@@ -117,6 +117,7 @@ class Agreement {
   void step();
   void spread_survey();
   void report();
+  void on_answered_twice(const AnsweredTwice& twice);
   void announce_silent_nodes();
   bool has_waited_for_missing() const;
   void try_to_propose();
@@ -145,6 +146,7 @@ class Agreement {
   MemberState member_state_ = MemberState::joiner;
   Time joining_since_;
   std::set<Ballot> answered_as_joiner_;
+  std::optional<Time> aside_until_;  // A joiner keeps its links down till then. See AnsweredTwice.
   bool was_member_ = false;
   std::optional<Decision> last_;
   std::optional<Ballot> dead_map_;  // See Obituary.
@@ -158,6 +160,7 @@ class Agreement {
   Time recovering_since_;  // By the real clock, since the rest wait while this node pauses too.
   std::uint64_t highest_round_ = 0;
   int repeated_surveys_ = 0;
+  bool had_two_answers_ = false;  // To the last survey that this node led to its end.
   std::optional<Vote> vote_;
   std::map<NodeId, Time> missing_since_;
   bool has_heard_missing_ = false;  // Since the last Stalled.

@@ -48,6 +48,8 @@ bool fits(const Message& message, const Shape& shape) {
   if (const auto* findings = std::get_if<Findings>(&wave->body)) return fits(*findings, shape);
   if (const auto* stalled = std::get_if<Stalled>(&wave->body))
     return exist(stalled->missing, shape) && exist(stalled->unreached, shape);
+  if (const auto* twice = std::get_if<AnsweredTwice>(&wave->body))
+    return exist(twice->nodes, shape);
   const auto* proposal = std::get_if<Proposal>(&wave->body);
   return !proposal || fits(proposal->decision, shape);
 }

@@ -97,6 +97,12 @@ struct Stalled {
 struct WaitIsOver {
   auto fields() { return std::tie(); }
 };
+// Two processes of each of these nodes have answered, so the findings make no map. Those of them
+// that are not members step aside for a while.
+struct AnsweredTwice {
+  std::vector<NodeId> nodes;
+  auto fields() { return std::tie(nodes); }
+};
 // The second phase goes down the same tree, and is answered once a whole subtree has accepted.
 struct Proposal {
   Decision decision;
@@ -109,7 +115,7 @@ struct Accepted {
 struct WaveMessage {
   Epoch last_map{};
   Ballot ballot;
-  std::variant<Survey, Findings, Stalled, Proposal, Accepted, WaitIsOver> body;
+  std::variant<Survey, Findings, Stalled, Proposal, Accepted, WaitIsOver, AnsweredTwice> body;
   auto fields() { return std::tie(last_map, ballot, body); }
 };
 

@@ -119,6 +119,17 @@ bool rest_is_out_of_reach_for_good(const Map& last, const Findings& findings) {
          std::ranges::none_of(findings.links, may_yet_lead_out);
 }
 
+std::vector<NodeId> those_who_answered_twice(const Shape& shape, const Findings& findings) {
+  std::vector<int> answers(shape.size());
+  std::vector<NodeId> twice;
+  for (const auto* nodes : {&findings.members, &findings.joiners}) {
+    for (const NodeId node : *nodes) {
+      if (++answers[index(node)] == 2) twice.push_back(node);
+    }
+  }
+  return twice;
+}
+
 Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings) {
   const Map answered = those_who_answered(last.shape(), findings);
   const Map map = with_measured_rates(connected_over_best_links(answered, findings), findings);

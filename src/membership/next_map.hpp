@@ -23,6 +23,9 @@ Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
 // silent, a paused node may lie beyond it, and be the way to all the others.
 bool rest_is_out_of_reach_for_good(const Map& last, const Findings& findings);
 
+// A node answers twice if it restarts in mid-survey, or if its old process runs beside a new one.
+std::vector<NodeId> those_who_answered_twice(const Shape& shape, const Findings& findings);
+
 // Everything of a decision but its origin and its verdicts.
 Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings);
 

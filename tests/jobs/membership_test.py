@@ -1,5 +1,6 @@
 """Nodes and links that come back, from a pause, a restart or a cut."""
 import signal
+import socket
 
 from harness import BUILD, CannotRun, JobTest, known_issue, main, unsanitized, wait_until
 
@@ -82,6 +83,13 @@ class FaultsInTurn(JobTest):
     @known_issue
     def test_a_node_stays_behind_one_that_never_lives_through_a_recovery(self):
         self.assertNotIn("rank 8 was evicted", self.lives_only_during_pauses())
+
+    @known_issue
+    def test_a_node_stays_behind_one_that_is_coming_back(self):
+        job = self.spawn(BUILD / "fault-schedules", 1_007_721_590, 1)
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        self.assertNotIn("though it had long been in reach", job.output())
 
     @known_issue
     def test_members_that_keep_pausing_among_other_faults_delay_nobody_for_over_40_s(self):
@@ -208,6 +216,34 @@ class DamagedData(JobTest):
     def test_pauses_do_not_make_a_brief_damage_cost_a_node_its_place(self):
         self.assertEqual(self.play("line", 20, "pausing", "brief")[0], [])
         self.assertEqual(self.play("line", 20, "suspended")[0], [])
+
+
+class TwoAnswersOfOneNode(JobTest):
+    def test_a_restart_inside_a_survey_crashes_nobody(self):
+        self.assertIn("ran again", self.assertEnds(self.spawn(self.program("answers_twice"))))
+
+    def test_nor_does_a_process_that_wakes_after_it_was_replaced(self):
+        job = self.ranks([self.program("rejoins_when_evicted")], "3x3", wrap="false", transport="tcp", job_name="twins").start()
+        job.must_say(range(9), "9 ranks")
+        old = job[8]
+        old.signal(signal.SIGSTOP)
+        job.must_say(range(8), "8 ranks")
+        # Node 7 will call the new process, while node 5 keeps to the old.
+        with socket.create_server((job.addresses[8][0], 0)) as free:
+            moved = [*job.addresses[:8], free.getsockname()]
+        (self.folder / "moved").write_text("".join(f"{host}:{port}\n" for host, port in moved))
+        job[7].end()
+        job.start([7, 8], {"GRIDCAST_ADDRESSES": str(self.folder / "moved")})
+        job.must_say([7, 8], "9 ranks")
+        old.signal(signal.SIGCONT)
+        old.must_say("rejoining")
+
+        def ended():
+            return [rank for rank in range(9) if job[rank].exit_code(0) is not None]
+
+        goal = job[0].output().count("still") + 5
+        wait_until(lambda: ended() or job[0].output().count("still") >= goal, "more sums")
+        self.assertEqual(ended(), [], job.output())
 
 
 if __name__ == "__main__":
