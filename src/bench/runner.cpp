@@ -14,6 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kWatchPeriod = 250ms;
+constexpr Duration kShortestPause = 1s;
 constexpr std::size_t kMostMessages = 10;
 
 // Generous, since a false alarm is worse than a late one.
@@ -69,7 +70,8 @@ BenchRunner::BenchRunner(const BenchConfig& config, JobControls& controls, std::
       timeline_(config.timeouts),
       results_(config.workload, config.script, machine, timeline_, std::cref(config.progress)),
       patience_(config.patience.value_or(patience_for(config))),
-      last_sign_of_life_(controls.now() + config.timeouts.start) {
+      last_sign_of_life_(controls.now() + config.timeouts.start),
+      watched_at_(controls.now()) {
   for (const workload::ScheduledFault& scheduled : config.workload.faults)
     unstruck_.insert(&scheduled);
   controls_.after(kWatchPeriod, [this] { watch(); });
@@ -197,9 +199,16 @@ void BenchRunner::record(const std::string& lines) const {
 }
 
 void BenchRunner::watch() {
+  const Time now = controls_.now();
+  // While this process was paused, it could hear no sign of life.
+  const Duration pause = now - std::exchange(watched_at_, now) - kWatchPeriod;
+  if (pause >= kShortestPause) {
+    last_sign_of_life_ = std::max(last_sign_of_life_, std::min(now, last_sign_of_life_ + pause));
+  }
+  const Duration quiet = now - last_sign_of_life_;
   if (results_.reached_the_end()) {
-    wind_down();
-  } else if (controls_.now() - last_sign_of_life_ > patience_) {
+    wind_down(quiet);
+  } else if (quiet > patience_) {
     give_up(fmt::format(
         "a hang: no collective has succeeded for {:.0f} s, in timestep {}. Is a majority left?",
         seconds(patience_), config_.script.timestep(results_.parts_closed())));
@@ -208,8 +217,7 @@ void BenchRunner::watch() {
 }
 
 // Nodes outside the last map may be cut off, or waiting to join a job that has ended.
-void BenchRunner::wind_down() {
-  const Duration quiet = controls_.now() - last_sign_of_life_;
+void BenchRunner::wind_down(Duration quiet) {
   const std::vector<NodeId> running = controls_.running_nodes();
   const auto member =
       std::ranges::find_if(running, [&](NodeId node) { return results_.map().live(node); });

@@ -60,7 +60,7 @@ class BenchRunner {
   void record(const std::string& lines) const;
   bool had_a_way_in(NodeId node) const;
   void watch();
-  void wind_down();
+  void wind_down(Duration quiet);
   void give_up(std::string problem);
 
   const BenchConfig& config_;
@@ -69,6 +69,7 @@ class BenchRunner {
   ResultBuilder results_;
   Duration patience_;
   Time last_sign_of_life_;
+  Time watched_at_;
   std::set<std::uint32_t> begun_;
   std::set<const workload::ScheduledFault*> unstruck_;
   const workload::ScheduledFault* being_struck_ = nullptr;

@@ -77,6 +77,15 @@ class Run : public launch::LauncherObserver {
     print(process.rank, stream, part, false);
   }
 
+  void wrote_last(const launch::ProcessInfo& process, launch::OutputStream stream,
+                  std::string_view line) override {
+    const bool is_exact = options_.unlabelled && stream == launch::OutputStream::out;
+    print(process.rank, stream, line, !is_exact);
+    if (!is_exact) return;
+    amid_output_.reset();
+    owes_newline_ = true;
+  }
+
   bool has_room(launch::OutputStream stream) const override {
     return launch::spool_has_room(stream == launch::OutputStream::out ? STDOUT_FILENO
                                                                       : STDERR_FILENO);
@@ -150,6 +159,7 @@ class Run : public launch::LauncherObserver {
   void print(Rank rank, launch::OutputStream stream, std::string_view text, bool ends_line) {
     const bool is_out = stream == launch::OutputStream::out;
     std::FILE* out = is_out ? stdout : stderr;
+    if (is_out && std::exchange(owes_newline_, false)) fmt::print(out, "\n");
     const std::optional<Rank> unfinished = std::exchange(
         is_out ? amid_output_ : amid_errors_, ends_line ? std::nullopt : std::optional(rank));
     if (unfinished && unfinished != rank) {
@@ -212,6 +222,7 @@ class Run : public launch::LauncherObserver {
   // The rank whose line has been printed only in part.
   std::optional<Rank> amid_output_;
   std::optional<Rank> amid_errors_;
+  bool owes_newline_ = false;  // To standard output, but only if more follows.
 };
 
 }  // namespace

@@ -141,7 +141,7 @@ class Child::Output : public std::enable_shared_from_this<Output> {
     ssize_t left =
         std::max<ssize_t>(::fcntl(pipe_.native_handle(), F_GETPIPE_SZ), kMostInATerminal);
     for (ssize_t size = 0; left > 0 && (size = read()) > 0;) left -= size;
-    if (!partial_.empty() || is_amid_line_) pass_on(true);
+    if (!partial_.empty() || is_amid_line_) pass_on(Break::exit);
   }
 
   void close() { pipe_.close(); }
@@ -167,17 +167,17 @@ class Child::Output : public std::enable_shared_from_this<Output> {
     std::string_view rest(bytes.data(), std::max<ssize_t>(size, 0));
     for (std::size_t end = 0; (end = rest.find('\n')) != std::string::npos;) {
       partial_ += rest.substr(0, end);
-      pass_on(true);
+      pass_on(Break::newline);
       rest.remove_prefix(end + 1);
     }
     partial_ += rest;
-    if (partial_.size() >= kLongestLine) pass_on(false);
+    if (partial_.size() >= kLongestLine) pass_on(Break::length);
     return size;
   }
 
-  void pass_on(bool ends_line) {
-    is_amid_line_ = !ends_line;
-    reader_.take(stream_, std::exchange(partial_, {}), ends_line);
+  void pass_on(Break end) {
+    is_amid_line_ = end == Break::length;
+    reader_.take(stream_, std::exchange(partial_, {}), end);
   }
 
   asio::posix::stream_descriptor pipe_;

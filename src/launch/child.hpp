@@ -30,8 +30,10 @@ bool ignores_hangups();
 
 class Child {
  public:
+  // What ends a piece of output.
+  enum class Break : std::uint8_t { newline, length, exit };
   struct Reader {
-    std::function<void(OutputStream, std::string_view text, bool ends_line)> take;
+    std::function<void(OutputStream, std::string_view text, Break)> take;
     std::function<bool(OutputStream)> has_room;  // A process's last lines are taken regardless.
   };
 

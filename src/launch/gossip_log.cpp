@@ -151,11 +151,13 @@ bool GossipLog::was_there(const Introduction& who) const {
 
 void GossipLog::begin_run() { enter(static_cast<RunId>(random_life() | 1), {}); }
 
+// One that is of no run may have been waiting to come back to any, so its note holds for all.
 bool GossipLog::note_stop() const {
-  return run_ == RunId::none || launcher_statuses_.size() == 1 || stop_notes_.leave(run_);
+  return launcher_statuses_.size() == 1 || stop_notes_.leave(run_);
 }
 
 void GossipLog::enter(RunId run, Duration age) {
+  if (!came_back_) stop_notes_.remove(RunId::none);
   run_ = run;
   began_ = Time::clock::now() - age;
   for (const auto& peer : peers_) {
@@ -219,9 +221,13 @@ void GossipLog::take(Peer& from, const Introduction& who) {
 
 void GossipLog::take(Peer& from, const Invitation& invitation) {
   if (run_ != RunId::none || finishing_since_) return;
-  if (const auto note = stop_notes_.find(invitation.run)) {
-    from.refusal = "it was stopped on this machine (to rejoin it all the same, remove " +
-                   note->string() + " and run this again)";
+  std::optional<std::filesystem::path> note = stop_notes_.find(invitation.run);
+  if (!note && invitation.came_back) note = stop_notes_.find(RunId::none);
+  if (note) {
+    from.refusal = fmt::format(
+        "it was stopped on this machine (to rejoin it all the same, interrupt this command, remove "
+        "{} and run it again)",
+        note->string());
     return;
   }
   // Those were of launchers that may not be in the run. Its own standings follow.

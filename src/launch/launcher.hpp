@@ -50,6 +50,10 @@ class LauncherObserver {
   virtual void wrote_part(const ProcessInfo& process, OutputStream stream, std::string_view part) {
     wrote(process, stream, part);
   }
+  // In place of wrote(), for a line that the process did not end.
+  virtual void wrote_last(const ProcessInfo& process, OutputStream stream, std::string_view line) {
+    wrote(process, stream, line);
+  }
   // While there is none, processes that write to this stream are made to wait.
   virtual bool has_room(OutputStream /*stream*/) const { return true; }
   virtual void ended(const ProcessInfo& /*process*/, const Exit& /*exit*/) {}

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <random>
 #include <set>
+#include <thread>
 
 #include "bootstrap/job_config.hpp"
 #include "bootstrap/mailbox.hpp"
@@ -24,6 +25,9 @@ constexpr std::size_t kMostTerminals = 256;
 // Every launcher may ask for as long as one rank writes the results, so each asks only a few nodes.
 constexpr std::size_t kWitnesses = 16;
 constexpr Duration kBetweenAskingWitnesses = std::chrono::milliseconds(200);
+
+// For which the launcher stands still, to see whether a killed rank only followed another's death.
+constexpr Duration kLongestWaitForACause = std::chrono::milliseconds(100);
 
 // Launchers start, and so strike, tens of milliseconds apart.
 constexpr Duration kLongestLagOfAStrike = std::chrono::seconds(2);
@@ -191,10 +195,12 @@ void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
     }
     command.terminal_output = command_.terminal_output && slot.group < kMostTerminals;
     command.core = slot.core;
-    const Child::Reader reader{[this, &slot](OutputStream stream, auto text, bool ends_line) {
-                                 ends_line ? observer_.wrote(slot.process, stream, text)
-                                           : observer_.wrote_part(slot.process, stream, text);
-                               },
+    const auto take = [this, &slot](OutputStream stream, auto text, Child::Break end) {
+      if (end == Child::Break::newline) return observer_.wrote(slot.process, stream, text);
+      end == Child::Break::exit ? observer_.wrote_last(slot.process, stream, text)
+                                : observer_.wrote_part(slot.process, stream, text);
+    };
+    const Child::Reader reader{take,
                                [this](OutputStream stream) { return observer_.has_room(stream); }};
     slot.child = std::make_unique<Child>(io_, command, reader, scratch_.groups()[slot.group]);
     scratch_.note_new_leader();
@@ -322,14 +328,29 @@ void LocalProcesses::collect() {
   };
   std::vector<End> ends;
   std::map<NodeId, Time> first_ends;
+  std::vector<Slot*> possible_causes;
   for (auto& [number, node] : nodes_) {
+    std::vector<Slot*> remaining;
+    bool any_killed = false;
     for (Slot& slot : node.slots) {
       const std::optional<Exit> exit = collect(node, slot);
+      if (!exit && slot.child && !slot.doomed && !slot.held_until) remaining.push_back(&slot);
       if (!exit) continue;
+      any_killed = any_killed || (was_killed(*exit) && !slot.doomed);
       ends.push_back({&slot, *exit});
       Time& first = first_ends.try_emplace(number, kNever).first->second;
       first = std::min(first, slot.child->ended_at());
     }
+    if (any_killed) std::ranges::copy(remaining, std::back_inserter(possible_causes));
+  }
+  const Time latest = std::chrono::steady_clock::now() + kLongestWaitForACause;
+  while (!possible_causes.empty() && std::chrono::steady_clock::now() < latest) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    std::erase_if(possible_causes, [&](Slot* slot) {
+      const std::optional<Exit> exit = collect(nodes_.at(slot->process.node), *slot);
+      if (exit) ends.push_back({slot, *exit});
+      return exit.has_value();
+    });
   }
   std::ranges::stable_sort(ends, {}, [&](const End& end) {
     return std::tuple(first_ends.at(end.slot->process.node), was_killed(end.exit),

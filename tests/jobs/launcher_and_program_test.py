@@ -1,7 +1,9 @@
 """What a launcher must not assume of its program, or of the other machines' launchers."""
+import contextlib
 import json
 import os
 import signal
+import time
 from pathlib import Path
 
 from harness import GRIDCAST, JobTest, known_issue, main, wait_until
@@ -78,6 +80,14 @@ class KilledUnderAWrapper(JobTest):
         job.signal(signal.SIGCONT)
         self.assertEnds(job, 7)
 
+    def test_nor_is_it_if_the_launcher_looks_between_the_two_ends(self):
+        # Rank 0 ends once the launcher has reaped rank 1. On a busy host that may be too late, so one job of many will do.
+        script = '''[ $GRIDCAST_RANK = 1 ] && { echo $$ > $0; exit 137; }
+                    until [ -s $0 ]; do :; done; read other < $0; while [ -e /proc/$other ]; do :; done; exit 7'''
+        codes = (self.launch("--grid", "1x1", "--ranks-per-node", 2, "--", "sh", "-c", script, f"pid-{job}").exit_code()
+                 for job in range(50))
+        self.assertIn(7, codes)
+
     @known_issue
     def test_nor_is_it_if_the_cause_is_slow_to_end(self):
         job = self.with_rank_1_killed()
@@ -147,6 +157,72 @@ class CommandsThatStartedNothing(JobTest):
         refused[2].end()
         for launcher in [first, *map(self.on, range(3))]:
             self.assertIn("] started", self.assertEnds(launcher))
+
+    def test_a_stop_of_one_that_waits_to_come_back_keeps_the_next_job_out(self):
+        def on(machine, **options):
+            return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), f"--state=state-{machine}",
+                               "--", self.program("sums_its_input"), **options)
+
+        *others, lost = map(on, range(3))
+        for launcher in *others, lost:
+            launcher.must_say("] joined")
+        for launcher in others:
+            freeze(launcher.pid)
+        lost.end()
+        waits = on(2)
+        waits.must_say("have not come yet")
+        self.spawn(GRIDCAST, "stop", "state-2").exit_code()
+        self.assertEnds(waits, 143)
+        for launcher in others:
+            launcher.signal(signal.SIGCONT)
+        new = on(2, variables={"INPUT": "100"})
+        wait_until(lambda: "stopped on this machine" in new.output() or "this machine rejoins" in new.output(), "an answer")
+        self.assertNotIn("this machine rejoins", new.output())
+
+    def test_such_a_stop_is_forgotten_once_a_run_begins_afresh(self):
+        waits = self.on(1)
+        waits.must_say("have not come yet")
+        self.spawn(GRIDCAST, "stop").exit_code()
+        self.assertEnds(waits, 143)
+        for launcher in list(map(self.on, range(4))):
+            self.assertEnds(launcher)
+        self.assertEqual(list(self.folder.glob("stopped-gridcast-*")), [])
+
+
+class SuspendedBenchmark(JobTest):
+    def test_does_not_take_its_own_pause_for_a_hang(self):
+        (self.folder / "workload.toml").write_text("""
+            name = "suspended"
+            seed = 1
+            timesteps = 100
+            grid = { shape = "1x1" }
+            step = [{ op = "barrier" }, { op = "compute", time = "100ms" }]""")
+        job = self.spawn(GRIDCAST, "bench", "workload.toml", "--hang-timeout", "15s")
+        job.must_say("of the bound")
+        children = list(map(int, Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()))
+        for pid in children:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(0.5)  # For it to read their last reports.
+        freeze(job.pid)
+        time.sleep(16)
+        job.signal(signal.SIGCONT)
+        time.sleep(1)
+        for pid in children:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+        self.assertNotIn("a hang", self.assertEnds(job))
+
+
+class UnlabelledOutput(JobTest):
+    def output_of(self, grid, *flags):
+        with open(self.folder / "out", "wb") as out:
+            self.assertEnds(self.launch("--grid", grid, *flags, "--", "printf", "abc", stdout=out))
+        return (self.folder / "out").read_text()
+
+    def test_gains_no_last_newline(self):
+        self.assertEqual(self.output_of("1x1", "--no-labels"), "abc")
+        self.assertEqual(self.output_of("1x2", "--no-labels"), "abc\nabc")
+        self.assertEqual(self.output_of("1x1"), "[0] abc\n")
 
 
 if __name__ == "__main__":
