@@ -275,7 +275,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [A program's own `job-name` or `key-file` blinded the launcher](bug-programs-own-job-name-blinds-the-launcher.md)
 - [A rank that was killed with its node is taken for the cause](bug-wrapper-gets-a-killed-sibling-blamed.md) **open**
 - [A machine with only dead nodes ended a failed job with another exit code](bug-machine-with-only-dead-nodes-splits-the-exit-code.md)
-- [What a launcher said before it gave up outlived it, and a script's jobs mixed](bug-launcher-that-gave-up-still-counts-as-come.md)
+- [What a launcher said before it gave up outlived it, and a script's jobs mixed](bug-launcher-that-gave-up-still-counts-as-come.md) **open**
 - [`gridcast bench` took its own pause for a hang](bug-bench-takes-its-own-pause-for-a-hang.md)
 - [`--no-labels` added a last newline](bug-no-labels-adds-a-last-newline.md)
 

@@ -158,6 +158,18 @@ class CommandsThatStartedNothing(JobTest):
         for launcher in [first, *map(self.on, range(3))]:
             self.assertIn("] started", self.assertEnds(launcher))
 
+    @known_issue
+    def test_one_that_waits_longer_does_not_run_with_the_others_next_command(self):
+        def on(machine, *flags, **options):
+            return self.launch("--grid", "3x1", *self.cluster(machine, 3), *flags, "--", self.program("sums_its_input"), **options)
+
+        (self.folder / "enough").touch()
+        outlasts = on(0)
+        on(1, "--patience", "2s").exit_code()
+        for machine in 1, 2:
+            on(machine, variables={"INPUT": "100"})
+        self.assertFalse(outlasts.says("the sum is 201"), outlasts.output())
+
     def test_a_stop_of_one_that_waits_to_come_back_keeps_the_next_job_out(self):
         def on(machine, **options):
             return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), f"--state=state-{machine}",
