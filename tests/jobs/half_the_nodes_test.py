@@ -27,6 +27,10 @@ def kill_together(pids):
         os.kill(pid, signal.SIGKILL)
 
 
+def has_an_answer(launcher):
+    return "cannot rejoin" in launcher.output() or "this machine rejoins" in launcher.output()
+
+
 class HalfTheNodes(JobTest):
     def runs_again(self, restarted):
         job = self.spawn(self.program("some_restart"), restarted)
@@ -265,7 +269,7 @@ class HalfUnderALauncher(JobTest):
         on(2, variables={"INPUT": "100"}).must_say("this machine rejoins")
         misses.exit_code(2)  # Meanwhile it finds the second machine's port closed.
         new = on(1, variables={"INPUT": "100"})
-        wait_until(lambda: "rejoin" in new.output() or misses.exit_code(0) is not None, "an answer")
+        wait_until(lambda: has_an_answer(new) or misses.exit_code(0) is not None, "an answer")
         self.assertNotIn("this machine rejoins", new.output())
 
     def next_job_after_resets(self, heals, forgets):
@@ -303,7 +307,7 @@ class HalfUnderALauncher(JobTest):
         new = on(1, variables={"INPUT": "100"})
         for pid in frozen:
             os.kill(pid, signal.SIGCONT)
-        wait_until(lambda: "rejoin" in new.output() or misses.exit_code(0) is not None, "an answer")
+        wait_until(lambda: has_an_answer(new) or misses.exit_code(0) is not None, "an answer")
         return new.output()
 
     def test_nor_because_calls_to_their_launcher_were_once_refused(self):
@@ -361,7 +365,7 @@ class HalfUnderALauncher(JobTest):
         for launcher in launchers[:2]:
             launcher.must_say(f"{self.network}.8 has fallen silent")
         back = [self.machine(8 + number, *self.cluster(number, 8)) for number in gone]
-        wait_until(lambda: "rejoin" in back[-1].output() or launchers[0].exit_code(0) is not None, "an answer")
+        wait_until(lambda: has_an_answer(back[-1]) or launchers[0].exit_code(0) is not None, "an answer")
         self.assertIn("this machine rejoins", back[-1].output())
 
     def test_are_awaited_though_a_machine_was_once_refused(self):
