@@ -17,7 +17,7 @@ Each is a bug until it is shown not to be. None has a test, since none can be br
 - **`launch.SlowHost.WithOneNodeIsNamedForItsPortAndNotForFourLinks` failed once**, at a load of about 700: a healthy link beside the slow port was cut for a while. That was before the last changes to how ports are measured, and was not traced.
   It did not show in 42 more such jobs, three to a core beside a busy loop, all of which named the port. One suspect was the thread that dials a stalled link, whose lateness
   could pass for no answer. But with every such call dropped by a firewall, five jobs cut no link. Faster jobs have since [blamed a healthy link](bug-slow-port-gets-healthy-ones-blamed.md).
-- **One job under MPICH over TCP ended at once**, of over 1,400, and [its output was not kept](bug-mpich-hangs-in-finalize.md).
+- **One job under MPICH over TCP ended at once**, of over 1,400, and [its output was not kept](bug-mpich-hangs-in-finalize.md). [A stranger's call](bug-test-of-mpich-is-called-by-a-stranger.md) would explain it.
 - **MPICH from 4.1** may have no barrier in `MPI_Finalize`. The drop-in [adds one](bug-mpi-finalize-callbacks-hang.md), which has run only under Open MPI and, through its launcher, MPICH 4.0. No later MPICH was to be had.
 - **A second `mpirun` once exited with 0 beside the orphaned launchers of a first**, for an independent tester. Its output was not kept with the report, and it was not tried again. A command that has an earlier
   launcher restart its nodes does exit with 0, and says so. Whether that is what happened was not shown.

@@ -1,5 +1,6 @@
 """What the tests that run whole programs from Python have in common."""
 import os
+import random
 import subprocess
 import sys
 import tempfile
@@ -10,6 +11,10 @@ SOURCE = Path(__file__).resolve().parent.parent
 BUILD = Path(os.environ.get("BUILD_DIR", SOURCE / "build")).resolve()
 PATIENCE = 300  # Seconds. It catches hangs, and measures nothing.
 SKIPPED = 77
+
+# MPICH's launcher dies if a stranger calls it. So it must not get a port from the kernel, which may be that of another
+# test's dead node. Two launchers that try one port at one moment may fail too, so each begins somewhere else.
+os.environ["MPIEXEC_PORTRANGE"] = f"{random.randint(61000, 65000)}:65535"
 
 
 class ProcessTest(unittest.TestCase):

@@ -1,6 +1,7 @@
 """MPI programs under their own launcher, with the drop-in for the MPI that $HOST_MPI names."""
 import os
 import re
+import unittest
 
 from processes import BUILD, SOURCE, ProcessTest, main
 
@@ -68,6 +69,13 @@ class Differential(MpiTest):
 
     def test_random_calls_with_two_ranks_a_node_match_the_host(self):
         self.compare(seed=3, ranks=6, grid="3x1")
+
+
+class Harness(MpiTest):
+    @unittest.skipUnless(HOST == "mpich", "only its launcher dies of a stranger's call")
+    def test_the_launchers_port_is_none_that_a_dead_node_may_have_had(self):
+        said = self.mpirun("sh", "-c", "tr '\\0' ' ' < /proc/$PPID/cmdline", ranks=1, drop_in=None)
+        self.assertGreaterEqual(int(re.search(r"--control-port \S+:(\d+)", said)[1]), 61000)
 
 
 class Calls(MpiTest):
