@@ -189,6 +189,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [Two threads could both set up a communicator's twin](bug-mpi-twin-set-up-twice.md)
 - [A node behind a firewall that woke, and was then paused, was taken for dead](bug-mpi-firewalled-node-paused-after-it-woke.md)
 - [The drop-in waited for a year after deaths](bug-mpi-waits-a-year-after-deaths.md)
+- [A local rank that died as the nodes started hung the drop-in's job](bug-mpi-local-rank-dies-as-the-nodes-start.md)
 - [A worker thread's sum after exit() has begun kills an MPI job](bug-mpi-worker-dies-at-exit.md) **open**
 - [Two kinds of wrong MPI program hung under the drop-in](bug-mpi-wrong-programs-hang.md)
 - [MPICH over TCP hung in MPI_Finalize](bug-mpich-hangs-in-finalize.md)

@@ -86,3 +86,17 @@ Three more have been followed:
 
   Without the sum, all three took 12 to 14 ms in the middle rows, and 48 to 52 in the last. So about a thousand rounds fill 70 s. Nothing grows: over 40,000 rounds in the first row's setting, the last quarter took as long as the first
   (0.007, 0.008 and 0.75 ms).
+
+## Leads that were the host's or the compiler's
+
+An independent tester left four. Each was run with and without the library.
+
+- **A 2 MiB broadcast from a read-only buffer crashes MPICH 4.0** on 8 ranks, in the same way with and without the drop-in, which passes that call on. UCX fails to copy into a buffer, with `Bad address`.
+  It succeeds if MPICH is held to its binomial tree, or if the drop-in takes it (`threshold` at 0). So it seems that MPICH's default for long broadcasts writes to the root's buffer.
+- **300 such broadcasts, each on a new communicator, ran past 40 s** under MPICH, on 8 ranks with fewer cores. The host alone is as slow, since it spins. On four shared cores, 60 of them on 8 ranks took
+  9.2 s without the drop-in and 9.0 s with it, so 300 would take about 45 s. On 4 ranks, all 300 took 2.4 s either way.
+- **gfortran 12 loses the strings in `g = grid(names=["abcde", ...])`**, where `names` is a deferred-length array. With no library, `len(g%names)` is then 0 or junk, and `print` shows nothing or dies.
+  The compiler allocates one byte and copies none, but leaves a descriptor that says five for each element. A gather believes that, and reads past the byte. Assign to `g%names` instead, which works.
+- **gfortran 12 gets `g = grid(w=r%z)` wrong too.** With no library, `g%w` holds the first bytes of `r`, and not its `z` parts. It also gets the descriptor of `r`, with that type's element size.
+  A broadcast believed that, and moved 224 bytes of an array of 64, which was the crash. The check for [parts that are described as whole elements](bug-fortran-pointer-to-a-part.md) came after the tester's build, and
+  refuses it. Of 13 kinds of call, 4 are now refused, and 9 move what `g%w` holds. `g%w = r%z` gives the right values.

@@ -29,6 +29,8 @@ struct JobConfig {
   bool neighbours_stand_by = false;  // If so, they start their nodes only once they are called.
   std::string listening_host = {};   // Only from an exchange.
   StandbyLifelines standby_lifelines = {};
+  // A process handle for each local rank that its leader has woken from standby. It may be empty.
+  std::map<Rank, os::Descriptor> woken_ranks = {};
 
   // From the address file and the key file. A job of one process needs neither.
   static JobConfig from_files(const config::Settings& settings);

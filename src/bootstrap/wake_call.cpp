@@ -10,6 +10,7 @@
 
 #include "bootstrap/peer_socket_setup.hpp"
 #include "os/forks.hpp"
+#include "os/process_handle.hpp"
 
 namespace gridcast::bootstrap {
 namespace {
@@ -35,12 +36,19 @@ Coroutine<> wake_neighbour(Socket socket, const config::Key& key) {
   co_await handshake.send({});
 }
 
-bool wake_local_rank(const std::string& socket_name, const config::Key& key) {
+std::optional<os::Descriptor> wake_local_rank(const std::string& socket_name,
+                                              const config::Key& key) {
   const os::Descriptor socket = connect_locally(socket_name, Search::all_names);
-  if (!socket) return false;
+  if (!socket) return std::nullopt;
   const config::Digest word = key.sign(std::as_bytes(std::span(kLeadersWord)));
   ::send(socket.get(), word.data(), word.size(), MSG_NOSIGNAL);
-  return true;
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  if (peer.pid <= 0) return os::Descriptor();
+  os::Descriptor process = os::open_process_handle(peer.pid);
+  if (!process && errno == ESRCH) return std::nullopt;
+  return process;
 }
 
 void wake_by_lifeline(const os::Descriptor& lifeline, const config::Key& key) {

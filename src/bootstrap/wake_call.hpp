@@ -8,8 +8,10 @@ namespace gridcast::bootstrap {
 
 // A handshake that says nothing. A node that is awake drops it.
 Coroutine<> wake_neighbour(Socket socket, const config::Key& key);
-// For a local rank, which may be paused. It does not wait, and returns whether the rank listens.
-bool wake_local_rank(const std::string& socket_name, const config::Key& key);
+// For a local rank, which may be paused. It does not wait. If the rank listens, it gives a handle
+// of its process, which is empty if there is none to be had.
+std::optional<os::Descriptor> wake_local_rank(const std::string& socket_name,
+                                              const config::Key& key);
 void wake_by_lifeline(const os::Descriptor& lifeline, const config::Key& key);
 
 // Takes calls until one is signed. That one gets no answer, so its caller tries again.

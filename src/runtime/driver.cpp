@@ -1,8 +1,10 @@
 #include "runtime/driver.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <thread>
@@ -47,6 +49,7 @@ Driver::Driver(bootstrap::JobConfig& job, os::Poller& poller, LeaderCommands& co
                Inbox& inbox)
     : settings_(job.settings),
       own_wires_(job.own_wires),
+      woken_ranks_(std::exchange(job.woken_ranks, {})),
       poller_(poller),
       leaders_commands_(commands),
       log_(config::Log::of_node(settings_)),
@@ -133,12 +136,27 @@ bool Driver::gather_ranks() {
                          fmt::join(ranks_.missing(), " and rank ")));
       break;
     }
-    poller_.wait(std::min(latest, ranks_.next_look()));
+    const Time next_look = woken_ranks_.empty() ? kNever : os::clock_now() + Heartbeat::kPeriod;
+    poller_.wait(std::min({latest, next_look, ranks_.next_look()}));
     poller_.run_tasks();
     ranks_.take_orders(os::clock_now());
     if (ranks_.lacks_descriptors()) out_of_descriptors();
+    look_after_woken_ranks();
   }
   return !stopping_;
+}
+
+// Nothing restarts a rank that was on standby, and the start timeout may be a year.
+void Driver::look_after_woken_ranks() {
+  const std::vector<Rank> missing = ranks_.missing();
+  std::erase_if(woken_ranks_,
+                [&](const auto& woken) { return std::ranges::count(missing, woken.first) == 0; });
+  for (const auto& [rank, process] : woken_ranks_) {
+    pollfd end{.fd = process.get(), .events = POLLIN};
+    if (::poll(&end, 1, 0) > 0) {
+      return refuse(fmt::format("rank {} ended before the job had started", rank));
+    }
+  }
 }
 
 void Driver::command(engine::Slot slot, engine::Command command) {

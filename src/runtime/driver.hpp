@@ -32,6 +32,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
 
  private:
   bool gather_ranks();
+  void look_after_woken_ranks();
   void command(engine::Slot slot, engine::Command command);
   void save_map();
   void refuse(const std::string& why);
@@ -87,6 +88,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
 
   const config::Settings& settings_;
   const std::set<Direction>& own_wires_;
+  std::map<Rank, os::Descriptor> woken_ranks_;  // Those that have yet to attach.
   os::Poller& poller_;
   LeaderCommands& leaders_commands_;
   config::Log log_;

@@ -70,7 +70,10 @@ void Sleeper::wake_local_ranks() {
   std::vector<std::uint32_t> slots(job_.settings.ranks_per_node - 1);
   std::iota(slots.begin(), slots.end(), 1);
   const auto wake = [&](std::uint32_t slot) {
-    return bootstrap::wake_local_rank(socket_name(slot), job_.key);
+    std::optional<os::Descriptor> process = bootstrap::wake_local_rank(socket_name(slot), job_.key);
+    if (!process) return false;
+    job_.woken_ranks.emplace(job_.settings.rank + slot, std::move(*process));
+    return true;
   };
   // Another user may have filled its queue of calls for a moment.
   constexpr int kTries = 30;

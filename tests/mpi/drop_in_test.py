@@ -337,6 +337,9 @@ class Faults(MpiTest):
     def test_the_first_call_fails_if_a_local_rank_has_died_on_standby(self):
         self.check_early_death("early_death_of_3", ranks=8)
 
+    def test_the_first_call_fails_if_a_local_rank_dies_after_it_was_woken(self):
+        self.check_early_death("death_as_the_nodes_start", ranks=8)
+
     def test_a_rank_that_lacks_memory_never_skips_a_call(self):
         for first, last in (1, 1), (12, 1000):
             output = self.mpirun("env", f"FIRST_TO_FAIL={first}", f"LAST_TO_FAIL={last}",

@@ -628,6 +628,21 @@ void death_before_the_nodes_run() {
   _exit(0);
 }
 
+// Rank 3 is stopped when its leader wakes it, and is killed before it has attached.
+void death_as_the_nodes_start() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  meet_in_files("ready.", size);
+  if (rank == 3) {
+    const std::string me = std::to_string(getpid());
+    const std::string command =
+        "kill -STOP " + me + "; sleep 1; touch stopped; sleep 4; kill -KILL " + me;
+    expect(std::system(command.c_str()) == 0, "to be killed");
+  }
+  while (!std::filesystem::exists("stopped")) usleep(10'000);
+  say(long_sum(MPI_COMM_WORLD) == MPI_SUCCESS ? "succeeded\n" : "failed\n");
+  _exit(0);
+}
+
 // On 2x3, the two that are not paused are beside the dead one, and are no majority.
 void pause_after_a_death() {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
@@ -1424,6 +1439,7 @@ int main(int argc, char** argv) {
       {"two_deaths", death<2>},
       {"early_death_of_2", death_before_the_nodes_run<2>},
       {"early_death_of_3", death_before_the_nodes_run<3>},
+      {"death_as_the_nodes_start", death_as_the_nodes_start},
       {"pause_after_a_death", pause_after_a_death},
       {"own_operations_that_differ", own_operations_that_differ},
       {"operations_that_seldom_differ", operations_that_seldom_differ},
