@@ -14,5 +14,6 @@ The tester's case, with each machine in a network namespace, summed 1, 1, 100 an
 
 **Cost.** Availability. A machine that falls silent before the first map, as in a power cut, can no longer come back: the job must be stopped and started again, as it had to be on two machines. It has made no call by then.
 The same goes for a killed one if [all the launchers that call it](bug-returned-launcher-vouches-for-a-silent-machine.md) went with it, and for the whole life of a job whose programs never join.
+It can also keep out [one that was killed while it still waited](bug-launcher-killed-while-waiting-is-kept-out.md).
 
 **What is left.** A cut that [begins with resets](bug-refused-call-marks-a-launcher-gone.md) still passes for a launcher's going. Then, and after the first map, only the note keeps the runs apart, which is a known issue.

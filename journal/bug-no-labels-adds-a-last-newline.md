@@ -8,4 +8,4 @@
 
 **Test.** `jobs.UnlabelledOutput.gains_no_last_newline`.
 
-**Cost.** Where several launchers, or both streams, write to one place, another line can now follow such a line directly.
+**Cost.** Where the tasks of `mpirun` or `srun`, or both streams, write to one place, [the newline is still added](bug-no-labels-joins-an-unfinished-line-to-others.md).

@@ -273,12 +273,18 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [With one task a rank, a kill that was asked for failed the job](bug-asked-for-kill-fails-a-job-of-tasks.md)
 - [A launcher that was paused over the job's end exited with 0, and the others with 1](bug-paused-launcher-splits-the-exit-code.md)
 - [The launcher killed a program that had set a short `isolation-timeout` to save its state](bug-launcher-ignores-the-programs-isolation-timeout.md)
-- [A program's own `job-name` or `key-file` blinded the launcher](bug-programs-own-job-name-blinds-the-launcher.md)
+- [A program's own `job-name` or `key-file` blinded the launcher](bug-programs-own-job-name-blinds-the-launcher.md) **open**
+- [Overriding that name mixed two programs' sums](bug-overridden-job-name-mixes-two-stages.md)
 - [A rank that was killed with its node is taken for the cause](bug-wrapper-gets-a-killed-sibling-blamed.md) **open**
 - [A machine with only dead nodes ended a failed job with another exit code](bug-machine-with-only-dead-nodes-splits-the-exit-code.md)
 - [What a launcher said before it gave up outlived it, and a script's jobs mixed](bug-launcher-that-gave-up-still-counts-as-come.md) **open**
 - [`gridcast bench` took its own pause for a hang](bug-bench-takes-its-own-pause-for-a-hang.md)
 - [`--no-labels` added a last newline](bug-no-labels-adds-a-last-newline.md)
+- [`--no-labels` joined an unfinished line to other output](bug-no-labels-joins-an-unfinished-line-to-others.md)
+- [A launcher that was killed as it waited could not come back](bug-launcher-killed-while-waiting-is-kept-out.md) **open**
+- [A second program on fewer nodes was ended as it joined](bug-smaller-second-job-is-ended-as-it-joins.md)
+- [A job that had finished in part was failed for a crash that had been made good](bug-finished-jobs-joiners-blame-a-mended-crash.md)
+- [`--fail-fast` ended a job whose dead node was to be restarted](bug-fail-fast-ends-a-job-that-restarts-should-mend.md)
 
 ## Strangers and keys
 

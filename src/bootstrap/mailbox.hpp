@@ -34,10 +34,6 @@ class Mailbox {
   // These two are the launcher's: the machines that it cannot reach, and its state folder.
   static constexpr std::string_view kAbsent = "absent";
   static constexpr std::string_view kState = "state-folder";
-  // The launcher's copies of these settings. A rank that uses the first must use the other two.
-  static constexpr std::string_view kAddresses = "addresses";
-  static constexpr std::string_view kKeyFile = "key";
-  static constexpr std::string_view kJobName = "job-name";
   // The launcher's too. Ranks then keep a note told_of(), by which their failures are put in order.
   static constexpr std::string_view kSeveralMachines = "several-machines";
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -42,6 +43,13 @@ void warn_of_plain_mpi(const std::string& program) {
       program);
 }
 
+bool output_and_errors_are_one_file() {
+  struct stat out {};
+  struct stat errors {};
+  return ::fstat(STDOUT_FILENO, &out) == 0 && ::fstat(STDERR_FILENO, &errors) == 0 &&
+         out.st_dev == errors.st_dev && out.st_ino == errors.st_ino;
+}
+
 class Run : public launch::LauncherObserver {
  public:
   explicit Run(const RunOptions& options)
@@ -79,7 +87,9 @@ class Run : public launch::LauncherObserver {
 
   void wrote_last(const launch::ProcessInfo& process, launch::OutputStream stream,
                   std::string_view line) override {
-    const bool is_exact = options_.unlabelled && stream == launch::OutputStream::out;
+    // Only if whatever follows there is sure to pass through print().
+    const bool is_exact = options_.unlabelled && stream == launch::OutputStream::out &&
+                          !launcher_.output_is_joined() && !output_and_errors_are_one_file();
     print(process.rank, stream, line, !is_exact);
     if (!is_exact) return;
     amid_output_.reset();
@@ -97,7 +107,7 @@ class Run : public launch::LauncherObserver {
       return say(
           fmt::format("rank {} exited with a call open, and is being restarted", process.rank));
     }
-    if (exit.may_restart) {
+    if (exit.may_restart && exit.status() == 0) {
       say(fmt::format("rank {} exited without leaving, and will be restarted if the job goes on",
                       process.rank));
     }
@@ -136,13 +146,15 @@ class Run : public launch::LauncherObserver {
 
  private:
   void failed(const launch::ProcessInfo& process, launch::Exit exit, const std::string& how) {
+    // If its node is missed and not restarted, the rank that it was killed with is found dead.
+    const bool follows_another = exit.may_restart && exit.status() != 0;
     if (exit.status() == 0) exit.code = 1;
     const std::string story =
         fmt::format("rank {} on {} {}", process.rank,
                     observe::describe_node(options_.job.map.shape(), process.node, hosts_), how);
     launcher_.publish(ends_.failed(process, exit, story));
     if (exit.restarting) return say(story + ", and is being restarted");
-    if (options_.job.fail_fast) launcher_.stop();
+    if (options_.job.fail_fast && !follows_another) launcher_.stop();
   }
 
   bool emulated() const {
@@ -200,7 +212,8 @@ class Run : public launch::LauncherObserver {
     };
     const int code = ending.trouble().empty() ? 0 : fail(1, ending.trouble());
     if (ending.order) return ending.order->code;
-    if (const auto deaths = ends_.deaths(); !ending.stranded.empty() && !deaths.empty()) {
+    if (const auto deaths = ends_.deaths();
+        !ending.stranded.empty() && !ending.had_finished && !deaths.empty()) {
       return fail(deaths.front().code, "first, " + deaths.front().story);
     }
     if (const auto failures = ends_.failures(); !failures.empty()) {

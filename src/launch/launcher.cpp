@@ -28,6 +28,8 @@ constexpr Duration kLongestFarewell = std::chrono::seconds(15);
 // Launchers of no run cannot tell one command from the next. So those that end without one stay
 // this long, which is well beyond their farewells, before a script can start its next command.
 constexpr Duration kLeastStayWithoutARun = 2 * kGrace;
+// A waiting launcher that has been silent for this long, which is several beats, may be dead.
+constexpr std::size_t kMaybeDeadTicks = 60;
 constexpr std::size_t kTendTicks = 2;
 constexpr std::size_t kCensusTicks = 10;
 // When to say which machines are awaited: after 2 s, and then every 20.
@@ -52,14 +54,14 @@ config::SettingTexts write_files(const JobSpec& job, const JobLayout& layout,
         "(umask 077; head -c 32 /dev/urandom > job.key)");
   }
   // Ranks read copies, so that restarts still work if the user's files are replaced.
-  const std::filesystem::path key = scratch.folder() / bootstrap::Mailbox::kKeyFile;
+  const std::filesystem::path key = scratch.folder() / "key";
   if (given.empty()) {
     config::Key::create_file(key);
   } else {
     config::Key::read(given);
     std::filesystem::copy_file(given, key);
   }
-  const std::filesystem::path addresses = scratch.folder() / bootstrap::Mailbox::kAddresses;
+  const std::filesystem::path addresses = scratch.folder() / "addresses";
   config::write_addresses(addresses, layout.addresses);
   config::SettingTexts files = {{"key-file", key},
                                 {"addresses", addresses},
@@ -473,6 +475,12 @@ class Launcher::Parts {
           first_few(others));
       return close();
     }
+    // If a run began with a dead launcher, that machine's next one might be kept out of it.
+    const auto silent = machines_that([this](const LauncherStatus&, std::size_t machine) {
+      return gossip_log_.silent_ticks(machine) > kMaybeDeadTicks;
+    });
+    if (!run_has_begun() && !layout_.tasks && !silent.empty())
+      return wait_because(not_come(silent));
     // One that was frozen until its patience had run out is not of the job that it finds then.
     const bool in_time = layout_.machines.size() == 1 || Clock::now() < give_up_at_;
     if (layout_.self == 0 && !run_has_begun() && in_time) gossip_log_.begin_run();
@@ -512,7 +520,6 @@ class Launcher::Parts {
     leave_all_directions();
     census_.name_job(run_name());
     returns_.name_job(run_name());
-    mailbox_.leave(bootstrap::Mailbox::kJobName, run_name());
     share_.start(run_name());
     for (auto& [delay, action] : std::exchange(postponed_, {})) after(delay, std::move(action));
   }
@@ -666,6 +673,14 @@ class Launcher::Parts {
     }
     if (!launcher_status_.stranded || !ending_.stranded.empty()) return;
     const NodeCount& count = *launcher_status_.stranded;
+    if (count.epoch == Epoch{} &&
+        std::ranges::any_of(launcher_statuses, &LauncherStatus::finishing)) {
+      ending_.stranded =
+          "the job was ended, because some ranks have finished, and those that wait in join() are "
+          "too few to begin again";
+      ending_.had_finished = true;
+      return stop();
+    }
     if (!count.lacks_majority()) {
       ending_.stranded = fmt::format(
           "the job was ended, because no majority can ever form again: {}",

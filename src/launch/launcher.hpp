@@ -26,8 +26,9 @@ struct Exit {
   bool expected = false;  // The launcher ended it: by a fault, with its node, or with the job.
   bool restarting = false;
   bool had_a_call_open = false;  // That is a death, whatever the code.
-  bool may_restart = false;      // It had code 0 and had not left. It restarts if the job goes on.
-  bool never_got_in = false;     // The job had begun, and its join() failed or was never called.
+  // It had code 0 and had not left, or was killed with such a rank. It restarts if the job goes on.
+  bool may_restart = false;
+  bool never_got_in = false;  // The job had begun, and its join() failed or was never called.
   Epoch told_of{};  // On several machines: the latest map under which a call of its had failed.
 
   int status() const;            // As a shell gives it.
@@ -81,6 +82,7 @@ struct Ending {
   std::vector<std::string> lost;  // Silent at the end. What they published before was heard.
   bool too_late = false;  // It came back to a run that ended without admitting any of its ranks.
   std::string stranded;   // Why the job was ended, if it could never have gone on.
+  bool had_finished = false;  // It was stranded by ranks that had finished, and not by deaths.
 
   // All but the signal, for the user. Empty if there is nothing to tell.
   std::string trouble() const;

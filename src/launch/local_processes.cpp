@@ -394,7 +394,6 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   const bool had_not_left = was_a_member || stayed_out;
   finishing_ = finishing_ || (clean && !had_not_left && !retired);
   if (!exit.expected && !finishing_ && !retired && node.restarts_left > 0) {
-    exit.may_restart = clean;
     const bool earlier_death_stands = never_got_back || (clean && stayed_out && node.death);
     if (!earlier_death_stands && (!node.restarts_if_missed || !was_killed(exit))) {
       node.death = {slot.process, exit};
@@ -403,6 +402,7 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
     // The library kills the other ranks of a dead one's node.
     if (clean || (node.restarts_if_missed && was_killed(exit))) {
       node.restarts_if_missed = true;
+      exit.may_restart = true;
     } else {
       restart_after_death(node);
     }

@@ -47,6 +47,9 @@ bool is_lowest(NodeId node, const std::vector<NodeId>& dead) {
 
 void NodeCount::add(NodeCount other) {
   if (other.epoch > epoch) std::swap(*this, other);
+  if (epoch == Epoch{} && other.nodes > 0) {
+    map_size = nodes == 0 ? other.map_size : std::min(map_size, other.map_size);
+  }
   nodes += other.nodes;
   voters += other.epoch == epoch ? other.voters : other.nodes;
   leaving += other.leaving;
@@ -118,8 +121,8 @@ std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>&
   }
   NodeCount total;
   for (const MajorityReport& report : reports) total.add(report.count);
-  const bool cannot_begin =
-      total.epoch == Epoch{} && total.nodes > 0 && total.nodes < fewest_to_begin;
+  const bool cannot_begin = total.epoch == Epoch{} && total.nodes > 0 &&
+                            total.nodes < std::min<std::uint64_t>(fewest_to_begin, total.map_size);
   const bool is_hopeless = cannot_begin || (!expects_restarts && is_split(total));
   if (!(is_hopeless || total.lacks_majority()) ||
       std::ranges::count(reports, 0U, &MajorityReport::times) > 0) {

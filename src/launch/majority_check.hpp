@@ -26,8 +26,8 @@ constexpr Duration kTolerableWait = std::chrono::minutes(1);
 
 // Of nodes that all need a majority.
 struct NodeCount {
-  Epoch epoch{};  // The latest that any holds.
-  std::uint64_t map_size = 0;
+  Epoch epoch{};               // The latest that any holds.
+  std::uint64_t map_size = 0;  // If none holds a map, that of the smallest first map of any.
   std::uint64_t nodes = 0;
   std::uint64_t voters = 0;  // With those that have yet to hear of that map.
   std::uint64_t leaving = 0;
@@ -72,7 +72,7 @@ class MajorityCheck {
 
   // `reports` has one for each machine that may have a process left. Gives their total once the job
   // is known to be stranded. Nodes that hold no map are so if they are fewer than
-  // `fewest_to_begin`.
+  // `fewest_to_begin`, and than their own first map needs.
   std::optional<NodeCount> judge(const std::vector<MajorityReport>& reports,
                                  bool expects_restarts = false, std::size_t fewest_to_begin = 0);
   // Whether, by the reports that were last judged, half of the map waits for the rest to start.

@@ -149,17 +149,6 @@ void refuse_to_be_one_of_many_lone_jobs(const JoinOptions& options,
   }
 }
 
-// The launcher asks its nodes how they are by its own name for the run, and with its own key.
-void heed_the_launcher(config::Settings& settings) {
-  using bootstrap::Mailbox;
-  const Mailbox launcher(settings.mailbox);
-  if (settings.addresses != launcher.place_of(Mailbox::kAddresses)) return;
-  const std::optional<std::string> name = launcher.read(Mailbox::kJobName);
-  if (!name || name->empty()) return;
-  settings.job_name = *name;
-  settings.key_file = launcher.place_of(Mailbox::kKeyFile);
-}
-
 config::Settings settings_to_join_with(const JoinOptions& options) {
   os::hold_standard_descriptors();
   try {
@@ -169,7 +158,6 @@ config::Settings settings_to_join_with(const JoinOptions& options) {
         config::Log(settings).warning(warning);
     }
     refuse_to_be_one_of_many_lone_jobs(options, settings);
-    if (!options.exchange) heed_the_launcher(settings);
     return settings;
   } catch (const std::exception& error) {
     throw JoinError(error.what());

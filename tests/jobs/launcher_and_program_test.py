@@ -49,14 +49,84 @@ class ProgramsOwnSettings(JobTest):
         self.kill_all_but_rank_0()
         self.assertIn("no majority can ever form again", self.assertEnds(job, 137))
 
+    @known_issue
     def test_a_job_name_does_not_blind_the_launcher(self):
         self.check_that_it_is_watched_over(self.running("job-name", "ocean"))
 
+    @known_issue
     def test_nor_does_one_that_a_wrapper_sets(self):
         self.check_that_it_is_watched_over(self.running(before=("env", "GRIDCAST_JOB_NAME=ocean")))
 
+    @known_issue
     def test_nor_does_a_key_file(self):
         self.check_that_it_is_watched_over(self.running("key-file", self.key))
+
+
+class ProgramsInTurn(JobTest):
+    @staticmethod
+    def until_all_are_out(ranks):
+        return f"touch out-$GRIDCAST_RANK; until [ $(ls -d out-* | wc -l) = {ranks} ]; do sleep 0.05; done"
+
+    def check_that_they_are_kept_apart(self, variable, first, second):
+        script = f"""export {variable}={first}
+                     if [ $GRIDCAST_RANK = 0 ]; then "$1" return; echo left; else "$0"; {self.until_all_are_out(3)}; fi
+                     {variable}={second} INPUT=100 exec "$0" """
+        job = self.launch("--grid", "2x2", "--evict-silent=false", "--", "sh", "-c", script,
+                          self.program("sums_its_input"), self.program("ends_with_zero"))
+        job.must_say("[0] left")
+        job.says("[0] joined", 5)  # Time to get into the first program's run.
+        (self.folder / "enough").touch()
+        job.says("[1] the sum is")
+        self.assertIn("[1] the sum is 3\n", job.output())
+        self.assertIn("[0] the sum is 400\n", self.assertEnds(job))
+
+    def test_are_kept_apart_by_their_own_job_names(self):
+        self.check_that_they_are_kept_apart("GRIDCAST_JOB_NAME", "spinup", "forecast")
+
+    def test_and_by_their_own_keys(self):
+        (self.folder / "second.key").touch(0o600)
+        (self.folder / "second.key").write_bytes(os.urandom(32))
+        self.check_that_they_are_kept_apart("GRIDCAST_KEY_FILE", self.key, "second.key")
+
+    def test_the_second_may_do_without_a_node_that_has_finished(self):
+        # The cut holds up each first map for `suspicion-timeout`.
+        (self.folder / "enough").touch()
+        script = f'"$0"; {self.until_all_are_out(9)}; [ $GRIDCAST_RANK = 8 ] || GRIDCAST_DEAD=8 exec "$0"'
+        job = self.launch("--grid", "3x3", "--silent-cut", "0-1", "--suspicion-timeout", "8s", "--",
+                          "sh", "-c", script, self.program("sums_its_input"))
+        self.assertIn("the sum is 8\n", self.assertEnds(job))
+
+    def with_rank_2_crashed(self, then, rest, *flags):
+        script = f"""if [ $GRIDCAST_RANK = 2 ] && mkdir crashed; then
+                       "$0" & until [ -e crash ]; do sleep 0.05; done; kill -9 $!; wait; {then}
+                     fi; {rest}"""
+        job = self.launch("--grid", "3x1", "--start-timeout", "3600s", "--evict-silent=false", "--event-log", "events", *flags,
+                          "--", "sh", "-c", script, self.program("sums_its_input"))
+        wait_until(lambda: job.output().count("] joined") == 3, "the job")
+        (self.folder / "crash").touch()
+        return job
+
+    def wait_for_ends(self, count):
+        wait_until(lambda: (self.folder / "events").read_text().count('"end"') == count, "ranks to end")
+
+    def test_a_crash_that_was_made_good_is_not_blamed_if_the_second_cannot_begin(self):
+        job = self.with_rank_2_crashed("exit 9", f"""
+            "$0"; {self.until_all_are_out(3)}; [ $GRIDCAST_RANK = 2 ] && exit 0
+            [ $GRIDCAST_RANK = 0 ] && exec "$0"; until [ -e fail ]; do sleep 0.05; done; exit 7""", "--restarts", 1)
+        wait_until(lambda: job.output().count("[2] joined") == 2, "the restart")
+        (self.folder / "enough").touch()
+        self.wait_for_ends(2)
+        (self.folder / "fail").touch()
+        self.assertIn("some ranks have finished", self.assertEnds(job, 7))
+
+    @known_issue
+    def test_one_that_its_wrapper_runs_again_does_not_wait_for_a_finished_job(self):
+        job = self.with_rank_2_crashed("echo killed; until [ -e again ]; do sleep 0.05; done", 'exec "$0"')
+        job.must_say("[2] killed")
+        (self.folder / "enough").touch()
+        self.wait_for_ends(2)
+        (self.folder / "again").touch()
+        self.assertIsNotNone(job.exit_code(20), job.output())
 
 
 class KilledUnderAWrapper(JobTest):
@@ -109,6 +179,17 @@ class KilledUnderAWrapper(JobTest):
         job.must_say("exited with code 137")
         self.assertNotIn("is being restarted", job.output())
 
+    def test_fail_fast_lets_the_node_of_a_rank_that_died_with_0_be_restarted(self):
+        job = self.launch("--grid", "1x3", "--ranks-per-node", 2, "--restarts", 1, "--fail-fast", "--evict-silent=false",
+                          "--event-log", "events", "--", "sh", "-c", '"$0" too_soon 0; exit $?', self.program("ends_far_apart"))
+        wait_until(lambda: job.output().count("] began") == 6, "the job")
+        pids = pids_of_ranks(self.folder)
+        freeze(job.pid)  # So that it finds both ends at once.
+        (self.folder / "go").touch()
+        wait_until(lambda: state_of(pids[0]) == state_of(pids[1]) == "Z", "a node to end")
+        job.signal(signal.SIGCONT)
+        self.assertTrue(job.says("[0] is back"), job.output())
+
 
 class OnlyDeadNodes(JobTest):
     def test_such_a_machine_ends_a_failed_job_with_the_others_code(self):
@@ -143,6 +224,43 @@ class CommandsThatStartedNothing(JobTest):
         self.assertTrue(self.awaits_only(launchers[-1], 2), launchers[-1].output())
         for launcher in [*launchers, self.on(2)]:
             self.assertIn("] started", self.assertEnds(launcher))
+
+    def once_it_has_met_the_last(self, first):
+        """Returns how many times it has said whom it waits for."""
+        def has_met():
+            reminders = first.output().split("have not come yet")[1:]
+            return reminders and "Run the same" in reminders[-1] and f"{self.network}.4" not in reminders[-1]
+
+        wait_until(has_met, "two machines to meet")
+        return first.output().count("have not come yet")
+
+    def test_so_is_one_that_was_killed(self):
+        first, killed = self.on(0), self.on(3)
+        reminders = self.once_it_has_met_the_last(first)
+        killed.end()
+        wait_until(lambda: first.output().count("have not come yet") > reminders, "a long silence")
+        others = self.on(1), self.on(2)
+        wait_until(lambda: all(launcher.output() for launcher in others), "the others")
+        self.assertNotIn("] started", first.output() + others[0].output())
+        for launcher in first, *others, self.on(3):
+            self.assertIn("] started", self.assertEnds(launcher))
+
+    @known_issue
+    def test_one_that_is_killed_just_before_the_last_come_may_come_back(self):
+        def on(machine):
+            return self.launch("--grid", "4x1", *self.cluster(machine, 4), "--", "sh", "-c", "echo up; exec sleep 1000")
+
+        first, killed = on(0), on(3)
+        self.once_it_has_met_the_last(first)
+        freeze(first.pid)  # No time passes for it.
+        killed.end()
+        for launcher in on(1), on(2):
+            launcher.must_say("have not come yet")
+        first.signal(signal.SIGCONT)
+        first.must_say("has fallen silent")
+        again = on(3)
+        wait_until(lambda: "cannot rejoin" in again.output() or "] up" in again.output(), "an answer")
+        self.assertIn("] up", again.output())
 
     def test_a_refused_command_is_not_heard_by_the_next(self):
         refused = [self.on(0), self.on(1, grid="4x2"), self.on(2)]
@@ -235,6 +353,20 @@ class UnlabelledOutput(JobTest):
         self.assertEqual(self.output_of("1x1", "--no-labels"), "abc")
         self.assertEqual(self.output_of("1x2", "--no-labels"), "abc\nabc")
         self.assertEqual(self.output_of("1x1"), "[0] abc\n")
+
+    def test_unless_the_launchers_own_lines_go_to_the_same_place(self):
+        self.assertIn("abc\n", self.assertEnds(self.launch("--no-labels", "--", "sh", "-c", "printf abc; exit 3"), 3))
+
+    def test_or_those_of_other_tasks(self):
+        with open(self.folder / "out", "ab") as out:
+            tasks = [self.launch("--grid", "1x2", "--hosts", f"{self.network}.1", "--port", self.port, "--key-file", self.key,
+                                 "--no-labels", "--", "printf", "12", stdout=out,
+                                 variables={"OMPI_COMM_WORLD_SIZE": "2", "OMPI_COMM_WORLD_LOCAL_SIZE": "2",
+                                            "OMPI_COMM_WORLD_RANK": str(task), "OMPI_COMM_WORLD_LOCAL_RANK": str(task)})
+                     for task in range(2)]
+        for task in tasks:
+            self.assertEnds(task)
+        self.assertEqual((self.folder / "out").read_text(), "12\n12\n")
 
 
 if __name__ == "__main__":
