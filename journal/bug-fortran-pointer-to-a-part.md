@@ -24,4 +24,14 @@ fail without the fix. `a_pointer_to_a_part_may_pass_through_a_dummy_argument` an
 By hand, 18 kinds of number and logical and 4 of string were broadcast and scattered at `-O0` and `-O2`: as scalars, plain, empty, allocatable and pointer arrays, sections, components, parts and dummy arguments.
 None was refused or wrong. 27 kinds of part and pointer went through five calls, and only [`state%waves%re`](bug-fortran-complex-part-of-a-component.md) was wrong.
 
+**Check.** An independent tester ran 368 generated programs on the builds before and after the fix, and none got worse. The tester also reported four rare cases, none a wrong success.
+One, [a refusal that zeroed kinds 10 and 16](bug-fortran-complex-part-of-a-component.md), is fixed. The others refuse valid calls on a pointer to the only part of a type, and their tests are expected to fail.
+The first two worked before the fix, which stays because the old bug was a wrong answer.
+
+| refused | cause | why it was left | test |
+| --- | --- | --- | --- |
+| A scatter between two such pointers, if `blocks` has passed through the program's `type(*)` | `mine` now has its true type, and `blocks` still comes as raw bytes. | To take raw bytes for any type of their size would let wrong calls succeed. Without the `type(*)`, the call was refused before and works now. | `it_is_scattered_from_a_dummy_argument_of_any_type` |
+| A scatter of strings, if the unused `blocks` of a rank other than the root is a string of another length | The body takes the first hidden length, which is that of `blocks`. | It cannot know whether a second length was passed. | `it_takes_a_share_beside_an_unused_string_of_another_length` |
+| A gather or an allgather from such a pointer | `mine` comes with the derived type. | It looks like a wrong call with that type. Forms for each intrinsic type could tell, and were not built. | `a_pointer_to_an_only_part_is_gathered` |
+
 **Cost.** A wrong program's gather of a complex, derived or other unusual type into shorter elements is still refused, but its output is no longer zeroed.

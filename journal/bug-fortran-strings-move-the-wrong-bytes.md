@@ -29,13 +29,17 @@ assumed size; `character(*)` and `type(*)` with `bind(c)`; and `NO_ARG_CHECK`. N
 - Only an elemental argument gets the right addresses. No such call knows that it is the last, and its `outcome` cannot be a scalar.
 - Generic forms are chosen by type, kind and rank, and the descriptor is that of any array of strings. So to refuse the section is to refuse them all.
 
+**Also open:** an independent tester saw a broadcast of a component `character(:), pointer :: names(:)` succeed and move nothing. In a program without the library, at `-O0` and `-O2`,
+`len(view%names)` is 0 after `view%names => cells%name`, and after `=>` a plain array too. It is right after `allocate`, and for a pointer that is no component.
+The library is given strings of length 0, which are a valid buffer.
+
 A `class(*)` array stays refused for the same kind of reason. If the program's own `class(*)` dummy argument is given `cells%depth`, it passes on
 the descriptor of a contiguous array at the address of `cells`.
 
 ## Test
 
 `jobs.Fortran.a_string_moves_with_its_own_length` and `the_gaps_of_an_unlimited_polymorphic_section_are_left_alone`.
-The open case is `a_section_of_a_deferred_length_array_moves_its_own_elements`.
+The open cases are `a_section_of_a_deferred_length_array_moves_its_own_elements` and `a_deferred_length_pointer_component_moves_its_strings`.
 
 An independent check gathered 43 kinds of scalar, substring and expression, all rightly. It compared the raw
 descriptors of `names(2:3)` and `names(1:2)` through `type(*)` and `class(*)`, of fixed and of assumed rank: every

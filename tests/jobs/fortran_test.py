@@ -60,6 +60,9 @@ class Fortran(JobTest):
     def test_so_does_its_refusal_beside_a_real_input(self):
         self.check_parts("complex_outputs")
 
+    def test_that_holds_for_the_widest_kinds_too(self):
+        self.check_parts("wide_complex_outputs")
+
     @known_issue
     def test_a_sum_in_place_on_a_complex_part_of_a_component_leaves_the_other_alone(self):
         self.check_known("complex_sum", "parts_fortran_O0")
@@ -71,6 +74,22 @@ class Fortran(JobTest):
     @known_issue
     def test_a_section_of_a_pointer_to_a_part_moves_its_own_element(self):
         self.check_known("section_of_a_pointer", "parts_fortran_O0")
+
+    @known_issue
+    def test_a_pointer_to_an_only_part_is_gathered(self):
+        self.check_known("only_part_in_gather", "parts_fortran_O0")
+
+    @known_issue
+    def test_it_is_scattered_from_a_dummy_argument_of_any_type(self):
+        self.check_known("only_parts_of_any_type", "parts_fortran_O0")
+
+    @known_issue
+    def test_it_takes_a_share_beside_an_unused_string_of_another_length(self):
+        self.check_known("only_part_beside_unused_blocks", "parts_fortran_O0")
+
+    @known_issue
+    def test_a_deferred_length_pointer_component_moves_its_strings(self):
+        self.check_known("deferred_length_pointer", "parts_fortran_O0")
 
     def test_an_array_with_allocated_components_is_refused(self):
         self.check("components_in_array")

@@ -494,6 +494,10 @@ contains
     type(c_call), intent(in) :: what
     type(c_buffer), intent(in) :: input, output
     may_be_only_a_part = any(input%type == [f32, f64] .and. output%type == [c64, c128])
+    ! Kinds 10 and 16 come as raw bytes, 16 to a part.
+    if (all([input%type, output%type] == raw_bytes) .and. input%element_size == 16) &
+      may_be_only_a_part = output%element_size == 32
+    if (may_be_only_a_part) return
     if (all(what%collective /= [gridcast_gather, gridcast_allgather])) return
     if (all(input%type /= [raw_bytes, c64, c128])) return
     may_be_only_a_part = input%element_size > output%element_size

@@ -25,6 +25,9 @@ program parts
     integer, pointer :: levels(:)
     logical, pointer :: wet(:)
   end type
+  type :: deferred_view
+    character(:), pointer :: names(:)
+  end type
   type :: model
     complex(8), allocatable :: waves(:)
     complex(4) :: ripples(2, 2)
@@ -59,6 +62,11 @@ program parts
   if (which == "complex_sum") call complex_sum()
   if (which == "pointer_through_a_dummy") call pointer_through_a_dummy()
   if (which == "section_of_a_pointer") call section_of_a_pointer()
+  if (which == "wide_complex_outputs") call wide_complex_outputs()
+  if (which == "only_parts_of_any_type") call only_parts_of_any_type()
+  if (which == "only_part_beside_unused_blocks") call only_part_beside_unused_blocks()
+  if (which == "only_part_in_gather") call only_part_in_gather()
+  if (which == "deferred_length_pointer") call deferred_length_pointer()
   print "(a)", "passed"
 
 contains
@@ -225,6 +233,26 @@ contains
     call expect_a_refusal("an allgather")
   end subroutine
 
+  ! Kinds 10 and 16, or 16 twice where there is no 10.
+  subroutine wide_complex_outputs()
+    integer, parameter :: long = selected_real_kind(18), quad = selected_real_kind(33)
+    type :: wide_model
+      complex(long) :: longs(4)
+      complex(quad) :: quads(4)
+    end type
+    type(wide_model) :: wide
+    real(long) :: longs(2)
+    real(quad) :: quads(2)
+    wide = wide_model((5, 7), (5, 7))
+    longs = -1
+    quads = -1
+    call world%allgather(longs, wide%longs%re, outcome=outcome)
+    call expect_a_refusal("long reals")
+    call world%allgather(quads, wide%quads%re, outcome=outcome)
+    call expect_a_refusal("quadruple reals")
+    call expect(all(wide%longs == (5, 7)) .and. all(wide%quads == (5, 7)), "both parts to stay")
+  end subroutine
+
   subroutine complex_sum()
     call world%allreduce(state%waves%re, state%waves%re, gridcast_sum, outcome)
     call expect(all(aimag(state%waves) == aimag(waves)), "the imaginary parts to stay")
@@ -245,5 +273,59 @@ contains
     call point()
     call world%broadcast(view%reals(2:2), 0, outcome)
     call expect(all(cells%wave == before%wave), "the other parts to stay")
+  end subroutine
+
+  subroutine point_at_new_only_parts()
+    allocate (heights(2), labels(2))
+    heights = height(rank + 1)
+    labels = label("")
+    call point_at_only_parts(view%reals, view%names)
+  end subroutine
+
+  subroutine point_at_metres(reals, array)
+    real(8), pointer :: reals(:)
+    type(height), allocatable, target :: array(:)
+    reals => array%metres
+  end subroutine
+
+  subroutine deal(blocks)
+    type(*) :: blocks(:)
+    call world%scatter(blocks, view%reals, 0, outcome=outcome)
+  end subroutine
+
+  subroutine only_parts_of_any_type()
+    type(height), allocatable, target, save :: every(:)
+    type(views) :: whole
+    every = [(height(10*i), i=1, 4)]
+    call point_at_new_only_parts()
+    call point_at_metres(whole%reals, every)
+    call deal(whole%reals)
+    call expect(outcome%ok() .and. all(heights%metres == 20*rank + [10, 20]), "a share")
+  end subroutine
+
+  subroutine only_part_beside_unused_blocks()
+    character(8) :: names(4)
+    character :: unused
+    names = ["a", "b", "c", "d"]
+    unused = ""
+    call point_at_new_only_parts()
+    if (rank == 0) call world%scatter(names, view%names, 0, outcome=outcome)
+    if (rank == 1) call world%scatter(unused, view%names, 0, outcome=outcome)
+    call expect(outcome%ok() .and. all(labels%text == names(2*rank + 1:2*rank + 2)), "a share")
+  end subroutine
+
+  subroutine only_part_in_gather()
+    real(8) :: blocks(4)
+    blocks = -1
+    call point_at_new_only_parts()
+    call world%allgather(view%reals, blocks, outcome=outcome)
+    call expect(outcome%ok() .and. all(blocks == [1, 1, 2, 2]), "everyone's parts")
+  end subroutine
+
+  subroutine deferred_length_pointer()
+    type(deferred_view), save :: deferred
+    deferred%names => cells%name
+    call world%broadcast(deferred%names, 0, outcome)
+    call expect(.not. outcome%ok() .or. all(cells%name == "AAAAAAAA"), "the root's names, or no success")
   end subroutine
 end program
