@@ -282,6 +282,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [`--no-labels` added a last newline](bug-no-labels-adds-a-last-newline.md)
 - [`--no-labels` joined an unfinished line to other output](bug-no-labels-joins-an-unfinished-line-to-others.md)
 - [A launcher that was killed as it waited could not come back](bug-launcher-killed-while-waiting-is-kept-out.md) **open**
+- [An old stop keeps a machine out of a later run](bug-old-stop-note-keeps-a-machine-out-of-a-fresh-run.md) **open**
 - [A second program on fewer nodes was ended as it joined](bug-smaller-second-job-is-ended-as-it-joins.md)
 - [A job that had finished in part was failed for a crash that had been made good](bug-finished-jobs-joiners-blame-a-mended-crash.md)
 - [`--fail-fast` ended a job whose dead node was to be restarted](bug-fail-fast-ends-a-job-that-restarts-should-mend.md)

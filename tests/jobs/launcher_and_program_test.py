@@ -318,6 +318,26 @@ class CommandsThatStartedNothing(JobTest):
             self.assertEnds(launcher)
         self.assertEqual(list(self.folder.glob("stopped-gridcast-*")), [])
 
+    @known_issue
+    def test_a_stop_that_is_older_than_the_run_keeps_no_machine_out(self):
+        def on(machine, **options):
+            return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), "--",
+                               self.program("sums_its_input"), **options)
+
+        waits = on(2)
+        waits.must_say("have not come yet")
+        self.spawn(GRIDCAST, "stop").exit_code()
+        waits.exit_code()
+        # Like one that is killed just before the run begins, this launcher does not remove the note.
+        (self.folder / "elsewhere").mkdir()
+        launchers = on(0), on(1), on(2, variables={"TMPDIR": str(self.folder / "elsewhere")})
+        for launcher in launchers:
+            launcher.must_say("] joined")
+        launchers[2].end()
+        again = on(2)
+        wait_until(lambda: "stopped on this machine" in again.output() or "this machine rejoins" in again.output(), "an answer")
+        self.assertIn("this machine rejoins", again.output())
+
 
 class SuspendedBenchmark(JobTest):
     def test_does_not_take_its_own_pause_for_a_hang(self):
