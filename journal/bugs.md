@@ -24,6 +24,8 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 
 - [A dead job's map outlived all its processes](bug-a-dead-jobs-map-outlives-it.md)
 - [Two processes of one node answered one survey, and healthy nodes crashed](bug-a-node-answers-a-survey-twice.md)
+- [A second process of a node put a link out of step, and the job stalled](bug-second-process-puts-a-link-out-of-step.md)
+- [Two processes of one node fight for its links](bug-two-processes-fight-for-links.md) **open**
 - [A node whose only way round a cut is through one that is coming back is evicted](bug-a-node-behind-one-that-is-coming-back-is-evicted.md) **open**
 - [A recovery of over 16 MiB never ended](bug-a-large-recovery-never-ends.md)
 - [A late rank went unnamed](bug-a-late-rank-goes-unnamed.md) **open**

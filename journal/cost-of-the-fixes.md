@@ -44,6 +44,14 @@ The main job once more at `e6f3c9f`, on a noisier host:
 | its CPU, in s | 75.6 (72.5 to 82.4) | 78.7 (72.9 to 83.8) |
 | its largest node, in MB | 79.9 | 81.7 |
 
+And at `2454cda`, on a noisier one still:
+
+| | `24e4f93` | with the fixes |
+| --- | --- | --- |
+| A timestep over its bound (5 a run) | 1.079 (1.077 to 1.080) | 1.085 (1.080 to 1.090) |
+| its CPU, in s | 92.9 (91.3 to 93.1) | 94.9 (87.8 to 98.3) |
+| its largest node, in MB | 80.0 | 81.8 |
+
 ## Memory and availability
 
 - A leader has seven threads for three.
@@ -58,7 +66,7 @@ The main job once more at `e6f3c9f`, on a noisier host:
 - On several machines, a command that starts nothing [ends 4 s later](bug-launcher-that-gave-up-still-counts-as-come.md).
 - A slow port [is named later, and less often](bug-slow-port-gets-healthy-ones-blamed.md).
 - A recovery waits up to 15 s longer for members [behind a node that keeps dying](bug-a-node-behind-one-that-keeps-failing-is-evicted.md).
-- A second process of a node that is in the job [costs a recovery every 5 to 10 s](bug-a-node-answers-a-survey-twice.md), while it keeps asking to join.
+- A second process of a node that is in the job [costs a recovery at least every 5 to 10 s](bug-a-node-answers-a-survey-twice.md), while it keeps asking to join.
 - A link or node that fails twice in quick succession comes back about 5 s later.
 - A job on several machines that loses [exactly half](bug-half-the-nodes-restart.md) of its nodes for good, but not the lowest, waits for `isolation-timeout`.
 - A rank that waits for one subgroup for over a second, while another waits for it, [costs one or two recoveries](bug-subgroup-hung.md). With no other, it [costs one](bug-subgroup-circle-goes-unseen.md).

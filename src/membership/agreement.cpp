@@ -81,7 +81,11 @@ void Agreement::advance() {
   neighbours_.advance();
   if (ended_) return;
   take_link_news();
-  if (aside_until_ && neighbours_.awake() >= *aside_until_) rejoin();
+  // It does not wait for its links again, or the other process would be back by then.
+  if (aside_until_ && neighbours_.awake() >= *aside_until_) {
+    aside_until_.reset();
+    neighbours_.set_retired(false);
+  }
   if (member_state_ == MemberState::joiner && !aside_until_ && settled_in()) seek_admission();
   if (std::vector<NodeId> answers = roll_call_.take_news(); !answers.empty()) {
     neighbours_.flood(RollAnswers{epoch(), std::move(answers)}, std::nullopt);
@@ -613,7 +617,6 @@ void Agreement::retire(Error why) {
 // The highest round is kept, so that this process never uses one ballot twice.
 void Agreement::rejoin() {
   member_state_ = MemberState::joiner;
-  aside_until_.reset();
   joining_since_ = neighbours_.awake();
   answered_as_joiner_.clear();
   missing_since_.clear();

@@ -73,10 +73,24 @@ void LinkWatch::greet(Time now) {
 
 void LinkWatch::new_session(Time now, Fault fault) {
   ++session_;
+  replaced_names_.clear();
   their_session_ = 0;
   begin_link_session();
   go_down(now, fault);
   say_hello(now, {});
+}
+
+// Two processes of the neighbour may take turns on the link. The one that comes back has kept its
+// counts of packets, and this end has not, so they must not meet under the same two names.
+void LinkWatch::keep_pair_of_names_fresh(std::uint64_t their_name) {
+  constexpr std::size_t kMostNames = 64;
+  if (their_session_ != 0 && !of_one_process(their_session_, their_name)) {
+    replaced_names_.push_back(their_session_);
+  }
+  if (std::ranges::count(replaced_names_, their_name) > 0 || replaced_names_.size() > kMostNames) {
+    ++session_;
+    replaced_names_.clear();
+  }
 }
 
 // A sum, so that both ends come to the same number.
@@ -208,6 +222,7 @@ void LinkWatch::on_hello(const Hello& hello, Time now) {
   const bool is_retired = hello.stance == Hello::Stance::retired;
   if (hello.session != their_session_) {
     go_down(now);
+    keep_pair_of_names_fresh(hello.session);
     their_session_ = their_last_name_ = hello.session;
     begin_link_session();
     say_hello(now, {});

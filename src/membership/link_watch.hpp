@@ -152,6 +152,7 @@ class LinkWatch {
 
   void new_session(Time now, Fault fault = Fault::unknown);
   void begin_link_session();
+  void keep_pair_of_names_fresh(std::uint64_t their_name);
   void come_up(Time now);
   void go_down(Time now, Fault fault = Fault::unknown);
   void set_gone(Time now);
@@ -176,7 +177,8 @@ class LinkWatch {
 
   std::uint64_t session_;
   std::uint64_t their_session_ = 0;
-  std::uint64_t their_last_name_ = 0;  // It outlasts the session.
+  std::uint64_t their_last_name_ = 0;          // It outlasts the session.
+  std::vector<std::uint64_t> replaced_names_;  // Of other processes that this end's name has met.
   Share their_share_ =
       Share::full;  // 0 if they distrust the link, or have said nothing since the last map.
   Bytes pieces_;    // Of the message that is coming.

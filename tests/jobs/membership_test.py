@@ -1,8 +1,9 @@
 """Nodes and links that come back, from a pause, a restart or a cut."""
 import signal
 import socket
+import time
 
-from harness import BUILD, CannotRun, JobTest, known_issue, main, unsanitized, wait_until
+from harness import BUILD, CannotRun, JobTest, known_issue, main, unsanitized, wait_until, within
 
 
 class LastCollective(JobTest):
@@ -219,6 +220,19 @@ class DamagedData(JobTest):
 
 
 class TwoAnswersOfOneNode(JobTest):
+    def another_address_for(self, job, node):
+        moved = list(job.addresses)
+        with socket.create_server((moved[node][0], 0)) as free:
+            moved[node] = free.getsockname()
+        (self.folder / "moved").write_text("".join(f"{host}:{port}\n" for host, port in moved))
+        return {"GRIDCAST_ADDRESSES": str(self.folder / "moved")}
+
+    def line_of_five(self, **settings):
+        job = self.ranks([self.program("rejoins_when_evicted")], "1x5", wrap="false", transport="tcp", emulate="false", job_name="twins",
+                         **settings).start()
+        job.must_say(range(5), "5 ranks")
+        return job
+
     def test_a_restart_inside_a_survey_crashes_nobody(self):
         self.assertIn("ran again", self.assertEnds(self.spawn(self.program("answers_twice"))))
 
@@ -229,11 +243,9 @@ class TwoAnswersOfOneNode(JobTest):
         old.signal(signal.SIGSTOP)
         job.must_say(range(8), "8 ranks")
         # Node 7 will call the new process, while node 5 keeps to the old.
-        with socket.create_server((job.addresses[8][0], 0)) as free:
-            moved = [*job.addresses[:8], free.getsockname()]
-        (self.folder / "moved").write_text("".join(f"{host}:{port}\n" for host, port in moved))
+        moved = self.another_address_for(job, 8)
         job[7].end()
-        job.start([7, 8], {"GRIDCAST_ADDRESSES": str(self.folder / "moved")})
+        job.start([7, 8], moved)
         job.must_say([7, 8], "9 ranks")
         old.signal(signal.SIGCONT)
         old.must_say("rejoining")
@@ -244,6 +256,28 @@ class TwoAnswersOfOneNode(JobTest):
         goal = job[0].output().count("still") + 5
         wait_until(lambda: ended() or job[0].output().count("still") >= goal, "more sums")
         self.assertEqual(ended(), [], job.output())
+
+    def test_one_of_two_gets_into_the_first_map(self):
+        job = self.ranks([self.program("rejoins_when_evicted")], "3x3", wrap="false", transport="tcp", job_name="twins",
+                         suspicion_timeout="15s", start_timeout="3600s").start([8])
+        job.start([7, 8], self.another_address_for(job, 8))  # Node 5 will call the first.
+        job.start(range(7))
+        self.assertTrue(job[0].says("9 ranks"), job.output())
+
+    def test_a_second_process_that_soon_ends_does_not_stall_the_job(self):
+        job = self.line_of_five()
+        for attempt in range(20):
+            job.start([3], self.another_address_for(job, 3))
+            time.sleep(0.05 + 0.02 * attempt)
+            job[3].end()
+            before = job[0].output().count("still")
+            self.assertTrue(within(40, lambda: job[0].output().count("still") > before), f"attempt {attempt}:\n{job.output()}")
+
+    @known_issue
+    def test_nor_does_one_that_stays_cost_a_healthy_node_its_place(self):
+        job = self.line_of_five()
+        job.start([3], self.another_address_for(job, 3))
+        self.assertFalse(job[4].says("rejoining"), job.output())
 
 
 if __name__ == "__main__":
