@@ -61,6 +61,18 @@ class ProgramsOwnSettings(JobTest):
     def test_nor_does_a_key_file(self):
         self.check_that_it_is_watched_over(self.running("key-file", self.key))
 
+    @known_issue
+    def test_nor_does_a_job_name_hide_a_death_with_0_from_fail_fast(self):
+        job = self.launch("--grid", "1x3", "--ranks-per-node", 2, "--restarts", 1, "--fail-fast", "--evict-silent=false", "--event-log", "events",
+                          "--", "env", "GRIDCAST_JOB_NAME=ocean", self.program("ends_far_apart"), "too_soon", 0)
+        wait_until(lambda: job.output().count("] began") == 6, "the job")
+        pids = pids_of_ranks(self.folder)
+        freeze(job.pid)  # So that it finds both ends at once.
+        (self.folder / "go").touch()
+        wait_until(lambda: state_of(pids[0]) == state_of(pids[1]) == "Z", "a node to end")
+        job.signal(signal.SIGCONT)
+        self.assertTrue(job.says("[0] is back", 10) or job.exit_code(0) is not None, job.output())
+
 
 class ProgramsInTurn(JobTest):
     @staticmethod

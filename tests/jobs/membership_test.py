@@ -87,10 +87,11 @@ class FaultsInTurn(JobTest):
 
     @known_issue
     def test_a_node_stays_behind_one_that_is_coming_back(self):
-        job = self.spawn(BUILD / "fault-schedules", 1_007_721_590, 1)
-        if job.exit_code() != 0:
-            raise CannotRun(job.output())
-        self.assertNotIn("though it had long been in reach", job.output())
+        for seed in 1_007_721_590, 7_826_108:
+            job = self.spawn(BUILD / "fault-schedules", seed, 1)
+            if job.exit_code() != 0:
+                raise CannotRun(job.output())
+            self.assertNotIn("though it had long been in reach", job.output())
 
     @known_issue
     def test_members_that_keep_pausing_among_other_faults_delay_nobody_for_over_40_s(self):
@@ -259,7 +260,7 @@ class TwoAnswersOfOneNode(JobTest):
 
     def test_one_of_two_gets_into_the_first_map(self):
         job = self.ranks([self.program("rejoins_when_evicted")], "3x3", wrap="false", transport="tcp", job_name="twins",
-                         suspicion_timeout="15s", start_timeout="3600s").start([8])
+                         suspicion_timeout="15s", start_timeout="55s").start([8])
         job.start([7, 8], self.another_address_for(job, 8))  # Node 5 will call the first.
         job.start(range(7))
         self.assertTrue(job[0].says("9 ranks"), job.output())
