@@ -49,6 +49,12 @@ Both tests passed before that load and after it. Starvation is likely, but was n
 `bench.HinderedJob.ABlackoutIsNamedAsRetransmissionsOnItsPath` failed once, under AddressSanitizer, while other programs took 99% of the machine. Ranks had waited 3.5 s for a core in that timestep,
 and the blackout lasts 2 s. By reading, `judge_path` excuses a stall that is shorter than the absence of either end, which would explain it. The report named busy cores, and pointed to the 176 retransmissions. The test is unchanged.
 
+## A flapping link that kept its share on a starved host
+
+`runtime.Links.OneThatResetsEvery20MsDoesNotStopAJobOn8x8` failed once, at a load of about 700. Every sum was right, but the link was neither cut nor given a lower share. That came back in 3 of 48 runs
+with sixteen such jobs on six busy cores, some at a low priority, and in none of 72 with less load. In those three the map had changed once or twice, and the link kept its full share for 5 s more.
+The node makes those resets itself, and only while it runs, so it may have seen fewer than the three in a row that mark a link. That was not shown. The test is unchanged.
+
 ## Evictions on a starved host
 
 An independent check ran a job beside 300 busy loops on its core. One node was evicted twice with no fault, while another of its threads ran on time. That was one run, and [the verdicts](promise-verdicts.md) have it.
@@ -69,6 +75,10 @@ Independent testers saw or read these, and had no time to make them repeat.
 
 - A finished job waited, it seems for `start-timeout`, if a machine came back too late, if one rank of a restarted node died before joining, or if a rank skipped a second `join()`.
   All three have since been [brought about](bug-finished-job-waits-for-a-join.md). They are fixed where whole nodes wait, and a known issue where a node lacks a rank.
+- A restart that comes too late replaced the first failure's exit code in 1 of 60 jobs, and in 4 of 8 with one task of `mpirun` a rank.
+- `gridcast story` says "outside any collective" of ranks that wait to leave. After `abandon()`, the log says that a map leaves the node out.
+- By reading: one rank with no checkpoints, as with a disk that is not mounted, sends the ocean back to step 0, which overwrites the others' checkpoints. `gridcast check` gives up on a phase through which it was paused.
+  Whether a job has finished in part, which decides its exit code, may differ between launchers.
 
 Three more have been followed:
 
