@@ -77,7 +77,8 @@ Independent testers saw or read these, and had no time to make them repeat.
   All three have since been [brought about](bug-finished-job-waits-for-a-join.md). They are fixed where whole nodes wait, and a known issue where a node lacks a rank.
 - A restart that comes too late replaced the first failure's exit code in 1 of 60 jobs, and in 4 of 8 with one task of `mpirun` a rank.
 - `gridcast story` says "outside any collective" of ranks that wait to leave. After `abandon()`, the log says that a map leaves the node out.
-- By reading: one rank with no checkpoints, as with a disk that is not mounted, sends the ocean back to step 0, which overwrites the others' checkpoints. `gridcast check` gives up on a phase through which it was paused.
+- One rank with no checkpoints, as with a disk that is not mounted, sends the ocean back to step 0, which overwrites the others'. That [is meant](bug-ocean-overwrites-checkpoints.md): it says so, and computes the same bits again.
+- By reading: `gridcast check` gives up on a phase through which it was paused.
   Whether a job has finished in part, which decides its exit code, may differ between launchers.
 
 Three more have been followed:
