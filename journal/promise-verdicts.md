@@ -430,6 +430,93 @@ running went unjudged. **None gave a wrong or partial result.** All six breaches
 Seeds 950011 and 950058 named nobody for deadlines of 1 ms that were reported after 13 and 82 ms (H4). In seed 950010 (H1, E7), three nodes of six, the lowest among them, called `abandon()` within one map,
 as a pause had held one of those calls back. The launcher then ended the job, which is M12's limit. Apart from these jobs, [a new hang and three known ways to a wrong sum](bug-handlers-return-makes-an-orphan.md) showed.
 
+## An independent check of `24f6556`
+
+The history check ran 35 set pieces, 162 random jobs with seeds from 1100000, and one on 32x32: 367,581 collectives and 3,748 faults. A checker of the tester's own ("own" below) judged 231 jobs, with 4,423,569 collectives,
+many of them on one node, and 13,763 faults. **No random job gave a wrong or partial result, or two outcomes.** Aimed jobs found [two ways to crash healthy nodes](bug-a-node-answers-a-survey-twice.md), which are "new" below, and are fixed.
+So is the case of resets under J7, unless the stop is forgotten.
+
+| promise | verdict | evidence |
+| --- | --- | --- |
+| A1 | **broken**, known | Wrong sums under E3 and J7 showed in their tests, and `has_a_librarys_operation_for_another_struct_refused_without_rtti`. Under faults, held for 1,629,648 + 7,019,995 own outputs. |
+| A2, A3 | held | 367,581 + 4,423,569 own collectives, with the records of killed and evicted ranks |
+| A4, A6, A11, A12 | held | Part of A1 |
+| A5 | held | 723,127 + 4,269,433 own |
+| A7 | held | 118,350 sums |
+| A8 | held | 77,024 repeats in a job, 4,459 across jobs |
+| A9, A10 | held | 93,002 + 275,268 own failures; guard bytes |
+| A13 | **broken**, known | Set piece `slow_operation`; `SharedScratch.*`. Nobody was evicted by 65 orders to sleep. |
+| A14 | held | 258 spoiled or reset links; own jobs also had delayed, duplicated and reordered IP packets |
+| A15, A16 | held | 1,453 halos; 3,431 reductions |
+| A17 | held in part | Two reproducers |
+| O1, O2, O3 | held | 497,117; 3,323; 1,957,943 + 7,295,263 own |
+| O4 | **broken**, known | `SharedScratch.*`. Held for 26,547 communicators. |
+| O5, O6 | held | Outputs watched; set piece |
+| O7 | **broken**, known | `LostPartner.abandon_needs_no_memory...`. Held for 379 abandons and drops. |
+| M1, M2, M3 | held | 342,516 + 4,421,841 own; 371,331 + 4,423,569 own; 3,024 + 4,416,846 own |
+| M4 | held | 510 short pauses, and those of own jobs |
+| M5 | held | 5,391 + 44,284 own counters with no rerun. The delays of `DamagedData.*` are known. |
+| M6 | **broken, new** and known | New: a healthy replacement is evicted or displaced when the old process wakes. Known: `SlowPorts.a_node_behind_such_a_port...`, `FaultsInTurn.a_node_stays_behind...`, `Unwinding.*`. Held in 4,587 + 204 own checks. Seed 800013 is the checker's fault. |
+| M7 | **broken, new** and known | New: a connected majority of survivors crashes instead of running. Known: `SlowVerdicts.*`, `Proxies.a_raw_child...`. Held in 450 long waits. |
+| M8 | held | 141 partitions and scattered cuts; `no_majority`, `half_gives_up`; 38 jobs with two processes of a node gave no second outcome |
+| M9 | held | 56 calls that raced an eviction; a pause and a partition of 70 s |
+| M10 | **broken**, known | `SlowVerdicts.two_halves_that_no_data_can_pass_between_are_isolated`. Held in 2 set pieces and 3 even splits of 70 s. |
+| M11 | held | 8,778 + 21,286 own admissions; 446 restarts with six kinds of disk |
+| M12 | **broken, new** and known | New: the two crashes can lose the job. Known: `lower_half_restarted`, `HalfUnderALauncher.*`. Held in all random jobs, with 30 kills of half. |
+| M13 | **broken**, known | The `reopen()` tests of `Communicators`. Held in 1,813 checks. |
+| M14, M16, M18, M19 | held | Set pieces |
+| M15 | held | 55 stopped local ranks; `stopped_leader` |
+| M17 | **broken**, known | `Proxies.a_raw_child_does_not_hide_a_death_behind_one`. Held in the family `patient`. |
+| M20 | **broken**, known | `FaultsInTurn.members_that_keep_pausing...`. Held in 36,720 gaps. |
+| M21 | **broken**, known | `WorstSignal.does_not_silence...` |
+| L1, L2 | held | No conflict in 2,923 ranks' counters |
+| L3 | held in part | One 32x32 job: 896 collectives, 13 faults, 6 maps. Sockets not listed. |
+| L4, L7, L8 | held in part | `emulated_links`; forced algorithms. The warning was not looked for. |
+| L5 | **broken**, known | `UnusualProcess.costs_its_node_no_window...`. Held for 113 peaks. |
+| L6 | **broken**, known | `copies_beside_a_thread`. Held for 4,871 peaks. |
+| L9 | **broken**, known | `UnusualProcess.*`, `Communicators.nor_do_those_that_each_have_a_name...`. `growth` held. No job ran over 4 minutes. |
+| H1 | **broken**, known | `Communicators.they_hear_of_it...`, `so_does_one_whose_other_thread_is_waiting_already`, `SharedScratch.*`. Held in 163 + 231 own jobs. |
+| H2, H3 | held | 1,481 mismatches; 1,991 refusals |
+| H4 | **broken**, known | Seeds 1100011, 1100058 and 1100059 named nobody for deadlines of 1 to 4 ms: 19 of 6,981 checks. |
+| H5 | held | 3,473 + 1,633 own |
+| H6, H7 | held | Set pieces. The slowing that H6 allows is a known issue. |
+| H8 | held | 13 checks; `odd_subgroups` |
+| C1, C4 | held | 20,059; 151,743 |
+| C2 | as A, O, M and H | Every communicator is judged alike. |
+| C3 | held, but for the hang under H1 | 15,984 |
+| E1, E4, E5 | held | Set pieces; 32 forks |
+| E2 | **broken**, known | `LeavingOrDying.a_rank_dies_though...`. Held for 249 endings. |
+| E3 | **broken**, known | `Unwinding.nor_does_one_that_is_zero_copy`, `a_helper_thread...`, `so_is_one_by_a_library...` |
+| E6 | held in part | Reproducers only |
+| E7 | **broken, new** and known | New: the two crashes abort healthy nodes. Known: `Unwinding.a_table_that_is_unmapped...`. Held for 5,216 + 897 own endings. |
+| J1, J3, J4, J8, J9, J10, J13 | held in part | Set pieces on one machine; 163 jobs left nothing |
+| J2 | held in part | 61 launchers' codes. Its known issues were not run. |
+| J5, J7, J11 | **broken**, known | `HalfUnderALauncher.*`, of which `nor_if_the_cut_itself_began_with_resets` mixes two runs' sums |
+| J6, J12 | not checked |  |
+| D1 | held | As A3 and A9 |
+| D2, D4 | held | Set pieces. No power was cut. |
+| D3 | not checked | But for the restarts under M11 |
+| S1, S4, S5, S6 | held in part | `strangers`; three reproducers |
+| S2 | held in part | Corrupted links, as A14 |
+| S3 | not checked |  |
+| B1 to B7 | not checked | Other testers tried some of these. |
+| T3 | **broken**, known | `SlowPorts.*` |
+| T5 | held | 6 calm jobs |
+| T1, T2, T4, T6 | not checked | Other testers tried some of these. |
+
+## An independent check of `cd2e7fa`
+
+No later commit changes the library or the launcher. The host's load was 100 to 1,100. The self-test found 28 of 28 forgeries. There were 35 set pieces, and 149 random jobs with seeds from 1200000: 306,519 collectives and 3,241 faults.
+One job on 32x32 had 21 faults and 15 maps, but only 24 collectives. **None gave a wrong or partial result, or two outcomes**, and no bug was new.
+
+- The set pieces of M12, L6 and A13 breached, as is known.
+- Seeds 1200043 and 1200090 named nobody for deadlines of a few ms (H4). That fits the known issue, though the surveys were not counted.
+- In seed 1200092 (H1, E7), two nodes of three died under one map, and the launcher ended the job. That is M12's limit. The driver had paused a rank inside `exit()`, and ended a second node before the first was out. It repeated in 2 of 3 runs.
+- Of 99 reproducers of earlier bugs, 97 held, one of them once it was linked by hand. One shows the known issue of a thread's sum after `exit()`. One needs ThreadSanitizer, and was not run.
+- 68 jobs with two processes of a node, or rapid restarts, had no crash or wrong result. In at least 19 a node behind a doubled one [was evicted](bug-two-processes-fight-for-links.md) (M6).
+
+The bindings, and launchers on several machines, were checked only by their reproducers here. Other testers tried each fix to them, and what they found is among [the bugs](bugs.md).
+
 ## Earlier checks
 
 The code changed while it ran.
