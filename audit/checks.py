@@ -323,8 +323,10 @@ def claims_hold(record):
 
 
 def no_hang(record):
-    if record.ending != ("stalled" if record.scenario.stalls else record.scenario.exit_code):
+    if record.ending != (1 if record.scenario.stalls else record.scenario.exit_code):
         yield f"the job ended with: {record.ending}"
+    if record.scenario.stalls and not record.lines["logged_stranding"]:
+        yield "the launcher did not say that no majority can form"
     for event in record.events:
         if event["event"] == "end" and not record.scenario.stalls and record.ending != "hung":
             killed = event["node"] in record.scenario.exposed and event.get("signal") == 9

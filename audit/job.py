@@ -34,7 +34,7 @@ class Scenario:
     cut_off: tuple = ()  # Nodes that may be evicted although nothing kills them.
     gone: tuple = ()  # Nodes that are not there at the end.
     expects: tuple = ()  # What must be on record, or else the scenario has missed its aim.
-    stalls: bool = False  # No majority is left, for good.
+    stalls: bool = False  # No majority is left, for good, so the launcher must end the job.
     exit_code: int = 0  # The launcher's. It counts a rank that kills itself as a failure.
     dies_at_end: int = None  # A rank that is killed instead of leaving.
     isolation_seconds: int = 30

@@ -82,6 +82,7 @@ class Record:
             self._add_process(path)
         output = (folder / "output").read_text(errors="replace").splitlines()
         self.lines["logged_wait"] = [line for line in output if "wait for a majority" in line]
+        self.lines["logged_stranding"] = [line for line in output if "no majority can ever form again" in line]
         everything = collections.defaultdict(Collective)
         for call in self.calls:
             everything[call.issue["comm"], call.issue["seq"]].calls.append(call)

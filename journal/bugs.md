@@ -304,6 +304,7 @@ and [what the fixes cost together](cost-of-the-fixes.md) has a file of its own.
 - [The audit missed a rank that was silently replaced](bug-audit-misses-a-quick-restart.md)
 - [Two of the audit's set pieces failed by their own reading of `/proc`](bug-set-pieces-misread-proc.md)
 - [The test client lost step on a subgroup that started afresh](bug-test-client-miscounts-a-fresh-subgroup.md)
+- [The audit expected a job with no majority to wait for ever](bug-audit-expects-a-stranded-job-to-wait.md)
 - [Another test's node called MPICH's launcher, which died](bug-test-of-mpich-is-called-by-a-stranger.md)
 - [The test of a node on two machines hung inside MPICH](bug-test-of-a-split-node-hangs-in-the-host.md)
 - [A race in the test of endings](bug-race-in-the-test-of-endings.md)
