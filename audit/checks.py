@@ -328,8 +328,9 @@ def no_hang(record):
     if record.scenario.stalls and not record.lines["logged_stranding"]:
         yield "the launcher did not say that no majority can form"
     for event in record.events:
-        if event["event"] == "end" and not record.scenario.stalls and record.ending != "hung":
+        if event["event"] == "end" and record.ending != "hung":
             killed = event["node"] in record.scenario.exposed and event.get("signal") == 9
+            killed = killed or (record.scenario.stalls and event.get("signal") == 15)
             if not killed and (event.get("code") or event.get("signal")):
                 yield f"world rank {event['rank']} crashed: {event}"
     if record.ending == record.scenario.exit_code:

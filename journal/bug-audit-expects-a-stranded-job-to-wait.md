@@ -8,4 +8,6 @@
 
 **Test.** Those three.
 
-**Cost.** None.
+**Checked.** An independent check agreed that the old demand was wrong. At its word, a survivor that ends in any other way than by the launcher's SIGTERM is now a breach too.
+
+**Cost.** The restarted nodes are watched for under 3 s, until the job ends, where it was 10.

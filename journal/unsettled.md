@@ -1,6 +1,6 @@
 # Failures that nothing explains
 
-Each is a bug until it is shown not to be. None has a test, since none can be brought about with certainty.
+Each is a bug until it is shown not to be. None has a test, since nobody has brought one about with certainty.
 
 - **Making communicators on several threads** hung or crashed 3 of 94 jobs under the drop-in, inside Open MPI. That program was not kept. Another has four threads a
   rank, which make, sum on and free communicators by `dup`, `split`, `idup`, `create` and `create_group`. Of 300 jobs under the drop-in and 300 without it, none hung or crashed.

@@ -85,13 +85,19 @@ class FaultsInTurn(JobTest):
     def test_a_node_stays_behind_one_that_never_lives_through_a_recovery(self):
         self.assertNotIn("rank 8 was evicted", self.lives_only_during_pauses())
 
+    def check_that_nobody_in_reach_is_left_out(self, seed):
+        job = self.spawn(BUILD / "fault-schedules", seed, 1)
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        self.assertNotIn("though it had long been in reach", job.output())
+
     @known_issue
     def test_a_node_stays_behind_one_that_is_coming_back(self):
-        for seed in 1_007_721_590, 7_826_108:
-            job = self.spawn(BUILD / "fault-schedules", seed, 1)
-            if job.exit_code() != 0:
-                raise CannotRun(job.output())
-            self.assertNotIn("though it had long been in reach", job.output())
+        self.check_that_nobody_in_reach_is_left_out(1_007_721_590)
+
+    @known_issue
+    def test_so_it_does_behind_one_that_has_restarted_twice(self):
+        self.check_that_nobody_in_reach_is_left_out(7_826_108)
 
     @known_issue
     def test_members_that_keep_pausing_among_other_faults_delay_nobody_for_over_40_s(self):
