@@ -563,4 +563,23 @@ I wrote none of the last independent check's own changes, and read its fix to th
 ## The real-time tests under load
 
 The 807 tests that use real processes or real time ran six times over at `1a84f6e`, with nothing rerun, while other work kept the load between 25 and 1,000. Five rounds passed.
-In one, [a test that was wrong](bug-test-of-a-split-node-hangs-in-the-host.md) failed. Ten rounds, and any on the later fixes, are still to be run.
+In one, [a test that was wrong](bug-test-of-a-split-node-hangs-in-the-host.md) failed. 
+At `24f6556` they ran twice more, and [MPICH's launcher died once](bug-test-of-mpich-is-called-by-a-stranger.md). At `cd2e7fa`, 1,264 such tests ran ten times, mostly three rounds at once, with nothing rerun, at a load of 30 to 700.
+Nine rounds passed. In one, [a flapping link kept its share](unsettled.md#a-flapping-link-that-kept-its-share-on-a-starved-host), which is not explained.
+
+## The last runs
+
+No commit after `cd2e7fa` changes the library. The schedules ran at `b2060d3`. The one change to the core since then left the packets of 60 sampled schedules as they were.
+
+| check | result |
+| --- | --- |
+| 100,300 fresh schedules: 70,000 general, 14,000 halves, 12,000 links, 1,500 each of ports and communicators, 1,000 recurring, 300 blight | No wrong result. Five recurring ones [waited for 40 to 55 s](bug-recurring-faults-freeze-the-job.md), and a general one [evicted a healthy node](bug-a-node-behind-one-that-is-coming-back-is-evicted.md). |
+| 80,000 at `24f6556` | One such eviction |
+| 3,600 faults on real processes, on up to 8x8, under load | No complaint |
+| 160 careless jobs, without the sanitizers | None failed. A run of 1,200 was cut off by its time limit before it reported. |
+| `audit/run --small --chaos 2` | Three breaches, which were [the audit's own](bug-audit-expects-a-stranded-job-to-wait.md). Its scenarios of hundreds of processes were not played. |
+| `tools/slow-grid`, on 32 cores | All held, with 18 maps. It was not repeated on four. |
+| The 23 planted bugs, some at `24f6556` | All were caught. For the last twelve, checking stopped at the first catch. |
+| Eight reproducers that need the whole host | Seven held. One puts 575 processes on two cores, and [can no longer be set up](cost-of-the-fixes.md) there. On four it held. |
+| `make run` on a fresh clone | 1.08 of the bound, with no wrong result or conflict |
+| Spin | The models are unchanged, and only the cases of `make test` ran again. The two largest searches above have never ended. |

@@ -55,6 +55,7 @@ And at `2454cda`, on a noisier one still:
 ## Memory and availability
 
 - A leader has seven threads for three.
+- On very crowded cores a job begins more slowly. With 575 processes on two, `24e4f93` made 14 sums in the first 27 s (one run), and later versions under 3 (six runs). That was not traced to a fix.
 - A blocking call [copies both its buffers](bug-exception-destroys-a-buffer.md) if the program has several threads, other than OpenMP's idle ones, and is refused if there is no memory for that. **The promise of a fixed window (L6) did not allow that.**
 - A throw while a custom operation's call is open [takes a snapshot of the process](bug-exception-destroys-a-table.md), which L6 did not allow either. A rank whose operation cannot run there is evicted.
 - A rank's custom operations [take turns](bug-operations-share-scratch-space.md), however long one takes.
