@@ -16,7 +16,7 @@ endif()
 
 # Gains reports of bad memory use, undefined behaviour or races. Off because it slows the code, by
 # how much was not measured. Turn it on to test, as `make sanitize` and `make races` do. See
-# journal/careless-programs.md.
+# journal/measurements/careless-programs.md.
 set(GRIDCAST_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 option(GRIDCAST_TESTS "Build the tests" ON)
 

@@ -204,7 +204,7 @@ GRIDCAST_NODISCARD gridcast_status gridcast_start(gridcast_comm* comm, const gri
 /* This one uses the buffers where they lie. However the program ends, it must not free them, or
  * leave their scope, before the request. That risk is why gridcast_start() copies. Use this for
  * long calls, or where memory is short: a sum of 16 MiB over loopback TCP took 20.4 ms against
- * 26.8. See journal/endings.md. */
+ * 26.8. See journal/decisions/endings.md. */
 GRIDCAST_NODISCARD gridcast_status gridcast_start_zero_copy(gridcast_comm* comm,
                                                             const gridcast_call* call,
                                                             gridcast_request** request);

@@ -126,7 +126,7 @@ struct Call {
   // call, or others may get wrong results.
   // It is off for that risk. A request's sum of 16 MiB over loopback TCP took 20.4 ms with it and
   // 26.8 without, and at 64 KiB it gained about 1% at most. Turn it on for long calls whose buffers
-  // are never freed, or where memory is short. See journal/endings.md.
+  // are never freed, or where memory is short. See journal/decisions/endings.md.
   bool zero_copy = false;
 };
 

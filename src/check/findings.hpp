@@ -5,7 +5,7 @@
 
 namespace gridcast::check {
 
-// docs/cluster.md lists these thresholds, and journal/check.md says where they come from.
+// docs/cluster.md lists these thresholds, and journal/decisions/check.md says where they come from.
 inline constexpr double kSlowShare = 0.5;    // Of the median of like paths.
 inline constexpr double kMostStolen = 0.10;  // Of a machine's CPU time.
 inline constexpr double kMostLate = 0.10;    // Of a machine's wake-ups.

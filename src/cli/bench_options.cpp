@@ -134,7 +134,7 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
   add_workload_options(command, options);
   // Gains the links' own times on any machine, within 10% of real ones where the links set those.
   // Off because it charges nothing for CPU, and is far out where that is the limit. Turn it on with
-  // few cores, or for times that repeat exactly. See journal/figures-measured.md.
+  // few cores, or for times that repeat exactly. See journal/measurements/figures-measured.md.
   command.add_flag("--simulate", options.simulate, "Run on a virtual clock, in one process.");
   add_noise_options(command, options);
   command.add_option("--json", options.json, "Write the result here.")->type_name("FILE");
@@ -148,7 +148,7 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
   options.job.fixed_addresses = true;
   // Gains the usual defence against attack. Off because the main job then took 71.0 CPU seconds a
   // timestep against 64.7. Turn it on where untrusted users share the machine, or to time ranks as
-  // `run` starts them. See journal/cpu-per-packet.md.
+  // `run` starts them. See journal/decisions/cpu-per-packet.md.
   command
       .add_flag_callback(
           "--randomize-addresses", [&] { options.job.fixed_addresses = false; },

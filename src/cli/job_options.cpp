@@ -149,7 +149,7 @@ void add_job_options(CLI::App& command, launch::JobSpec& job) {
       ->envname("GRIDCAST_STATE");
   // Gains a dead node's place back. What that saves was not measured. Off because a program that
   // starts again must catch up with the others. Turn it on for one that heeds rejoined(). See
-  // journal/bug-death-with-zero-stops-restarts.md.
+  // journal/bugs/death-with-zero-stops-restarts.md.
   command.add_option("--restarts", job.restarts, "Restart each node that dies, this many times.")
       ->check(CLI::NonNegativeNumber);
   add_cluster_options(command, job.cluster);
@@ -191,7 +191,7 @@ void add_random_fault_options(CLI::App& command, RandomFaultOptions& options) {
     }
   };
   // Gains a rehearsal of faults, and no speed, so there is no figure. Off because it harms the job.
-  // Turn it on to test that a program survives. See journal/checking.md.
+  // Turn it on to test that a program survives. See journal/measurements/checking.md.
   CLI::Option* seed = command
                           .add_option_function<std::uint64_t>("--random-faults", read_seed,
                                                               "Strike a survivable mix of faults.")

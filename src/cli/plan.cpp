@@ -167,7 +167,8 @@ Action define_plan(CLI::App& command) {
   command.get_option("--algorithm")->description("NAME or OP=NAME, instead of the cheapest.");
   command.get_option("--grid")->default_str("8x8");
   // Gains the plans that a machine without routers would run, and no speed. Off because the
-  // emulated machine has routers. Turn it on to plan for real wiring. See journal/forwarding.md.
+  // emulated machine has routers. Turn it on to plan for real wiring. See
+  // journal/decisions/forwarding.md.
   command.add_flag_callback(
       "--real-links", [options] { options->job.settings["forwarding"] = "port"; },
       "The same as --forwarding port.");

@@ -249,7 +249,7 @@ Action define_run(CLI::App& command) {
   command.add_flag("--no-labels", options->unlabelled, "Do not put [RANK] before each line.");
   // Gains an end at the first failure, as under mpirun. Off because the other ranks can go on
   // without a dead one. Turn it on for a program that cannot. The time saved was not measured. See
-  // journal/bug-fail-fast-ignores-a-death-with-zero.md.
+  // journal/bugs/fail-fast-ignores-a-death-with-zero.md.
   command.add_flag("--fail-fast", options->job.fail_fast, "End the job once any rank fails.");
   const auto point_to_grid = [](const std::string& /*count*/) {
     throw std::invalid_argument("the grid sets the number of ranks: for 6, use --grid 2x3");

@@ -59,7 +59,7 @@ bool lost_all_members(const engine::Opened& opened) {
 }
 
 // A failing rank lets go of a child along with its parent, which is then no more closed than if the
-// rank had been killed. The whole rule is in journal/bug-reopen-passes-over-what-was-unwound.md.
+// rank had been killed. The whole rule is in journal/bugs/reopen-passes-over-what-was-unwound.md.
 bool world_stands_in(const engine::Opened& parent, const engine::Opened& child) {
   return parent.will_close || (parent.is_let_go && !child.is_let_go);
 }

@@ -15,7 +15,7 @@
 // 3. From the throw on, each use is also made in the snapshot, and its result stands only if both
 //    give the same bits. If they differ, or the snapshot gives no answer, the incarnation is ended.
 //
-// journal/bug-exception-destroys-a-table.md says why no more can be done.
+// journal/bugs/exception-destroys-a-table.md says why no more can be done.
 #pragma once
 
 #include <memory>

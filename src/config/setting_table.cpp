@@ -144,7 +144,7 @@ void read_transport(Settings& into, Text text) {
 }
 
 void read_path_window(Settings& into, Text text) {
-  // Measured between virtual machines: journal/between-machines.md.
+  // Measured between virtual machines: journal/decisions/between-machines.md.
   constexpr double kUsualBytes = 2e6;
   constexpr double kUsualSeconds = 0.016;
   if (text == "auto") {
@@ -233,7 +233,7 @@ constexpr std::array kTable = std::to_array<Setting>({
     // Gains secrecy: frames are otherwise only authenticated, and can be read on the wire. Off for
     // its CPU, 63 ms of a core a node in each timestep against 14, which took the main job over TCP
     // from 1.46 of its bound to 1.76 on a full machine. Turn it on where others can read the
-    // network. See journal/signing.md.
+    // network. See journal/decisions/signing.md.
     {"encrypt", "false",
      "Whether to encrypt what neighbours send over TCP. It is always authenticated.",
      [](Settings& into, Text text) { into.encrypt = parse_switch(text); }},
@@ -262,14 +262,15 @@ constexpr std::array kTable = std::to_array<Setting>({
      read_log},
     // Gains a recording of the last 16,384 calls instead of 128, even of a job that ends well. Off
     // because every node would hold and write that much. Its cost was not measured, and the short
-    // recording's was within the noise. Turn it on to study a slow job. See journal/blame.md.
+    // recording's was within the noise. Turn it on to study a slow job. See
+    // journal/decisions/blame.md.
     {"trace", "false",
      "Whether to keep a long flight recording, and save it even if all goes well.",
      [](Settings& into, Text text) { into.trace = parse_switch(text); }},
     // Gains a list of the calls that the drop-in carried and left. Off because it adds to the
     // program's output, and must be gathered in MPI_Finalize: five of the launcher's barriers under
     // MPICH instead of two. That time was not measured. Turn it on to learn whether a program gains
-    // from the drop-in. See journal/bug-mpich-hangs-in-finalize.md.
+    // from the drop-in. See journal/bugs/mpich-hangs-in-finalize.md.
     {"summary", "false", "Whether the MPI drop-in says, at the end, which calls it carried.",
      [](Settings& into, Text text) { into.summary = parse_switch(text); }},
     {"threshold", "auto",
@@ -278,7 +279,8 @@ constexpr std::array kTable = std::to_array<Setting>({
        if (text != "auto") into.threshold = parse_size(text);
      }},
     // These three gain faults on demand, and no speed, so there is no figure. Off because they harm
-    // the job. Turn them on only to test it. See journal/striking-links.md and journal/checking.md.
+    // the job. Turn them on only to test it. See journal/decisions/striking-links.md and
+    // journal/measurements/checking.md.
     {"silent-cut", "", "For tests: links that lose all packets, as 0-1, or one way, as 0>1.",
      read_silent_cut},
     {"impair", "",

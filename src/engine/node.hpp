@@ -38,7 +38,7 @@ struct NodeConfig {
   // For a driver whose wake-ups cost CPU: what is in no hurry waits for one that is near.
   // That took the main job's sum from 36 CPU seconds to 31.7, and its timestep from 71.3 to 68.6.
   // Off so that the simulator's figures are the schedule's. Turn it on for real processes, as the
-  // runtime does. See journal/cpu-per-packet.md.
+  // runtime does. See journal/decisions/cpu-per-packet.md.
   bool merges_wake_ups = false;
   std::uint64_t nonce = 0;  // Random, and new for every process.
   std::shared_ptr<RankMapCache> rank_maps = make_rank_map_cache();

@@ -30,7 +30,8 @@ class Placement {
     return blocks(shape, 1, shape.columns);
   }
   // As the launcher shares nodes out. Long collectives move nearly all their bytes along rows, so a
-  // machine gets whole rows where the numbers allow. journal/placement.md has the figures.
+  // machine gets whole rows where the numbers allow. journal/decisions/placement.md has the
+  // figures.
   static Placement spread(const Shape& shape, std::size_t machines);
 
   Placement at_rate(double bytes_per_second) const;

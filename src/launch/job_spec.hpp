@@ -34,7 +34,7 @@ struct JobSpec {
   // then share its branch predictions too, which saves a tenth of the CPU.
   // The main job took 64.7 CPU seconds a timestep against 71.0. Off because it weakens a user's
   // program against attack. Turn it on only for our own ranks, as `bench` does. See
-  // journal/cpu-per-packet.md.
+  // journal/decisions/cpu-per-packet.md.
   bool fixed_addresses = false;
   // Whether standard output is a terminal, to which programs write each line at once.
   // That gains prompt lines, which was not measured and has no journal entry of its own. Off
@@ -43,13 +43,13 @@ struct JobSpec {
   // Whether the launcher may take over this process's standard streams (launch/spool.hpp).
   // That gains whole output behind a slow reader, and no speed was measured. Off because the
   // streams belong to whoever embeds a launcher, such as a test. Turn it on in a command, as ours
-  // do. See journal/bug-slow-reader-loses-output.md.
+  // do. See journal/bugs/slow-reader-loses-output.md.
   bool spools_output = false;
   int restarts = 0;  // How often each node is restarted if it dies by itself.
   // Gains an end at the first failure, as under mpirun. Off because the other ranks can go on
   // without a dead one. Turn it on for a program that cannot. The time saved was not measured. See
-  // journal/bug-fail-fast-ignores-a-death-with-zero.md, and journal/stranded-jobs.md for when a job
-  // is ended without it.
+  // journal/bugs/fail-fast-ignores-a-death-with-zero.md, and journal/decisions/stranded-jobs.md for
+  // when a job is ended without it.
   bool fail_fast = false;
 };
 

@@ -24,7 +24,7 @@ struct Timeouts {
   // endless. Nobody waits for a first map that lacks only nodes which are gone.
   // That gains a failure after three suspicion timeouts, where the drop-in waited for a year. Off
   // because other jobs' nodes may be restarted. Turn it on only where none can be, as a job on
-  // standby does. See journal/bug-mpi-waits-a-year-after-deaths.md.
+  // standby does. See journal/bugs/mpi-waits-a-year-after-deaths.md.
   bool deaths_are_final = false;
   // For a map that admits the node.
   Duration start = std::chrono::seconds(120);

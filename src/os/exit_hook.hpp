@@ -14,8 +14,8 @@
 // too.
 //
 // So this changes one instruction of each, in this process's own copy. Open MPI and UCX rewrite
-// munmap() for the same reason: to hear that a buffer is about to go. journal/endings.md has the
-// options.
+// munmap() for the same reason: to hear that a buffer is about to go. journal/decisions/endings.md
+// has the options.
 #pragma once
 
 namespace gridcast::os {

@@ -22,7 +22,7 @@ struct Algorithm {
   void (*write)(Plan&) = nullptr;
   // Gains an algorithm to compare with, which no job gets by surprise. Off so that the cheapest is
   // chosen. Turn it on for a foil, or for one that is too slow to plan: `naive` and `direct` give
-  // their figures. See journal/form-of-plans.md.
+  // their figures. See journal/decisions/form-of-plans.md.
   bool only_when_asked = false;
   // Where this holds, only an algorithm that is asked for is chosen instead. It is for costs that
   // rivals cannot see, such as what their relays do to other communicators.

@@ -1,6 +1,6 @@
 // A rank's custom operations take turns, in the order in which they come, since they may share
 // state. A turn lasts however long the use takes: whoever overtook it could find that state half
-// changed (journal/bug-operations-share-scratch-space.md).
+// changed (journal/bugs/operations-share-scratch-space.md).
 #pragma once
 
 #include <condition_variable>

@@ -38,7 +38,7 @@ struct Setup {
   // much later. For any that it makes by itself, and not through its Host, it stands still.
   Duration planning_step{};
   // Gains no speed here. Off so that figures are the schedule's. Turn it on in tests that should
-  // wake as real nodes do. See journal/cpu-per-packet.md.
+  // wake as real nodes do. See journal/decisions/cpu-per-packet.md.
   bool merges_wake_ups = false;  // As real nodes do. See engine::NodeConfig.
 
   std::uint64_t seed = 0;

@@ -8,9 +8,9 @@
 namespace gridcast::transport {
 namespace {
 
-// OpenSSL rather than libsodium, because its Poly1305 is three times as fast (journal/signing.md).
-// Gridcast links a private copy. That copy must not read the machine's configuration, and must not
-// clean up at exit, when the progress thread still sends.
+// OpenSSL rather than libsodium, because its Poly1305 is three times as fast
+// (journal/decisions/signing.md). Gridcast links a private copy. That copy must not read the
+// machine's configuration, and must not clean up at exit, when the progress thread still sends.
 const EVP_CIPHER* algorithm() {
   static const EVP_CIPHER* const fetched = [] {
     OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);

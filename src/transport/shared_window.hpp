@@ -1,5 +1,5 @@
 // One congestion window for all the links from this machine to another, as in the Congestion
-// Manager (RFC 3124). journal/between-machines.md has the measurements.
+// Manager (RFC 3124). journal/decisions/between-machines.md has the measurements.
 //
 // With a row of nodes on each machine, 32 TCP connections share the path to the next machine. Each
 // is mostly idle, so it learns nothing about the others, and they all send at the same moments.

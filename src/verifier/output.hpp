@@ -26,7 +26,8 @@ class Output {
   void split_at(std::size_t offset);
   void join_to_previous(std::size_t at);
 
-  // Disjoint and ascending. For most plans a vector is quicker than a tree: journal/verifier.md.
+  // Disjoint and ascending. For most plans a vector is quicker than a tree:
+  // journal/decisions/verifier.md.
   std::vector<Written> written_;
 };
 

@@ -37,7 +37,8 @@ struct Script {
   std::vector<WorkloadStep> steps;
   std::vector<std::uint32_t> announced;  // Timesteps whose beginning sets off a fault. Ascending.
   // Gains a record of every call for check-history. Off for its memory and disk, which were not
-  // measured. Turn it on, with --history, in tests under faults. See journal/checking.md.
+  // measured. Turn it on, with --history, in tests under faults. See
+  // journal/measurements/checking.md.
   bool keeps_history = false;
   bool measures_delays = false;  // Not where the readings would be a noticeable part of the time.
   bool steps_apart = false;

@@ -57,7 +57,7 @@ struct WorkloadStep {
   Duration time{};
   // Gains a rehearsal of a call with one buffer, and no speed: a sum of 128 MB took 1.03 of its
   // bound either way. Off because the library must then copy the input. Turn it on where the real
-  // program calls so. See journal/in-place-calls.md.
+  // program calls so. See journal/decisions/in-place-calls.md.
   bool in_place = false;
 
   std::size_t element() const { return type == Type::f64 || type == Type::i64 ? 8 : 4; }

@@ -1,5 +1,5 @@
-// Each of these failed once. journal/checking.md tells how. They sweep over moments, so that they
-// go on meeting their bug when the timing of the core changes.
+// Each of these failed once. journal/measurements/checking.md tells how. They sweep over moments,
+// so that they go on meeting their bug when the timing of the core changes.
 #include "scenario.hpp"
 
 namespace gridcast::faults {

@@ -12,7 +12,8 @@ using observe::counted;
 using observe::short_size;
 using observe::short_time;
 
-// Work in hand makes up for most of a node's lateness. journal/missed-windows.md has the figures.
+// Work in hand makes up for most of a node's lateness. journal/decisions/missed-windows.md has the
+// figures.
 constexpr int kLatenessForEachLoss = 3;
 
 std::string percent(double share) { return fmt::format("{:.0f}%", 100 * share); }

@@ -380,7 +380,7 @@ contains
   ! the request has given an outcome. One that this rank lacks is left out. With `zero_copy` the
   ! request uses them where they lie, so they must not be local to a routine that might return first.
   ! It is off for that risk. Turn it on for long calls, or where memory is short: in C++ a sum of 16
-  ! MiB over loopback TCP took 20.4 ms against 26.8. See journal/endings.md.
+  ! MiB over loopback TCP took 20.4 ms against 26.8. See journal/decisions/endings.md.
   subroutine start(comm, collective, request, input, output, op, root, counts, outcome, zero_copy)
     class(gridcast_comm), intent(in) :: comm
     integer, intent(in) :: collective

@@ -1,5 +1,5 @@
-// Which calls Gridcast takes: those that it runs faster than the host. journal/taking-calls.md has
-// the measurements.
+// Which calls Gridcast takes: those that it runs faster than the host.
+// journal/decisions/taking-calls.md has the measurements.
 //
 // The rule sees only the settings, a communicator's members, and what MPI requires to be the same
 // in all ranks' calls. So all ranks choose alike, and so does every run. It never looks at a clock.

@@ -27,16 +27,17 @@ void write(Plan& plan) {
 }  // namespace
 
 Algorithm direct_algorithm() {
-  return {.name = "direct",
-          .collectives = {Collective::scatter},
-          .summary = "from the root straight to each owner, over borrowed links",
-          .cost = cost,
-          .write = write,
-          // Off unless asked for, since it took 30 to 50 ms to plan on 32x32 against the spanning
-          // tree's 0.4, and 1.011 of the bound against 1.005 (journal/form-of-plans.md). It would
-          // win a sixth of the chooser's misses (journal/model-of-load.md). Turn it on, with
-          // scatter=direct, where `gridcast plan` predicts a gain that repays the planning.
-          .only_when_asked = true};
+  return {
+      .name = "direct",
+      .collectives = {Collective::scatter},
+      .summary = "from the root straight to each owner, over borrowed links",
+      .cost = cost,
+      .write = write,
+      // Off unless asked for, since it took 30 to 50 ms to plan on 32x32 against the spanning
+      // tree's 0.4, and 1.011 of the bound against 1.005 (journal/decisions/form-of-plans.md). It
+      // would win a sixth of the chooser's misses (journal/decisions/model-of-load.md). Turn it on,
+      // with scatter=direct, where `gridcast plan` predicts a gain that repays the planning.
+      .only_when_asked = true};
 }
 
 }  // namespace gridcast::plan

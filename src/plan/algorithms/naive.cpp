@@ -67,7 +67,7 @@ Algorithm naive_algorithm() {
           .write = write,
           // Off unless asked for, since it gains nothing but a comparison: it took 61.9 times the
           // bound, with 853,245 conflicts. Turn it on, with broadcast=naive, to show what conflicts
-          // cost. See journal/figures-measured.md.
+          // cost. See journal/measurements/figures-measured.md.
           .only_when_asked = true};
 }
 

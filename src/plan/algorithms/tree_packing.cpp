@@ -32,7 +32,7 @@ const Packing& packing_for(const PlanContext& context, const Problem& problem) {
 // The depth and the queue. At a fork, a sum waits for the packets of both children. All trees cross
 // at every port, so a packet also finds those of other trees ahead of it. With two trips, some of
 // that wait is spent on the other one. The figures are fitted to the simulator (see
-// journal/model-of-load.md).
+// journal/decisions/model-of-load.md).
 std::pair<double, double> packets_a_hop(Collective collective, double trees) {
   switch (collective) {
     case Collective::broadcast:

@@ -1,24 +1,0 @@
-# A finished job waited for `start-timeout` (open in part)
-
-**How it showed.** Independent testers saw it if a machine came back too late, if a rank skipped a second `join()`, or if one rank of a restarted node died before joining. Each now has a test that brings it about.
-
-**Cause.** The launcher ends a job whose nodes all wait to join, and are too few for a first map. It did not once a rank had finished, since a restarted latecomer is no failure, and is ended in another way.
-But that other way passes over nodes that their launcher has started only once.
-
-**Fix.** That check stays on while the launcher runs such a node, unless a rank of it is in the job or was evicted. As ever, every node that runs anywhere must answer, again and again, that it waits to join. So no rank is ended that is saving its results.
-
-**Tests.** `jobs.WaitingToJoinAFinishedJob.a_machine_that_came_back_too_late_is_ended` and `so_are_ranks_that_wait_in_a_second_join_for_one_that_has_finished` hang without the fix.
-
-**Cost.** Those ranks get SIGTERM within seconds, and the job fails, where they got a `JoinError` after `start-timeout`, which a program could have caught.
-
-At first it also [ended a sound, smaller job](bug-smaller-second-job-is-ended-as-it-joins.md), and could [give a wrong exit code](bug-finished-jobs-joiners-blame-a-mended-crash.md).
-
-**Still open.** A node answers no question until all its ranks have called `join()`. If one has ended instead, the others wait for `start-timeout`, and so does the job.
-`so_they_are_if_its_node_has_other_ranks` and `so_is_a_restarted_rank_whose_nodes_other_rank_died_before_joining` are expected to fail.
-
-Ending such ranks by their notes was considered, and not written. One that is inside `join()` has the same notes as one that waits to leave, which must not be killed, and under `mpirun` or `srun` the rank that has ended may be
-another launcher's. A fix seems possible, with a new note that launchers pass on.
-
-An independent tester found two more such waits, where a wrapper starts a program after one that was killed, or evicted. The earlier one's note is still there, so the rank passes for one that is in the job, or was evicted.
-`jobs.ProgramsInTurn.one_that_its_wrapper_runs_again_does_not_wait_for_a_finished_job` shows the first, and is expected to fail. Taking those notes as `join()` begins might mend both. It was not tried:
-they also decide how a rank's end is judged, and whether it is restarted.

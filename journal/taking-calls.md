@@ -1,88 +1,0 @@
-# Which calls the MPI drop-in takes
-
-The [first drop-in](mpi-drop-in.md) took every collective. On a 4x4 kernel grid that made GPAW 2.4 times as
-fast, but CP2K lost a third, and an ocean model with many tiny sums ran 4.7 times slower. A pause of 5 s
-ended a job that plain MPI finished. [docs/mpi.md](../docs/mpi.md) has the present figures, and
-[results/mpi-drop-in](../results/mpi-drop-in) the raw ones. [starting-nodes-late.md](starting-nodes-late.md) has what a program
-pays that takes nothing. Unless it says otherwise, all below was timed
-alternately on an idle virtual machine of 32 EPYC cores, at 1 Gbit/s.
-
-## The rule
-
-| option | |
-| --- | --- |
-| Time both sides during the run, and keep the faster | Not built. The choice, and so a sum's bits, would differ from run to run. |
-| 256 KiB for everything | Loses: a sum of that length takes 1.36 of Open MPI's time on 4x4, and on 8x8 one of 512 KiB takes 1.31. |
-| 64 KiB for each node along the grid's longer side, and twice that for a sum | Read from [a sweep](../results/mpi-drop-in/thresholds.txt) that lacked MPICH on 8x8. There a broadcast of 1 MiB takes 1.58 of MPICH's time, and a sum 1.16. |
-| A length for each node of the communicator | Not built. It fits 4x4 and 8x8, but only since 64 ranks crowd 32 cores, and would leave 24 MB to the host on 32x32. |
-| **128 KiB times rows plus columns, and a quarter of that for Open MPI's broadcast** | At the threshold itself on 8x8, 0.20 to 0.93 of the host's time. |
-
-Gridcast has a fixed cost that grows with the way across the grid: its pipelines must fill, and its commit crosses it. On 8x8
-that is 11 ms for a broadcast and 20 for a sum. It must be made up from the bytes that the host sends and Gridcast does not.
-**Wrong guess: the hosts are alike.** For 8 MiB on 8x8, Open MPI's broadcast takes 1.2 s and MPICH's 0.22, though their sums take the same.
-The rule is no finer than that, so it leaves some gains to the host, such as a sum of 1 MiB on a row of eight (0.55).
-
-A user-defined operation runs on the calling thread, since it may use that thread's variables or call MPI. The
-hand-over at every step made a 1 MiB sum on 8x8 take 1.78, and one of 4 MiB 1.15. Hence a threshold
-four times as high, where it takes 0.59.
-
-Gathers and scatters are bound by the root's port under either library, and took 1.1 of the host's time. Sums over
-interleaved ranks took 1.3 to 1.4. Both stay with the host.
-
-**Lengths that disagree across the threshold.** Asking the other ranks would cost every short call a collective.
-Instead each taken call is signed with the number of calls that its communicator has left to the host.
-`src/bindings/mpi/twins.hpp` has the argument.
-
-## Waiting without starving the host
-
-A rank that waits must poll the host, or a message to it waits too. These are Open MPI on 4x4, as ratios to the host alone.
-
-| option | a sum of 256 KiB | of 2 MiB | `MPI_Ssend` to a waiting rank |
-| --- | --- | --- | --- |
-| Drive the node, and poll every 4 ms | 1.01 | 0.51 | 27 |
-| Spin on `test()` and the host, and yield | 3.12 | 0.66 | 1.0 |
-| Drive the node for 3 us, poll, and yield | 2.24 | 0.56 | 1.7 |
-| Drive it for 150 us, and poll | 1.86 | 0.53 | 2.4 |
-| Drive it for 50 us, and poll | 1.77 | 0.54 | 1.6 |
-| the same, with short scheduler slices | 1.86 | 0.53 | 1.7 |
-| the same, polling only every 200th time | 1.75 | 0.50 | 237 |
-| **50 us, with no sleep after the time is up** | 1.36 | 0.50 | 1.7 |
-
-**Wrong guess: wait as the hosts do, by spinning.** That leaves the node's work to the progress thread, which is
-far slower at it than a waiting thread that drives the node itself. Two more guesses, that the scheduler's slices
-or the poll itself cost the rest, are the two rows that changed nothing. Half of the rest was a bug: a timed wait
-went on to a condition variable with a time just past, and the kernel sleeps for the timer slack all the same.
-
-A node's local ranks deadlocked on a user-defined operation: `test()` waited for a lock, whose holder waited
-for the testing thread to run the operation. The differential test with two ranks a node found that.
-
-## Communicators that are free until used
-
-The first drop-in split at once, because a split needs all of the parent's ranks and a child's first call has only
-its own. `subgroup()` needs only the members, who derive the same name from the parent's, so `MPI_Comm_dup` sends
-nothing. It also serves `MPI_Comm_create_group`, which no split can. The price is that until its first call
-has met, nothing finds a member that leaves instead ([limits](../docs/promises.md#limits)).
-
-**Wrong guess: only duplicates inherit attributes.** Open MPI copies them in `MPI_Comm_create_group` too. Its members
-then counted one child more than the parent's other ranks, and all hung in the next communicator, under two names.
-
-A node used to visit every communicator each time it woke. It now visits those with a call. On a busy machine, 4,000 idle
-communicators took a barrier on 2x2 from 207 us to 738, and now take it from 192 to 211.
-
-## Silent ranks
-
-A suspicion timeout of a year would also have kept silent links in the map, and named nobody. So links are
-judged as before, and only the leader of a recovery changes: with `evict-silent` off it names the missing node, and
-proposes no map without it. Waiting cannot break agreement. A killed process still closes its sockets and is left out.
-
-## What is left
-
-- MPICH 4.0 over UCX's TCP often hangs in `MPI_Finalize`, with or without the drop-in. The benchmark notes each time.
-- Polling the host costs a taken call of 1 MiB on 8x8 up to a quarter of its time, against polling every 4 ms, and one of
-  4 MiB 6%.
-- A message to a waiting rank took 1.9 and 2.2 times as long on 8x8, where 64 ranks wake in turn on 32 cores. Spinning and
-  a pause of 3 us are the two cures above, and both cost the taken calls more than that.
-- The rule cannot see a machine that is short of CPU, where Gridcast suffers more than the host. At a load of 118 on 32 cores,
-  a sum of 64 MiB took 1.52 of Open MPI's time, and 3.0 with the program's own operation. Idle, they take 0.49 and 0.53.
-- The thresholds were measured at one speed, on grids of up to 8x8 that share one machine's cores. Beyond that they
-  are extrapolated.
