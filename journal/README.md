@@ -97,7 +97,7 @@ Every entry has a line here.
 
 ## Bugs
 
-One that is marked **open** is so in whole or in part, and is among the [known issues](../README.md#known-issues).
+One that is marked **open** is so in whole or in part, and is among the [known issues](../docs/known-issues.md).
 
 - [Failures that nothing explains](bugs/unsettled.md)
 

@@ -17,7 +17,7 @@ The list has dropped nothing since it was saved, and has gained nine promises. T
 succeed, and M15 no longer lets ranks wait for a stopped leader. L6 stands as it was, though [the documents](../../docs/promises.md) now make two exceptions to it.
 
 *Held* means that no breach showed in what was tried, and proves no more. *Broken* names the tests of the README's
-[known issues](../../README.md#known-issues), without `jobs.`. Unless it says "seen", this check did not itself run that case.
+[known issues](../../docs/known-issues.md), without `jobs.`. Unless it says "seen", this check did not itself run that case.
 Every entry that the list had at `329e123` is here. A *set piece* is one scripted job or a few. A *reproducer* is the case that first showed an earlier bug.
 
 | promise | verdict | evidence |
@@ -245,7 +245,7 @@ Someone who wrote none of the code or the checker repeated the check, with fresh
 | `4f6633c` | 21, from 8 families | 29,044 | 569 | 10 set pieces, mostly of the launcher and of restarts, which held |
 | `6496c7d`, with one more change to the header | 3 of `operations` | 7,847 | 59 | `differing_functions`, which held |
 
-Three promises are still broken, each by a [known issue](../../README.md#known-issues). Their set pieces were not run again on the later commits.
+Three promises are still broken, each by a [known issue](../../docs/known-issues.md). Their set pieces were not run again on the later commits.
 
 - **M12**, in `lower_half_restarted`: no sum in 25 s after [exactly half of the nodes, with the lowest](../bugs/half-the-nodes-restart.md), were killed and restarted.
 - **L6**, in `copies_beside_a_thread`: a blocking sum of 61 MiB took 127 more, for [its copies of both buffers](../bugs/exception-destroys-a-buffer.md).

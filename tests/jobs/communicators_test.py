@@ -4,6 +4,31 @@ import signal
 from harness import CannotRun, JobTest, known_issue, main, unsanitized, wait_until
 
 
+# journal/bugs/reopen-unwinding-with-a-call-open-closes-for-good.md
+older_communicator_reopened = known_issue(
+    "wrong result",
+    trigger="Two communicators share a name, and a failing rank still calls or waits, as in a "
+            "destructor or on another thread.",
+    effect="After its restart, `reopen()` may give the older.",
+    way_round="Give each its own name.")
+
+# journal/bugs/handlers-return-makes-an-orphan.md
+unwound_communicator_hangs_the_job = known_issue(
+    "hang or refusal",
+    trigger="A caught exception destroys a communicator that the others are calling on, while "
+            "another thread waits for a later call.",
+    effect="The job hangs.",
+    way_round="Declare it outside the `try`.")
+
+# journal/bugs/handlers-return-makes-an-orphan.md
+unwound_communicator_counts_as_open = known_issue(
+    "lost job or node",
+    trigger="A rank comes back while the others have made no call since a caught exception "
+            "destroyed a communicator.",
+    effect="`reopen()` can give that one, or miss its children. The job may hang.",
+    way_round="Give each its own name.")
+
+
 class Communicators(JobTest):
     def test_of_two_threads_that_open_one_subgroup_one_is_refused(self):
         job = self.launch("--grid", "2x2", "--", self.program("finding_communicators"), "two_threads")
@@ -46,7 +71,12 @@ class Communicators(JobTest):
         for scene in "alone", "at_once", "nested", "two_nodes":
             self.assertEqual(self.kept_after_rejoins(scene), 0, scene)
 
-    @known_issue
+    # journal/bugs/lost-ranks-communicators-pile-up.md
+    @known_issue(
+        "memory",
+        trigger="Communicators keep losing all their members, and each has a new name.",
+        effect="Each is kept, at times with its closed parent, and slows every recovery.",
+        way_round="Reopen and drop them, or use the same name and ranks again.")
     def test_nor_do_those_that_each_have_a_name_of_their_own(self):
         self.assertEqual(self.kept_after_rejoins("own_names"), 0)
 
@@ -75,7 +105,13 @@ class Communicators(JobTest):
                 output = self.after_unwinding(scene)
                 self.assertEqual(output.count(f"size {size}"), ranks, output)
 
-    @known_issue
+    # journal/bugs/reopen-passes-over-what-was-unwound.md
+    @known_issue(
+        "wrong result",
+        trigger="Two communicators share a name, and a failing member destroys the later one just "
+                "as a rank comes back.",
+        effect="`reopen()` gives the older.",
+        way_round="Give each its own name.")
     def test_it_does_so_while_a_member_that_has_unwound_it_is_yet_to_die(self):
         self.assertIn("size 2", self.after_unwinding("still_failing"))
 
@@ -92,7 +128,7 @@ class Communicators(JobTest):
         job = self.ranks([self.program("unwound_namesake"), "throws_in_a_fork"], "3x3").start()
         self.assertIn("size 1", self.assertEnds(job[8]))
 
-    @known_issue
+    @older_communicator_reopened
     def test_nor_does_one_whose_destructors_make_a_call(self):
         self.assertIn("size 1", self.after_unwinding("calls_as_it_unwinds"))
 
@@ -101,13 +137,13 @@ class Communicators(JobTest):
             with self.subTest(scene):
                 self.assertIn("mismatch", self.after_unwinding(scene))
 
-    @known_issue
+    @unwound_communicator_hangs_the_job
     def test_so_does_one_whose_other_thread_is_waiting_already(self):
         job = self.launch("--grid", "3x3", "--", self.program("unwound_namesake"), "catches_beside_a_wait")
         job.must_say("[8] caught")
         self.assertIn("mismatch", self.assertEnds(job, seconds=5))
 
-    @known_issue
+    @unwound_communicator_hangs_the_job
     def test_so_does_one_that_destroys_it_plainly_after_a_catch_beside_such_a_thread(self):
         job = self.launch("--grid", "3x3", "--", self.program("unwound_namesake"), "closes_after_a_catch_beside_a_wait")
         job.must_say("[8] caught")
@@ -116,15 +152,15 @@ class Communicators(JobTest):
     def test_a_rank_that_fails_while_its_other_thread_waits_closes_nothing(self):
         self.assertIn("size 1", self.after_unwinding("fails_beside_a_wait"))
 
-    @known_issue
+    @older_communicator_reopened
     def test_nor_does_one_that_fails_without_an_exception_beside_that_thread(self):
         self.assertIn("size 1", self.after_a_catch("returns_beside_a_wait"))
 
-    @known_issue
+    @older_communicator_reopened
     def test_nor_does_one_whose_other_thread_polls(self):
         self.assertIn("size 1", self.after_a_catch("fails_beside_a_poll"))
 
-    @known_issue
+    @older_communicator_reopened
     def test_nor_does_one_whose_other_thread_makes_a_call(self):
         self.assertIn("size 1", self.after_a_catch("fails_beside_a_call"))
 
@@ -137,15 +173,15 @@ class Communicators(JobTest):
         except AssertionError as failure:
             raise CannotRun(failure)
 
-    @known_issue
+    @unwound_communicator_counts_as_open
     def test_reopen_passes_over_a_namesake_that_all_have_unwound_and_survived(self):
         self.assertIn("size 9", self.after_a_catch("caught_namesake"))
 
-    @known_issue
+    @unwound_communicator_counts_as_open
     def test_it_passes_over_one_that_all_have_closed_after_such_an_exception(self):
         self.assertIn("size 9", self.after_a_catch("closed_after_a_catch"))
 
-    @known_issue
+    @unwound_communicator_counts_as_open
     def test_it_finds_the_child_of_such_a_parent(self):
         self.assertIn("size 9", self.after_a_catch("caught_parent"))
 
@@ -196,18 +232,35 @@ class Communicators(JobTest):
         (self.folder / "go").touch()
         self.assertEqual(self.assertEnds(job).count("got none"), 4, job.output())
 
-    @known_issue
+    # journal/bugs/subgroup-hung.md
+    @known_issue(
+        "hang or refusal",
+        trigger="Members give `subgroup()` different names or ranks, and one has another thread "
+                "or an open custom operation.",
+        effect="They wait for each other for ever.",
+        way_round="Set a deadline on the parent.")
     def test_they_hear_of_it_beside_threads_that_never_will(self):
         self.assertTrue(self.start_beside_threads().says("got mismatch", 10), "the ranks still wait for each other")
 
-    @known_issue
+    # journal/decisions/repeated-failures.md
+    @known_issue(
+        "delay",
+        trigger="One communicator's calls fail again and again.",
+        effect="The others slow down, by 7 to 21% as measured.",
+        way_round="Stop repeating the call.")
     def test_ones_repeated_failures_do_not_slow_another(self):
         job = self.spawn(self.program("bystander"))
         if job.exit_code() != 0:
             raise CannotRun(job.output())
         self.assertLess(float(job.output().split()[-1]), 1.01)
 
-    @known_issue
+    # journal/bugs/a-late-rank-goes-unnamed.md
+    @known_issue(
+        "wrong report",
+        trigger="A late rank calls before the recovery reaches it, and four surveys in a row each "
+                "take over a quarter of the deadline.",
+        effect="`deadline_missed` names nobody.",
+        way_round="Set a longer deadline.")
     def test_a_late_rank_is_named_though_every_survey_is_slow(self):
         if self.outcome_of(1) != "deadline_missed 5":
             raise CannotRun("the rank was not named even over quick links")

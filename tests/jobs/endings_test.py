@@ -4,6 +4,15 @@ import shutil
 from harness import BUILD, SOURCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until, within
 
 
+# journal/bugs/exception-destroys-a-table.md
+operation_fails_in_the_snapshot = known_issue(
+    "hang or refusal",
+    trigger="After any exception, an open call's custom operation needs a file, a thread, a held "
+            "lock, much shared memory or data that has changed since.",
+    effect="Its node is evicted.",
+    way_round="Set `zero_copy`.")
+
+
 class Unwinding(JobTest):
     def sums(self, mode, ranks_per_node=1, *command, program="unwinding"):
         """What the ranks say that no exception has passed."""
@@ -47,7 +56,13 @@ class Unwinding(JobTest):
     def test_nor_does_one_that_finds_no_memory_for_its_copies(self):
         self.assertEqual(self.sums("queued_buffer_and_no_memory"), {"was refused", "failed"})
 
-    @known_issue
+    # journal/bugs/exception-destroys-a-buffer.md
+    @known_issue(
+        "program's error",
+        trigger="Another thread's exception destroys the buffer of a blocking `zero_copy` call, "
+                "or of a call under the MPI drop-in.",
+        effect="The other ranks get a wrong sum as a success.",
+        way_round="Let the calling thread own its buffers.")
     def test_nor_does_one_that_is_zero_copy(self):
         self.assertNotIn("is WRONG", self.sums("queued_buffer_and_zero_copy"))
 
@@ -55,7 +70,12 @@ class Unwinding(JobTest):
         self.assertEqual(self.sums("zeros_before_the_call"), {"is right"})
 
     @unsanitized  # They report the crash.
-    @known_issue
+    # journal/bugs/exception-destroys-a-table.md
+    @known_issue(
+        "hang or refusal",
+        trigger="An exception unmaps what an open call's custom operation refers to.",
+        effect="The rank can crash.",
+        way_round="Capture by value.")
     def test_a_table_that_is_unmapped_does_not_crash_its_rank(self):
         self.assertIn("lives on", self.sums("unmapped_table"))
 
@@ -97,7 +117,13 @@ class Unwinding(JobTest):
         self.assertEqual(self.sums("throw_within_a_library", 1, "env", f"THROWER={library}"), {"is right"})
 
     @unsanitized
-    @known_issue
+    # journal/bugs/exception-destroys-a-table.md
+    @known_issue(
+        "wrong result",
+        trigger="Code with its own unwinder throws, and destroys what an open call's custom "
+                "operation refers to.",
+        effect="The sum can be wrong.",
+        way_round="Capture by value.")
     def test_so_is_one_by_a_library_that_carries_its_own_unwinder(self):
         library = self.built("tests/jobs/libunwinds_privately.so")
         self.assertNotIn("is WRONG", self.sums("table_within_a_library", 1, "env", f"THROWER={library}"))
@@ -109,7 +135,13 @@ class Unwinding(JobTest):
         self.assertEqual(self.sums("stack_trace"), {"is right"})
 
     @unsanitized
-    @known_issue
+    # journal/bugs/stack-trace-counts-as-a-throw.md
+    @known_issue(
+        "hang or refusal",
+        trigger="A program linked with `-static-libgcc` takes a stack trace while a custom "
+                "operation is open.",
+        effect="That counts as an exception.",
+        way_round="Set `zero_copy`.")
     def test_nor_is_it_in_a_program_that_carries_the_unwinder(self):
         self.built("tests/jobs/unwinding_with_unwinder")
         self.assertEqual(self.sums("stack_trace", program="unwinding_with_unwinder"), {"is right"})
@@ -183,12 +215,12 @@ class Unwinding(JobTest):
         self.assertEqual(self.said_by_two("held_at_the_throw", "latch"), {"failed"})
 
     @unsanitized  # They hold signals back.
-    @known_issue
+    @operation_fails_in_the_snapshot
     def test_an_operation_may_need_a_shared_mutex_that_was_held_at_the_throw(self):
         self.assertEqual(self.said_by_two("held_at_the_throw", "shared_mutex"), {"is right"})
 
     @unsanitized  # They hold signals back.
-    @known_issue
+    @operation_fails_in_the_snapshot
     def test_an_operation_may_use_a_log_that_was_half_changed_at_the_throw(self):
         self.assertEqual(self.said_by_two("held_at_the_throw", "half_changed"), {"is right"})
 
@@ -199,27 +231,37 @@ class Unwinding(JobTest):
     def test_the_snapshot_is_the_first_to_be_killed_for_lack_of_memory(self):
         self.assertNotIn("may be killed for it", self.sums("rewrites_a_field"))
 
-    @known_issue
+    @known_issue(
+        "memory",
+        trigger="An exception is thrown while a call with a custom operation is open.",
+        effect="Each page that then changes is held twice.",
+        way_round="Set `zero_copy`.")
     def test_an_exception_costs_no_copy_of_what_the_program_changes(self):
         self.assertNotIn("holds two copies", self.sums("rewrites_a_field"))
 
-    @known_issue
+    @operation_fails_in_the_snapshot
     def test_a_handler_may_wait_for_an_operation_that_reads_a_file(self):
         self.assertEqual(self.sums("reading_and_wait"), {"is right"})
 
-    @known_issue
+    @operation_fails_in_the_snapshot
     def test_an_operation_may_need_another_thread_after_an_exception(self):
         self.assertEqual(self.sums("with_another_thread"), {"is right"})
 
-    @known_issue
+    @operation_fails_in_the_snapshot
     def test_a_table_may_lie_in_a_large_shared_mapping(self):
         self.assertEqual(self.sums("lasting_large_shared_table"), {"is right"})
 
-    @known_issue
+    @operation_fails_in_the_snapshot
     def test_a_table_may_be_filled_after_an_exception_and_before_its_first_use(self):
         self.assertEqual(self.sums("changes_table"), {"is right"})
 
-    @known_issue
+    # journal/bugs/exception-destroys-a-buffer.md
+    @known_issue(
+        "program's error",
+        trigger="A thread begins a call on a buffer that another thread's exception has already "
+                "destroyed.",
+        effect="The other ranks get a wrong sum as a success.",
+        way_round="Join a thread before its buffers are destroyed.")
     def test_a_helper_thread_does_not_begin_a_call_on_a_destroyed_buffer(self):
         self.assertNotIn("is WRONG", self.sums("buffer_before_the_call"))
 
@@ -246,7 +288,12 @@ class BlockingCall(JobTest):
         self.assertEqual(self.copies("openmp,own"), 2)
         self.assertEqual(self.copies("own", team=2), 2)
 
-    @known_issue
+    # journal/bugs/exception-destroys-a-buffer.md
+    @known_issue(
+        "memory",
+        trigger="A program with threads, other than OpenMP's idle ones, makes a blocking call.",
+        effect="The call holds a copy of both buffers, or is `refused`.",
+        way_round="Set `zero_copy`.")
     def test_copies_nothing_beside_another_thread(self):
         self.assertEqual(self.copies("own"), 0)
 
@@ -278,7 +325,12 @@ class LeavingOrDying(JobTest):
     def test_a_rank_leaves_though_the_thread_that_let_go_has_ended(self):
         self.others_get("mismatch", "helper_lets_go", flags=("--exit-hook", "off"))
 
-    @known_issue
+    @known_issue(
+        "hang or refusal",
+        trigger="With `exit-hook` off, one thread destroys the last communicator, and another "
+                "then fails with a slow `thread_local` destructor.",
+        effect="The rank leaves instead of dying.",
+        way_round="Keep `exit-hook` on.")
     def test_a_rank_dies_though_another_thread_has_just_let_go_and_exit_is_not_hooked(self):
         self.others_get("membership_changed", "helper_lets_go_and_main_fails", flags=("--exit-hook", "off"))
 

@@ -2,6 +2,62 @@
 from harness import BUILD, CannotRun, JobTest, known_issue, main, unsanitized
 
 
+# journal/bugs/fortran-pointer-to-a-part.md
+pointer_loses_its_spacing = known_issue(
+    "compiler's bug",
+    trigger="gfortran 12 passes a pointer such as `field => cells%salt` to your own dummy "
+            "argument `x(:)`, or cuts it to `field(2:2)`.",
+    effect="It loses the spacing, so the call moves other parts of `cells`.",
+    way_round="Pass `cells%salt` itself.")
+
+# journal/bugs/fortran-pointer-to-a-part.md
+pointer_to_an_only_part_refused = known_issue(
+    "hang or refusal",
+    trigger="A Fortran gather or scatter is given a pointer to a type's only part.",
+    effect="It can be refused.",
+    way_round="Pass the part itself.")
+
+# journal/bugs/fortran-strings-move-the-wrong-bytes.md
+deferred_length_strings_misplaced = known_issue(
+    "compiler's bug",
+    trigger="gfortran 12 passes a section of a deferred-length character array, such as "
+            "`names(2:3)`, or a component `character(:), pointer :: names(:)`.",
+    effect="The section has the wrong address, even for `print`, and the component can have "
+           "length 0. The call moves the wrong strings, or none.",
+    way_round="Pass the whole array, or the pointer's target.")
+
+# journal/bugs/fortran-start-moves-an-allocatable-array.md
+request_refuses_a_part = known_issue(
+    "hang or refusal",
+    trigger="Fortran's `start` is given a substring, a part such as `cells%depth`, or an array "
+            "beside a pointer to one.",
+    effect="It is refused.",
+    way_round="Copy it into a plain array.")
+
+# journal/bugs/fortran-in-place-part-zeroed-by-a-failure.md
+output_not_zeroed = known_issue(
+    "wrong result",
+    trigger="A Fortran call fails, and its output shares a value with its input, or either is "
+            "over 1 MiB.",
+    effect="The output keeps its old values, and is not zeroed.",
+    way_round="Check the outcome.")
+
+# journal/bugs/fortran-component-travels-as-an-address.md
+allocated_component_missed = known_issue(
+    "wrong result",
+    trigger="A Fortran buffer's elements have an allocated component.",
+    effect="The call can succeed, and move the sender's addresses.",
+    way_round="Send the component itself.")
+
+# journal/bugs/fortran-component-travels-as-an-address.md
+valid_derived_type_refused = known_issue(
+    "hang or refusal",
+    trigger="A Fortran buffer is a part of a derived type, such as `cells%corner`, or has an "
+            "associated array pointer.",
+    effect="It can be refused.",
+    way_round="Copy it into a plain array.")
+
+
 class Fortran(JobTest):
     def check(self, case, program="buffers_fortran"):
         job = self.launch("--grid", "1x2", "--", self.built(f"tests/jobs/{program}"), case)
@@ -28,7 +84,12 @@ class Fortran(JobTest):
     def test_so_is_an_empty_part_or_expression(self):
         self.check("empty_parts")
 
-    @known_issue
+    # journal/bugs/fortran-empty-part-is-refused.md
+    @known_issue(
+        "hang or refusal",
+        trigger="A Fortran buffer is an empty part or expression.",
+        effect="It can be refused.",
+        way_round="Pass a plain empty array.")
     def test_both_buffers_may_be_empty_parts(self):
         self.check_known("two_empty_parts")
 
@@ -63,31 +124,36 @@ class Fortran(JobTest):
     def test_that_holds_for_the_widest_kinds_too(self):
         self.check_parts("wide_complex_outputs")
 
-    @known_issue
+    # journal/bugs/fortran-complex-part-of-a-component.md
+    @known_issue(
+        "wrong result",
+        trigger="In Fortran, all of a call's buffers are like `state%waves%re`.",
+        effect="Both parts of `waves` change.",
+        way_round="Copy the part into its own array.")
     def test_a_sum_in_place_on_a_complex_part_of_a_component_leaves_the_other_alone(self):
         self.check_known("complex_sum", "parts_fortran_O0")
 
-    @known_issue
+    @pointer_loses_its_spacing
     def test_a_pointer_to_a_part_may_pass_through_a_dummy_argument(self):
         self.check_known("pointer_through_a_dummy", "parts_fortran_O0")
 
-    @known_issue
+    @pointer_loses_its_spacing
     def test_a_section_of_a_pointer_to_a_part_moves_its_own_element(self):
         self.check_known("section_of_a_pointer", "parts_fortran_O0")
 
-    @known_issue
+    @pointer_to_an_only_part_refused
     def test_a_pointer_to_an_only_part_is_gathered(self):
         self.check_known("only_part_in_gather", "parts_fortran_O0")
 
-    @known_issue
+    @pointer_to_an_only_part_refused
     def test_it_is_scattered_from_a_dummy_argument_of_any_type(self):
         self.check_known("only_parts_of_any_type", "parts_fortran_O0")
 
-    @known_issue
+    @pointer_to_an_only_part_refused
     def test_it_takes_a_share_beside_an_unused_string_of_another_length(self):
         self.check_known("only_part_beside_unused_blocks", "parts_fortran_O0")
 
-    @known_issue
+    @deferred_length_strings_misplaced
     def test_a_deferred_length_pointer_component_moves_its_strings(self):
         self.check_known("deferred_length_pointer", "parts_fortran_O0")
 
@@ -121,29 +187,42 @@ class Fortran(JobTest):
     def test_a_call_takes_a_part_of_an_array_that_only_equals_an_open_requests_output(self):
         self.check("part_of_another_array")
 
-    @known_issue
+    # journal/bugs/fortran-copy-of-an-open-output.md
+    @known_issue(
+        "program's error",
+        trigger="A Fortran call uses part of an open request's output, which the compiler passes "
+                "as a copy, such as `sums%re`.",
+        effect="It is not `refused`. It succeeds on old values, or spoils a `zero_copy` request's "
+               "result.",
+        way_round="Wait for the request first.")
     def test_a_part_of_an_open_requests_output_is_refused(self):
         self.check_known("part_of_an_open_output")
 
     def test_a_request_takes_nothing_else_for_a_packed_copy(self):
         self.check("kinds_in_request")
 
-    @known_issue
+    @request_refuses_a_part
     def test_a_request_takes_a_substring(self):
         self.check_known("substring_in_request")
 
-    @known_issue
+    @request_refuses_a_part
     def test_a_request_takes_a_part_of_an_only_element(self):
         self.check_known("only_part_in_request")
 
     def test_a_polymorphic_array_is_broadcast_inside_select_type(self):
         self.check("selected")
 
-    @known_issue
+    # journal/bugs/fortran-select-type-array-is-refused.md
+    @known_issue(
+        "hang or refusal",
+        trigger="Fortran's `gather` or `allgather` is given a polymorphic array inside `select "
+                "type`.",
+        effect="It is refused.",
+        way_round="Pass `row(1:n)`.")
     def test_it_is_gathered_there_too(self):
         self.check_known("selected_in_gather")
 
-    @known_issue
+    @request_refuses_a_part
     def test_a_request_takes_an_array_beside_a_pointer_to_a_part(self):
         self.check_known("beside_a_pointer")
 
@@ -151,7 +230,12 @@ class Fortran(JobTest):
         self.check("reshaped")
 
     @unsanitized  # They keep variables off the stack.
-    @known_issue
+    # journal/bugs/fortran-reshaped-array-is-refused.md
+    @known_issue(
+        "hang or refusal",
+        trigger="A Fortran buffer was allocated by `a = reshape(...)`.",
+        effect="It can be refused.",
+        way_round="Pass `a(:, :)`.")
     def test_so_is_a_local_one_whatever_lay_on_the_stack(self):
         self.check_known("", "reshaped_fortran")
 
@@ -181,7 +265,13 @@ class Fortran(JobTest):
                 self.check(case, "started_fortran")
 
     @unsanitized  # They change what the optimizer does.
-    @known_issue
+    # journal/bugs/fortran-request-output-stale.md
+    @known_issue(
+        "wrong result",
+        trigger="An optimized Fortran routine starts a request on its dummy arguments, and "
+                "returns.",
+        effect="The output can be read before `wait()`.",
+        way_round="Declare them `target`.")
     def test_it_is_enough_that_the_starting_routines_buffers_are_asynchronous(self):
         self.check_known("dummy_asynchronous", "started_fortran")
 
@@ -192,15 +282,20 @@ class Fortran(JobTest):
                 self.assertIsNotNone(job.exit_code(), job.output())
                 self.assertEqual(job.output().count("passed"), 2 if fault == "death" else 3, job.output())
 
-    @known_issue
+    @output_not_zeroed
     def test_a_failure_zeroes_a_separate_output_that_equals_the_input(self):
         self.check_known("equal_output")
 
-    @known_issue
+    @output_not_zeroed
     def test_a_failure_zeroes_a_long_separate_output(self):
         self.check_known("long_output")
 
-    @known_issue
+    # journal/bugs/fortran-in-place-part-zeroed-by-a-failure.md
+    @known_issue(
+        "memory",
+        trigger="A Fortran call's output is not all zeros.",
+        effect="The call holds a copy of it, or is `refused`.",
+        way_round="Zero it first.")
     def test_a_blocking_call_holds_no_copy_of_a_separate_output(self):
         self.check_known("no_copy")
 
@@ -225,35 +320,51 @@ class Fortran(JobTest):
     def test_requests_and_outcomes_may_be_copied_and_moved_rightly(self):
         self.check("correct", "copies_fortran")
 
-    @known_issue
+    # journal/bugs/fortran-copied-request.md
+    @known_issue(
+        "compiler's bug",
+        trigger="A Fortran program assigns over an open request, which gfortran 12 does not "
+                "finalise.",
+        effect="The program is not stopped, and never hears that call's outcome.",
+        way_round="Wait for the request first.")
     def test_assigning_over_an_open_request_stops_the_program(self):
         self.assertNotIn("FAILED: expected", self.ending_of("overwrite"))
 
-    @known_issue
+    # journal/bugs/fortran-start-refuses-derived-scalars.md
+    @known_issue(
+        "hang or refusal",
+        trigger="Fortran's `start` is given a scalar of a derived type.",
+        effect="It is refused.",
+        way_round="Pass an array of one.")
     def test_a_request_takes_a_scalar_of_a_derived_type(self):
         self.check_known("derived_scalar_in_request")
 
-    @known_issue
+    @allocated_component_missed
     def test_an_allocated_string_is_refused_in_a_gather(self):
         self.check_known("string_in_gather")
 
-    @known_issue
+    @allocated_component_missed
     def test_so_is_an_allocated_array_in_a_type_that_has_no_record(self):
         self.check_known("unrecorded_type_in_gather")
 
-    @known_issue
+    @valid_derived_type_refused
     def test_a_pointer_is_not_taken_for_an_allocation_of_another_type(self):
         self.check_known("pointer_in_gather")
 
-    @known_issue
+    @valid_derived_type_refused
     def test_a_part_that_is_of_a_derived_type_is_broadcast(self):
         self.check_known("derived_part")
 
-    @known_issue
+    @deferred_length_strings_misplaced
     def test_a_section_of_a_deferred_length_array_moves_its_own_elements(self):
         self.check_known("deferred_section")
 
-    @known_issue
+    # journal/bugs/fortran-strings-move-the-wrong-bytes.md
+    @known_issue(
+        "hang or refusal",
+        trigger="Fortran's `allgather` is given a dummy argument of assumed rank.",
+        effect="It does not compile.",
+        way_round="Call `allgather_any_rank`.")
     def test_an_allgather_takes_a_dummy_argument_of_any_rank(self):
         self.built("tests/jobs/buffers_fortran")
 

@@ -31,6 +31,14 @@ def has_an_answer(launcher):
     return "cannot rejoin" in launcher.output() or "this machine rejoins" in launcher.output()
 
 
+# journal/bugs/half-the-nodes-restart.md
+lowest_half_cannot_return = known_issue(
+    "lost job or node",
+    trigger="Exactly half of the nodes end at once, the lowest live node among them.",
+    effect="The job never runs again, even if they are restarted, and even on one machine.",
+    way_round="Start it again from a checkpoint. Put under half of the nodes on each machine.")
+
+
 class HalfTheNodes(JobTest):
     def runs_again(self, restarted):
         job = self.spawn(self.program("some_restart"), restarted)
@@ -60,7 +68,7 @@ class HalfTheNodes(JobTest):
             self.skipTest("it needs a user namespace")
         self.restart_by_hand(1, [*container, self.program("says_when_whole")], GRIDCAST_TRANSPORT="tcp")
 
-    @known_issue
+    @lowest_half_cannot_return
     def test_restart_with_the_lowest_among_them_and_the_job_runs_again(self):
         self.restart_by_hand(0, GRIDCAST_START_TIMEOUT="6s")
 
@@ -166,7 +174,7 @@ class HalfUnderALauncher(JobTest):
         for launcher in launchers:
             self.assertIn("only with the map's lowest node", self.assertEnds(launcher, 137))
 
-    @known_issue
+    @lowest_half_cannot_return
     def test_with_the_lowest_among_them_are_restarted_by_the_only_launcher(self):
         self.grid = ("--grid", "1x2")
         launcher = self.machine(0, "--restarts", 1)
@@ -197,7 +205,12 @@ class HalfUnderALauncher(JobTest):
         for launcher in launchers:
             self.assertEnds(launcher)
 
-    @known_issue
+    # journal/bugs/half-refused-after-a-power-cut.md
+    @known_issue(
+        "lost job or node",
+        trigger="A machine with exactly half of the nodes loses power, or is replaced.",
+        effect="It cannot come back.",
+        way_round="Use three machines or more.")
     def test_lose_power_with_their_machine_which_then_comes_back(self):
         self.grid = ("--grid", "2x1")
         launchers = [self.machine(number, *self.cluster(number, 2)) for number in (0, 1)]
@@ -317,7 +330,13 @@ class HalfUnderALauncher(JobTest):
         self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=False, forgets=False))
 
     @unsanitized
-    @known_issue
+    # journal/bugs/missed-stop-lets-the-next-job-in.md
+    @known_issue(
+        "wrong result",
+        trigger="Half or more of the nodes miss a `gridcast stop`, and the next job starts on a "
+                "machine that has no note of it, as after a reboot.",
+        effect="The job can join the old run, and sums mix both inputs.",
+        way_round="Give each job a new key.")
     def test_nor_if_the_stop_was_then_forgotten(self):
         self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=False, forgets=True))
 
@@ -353,7 +372,12 @@ class HalfUnderALauncher(JobTest):
         self.assertEqual(self.stop_notes(), [])
 
     @unsanitized
-    @known_issue
+    # journal/bugs/returned-launcher-vouches-for-a-silent-machine.md
+    @known_issue(
+        "lost job or node",
+        trigger="Exactly half of many machines are killed at once, and run again over 5 s later.",
+        effect="One can be refused, and the job is ended.",
+        way_round="Start it again.")
     def test_come_back_on_eight_machines_whichever_they_are(self):
         self.grid = ("--grid", "8x2", "--evict-silent=false")
         launchers = [self.machine(number, *self.cluster(number, 8)) for number in range(8)]

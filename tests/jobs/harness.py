@@ -26,19 +26,27 @@ class CannotRun(Exception):
     """The case could not be set up, so it says nothing about the promise."""
 
 
-def known_issue(test):
-    """Marks a test of a bug that is still open, and that the README lists. It must fail."""
+def known_issue(heading, *, trigger, effect, way_round):
+    """Makes the mark for the tests of a bug that is still open. They must fail.
 
-    @functools.wraps(test)
-    def expecting_failure(self):
-        try:
-            test(self)
-        except AssertionError as shown:
-            print(f"The known issue showed: {shown}")
-            return
-        self.fail("This known issue did not show. If it is fixed, remove its mark and its line in the README.")
+    The arguments are the bug's row in docs/known-issues.md, in a user's words. tools/known-issues
+    lists the headings, and writes that page. Name a mark to put it on several tests of one file.
+    """
 
-    return expecting_failure
+    def mark(test):
+        @functools.wraps(test)
+        def expecting_failure(self):
+            try:
+                test(self)
+            except AssertionError as shown:
+                print(f"The known issue showed: {shown}")
+                return
+            self.fail(f"This known issue did not show: {trigger} {effect}\n"
+                      "If it is fixed, remove its mark and run tools/known-issues.")
+
+        return expecting_failure
+
+    return mark
 
 
 unsanitized = unittest.skipIf(SANITIZED, "the sanitizers cannot run this")

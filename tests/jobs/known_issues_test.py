@@ -1,37 +1,55 @@
-"""The README lists exactly the bugs whose tests are expected to fail."""
-import ast
-import re
-from pathlib import Path
-
+"""docs/known-issues.md lists exactly the bugs whose tests are expected to fail."""
 from harness import SOURCE, CannotRun, JobTest, known_issue, main
 
-
-def marked_tests():
-    for script in Path(__file__).parent.glob("*_test.py"):
-        for suite in ast.parse(script.read_text()).body:
-            for test in suite.body if isinstance(suite, ast.ClassDef) else []:
-                if "known_issue" in map(ast.unparse, getattr(test, "decorator_list", [])):
-                    yield f"jobs.{suite.name}.{test.name.removeprefix('test_')}"
+TOOL = SOURCE / "tools/known-issues"
+MARK = 'known_issue("delay", trigger="It rains.", effect="It is late.", way_round="Wait.")'
+ROW = "| It rains. | It is late. | Wait. |\n"
 
 
 class KnownIssues(JobTest):
-    def test_the_readme_and_the_marks_agree(self):
-        section = (SOURCE / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-        issues = re.split(r"^- ", section, flags=re.M)[1:]
-        listed = [re.findall(r"`(jobs\.\w+\.\w+)`", issue) for issue in issues]
-        self.assertEqual([issue for issue, tests in zip(issues, listed) if not tests], [], "these name no test")
-        self.assertEqual(set().union(*listed), set(marked_tests()))
+    def run_tool_on(self, script, succeeds=True):
+        (self.folder / "some_test.py").write_text(script)
+        said = self.execute(TOOL, "--tests", self.folder, "--page", "page.md", succeeds=succeeds)
+        return (self.folder / "page.md").read_text() if succeeds else said
+
+    def test_the_page_is_what_the_marks_say(self):
+        self.execute(TOOL, "--page", "page.md")
+        self.assertEqual((SOURCE / "docs/known-issues.md").read_text(),
+                         (self.folder / "page.md").read_text(), "Run tools/known-issues.")
+
+    def test_a_mark_on_a_test_makes_a_row_under_its_heading(self):
+        page = self.run_tool_on(f"class A:\n  @{MARK}\n  def test_a(self): pass\n")
+        self.assertIn(ROW, page.split("## Delays")[1].split("##")[0])
+
+    def test_tests_that_share_a_mark_make_one_row(self):
+        page = self.run_tool_on(f"late = {MARK}\n@late\ndef a(): pass\n@late\ndef b(): pass\n")
+        self.assertEqual(page.count(ROW), 1)
+
+    def test_a_mark_that_no_test_has_is_refused(self):
+        self.assertIn("some_test.py:1: no test has this mark",
+                      self.run_tool_on(f"late = {MARK}\n", succeeds=False))
+
+    def test_a_mark_with_an_unknown_heading_is_refused(self):
+        script = f"@{MARK.replace('delay', 'weather')}\ndef a(): pass\n"
+        self.assertIn("the heading must be one of", self.run_tool_on(script, succeeds=False))
+
+    def test_a_mark_that_describes_nothing_is_refused(self):
+        with self.assertRaises(TypeError):
+            known_issue(lambda test: None)
 
     def test_a_mark_excuses_only_a_broken_promise(self):
-        known_issue(lambda test: test.fail("the bug"))(self)
+        def run_marked(test):
+            known_issue("delay", trigger="", effect="", way_round="")(test)(self)
+
+        run_marked(lambda test: test.fail("the bug"))
         with self.assertRaises(AssertionError):
-            known_issue(lambda test: None)(self)
+            run_marked(lambda test: None)
 
         def not_set_up(_):
             raise CannotRun("no such device")
 
         with self.assertRaises(CannotRun):
-            known_issue(not_set_up)(self)
+            run_marked(not_set_up)
 
 
 if __name__ == "__main__":

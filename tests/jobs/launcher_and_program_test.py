@@ -23,6 +23,15 @@ def freeze(pid):
     wait_until(lambda: state_of(pid) == "T", "a process to stop")
 
 
+# journal/bugs/programs-own-job-name-blinds-the-launcher.md
+launcher_is_blinded = known_issue(
+    "lost job or node",
+    trigger="A program under `gridcast run` sets its own `job-name` or `key-file`.",
+    effect="`status` sees no node, a machine cannot come back, and the launcher misses some "
+           "deaths.",
+    way_round="Leave both to the launcher.")
+
+
 class ProgramsOwnSettings(JobTest):
     def running(self, *settings, before=()):
         job = self.launch("--grid", "2x2", "--event-log", "events", "--", *before,
@@ -49,19 +58,19 @@ class ProgramsOwnSettings(JobTest):
         self.kill_all_but_rank_0()
         self.assertIn("no majority can ever form again", self.assertEnds(job, 137))
 
-    @known_issue
+    @launcher_is_blinded
     def test_a_job_name_does_not_blind_the_launcher(self):
         self.check_that_it_is_watched_over(self.running("job-name", "ocean"))
 
-    @known_issue
+    @launcher_is_blinded
     def test_nor_does_one_that_a_wrapper_sets(self):
         self.check_that_it_is_watched_over(self.running(before=("env", "GRIDCAST_JOB_NAME=ocean")))
 
-    @known_issue
+    @launcher_is_blinded
     def test_nor_does_a_key_file(self):
         self.check_that_it_is_watched_over(self.running("key-file", self.key))
 
-    @known_issue
+    @launcher_is_blinded
     def test_nor_does_a_job_name_hide_a_death_with_0_from_fail_fast(self):
         job = self.launch("--grid", "1x3", "--ranks-per-node", 2, "--restarts", 1, "--fail-fast", "--evict-silent=false", "--event-log", "events",
                           "--", "env", "GRIDCAST_JOB_NAME=ocean", self.program("ends_far_apart"), "too_soon", 0)
@@ -131,7 +140,13 @@ class ProgramsInTurn(JobTest):
         (self.folder / "fail").touch()
         self.assertIn("some ranks have finished", self.assertEnds(job, 7))
 
-    @known_issue
+    # journal/bugs/finished-job-waits-for-a-join.md
+    @known_issue(
+        "delay",
+        trigger="A wrapper starts a killed or evicted program again after the other ranks have "
+                "finished.",
+        effect="The job waits for `start-timeout` before it fails.",
+        way_round="`gridcast stop`.")
     def test_one_that_its_wrapper_runs_again_does_not_wait_for_a_finished_job(self):
         job = self.with_rank_2_crashed("echo killed; until [ -e again ]; do sleep 0.05; done", 'exec "$0"')
         job.must_say("[2] killed")
@@ -170,7 +185,13 @@ class KilledUnderAWrapper(JobTest):
                  for job in range(50))
         self.assertIn(7, codes)
 
-    @known_issue
+    # journal/bugs/wrapper-gets-a-killed-sibling-blamed.md
+    @known_issue(
+        "wrong report",
+        trigger="A failing rank ends over 100 ms after another rank of its node was killed with "
+                "it.",
+        effect="The launcher can blame the killed one, and exit with 137.",
+        way_round="Read the ranks' own messages.")
     def test_nor_is_it_if_the_cause_is_slow_to_end(self):
         job = self.with_rank_1_killed()
         (self.folder / "go").touch()
@@ -257,7 +278,12 @@ class CommandsThatStartedNothing(JobTest):
         for launcher in first, *others, self.on(3):
             self.assertIn("] started", self.assertEnds(launcher))
 
-    @known_issue
+    # journal/bugs/launcher-killed-while-waiting-is-kept-out.md
+    @known_issue(
+        "lost job or node",
+        trigger="A launcher is killed while it waits for the others to start.",
+        effect="Its machine may be refused.",
+        way_round="Stop the job, and start it again.")
     def test_one_that_is_killed_just_before_the_last_come_may_come_back(self):
         def on(machine):
             return self.launch("--grid", "4x1", *self.cluster(machine, 4), "--", "sh", "-c", "echo up; exec sleep 1000")
@@ -288,7 +314,13 @@ class CommandsThatStartedNothing(JobTest):
         for launcher in [first, *map(self.on, range(3))]:
             self.assertIn("] started", self.assertEnds(launcher))
 
-    @known_issue
+    # journal/bugs/launcher-that-gave-up-still-counts-as-come.md
+    @known_issue(
+        "wrong result",
+        trigger="Each machine's script goes on after a command has started nothing, while one "
+                "launcher still waits.",
+        effect="That one runs with the others' next command, and sums mix both inputs.",
+        way_round="Use `set -e`.")
     def test_one_that_waits_longer_does_not_run_with_the_others_next_command(self):
         def on(machine, *flags, **options):
             return self.launch("--grid", "3x1", *self.cluster(machine, 3), *flags, "--", self.program("sums_its_input"), **options)
@@ -330,7 +362,13 @@ class CommandsThatStartedNothing(JobTest):
             self.assertEnds(launcher)
         self.assertEqual(list(self.folder.glob("stopped-gridcast-*")), [])
 
-    @known_issue
+    # journal/bugs/old-stop-note-keeps-a-machine-out-of-a-fresh-run.md
+    @known_issue(
+        "lost job or node",
+        trigger="A waiting launcher is stopped, and that machine's next one is killed just before "
+                "a run begins.",
+        effect="The machine is kept out.",
+        way_round="Remove the file that the message names.")
     def test_a_stop_that_is_older_than_the_run_keeps_no_machine_out(self):
         def on(machine, **options):
             return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), "--",

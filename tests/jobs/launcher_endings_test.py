@@ -274,7 +274,13 @@ class Restarts(JobTest):
         wait_until(lambda: job.output().count("rejoins") == 4, "the survivors")
         self.assertIsNone(job.exit_code(6), job.output())
 
-    @known_issue
+    # journal/bugs/evicted-rank-turns-restarts-off.md
+    @known_issue(
+        "delay",
+        trigger="`isolation-timeout` is a minute or less, the survivors rejoin, and the other "
+                "nodes have used up `--restarts`.",
+        effect="The job waits for `start-timeout` before it fails.",
+        way_round="`gridcast stop`.")
     def test_but_not_if_their_restarts_are_used_up(self):
         self.assertEnds(self.after_a_majority_is_killed("rejoin", restarts=1), 137, seconds=20)
 
@@ -380,7 +386,13 @@ class Blame(JobTest):
     def test_goes_to_a_rank_that_is_slow_to_die_and_not_to_those_that_follow(self):
         self.check_a_slow_death(self.cluster(0, 2), self.cluster(1, 2))
 
-    @known_issue
+    # journal/bugs/one-machine-blames-a-follower.md
+    @known_issue(
+        "wrong report",
+        trigger="On one machine, a failing rank has left but is slow to end.",
+        effect="The launcher blames a rank that gave up on hearing of it, and exits with that "
+               "one's code.",
+        way_round="Read the ranks' own messages.")
     def test_and_does_so_on_one_machine_too(self):
         self.check_a_slow_death([])
 
@@ -402,6 +414,15 @@ class ComingBack(JobTest):
         (self.folder / "enough").touch()
         for launcher in launchers:
             self.assertEnds(launcher)
+
+
+# journal/bugs/finished-job-waits-for-a-join.md
+incomplete_node_waits = known_issue(
+    "delay",
+    trigger="The other ranks have finished, while one is in `join()` and another of its node has "
+            "ended without joining.",
+    effect="The job waits for `start-timeout` before it fails.",
+    way_round="`gridcast stop`.")
 
 
 class WaitingToJoinAFinishedJob(JobTest):
@@ -436,11 +457,11 @@ class WaitingToJoinAFinishedJob(JobTest):
     def test_so_are_ranks_that_wait_in_a_second_join_for_one_that_has_finished(self):
         self.assertIn("the job was ended", self.assertEnds(self.with_a_second_program_that_one_rank_skips(1, ranks_per_node=1), 1))
 
-    @known_issue
+    @incomplete_node_waits
     def test_so_they_are_if_its_node_has_other_ranks(self):
         self.assertEnds(self.with_a_second_program_that_one_rank_skips(2, ranks_per_node=2), 1, seconds=20)
 
-    @known_issue
+    @incomplete_node_waits
     def test_so_is_a_restarted_rank_whose_nodes_other_rank_died_before_joining(self):
         script = "echo $$ > pid-$GRIDCAST_RANK; [ $GRIDCAST_RANK = 4 ] && [ -e doomed ] && exit 7; exec $0"
         job = self.launch("--grid", "3x1", "--ranks-per-node", 2, "--restarts", 1, *self.flags, "--", "sh", "-c", script,
@@ -510,7 +531,12 @@ class FailFast(JobTest):
             (self.folder / "died").touch()
             self.assertIn(f"first, rank 4 on node 4 at (1,1) exited {how}", self.assertEnds(job, 1))
 
-    @known_issue
+    # journal/bugs/fail-fast-ignores-a-death-with-zero.md
+    @known_issue(
+        "wrong report",
+        trigger="Under `--fail-fast`, a rank calls `_exit(0)` just before the job's last call.",
+        effect="The other ranks are told, but the launcher can exit with 0.",
+        way_round="Have ranks exit with an error after a failed call.")
     def test_a_death_with_code_0_is_not_missed_if_the_others_end_at_once(self):
         job = self.launch("--grid", "2x2", "--fail-fast", "--evict-silent=false", "--", "sh", "-c",
                           '"$0"; touch ended-$GRIDCAST_RANK', self.program("dies_before_the_last_call"))
@@ -614,7 +640,12 @@ class PausedLaunchers(JobTest):
         last.signal(signal.SIGCONT)
         self.assertIn("were lost", self.assertEnds(last, 1))
 
-    @known_issue
+    # journal/bugs/paused-launcher-splits-the-exit-code.md
+    @known_issue(
+        "wrong report",
+        trigger="Two launchers are frozen together for 15 s as the job ends, and a third is not.",
+        effect="The two exit with 0, and the third with 1.",
+        way_round="Check every launcher's exit code.")
     def test_so_do_two_that_were_paused_together(self):
         first, *others = self.machines()
         for launcher in others:
@@ -899,7 +930,12 @@ class ListenOnOneMachine(JobTest):
         for job in jobs:
             self.assertEnds(job)
 
-    @known_issue
+    # journal/bugs/listen-breaks-a-job-on-one-machine.md
+    @known_issue(
+        "hang or refusal",
+        trigger="Several jobs with `listen` start on one machine, near the limit on open files.",
+        effect="They can take each other's ports, and fail to start.",
+        way_round="Give each a `--port`.")
     def test_all_its_ports_are_held_for_it_near_the_limit_on_open_files(self):
         command = '[ $GRIDCAST_RANK != 0 ] || { cp "$GRIDCAST_ADDRESSES" addresses; echo copied; }; exec sleep 1000'
         job = self.spawn("sh", "-c", 'ulimit -n 1024 && exec "$@"', "sh", GRIDCAST, "run", "--grid", "15x16",

@@ -136,7 +136,14 @@ class LostPartner(JobTest):
         return job
 
     @unsanitized
-    @known_issue
+    @known_issue(
+        "delay",
+        trigger="Only a node's leader is stopped, and another of its ranks has no memory to copy "
+                "its open calls' buffers, or has more outcomes waiting than its socket and "
+                "`ulimit -f` hold.",
+        effect="`abandon()` waits for the leader in the first case, and `test()` and `wait_for()` "
+               "in the second.",
+        way_round="Resume the leader.")
     def test_abandon_needs_no_memory_to_return_though_the_leader_is_stopped(self):
         job = self.abandon_without_memory()
         self.assertTrue(job[3].says("abandoned", seconds=3), job.output())
@@ -280,6 +287,16 @@ class HeldOperation(JobTest):
         self.play(("--grid", "3x3", "--wrap", "off"), "briefly")
 
 
+# journal/bugs/operations-share-scratch-space.md
+operations_hold_each_other_up = known_issue(
+    "hang or refusal",
+    trigger="A custom operation is slow, or waits for another call with one, as for a lock that "
+            "is held across that call.",
+    effect="It holds up its rank's other custom operations. If it waits for one, both hang, even "
+           "with a deadline. The drop-in is not affected.",
+    way_round="Let no operation wait for another call.")
+
+
 class SharedScratch(JobTest):
     def job(self, mode):
         return self.launch("--grid", "1x2", "--suspicion-timeout", "60s", "--", self.program("shared_scratch"), mode)
@@ -309,15 +326,15 @@ class SharedScratch(JobTest):
         self.assertIn("cannot be shown to give", job.output())
         self.assertNotIn("it is WRONG", job.output())
 
-    @known_issue
+    @operations_hold_each_other_up
     def test_one_may_wait_for_a_lock_that_is_held_across_the_others_call(self):
         self.assertNotIn("HELD UP", self.said("locks"))
 
-    @known_issue
+    @operations_hold_each_other_up
     def test_one_that_computes_for_long_does_not_hold_up_another(self):
         self.assertNotIn("HELD UP", self.said("spins"))
 
-    @known_issue
+    @operations_hold_each_other_up
     def test_nor_does_one_that_polls(self):
         self.assertNotIn("HELD UP", self.said("polls"))
 

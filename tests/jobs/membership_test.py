@@ -45,6 +45,15 @@ class FlappingLinks(JobTest):
         self.assertTrue(self.gets_an_outcome(1000), "the five healthy nodes had no outcome for a minute")
 
 
+# journal/bugs/a-node-behind-one-that-is-coming-back-is-evicted.md
+evicted_behind_a_returning_node = known_issue(
+    "lost job or node",
+    trigger="A node's link is cut while its only other way is through a node that has just asked "
+            "to rejoin, over links that had kept failing.",
+    effect="The healthy node is evicted.",
+    way_round="It can rejoin.")
+
+
 class FaultsInTurn(JobTest):
     def rounds(self, scene):
         for number in range(6):
@@ -81,7 +90,13 @@ class FaultsInTurn(JobTest):
         said = self.assertEnds(self.spawn(self.program("behind_a_failing_node"), 600, 1400, "both"))
         self.assertLessEqual(int(said.split()[-1]), 30)
 
-    @known_issue
+    # journal/bugs/a-node-behind-one-that-keeps-failing-is-evicted.md
+    @known_issue(
+        "lost job or node",
+        trigger="A node's only way to the rest is through one that keeps dying, for 15 s, before "
+                "a recovery can end.",
+        effect="The healthy node is evicted.",
+        way_round="It can rejoin.")
     def test_a_node_stays_behind_one_that_never_lives_through_a_recovery(self):
         self.assertNotIn("rank 8 was evicted", self.lives_only_during_pauses())
 
@@ -91,15 +106,23 @@ class FaultsInTurn(JobTest):
             raise CannotRun(job.output())
         self.assertNotIn("though it had long been in reach", job.output())
 
-    @known_issue
+    @evicted_behind_a_returning_node
     def test_a_node_stays_behind_one_that_is_coming_back(self):
         self.check_that_nobody_in_reach_is_left_out(1_007_721_590)
 
-    @known_issue
+    @evicted_behind_a_returning_node
     def test_so_it_does_behind_one_that_has_restarted_twice(self):
         self.check_that_nobody_in_reach_is_left_out(7_826_108)
 
-    @known_issue
+    # journal/bugs/recurring-faults-freeze-the-job.md
+    @known_issue(
+        "lost job or node",
+        trigger="Several nodes keep pausing, for 2 s in every 2.5 s, while other nodes or links "
+                "keep failing. Rarely, several whose links all flap are enough.",
+        effect="Each recovery takes 10 s or more, and a call can wait for over a minute. In 5 of "
+               "600 such schedules one waited over 40 s, and some have waited for all their 100 "
+               "s.",
+        way_round="Kill the nodes that keep pausing.")
     def test_members_that_keep_pausing_among_other_faults_delay_nobody_for_over_40_s(self):
         # A change to the library may mend a few of these by chance, but hardly all.
         for number in (156, 52, 770, 1219, 1388, 10443, 10476, 10772, 10797, 11077, 11131, 11951):
@@ -128,18 +151,34 @@ class SlowVerdicts(JobTest):
     def test_a_link_that_has_a_lower_share_is_left_out_once_it_flaps(self):
         self.check_that_the_lossy_link_is_left_out()
 
-    @known_issue
+    # journal/bugs/a-lossy-link-that-flaps-stays-in-the-map.md
+    @known_issue(
+        "delay",
+        trigger="A link is known to lose packets, and then its connection breaks in a cut of 300 "
+                "ms every second.",
+        effect="It stays in use, and slows the job.",
+        way_round="Mend or unplug it.")
     def test_so_it_is_if_each_cut_breaks_its_connection(self):
         self.check_that_the_lossy_link_is_left_out("reset")
 
     def test_a_silent_node_is_left_out_after_the_timeout(self):
         self.assertEqual(self.seconds_until_left_out("death"), 3)
 
-    @known_issue
+    # journal/bugs/a-pausing-node-notices-silence-late.md
+    @known_issue(
+        "delay",
+        trigger="A node keeps pausing, and its neighbour falls silent.",
+        effect="It takes up to four times as long to notice, and the recovery waits.",
+        way_round="Kill the node that keeps pausing.")
     def test_a_neighbour_that_keeps_pausing_notices_silence_within_three_timeouts(self):
         self.assertLess(self.seconds_until_left_out("death_beside_pauses"), 9)
 
-    @known_issue
+    # journal/bugs/an-only-link-that-loses-long-packets.md
+    @known_issue(
+        "delay",
+        trigger="A link with no way round passes only the shortest packets.",
+        effect="The job waits 15 s or more before the node behind it is left out.",
+        way_round="None.")
     def test_an_only_link_that_passes_only_hellos_is_given_up_within_three_timeouts(self):
         self.assertLess(self.seconds_until_left_out("no_messages"), 9)
 
@@ -163,7 +202,13 @@ class SlowVerdicts(JobTest):
         self.assertEqual(self.play("no_data_for_a_while"), "never\n")
 
     @unsanitized
-    @known_issue
+    # journal/bugs/an-only-link-that-loses-long-packets.md
+    @known_issue(
+        "lost job or node",
+        trigger="A link damages every long packet, passes short ones, and there is no majority "
+                "without it, as in a job of two nodes.",
+        effect="Calls that cross it wait for as long as that lasts, and never give `isolated`.",
+        way_round="Mend the link, or stop the job.")
     def test_two_halves_that_no_data_can_pass_between_are_isolated(self):
         self.assertIn("was isolated", self.play("no_data_in_a_pair"))
 
@@ -172,6 +217,15 @@ class SlowVerdicts(JobTest):
 
     def test_a_minority_is_isolated_though_its_surveys_keep_beginning_again(self):
         self.assertEqual(self.play("minority").count("was isolated"), 4)
+
+
+# journal/bugs/links-that-damage-data-take-turns.md
+pausing_end_keeps_a_bad_link = known_issue(
+    "delay",
+    trigger="A link with no way round damages every long packet, and one of its ends keeps "
+            "pausing.",
+    effect="The job waits for 40 s to minutes.",
+    way_round="Mend or unplug it.")
 
 
 class DamagedData(JobTest):
@@ -187,16 +241,21 @@ class DamagedData(JobTest):
         self.assertLess(longest_wait, seconds, scene)
         self.assertEqual(lost, ["rank 8 lost its place"], scene)
 
-    @known_issue
+    # journal/bugs/links-that-damage-data-take-turns.md
+    @known_issue(
+        "delay",
+        trigger="Two links of one node damage every long packet, and are slow to reconnect.",
+        effect="They are tried in turn, and the job waits for a minute or more.",
+        way_round="Mend or unplug them.")
     def test_two_links_that_are_slow_to_reconnect_do_not_take_turns(self):
         for shape in ("ring", "mesh"):
             self.check_that_only_its_node_is_left_out([shape, 200], 40)
 
-    @known_issue
+    @pausing_end_keeps_a_bad_link
     def test_a_link_is_given_up_in_time_though_its_sender_keeps_pausing(self):
         self.check_that_only_its_node_is_left_out(["line", 20, "pausing"], 20)
 
-    @known_issue
+    @pausing_end_keeps_a_bad_link
     def test_so_is_one_that_is_slow_to_reconnect_as_well(self):
         for dialling in (300, 200):
             self.assertLess(self.play("line", dialling, "pausing")[1], 30)
@@ -207,7 +266,12 @@ class DamagedData(JobTest):
             self.assertEqual(lost, [], scene)
             self.assertLess(longest_wait, 20, scene)
 
-    @known_issue
+    # journal/bugs/links-that-damage-data-take-turns.md
+    @known_issue(
+        "delay",
+        trigger="A link damages 80% of its long packets, and takes about 100 ms to reconnect.",
+        effect="A call can wait 20 to 40 s or more, though there is a way round.",
+        way_round="Mend or unplug it.")
     def test_so_it_is_if_they_reconnect_sooner(self):
         self.assertLess(self.play("mesh", 100, "then_first")[1], 20)
 
@@ -280,7 +344,12 @@ class TwoAnswersOfOneNode(JobTest):
             before = job[0].output().count("still")
             self.assertTrue(within(40, lambda: job[0].output().count("still") > before), f"attempt {attempt}:\n{job.output()}")
 
-    @known_issue
+    # journal/bugs/two-processes-fight-for-links.md
+    @known_issue(
+        "lost job or node",
+        trigger="Two processes of one node run, as when a hung one wakes after it was replaced.",
+        effect="The replacement, and nodes behind it, are evicted again and again.",
+        way_round="End one of them.")
     def test_nor_does_one_that_stays_cost_a_healthy_node_its_place(self):
         job = self.line_of_five()
         job.start([3], self.another_address_for(job, 3))

@@ -43,7 +43,12 @@ class Python(JobTest):
     def test_a_call_with_a_long_integer_is_one_success(self):
         self.check("successes_of_long_integers")
 
-    @known_issue
+    # journal/bugs/python-long-integers.md
+    @known_issue(
+        "hang or refusal",
+        trigger="Python's `allreduce` or `broadcast` is given an integer of over 1,023 bits.",
+        effect="It is refused.",
+        way_round="Send its bytes.")
     def test_integers_may_have_any_length(self):
         self.check("longest_integers")
 
@@ -69,7 +74,13 @@ class Python(JobTest):
     def test_a_signal_handlers_exception_is_not_taken_for_a_wrong_argument(self):
         self.check("handler_raises_before_the_number")
 
-    @known_issue
+    # journal/bugs/python-caught-exception-is-a-leave.md
+    @known_issue(
+        "hang or refusal",
+        trigger="In Python, an exception unwinds past the last communicator, and the process "
+                "lives for over a second more.",
+        effect="The rank leaves instead of dying, so the others get `Mismatch`.",
+        way_round="Hold the communicator in a `with`.")
     def test_a_caught_exception_is_a_death_without_a_with_statement(self):
         self.built("python")
         job = self.ranks([sys.executable, SCRIPTS / "caught.py"], "2x2").start()

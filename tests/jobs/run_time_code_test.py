@@ -70,7 +70,13 @@ class RunTimeCode(JobTest):
     def test_callbacks_of_ctypes_need_a_signature(self):
         self.check(SUM, ["-shared", "-fPIC"], [sys.executable, "-c", CALLBACKS], "refused, a sum")
 
-    @known_issue
+    # journal/bugs/run-time-code-counts-as-one.md
+    @known_issue(
+        "hang or refusal",
+        trigger="In C or C++, a custom operation's code was made at run time, as a `ctypes` "
+                "callback is.",
+        effect="It is `refused`, even if all ranks give the same one.",
+        way_round="Give it a signature.")
     def test_one_that_all_ranks_give_needs_none(self):
         script = CALLBACKS.replace("multiply if library.join() == 0", "add if library.join() == 0")
         self.check(SUM, ["-shared", "-fPIC"], [sys.executable, "-c", script], "a sum, a sum")

@@ -2,6 +2,16 @@
 from harness import BUILD, GRIDCAST, SOURCE, CannotRun, JobTest, known_issue, main
 
 
+# journal/bugs/slow-port-gets-healthy-ones-blamed.md
+slow_port_not_named = known_issue(
+    "wrong report",
+    trigger="With emulation off, a port is slow beside a link known to be slow, or under 80 kB/s, "
+            "or at 48 to 60% with a wrong `bandwidth`, or only outward while the job fills it "
+            "inward.",
+    effect="The port is not named.",
+    way_round="Run `gridcast check`.")
+
+
 class SlowPorts(JobTest):
     def simulate(self, program, *arguments):
         job = self.spawn(self.program(program), *arguments)
@@ -12,7 +22,12 @@ class SlowPorts(JobTest):
     def test_a_node_whose_port_sends_a_few_kilobytes_a_second_stays(self):
         self.assertIn("all nodes stayed", self.simulate("crawling_port"))
 
-    @known_issue
+    # journal/bugs/node-behind-a-slow-port-is-evicted.md
+    @known_issue(
+        "lost job or node",
+        trigger="With emulation off, a node's port carries 10 kB/s or less.",
+        effect="The node is evicted, though the port loses nothing.",
+        way_round="Mend the port, and rejoin.")
     def test_a_node_behind_such_a_port_stays_over_real_tcp(self):
         card = "ip link add name hub type bridge && tc qdisc add dev hub root tbf rate 1mbit burst 32k limit 1m"
         if self.spawn("sh", "-c", f"unshare -rnmpf --mount-proc sh -c '{card}'").exit_code() != 0:
@@ -26,23 +41,28 @@ class SlowPorts(JobTest):
     def test_a_link_at_half_the_rate_of_its_slow_port_is_found(self):
         self.assertIn("link 4-5", self.simulate("measured_rates", "both"))
 
-    @known_issue
+    @slow_port_not_named
     def test_a_slow_port_is_named_beside_its_slow_link(self):
         self.assertIn("port", self.simulate("measured_rates", "both"))
 
-    @known_issue
+    @slow_port_not_named
     def test_so_is_one_that_carries_50_kilobytes_a_second(self):
         self.assertIn("was named", self.simulate("hidden_port", "crawling"))
 
-    @known_issue
+    @slow_port_not_named
     def test_so_is_one_that_sends_little_while_the_job_fills_it_inward(self):
         self.assertIn("was named", self.simulate("hidden_port", "outward"))
 
-    @known_issue
+    @slow_port_not_named
     def test_so_is_one_at_55_percent_under_a_wrong_bandwidth(self):
         self.assertIn("was named", self.simulate("hidden_port", "near"))
 
-    @known_issue
+    # journal/bugs/slow-port-gets-healthy-ones-blamed.md
+    @known_issue(
+        "wrong report",
+        trigger="With emulation off, a fast port slows down.",
+        effect="A healthy link beside it can be blamed, and used less for a while.",
+        way_round="Run `gridcast check`.")
     def test_a_link_that_yields_to_the_train_round_it_is_not_blamed(self):
         self.assertIn("was excused", self.simulate("link_that_yields"))
 

@@ -26,14 +26,23 @@ class DropIn(JobTest):
         self.addCleanup(lambda: (job.popen.terminate(), job.exit_code(30)))
         return job
 
-    @known_issue
+    @known_issue(
+        "hang or refusal",
+        trigger="Under the drop-in, another thread makes a long sum after `exit()` has begun.",
+        effect="The job is killed, even if a destructor is waiting for that thread.",
+        way_round="Join the thread before exiting.")
     def test_a_destructor_may_wait_for_another_threads_long_sum(self):
         host = self.scene("worker_at_exit", drop_in=False)
         if host.exit_code() != 0:
             raise CannotRun(host.output())
         self.assertEnds(self.scene("worker_at_exit"))
 
-    @known_issue
+    # journal/bugs/mpich-loses-a-delete-callbacks-error.md
+    @known_issue(
+        "wrong report",
+        trigger="Under the drop-in for MPICH, a delete callback fails.",
+        effect="`MPI_Comm_free` succeeds.",
+        way_round="Have the callback record its failure.")
     def test_a_delete_callbacks_error_is_returned_under_mpich(self):
         def output(*variables):
             job = self.spawn("mpirun.mpich", "-n", 1, "env", "GRIDCAST_GRID=1x1", "GRIDCAST_SUMMARY=1", *variables,
@@ -79,7 +88,13 @@ class DropIn(JobTest):
         self.assertToldApart("c_longdouble", "MPI.LONG_DOUBLE")
         self.assertToldApart("c_long", "MPI.Datatype.Create_struct([1, 4], [0, 4], [MPI.INT, MPI.BYTE]).Commit()")
 
-    @known_issue
+    # journal/bugs/mpi-own-operation-not-compared.md
+    @known_issue(
+        "program's error",
+        trigger="MPI ranks give one reduction different mpi4py operations, or code made at run "
+                "time, that differ only in some one-byte parts of a longer element.",
+        effect="The call succeeds, as it does without the drop-in.",
+        way_round="Give all ranks the same operation.")
     def test_so_are_those_that_differ_in_some_bytes_of_an_element_that_is_sent_as_bytes(self):
         self.assertToldApart("c_long", "MPI.BYTE.Create_contiguous(8).Commit()")
 
@@ -107,14 +122,26 @@ class DropIn(JobTest):
         job.must_say("on two machines")
         return job
 
-    @known_issue
+    # journal/bugs/mpi-lone-sum-hangs-on-a-split-node.md
+    @known_issue(
+        "hang or refusal",
+        trigger="Under the drop-in, a node's ranks are on two machines, and the program relies on "
+                "leaving a short `MPI_Reduce` early.",
+        effect="It hangs. The standard allows that, but Open MPI and MPICH run it.",
+        way_round="Keep a node's ranks on one machine.")
     def test_a_short_reduce_may_be_left_early_where_a_nodes_ranks_are_on_two_machines(self):
         host = self.scene("short_reduce_is_left_early", drop_in=False, ranks=8)
         if host.exit_code() != 0:
             raise CannotRun(host.output())
         self.assertEnds(self.on_two_machines("short_reduce_is_left_early", "GRIDCAST_GRID=2x2", ranks=8), seconds=8)
 
-    @known_issue
+    # journal/bugs/mpi-lone-sum-hangs-on-a-split-node.md
+    @known_issue(
+        "hang or refusal",
+        trigger="Under the drop-in, a node's ranks are on two machines, and a wrong program makes "
+                "a long sum while another rank makes no reduction, barrier or allgather there.",
+        effect="The sum waits for ever, as it does without the drop-in.",
+        way_round="Keep a node's ranks on one machine.")
     def test_so_does_a_sum_where_a_nodes_ranks_are_on_two_machines(self):
         job = self.on_two_machines("long_sum_meets_finalize", "GRIDCAST_THRESHOLD=0")
         job.must_say("calling")

@@ -27,7 +27,13 @@ class UnusualProcess(JobTest):
         self.without_rtti("right")
 
     @unsanitized
-    @known_issue
+    # journal/bugs/operation-for-another-type.md
+    @known_issue(
+        "wrong result",
+        trigger="With `-fno-rtti`, a `custom<T>` from one shared library is used in another, on a "
+                "different type of the same size.",
+        effect="Junk is a success.",
+        way_round="Keep RTTI on.")
     def test_has_a_librarys_operation_for_another_struct_refused_without_rtti(self):
         self.without_rtti("wrong-from-a-library")
 
@@ -78,17 +84,35 @@ class UnusualProcess(JobTest):
         self.assertLess(self.bytes_for_each("many_subgroups"), 16)
 
     @unsanitized
-    @known_issue
+    # journal/bugs/late-ranks-failures-pile-up.md
+    @known_issue(
+        "memory",
+        trigger="A rank makes no calls while failures pile up for it.",
+        effect="Its node keeps 8 bytes for each that differs from the one before, and about 200 "
+               "if it is like none of the last thousand.",
+        way_round="Make the calls.")
     def test_nor_does_it_if_those_failures_differ(self):
         self.assertEqual(self.bytes_for_each("late_in_turn"), 0)
 
     @unsanitized
-    @known_issue
+    # journal/bugs/late-ranks-failures-pile-up.md
+    @known_issue(
+        "memory",
+        trigger="A program opens subgroups without end.",
+        effect="To refuse a name that is used again, a node keeps 8 to 16 bytes for each, and "
+               "about 200 for one that failed.",
+        way_round="Keep subgroups open and reuse them.")
     def test_costs_its_node_no_memory_for_each_subgroup_that_it_has_closed(self):
         self.assertEqual(self.bytes_for_each("many_subgroups"), 0)
 
     @unsanitized
-    @known_issue
+    # journal/bugs/late-rank-buffers-a-window-per-communicator.md
+    @known_issue(
+        "memory",
+        trigger="Thousands of calls are open at once, each on its own communicator, and a node's "
+                "custom operation is slow.",
+        effect="Each has its own buffers, so the node can pass 2 GB.",
+        way_round="Open fewer at once.")
     def test_costs_its_node_no_window_for_each_communicator_with_a_call_open(self):
         job = self.launch("--grid", "1x3", "--wrap=false", "--suspicion-timeout", "60s", "--fail-fast", "--", self.program("many_open_calls"))
         job.exit_code()
@@ -126,7 +150,12 @@ class WorstSignal(JobTest):
         for rank in 3, 2:
             self.assertIsNotNone(self.throwing_job(rank, "beside").exit_code(8), "a rank hangs")
 
-    @known_issue
+    # journal/bugs/signal-handler-silences-node.md
+    @known_issue(
+        "lost job or node",
+        trigger="A signal handler interrupts the program's `malloc`, and runs for seconds.",
+        effect="Its node can go silent, and be evicted.",
+        way_round="Keep handlers short.")
     def test_does_not_silence_a_node_if_it_interrupts_malloc(self):
         self.assertEnds(self.launch("--grid", "2x2", "--", self.program("signal_in_a_lock"), "malloc",
                                     variables={"MALLOC_ARENA_MAX": "1", "GLIBC_TUNABLES": "glibc.malloc.tcache_count=0"}))
