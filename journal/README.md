@@ -260,6 +260,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Python refused long integers, or took them for a mismatch](bugs/python-long-integers.md) **open**
 - [Python overwrote fields that it was not given](bugs/python-overwrites-fields.md)
 - [Python refused `b""` for a buffer that only the root uses](bugs/python-refuses-empty-bytes.md)
+- [Under NumPy 2, calls succeeded and moved nothing](bugs/python-numpy-2-moves-nothing.md)
 - [Python refused two valid calls](bugs/python-refuses-valid-calls.md)
 
 ### The MPI drop-in

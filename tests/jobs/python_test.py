@@ -25,6 +25,15 @@ class Python(JobTest):
     def test_dtypes_of_one_size_do_not_match(self):
         self.check("dtypes")
 
+    def test_arrays_of_every_fixed_size_dtype_move_whole(self) -> None:
+        self.check("every_dtype")
+
+    def test_elements_that_refer_to_other_memory_are_refused(self) -> None:
+        self.check("references")
+
+    def test_narrow_numpy_scalars_do_not_overflow(self) -> None:
+        self.check("narrow_scalars")
+
     def test_masked_elements_do_not_pass_for_data(self):
         self.check("masks")
 

@@ -1,6 +1,8 @@
 // gridcast._native: the C++ API as it is. The package beside it makes it Python's.
+//
+// Arrays come through Python's buffer protocol alone. pybind11/numpy.h reads NumPy's private
+// structures, which change between its releases.
 #include <pybind11/chrono.h>
-#include <pybind11/numpy.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 #include <unistd.h>
@@ -45,29 +47,49 @@ struct DeleteWithoutGil {
   }
 };
 
+// The bytes of a C-contiguous object, which stay where they are until this is destroyed.
+class BorrowedBytes {
+ public:
+  BorrowedBytes(const py::object& owner, int flags) {
+    if (PyObject_GetBuffer(owner.ptr(), view_.get(), flags) != 0) throw py::error_already_set();
+  }
+
+  std::span<std::byte> bytes() const {
+    return {static_cast<std::byte*>(view_->buf), std::size_t(view_->len)};
+  }
+
+ private:
+  struct Release {
+    void operator()(Py_buffer* view) const {
+      PyBuffer_Release(view);
+      delete view;
+    }
+  };
+  std::unique_ptr<Py_buffer, Release> view_{new Py_buffer()};  // A view may point into itself.
+};
+
 // The arrays outlive the request, which is destroyed first.
 struct Held {
-  py::array input;
-  py::array output;
+  BorrowedBytes input;
+  BorrowedBytes output;
   std::unique_ptr<Request, DeleteWithoutGil> request;
 };
 
-Held start(Communicator& communicator, Collective collective, const py::array& input,
-           py::array output, Type type, Op op, Rank root, const std::vector<std::size_t>& counts,
-           std::string refusal, std::string signature) {
-  const Call call{
-      .collective = collective,
-      .input = {static_cast<const std::byte*>(input.data()), std::size_t(input.nbytes())},
-      .output = {static_cast<std::byte*>(output.mutable_data()), std::size_t(output.nbytes())},
-      .type = type,
-      .element_size = std::size_t(output.itemsize()),
-      .op = op,
-      .root = root,
-      .counts = counts,
-      .refusal = std::move(refusal),
-      .signature = std::move(signature),
-      .zero_copy = true};
-  Held held{input, output, nullptr};
+Held start(Communicator& communicator, Collective collective, const py::object& input,
+           const py::object& output, Type type, std::size_t element_size, Op op, Rank root,
+           const std::vector<std::size_t>& counts, std::string refusal, std::string signature) {
+  Held held{{input, PyBUF_SIMPLE}, {output, PyBUF_WRITABLE}, nullptr};
+  const Call call{.collective = collective,
+                  .input = held.input.bytes(),
+                  .output = held.output.bytes(),
+                  .type = type,
+                  .element_size = element_size,
+                  .op = op,
+                  .root = root,
+                  .counts = counts,
+                  .refusal = std::move(refusal),
+                  .signature = std::move(signature),
+                  .zero_copy = true};
   {
     const GilReleased release;
     held.request.reset(new Request(communicator.start(call)));
@@ -266,7 +288,6 @@ void define_communicator(py::module_& module) {
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
-  py::dtype::of<int>();  // Imports NumPy's C API now. The first call may be at shutdown, too late.
   define_words(module);
   define_communicator(module);
   py::class_<Held>(module, "Request")

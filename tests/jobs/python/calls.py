@@ -72,6 +72,36 @@ def dtypes():
         world.broadcast(numpy.zeros(3, one), 0)
 
 
+def every_dtype() -> None:
+    counts = [1, 0, 3, 2]
+    for code in [*"?bBhHiIlLqQefdgFDG", "M8[s]", "m8[ns]", "S3", "U2", "V5", ">f8", "i1,f8"]:
+        size = numpy.dtype(code).itemsize
+        blocks = [bytes([owner + 1]) * size * count for owner, count in enumerate(counts)]
+        whole = numpy.zeros(sum(counts), code)
+        world.allgather(numpy.frombuffer(blocks[rank], code), whole, counts)
+        expect.assertEqual(whole.tobytes(), b"".join(blocks), code)
+
+
+def references() -> None:
+    """NumPy 2's strings of any length, "T", lie outside their array, as objects do."""
+    for code in "O" if numpy.__version__.startswith("1.") else "OT":
+        words = numpy.array([str(rank) * 100], code)
+        with expect.assertRaisesRegex(gridcast.Refused, "mean nothing to another process"):
+            world.broadcast(words, 0)
+        expect.assertEqual(words[0], str(rank) * 100)
+
+
+def narrow_scalars() -> None:
+    """In NumPy 2, arithmetic with a Python integer keeps a scalar's width, and may overflow."""
+    expect.assertEqual(world.allreduce(numpy.int8(100)), 400)
+    expect.assertEqual(world.allreduce(numpy.uint8(200), op="prod"), 200**4)
+    expect.assertEqual(world.allreduce(numpy.float32(0.1)), 4 * float(numpy.float32(0.1)))
+    expect.assertIs(world.broadcast(numpy.bool_(rank == 1), numpy.uint8(1)), True)
+    whole = numpy.zeros(800)
+    world.allgather(numpy.ones(200), whole, numpy.full(4, 200, "u1"))
+    expect.assertEqual(whole.sum(), 800)
+
+
 def masks():
     sea = numpy.ma.array([1.0, 2.0], mask=[False, rank == 0])
     with expect.assertRaisesRegex(gridcast.Refused, "masked"):

@@ -38,7 +38,8 @@ def _view(buffer, role):
                 f"the {role} must be a NumPy array or another buffer, not {type(buffer).__name__}"
             ) from None
     if buffer.dtype.hasobject:
-        raise TypeError(f"the {role} holds Python objects, which mean nothing to another process")
+        raise TypeError(f"the {role} holds Python objects or strings of no fixed length, whose "
+                        "addresses mean nothing to another process")
     if isinstance(buffer, numpy.ma.MaskedArray):
         if b"\1" in numpy.ma.getmask(buffer).tobytes():
             raise ValueError(f"the {role} has masked elements: pass its .data and its .mask apart")

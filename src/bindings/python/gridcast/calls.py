@@ -119,8 +119,9 @@ class Call:
         self.refusal = f"{type(error).__name__}: {error}".encode(errors="replace")
 
     def start_on(self, native):
-        return native.start(self.collective, self.source, self.target, self.element, self.op,
-                            self.root, self.counts, self.refusal, self.signature)
+        return native.start(self.collective, self.source, self.target, self.element,
+                            self.target.itemsize, self.op, self.root, self.counts, self.refusal,
+                            self.signature)
 
 
 def _came_from_signal_handler(error):
