@@ -25,58 +25,6 @@ MemberList changed(const std::vector<Rank>& members, const OutcomeData& change) 
   return now;
 }
 
-bool holds_whole_nodes(const std::vector<Rank>& roster, int ranks_per_node) {
-  if (ranks_per_node == 1) return true;
-  std::map<int, int> ranks_on;
-  for (const Rank rank : roster) ++ranks_on[rank / ranks_per_node];
-  return std::ranges::all_of(ranks_on, [&](auto node) { return node.second == ranks_per_node; });
-}
-
-// A rank's communicators that it has not reopened: the world, and then the rest, oldest first.
-using Dormant = std::vector<engine::Opened>;
-
-// No program can hold a parent that has been closed. Its children are marked as their own parents,
-// and the world stands in for it.
-void mark_orphans(Dormant& all) {
-  for (engine::Opened& child : all) {
-    if (std::ranges::count(all, child.parent, &engine::Opened::id) == 0) child.parent = child.id;
-  }
-}
-
-bool is_orphan(const engine::Opened& opened) {
-  return opened.parent == opened.id && opened.id != engine::CommunicatorId::world;
-}
-
-// Whether one reopen() would ask for either.
-bool are_namesakes(const engine::Opened& one, const engine::Opened& other) {
-  return one.name == other.name && is_orphan(one) == is_orphan(other) &&
-         (is_orphan(one) || one.parent == other.parent);
-}
-
-// Whether no node held it at this admission, which then began its numbers afresh.
-bool lost_all_members(const engine::Opened& opened) {
-  return opened.successes == 0 && opened.next != 0 && static_cast<std::uint32_t>(opened.next) == 0;
-}
-
-// A failing rank lets go of a child along with its parent, which is then no more closed than if the
-// rank had been killed. The whole rule is in journal/bugs/reopen-passes-over-what-was-unwound.md.
-bool world_stands_in(const engine::Opened& parent, const engine::Opened& child) {
-  return parent.will_close || (parent.is_let_go && !child.is_let_go);
-}
-
-// Whether no member holds it, and all of them would be given a later one in its place, or in that
-// of a parent for which the world does not stand in.
-bool is_superseded(const Dormant& all, Dormant::const_iterator one) {
-  if (!lost_all_members(*one)) return false;
-  const auto hides = [&](const engine::Opened& later) {
-    return !later.will_close && are_namesakes(*one, later) &&
-           one->roster.expand() == later.roster.expand();
-  };
-  if (std::any_of(one + 1, all.end(), hides)) return true;
-  const auto parent = std::ranges::find(all.begin(), one, one->parent, &engine::Opened::id);
-  return parent != one && !world_stands_in(*parent, *one) && is_superseded(all, parent);
-}
-
 // It reads only what no other thread writes.
 std::shared_ptr<const OutcomeData> evicted(const OutcomeData& call) {
   return std::make_shared<OutcomeData>(OutcomeData{call.identity, call.collective, call.sequence,
@@ -94,7 +42,7 @@ void Session::release(Session* session) {
 
 void Session::leave() noexcept {
   try {
-    if (never_leaves_ || halted_ || out_of_reach() || endpoint_->abandoned()) return;
+    if (never_leaves_ || standing_.halted || out_of_reach() || endpoint_->abandoned()) return;
     Lock lock(mutex_);
     // A join() that throws is a death. Its node may not even have begun to take requests.
     if (!has_joined_) return;
@@ -103,9 +51,9 @@ void Session::leave() noexcept {
       if (const auto failure = known.lock()) failure->log_once();
     }
     if (!open_calls_.empty()) return;
-    leaving_ = true;
-    endpoint_->note_leaving(incarnation_ < std::ssize(endings_));
-    if (!ended_) endpoint_->post(NodeRequest::leave);
+    standing_.leaving = true;
+    endpoint_->note_leaving(standing_.incarnation < std::ssize(endings_));
+    if (!standing_.ended) endpoint_->post(NodeRequest::leave);
     wait_until(lock, std::nullopt, [] { return false; });
     // At exit, the statics that the node uses are destroyed next.
     endpoint_->hang_up();
@@ -123,7 +71,7 @@ void Session::halt_if_a_call_is_open() {
 }
 
 void Session::halt() {
-  halted_ = true;
+  standing_.halted = true;
   UnwindingGuard::call_all_off();
   endpoint_->halt();
 }
@@ -136,7 +84,7 @@ bool Session::wait_until(Lock& lock, std::optional<Duration> timeout, Done done)
       timeout ? std::chrono::steady_clock::now() + std::min(*timeout, kLongest) : kNever;
   std::optional<UnwindingGuard::Waiting> waiting;
   if (!done() && timeout != Duration{}) waiting.emplace();
-  while (!done() && !ended_) {
+  while (!done() && !standing_.ended) {
     if (timeout) timeout = std::max(Duration{}, until - std::chrono::steady_clock::now());
     if (!receiving_) {
       std::optional<engine::Notice> notice = receive(lock, timeout);
@@ -169,20 +117,16 @@ std::optional<engine::Notice> Session::receive(Lock& lock, std::optional<Duratio
 
 void Session::on_notice(engine::Notice notice) noexcept {
   if (auto* finished = std::get_if<engine::Finished>(&notice)) {
-    if (halted_) return;
+    if (standing_.halted) return;
     const auto call = open_calls_.extract({finished->communicator, finished->sequence});
     if (!call) return;
     conclude(*call.mapped(), std::move(*finished));
     conclude_calls_in_line(call.key().first);
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
-    mark_orphans(admitted->communicators);
-    may_have_hidden_ = true;
+    names_.admit(admitted->communicators);
     admitted_ = std::move(*admitted);
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
-    unwanted_.insert(closing->communicator);
-    mark_as_closing(closing->communicator);
-    may_have_hidden_ = true;
-    close_unwanted();
+    names_.on_closing(closing->communicator);
   } else if (auto* counted = std::get_if<engine::NodeCounters>(&notice)) {
     latest_count_ = std::move(*counted);
     ++counts_heard_;
@@ -190,7 +134,7 @@ void Session::on_notice(engine::Notice notice) noexcept {
     give_up_on_leader();
   } else {
     if (const auto* refused = std::get_if<engine::Refused>(&notice)) refusal_ = refused->reason;
-    ended_ = true;
+    standing_.ended = true;
     for (const auto& [number, pending] : std::exchange(open_calls_, {})) {
       conclude(*pending, {.error = pending->due.value_or(Error::evicted)});
     }
@@ -210,72 +154,11 @@ void Session::conclude_calls_in_line(engine::CommunicatorId communicator) noexce
 
 // As abandon() does, but without a wait. If the leader wakes, the node can rejoin.
 void Session::give_up_on_leader() {
-  const bool is_over = incarnation_ < std::ssize(endings_);
-  if (open_calls_.empty() || halted_ || is_over || !endpoint_->take_calls_back()) return;
+  const bool is_over = standing_.incarnation < std::ssize(endings_);
+  if (open_calls_.empty() || standing_.halted || is_over || !endpoint_->take_calls_back()) return;
   endpoint_->post(NodeRequest::retire);
   endings_.push_back(Error::evicted);
   endpoint_->warn("calls now fail, since this node's leader has not run for `isolation-timeout`");
-}
-
-void Session::mark_as_closing(engine::CommunicatorId id) {
-  if (!admitted_) return;
-  for (engine::Opened& opened : admitted_->communicators) {
-    if (opened.id == id) opened.is_let_go = opened.will_close = true;
-  }
-}
-
-// Closes what the program has not reopened and others have closed, but not while it is the way to a
-// child that may still be wanted.
-void Session::close_unwanted() {
-  if (!admitted_ || leaving_) return unwanted_.clear();
-  std::vector<engine::Opened>& dormant = admitted_->communicators;
-  for (auto next = unwanted_.begin(); next != unwanted_.end();) {
-    const engine::CommunicatorId id = *next++;
-    const auto is_child = [&](const auto& other) { return other.parent == id && other.id != id; };
-    if (std::ranges::any_of(dormant, is_child)) continue;
-    if (std::erase_if(dormant, [&](const auto& opened) { return opened.id == id; }) > 0) {
-      endpoint_->post(engine::Close{id});
-    }
-    unwanted_.erase(id);
-    next = unwanted_.begin();
-  }
-}
-
-// A program that makes new communicators instead of reopening the old would leave those to pile up
-// on every node. This closes the ones that a later namesake hides, if no rank can be using them.
-void Session::close_hidden() {
-  if (!admitted_ || ended_ || halted_ || !std::exchange(may_have_hidden_, false)) return;
-  Dormant& dormant = admitted_->communicators;
-  const auto close = [&](Dormant::iterator one) {
-    const engine::CommunicatorId id = one->id;
-    endpoint_->post(engine::Close{id});
-    unwanted_.erase(id);
-    for (engine::Opened& child : dormant) {
-      if (child.parent == id) child.parent = child.id;
-    }
-    return dormant.erase(one);
-  };
-  for (auto one = dormant.begin(); one != dormant.end();) {
-    const auto hides = [&](const engine::Opened& later) { return are_namesakes(*one, later); };
-    const auto needs_it = [&](const engine::Opened& later) {
-      return later.parent == one->id && !world_stands_in(*one, later);
-    };
-    // The world already stands in for it, so its children lose nothing.
-    const bool goes = unwanted_.contains(one->id)
-                          ? std::any_of(one + 1, dormant.end(), hides)
-                          : one->is_let_go && is_superseded(dormant, one) &&
-                                std::none_of(one + 1, dormant.end(), needs_it);
-    one = goes ? close(one) : one + 1;
-  }
-  // Children first.
-  for (auto one = dormant.end(); one != dormant.begin();) {
-    --one;
-    const auto is_child = [&](const engine::Opened& later) { return later.parent == one->id; };
-    if (is_superseded(dormant, one) && std::none_of(one + 1, dormant.end(), is_child)) {
-      one = close(one);
-    }
-  }
-  close_unwanted();
 }
 
 void Session::conclude(PendingCall& pending, engine::Finished finished) noexcept {
@@ -299,7 +182,7 @@ void Session::conclude(PendingCall& pending, engine::Finished finished) noexcept
     pending.created = std::move(finished.created);
   }
   // After a halt, exit() may have destroyed the buffers. No success is concluded then.
-  const bool may_write = report.error == Error::none || !halted_;
+  const bool may_write = report.error == Error::none || !standing_.halted;
   if (may_write && pending.style != CallStyle::copying_request) settle(pending);
   if (report.error != Error::none) watch(report);
   pending.outcome = std::make_shared<OutcomeData>(report);
@@ -338,7 +221,7 @@ void Session::hand_back_buffers(PendingCall& pending) noexcept {
   if (!pending.outcome || !pending.holds_buffers) return;
   release_buffers(pending);
   if (pending.style != CallStyle::copying_request) return;
-  if (!halted_) return settle(pending);
+  if (!standing_.halted) return settle(pending);
   // exit() may have destroyed the output, and without it this is no success.
   if (pending.report.error == Error::none) pending.outcome = evicted(pending.report);
 }
@@ -364,10 +247,6 @@ void Session::note_ending(const CommIdentity& communicator, Error error) noexcep
   if (communicator.incarnation == std::ssize(endings_)) endings_.push_back(error);
 }
 
-bool Session::is_current(const CommIdentity& communicator) const {
-  return communicator.incarnation == incarnation_ && !ended_;
-}
-
 std::shared_ptr<CommHandle> Session::admission() {
   Lock lock(mutex_);
   std::shared_ptr<CommHandle> world = admission(lock);
@@ -382,7 +261,8 @@ std::shared_ptr<CommHandle> Session::admission(Lock& lock) {
   if (!world_) {
     const engine::Admitted& welcome = admitted_.value();
     const Grid grid{welcome.rows, welcome.columns, welcome.wrap, welcome.ranks_per_node};
-    world_ = open(welcome.communicators.front(), {.incarnation = incarnation_, .grid = grid});
+    world_ = Names::open(welcome.communicators.front(),
+                         {.incarnation = standing_.incarnation, .grid = grid});
   }
   std::shared_ptr<CommHandle> handle = world_handle_.lock();
   if (!handle) world_handle_ = handle = std::make_shared<CommHandle>(shared_from_this(), world_);
@@ -393,20 +273,20 @@ std::shared_ptr<CommHandle> Session::admission(Lock& lock) {
 // that the next incarnation has begun, and share its admission.
 std::shared_ptr<CommHandle> Session::rejoin(const CommIdentity& from) {
   Lock lock(mutex_);
-  if (from.incarnation == std::ssize(endings_) && !ended_) {
+  if (from.incarnation == std::ssize(endings_) && !standing_.ended) {
     throw std::invalid_argument(
         "rejoin() is for a rank whose call has returned `evicted` or `isolated`");
   }
-  const auto is_over = [&] { return incarnation_ < std::ssize(endings_); };
+  const auto is_over = [&] { return standing_.incarnation < std::ssize(endings_); };
   // An old call's number could be taken for a new one's, so all must have been answered.
   wait_until(lock, std::nullopt, [&] { return !is_over() || open_calls_.empty(); });
-  if (is_over() || ended_) {
-    incarnation_ = static_cast<int>(endings_.size());
+  if (is_over() || standing_.ended) {
+    standing_.incarnation = static_cast<int>(endings_.size());
     admitted_.reset();
-    unwanted_.clear();
+    names_.forget();
     world_.reset();
     world_handle_.reset();
-    if (!ended_) endpoint_->post(NodeRequest::rejoin);
+    if (!standing_.ended) endpoint_->post(NodeRequest::rejoin);
   }
   return admission(lock);
 }
@@ -415,79 +295,6 @@ bool Session::rejoined() {
   std::optional<Lock> lock;
   if (!out_of_reach()) lock.emplace(mutex_);
   return admitted_ && admitted_->job_was_running;
-}
-
-std::shared_ptr<CommStatus> Session::open(const engine::Opened& opened,
-                                          const CommIdentity& parent) {
-  CommIdentity identity{.id = opened.id,
-                        .incarnation = parent.incarnation,
-                        .name = parent.name.empty() ? opened.name : parent.name + "/" + opened.name,
-                        .grid = parent.grid,
-                        .roster = opened.roster.expand(),
-                        .rank = opened.rank};
-  identity.size = static_cast<int>(identity.roster.size());
-  if (opened.id == engine::CommunicatorId::world) identity.roster = std::vector<Rank>();
-  identity.holds_whole_nodes = holds_whole_nodes(identity.roster, identity.grid.ranks_per_node);
-  return std::make_shared<CommStatus>(CommStatus{
-      std::make_shared<CommIdentity>(std::move(identity)),
-      std::make_shared<std::vector<Rank>>(opened.members.expand()), opened.next, opened.successes});
-}
-
-std::shared_ptr<CommStatus> Session::reopen(const CommIdentity& parent, std::string_view name) {
-  const Lock lock(mutex_);
-  if (!admitted_ || !is_current(parent)) return nullptr;
-  std::vector<engine::Opened>& dormant = admitted_->communicators;
-  const auto is_own = [&](const engine::Opened& opened) {
-    return opened.id != parent.id && opened.parent == parent.id;
-  };
-  // One that will close is of use as the way to a child, and so is given if there is no other. So
-  // is the child of a parent that a lost rank may have let go of only because it was failing.
-  auto latest = dormant.rend();
-  for (const bool is_last_resort : {false, true}) {
-    // The world stands in for a parent that others have let go of, though not all have closed it
-    // yet. Its own children win a clash of names.
-    const auto is_adopted = [&](const engine::Opened& opened) {
-      if (is_orphan(opened)) return true;
-      const auto own = std::ranges::find(dormant, opened.parent, &engine::Opened::id);
-      return own != dormant.end() && own->id != parent.id &&
-             (is_last_resort ? own->is_let_go : world_stands_in(*own, opened));
-    };
-    const auto look_for = [&](const auto& is_match) {
-      if (latest != dormant.rend()) return;
-      latest = std::find_if(dormant.rbegin(), dormant.rend(), [&](const engine::Opened& opened) {
-        return opened.name == name && (is_last_resort || !opened.will_close) && is_match(opened);
-      });
-    };
-    look_for(is_own);
-    if (parent.id == engine::CommunicatorId::world) look_for(is_adopted);
-  }
-  if (latest == dormant.rend()) return nullptr;
-  auto status = open(*latest, parent);
-  if (latest->is_let_go && !halted_ && !leaving_) endpoint_->post(engine::Reopen{latest->id});
-  dormant.erase(std::next(latest).base());
-  close_unwanted();
-  return status;
-}
-
-void Session::close(const CommIdentity& communicator) {
-  if (out_of_reach()) return;
-  const Lock lock(mutex_);
-  if (communicator.id == engine::CommunicatorId::world) return;
-  closes_.emplace_back(communicator.incarnation, communicator.id);
-  // Until the rank calls or waits again, an exception is to the others what a kill would be. That
-  // goes for what its handler destroys too.
-  has_unwound_ = has_unwound_ || std::uncaught_exceptions() > 0;
-  if (has_unwound_) return;
-  // The call that another thread waits for may not end until the others have heard.
-  if (!puts_off_closes_ || awaited_calls_ > 0) return post_closes();
-  if (is_current(communicator) && !halted_) endpoint_->post(engine::Close{communicator.id, true});
-}
-
-void Session::post_closes() {
-  has_unwound_ = false;
-  for (const auto& [incarnation, id] : std::exchange(closes_, {})) {
-    if (incarnation == incarnation_ && !ended_) endpoint_->post(engine::Close{id});
-  }
 }
 
 CommStatus Session::snapshot(const CommStatus& status) {
@@ -517,13 +324,13 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
   if (ProcessMutex::interrupted()) return;
   Lock lock(mutex_);
   // Other threads run on during exit(), but the node takes no call after the rank's last.
-  wait_until(lock, std::nullopt, [&] { return !leaving_; });
+  wait_until(lock, std::nullopt, [&] { return !standing_.leaving; });
   if (!pending.buffers.empty() && !endpoint_->may_lend_buffers()) {
-    if (!ended_) halt();
+    if (!standing_.ended) halt();
     pending.buffers = {};  // exit() may have destroyed them, so they are not zeroed either.
   }
-  post_closes();
-  if (call.collective == Collective::split) close_hidden();
+  names_.post_closes();
+  if (call.collective == Collective::split) names_.close_hidden();
   refuse_if_buffers_are_held(pending, call);
   pending.holds_buffers = pending.style != CallStyle::blocking;
   if (pending.holds_buffers && !pending.buffers.output().empty()) {
@@ -532,7 +339,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
   const CommIdentity& communicator = *pending.status->identity;
   call.communicator = communicator.id;
   pending.report.sequence = call.sequence = pending.status->next++;
-  if (ended_) note_ending(communicator, Error::evicted);
+  if (standing_.ended) note_ending(communicator, Error::evicted);
   if (communicator.incarnation < std::ssize(endings_)) {
     return fail_in_order(pending, endings_[communicator.incarnation]);
   }
@@ -542,7 +349,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
     return conclude(pending,
                     {.error = spent.error, .culprits = spent.culprits, .reason = spent.reason});
   }
-  if (halted_) return;
+  if (standing_.halted) return;
   if (call.refusal.empty()) endpoint_->check_access(pending.node_input(), pending.node_output());
   endpoint_->post(std::move(call));
   lock.unlock();
@@ -555,7 +362,7 @@ void Session::fail_in_order(PendingCall& pending, Error ending) {
   const std::pair number(communicator.id, pending.report.sequence);
   const auto first = open_calls_.lower_bound({communicator.id, 0});
   const bool is_behind =
-      is_current(communicator) && first != open_calls_.end() && first->first < number;
+      standing_.is_current(communicator) && first != open_calls_.end() && first->first < number;
   if (is_behind && open_calls_.try_emplace(number, &pending).second) {
     pending.due = ending;
   } else {
@@ -568,13 +375,13 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
   if (ProcessMutex::interrupted()) return evicted(pending.report);
   Lock lock(mutex_);
   if (pending.unwinding) pending.unwinding->note_survival();
-  if (!pending.outcome && !halted_) post_closes();
+  if (!pending.outcome && !standing_.halted) names_.post_closes();
   {
     struct Count {
       int& calls;
       ~Count() { --calls; }
     };
-    const Count count{++awaited_calls_};
+    const Count count{++standing_.awaited_calls};
     wait_until(lock, timeout, [&] { return pending.outcome != nullptr; });
   }
   // The node may have sent the outcome and begun a later call, whose bytes the caller could see.
@@ -600,7 +407,8 @@ bool Session::note_if_blocked(const PendingCall& pending) {
   if (endpoint_->may_have_threads() && (has_operation() || has_other_threads())) return false;
   const Lock lock(mutex_);
   const CommIdentity& subgroup = *pending.report.identity;
-  if (is_current(subgroup) && !halted_) endpoint_->post(engine::Blocked{subgroup.id});
+  if (standing_.is_current(subgroup) && !standing_.halted)
+    endpoint_->post(engine::Blocked{subgroup.id});
   return true;
 }
 
@@ -627,7 +435,7 @@ void Session::discard(PendingCall& pending) noexcept {
     };
     const bool is_unwritten = pending.has_output_to_write();
     release_buffers(pending);
-    if (halted_) {
+    if (standing_.halted) {
       halt();  // An interrupted thread may have only just begun it.
     } else if (!endpoint_->abandoned() && retire_if_open(lock, pending)) {
       log_mistake("ends its node's incarnation");
@@ -666,7 +474,7 @@ bool Session::has_operation_in_doubt() const {
 }
 
 void Session::retire(Lock& lock, const CommIdentity& communicator) {
-  if (!is_current(communicator)) return;
+  if (!standing_.is_current(communicator)) return;
   endpoint_->post(NodeRequest::retire);
   const std::uint64_t question = ask_for_counts();
   const auto is_answered = [&] { return counts_heard_ >= question; };
@@ -686,7 +494,7 @@ void Session::retire(const CommIdentity& communicator) {
 
 void Session::retire_for_operation(const PendingCall& pending) {
   Lock lock(mutex_);
-  if (halted_) throw UnwindingGuard::CalledOff{};
+  if (standing_.halted) throw UnwindingGuard::CalledOff{};
   const CommIdentity& communicator = *pending.report.identity;
   endpoint_->warn(fmt::format(
       "rank {} ends its node's incarnation, since the operation of collective {} of {} cannot be "
@@ -704,7 +512,7 @@ void Session::hear_outcomes_so_far(Lock& lock) {
 
 // Notices come in order, so the answer to any question follows all that the node had said before.
 void Session::catch_up(Lock& lock) {
-  if (ended_) return;
+  if (standing_.ended) return;
   const std::uint64_t question = ask_for_counts();
   wait_until(lock, std::nullopt, [&] { return counts_heard_ >= question; });
 }
@@ -714,7 +522,8 @@ void Session::post_bulletin(std::string_view text) {
     throw std::invalid_argument("a bulletin has at most 128 bytes");
   }
   const Lock lock(mutex_);
-  if (!ended_ && !halted_ && !leaving_) endpoint_->post(membership::Bulletin{std::string(text)});
+  if (!standing_.ended && !standing_.halted && !standing_.leaving)
+    endpoint_->post(membership::Bulletin{std::string(text)});
 }
 
 std::vector<std::string> Session::bulletins() {

@@ -5,6 +5,8 @@
 #include <set>
 #include <thread>
 
+#include "client/comm_handle.hpp"
+#include "client/names.hpp"
 #include "client/process_mutex.hpp"
 #include "client/state.hpp"
 #include "client/wait_list.hpp"
@@ -29,10 +31,6 @@ class Session : public std::enable_shared_from_this<Session> {
   using Heir = std::function<void(std::unique_ptr<Session>)>;
   void when_released(Heir heir) { heir_ = std::move(heir); }
   void never_leave() { never_leaves_ = true; }
-  // The node then hears that a communicator is closed only when the rank next calls or waits. A
-  // failing program closes its communicators too, and their members must hear of a death, not a
-  // mismatch. What an exception unwinds is put off in any case.
-  void put_off_closes() { puts_off_closes_ = true; }
 
   // Waits for the other ranks to leave too. With a call still open, it does nothing.
   void leave() noexcept;
@@ -45,10 +43,12 @@ class Session : public std::enable_shared_from_this<Session> {
   std::shared_ptr<CommHandle> rejoin(const CommIdentity& from);
   bool rejoined();
 
-  static std::shared_ptr<CommStatus> open(const engine::Opened& opened, const CommIdentity& parent);
-  // One of the communicators that admission told of.
-  std::shared_ptr<CommStatus> reopen(const CommIdentity& parent, std::string_view name);
-  void close(const CommIdentity& communicator);
+  // Returns `use(names)`, made under the session's lock. Throws if the session is out of reach.
+  template <class Use>
+  auto with_names(Use use) {
+    const Lock lock(mutex_);
+    return use(names_);
+  }
   CommStatus snapshot(const CommStatus& status);
 
   bool hosts_node() const { return endpoint_->hosts_node(); }
@@ -83,7 +83,6 @@ class Session : public std::enable_shared_from_this<Session> {
   void catch_up(Lock& lock);
   std::uint64_t ask_for_counts();
   void hear_outcomes_so_far(Lock& lock);
-  void post_closes();
   bool retire_if_open(Lock& lock, PendingCall& pending);
   bool has_operation_in_doubt() const;
   void retire(Lock& lock, const CommIdentity& communicator);
@@ -100,40 +99,29 @@ class Session : public std::enable_shared_from_this<Session> {
   void hand_back_buffers(PendingCall& pending) noexcept;
   void release_buffers(PendingCall& pending);
   void give_up_on_leader();
-  void mark_as_closing(engine::CommunicatorId id);
-  void close_unwanted();
-  void close_hidden();
   void watch(OutcomeData& failure);
   void note_ending(const CommIdentity& communicator, Error error) noexcept;
   std::shared_ptr<CommHandle> admission(Lock& lock);
-  bool is_current(const CommIdentity& communicator) const;
 
   std::unique_ptr<Endpoint> endpoint_;
   const std::thread::id joining_thread_ = std::this_thread::get_id();
   ProcessMutex mutex_;
   WaitList news_;
   bool receiving_ = false;
-  std::atomic<bool> halted_ = false;  // An interrupted thread sets it without the lock.
+
+  Standing standing_;
+  Names names_{*endpoint_, standing_};
 
   Heir heir_;
   bool never_leaves_ = false;
-  bool puts_off_closes_ = false;
-  bool has_unwound_ = false;  // One of `closes_`.
-  int awaited_calls_ = 0;
-  std::vector<std::pair<int, engine::CommunicatorId>> closes_;  // With their incarnations.
 
-  int incarnation_ = 0;
   std::vector<Error> endings_;  // By incarnation, for those that are over: evicted or isolated.
   // Of this incarnation. Its numbers must outlive its handles, since rejoin() may give it again.
   std::shared_ptr<CommStatus> world_;
   std::weak_ptr<CommHandle> world_handle_;
   bool has_joined_ = false;
-  bool leaving_ = false;
-  bool ended_ = false;  // The node will say no more.
   std::string refusal_;
-  std::optional<engine::Admitted> admitted_;   // Its communicators are those not yet reopened.
-  std::set<engine::CommunicatorId> unwanted_;  // Of those, the ones that others have closed.
-  bool may_have_hidden_ = false;               // Whether close_hidden() has anything new to see.
+  std::optional<engine::Admitted> admitted_;
   std::map<std::pair<engine::CommunicatorId, Sequence>, PendingCall*> open_calls_;
   // The requests that hold an output, by where it begins. No two of those overlap.
   std::map<const std::byte*, PendingCall*> held_outputs_;

@@ -8,6 +8,7 @@
 namespace gridcast::client {
 
 class Session;
+struct CommHandle;
 
 // What never changes about a communicator.
 struct CommIdentity {
@@ -91,22 +92,6 @@ struct PendingCall {
   bool has_output_to_write() const {
     return holds_buffers && style == CallStyle::copying_request && !buffers.output().empty();
   }
-};
-
-struct CommHandle {
-  CommHandle(std::shared_ptr<Session> session, std::shared_ptr<CommStatus> status);
-  CommHandle(const CommHandle&) = delete;
-  CommHandle& operator=(const CommHandle&) = delete;
-  ~CommHandle();
-
-  const CommIdentity& identity() const { return *status->identity; }
-
-  std::shared_ptr<Session> session;
-  std::shared_ptr<CommStatus> status;
-  std::optional<Duration> deadline;
-  bool closes = true;           // Whether its end closes the communicator.
-  ProcessMutex children_mutex;  // Threads that have rejoined share a world, and reopen from it.
-  std::map<std::string, std::weak_ptr<CommHandle>, std::less<>> children;
 };
 
 struct Access {

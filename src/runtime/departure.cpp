@@ -47,7 +47,7 @@ class Departure {
         leaves_at_exit_(launcher == LauncherKind::own),
         awaits_exit_(leaves_at_exit_ && !may_skip_exit_handlers()) {
     session->when_released([this](std::unique_ptr<Session> last) { release(std::move(last)); });
-    if (awaits_exit_) session->put_off_closes();
+    if (awaits_exit_) session->with_names([](client::Names& names) { names.put_off_closes(); });
     if (leaves_at_exit_) ::on_exit(note_exit, this);
     earlier_ = latest.load();
     while (!latest.compare_exchange_weak(earlier_, this)) {

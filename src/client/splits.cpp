@@ -1,0 +1,136 @@
+// The calls that make communicators, find them again by name, and let go of them.
+#include <algorithm>
+
+#include "client/post.hpp"
+#include "engine/split_record.hpp"
+
+namespace gridcast {
+namespace {
+
+using client::Access;
+using client::address_of;
+using client::CommHandle;
+using client::Names;
+using client::PendingCall;
+using engine::SplitBy;
+
+// The others count on this rank's communicator, which cannot be had twice. So with no memory for it
+// the rank dies.
+std::optional<Communicator> adopt(CommHandle& parent, std::string_view name,
+                                  std::shared_ptr<client::CommStatus> status) noexcept {
+  if (!status) return std::nullopt;
+  auto child = std::make_shared<CommHandle>(parent.session, std::move(status));
+  std::erase_if(parent.children, [](const auto& known) { return known.second.expired(); });
+  parent.children[std::string(name)] = child;
+  return Access::communicator(std::move(child));
+}
+
+// The split has succeeded everywhere. A rank that threw here would be out of step, so it dies.
+std::optional<Communicator> open_child(CommHandle& parent, const engine::Opened& created) noexcept {
+  const client::ProcessMutex::Lock lock(parent.children_mutex);
+  return adopt(parent, created.name, Names::open(created, parent.identity()));
+}
+
+Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
+               engine::SplitChoice choice = {}) {
+  const auto prepare = [&](PendingCall& pending) {
+    engine::CollectiveArgs call{
+        .collective = Collective::split, .name = std::string(name), .split_by = by};
+    if (by == SplitBy::colour) {
+      pending.choices.assign(handle.identity().size + 1, choice);
+      call.element = sizeof choice;
+      call.count = 1;
+      call.input = address_of(pending.node_input().data());
+      call.output = address_of(pending.node_output().data());
+    }
+    return call;
+  };
+  Request request = post(handle, {.collective = Collective::split}, prepare);
+  Outcome outcome = request.wait();
+  const std::optional<engine::Opened>& created = Access::pending(request).created;
+  return {std::move(outcome), created ? open_child(handle, *created) : std::nullopt};
+}
+
+}  // namespace
+
+CommHandle::CommHandle(std::shared_ptr<Session> session, std::shared_ptr<CommStatus> status)
+    : session(std::move(session)), status(std::move(status)) {}
+
+CommHandle::~CommHandle() {
+  if (!closes || session->out_of_reach()) return;
+  session->with_names([&](Names& names) { names.close(identity()); });
+}
+
+Split Communicator::split(std::string_view name, int colour, int key) {
+  return split_by(*handle_, SplitBy::colour, name, {colour, key});
+}
+Split Communicator::split_rows(std::string_view name) {
+  return split_by(*handle_, SplitBy::rows, name);
+}
+Split Communicator::split_columns(std::string_view name) {
+  return split_by(*handle_, SplitBy::columns, name);
+}
+Split Communicator::duplicate(std::string_view name) {
+  return split_by(*handle_, SplitBy::nothing, name);
+}
+
+Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks) {
+  if (handle_->deadline)
+    return subgroup(name, ranks, [](Request& request) { return request.wait(); });
+  // See engine/subgroup_ledger.hpp. The process's other threads may end at any time.
+  return subgroup(name, ranks, [](Request& request) {
+    const PendingCall& pending = Access::pending(request);
+    do {
+      if (auto outcome = request.wait_for(std::chrono::seconds(1))) return std::move(*outcome);
+    } while (!pending.session->note_if_blocked(pending));
+    return request.wait();
+  });
+}
+
+Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks,
+                             Outcome (*wait)(Request&)) try {
+  const client::CommIdentity& parent = handle_->identity();
+  if (parent.id == engine::CommunicatorId::world) {
+    throw std::invalid_argument("subgroup() is not for the world itself: call it on a duplicate");
+  }
+  const auto own = std::ranges::find(ranks, parent.rank);
+  if (own == ranks.end() || std::set(ranks.begin(), ranks.end()).size() != ranks.size()) {
+    throw std::invalid_argument("a subgroup's ranks must include the caller, and none twice");
+  }
+  std::vector<Rank> roster;
+  std::vector<Rank> members;
+  for (const Rank rank : ranks) {
+    members.push_back(static_cast<Rank>(roster.size()));
+    roster.push_back(world_rank(rank));
+  }
+  const auto family = engine::SplitRecord::subgroup(std::string(name), engine::RankList(roster));
+  const engine::Opened opened{.id = family.child(0),
+                              .name = family.name,
+                              .roster = family.rosters.front(),
+                              .members = engine::RankList(members),
+                              .rank = static_cast<Rank>(own - ranks.begin())};
+  const auto child = std::make_shared<CommHandle>(handle_->session, Names::open(opened, parent));
+  child->deadline = handle_->deadline;
+  // Made here, since a refusal could not tell the node which communicator it is for.
+  engine::CollectiveArgs first{.name = opened.name, .subgroup = opened.roster, .parent = parent.id};
+  Request request = post(*child, {}, [&](PendingCall&) { return std::move(first); });
+  Outcome outcome = wait(request);
+  child->deadline.reset();
+  // A failure opens nothing, and a rank that has come back may yet reopen() one that it had before.
+  child->closes = outcome.peek() == Error::none;
+  if (!child->closes) return {std::move(outcome)};
+  return {std::move(outcome), Access::communicator(child)};
+} catch (const std::bad_alloc&) {
+  std::terminate();  // The other members would wait for ever for a rank that went on.
+}
+
+std::optional<Communicator> Communicator::reopen(std::string_view name) {
+  const client::ProcessMutex::Lock lock(handle_->children_mutex);
+  const auto known = handle_->children.find(name);
+  const auto child = known == handle_->children.end() ? nullptr : known->second.lock();
+  if (child) return Access::communicator(child);
+  const auto reopen = [&](Names& names) { return names.reopen(handle_->identity(), name); };
+  return adopt(*handle_, name, handle_->session->with_names(reopen));
+}
+
+}  // namespace gridcast
