@@ -6,6 +6,8 @@ install(TARGETS gridcast EXPORT gridcast COMPONENT pip  # What a wheel holds.
 install(TARGETS gridcast_command COMPONENT pip)
 install(DIRECTORY include/gridcast TYPE INCLUDE)
 install(DIRECTORY docs examples workloads TYPE DOC)
+install(FILES README.md CHANGELOG.md TYPE DOC)
+install(PROGRAMS tools/gridcast.sbatch DESTINATION ${CMAKE_INSTALL_DATADIR}/gridcast)
 gridcast_pkg_config(gridcast "Collectives for meshes and tori"
                     CFLAGS "-I\${includedir}" LIBS "-L\${libdir} -lgridcast")
 

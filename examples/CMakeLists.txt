@@ -12,6 +12,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 add_executable(sum_cpp sum.cpp)
 target_link_libraries(sum_cpp PRIVATE gridcast::gridcast)
 
+add_executable(survive survive.cpp)
+target_link_libraries(survive PRIVATE gridcast::gridcast)
+
 add_executable(sum_c sum.c)
 target_link_libraries(sum_c PRIVATE gridcast::gridcast)
 

@@ -94,6 +94,7 @@ Every entry has a line here.
 - [The main job on real machines, one node on each](measurements/real-links.md)
 - [What was asked for, and what was measured](measurements/scorecard.md)
 - [The main job on links that wear out and heal](measurements/slow-grid.md)
+- [The figures that the manual quoted at `82ee616`](measurements/figures-up-to-82ee616.md)
 
 ## Bugs
 

@@ -8,7 +8,7 @@ The project's own tests declare their buffers `asynchronous`, which hid it, but 
 **Fix.** It has `target`. So have the other arguments through which an address passes: those of `c_describe` and `c_issue`, and the buffers of `start`, `move` and `issue`. Those were not seen to do harm.
 The blocking calls' buffers had it already, and the only `pure` interface is `strlen`'s.
 
-A routine of the program's that returns with a request open must itself declare its dummy arguments `target`, since its caller is compiled without sight of the library. [The guide](../../docs/api.md#fortran) now says so.
+A routine of the program's that returns with a request open must itself declare its dummy arguments `target`, since its caller is compiled without sight of the library. [The guide](../../docs/languages.md#fortran) now says so.
 
 **Test.** `jobs.Fortran.an_optimized_program_reads_a_requests_output_after_the_wait` fails without the fix. It also passed, by hand, with the module and the program optimized together by `-O3 -flto`.
 

@@ -7,7 +7,7 @@ the next machine. Where it had to guess, each algorithm had a correction of its 
 1,023-deep `ring` for 105 of the 1,024 single deaths.
 
 Now a routed plan puts a load on ports, links and machines' networks, and its time follows from the fullest, its depth and its
-packets. [algorithms.md](../../docs/algorithms.md#the-cost-model) gives the formulas and works one prediction through. An algorithm
+packets. [algorithms.md](../../src/plan/README.md#the-cost-model) gives the formulas and works one prediction through. An algorithm
 says only what it can count from its layout. Raw figures are in [results/model-of-load](../../results/model-of-load).
 
 ## What the first version missed

@@ -9,7 +9,7 @@ buffers, never forks and never passes a bad argument. The holes were all in what
 ## The choice
 
 `tests/careless` runs programs that do those things, on real processes, since forks, exits and freed
-memory do not exist in the simulator. [docs/testing.md](../../docs/testing.md) lists their habits.
+memory do not exist in the simulator. [tests/README.md](../../tests/README.md) lists their habits.
 
 - **Judge by the program's own count of timesteps, not by a history.** The history checker pairs calls
   by the library's sequence numbers. A rank that runs a call behind has the *same* numbers as the

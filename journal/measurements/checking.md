@@ -1,6 +1,6 @@
 # Checking the promises
 
-[docs/testing.md](../../docs/testing.md) says what the checks are. This is what they found. The checker
+[tests/README.md](../../tests/README.md) says what the checks are. This is what they found. The checker
 and the random client were written from the design and the public header, before the core existed, by
 someone who did not write it. All times are from a 32-core machine that was busy with other work, at a
 load of 50 to 370.

@@ -1,4 +1,4 @@
-// One line of a history, as docs/histories.md defines it.
+// One line of a history, as src/history/README.md defines it.
 #pragma once
 
 #include <cstdint>

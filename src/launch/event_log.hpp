@@ -1,5 +1,5 @@
 // A file of what struck when, and of each process's start and end: one JSON object a line.
-// docs/cluster.md lists the fields.
+// docs/benchmark.md lists the fields.
 #pragma once
 
 #include "launch/launcher.hpp"

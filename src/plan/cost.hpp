@@ -1,4 +1,4 @@
-// The cost model: how long a plan takes, and what packets suit it. docs/algorithms.md works through
+// The cost model: how long a plan takes, and what packets suit it. src/plan/README.md works through
 // an example, and benchmarks/choices holds the model against the simulator.
 #pragma once
 

@@ -40,7 +40,7 @@ std::string heading(const Schedule& schedule) {
   return fmt::format("{} on the {}\n", text, observe::describe_damage(schedule.map));
 }
 
-// Enough to check the prediction by hand, with docs/algorithms.md.
+// Enough to check the prediction by hand, with src/plan/README.md.
 std::string terms_text(const Schedule& schedule) {
   const plan::Prediction& terms = schedule.chosen().prediction;
   const auto& [resource, bytes, rate] = terms.fullest;

@@ -6,7 +6,9 @@ import re
 from processes import BUILD, SOURCE, ProcessTest, main
 
 README = SOURCE / "README.md"
-PAGES = sorted((SOURCE / "docs").glob("*.md"))
+PAGES = [*sorted((SOURCE / "docs").glob("*.md")), SOURCE / "src/plan/README.md"]
+API = SOURCE / "docs/api.md"
+MPI = SOURCE / "docs/mpi.md"
 
 
 def blocks(page, language):
@@ -32,18 +34,26 @@ class Documents(ProcessTest):
                             OMPI_ALLOW_RUN_AS_ROOT="1", OMPI_ALLOW_RUN_AS_ROOT_CONFIRM="1")
 
     def test_the_commands_of_the_readme_run(self):
+        self.assertIn("[0] 6 ranks sum to 21", self.run_commands(README))
+
+    def test_the_commands_of_the_mpi_page_run(self):
         self.built("libgridcast_openmpi.so")
-        output = self.run_commands(README)
-        self.assertIn("6 ranks sum to 21", output)
-        self.assertRegex(output, r"took \d+ calls and passed on 0")
+        self.assertRegex(self.run_commands(MPI), r"took \d+ calls and passed on 0")
+
+    def test_the_guides_programs_outlive_a_killed_node(self):
+        self.assertRegex(self.run_commands(API), r"(?s)failed: rank \d .*finished with 6 ranks")
+
+    def test_the_guides_loop_is_the_one_that_is_built(self):
+        (loop,) = (block for block in blocks(API, "cpp") if "world.successes() <" in block)
+        self.assertIn(loop, (SOURCE / "examples/survive.cpp").read_text())
 
     def test_the_commands_of_the_other_pages_run(self):
-        for page in PAGES:
+        for page in sorted(set(PAGES) - {API, MPI}):
             with self.subTest(page.name):
                 self.run_commands(page)
 
     def test_the_commands_for_an_install_under_a_prefix_run(self):
-        script = re.search(r"^    prefix=.*?\n\n", (SOURCE / "docs/api.md").read_text(), re.M | re.S)[0]
+        script = re.search(r"^    prefix=.*?\n\n", (SOURCE / "docs/installing.md").read_text(), re.M | re.S)[0]
         script = script.replace("--install build", f"--install {BUILD}")
         self.assertIn("6 ranks sum to 21", self.execute("bash", "-ec", script))
 

@@ -1,4 +1,4 @@
-// A share of the two campaigns that docs/testing.md describes.
+// A share of the two campaigns that tests/README.md describes.
 #include <gmock/gmock.h>
 #include <unistd.h>
 

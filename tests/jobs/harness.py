@@ -118,7 +118,7 @@ class Process:
 
 
 class Ranks:
-    """A job whose ranks are started by hand, on loopback, as docs/settings.md describes."""
+    """A job whose ranks are started by hand, on loopback, as docs/cluster.md describes."""
 
     def __init__(self, test, command, grid, ranks_per_node=1, **settings):
         rows, columns = map(int, grid.split("x"))

@@ -1,4 +1,4 @@
-// A rank's calls and their outcomes, as lines for the history checker (docs/histories.md).
+// A rank's calls and their outcomes, as lines for the history checker (src/history/README.md).
 #pragma once
 
 #include <functional>
