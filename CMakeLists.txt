@@ -20,7 +20,9 @@ endif()
 set(GRIDCAST_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 option(GRIDCAST_TESTS "Build the tests" ON)
 
+include(cmake/Flags.cmake)
 include(cmake/Libraries.cmake)
+include(cmake/PrecompiledHeaders.cmake)
 include(cmake/Layers.cmake)
 include(cmake/PcFiles.cmake)
 

@@ -1,20 +1,3 @@
-# Same bits on every machine: a fused multiply-add would round differently.
-add_compile_options($<$<COMPILE_LANGUAGE:C,CXX>:-ffp-contract=off>
-                    "$<$<COMPILE_LANGUAGE:CXX>:-Wall;-Wextra;-Wno-missing-field-initializers>")
-# GCC 12 raises this one for every moved std::variant of vectors.
-add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-maybe-uninitialized>)
-set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
-
-if(GRIDCAST_SANITIZE)
-  add_compile_options(-fsanitize=${GRIDCAST_SANITIZE} -fno-sanitize-recover=all
-                      -fno-omit-frame-pointer)
-  add_link_options(-fsanitize=${GRIDCAST_SANITIZE})
-endif()
-if(GRIDCAST_SANITIZE STREQUAL thread)
-  # It cannot see fences, which Asio and the rings between processes use.
-  add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>)
-endif()
-
 # gridcast_check_includes(TARGET [layers...]) fails TARGET's build if a file below the current folder
 # includes a header of any other layer. Include paths alone cannot do that, since a layer needs the
 # paths of all that its headers include in turn.
@@ -28,11 +11,11 @@ function(gridcast_check_includes target)
   add_dependencies(${target} ${target}_includes)
 endfunction()
 
-# gridcast_layer(NAME [USES layers...] [LIBRARIES others...]) makes the target gridcast_NAME from
-# every source below the current folder. Its headers are "NAME/file.hpp". It may include only those
-# and the headers of the layers that it names, which must be lower ones.
+# gridcast_layer(NAME [USES layers...] [LIBRARIES others...] [PRECOMPILED set]) makes the target
+# gridcast_NAME from every source below the current folder. Its headers are "NAME/file.hpp". It may
+# include only those and the headers of the layers that it names, which must be lower ones.
 function(gridcast_layer name)
-  cmake_parse_arguments(PARSE_ARGV 1 layer "" "" "USES;LIBRARIES")
+  cmake_parse_arguments(PARSE_ARGV 1 layer "" PRECOMPILED "USES;LIBRARIES")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   set(headers ${PROJECT_BINARY_DIR}/layers/${name})
@@ -47,6 +30,10 @@ function(gridcast_layer name)
     target_link_libraries(gridcast_${name} PUBLIC gridcast_${lower})
   endforeach()
   target_link_libraries(gridcast_${name} PUBLIC ${layer_LIBRARIES})
+  if(NOT layer_PRECOMPILED)
+    set(layer_PRECOMPILED standard)
+  endif()
+  gridcast_precompiled(${layer_PRECOMPILED} gridcast_${name})
   gridcast_check_includes(gridcast_${name} ${name} ${layer_USES})
 endfunction()
 
@@ -57,6 +44,7 @@ function(gridcast_tests name)
   add_executable(${name}_tests ${sources})
   set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(${name}_tests PRIVATE ${tests_USES} GTest::gmock GTest::gtest_main)
+  gridcast_precompiled(test ${name}_tests)
   gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
                        NO_PRETTY_VALUES DISCOVERY_TIMEOUT 300 PROPERTIES TIMEOUT 900)
 endfunction()

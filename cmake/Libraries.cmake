@@ -16,8 +16,16 @@ endif()
 # The system's Python is the one that the distribution's NumPy serves.
 set(Python_ROOT_DIR /usr CACHE PATH "Where the Python to build for is installed")
 
-# Asio chooses its allocator by which standard headers came before it, so files would disagree.
-add_compile_definitions(ASIO_DISABLE_STD_ALIGNED_ALLOC)
+add_library(compiled_fmt STATIC cmake/libraries/fmt.cpp)
+target_include_directories(compiled_fmt SYSTEM PUBLIC
+                           $<TARGET_PROPERTY:fmt::fmt,INTERFACE_INCLUDE_DIRECTORIES>)
+
+# Asio chooses its allocator by which standard headers came before it, so files would disagree. And
+# Asio 1.22 does not find Clang's coroutines by itself.
+add_compile_definitions(ASIO_SEPARATE_COMPILATION ASIO_DISABLE_STD_ALIGNED_ALLOC ASIO_HAS_CO_AWAIT
+                        ASIO_HAS_STD_COROUTINE)
+add_library(compiled_asio STATIC cmake/libraries/asio.cpp)
+target_link_libraries(compiled_asio PUBLIC Threads::Threads)
 
 find_library(SODIUM_ARCHIVE libsodium.a REQUIRED)
 find_library(CRYPTO_ARCHIVE libcrypto.a REQUIRED)

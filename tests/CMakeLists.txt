@@ -1,5 +1,6 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
+gridcast_header_set(test HEADERS <gmock/gmock.h> LIBRARIES GTest::gmock)
 
 # gridcast_script_tests(PREFIX FILE [NAME=VALUE...]) makes a test of each case in a unittest file.
 find_package(Python 3.9 REQUIRED COMPONENTS Interpreter)

@@ -1,6 +1,5 @@
-gridcast_layer(bootstrap USES base os fabric engine observe config transport)
-# Asio 1.22 does not find Clang's coroutines by itself.
-target_compile_definitions(gridcast_bootstrap PUBLIC ASIO_HAS_CO_AWAIT ASIO_HAS_STD_COROUTINE)
+gridcast_layer(bootstrap USES base os fabric engine observe config transport
+               LIBRARIES compiled_asio PRECOMPILED asio)
 
 # The checksum that refuses mixed builds. The script chooses among these files.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/include/*pp

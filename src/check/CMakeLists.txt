@@ -1,1 +1,2 @@
-gridcast_layer(check USES base os grid observe config bootstrap launch report)
+gridcast_layer(check USES base os grid observe config bootstrap launch report
+               PRECOMPILED asio)

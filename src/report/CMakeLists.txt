@@ -1,4 +1,5 @@
-gridcast_layer(report USES os plan verifier engine observe config workload)
+gridcast_layer(report USES os plan verifier engine observe config workload
+               PRECOMPILED json)
 
 # The page's parts are compiled in, so that a report needs neither the network nor an installation.
 find_file(CHART_JS chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED)

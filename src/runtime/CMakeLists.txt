@@ -1,5 +1,7 @@
-gridcast_layer(runtime USES base os grid fabric membership engine client observe config transport bootstrap)
-target_link_options(gridcast_runtime INTERFACE LINKER:--wrap=__cxa_atexit)  # static_objects.cpp
+gridcast_layer(runtime USES base os grid fabric membership engine client observe config transport bootstrap
+               PRECOMPILED asio)
+target_link_options(gridcast_runtime INTERFACE  # See static_objects.cpp.
+                    LINKER:--wrap=__cxa_atexit,--undefined=__wrap___cxa_atexit)
 
 # What users link. It exports include/gridcast and nothing else.
 add_library(gridcast SHARED $<TARGET_OBJECTS:gridcast_runtime> $<TARGET_OBJECTS:gridcast_client>)

@@ -1,7 +1,7 @@
 # The rank links what users link, and takes only sim/random.hpp from inside.
 add_executable(careless-rank careless.cpp)
 target_include_directories(careless-rank PRIVATE ${PROJECT_BINARY_DIR}/layers/sim)
-target_link_libraries(careless-rank PRIVATE gridcast fmt::fmt-header-only Threads::Threads)
+target_link_libraries(careless-rank PRIVATE gridcast compiled_fmt Threads::Threads)
 
 add_executable(careless-job job.cpp harsh_faults.cpp)
 target_include_directories(careless-job PRIVATE ${PROJECT_BINARY_DIR}/layers/sim)

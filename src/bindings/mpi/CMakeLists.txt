@@ -15,7 +15,8 @@ function(gridcast_drop_in host package)
 
   add_library(gridcast_${host} SHARED ${sources})
   target_link_libraries(gridcast_${host}
-    PRIVATE gridcast PkgConfig::${host} fmt::fmt-header-only Threads::Threads ${CMAKE_DL_LIBS})
+    PRIVATE gridcast PkgConfig::${host} compiled_fmt Threads::Threads ${CMAKE_DL_LIBS})
+  gridcast_precompiled(standard gridcast_${host})
   target_link_options(gridcast_${host} PRIVATE LINKER:--version-script=${exports})
   set_target_properties(gridcast_${host} PROPERTIES
     EXPORT_NAME ${host} LINK_DEPENDS ${exports} INSTALL_RPATH $ORIGIN)
