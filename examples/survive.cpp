@@ -12,7 +12,7 @@ int main() {
   std::vector<double> total(1000);
 
   while (world.successes() < 100) {  // A rank that comes back begins where the others are.
-    std::this_thread::sleep_for(std::chrono::milliseconds(50));  // The model's own work.
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));  // The model's own work.
     gridcast::Outcome sum = world.allreduce(mine, total, gridcast::Op::sum);
     if (sum) continue;  // `total` is the sum over sum.members(), which may be fewer than all.
     std::cout << sum << std::endl;

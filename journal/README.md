@@ -77,6 +77,7 @@ Every entry has a line here.
 - [Saying why a window was missed](decisions/missed-windows.md)
 - [The traps of a first hour, and of a first night on call](decisions/traps.md)
 - [Layers and names](decisions/layers-and-names.md)
+- [A manual that can be read](decisions/manual.md)
 
 ## Measurements
 

@@ -1,0 +1,27 @@
+# A manual that can be read
+
+## The problem
+
+At `82ee616` the README was 42 kB, of which 32 were known issues in the library's private words, ahead of the speeds. That list was kept
+by hand. `docs/` was 194 kB, and mixed a user's reference with internals and with figures of older commits. It left facts to the journal,
+which is not installed, so an install had about 90 dead links.
+
+## What was chosen
+
+| question | choice | what lost, and why |
+| --- | --- | --- |
+| Where a known issue is described | In its test's mark. A tool parses the scripts, and needs no build. | One table of issues, which every fix would have to edit. |
+| Whether the page names the tests | No. Search `tests/jobs` for a row's first words. | 112 names would add about 8 kB to its 16. |
+| Links in an install | Installed pages link only to what is installed, and a test checks a prefix and the package. | Installing the journal, 1 MB that links on into the source. Rewriting links, which leaves two texts. |
+| Internals | A README beside the code. | Keeping them in `docs/`, among what a user looks up. |
+| Pages' names | Those that remain are unchanged, since messages and headers name them. | |
+
+## What it came to
+
+The README became 5 kB, and `docs/` 119 kB, where the aim was 95. The wrong guess was that rewriting would halve the text. It was
+already terse, and plain words are often longer. Most of the gain came from moving text: internals to the code, the benchmark's details to
+`workloads/`, and old figures to [one entry](../measurements/figures-up-to-82ee616.md).
+
+A script then looked for each of the old pages' sentences in the new ones. Of 2,011, 1,457 stood unchanged. Those of the rest that shared
+under 62% of their words with every new paragraph were read again, and about 20 dropped facts and reasons were put back. The worst was that
+processes started by hand on real wiring must turn emulation off.
