@@ -18,7 +18,7 @@ which is not installed, so an install had about 90 dead links.
 
 ## What it came to
 
-The README became 5 kB, and `docs/` 119 kB, where the aim was 95. The wrong guess was that rewriting would halve the text. It was
+The README became 5 kB, and `docs/` 114 kB, where the aim was 95. The wrong guess was that rewriting would halve the text. It was
 already terse, and plain words are often longer. Most of the gain came from moving text: internals to the code, the benchmark's details to
 `workloads/`, and old figures to [one entry](../measurements/figures-up-to-82ee616.md).
 
